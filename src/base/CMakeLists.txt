@@ -1,0 +1,1 @@
+rangefs_add_library(base fmt::fmt Threads::Threads)
