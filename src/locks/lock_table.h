@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <tl/expected.hpp>
+#include <vector>
+
+namespace rangefs {
+
+/// The bytes `first` to `last`, both inclusive, so that a range can include the last offset.
+struct LockRange {
+  static constexpr uint64_t kLastOffset = std::numeric_limits<uint64_t>::max();
+
+  uint64_t first = 0;
+  uint64_t last = kLastOffset;
+
+  /// Converts an NFS offset and length (RFC 8881 section 18.10.3); an all-ones length is unbounded.
+  /// Returns nothing if `length` is 0 or `offset + length` overflows.
+  static constexpr std::optional<LockRange> from_length(uint64_t offset, uint64_t length) {
+    if (length == kLastOffset) return LockRange{offset, kLastOffset};
+    if (length == 0 || length > kLastOffset - offset) return std::nullopt;
+    return LockRange{offset, offset + length - 1};
+  }
+  /// The NFS length: all ones if the range is unbounded.
+  [[nodiscard]] constexpr uint64_t get_length() const {
+    return last == kLastOffset ? kLastOffset : last - first + 1;
+  }
+  [[nodiscard]] constexpr bool overlaps(LockRange other) const {
+    return first <= other.last && other.first <= last;
+  }
+  bool operator==(const LockRange&) const = default;
+};
+
+enum class LockKind : uint8_t { kShared, kExclusive };
+
+/// Identifies a lock owner within one table. The caller chooses the values.
+enum class OwnerId : uint64_t {};
+
+struct HeldLock {
+  OwnerId owner{};
+  LockRange range;
+  LockKind kind = LockKind::kShared;
+
+  [[nodiscard]] constexpr bool conflicts_with(const HeldLock& other) const {
+    return owner != other.owner && range.overlaps(other.range) &&
+           (kind == LockKind::kExclusive || other.kind == LockKind::kExclusive);
+  }
+  bool operator==(const HeldLock&) const = default;
+};
+
+/// POSIX byte-range locks for one file (RFC 8881 section 9.5). Adjacent ranges of one owner and
+/// kind are merged. Not thread-safe. Performs no I/O.
+class LockTable {
+ public:
+  /// Sets the owner's lock kind over `lock.range`, splitting or merging that owner's ranges.
+  /// On conflict, returns one conflicting lock and changes nothing.
+  [[nodiscard]] tl::expected<void, HeldLock> acquire_lock(const HeldLock& lock);
+
+  /// Returns a lock of another owner that conflicts with `lock`.
+  [[nodiscard]] std::optional<HeldLock> find_conflict(const HeldLock& lock) const;
+
+  /// Unlocks `range` for `owner`. Bytes that the owner does not hold are ignored.
+  void release_lock(OwnerId owner, LockRange range);
+
+  void release_owner(OwnerId owner) { release_lock(owner, LockRange{}); }
+  [[nodiscard]] bool has_locks(OwnerId owner) const;
+  [[nodiscard]] size_t get_lock_count() const;
+
+  /// All locks, in an unspecified but deterministic order.
+  [[nodiscard]] std::vector<HeldLock> list_locks() const;
+};
+
+}  // namespace rangefs
