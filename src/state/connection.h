@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace rangefs {
+
+struct Session;
+
+/// A transport connection as the protocol core sees it.
+class Connection {
+ public:
+  virtual ~Connection() = default;
+
+  /// Queues a complete RPC record, marker included. Called from any thread, possibly with core
+  /// mutexes held: it must not block or call the core. Does nothing after a disconnect.
+  virtual void send_record(std::string_view record) = 0;
+  /// Starts closing the connection. Has the same restrictions as `send_record`.
+  virtual void close_connection() = 0;
+
+  /// For display. Constant from the first record on.
+  std::string peer_address;
+  /// The subject of the verified TLS client certificate, or empty. A client ID is usable only over
+  /// connections with the identity that created it. Constant from the first record on.
+  std::string peer_identity;
+
+  /// Used only by the core, on the thread that delivers this connection's events.
+  struct CoreState {
+    std::shared_ptr<Session> last_session;
+    std::vector<std::weak_ptr<Session>> backchannel_sessions;
+  } core_state;
+};
+
+}  // namespace rangefs

@@ -1,0 +1,152 @@
+#pragma once
+
+// What the protocol core reports to administration and monitoring. Strings that come from clients
+// are arbitrary bytes.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "locks/lock_table.h"
+#include "storage/store.h"
+
+namespace rangefs {
+
+struct ClientName {
+  uint64_t client_id = 0;  ///< 0 for a client that has not returned since the restart.
+  std::string owner;       ///< From EXCHANGE_ID.
+  std::string host;        ///< The AUTH_SYS machine name.
+  std::string address;
+};
+
+struct ClientReport {
+  ClientName name;
+  Duration silence{};  ///< Time since the last lease renewal.
+  bool is_lease_expired = false;
+  bool is_reclaiming = false;
+  bool is_fenced = false;  ///< Revocation was requested and waits for the lease to expire.
+  bool has_backchannel = false;
+  size_t session_count = 0;
+  size_t file_count = 0;
+  size_t lock_count = 0;
+  size_t delegation_count = 0;
+  size_t busy_callback_slot_count = 0;
+  size_t queued_callback_count = 0;
+  Duration longest_recall{};  ///< Among completed recalls.
+};
+
+struct LockReport {
+  ClientName client;
+  std::string owner;
+  LockRange range;
+  LockKind kind = LockKind::kShared;
+  Duration wait{};  ///< For a waiter.
+};
+
+struct DelegationReport {
+  FileId file_id = 0;
+  ClientName client;
+  Duration age{};
+  std::optional<Duration> recall_age;
+  bool is_overdue = false;  ///< Recalled more than one lease ago.
+};
+
+struct FileReport {
+  std::optional<DelegationReport> delegation;  ///< Its holder's local locks are not visible.
+  std::vector<ClientName> open_clients;
+  std::vector<LockReport> locks;
+  std::vector<LockReport> lock_waiters;    ///< In queue order.
+  std::vector<ClientName> parked_clients;  ///< Waiting for a recall or for the grace period.
+  bool is_in_grace = false;
+};
+
+/// Counts since the file last had no state.
+struct FileActivity {
+  FileId file_id = 0;
+  uint64_t lock_request_count = 0;
+  uint64_t lock_conflict_count = 0;
+  size_t waiter_count = 0;
+};
+
+struct GraceReport {
+  bool is_active = false;
+  Duration remaining{};
+  size_t recorded_client_count = 0;
+  size_t waiting_file_count = 0;
+  std::vector<ClientName> missing_clients;  ///< Have not sent RECLAIM_COMPLETE.
+};
+
+// X(name, description). Counters only increase.
+#define RANGEFS_SERVER_COUNTERS(X)                                                    \
+  X(compounds, "COMPOUND requests received")                                          \
+  X(replays, "Retransmissions answered from the reply cache")                         \
+  X(opens, "Successful OPEN operations")                                              \
+  X(lock_requests, "LOCK, LOCKT and LOCKU operations")                                \
+  X(locks_granted, "Locks granted, including transfers and reclaims")                 \
+  X(locks_denied, "LOCK operations answered with NFS4ERR_DENIED")                     \
+  X(locks_reclaimed, "Locks reclaimed after a restart")                               \
+  X(read_bytes, "Bytes returned by READ")                                             \
+  X(written_bytes, "Bytes accepted by WRITE")                                         \
+  X(delegations_granted, "Delegations granted, including reclaims")                   \
+  X(delegations_returned, "Delegations returned")                                     \
+  X(recalls, "Delegation recalls started")                                            \
+  X(recalls_completed, "Recalls ended by a return or a revocation")                   \
+  X(recalls_racing_grant, "Recalls started before the granting request was answered") \
+  X(callbacks_sent, "Callback requests sent, including retries")                      \
+  X(parked_requests, "Times that a request was parked")                               \
+  X(retry_replies, "Operations answered with NFS4ERR_DELAY or NFS4ERR_GRACE")         \
+  X(revocations, "Clients whose state was revoked")
+
+#define RANGEFS_SERVER_GAUGES(X)                                    \
+  X(clients, "Confirmed client IDs")                                \
+  X(sessions, "Sessions")                                           \
+  X(open_states, "Open stateids")                                   \
+  X(locks, "Byte-range locks held at the server")                   \
+  X(delegations, "Delegations held")                                \
+  X(active_recalls, "Recalls in progress")                          \
+  X(overdue_recalls, "Recalls in progress for more than one lease") \
+  X(waiting_requests, "Requests now parked")                        \
+  X(files_in_grace, "Files that wait for a client to reclaim")
+
+struct ServerStatistics {
+#define RANGEFS_DEFINE_FIELD(name, description) int64_t name = 0;
+  RANGEFS_SERVER_COUNTERS(RANGEFS_DEFINE_FIELD)
+  RANGEFS_SERVER_GAUGES(RANGEFS_DEFINE_FIELD)
+#undef RANGEFS_DEFINE_FIELD
+};
+
+enum class WaitKind : uint8_t {
+  kRecall,   ///< From the start of a recall to the return or revocation.
+  kHandoff,  ///< From the arrival of a request that waited for a recall to its reply.
+  kLock,     ///< From the first conflict of a blocking lock request to its grant.
+};
+
+enum class RevocationReason : uint8_t {
+  kLeaseExpired,
+  kAdministrator,
+  kClientRestarted,
+  kMissedGrace,
+};
+
+struct Revocation {
+  ClientName client;
+  RevocationReason reason = RevocationReason::kLeaseExpired;
+  std::vector<FileId> file_ids;
+  size_t lock_count = 0;
+  size_t delegation_count = 0;
+};
+
+/// Called from any thread, possibly with core mutexes held: methods must not block or call the
+/// core.
+class ServerObserver {
+ public:
+  virtual ~ServerObserver() = default;
+  virtual void record_wait(WaitKind /*kind*/, Duration /*wait*/) {}
+  virtual void record_revocation(const Revocation& /*revocation*/) {}
+  virtual void record_overdue_recall(const DelegationReport& /*delegation*/) {}
+  virtual void record_grace_end(Duration /*duration*/) {}
+};
+
+}  // namespace rangefs

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+#include "state/connection.h"
+#include "state/inspection.h"
+#include "state/server_options.h"
+#include "storage/store.h"
+
+namespace rangefs {
+
+struct ServerState;
+
+/// The NFSv4.1 and 4.2 protocol: RPC records and timer ticks in; records, and calls of the store,
+/// out. Owns no thread, socket or clock, and never blocks. Thread-safe.
+///
+/// One object is one server instance: constructing it starts the grace period for the clients in
+/// the store's recovery records, and destroying it is a restart to them. `store` must outlive it.
+/// The destructor waits for running store callbacks, and later ones do nothing.
+class NfsServer {
+ public:
+  /// How often to call `advance_time`.
+  static constexpr Duration kTickInterval = std::chrono::milliseconds{10};
+  /// The part of a gap between ticks above this is a server stall, and consumes no lease.
+  static constexpr Duration kMaxTickGap = std::chrono::milliseconds{100};
+
+  NfsServer(Store& store, NfsServerOptions options, TimePoint now);
+  NfsServer(const NfsServer&) = delete;
+  NfsServer& operator=(const NfsServer&) = delete;
+  ~NfsServer();
+
+  /// Handles one RPC call or callback reply, without its record marker. `record` need not outlive
+  /// the call. A reply may be sent later, from another thread. Calls for one connection, including
+  /// `handle_disconnect`, must not overlap. `now` only measures waits, so it may be slightly stale.
+  /// The caller answers the AUTH_TLS probe itself.
+  void handle_record(const std::shared_ptr<Connection>& connection, std::string_view record,
+                     TimePoint now);
+  void handle_disconnect(const std::shared_ptr<Connection>& connection);
+  /// Advances lease time and runs the timers. Calls must not overlap.
+  void advance_time(TimePoint now);
+
+  /// Replaces the set of volumes that are answered with referrals.
+  void set_remote_volumes(std::vector<RemoteVolume> volumes);
+
+  /// Starts a recall if the file is delegated, and delegates it to nobody for `holdoff`.
+  /// Returns whether it was delegated.
+  bool recall_file(FileId file_id, Duration holdoff, TimePoint now);
+  /// Refuses the client's further requests at once. Releases its state when its lease expires or
+  /// when it acknowledges the loss, because until then it may grant locks locally.
+  /// Returns false if `client_id` is unknown.
+  bool revoke_client(uint64_t client_id);
+
+  [[nodiscard]] ServerStatistics get_statistics() const;
+  [[nodiscard]] GraceReport get_grace_report() const;
+  [[nodiscard]] FileReport describe_file(FileId file_id) const;
+  /// These three visit all state, one mutex at a time: call them off the event loops.
+  [[nodiscard]] std::vector<ClientReport> list_clients() const;
+  [[nodiscard]] std::vector<DelegationReport> list_delegations(bool only_recalled) const;
+  /// Files with at least one lock request at the server.
+  [[nodiscard]] std::vector<FileActivity> list_file_activity() const;
+
+ private:
+  std::unique_ptr<ServerState> state_;
+};
+
+}  // namespace rangefs

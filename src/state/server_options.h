@@ -1,0 +1,54 @@
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "state/inspection.h"
+
+namespace rangefs {
+
+/// A request past a limit gets NFS4ERR_NOSPC, or NFS4ERR_DELAY for `max_clients`. Reclaims and
+/// delegation returns may use `kTransferFactor` times the per-client limits.
+struct StateLimits {
+  static constexpr size_t kTransferFactor = 4;
+
+  size_t max_clients = 65'536;
+  size_t max_sessions_per_client = 16;
+  size_t max_stateids_per_client = 1'000'000;
+  size_t max_locks_per_client = 1'000'000;
+};
+
+struct NfsServerOptions {
+  std::chrono::seconds lease{90};
+  bool squash_root = true;
+  bool grant_delegations = true;
+  StateLimits limits;
+  /// Longest time that a conflicting request is parked before it gets a retry reply.
+  Duration park_timeout = std::chrono::seconds{1};
+  /// Time without contention before a file is delegated again. It starts at the minimum and
+  /// doubles, up to the maximum, each time that a delegation is recalled soon after its grant.
+  Duration min_delegation_holdoff = std::chrono::seconds{1};
+  Duration max_delegation_holdoff = std::chrono::seconds{3};
+  /// Required, thread-safe. The source of client IDs, session IDs and the write verifier.
+  std::function<void(std::span<uint8_t>)> fill_random;
+  /// Thread-safe. If set and false when a reply is ready, the connection is closed instead.
+  std::function<bool()> may_reply;
+  /// If set, must outlive the server.
+  ServerObserver* observer = nullptr;
+};
+
+/// A volume that another server holds. Its directories here are referrals (RFC 8881 section 11.5).
+struct RemoteVolume {
+  uint32_t volume_id = 0;
+  std::vector<std::string> path;         ///< Of the volume's root on this server.
+  std::vector<std::string> remote_path;  ///< Of the volume's root on `servers`.
+  std::vector<std::string> servers;      ///< fs_location4 server strings of one replica group.
+};
+
+}  // namespace rangefs

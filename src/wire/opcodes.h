@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+
+namespace rangefs::nfs {
+
+/// nfs_opnum4 (RFC 8881 section 16.2.1).
+enum class Op : uint32_t {
+  kAccess = 3,
+  kClose = 4,
+  kCommit = 5,
+  kCreate = 6,
+  kDelegPurge = 7,
+  kDelegReturn = 8,
+  kGetAttr = 9,
+  kGetFh = 10,
+  kLink = 11,
+  kLock = 12,
+  kLockT = 13,
+  kLockU = 14,
+  kLookup = 15,
+  kLookupP = 16,
+  kNVerify = 17,
+  kOpen = 18,
+  kOpenAttr = 19,
+  kOpenConfirm = 20,
+  kOpenDowngrade = 21,
+  kPutFh = 22,
+  kPutPubFh = 23,
+  kPutRootFh = 24,
+  kRead = 25,
+  kReadDir = 26,
+  kReadLink = 27,
+  kRemove = 28,
+  kRename = 29,
+  kRenew = 30,
+  kRestoreFh = 31,
+  kSaveFh = 32,
+  kSecInfo = 33,
+  kSetAttr = 34,
+  kSetClientid = 35,
+  kSetClientidConfirm = 36,
+  kVerify = 37,
+  kWrite = 38,
+  kReleaseLockOwner = 39,
+  kBackchannelCtl = 40,
+  kBindConnToSession = 41,
+  kExchangeId = 42,
+  kCreateSession = 43,
+  kDestroySession = 44,
+  kFreeStateid = 45,
+  kGetDirDelegation = 46,
+  kGetDeviceInfo = 47,
+  kGetDeviceList = 48,
+  kLayoutCommit = 49,
+  kLayoutGet = 50,
+  kLayoutReturn = 51,
+  kSecInfoNoName = 52,
+  kSequence = 53,
+  kSetSsv = 54,
+  kTestStateid = 55,
+  kWantDelegation = 56,
+  kDestroyClientid = 57,
+  kReclaimComplete = 58,
+  kLastOfMinorVersion2 = 75,  ///< REMOVEXATTR (RFC 8276).
+  kIllegal = 10044,
+};
+
+/// nfs_cb_opnum4 (RFC 8881 section 19.2.1).
+enum class CallbackOp : uint32_t {
+  kGetAttr = 3,
+  kRecall = 4,
+  kRecallAny = 8,
+  kRecallSlot = 10,
+  kSequence = 11,
+  kNotifyLock = 13,
+  kLastOfMinorVersion2 = 15,
+  kIllegal = 10044,
+};
+
+}  // namespace rangefs::nfs
