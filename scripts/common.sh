@@ -1,0 +1,55 @@
+# shellcheck shell=bash
+# Functions shared by the scripts. Sourcing this file changes to the root of the source tree.
+
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+
+# install_packages LIST...: installs the missing packages of each packaging/packages/LIST.txt.
+install_packages() {
+  local list package missing=() command_prefix=()
+  if ! command -v dpkg-query >/dev/null; then
+    echo "This is not a Debian system: expecting the equivalents of packaging/packages/*.txt." >&2
+    return
+  fi
+  for list in "$@"; do
+    while read -r package; do
+      [[ $(dpkg-query -Wf '${db:Status-Status}' "$package" 2>/dev/null) == installed* ]] ||
+        missing+=("$package")
+    done < <(grep -v '^#' "packaging/packages/$list.txt")
+  done
+  ((${#missing[@]})) || return 0
+  if ((EUID != 0)); then
+    if ! command -v sudo >/dev/null; then
+      echo "sudo is not installed. Run as root: apt-get install ${missing[*]}" >&2
+      return 1
+    fi
+    command_prefix=(sudo)
+  fi
+  echo "Installing ${missing[*]}"
+  # One unreachable repository fails the update; the installation reports whether that matters.
+  "${command_prefix[@]}" apt-get update -qq || true
+  "${command_prefix[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq \
+    -o DPkg::Lock::Timeout=300 --no-install-recommends "${missing[@]}"
+}
+
+# Prints the number of parallel jobs: one per core, and at most one per 1.5 GiB of available
+# memory. CMAKE_BUILD_PARALLEL_LEVEL overrides it.
+get_job_count() {
+  local core_count memory_job_count
+  core_count=$(nproc)
+  memory_job_count=$(awk '/^MemAvailable:/ { n = int($2 / 1572864); print (n > 0 ? n : 1) }' \
+    /proc/meminfo)
+  echo "${CMAKE_BUILD_PARALLEL_LEVEL:-$((core_count < memory_job_count ? core_count : memory_job_count))}"
+}
+
+# is_configured BUILD_DIRECTORY: true if it was generated for Ninja from this source tree.
+is_configured() {
+  [[ -f $1/build.ninja ]] && grep -qxF "CMAKE_HOME_DIRECTORY:INTERNAL=$PWD" "$1/CMakeCache.txt"
+}
+
+# configure_build BUILD_DIRECTORY [CMAKE_OPTION...]
+configure_build() {
+  local build_directory=$1 options=("${@:2}")
+  is_configured "$build_directory" || options+=(--fresh)
+  cmake -S . -B "$build_directory" -G Ninja --log-level=WARNING "${options[@]}"
+}
