@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <limits>
+#include <memory>
 #include <optional>
 #include <tl/expected.hpp>
 #include <vector>
@@ -50,10 +51,22 @@ struct HeldLock {
   bool operator==(const HeldLock&) const = default;
 };
 
+class LockIndex;
+
 /// POSIX byte-range locks for one file (RFC 8881 section 9.5). Adjacent ranges of one owner and
 /// kind are merged. Not thread-safe. Performs no I/O.
+///
+/// A table with few locks is an array and does not allocate in steady state. A larger one is
+/// indexed: an operation costs O(log lock_count), plus the same for each lock that it removes.
+/// Precondition of every operation: `range.first <= range.last`.
 class LockTable {
  public:
+  LockTable();
+  LockTable(const LockTable& other);
+  LockTable(LockTable&& other) noexcept;
+  LockTable& operator=(LockTable other) noexcept;
+  ~LockTable();
+
   /// Sets the owner's lock kind over `lock.range`, splitting or merging that owner's ranges.
   /// On conflict, returns one conflicting lock and changes nothing.
   [[nodiscard]] tl::expected<void, HeldLock> acquire_lock(const HeldLock& lock);
@@ -70,6 +83,16 @@ class LockTable {
 
   /// All locks, in an unspecified but deterministic order.
   [[nodiscard]] std::vector<HeldLock> list_locks() const;
+
+  /// The locks of `owner` that overlap `range`, unclipped, in ascending order of offset.
+  [[nodiscard]] std::vector<HeldLock> list_locks(OwnerId owner, LockRange range = {}) const;
+
+ private:
+  void replace_range(const HeldLock& lock, bool is_release);
+  void select_representation();
+
+  std::vector<HeldLock> array_;       // Unordered. Empty while `index_` exists.
+  std::unique_ptr<LockIndex> index_;  // Null while the table is small.
 };
 
 }  // namespace rangefs

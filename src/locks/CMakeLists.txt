@@ -1,0 +1,1 @@
+rangefs_add_library(locks absl::btree)

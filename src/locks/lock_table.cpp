@@ -1,0 +1,153 @@
+#include "locks/lock_table.h"
+
+#include <algorithm>
+
+#include "locks/lock_index.h"
+
+namespace rangefs {
+namespace {
+
+// The gap between the limits amortizes conversions. See journal/lock-table.md.
+constexpr size_t kMaximumArraySize = 128;
+constexpr size_t kMinimumIndexSize = 32;
+
+/// `range` and the byte on each side of it.
+LockRange include_adjacent_bytes(LockRange range) {
+  return {range.first - (range.first > 0), range.last + (range.last < LockRange::kLastOffset)};
+}
+
+}  // namespace
+
+LockTable::LockTable() = default;
+LockTable::LockTable(LockTable&& other) noexcept = default;
+LockTable::~LockTable() = default;
+
+LockTable::LockTable(const LockTable& other) : array_(other.list_locks()) {
+  select_representation();
+}
+
+LockTable& LockTable::operator=(LockTable other) noexcept {
+  array_.swap(other.array_);
+  index_.swap(other.index_);
+  return *this;
+}
+
+tl::expected<void, HeldLock> LockTable::acquire_lock(const HeldLock& lock) {
+  // Fast path: a lock that touches no other lock needs no conflict check, split or merge.
+  const auto is_touching = [extended = include_adjacent_bytes(lock.range)](const HeldLock& held) {
+    return held.range.overlaps(extended);
+  };
+  if (!index_ && array_.size() < kMaximumArraySize &&
+      std::none_of(array_.begin(), array_.end(), is_touching)) {
+    array_.push_back(lock);
+    return {};
+  }
+  if (const auto conflict = find_conflict(lock)) return tl::make_unexpected(*conflict);
+  replace_range(lock, /*is_release=*/false);
+  return {};
+}
+
+std::optional<HeldLock> LockTable::find_conflict(const HeldLock& lock) const {
+  if (index_) return index_->find_conflict(lock);
+  for (const HeldLock& held : array_) {
+    if (held.conflicts_with(lock)) return held;
+  }
+  return std::nullopt;
+}
+
+void LockTable::release_lock(OwnerId owner, LockRange range) {
+  // Fast path: the most recent lock. An owner's locks are disjoint, so no other is affected.
+  if (!array_.empty() && array_.back().owner == owner && array_.back().range == range) {
+    array_.pop_back();
+    return;
+  }
+  replace_range({owner, range}, /*is_release=*/true);
+}
+
+void LockTable::replace_range(const HeldLock& lock, bool is_release) {
+  const LockRange affected = is_release ? lock.range : include_adjacent_bytes(lock.range);
+  HeldLock merged = lock;
+  std::optional<HeldLock> lower_remainder;
+  std::optional<HeldLock> upper_remainder;
+  const auto record_removal = [&](const HeldLock& held) {
+    if (!is_release && held.kind == lock.kind) {
+      merged.range.first = std::min(merged.range.first, held.range.first);
+      merged.range.last = std::max(merged.range.last, held.range.last);
+      return;
+    }
+    if (held.range.first < lock.range.first) {
+      lower_remainder = {held.owner, {held.range.first, lock.range.first - 1}, held.kind};
+    }
+    if (held.range.last > lock.range.last) {
+      upper_remainder = {held.owner, {lock.range.last + 1, held.range.last}, held.kind};
+    }
+  };
+  if (index_) {
+    while (const auto held = index_->find_first_lock(lock.owner, affected)) {
+      record_removal(*held);
+      index_->erase_lock(*held);
+    }
+  } else {
+    for (size_t index = array_.size(); index-- > 0;) {
+      HeldLock& held = array_[index];
+      if (held.owner != lock.owner || !held.range.overlaps(affected)) continue;
+      record_removal(held);
+      held = array_.back();
+      array_.pop_back();
+    }
+  }
+
+  const auto insert_lock = [this](const HeldLock& inserted) {
+    index_ ? index_->insert_lock(inserted) : array_.push_back(inserted);
+  };
+  if (lower_remainder) insert_lock(*lower_remainder);
+  if (upper_remainder) insert_lock(*upper_remainder);
+  if (!is_release) insert_lock(merged);
+  select_representation();
+}
+
+void LockTable::select_representation() {
+  if (array_.size() > kMaximumArraySize) {
+    index_ = std::make_unique<LockIndex>();
+    for (const HeldLock& held : array_) index_->insert_lock(held);
+    array_ = std::vector<HeldLock>();
+  } else if (index_ && index_->get_lock_count() < kMinimumIndexSize) {
+    array_ = index_->list_locks();
+    index_.reset();
+  }
+}
+
+bool LockTable::has_locks(OwnerId owner) const {
+  if (index_) return index_->find_first_lock(owner, LockRange{}).has_value();
+  return std::any_of(array_.begin(), array_.end(),
+                     [owner](const HeldLock& held) { return held.owner == owner; });
+}
+
+size_t LockTable::get_lock_count() const {
+  return index_ ? index_->get_lock_count() : array_.size();
+}
+
+std::vector<HeldLock> LockTable::list_locks() const {
+  return index_ ? index_->list_locks() : array_;
+}
+
+std::vector<HeldLock> LockTable::list_locks(OwnerId owner, LockRange range) const {
+  std::vector<HeldLock> locks;
+  if (index_) {
+    while (const auto held = index_->find_first_lock(owner, range)) {
+      locks.push_back(*held);
+      if (held->range.last >= range.last) break;
+      range.first = held->range.last + 1;
+    }
+    return locks;
+  }
+  std::copy_if(array_.begin(), array_.end(), std::back_inserter(locks), [&](const HeldLock& held) {
+    return held.owner == owner && held.range.overlaps(range);
+  });
+  std::sort(locks.begin(), locks.end(), [](const HeldLock& left, const HeldLock& right) {
+    return left.range.first < right.range.first;
+  });
+  return locks;
+}
+
+}  // namespace rangefs

@@ -1,0 +1,5 @@
+rangefs_add_test(locks rangefs_locks)
+
+find_package(benchmark REQUIRED)
+add_executable(lock_table_benchmark benchmark/lock_table_benchmark.cpp)
+target_link_libraries(lock_table_benchmark PRIVATE rangefs_locks benchmark::benchmark)
