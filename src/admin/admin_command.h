@@ -1,0 +1,27 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "admin/admin_client.h"
+
+namespace CLI {
+class App;
+}
+
+namespace rangefs {
+
+/// Adds `rangefs admin` with the built-in subcommands. A failed command prints its error and
+/// throws CLI::RuntimeError.
+void add_admin_command(CLI::App& app);
+
+/// Adds `rangefs admin NAME`, which sends the command NAME (see AdminService::add_command) to each
+/// selected server and prints the results as tables or JSON. `app` is the top-level application,
+/// on which `add_admin_command` was called. The caller adds options to the returned subcommand;
+/// `build_arguments` runs after they are parsed.
+CLI::App* add_admin_subcommand(CLI::App& app, const std::string& name,
+                               const std::string& description,
+                               std::function<AdminJson()> build_arguments = {});
+
+}  // namespace rangefs

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <tl/expected.hpp>
+
+namespace rangefs {
+
+/// Keeps keys in insertion order, which is the order of rows and columns in tables.
+using AdminJson = nlohmann::ordered_json;
+
+/// A JSON object, or an error message. `rangefs admin` prints its scalar members as "name: value"
+/// lines and its arrays of objects as tables. Names that end in "_seconds" or "_bytes" get units.
+using AdminResult = tl::expected<AdminJson, std::string>;
+
+struct AdminRequest {
+  /// An object. A handler may let the exception for a missing or mistyped member propagate.
+  AdminJson arguments;
+  /// Shows a line of progress to the caller. Returns false if the caller has disconnected or the
+  /// service is stopping; a long handler should then return.
+  std::function<bool(const std::string&)> report_progress;
+};
+
+/// Runs on an administration thread, concurrently with other handlers, and may block.
+using AdminHandler = std::function<AdminResult(const AdminRequest&)>;
+
+enum class AdminAccess : uint8_t {
+  kReadOnly,    ///< Also served on the monitoring listener.
+  kPrivileged,  ///< Served only on the local socket, and recorded in the audit log.
+};
+
+}  // namespace rangefs

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <tl/expected.hpp>
+#include <utility>
+#include <vector>
+
+#include "admin/admin_request.h"
+#include "state/nfs_server.h"
+
+namespace rangefs {
+
+struct AdminOptions {
+  /// Receives admin.sock (mode 0600) and audit.log. The caller must hold this directory
+  /// exclusively, because an existing admin.sock is replaced.
+  std::filesystem::path data_directory;
+  /// The read-only HTTP listener: /metrics, /health and the live page. Empty disables it.
+  std::string monitor_host;
+  uint16_t monitor_port = 0;  ///< 0 selects a free port.
+};
+
+/// One Prometheus sample. Samples with the same name must have different labels.
+struct MetricSample {
+  std::string name;  ///< Without the prefix "rangefs_". A name ending in "_total" is a counter.
+  std::string help;
+  double value = 0;
+  std::vector<std::pair<std::string, std::string>> labels;
+};
+
+/// Administration socket, monitoring listener and audit log of one server process. It owns its
+/// threads, and outlives the NfsServer instances of the process. Thread-safe.
+///
+/// Registered functions run on its threads until `stop` returns.
+class AdminService {
+ public:
+  /// Fails with a message if a socket cannot be bound or the audit log cannot be opened.
+  static tl::expected<std::unique_ptr<AdminService>, std::string> start(
+      const AdminOptions& options);
+  ~AdminService();
+
+  /// Closes the sockets, waits for running handlers and flushes the audit log. Idempotent.
+  void stop();
+
+  /// For NfsServerOptions::observer. Valid until destruction.
+  [[nodiscard]] ServerObserver& get_observer();
+  /// 0 if the monitoring listener is disabled.
+  [[nodiscard]] uint16_t get_monitor_port() const;
+
+  /// `server` and `store` must stay valid until `detach_server` returns. While none is attached
+  /// (on a standby), commands about protocol state fail and /health/primary answers 503.
+  void attach_server(NfsServer& server, Store& store);
+  /// Waits for the built-in commands that are using the server, which never block on I/O. May be
+  /// called from a registered handler.
+  void detach_server();
+
+  /// Adds or replaces a command. `add_admin_subcommand` declares its command line.
+  void add_command(const std::string& name, AdminAccess access, AdminHandler handler);
+  /// `collect` runs for each scrape.
+  void add_metrics(std::function<std::vector<MetricSample>()> collect);
+  /// `check` returns a description of a problem, which makes /health answer 503, or nothing.
+  void add_health_check(std::function<std::optional<std::string>()> check);
+
+ private:
+  class Implementation;
+  explicit AdminService(std::unique_ptr<Implementation> implementation);
+
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace rangefs
