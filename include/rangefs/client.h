@@ -1,0 +1,150 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "rangefs/error.h"
+#include "rangefs/types.h"
+
+namespace rangefs::client {
+
+class Driver;
+class OpenFile;
+
+/// An open file. Copies share one open; destroying the last copy closes it in the background.
+/// Thread-safe. It may outlive its Client, after which its calls fail with kShutDown.
+///
+/// Calls wait while the server is unreachable, unless they have a timeout. Once the server has
+/// revoked the file's state, every call fails with kLockLost: no lock is ever reacquired silently.
+class File {
+ public:
+  /// A closed file: every call fails with kBadFile.
+  File() = default;
+  explicit File(std::shared_ptr<OpenFile> open_file) : open_file_(std::move(open_file)) {}
+
+  /// Acquires a byte-range lock. Under a delegation this makes no system call. Waiters are served
+  /// in arrival order. A failure changes no lock. An exclusive lock needs write access, and a
+  /// shared lock read access.
+  [[nodiscard]] Result<Grantor> lock(const LockRequest& request) const;
+  /// Releases whatever `owner` holds in `range`.
+  Result<void> unlock(Range range, LockOwner owner = {}) const;
+  /// Releases all locks of `owner` on this file, and its state at the server. Sends nothing if the
+  /// owner has none.
+  Result<void> unlock_all(LockOwner owner = {}) const;
+  /// Returns a lock that would make `request` wait, if there is one. Ignores `request.timeout`.
+  [[nodiscard]] Result<std::optional<ConflictingLock>> test_lock(const LockRequest& request) const;
+
+  /// Returns the number of bytes read, which is less than `buffer.size()` only at end of file.
+  [[nodiscard]] Result<size_t> read(uint64_t offset, std::span<std::byte> buffer) const;
+  /// Writes all of `data` through to the server. After a failure, any part may have been written.
+  [[nodiscard]] Result<void> write(uint64_t offset, std::span<const std::byte> data,
+                                   Stability stability = Stability::kStable) const;
+  /// Makes all completed writes of this client to the file stable.
+  [[nodiscard]] Result<void> commit() const;
+  [[nodiscard]] Result<Attributes> get_attributes() const;
+  /// As ftruncate: relies on the open's write access, not on the file's mode.
+  [[nodiscard]] Result<Attributes> set_size(uint64_t size) const;
+  /// Commits, releases the locks of the File's private owner and cancels its waits. Closing the
+  /// client's last File on a file releases the locks of all owners. The File is closed even if
+  /// this fails.
+  Result<void> close() const;
+
+  /// Asynchronous forms. Buffers must stay valid until the callback runs.
+  RequestId lock_async(const LockRequest& request, Callback<Grantor> callback) const;
+  void unlock_async(Range range, LockOwner owner, Callback<void> callback) const;
+  void unlock_all_async(LockOwner owner, Callback<void> callback) const;
+  void read_async(uint64_t offset, std::span<std::byte> buffer, Callback<size_t> callback) const;
+  void write_async(uint64_t offset, std::span<const std::byte> data, Stability stability,
+                   Callback<void> callback) const;
+  void commit_async(Callback<void> callback) const;
+  void close_async(Callback<void> callback) const;
+
+  /// The handle, and the attributes at the time of the open. Precondition: not default-constructed.
+  [[nodiscard]] const Node& get_node() const;
+  /// True while locks on this file are granted locally.
+  [[nodiscard]] bool is_delegated() const;
+  /// True once the server has revoked this file's state.
+  [[nodiscard]] bool is_lost() const;
+  /// The CLOCK_BOOTTIME value until which this file's locks are certain to be held, unless an
+  /// administrator revokes them. It advances with each renewal and stops when the file is lost.
+  [[nodiscard]] std::chrono::nanoseconds get_lease_deadline() const;
+
+ private:
+  std::shared_ptr<OpenFile> open_file_;
+};
+
+/// One NFSv4.1 client, with one thread that renews the lease, serves recalls and reconnects.
+/// Thread-safe. A child process must not use a Client that it inherited through fork.
+///
+/// Paths are relative to the server's root, with or without a leading "/". They must not contain
+/// "..", and symbolic links in them are not followed. Referrals to other servers are followed.
+class Client {
+ public:
+  [[nodiscard]] static Result<std::unique_ptr<Client>> connect(ClientOptions options);
+  /// Calls `shut_down`.
+  ~Client();
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+
+  /// Fails pending calls with kShutDown, closes all files and ends the client's state at the
+  /// server. Gives up on a server that is silent for 2 s. Not callable from a callback.
+  void shut_down();
+
+  [[nodiscard]] Result<File> open(std::string_view path, const OpenOptions& options = {});
+  [[nodiscard]] Result<File> open_at(const Handle& directory, std::string_view name,
+                                     const OpenOptions& options = {});
+  /// `options.creation` must be kOpenExisting.
+  [[nodiscard]] Result<File> open_handle(const Handle& file, const OpenOptions& options = {});
+
+  RequestId open_async(std::string_view path, const OpenOptions& options, Callback<File> callback);
+  RequestId open_at_async(const Handle& directory, std::string_view name,
+                          const OpenOptions& options, Callback<File> callback);
+  RequestId open_handle_async(const Handle& file, const OpenOptions& options,
+                              Callback<File> callback);
+
+  /// Completes a pending lock or open with kCancelled, without waiting for the server. Does
+  /// nothing if the request has completed; its callback then reports the real result.
+  void cancel(RequestId request);
+
+  [[nodiscard]] Result<Node> resolve_path(std::string_view path, const Caller& caller = {});
+  /// `name` may be "..", except in the root of a volume.
+  [[nodiscard]] Result<Node> lookup(const Handle& directory, std::string_view name,
+                                    const Caller& caller = {});
+  [[nodiscard]] Result<Attributes> get_attributes(const Handle& handle, const Caller& caller = {});
+  [[nodiscard]] Result<Attributes> set_attributes(const Handle& handle,
+                                                  const AttributeChanges& changes,
+                                                  const Caller& caller = {});
+  /// `mask` combines R_OK, W_OK and X_OK. Fails with EACCES unless all are permitted.
+  [[nodiscard]] Result<void> check_access(const Handle& handle, int mask,
+                                          const Caller& caller = {});
+  /// Returns the entries after `cookie` (0: from the start) that fit a reply of `max_bytes`.
+  [[nodiscard]] Result<DirectoryPage> read_directory(const Handle& directory, uint64_t cookie,
+                                                     uint32_t max_bytes = 65536,
+                                                     const Caller& caller = {});
+  [[nodiscard]] Result<Node> create_node(const Handle& directory, std::string_view name,
+                                         const NodeSpecification& specification,
+                                         const Caller& caller = {});
+  [[nodiscard]] Result<std::string> read_link(const Handle& link, const Caller& caller = {});
+  /// Adds a hard link. Fails with EXDEV across volumes.
+  [[nodiscard]] Result<Node> create_link(const Handle& file, const Handle& directory,
+                                         std::string_view name, const Caller& caller = {});
+  /// Removes a file or an empty directory.
+  [[nodiscard]] Result<void> remove(const Handle& directory, std::string_view name,
+                                    const Caller& caller = {});
+  /// Fails with EXDEV across volumes.
+  [[nodiscard]] Result<void> rename(const Handle& source_directory, std::string_view source_name,
+                                    const Handle& target_directory, std::string_view target_name,
+                                    const Caller& caller = {});
+  [[nodiscard]] Result<FileSystemUsage> get_usage(const Handle& handle, const Caller& caller = {});
+
+  [[nodiscard]] Statistics get_statistics() const;
+
+ private:
+  explicit Client(std::shared_ptr<Driver> driver) : driver_(std::move(driver)) {}
+
+  std::shared_ptr<Driver> driver_;
+};
+
+}  // namespace rangefs::client

@@ -1,0 +1,244 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <ctime>
+#include <functional>
+#include <limits>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace rangefs::client {
+
+using Timeout = std::chrono::nanoseconds;
+inline constexpr Timeout kNoWait = Timeout::zero();
+inline constexpr Timeout kWaitForever = Timeout::max();
+
+/// A range length that extends past any end of file.
+inline constexpr uint64_t kToEndOfFile = std::numeric_limits<uint64_t>::max();
+
+/// `length` must be positive, and `offset + length` must not overflow unless it is kToEndOfFile.
+struct Range {
+  uint64_t offset = 0;
+  uint64_t length = kToEndOfFile;
+  bool operator==(const Range&) const = default;
+};
+
+enum class LockType : uint8_t { kShared, kExclusive };
+
+/// Locks of different owners conflict, also within one client. Locks of one owner replace each
+/// other, as in POSIX.
+struct LockOwner {
+  /// 0 is the private owner of the File on which the call is made; closing that File releases its
+  /// locks. Any other value names one owner across all Files of the client.
+  uint64_t id = 0;
+  /// Shown to administrators and in conflicts; not part of the identity. 0 means this process.
+  uint32_t process_id = 0;
+};
+
+struct LockRequest {
+  Range range;
+  LockType type = LockType::kExclusive;
+  LockOwner owner;
+  /// kNoWait fails with kWouldBlock on conflict; it still waits for a delegation recall, so the
+  /// answer is exact. A positive timeout bounds the whole call and fails with kTimedOut.
+  Timeout timeout = kWaitForever;
+};
+
+/// Who arbitrated a granted lock.
+enum class Grantor : uint8_t { kLocal, kServer };
+
+/// A lock that conflicts with a tested one.
+struct ConflictingLock {
+  Range range;
+  LockType type = LockType::kExclusive;
+  bool is_same_client = false;
+  uint32_t process_id = 0;  ///< On the holder's host; 0 if unknown.
+  std::string owner;        ///< The holder's lock owner as the server knows it; any bytes.
+};
+
+/// Identifies an asynchronous lock or open for `Client::cancel`. 0 identifies nothing.
+enum class RequestId : uint64_t {};
+
+/// AUTH_SYS identity. Only the first 16 supplementary groups are sent.
+struct Credentials {
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  std::vector<uint32_t> groups;
+  bool operator==(const Credentials&) const = default;
+};
+
+/// The identity for one call; empty means `ClientOptions::credentials`.
+using Caller = std::optional<Credentials>;
+
+/// Identifies a file, across renames and server restarts, within the Client that returned it.
+struct Handle {
+  std::string bytes;         ///< The NFS filehandle.
+  uint32_t group_index = 0;  ///< Which replica group serves it; 0 is the one first connected to.
+  bool operator==(const Handle&) const = default;
+};
+
+enum class FileType : uint8_t {
+  kRegular = 1,
+  kDirectory,
+  kBlockDevice,
+  kCharacterDevice,
+  kSymlink,
+  kSocket,
+  kFifo
+};
+
+struct Attributes {
+  FileType type = FileType::kRegular;
+  uint32_t mode = 0;  ///< Permission bits only (07777).
+  uint32_t link_count = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  uint32_t device_major = 0;
+  uint32_t device_minor = 0;
+  uint64_t size = 0;
+  uint64_t space_used = 0;
+  uint64_t volume_id = 0;  ///< Derived from the NFS fsid.
+  uint64_t file_id = 0;    ///< Unique within the volume.
+  uint64_t change = 0;     ///< Differs after every modification.
+  timespec access_time{};
+  timespec modify_time{};
+  timespec change_time{};
+};
+
+/// Empty members stay unchanged. A time with `tv_nsec == UTIME_NOW` is the server's time.
+struct AttributeChanges {
+  std::optional<uint64_t> size;
+  std::optional<uint32_t> mode;
+  std::optional<uint32_t> uid;
+  std::optional<uint32_t> gid;
+  std::optional<timespec> access_time;
+  std::optional<timespec> modify_time;
+};
+
+struct Node {
+  Handle handle;
+  Attributes attributes;
+};
+
+/// A new directory, symbolic link, FIFO, socket or device. `open` creates regular files.
+struct NodeSpecification {
+  FileType type = FileType::kDirectory;
+  uint32_t mode = 0755;
+  std::string link_target;
+  uint32_t device_major = 0;
+  uint32_t device_minor = 0;
+};
+
+struct DirectoryEntry {
+  std::string name;
+  uint64_t cookie = 0;  ///< Resumes the listing after this entry; always above 2.
+  Node node;
+};
+
+struct DirectoryPage {
+  std::vector<DirectoryEntry> entries;  ///< Without "." and "..".
+  bool is_last = false;
+};
+
+struct FileSystemUsage {
+  uint64_t total_bytes = 0;
+  uint64_t free_bytes = 0;
+  uint64_t available_bytes = 0;
+  uint64_t total_files = 0;
+  uint64_t free_files = 0;
+  uint64_t available_files = 0;
+  uint32_t max_name_length = 0;
+};
+
+enum class Access : uint8_t { kRead = 1, kWrite = 2, kReadWrite = 3 };
+
+enum class Creation : uint8_t {
+  kOpenExisting,
+  kCreateIfMissing,  ///< O_CREAT
+  kCreateNew,        ///< O_CREAT | O_EXCL
+};
+
+struct OpenOptions {
+  Access access = Access::kReadWrite;
+  Creation creation = Creation::kOpenExisting;
+  bool truncate = false;
+  uint32_t mode = 0644;  ///< Of a created file. No umask is applied.
+  /// False does not ask for a delegation, for a file that is known to be shared.
+  bool want_delegation = true;
+  /// Taken in the same round trip as the open. If it fails, the open fails with its error.
+  std::optional<LockRequest> first_lock;
+  /// Bounds the wait for a recall, a grace period or an unreachable server.
+  Timeout timeout = kWaitForever;
+  /// Used for the open and for every later call on the File.
+  Caller caller;
+};
+
+enum class Stability : uint8_t {
+  kStable,  ///< On the server's stable storage when the call returns.
+  /// Visible to all clients when the call returns. The library keeps a copy and sends it again
+  /// after a server crash. Stable after `commit` or `close`, and before another client can lock
+  /// the range.
+  kUnstable,
+};
+
+/// RPC-with-TLS (RFC 9289). Files are PEM.
+struct TlsOptions {
+  std::string ca_file;           ///< Verifies the server.
+  std::string certificate_file;  ///< With `key_file`, identifies this client. Optional.
+  std::string key_file;
+  std::string server_name;  ///< Expected in the server's certificate; default: the address's host.
+};
+
+enum class EventType : uint8_t {
+  kDisconnected,   ///< Calls wait while the client reconnects. Locks stay valid.
+  kRecovered,      ///< Connected again, with state reclaimed if the server restarted.
+  kLeaseExpired,   ///< The lease deadline passed: held locks may have been revoked.
+  kLeaseRestored,  ///< The lease is valid again. kLocksLost precedes it for each lost file.
+  kLocksLost,      ///< The state of `Event::file` is gone; its Files now fail with kLockLost.
+};
+
+struct Event {
+  EventType type = EventType::kDisconnected;
+  Handle file;            ///< For kLocksLost; otherwise only `group_index` is set.
+  size_t lock_count = 0;  ///< For kLocksLost: the number of locked ranges lost; may be 0.
+};
+
+struct ClientOptions {
+  /// The members of one replica group, tried in turn: "HOST:PORT", "HOST" (port 2049),
+  /// "[IPV6]:PORT", or "unix:PATH".
+  std::vector<std::string> addresses;
+  /// False takes every lock at the server.
+  bool use_delegations = true;
+  std::optional<TlsOptions> tls;
+  /// Empty means the effective identity of the process.
+  Caller credentials;
+  /// Shown to administrators beside the host name and process ID.
+  std::string name;
+  /// Bounds `Client::connect` only; afterwards the client reconnects indefinitely.
+  Timeout connect_timeout = std::chrono::seconds{10};
+  /// Called under the rules of Callback.
+  std::function<void(const Event&)> on_event;
+};
+
+/// Counters since `Client::connect`, summed over replica groups.
+struct Statistics {
+  uint64_t local_lock_count = 0;      ///< Locks granted under a delegation.
+  uint64_t server_lock_count = 0;     ///< Locks granted by the server.
+  uint64_t message_count = 0;         ///< Compounds sent, without retransmissions.
+  uint64_t lock_message_count = 0;    ///< Those of them with LOCK, LOCKU or LOCKT.
+  uint64_t retransmission_count = 0;  ///< Compounds sent again after a disconnect.
+  uint64_t delegation_count = 0;      ///< Delegations received, without reclaims.
+  uint64_t recall_count = 0;          ///< Recalls that started a handoff.
+  uint64_t recall_race_count = 0;     ///< Recalls that arrived before the reply with their grant.
+  uint64_t handoff_count = 0;         ///< Recalled delegations returned.
+  uint64_t transferred_lock_count = 0;
+  uint64_t reconnect_count = 0;
+  uint64_t recovery_count = 0;        ///< Completed reclaims after a restart or failover.
+  uint64_t reclaimed_lock_count = 0;  ///< Including those under a reclaimed delegation.
+  uint64_t lost_lock_count = 0;
+  uint64_t cached_read_count = 0;  ///< Reads served from the cache under a delegation.
+};
+
+}  // namespace rangefs::client

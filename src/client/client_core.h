@@ -1,0 +1,126 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "rangefs/error.h"
+#include "rangefs/types.h"
+
+namespace rangefs::client {
+
+struct CoreState;
+struct OpenInstance;
+
+/// One successful open. Valid for the lifetime of the core, also after it is closed.
+using OpenReference = std::shared_ptr<OpenInstance>;
+
+/// The effects of a ClientCore. No method may call back into the core.
+class CoreEffects {
+ public:
+  virtual ~CoreEffects() = default;
+  /// Sends one RPC record, which starts with its 4-byte record mark, on the current connection.
+  virtual void send_record(std::span<const std::byte> record) = 0;
+  /// Closes the current connection because the server is silent or sent an invalid record. The
+  /// core is then disconnected, as after `handle_disconnect`.
+  virtual void drop_connection() = 0;
+  virtual void report_event(const Event& event) = 0;
+};
+
+/// Safeguards that the simulator removes, one at a time, to show that its checks detect the
+/// result. The public API cannot change them.
+struct CoreSafeguards {
+  bool enforce_lease_deadline = true;
+  bool honor_referring_calls = true;
+  bool transfer_locks = true;
+  bool resend_unstable_writes = true;
+};
+
+struct CoreOptions {
+  std::string client_owner;  ///< Unique among the server's clients.
+  uint64_t verifier = 0;     ///< Differs between instances with the same `client_owner`.
+  std::string machine_name;
+  uint32_t process_id = 0;
+  Credentials credentials;
+  uint32_t group_index = 0;  ///< Copied into every Handle.
+  bool use_delegations = true;
+  /// If positive, the core probes the server after half this much silence, and drops the
+  /// connection after all of it, so that the caller can try another address.
+  Duration failover_timeout{};
+  CoreSafeguards safeguards;
+};
+
+/// The node reached by looking up `components` from `base`. Empty `base.bytes` is the root.
+struct Location {
+  Handle base;
+  std::vector<std::string> components;
+};
+
+/// The client's whole protocol state for one replica group: session, lease, opens, locks,
+/// delegations and recovery. It performs no I/O, reads no clock, starts no thread and is
+/// deterministic. Not thread-safe.
+///
+/// The caller connects whenever there is no connection, reports what happens to it, and calls
+/// `handle_timer` at `get_next_deadline()`, which any call may change. Each callback runs exactly
+/// once, inside some call of the core (possibly the initiating one), and must not call the core.
+/// Destroying the core runs no callback. Operations may start at any time; they wait for the
+/// session. Their semantics are those of rangefs/client.h.
+class ClientCore {
+ public:
+  /// `effects` must outlive the core.
+  ClientCore(CoreOptions options, CoreEffects& effects);
+  ~ClientCore();
+
+  void handle_connect(TimePoint now);
+  void handle_disconnect(TimePoint now);
+  /// `record` is one complete RPC message, without record marks.
+  void handle_record(std::span<const std::byte> record, TimePoint now);
+  void handle_timer(TimePoint now);
+  /// TimePoint::max() if no timer is pending.
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+  /// `id` is for `cancel`: unique among pending requests, or 0.
+  void open(RequestId id, Location location, const OpenOptions& options, TimePoint now,
+            Callback<OpenReference> callback);
+  void lock(RequestId id, const OpenReference& file, const LockRequest& request, TimePoint now,
+            Callback<Grantor> callback);
+  void cancel(RequestId id, TimePoint now);
+  void unlock(const OpenReference& file, Range range, LockOwner owner, TimePoint now,
+              Callback<void> callback);
+  void unlock_all(const OpenReference& file, LockOwner owner, TimePoint now,
+                  Callback<void> callback);
+  void test_lock(const OpenReference& file, const LockRequest& request, TimePoint now,
+                 Callback<std::optional<ConflictingLock>> callback);
+  /// Buffers must stay valid until the callback runs.
+  void read(const OpenReference& file, uint64_t offset, std::span<std::byte> buffer, TimePoint now,
+            Callback<size_t> callback);
+  void write(const OpenReference& file, uint64_t offset, std::span<const std::byte> data,
+             Stability stability, TimePoint now, Callback<void> callback);
+  void commit(const OpenReference& file, TimePoint now, Callback<void> callback);
+  void close(const OpenReference& file, TimePoint now, Callback<void> callback);
+
+  /// Closes all files, then destroys the session and the client ID.
+  void shut_down(TimePoint now, Callback<void> callback);
+  /// Fails every pending and later operation with `error`, and sends nothing more.
+  void abort(const Error& error);
+
+  /// True once a session exists and reclaim is complete.
+  [[nodiscard]] bool is_ready() const;
+  [[nodiscard]] Statistics get_statistics() const;
+  /// For the namespace operations of client/namespace_requests.h.
+  [[nodiscard]] CoreState& get_state() { return *state_; }
+
+  /// These four are thread-safe.
+  [[nodiscard]] static const Node& get_node(const OpenInstance& file);
+  [[nodiscard]] static bool is_delegated(const OpenInstance& file);
+  [[nodiscard]] static bool is_lost(const OpenInstance& file);
+  [[nodiscard]] static TimePoint get_lease_deadline(const OpenInstance& file);
+
+ private:
+  std::unique_ptr<CoreState> state_;
+};
+
+}  // namespace rangefs::client
