@@ -1,0 +1,137 @@
+#include "net/socket.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <climits>
+
+namespace rangefs {
+namespace {
+
+void enable_option(int socket, int level, int option) {
+  const int value = 1;
+  setsockopt(socket, level, option, &value, sizeof(value));
+}
+
+NetResult<UniqueFd> create_socket(const SocketAddress& address) {
+  const int family = address.storage.ss_family;
+  UniqueFd socket(::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket) return make_system_error(errno, "socket");
+  // Accepted sockets inherit the option from their listener.
+  if (family != AF_UNIX) enable_option(socket.get(), IPPROTO_TCP, TCP_NODELAY);
+  return socket;
+}
+
+void remove_stale_socket_file(const std::string& path, const SocketAddress& address) {
+  struct stat status {};
+  if (lstat(path.c_str(), &status) != 0 || !S_ISSOCK(status.st_mode)) return;
+  const auto probe = start_connect(address);
+  if (!probe && probe.error().error_number == ECONNREFUSED) unlink(path.c_str());
+}
+
+NetResult<UniqueFd> connect_to_address(const SocketAddress& address, TimePoint deadline) {
+  auto socket = start_connect(address);
+  if (!socket) return socket;
+  return wait_for_events(socket->get(), POLLOUT, deadline)
+      .and_then([&] { return finish_connect(socket->get()); })
+      .map([&] { return std::move(*socket); });
+}
+
+}  // namespace
+
+NetResult<UniqueFd> listen_on(const Endpoint& endpoint) {
+  const auto addresses = resolve_endpoint(endpoint);
+  if (!addresses) return tl::make_unexpected(addresses.error());
+  const SocketAddress& address = addresses->front();
+  auto socket = create_socket(address);
+  if (!socket) return socket;
+  if (endpoint.is_unix()) remove_stale_socket_file(endpoint.unix_path, address);
+  enable_option(socket->get(), SOL_SOCKET, SO_REUSEADDR);
+  // The kernel caps the backlog at net.core.somaxconn.
+  if (bind(socket->get(), address.get(), address.length) != 0 ||
+      listen(socket->get(), INT_MAX) != 0) {
+    const int error_number = errno;
+    return make_system_error(error_number, "cannot listen on " + format_endpoint(endpoint));
+  }
+  return socket;
+}
+
+NetResult<AcceptedSocket> accept_connection(int listener) {
+  AcceptedSocket accepted;
+  accepted.socket.reset(accept4(listener, accepted.peer_address.get(),
+                                &accepted.peer_address.length, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!accepted.socket) return make_system_error(errno, "accept");
+  return accepted;
+}
+
+NetResult<UniqueFd> connect_to(const Endpoint& endpoint, Duration timeout) {
+  const TimePoint deadline = BootClock::now() + timeout;
+  const auto addresses = resolve_endpoint(endpoint);
+  if (!addresses) return tl::make_unexpected(addresses.error());
+  int error_number = 0;
+  for (const SocketAddress& address : *addresses) {
+    auto socket = connect_to_address(address, deadline);
+    if (socket) return socket;
+    error_number = socket.error().error_number;
+  }
+  return make_system_error(error_number, "cannot connect to " + format_endpoint(endpoint));
+}
+
+NetResult<UniqueFd> start_connect(const SocketAddress& address) {
+  auto socket = create_socket(address);
+  if (socket && connect(socket->get(), address.get(), address.length) != 0 &&
+      errno != EINPROGRESS) {
+    return make_system_error(errno, "connect");
+  }
+  return socket;
+}
+
+NetResult<void> finish_connect(int socket) {
+  int error_number = 0;
+  socklen_t length = sizeof(error_number);
+  if (getsockopt(socket, SOL_SOCKET, SO_ERROR, &error_number, &length) != 0) error_number = errno;
+  if (error_number != 0) return make_system_error(error_number, "connect");
+  // TCP simultaneous open connects a socket to itself if its ephemeral port equals the port of a
+  // stopped local server. That socket would then prevent the server from restarting.
+  SocketAddress peer;
+  if (getpeername(socket, peer.get(), &peer.length) == 0 && peer.storage.ss_family != AF_UNIX &&
+      convert_to_endpoint(peer) == get_local_endpoint(socket)) {
+    const linger abort_on_close{.l_onoff = 1, .l_linger = 0};
+    setsockopt(socket, SOL_SOCKET, SO_LINGER, &abort_on_close, sizeof(abort_on_close));
+    return make_system_error(ECONNREFUSED, "connect");
+  }
+  return {};
+}
+
+Endpoint get_local_endpoint(int socket) {
+  SocketAddress address;
+  getsockname(socket, address.get(), &address.length);
+  return convert_to_endpoint(address);
+}
+
+NetResult<void> wait_for_events(int descriptor, short events, TimePoint deadline) {
+  pollfd entry{.fd = descriptor, .events = events};
+  while (true) {
+    const auto remaining =
+        std::chrono::ceil<std::chrono::milliseconds>(deadline - BootClock::now());
+    const int ready_count = poll(&entry, 1, std::clamp<int64_t>(remaining.count(), 0, INT_MAX));
+    if (ready_count > 0) return {};
+    if (ready_count == 0) return make_system_error(ETIMEDOUT, "poll");
+    if (errno != EINTR) return make_system_error(errno, "poll");
+  }
+}
+
+size_t raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
+}
+
+}  // namespace rangefs

@@ -1,0 +1,39 @@
+#pragma once
+
+// Stream sockets. Every descriptor returned here is non-blocking and close-on-exec, and TCP
+// sockets have TCP_NODELAY.
+
+#include "base/time.h"
+#include "base/unique_fd.h"
+#include "net/address.h"
+
+namespace rangefs {
+
+/// Port 0 selects a free port. Replaces a Unix socket file on which no process listens.
+NetResult<UniqueFd> listen_on(const Endpoint& endpoint);
+
+struct AcceptedSocket {
+  UniqueFd socket;
+  SocketAddress peer_address;
+};
+
+/// Fails with EAGAIN if no connection is pending.
+NetResult<AcceptedSocket> accept_connection(int listener);
+
+/// Tries each address of `endpoint` in turn. Blocks for at most `timeout`, apart from DNS.
+NetResult<UniqueFd> connect_to(const Endpoint& endpoint, Duration timeout);
+
+/// Does not block. When the socket becomes writable, call `finish_connect`.
+NetResult<UniqueFd> start_connect(const SocketAddress& address);
+NetResult<void> finish_connect(int socket);
+
+/// The numeric address to which `socket` is bound.
+Endpoint get_local_endpoint(int socket);
+
+/// Blocks until poll(2) reports one of `events` or an error. Fails with ETIMEDOUT at `deadline`.
+NetResult<void> wait_for_events(int descriptor, short events, TimePoint deadline);
+
+/// Raises the soft RLIMIT_NOFILE to the hard limit, and returns it.
+size_t raise_descriptor_limit();
+
+}  // namespace rangefs

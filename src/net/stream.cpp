@@ -1,0 +1,183 @@
+#include "net/stream.h"
+
+#include <arpa/inet.h>
+#include <poll.h>
+
+#include <array>
+#include <mutex>
+
+#include "net/socket.h"
+
+namespace rangefs {
+
+struct Stream::TlsState {
+  TlsState(const TlsContext& context, const std::string& server_name)
+      : session(context, server_name) {}
+
+  std::mutex mutex;
+  TlsSession session;
+  std::string plaintext_input;
+  std::string ciphertext_output;
+};
+
+namespace {
+
+constexpr size_t kTlsChunkSize = 64 * 1024;
+
+NetResult<size_t> receive_bytes(int socket, std::span<char> output) {
+  const ssize_t byte_count = recv(socket, output.data(), output.size(), MSG_DONTWAIT);
+  if (byte_count > 0) return byte_count;
+  if (byte_count == 0) return make_net_error(ECONNRESET, "connection closed by the peer");
+  if (errno == EAGAIN || errno == EINTR) return 0;
+  return make_system_error(errno, "recv");
+}
+
+NetResult<size_t> send_bytes(int socket, std::string_view data) {
+  const ssize_t byte_count = send(socket, data.data(), data.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (byte_count >= 0) return byte_count;
+  if (errno == EAGAIN || errno == EINTR) return 0;
+  return make_system_error(errno, "send");
+}
+
+std::string encode_words(std::initializer_list<uint32_t> words) {
+  std::string bytes;
+  for (const uint32_t word : words) {
+    const uint32_t big_endian = htonl(word);
+    bytes.append(reinterpret_cast<const char*>(&big_endian), sizeof(big_endian));
+  }
+  return bytes;
+}
+
+}  // namespace
+
+Stream::Stream(UniqueFd socket) : socket_(std::move(socket)) {}
+Stream::Stream(Stream&&) noexcept = default;
+Stream& Stream::operator=(Stream&&) noexcept = default;
+Stream::~Stream() = default;
+
+NetResult<void> Stream::start_tls(const TlsContext& context, const std::string& server_name,
+                                  TimePoint deadline) {
+  tls_ = std::make_unique<TlsState>(context, server_name);
+  auto result = tls_->session.decrypt({}, tls_->plaintext_input, tls_->ciphertext_output);
+  while (result) {
+    result = write_all({}, deadline);
+    if (!result || tls_->session.is_established()) break;
+    result = wait_for_events(socket_.get(), POLLIN, deadline).and_then([this] {
+      return receive_ciphertext().map([](size_t) {});
+    });
+  }
+  return result;
+}
+
+NetResult<void> Stream::start_rpc_tls(const TlsContext& context, const std::string& server_name,
+                                      TimePoint deadline) {
+  constexpr uint32_t kLastFragment = 0x80000000;
+  constexpr uint32_t kXid = 1;
+  constexpr uint32_t kAuthTls = 7;
+  // A NULL call to NFS version 4, and an accepted reply whose verifier is "STARTTLS".
+  const std::string probe =
+      encode_words({kLastFragment | 40, kXid, 0, 2, 100003, 4, 0, kAuthTls, 0, 0, 0});
+  const std::string expected_reply =
+      encode_words({kLastFragment | 32, kXid, 1, 0, 0, 8}) + "STARTTLS" + encode_words({0});
+  if (auto written = write_all(probe, deadline); !written) return written;
+  std::string reply(expected_reply.size(), '\0');
+  for (size_t size = 0; size < reply.size();) {
+    const auto byte_count = read_some(std::span(reply).subspan(size), deadline);
+    if (!byte_count) return tl::make_unexpected(byte_count.error());
+    size += *byte_count;
+    if (reply.compare(0, size, expected_reply, 0, size) != 0) {
+      return make_net_error(EPROTO, "the server does not offer RPC-with-TLS");
+    }
+  }
+  return start_tls(context, server_name, deadline);
+}
+
+std::string Stream::get_peer_subject() const {
+  if (!tls_) return {};
+  const std::lock_guard lock(tls_->mutex);
+  return tls_->session.get_peer_subject();
+}
+
+NetResult<size_t> Stream::receive_ciphertext() {
+  std::array<char, kTlsChunkSize> buffer;
+  auto byte_count = receive_bytes(socket_.get(), buffer);
+  if (!byte_count || *byte_count == 0) return byte_count;
+  const auto decrypted = tls_->session.decrypt({buffer.data(), *byte_count}, tls_->plaintext_input,
+                                               tls_->ciphertext_output);
+  if (decrypted) return byte_count;
+  static_cast<void>(flush_ciphertext());  // The alert tells the peer the cause.
+  return tl::make_unexpected(decrypted.error());
+}
+
+NetResult<void> Stream::flush_ciphertext() {
+  if (tls_->ciphertext_output.empty()) return {};
+  return send_bytes(socket_.get(), tls_->ciphertext_output).map([this](size_t byte_count) {
+    tls_->ciphertext_output.erase(0, byte_count);
+  });
+}
+
+NetResult<size_t> Stream::read_some(std::span<char> output) {
+  if (!tls_) return receive_bytes(socket_.get(), output);
+  const std::lock_guard lock(tls_->mutex);
+  while (tls_->plaintext_input.size() < output.size()) {
+    auto received = receive_ciphertext();
+    if (!received && tls_->plaintext_input.empty()) return received;
+    if (!received || *received < kTlsChunkSize) break;
+  }
+  const size_t byte_count = tls_->plaintext_input.copy(output.data(), output.size());
+  tls_->plaintext_input.erase(0, byte_count);
+  return byte_count;
+}
+
+NetResult<size_t> Stream::write_some(std::string_view data) {
+  if (!tls_) return send_bytes(socket_.get(), data);
+  const std::lock_guard lock(tls_->mutex);
+  size_t accepted_size = 0;
+  auto result = flush_ciphertext();
+  while (result && tls_->ciphertext_output.empty() && accepted_size < data.size()) {
+    const std::string_view chunk = data.substr(accepted_size, kTlsChunkSize);
+    accepted_size += chunk.size();
+    result = tls_->session.encrypt(chunk, tls_->ciphertext_output).and_then([this] {
+      return flush_ciphertext();
+    });
+  }
+  return result.map([&] { return accepted_size; });
+}
+
+bool Stream::has_buffered_output() const {
+  if (!tls_) return false;
+  const std::lock_guard lock(tls_->mutex);
+  return !tls_->ciphertext_output.empty();
+}
+
+NetResult<size_t> Stream::read_some(std::span<char> output, TimePoint deadline) {
+  while (true) {
+    auto byte_count = read_some(output);
+    if (!byte_count || *byte_count > 0) return byte_count;
+    const auto ready = wait_for_events(socket_.get(), POLLIN, deadline);
+    if (!ready) return tl::make_unexpected(ready.error());
+  }
+}
+
+NetResult<void> Stream::read_exactly(std::span<char> output, TimePoint deadline) {
+  while (!output.empty()) {
+    const auto byte_count = read_some(output, deadline);
+    if (!byte_count) return tl::make_unexpected(byte_count.error());
+    output = output.subspan(*byte_count);
+  }
+  return {};
+}
+
+NetResult<void> Stream::write_all(std::string_view data, TimePoint deadline) {
+  while (true) {
+    const auto byte_count = write_some(data);
+    if (!byte_count) return tl::make_unexpected(byte_count.error());
+    data.remove_prefix(*byte_count);
+    if (data.empty() && !has_buffered_output()) return {};
+    if (auto ready = wait_for_events(socket_.get(), POLLOUT, deadline); !ready) return ready;
+  }
+}
+
+void Stream::shut_down() { shutdown(socket_.get(), SHUT_RDWR); }
+
+}  // namespace rangefs

@@ -1,0 +1,178 @@
+#include "net/tls.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+
+#include <array>
+
+#include "base/check.h"
+
+namespace rangefs {
+
+struct TlsContext::State {
+  std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context{nullptr, SSL_CTX_free};
+  TlsRole role = TlsRole::kClient;
+  std::basic_string<unsigned char> alpn_list;
+};
+
+namespace {
+
+/// Describes the oldest error of this thread's OpenSSL error queue, and empties the queue.
+std::string take_openssl_error() {
+  const unsigned long code = ERR_get_error();
+  ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(code)) return std::generic_category().message(ERR_GET_REASON(code));
+  const char* reason = ERR_reason_error_string(code);
+  return reason != nullptr ? reason : "connection closed by the peer";
+}
+
+tl::unexpected<NetError> make_file_error(std::string_view description, const std::string& path) {
+  return make_net_error(EINVAL, fmt::format("cannot load TLS {} \"{}\": {}", description, path,
+                                            take_openssl_error()));
+}
+
+int select_alpn_protocol(SSL*, const unsigned char** selected, unsigned char* selected_length,
+                         const unsigned char* offered, unsigned offered_length, void* argument) {
+  const auto& supported = *static_cast<const std::basic_string<unsigned char>*>(argument);
+  return SSL_select_next_proto(const_cast<unsigned char**>(selected), selected_length,
+                               supported.data(), supported.size(), offered,
+                               offered_length) == OPENSSL_NPN_NEGOTIATED
+             ? SSL_TLSEXT_ERR_OK
+             : SSL_TLSEXT_ERR_ALERT_FATAL;
+}
+
+/// A BIO that reads from and appends to the caller's buffers, so that an idle session holds none.
+template <typename Buffers>
+const BIO_METHOD* get_buffer_method() {
+  static const BIO_METHOD* const shared_method = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "buffers");
+    BIO_meth_set_write(method, [](BIO* bio, const char* data, int size) {
+      static_cast<Buffers*>(BIO_get_data(bio))->output->append(data, size);
+      return size;
+    });
+    BIO_meth_set_read(method, [](BIO* bio, char* data, int size) {
+      std::string_view& input = static_cast<Buffers*>(BIO_get_data(bio))->input;
+      BIO_clear_retry_flags(bio);
+      if (input.empty()) {
+        BIO_set_retry_read(bio);
+        return -1;
+      }
+      const size_t byte_count = input.copy(data, size);
+      input.remove_prefix(byte_count);
+      return static_cast<int>(byte_count);
+    });
+    BIO_meth_set_ctrl(
+        method, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
+    return method;
+  }();
+  return shared_method;
+}
+
+}  // namespace
+
+NetResult<TlsContext> TlsContext::create(TlsRole role, const TlsFiles& files,
+                                         std::string_view alpn_protocol) {
+  auto state = std::make_shared<State>();
+  state->role = role;
+  state->alpn_list.push_back(alpn_protocol.size());
+  state->alpn_list.append(alpn_protocol.begin(), alpn_protocol.end());
+  state->context.reset(SSL_CTX_new(TLS_method()));
+  SSL_CTX* context = state->context.get();
+  RANGEFS_CHECK(context != nullptr);
+
+  SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  // Without resumption, every connection is checked against the current certificates.
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  // An encrypted key fails to load instead of prompting on the terminal.
+  SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });
+  if (SSL_CTX_use_certificate_chain_file(context, files.certificate_file.c_str()) != 1) {
+    return make_file_error("certificate", files.certificate_file);
+  }
+  if (SSL_CTX_use_PrivateKey_file(context, files.key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context) != 1) {
+    return make_file_error("private key", files.key_file);
+  }
+  if (SSL_CTX_load_verify_file(context, files.ca_file.c_str()) != 1) {
+    return make_file_error("certificate authority", files.ca_file);
+  }
+  if (role == TlsRole::kServer) {
+    SSL_CTX_set_alpn_select_cb(context, select_alpn_protocol, &state->alpn_list);
+  } else {
+    SSL_CTX_set_alpn_protos(context, state->alpn_list.data(), state->alpn_list.size());
+  }
+  TlsContext result;
+  result.state_ = std::move(state);
+  return result;
+}
+
+void TlsSession::SslDeleter::operator()(ssl_st* ssl) const { SSL_free(ssl); }
+
+TlsSession::TlsSession(const TlsContext& context, const std::string& server_name)
+    : context_(context),
+      buffers_(std::make_unique<Buffers>()),
+      ssl_(SSL_new(context.state_->context.get())) {
+  BIO* bio = BIO_new(get_buffer_method<Buffers>());
+  RANGEFS_CHECK(ssl_ != nullptr && bio != nullptr);
+  BIO_set_data(bio, buffers_.get());
+  BIO_set_init(bio, 1);
+  SSL_set_bio(ssl_.get(), bio, bio);
+  if (context.state_->role == TlsRole::kServer) {
+    SSL_set_accept_state(ssl_.get());
+    return;
+  }
+  SSL_set_connect_state(ssl_.get());
+  // RFC 9289 section 5.2.1 forbids wildcard names.
+  SSL_set_hostflags(ssl_.get(), X509_CHECK_FLAG_NO_WILDCARDS);
+  if (!server_name.empty()) RANGEFS_CHECK(SSL_set1_host(ssl_.get(), server_name.c_str()) == 1);
+}
+
+NetResult<void> TlsSession::decrypt(std::string_view ciphertext, std::string& plaintext_output,
+                                    std::string& ciphertext_output) {
+  *buffers_ = {ciphertext, &ciphertext_output};
+  std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
+  do {
+    const int byte_count = SSL_read(ssl_.get(), record.data(), record.size());
+    if (byte_count <= 0) {
+      // SSL_get_error would require an empty error queue before every call.
+      if (SSL_want_read(ssl_.get()) && BIO_should_retry(SSL_get_rbio(ssl_.get()))) return {};
+      return make_session_error();
+    }
+    plaintext_output.append(record.data(), byte_count);
+  } while (!buffers_->input.empty());
+  return {};
+}
+
+NetResult<void> TlsSession::encrypt(std::string_view plaintext, std::string& ciphertext_output) {
+  *buffers_ = {{}, &ciphertext_output};
+  size_t byte_count = 0;
+  if (plaintext.empty() ||
+      SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &byte_count) == 1) {
+    return {};
+  }
+  return make_session_error();
+}
+
+bool TlsSession::is_established() const { return SSL_is_init_finished(ssl_.get()) == 1; }
+
+std::string TlsSession::get_peer_subject() const {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> text(BIO_new(BIO_s_mem()), BIO_free);
+  X509_NAME_print_ex(text.get(), X509_get_subject_name(SSL_get0_peer_certificate(ssl_.get())), 0,
+                     XN_FLAG_RFC2253);
+  char* data = nullptr;
+  const size_t size = BIO_get_mem_data(text.get(), &data);
+  return {data, size};
+}
+
+tl::unexpected<NetError> TlsSession::make_session_error() const {
+  std::string message = "TLS: " + take_openssl_error();
+  if (const long result = SSL_get_verify_result(ssl_.get()); result != X509_V_OK) {
+    message += fmt::format(" ({})", X509_verify_cert_error_string(result));
+  }
+  return make_net_error(EPROTO, std::move(message));
+}
+
+}  // namespace rangefs

@@ -1,0 +1,160 @@
+#include "support/tcp_proxy.h"
+
+#include <poll.h>
+
+#include <deque>
+#include <vector>
+
+#include "net/socket.h"
+#include "net/stream.h"
+
+namespace rangefs {
+
+/// Both arrays are indexed by `Direction`.
+struct TcpProxy::Link {
+  struct Chunk {
+    TimePoint arrival_time;
+    std::string data;  ///< Empty for the end of the stream.
+  };
+  struct Queue {
+    std::deque<Chunk> chunks;
+    [[nodiscard]] bool has_ended() const { return !chunks.empty() && chunks.back().data.empty(); }
+  };
+
+  std::array<Stream, 2> sources;
+  std::array<Queue, 2> queues;
+};
+
+namespace {
+
+size_t get_index(Direction direction) { return static_cast<size_t>(direction); }
+
+}  // namespace
+
+TcpProxy::TcpProxy(const std::string& server_address)
+    : server_(parse_endpoint(server_address).value()),
+      listener_(listen_on({.host = "127.0.0.1"}).value()),
+      thread_([this](const std::stop_token& stop_token) { run_loop(stop_token); }) {}
+
+TcpProxy::~TcpProxy() = default;
+
+std::string TcpProxy::get_address() const {
+  return format_endpoint(get_local_endpoint(listener_.get()));
+}
+
+void TcpProxy::set_delay(Direction direction, Duration delay) {
+  const std::lock_guard lock(mutex_);
+  directions_[get_index(direction)].delay = delay;
+}
+
+void TcpProxy::hold_traffic(Direction direction) {
+  const std::lock_guard lock(mutex_);
+  directions_[get_index(direction)].is_held = true;
+}
+
+void TcpProxy::hold_traffic() {
+  hold_traffic(Direction::kToServer);
+  hold_traffic(Direction::kToClient);
+}
+
+void TcpProxy::release_traffic(Direction direction) {
+  const std::lock_guard lock(mutex_);
+  directions_[get_index(direction)].is_held = false;
+}
+
+void TcpProxy::release_traffic() {
+  release_traffic(Direction::kToClient);
+  release_traffic(Direction::kToServer);
+}
+
+void TcpProxy::cut_connections() {
+  const std::lock_guard lock(mutex_);
+  links_.clear();
+}
+
+void TcpProxy::set_refusing(bool is_refusing) {
+  const std::lock_guard lock(mutex_);
+  is_refusing_ = is_refusing;
+}
+
+size_t TcpProxy::get_buffered_byte_count(Direction direction) const {
+  const std::lock_guard lock(mutex_);
+  size_t byte_count = 0;
+  for (const Link& link : links_) {
+    for (const auto& chunk : link.queues[get_index(direction)].chunks) {
+      byte_count += chunk.data.size();
+    }
+  }
+  return byte_count;
+}
+
+size_t TcpProxy::get_forwarded_byte_count(Direction direction) const {
+  const std::lock_guard lock(mutex_);
+  return directions_[get_index(direction)].forwarded_byte_count;
+}
+
+size_t TcpProxy::get_accepted_connection_count() const {
+  const std::lock_guard lock(mutex_);
+  return accepted_connection_count_;
+}
+
+void TcpProxy::run_loop(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    std::vector<pollfd> entries = {{.fd = listener_.get(), .events = POLLIN}};
+    {
+      const std::lock_guard lock(mutex_);
+      accept_links();
+      links_.remove_if(
+          [this](Link& link) { return !forward_data(link, 0) || !forward_data(link, 1); });
+      for (const Link& link : links_) {
+        for (size_t index = 0; index < 2; ++index) {
+          if (link.queues[index].has_ended()) continue;
+          entries.push_back({.fd = link.sources[index].get_descriptor(), .events = POLLIN});
+        }
+      }
+    }
+    // The timeout covers delays, full sockets and changed settings.
+    poll(entries.data(), entries.size(), 1);
+  }
+}
+
+void TcpProxy::accept_links() {
+  while (auto client = accept_connection(listener_.get())) {
+    if (is_refusing_) continue;
+    auto server = connect_to(server_, std::chrono::seconds{5});
+    if (!server) continue;
+    links_.push_back({.sources = {Stream(std::move(client->socket)), Stream(std::move(*server))}});
+    ++accepted_connection_count_;
+  }
+}
+
+/// Returns false once the end of the stream is due.
+bool TcpProxy::forward_data(Link& link, size_t direction_index) {
+  Link::Queue& queue = link.queues[direction_index];
+  DirectionState& state = directions_[direction_index];
+  const TimePoint now = BootClock::now();
+  if (!queue.has_ended()) {
+    std::array<char, 65536> buffer;
+    const auto byte_count = link.sources[direction_index].read_some(buffer);
+    if (!byte_count || *byte_count > 0) {
+      queue.chunks.push_back({now, std::string(buffer.data(), byte_count.value_or(0))});
+    }
+  }
+  while (!state.is_held && !queue.chunks.empty() &&
+         queue.chunks.front().arrival_time + state.delay <= now) {
+    std::string& data = queue.chunks.front().data;
+    if (data.empty()) return false;
+    // A closed destination discards the data; the opposite direction reports the closure.
+    const size_t byte_count =
+        link.sources[1 - direction_index].write_some(data).value_or(data.size());
+    state.forwarded_byte_count += byte_count;
+    if (byte_count < data.size()) {
+      data.erase(0, byte_count);
+      break;
+    }
+    queue.chunks.pop_front();
+  }
+  return true;
+}
+
+}  // namespace rangefs
