@@ -1,0 +1,168 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "storage/disk.h"
+#include "storage/store.h"
+
+namespace rangefs {
+
+/// A position is (epoch << kEpochShift) + index, so positions increase but are not consecutive.
+inline constexpr int kEpochShift = 40;
+inline constexpr uint64_t kMaxEpoch = (uint64_t{1} << 23) - 1;
+constexpr uint64_t get_epoch(LogPosition position) { return position >> kEpochShift; }
+
+/// Identifies a log prefix. Two stores with equal cursors have equal contents.
+struct LogCursor {
+  LogPosition position = 0;
+  uint64_t history_hash = 0;  ///< Chained over every mutation up to `position`.
+  bool operator==(const LogCursor&) const = default;
+};
+
+/// Consecutive mutations: self-delimiting and checksummed. Consecutive batches can be concatenated.
+struct LogBatch {
+  LogCursor previous;  ///< The cursor before the first mutation.
+  LogCursor last;
+  std::string_view bytes;             ///< At most `kMaxBatchBytes`; empty if `previous == last`.
+  std::shared_ptr<const void> owner;  ///< Keeps `bytes` valid. Pins a buffer of up to 2 MiB.
+};
+inline constexpr size_t kMaxBatchBytes = size_t{2} << 20;
+
+enum class StoreRole : uint8_t {
+  kStandalone,  ///< Starts a new epoch and accepts mutations. Durable means on the local disk.
+  kStandby,     ///< Accepts `append_batch` until `promote`. Mutations fail with kIo.
+};
+
+struct StoreOptions {
+  StoreRole role = StoreRole::kStandalone;
+  /// If false, the store starts no thread and the caller drives it with `run_task`. Destroying
+  /// such a store writes nothing, like a crash.
+  bool has_threads = true;
+  /// The size of the circular log of a new store: a multiple of 4096, at least 64 KiB. A write is
+  /// limited to a sixteenth of it, and to 1 MiB. A checkpoint starts when a quarter is in use.
+  uint64_t log_bytes = uint64_t{256} << 20;
+  /// Writes get kWouldBlock while this many logged bytes have not reached the data files.
+  uint64_t write_buffer_bytes = uint64_t{32} << 20;
+  /// For reproducible tests. The defaults are the system's random source and CLOCK_REALTIME.
+  std::optional<uint64_t> random_seed;
+  std::function<Timestamp()> wall_clock;
+  /// Runs once, on a store thread, after an I/O error has stopped the store for good: nothing more
+  /// becomes durable and mutations fail with kIo. The process should exit.
+  std::function<void(const IoError&)> on_failure;
+};
+
+/// The background work of a store, in pipeline order.
+enum class StoreTask : uint8_t {
+  kWriteLog,    ///< Seals a batch, passes it to the batch listener and writes it.
+  kSyncLog,     ///< Makes the written batch durable.
+  kCallbacks,   ///< Runs callbacks of `call_when_durable` and `call_when_writable` that are due.
+  kPrefetch,    ///< Serves one `prefetch_range`.
+  kApply,       ///< Copies one durable batch to the data files.
+  kCheckpoint,  ///< If one is due: syncs the data files, commits metadata and frees log space.
+};
+inline constexpr std::array kStoreTasks = {StoreTask::kWriteLog,  StoreTask::kSyncLog,
+                                           StoreTask::kCallbacks, StoreTask::kPrefetch,
+                                           StoreTask::kApply,     StoreTask::kCheckpoint};
+
+struct StoreStatistics {
+  uint64_t log_sync_count = 0;
+  uint64_t log_sync_nanoseconds = 0;
+  uint64_t log_written_bytes = 0;
+  uint64_t checkpoint_count = 0;
+  uint64_t blocked_write_count = 0;  ///< Writes answered with kWouldBlock.
+  uint64_t log_used_bytes = 0;       ///< Gauge: what a restart would replay.
+  uint64_t buffered_bytes = 0;       ///< Gauge: logged, but not yet in the data files.
+  bool is_out_of_space = false;
+  bool has_failed = false;
+};
+
+struct SnapshotProgress {
+  uint64_t copied_file_count = 0;
+  uint64_t total_file_count = 0;
+  uint64_t byte_count = 0;
+};
+
+/// Produces a consistent copy of a store that keeps changing, for a SnapshotInstaller. Holds no
+/// lock between calls and never delays the store. Not thread-safe. Must not outlive the store.
+class SnapshotReader {
+ public:
+  virtual ~SnapshotReader() = default;
+  /// The next checksummed chunk, of at most 8 MiB; empty after the last one. Reads the disk.
+  /// Fails with kNotInLog if the caller falls a whole log behind the writers. Without store
+  /// threads, fails with kWouldBlock until the store's pending tasks have run: call it again.
+  virtual IoResult<std::string> read_chunk() = 0;
+  [[nodiscard]] virtual SnapshotProgress get_progress() const = 0;
+};
+
+/// The production Store. See docs/storage.md. Thread-safe.
+///
+/// The destructor of a store with threads makes every mutation locally durable, and joins them.
+class LogStore : public Store {
+ public:
+  /// Recovers the store on `disk`, or initializes an empty disk.
+  static IoResult<std::unique_ptr<LogStore>> open(std::shared_ptr<Disk> disk,
+                                                  StoreOptions options = {});
+  /// The same, on `open_data_directory(data_directory)`.
+  static IoResult<std::unique_ptr<LogStore>> open(const std::filesystem::path& data_directory,
+                                                  StoreOptions options = {});
+
+  /// Stops the threads as the destructor does; no callback runs after it returns. Call it before
+  /// destroying what callbacks refer to. Not from a callback.
+  virtual void stop() = 0;
+  /// Blocks until every earlier mutation is in the data files and the metadata table.
+  /// Without threads, runs the necessary tasks.
+  virtual IoResult<> write_checkpoint() = 0;
+  [[nodiscard]] virtual StoreStatistics get_statistics() const = 0;
+
+  /// Only without threads. Runs one step, and returns whether there was anything to do.
+  virtual bool run_task(StoreTask task) = 0;
+  /// Only without threads. Runs tasks until none has work, and returns whether any had.
+  bool run_pending_tasks();
+
+  // Replication. Only `read_batch` and snapshots wait for the disk.
+
+  /// The cursor of the latest mutation, durable or not. Position 0 means that the store was
+  /// initialized as a standby and holds nothing.
+  [[nodiscard]] virtual LogCursor get_last_cursor() const = 0;
+  /// Turns a standby into a primary, in memory only. Fails unless `epoch` exceeds the epoch of the
+  /// last position; no two calls in a group may use the same epoch. Logs one mutation, which
+  /// persists the epoch. From then on a position is durable once it is on the local disk and
+  /// `set_replicated_position` has reached it. To demote, destroy the store and open it again.
+  virtual IoResult<> promote(uint64_t epoch) = 0;
+  /// Reports that enough standbys have `position` on disk. Lower values than before are ignored.
+  virtual void set_replicated_position(LogPosition position) = 0;
+  /// `listener` gets each batch in order, on a store thread, just before the local write starts.
+  /// It must not block or call `set_batch_listener`. After this call the previous one never runs.
+  virtual void set_batch_listener(std::function<void(const LogBatch&)> listener) = 0;
+  /// The mutations that follow `cursor`, among those that have reached the listener; empty if
+  /// there are none yet. Fails with kNotInLog if `cursor` is too old or from another history.
+  virtual IoResult<LogBatch> read_batch(const LogCursor& cursor) = 0;
+  /// On a standby: appends `LogBatch::bytes` and returns the new last position, which the caller
+  /// acknowledges from `call_when_durable`. Changes nothing if it fails: with kNotInLog if the
+  /// bytes are damaged or do not follow `get_last_cursor`, or with kWouldBlock while the write
+  /// buffer is full (see `call_when_writable`).
+  virtual IoResult<LogPosition> append_batch(std::string_view bytes) = 0;
+  /// `manifest` is `SnapshotInstaller::get_manifest` of the receiver, or empty. The data of files
+  /// that the receiver already has in their current version is left out.
+  virtual IoResult<std::unique_ptr<SnapshotReader>> create_snapshot(std::string_view manifest) = 0;
+};
+
+/// Replaces the contents of a disk with a snapshot. No LogStore may be open on the disk meanwhile.
+/// Calls block. Not thread-safe.
+///
+/// From the first chunk until the last, `LogStore::open` fails with kIncompleteSnapshot, also
+/// after a crash. Afterwards the store opens at a cursor from which `read_batch` continues.
+class SnapshotInstaller {
+ public:
+  /// Accepts a disk that is empty or holds any store, even a corrupt or incomplete one.
+  static IoResult<std::unique_ptr<SnapshotInstaller>> create(std::shared_ptr<Disk> disk,
+                                                             StoreOptions options = {});
+  virtual ~SnapshotInstaller() = default;
+  /// Describes the files already on the disk, in 16 bytes each.
+  [[nodiscard]] virtual const std::string& get_manifest() const = 0;
+  /// Takes the chunks in order. Returns true after the last one, when the copy is durable.
+  virtual IoResult<bool> install_chunk(std::string_view chunk) = 0;
+};
+
+}  // namespace rangefs
