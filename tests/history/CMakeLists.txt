@@ -1,0 +1,1 @@
+rangefs_add_test(history rangefs_history)
