@@ -1,0 +1,1 @@
+rangefs_add_library(replication rangefs_base fmt::fmt)

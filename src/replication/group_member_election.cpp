@@ -1,0 +1,100 @@
+// How a GroupMember becomes primary. etcd's compare-and-swap decides between candidates.
+
+#include <algorithm>
+
+#include "replication/group_member.h"
+
+namespace rangefs {
+
+std::optional<GroupState> GroupMember::plan_bootstrap(TimePoint now) {
+  if (!disk_.is_ready) return std::nullopt;
+  // Any member might hold the only copy of the data, so all of them must report.
+  for (const std::string& name : options_.members) {
+    if (name == options_.name) continue;
+    const Heartbeat* peer = find_reachable_peer(name, now);
+    if (peer == nullptr || !peer->disk.is_ready) return std::nullopt;
+    const DiskState& disk = peer->disk;
+    if (disk.store_id.empty()) {
+      if (disk_.store_id.empty() && name < options_.name) return std::nullopt;
+      continue;
+    }
+    // Copies of one store are comparable only if a group wrote them.
+    if (disk.store_id != disk_.store_id || disk_.tail.epoch == 0 ||
+        std::tie(disk.tail, options_.name) > std::tie(disk_.tail, name)) {
+      return std::nullopt;
+    }
+  }
+  should_create_store_ = disk_.store_id.empty();
+  if (should_create_store_) return std::nullopt;
+  if (disk_.tail.epoch == 0) promise_expiry_ = now;  // No primary has ever existed.
+  return GroupState{.version = 1,
+                    .epoch = disk_.tail.epoch + 1,
+                    .primary = options_.name,
+                    .primary_process_id = options_.process_id,
+                    .store_id = disk_.store_id,
+                    .in_sync = {{options_.name, disk_.disk_id}}};
+}
+
+std::optional<GroupState> GroupMember::plan_claim(TimePoint now) const {
+  if (now < promise_expiry_ || !is_state_usable() || !is_in_sync(options_.name, disk_) ||
+      !(is_disk_verified_ || has_witness(now))) {
+    return std::nullopt;
+  }
+  const bool has_successor = released_epoch_ == state_->epoch;
+  std::vector<Replica> in_sync = {{options_.name, disk_.disk_id}};
+  bool has_reachable_peer = false;
+  int rank = 0;
+  for (const std::string& name : options_.members) {
+    const Heartbeat* peer = find_reachable_peer(name, now);
+    if (peer == nullptr) continue;
+    has_reachable_peer = true;
+    // The previous primary has to reopen its store first, and commits should not wait for that.
+    if (!is_in_sync(name, peer->disk) || peer->is_primary ||
+        peer->released_epoch == state_->epoch) {
+      continue;
+    }
+    in_sync.push_back({name, peer->disk.disk_id});
+    // Any in-sync replica is safe. The longest log saves the others a truncation.
+    if (std::tie(peer->disk.tail, options_.name) > std::tie(disk_.tail, name)) ++rank;
+  }
+  if (has_successor) rank = successor_ == options_.name ? 0 : rank + 2;
+  if (!has_reachable_peer || now < promise_expiry_ + rank * options_.timing.lease / 4) {
+    return std::nullopt;
+  }
+
+  GroupState state = *state_;
+  ++state.version;
+  ++state.epoch;
+  state.primary = options_.name;
+  state.primary_process_id = options_.process_id;
+  // A set of one would make this disk the only one that can recover the group.
+  if (in_sync.size() >= 2) state.in_sync = std::move(in_sync);
+  return state;
+}
+
+// A restarted process cannot tell whether its disk was restored from an older image. It compares
+// its log with another in-sync replica, as that was after the last commit could have happened.
+bool GroupMember::has_witness(TimePoint now) const {
+  bool has_intact_witness = false;
+  bool have_all_reported = true;
+  for (const Replica& replica : state_->in_sync) {
+    if (replica.name == options_.name) continue;
+    const Heartbeat* peer = find_reachable_peer(replica.name, now);
+    if (peer == nullptr || peer->echo_time < promise_expiry_ || !peer->disk.is_ready) {
+      have_all_reported = false;
+    } else if (is_in_sync(replica.name, peer->disk)) {
+      if (peer->disk.tail > disk_.tail) return false;
+      has_intact_witness = true;
+    }
+  }
+  return has_intact_witness || have_all_reported;
+}
+
+// A claim can take effect long after it was sent, and a lease may have been granted in between.
+bool GroupMember::may_promote(TimePoint now) const {
+  return !primary_ && state_ && state_->primary_process_id == options_.process_id &&
+         released_epoch_ < state_->epoch && now >= promise_expiry_ &&
+         is_in_sync(options_.name, disk_);
+}
+
+}  // namespace rangefs

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+
+namespace rangefs {
+
+/// Numbers the primaries of a group. Log entries written outside a group have epoch 0.
+using Epoch = uint64_t;
+
+/// The last entry of a log. A later tail compares greater.
+struct LogTail {
+  Epoch epoch = 0;
+  uint64_t position = 0;
+  auto operator<=>(const LogTail&) const = default;
+};
+
+/// One copy of the store. `disk_id` is random and changes whenever the copy is replaced.
+struct Replica {
+  std::string name;
+  uint64_t disk_id = 0;
+  bool operator==(const Replica&) const = default;
+};
+
+/// The value of the group's etcd key. It changes only by compare-and-swap.
+struct GroupState {
+  uint64_t version = 0;  ///< Increases by one with each change.
+  Epoch epoch = 0;
+  std::string primary;
+  uint64_t primary_process_id = 0;  ///< A restarted primary needs a new epoch.
+  std::string store_id;
+  /// Every replica listed here, the primary included, holds every committed entry.
+  std::vector<Replica> in_sync;
+  bool operator==(const GroupState&) const = default;
+};
+
+struct DiskState {
+  bool is_ready = false;  ///< False while the store is being opened, truncated or replaced.
+  std::string store_id;   ///< Empty if the data directory holds no store.
+  uint64_t disk_id = 0;
+  LogTail tail;
+  uint64_t durable_position = 0;  ///< On this disk, whether committed or not.
+};
+
+/// The only control message. It may be lost, delayed, duplicated or reordered.
+struct Heartbeat {
+  std::string sender;
+  std::string recipient;
+  uint64_t process_id = 0;
+  uint64_t sequence = 0;
+  TimePoint send_time;  ///< On the sender's clock.
+  /// `process_id` and `send_time` of the latest heartbeat from the recipient.
+  uint64_t echo_process_id = 0;
+  TimePoint echo_time;
+  std::optional<GroupState> state;
+  DiskState disk;
+  bool is_primary = false;  ///< Of `state->epoch`.
+  /// The sender will not become primary before `lease_expiry`, on the clock of the primary of
+  /// `lease_epoch`.
+  Epoch lease_epoch = 0;
+  TimePoint lease_expiry;
+  /// The sender was the primary of `released_epoch`, has stopped serving, and proposes `successor`.
+  Epoch released_epoch = 0;
+  std::string successor;
+};
+
+/// A linearizable read if `desired` is absent. Otherwise a compare-and-swap, in which an absent
+/// `expected` means that the key does not exist.
+struct EtcdRequest {
+  std::optional<GroupState> expected;
+  std::optional<GroupState> desired;
+};
+
+struct EtcdReply {
+  bool is_available = false;        ///< If false, a compare-and-swap may still take effect later.
+  std::optional<GroupState> state;  ///< The value after the request.
+};
+
+/// Returns the last position up to which two logs of one store are identical. A history lists the
+/// first entry of each epoch, in order.
+[[nodiscard]] uint64_t find_common_position(std::span<const LogTail> first_history,
+                                            uint64_t first_last_position,
+                                            std::span<const LogTail> second_history,
+                                            uint64_t second_last_position);
+
+}  // namespace rangefs
