@@ -32,7 +32,6 @@ GroupEffects GroupMember::advance(const DiskState& disk, TimePoint now) {
   }
 
   if (may_promote(now)) promote(now);
-  should_create_store_ = false;
   std::optional<GroupState> desired;
   if (primary_) {
     desired = advance_primary(now);
@@ -44,14 +43,15 @@ GroupEffects GroupMember::advance(const DiskState& disk, TimePoint now) {
   const bool is_urgent = desired || !is_state_confirmed_ || !is_etcd_available_;
   const Duration poll_interval = is_urgent ? timing.get_heartbeat_interval() : timing.lease;
   if (!is_etcd_request_pending_) {
-    if (desired && is_etcd_available_) {
+    const bool is_poll_due = now >= etcd_reply_time_ + poll_interval;
+    if (desired && (is_etcd_available_ || is_poll_due)) {
       effects.etcd_request = EtcdRequest{.expected = state_, .desired = std::move(desired)};
       if (primary_ && primary_->joining) {
         const std::vector<Replica>& in_sync = effects.etcd_request->desired->in_sync;
         primary_->is_join_proposed |=
             std::count(in_sync.begin(), in_sync.end(), *primary_->joining) > 0;
       }
-    } else if (now >= etcd_reply_time_ + poll_interval) {
+    } else if (is_poll_due) {
       effects.etcd_request = EtcdRequest{};
     }
     is_etcd_request_pending_ = effects.etcd_request.has_value();
@@ -69,6 +69,7 @@ std::vector<Heartbeat> GroupMember::make_heartbeats(TimePoint now) {
                       .state = state_,
                       .disk = disk_,
                       .is_primary = primary_.has_value(),
+                      .is_etcd_available = is_etcd_available_,
                       .lease_epoch = lease_epoch_,
                       .lease_expiry = lease_expiry_,
                       .released_epoch = own_released_epoch_,
@@ -184,13 +185,13 @@ bool GroupMember::is_in_sync(const std::string& name, const DiskState& disk) con
 }
 
 bool GroupMember::is_state_usable() const {
-  return state_ && is_state_confirmed_ && state_->epoch >= disk_.tail.epoch &&
-         (disk_.store_id.empty() || disk_.store_id == state_->store_id);
+  if (!state_ || !is_state_confirmed_ || state_->epoch < disk_.tail.epoch) return false;
+  if (disk_.is_standalone) return is_in_sync(options_.name, disk_);
+  return disk_.is_empty() || disk_.store_id == state_->store_id;
 }
 
 Role GroupMember::get_role() const {
   if (primary_) return {Role::Kind::kPrimary, state_->epoch, options_.name};
-  if (should_create_store_) return {Role::Kind::kCreateStore};
   if (!is_state_usable() || state_->primary == options_.name) return {};
   return {Role::Kind::kStandby, state_->epoch, state_->primary};
 }
@@ -203,7 +204,7 @@ std::string GroupMember::describe_obstacle(TimePoint now) const {
     const Heartbeat* peer = find_reachable_peer(name, now);
     if (name != options_.name && peer == nullptr) {
       unreachable.push_back(name);
-    } else if (!(peer != nullptr ? peer->disk : disk_).store_id.empty()) {
+    } else if (!(peer != nullptr ? peer->disk : disk_).is_empty()) {
       with_store.push_back(name);
     }
   }
@@ -215,7 +216,10 @@ std::string GroupMember::describe_obstacle(TimePoint now) const {
     return fmt::format("a new group needs exactly one store; members with a store: [{}]",
                        fmt::join(with_store, ", "));
   }
-  if (!disk_.store_id.empty() && disk_.store_id != state_->store_id) {
+  if (disk_.is_standalone && !is_in_sync(options_.name, disk_)) {
+    return "the group already has data, and so has this data directory; use an empty directory";
+  }
+  if (!disk_.is_empty() && disk_.store_id != state_->store_id) {
     return fmt::format("the data directory holds store {}, but the group has store {}",
                        disk_.store_id, state_->store_id);
   }

@@ -34,10 +34,10 @@ struct GroupMemberOptions {
 /// stream the log to the standbys that connect for `epoch`. Start the NFS server when
 /// `is_established`. On leaving this role, destroy the NFS server and reopen the store.
 ///
-/// kStandby: truncate the log to `find_common_position` (or install a snapshot, under a new
-/// disk ID), then append the stream of `primary` and acknowledge durable positions.
+/// kStandby: if the log of `primary` does not continue this one, install a snapshot under a new
+/// disk ID. Then append its stream and acknowledge durable positions.
 struct Role {
-  enum class Kind : uint8_t { kIdle, kCreateStore, kStandby, kPrimary };
+  enum class Kind : uint8_t { kIdle, kStandby, kPrimary };
   Kind kind = Kind::kIdle;
   Epoch epoch = 0;
   std::string primary;
@@ -78,10 +78,13 @@ class GroupMember {
   /// The stream to `name` broke: remove it from the in-sync set without waiting for the timeout.
   void record_stream_failure(Epoch epoch, const std::string& name);
 
-  /// Stops serving and lets `successor` (if empty, any healthy standby) claim the next epoch at
-  /// once. Returns the successor. On error nothing changes. The driver must publish the new
-  /// `get_lease_deadline` before it sends the next heartbeats.
-  tl::expected<std::string, std::string> step_down(const std::string& successor, TimePoint now);
+  /// The healthy in-sync standby called `name` (if that is empty, the one with the longest log),
+  /// or the reason why a switchover is impossible.
+  [[nodiscard]] tl::expected<std::string, std::string> find_successor(const std::string& name,
+                                                                      TimePoint now) const;
+  /// Stops serving and lets `successor` claim the next epoch at once. Does nothing on a standby.
+  /// The driver must publish the new `get_lease_deadline` before it sends the next heartbeats.
+  void step_down(const std::string& successor, TimePoint now);
 
   [[nodiscard]] Role get_role() const;
   /// Whether this primary has committed its epoch record.
@@ -116,6 +119,7 @@ class GroupMember {
     uint64_t durable_position = 0;
     uint64_t commit_position = 0;
     TimePoint disk_progress_time;
+    TimePoint serving_time;  ///< When this primary last held the lease.
     std::map<std::string, Standby> standbys;
     /// Counts as in sync already, because etcd may list it before the reply arrives.
     std::optional<Replica> joining;
@@ -129,14 +133,14 @@ class GroupMember {
   [[nodiscard]] bool is_state_usable() const;
 
   // group_member_election.cpp
-  [[nodiscard]] std::optional<GroupState> plan_bootstrap(TimePoint now);
+  [[nodiscard]] std::optional<GroupState> plan_bootstrap(TimePoint now) const;
   [[nodiscard]] std::optional<GroupState> plan_claim(TimePoint now) const;
   [[nodiscard]] bool has_witness(TimePoint now) const;
   [[nodiscard]] bool may_promote(TimePoint now) const;
 
   // group_member_primary.cpp
   void promote(TimePoint now);
-  void release_epoch(const std::string& successor, TimePoint now);
+  [[nodiscard]] std::optional<std::string> plan_handover(TimePoint now) const;
   [[nodiscard]] std::optional<GroupState> advance_primary(TimePoint now);
   [[nodiscard]] std::optional<GroupState> plan_in_sync_change(TimePoint now);
   [[nodiscard]] Standby* find_or_reset_standby(const Replica& replica, TimePoint now);
@@ -157,7 +161,6 @@ class GroupMember {
   /// The disk is known not to be an older image of itself.
   bool is_disk_verified_ = false;
   std::optional<LogTail> verification_target_;
-  bool should_create_store_ = false;
 
   TimePoint promise_expiry_;  ///< This member may not become primary before this time.
   Epoch lease_epoch_ = 0;

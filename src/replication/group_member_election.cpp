@@ -6,7 +6,7 @@
 
 namespace rangefs {
 
-std::optional<GroupState> GroupMember::plan_bootstrap(TimePoint now) {
+std::optional<GroupState> GroupMember::plan_bootstrap(TimePoint now) const {
   if (!disk_.is_ready) return std::nullopt;
   // Any member might hold the only copy of the data, so all of them must report.
   for (const std::string& name : options_.members) {
@@ -14,19 +14,16 @@ std::optional<GroupState> GroupMember::plan_bootstrap(TimePoint now) {
     const Heartbeat* peer = find_reachable_peer(name, now);
     if (peer == nullptr || !peer->disk.is_ready) return std::nullopt;
     const DiskState& disk = peer->disk;
-    if (disk.store_id.empty()) {
-      if (disk_.store_id.empty() && name < options_.name) return std::nullopt;
+    if (disk.is_empty()) {
+      if (disk_.is_empty() && name < options_.name) return std::nullopt;
       continue;
     }
     // Copies of one store are comparable only if a group wrote them.
-    if (disk.store_id != disk_.store_id || disk_.tail.epoch == 0 ||
+    if (disk.store_id != disk_.store_id || disk_.is_standalone || disk.is_standalone ||
         std::tie(disk.tail, options_.name) > std::tie(disk_.tail, name)) {
       return std::nullopt;
     }
   }
-  should_create_store_ = disk_.store_id.empty();
-  if (should_create_store_) return std::nullopt;
-  if (disk_.tail.epoch == 0) promise_expiry_ = now;  // No primary has ever existed.
   return GroupState{.version = 1,
                     .epoch = disk_.tail.epoch + 1,
                     .primary = options_.name,
@@ -40,10 +37,9 @@ std::optional<GroupState> GroupMember::plan_claim(TimePoint now) const {
       !(is_disk_verified_ || has_witness(now))) {
     return std::nullopt;
   }
-  const bool has_successor = released_epoch_ == state_->epoch;
   std::vector<Replica> in_sync = {{options_.name, disk_.disk_id}};
   bool has_reachable_peer = false;
-  int rank = 0;
+  bool is_preferred = true;
   for (const std::string& name : options_.members) {
     const Heartbeat* peer = find_reachable_peer(name, now);
     if (peer == nullptr) continue;
@@ -54,13 +50,13 @@ std::optional<GroupState> GroupMember::plan_claim(TimePoint now) const {
       continue;
     }
     in_sync.push_back({name, peer->disk.disk_id});
-    // Any in-sync replica is safe. The longest log saves the others a truncation.
-    if (std::tie(peer->disk.tail, options_.name) > std::tie(disk_.tail, name)) ++rank;
+    // Any in-sync replica is safe, but a replica that is ahead of the primary needs a snapshot.
+    if (peer->disk.tail > disk_.tail) return std::nullopt;
+    if (peer->disk.tail == disk_.tail && name < options_.name) is_preferred = false;
   }
-  if (has_successor) rank = successor_ == options_.name ? 0 : rank + 2;
-  if (!has_reachable_peer || now < promise_expiry_ + rank * options_.timing.lease / 4) {
-    return std::nullopt;
-  }
+  if (released_epoch_ == state_->epoch) is_preferred = successor_ == options_.name;
+  const Duration delay = is_preferred ? Duration{} : options_.timing.lease / 4;
+  if (!has_reachable_peer || now < promise_expiry_ + delay) return std::nullopt;
 
   GroupState state = *state_;
   ++state.version;

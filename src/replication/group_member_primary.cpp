@@ -9,7 +9,7 @@
 namespace rangefs {
 
 void GroupMember::promote(TimePoint now) {
-  primary_.emplace(Primary{.disk_progress_time = now});
+  primary_.emplace(Primary{.disk_progress_time = now, .serving_time = now});
   for (const Replica& replica : state_->in_sync) {
     if (replica.name != options_.name) static_cast<void>(find_or_reset_standby(replica, now));
   }
@@ -17,24 +17,41 @@ void GroupMember::promote(TimePoint now) {
   next_heartbeat_time_ = now;
 }
 
-tl::expected<std::string, std::string> GroupMember::step_down(const std::string& successor,
-                                                              TimePoint now) {
-  if (!is_established()) {
-    return tl::make_unexpected(fmt::format("{} is not the primary", options_.name));
-  }
-  if (!is_etcd_available_) return tl::make_unexpected("etcd is unavailable");
+tl::expected<std::string, std::string> GroupMember::find_successor(const std::string& name,
+                                                                   TimePoint now) const {
+  if (!primary_) return tl::make_unexpected(fmt::format("{} is not the primary", options_.name));
+  const Replica* successor = nullptr;
   for (const Replica& replica : state_->in_sync) {
-    if ((successor.empty() || successor == replica.name) && is_healthy(replica, now)) {
-      release_epoch(replica.name, now);
-      return replica.name;
+    if ((name.empty() || name == replica.name) && is_healthy(replica, now) &&
+        (successor == nullptr || find_standby(replica)->acknowledged_position >
+                                     find_standby(*successor)->acknowledged_position)) {
+      successor = &replica;
     }
   }
-  return tl::make_unexpected(successor.empty()
-                                 ? "no standby is in sync"
-                                 : fmt::format("{} is not an in-sync standby", successor));
+  if (successor == nullptr) {
+    return tl::make_unexpected(name.empty() ? "no standby is in sync"
+                                            : fmt::format("{} is not an in-sync standby", name));
+  }
+  const Heartbeat* peer = find_reachable_peer(successor->name, now);
+  if (peer == nullptr || !peer->is_etcd_available) {
+    return tl::make_unexpected(fmt::format("{} cannot reach etcd", successor->name));
+  }
+  return successor->name;
 }
 
-void GroupMember::release_epoch(const std::string& successor, TimePoint now) {
+// Standbys keep renewing the lease of a primary that they can reach, even if it cannot serve.
+std::optional<std::string> GroupMember::plan_handover(TimePoint now) const {
+  const GroupTiming& timing = options_.timing;
+  const bool is_disk_stalled =
+      now - std::max(primary_->disk_progress_time, resume_time_) > timing.disk_timeout;
+  const bool needs_etcd = !is_etcd_available_ && now - primary_->serving_time > timing.lease;
+  if (!is_disk_stalled && !needs_etcd) return std::nullopt;
+  auto successor = find_successor({}, now);
+  return successor ? std::optional{std::move(*successor)} : std::nullopt;
+}
+
+void GroupMember::step_down(const std::string& successor, TimePoint now) {
+  if (!primary_) return;
   primary_.reset();
   released_epoch_ = own_released_epoch_ = state_->epoch;
   successor_ = successor;
@@ -44,8 +61,9 @@ void GroupMember::release_epoch(const std::string& successor, TimePoint now) {
 
 std::optional<GroupState> GroupMember::advance_primary(TimePoint now) {
   if (primary_->durable_position >= disk_.tail.position) primary_->disk_progress_time = now;
-  if (now - std::max(primary_->disk_progress_time, resume_time_) > options_.timing.disk_timeout &&
-      step_down({}, now)) {
+  if (now < get_lease_deadline()) primary_->serving_time = now;
+  if (const std::optional<std::string> successor = plan_handover(now)) {
+    step_down(*successor, now);
     return std::nullopt;
   }
   if (!primary_->epoch_start) return std::nullopt;

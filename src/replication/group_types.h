@@ -3,7 +3,6 @@
 #include <compare>
 #include <cstdint>
 #include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -11,7 +10,7 @@
 
 namespace rangefs {
 
-/// Numbers the primaries of a group. Log entries written outside a group have epoch 0.
+/// Numbers the primaries of a group.
 using Epoch = uint64_t;
 
 /// The last entry of a log. A later tail compares greater.
@@ -41,11 +40,14 @@ struct GroupState {
 };
 
 struct DiskState {
-  bool is_ready = false;  ///< False while the store is being opened, truncated or replaced.
-  std::string store_id;   ///< Empty if the data directory holds no store.
+  bool is_ready = false;       ///< False while the store is being reopened.
+  bool is_standalone = false;  ///< Holds data from outside a group, which must not be overwritten.
+  std::string store_id;
   uint64_t disk_id = 0;
   LogTail tail;
   uint64_t durable_position = 0;  ///< On this disk, whether committed or not.
+
+  [[nodiscard]] bool is_empty() const { return tail.position == 0; }
 };
 
 /// The only control message. It may be lost, delayed, duplicated or reordered.
@@ -61,6 +63,7 @@ struct Heartbeat {
   std::optional<GroupState> state;
   DiskState disk;
   bool is_primary = false;  ///< Of `state->epoch`.
+  bool is_etcd_available = false;
   /// The sender will not become primary before `lease_expiry`, on the clock of the primary of
   /// `lease_epoch`.
   Epoch lease_epoch = 0;
@@ -81,12 +84,5 @@ struct EtcdReply {
   bool is_available = false;        ///< If false, a compare-and-swap may still take effect later.
   std::optional<GroupState> state;  ///< The value after the request.
 };
-
-/// Returns the last position up to which two logs of one store are identical. A history lists the
-/// first entry of each epoch, in order.
-[[nodiscard]] uint64_t find_common_position(std::span<const LogTail> first_history,
-                                            uint64_t first_last_position,
-                                            std::span<const LogTail> second_history,
-                                            uint64_t second_last_position);
 
 }  // namespace rangefs
