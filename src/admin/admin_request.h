@@ -13,6 +13,7 @@ using AdminJson = nlohmann::ordered_json;
 
 /// A JSON object, or an error message. `rangefs admin` prints its scalar members as "name: value"
 /// lines and its arrays of objects as tables. Names that end in "_seconds" or "_bytes" get units.
+/// A member "ok" that is false makes it exit with status 1.
 using AdminResult = tl::expected<AdminJson, std::string>;
 
 struct AdminRequest {

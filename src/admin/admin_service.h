@@ -38,7 +38,7 @@ struct MetricSample {
 /// Registered functions run on its threads until `stop` returns.
 class AdminService {
  public:
-  /// Fails with a message if a socket cannot be bound or the audit log cannot be opened.
+  /// Fails with a message if a socket cannot be bound.
   static tl::expected<std::unique_ptr<AdminService>, std::string> start(
       const AdminOptions& options);
   ~AdminService();

@@ -1,0 +1,113 @@
+#include "admin/admin_client.h"
+
+#include <fmt/format.h>
+#include <httplib.h>
+
+#include <cstring>
+#include <optional>
+
+#include "admin/admin_socket.h"
+#include "admin/text_format.h"
+
+namespace rangefs {
+namespace {
+
+/// A handler that runs longer than this must report progress.
+constexpr std::chrono::seconds kReplyTimeout{120};
+constexpr std::chrono::seconds kConnectTimeout{5};
+
+using ProgressFunction = std::function<void(const std::string&)>;
+
+/// Consumes the lines of a response (see http_routes.h) as they arrive.
+class ResponseReader {
+ public:
+  explicit ResponseReader(const ProgressFunction& show_progress) : show_progress_(show_progress) {}
+
+  void append_data(std::string_view data) {
+    for (size_t end = 0; (end = data.find('\n')) != std::string_view::npos;) {
+      line_ += data.substr(0, end);
+      data.remove_prefix(end + 1);
+      handle_message(AdminJson::parse(std::exchange(line_, {}), nullptr, false));
+    }
+    line_ += data;
+  }
+
+  std::optional<AdminResult> take_result() { return std::move(result_); }
+
+ private:
+  void handle_message(AdminJson message) {
+    if (!message.is_object()) return;
+    if (message["result"].is_object()) {
+      result_ = AdminResult{tl::in_place, std::move(message["result"])};
+    } else if (message["error"].is_string()) {
+      result_ = AdminResult{tl::unexpect, message["error"].get<std::string>()};
+    } else if (message["progress"].is_string() && show_progress_) {
+      show_progress_(message["progress"].get<std::string>());
+    }
+  }
+
+  const ProgressFunction& show_progress_;
+  std::string line_;
+  std::optional<AdminResult> result_;
+};
+
+AdminResult send_command(httplib::Client& client, const std::string& server_name,
+                         const std::string& name, const AdminJson& arguments,
+                         const ProgressFunction& show_progress) {
+  client.set_connection_timeout(kConnectTimeout);
+  client.set_read_timeout(kReplyTimeout);
+  ResponseReader reader{show_progress};
+  httplib::Request request;
+  request.method = "POST";
+  request.path = "/api/" + name;
+  request.body = format_json(arguments);
+  request.set_header("Content-Type", "application/json");
+  request.set_header("Accept-Encoding", "identity");
+  request.content_receiver = [&](const char* data, size_t size, uint64_t, uint64_t) {
+    reader.append_data({data, size});
+    return true;
+  };
+  const auto response = client.send(request);
+  if (auto result = reader.take_result()) return std::move(*result);
+  if (response) {
+    return tl::make_unexpected(fmt::format("{} answered '{}' with HTTP status {} and no result",
+                                           server_name, name, response->status));
+  }
+  if (response.error() == httplib::Error::Connection) {
+    return tl::make_unexpected(fmt::format("no server is running at {}", server_name));
+  }
+  return tl::make_unexpected(fmt::format("{} did not answer '{}': {} error", server_name, name,
+                                         httplib::to_string(response.error())));
+}
+
+}  // namespace
+
+AdminResult call_admin_command(const AdminTarget& target, const std::string& name,
+                               const AdminJson& arguments, const ProgressFunction& show_progress) {
+  if (const auto* address = std::get_if<MonitorAddress>(&target)) {
+    const std::string& text = address->host_and_port;
+    static const std::regex kAddress{
+        R"((?:http://)?(\[[0-9a-fA-F:.]+\]|[^:/?#\[\]]+):(\d{1,5})/?)"};
+    std::smatch parts;
+    if (text.size() > 300 || !std::regex_match(text, parts, kAddress)) {
+      return tl::make_unexpected(fmt::format("server={} must have the form HOST:PORT", text));
+    }
+    httplib::Client client{fmt::format("http://{}:{}", parts.str(1), parts.str(2))};
+    return send_command(client, text, name, arguments, show_progress);
+  }
+  const auto& data_directory = std::get<std::filesystem::path>(target);
+  const AdminSocketPath socket_path{data_directory};
+  if (!socket_path || (access(socket_path.get_path().c_str(), W_OK) != 0 && errno != ENOENT)) {
+    const int error = errno;
+    return tl::make_unexpected(
+        fmt::format("cannot open {}: {}; {}", (data_directory / kAdminSocketName).native(),
+                    std::strerror(error),
+                    error == EACCES ? "run this command as root or as the server's user"
+                                    : "--data-dir must name the server's data directory"));
+  }
+  httplib::Client client{socket_path.get_path(), 80};
+  client.set_address_family(AF_UNIX);
+  return send_command(client, data_directory.native(), name, arguments, show_progress);
+}
+
+}  // namespace rangefs

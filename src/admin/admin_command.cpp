@@ -1,0 +1,200 @@
+#include "admin/admin_command.h"
+
+#include <fmt/format.h>
+#include <pwd.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <future>
+#include <memory>
+#include <optional>
+
+#include "admin/text_format.h"
+
+namespace rangefs {
+namespace {
+
+constexpr const char* kDefaultDataDirectory = "/var/lib/rangefs";
+
+struct ServerCall {
+  std::string server_name;
+  std::shared_future<AdminResult> result;
+};
+
+/// The name that the audit log records. It is trusted, as is everyone who can open the socket.
+std::string get_operator_name() {
+  if (const char* name = std::getenv("SUDO_USER")) return name;
+  const passwd* user = getpwuid(getuid());
+  return user != nullptr ? user->pw_name : std::to_string(getuid());
+}
+
+std::vector<std::pair<std::string, AdminTarget>> list_targets(const CLI::App& admin) {
+  std::vector<std::pair<std::string, AdminTarget>> targets;
+  for (const auto& path : admin.get_option("--data-dir")->results()) {
+    targets.emplace_back(path, std::filesystem::path{path});
+  }
+  for (const auto& address : admin.get_option("--server")->results()) {
+    targets.emplace_back(address, MonitorAddress{address});
+  }
+  if (targets.empty()) {
+    targets.emplace_back(kDefaultDataDirectory, std::filesystem::path{kDefaultDataDirectory});
+  }
+  return targets;
+}
+
+/// A result that is one member "text" is printed verbatim.
+std::string format_result(const AdminJson& result) {
+  if (result.size() == 1 && result.contains("text")) return result.at("text").get<std::string>();
+  return format_tables(result);
+}
+
+void print_results(const std::vector<ServerCall>& calls, bool prints_json) {
+  const bool has_one_server = calls.size() == 1;
+  auto json_results = AdminJson::array();
+  for (const auto& [server_name, future] : calls) {
+    const AdminResult& result = future.get();
+    if (!result) {
+      fmt::print(stderr, "rangefs admin: {}{}\n", has_one_server ? "" : server_name + ": ",
+                 make_printable(result.error()));
+    }
+    if (prints_json) {
+      AdminJson entry = has_one_server ? AdminJson::object() : AdminJson{{"server", server_name}};
+      entry.update(result ? *result : AdminJson{{"error", result.error()}});
+      json_results.push_back(std::move(entry));
+    } else if (result && has_one_server) {
+      fmt::print("{}", format_result(*result));
+    } else if (result) {
+      fmt::print("== {} ==\n{}\n", server_name, format_result(*result));
+    }
+  }
+  if (prints_json) {
+    fmt::print("{}\n", format_json(has_one_server ? json_results.front() : json_results, 2));
+  }
+}
+
+void run_subcommand(const CLI::App& admin, const std::string& name, AdminJson arguments) {
+  arguments["operator"] = get_operator_name();
+  std::vector<ServerCall> calls;
+  for (const auto& [server_name, target] : list_targets(admin)) {
+    const auto show_progress = [](const std::string& text) {
+      fmt::print(stderr, "{}\n", make_printable(text));
+    };
+    calls.push_back({server_name, std::async(std::launch::async, call_admin_command, target, name,
+                                             arguments, show_progress)});
+  }
+  print_results(calls, admin.get_option("--json")->count() > 0);
+  for (const auto& call : calls) {
+    const AdminResult& result = call.result.get();
+    if (!result || !result->value("ok", true)) throw CLI::RuntimeError{1};
+  }
+}
+
+/// Declares a subcommand whose options are stored in the JSON object of its arguments.
+class SubcommandBuilder {
+ public:
+  SubcommandBuilder(CLI::App& app, const std::string& name, const std::string& description)
+      : subcommand_(add_admin_subcommand(app, name, description,
+                                         [arguments = arguments_] { return *arguments; })) {}
+
+  template <typename Value>
+  CLI::Option* add_option(const std::string& option_name, const char* key,
+                          const std::string& description,
+                          std::optional<Value> default_value = std::nullopt) {
+    auto* option = subcommand_->add_option_function<Value>(
+        option_name,
+        [arguments = arguments_, key](const Value& value) { (*arguments)[key] = value; },
+        description);
+    if constexpr (std::is_arithmetic_v<Value>)
+      option->check(CLI::NonNegativeNumber.description(""));
+    if (default_value) {
+      (*arguments_)[key] = *default_value;
+      option->default_str(fmt::format("{}", *default_value));
+    }
+    return option;
+  }
+
+  void add_flag(const std::string& option_name, const char* key, const std::string& description) {
+    subcommand_->add_flag_callback(
+        option_name, [arguments = arguments_, key] { (*arguments)[key] = true; }, description);
+  }
+
+  CLI::Option* add_path() {
+    return add_option<std::string>("PATH", "path",
+                                   "File or directory, from the root of the export");
+  }
+
+ private:
+  std::shared_ptr<AdminJson> arguments_ = std::make_shared<AdminJson>(AdminJson::object());
+  CLI::App* subcommand_;
+};
+
+void add_inspection_subcommands(CLI::App& app) {
+  add_admin_subcommand(app, "status", "Show the server's state, counters and waits");
+  add_admin_subcommand(app, "health", "Show problems; exit with status 1 if there is one");
+  add_admin_subcommand(app, "metrics", "Print the Prometheus metrics");
+  add_admin_subcommand(app, "grace", "Show the grace period and the clients that it waits for");
+
+  SubcommandBuilder clients{app, "clients", "List the clients"};
+  clients.add_option<std::string>("--host", "host", "Only the clients of this host");
+
+  SubcommandBuilder locks{app, "locks", "Show who holds and who waits for a file or range"};
+  locks.add_path();
+  locks.add_option<uint64_t>("--offset", "offset", "First byte of the range");
+  locks.add_option<uint64_t>("--length", "length", "Bytes in the range (default: unbounded)");
+
+  SubcommandBuilder delegations{app, "delegations", "List delegations and their recalls"};
+  delegations.add_path();
+  delegations.add_flag("--recalled", "recalled", "Only those that are being recalled");
+  delegations.add_flag("--overdue", "overdue", "Only those recalled more than one lease ago");
+
+  SubcommandBuilder contention{app, "contention", "Show the hottest files and slowest holders"};
+  contention.add_option<uint32_t>("--limit", "limit", "Rows per table", 10);
+}
+
+void add_control_subcommands(CLI::App& app) {
+  SubcommandBuilder recall{app, "recall", "Recall the delegations of a file or subtree"};
+  recall.add_path()->required();
+  recall.add_option<double>("--hold-seconds", "hold_seconds",
+                            "Time before the files may be delegated again", 600);
+  recall.add_option<double>("--wait-seconds", "wait_seconds",
+                            "Time to wait for the returns before listing the missing ones", 10);
+
+  SubcommandBuilder revoke{app, "revoke", "Revoke all locks and delegations of a client"};
+  revoke.add_option<std::string>("CLIENT_ID", "client_id", "From `rangefs admin clients`")
+      ->required();
+  revoke.add_option<std::string>("--reason", "reason", "Text for the audit log");
+}
+
+}  // namespace
+
+void add_admin_command(CLI::App& app) {
+  auto* admin = app.add_subcommand("admin", "Inspect and control running servers");
+  admin->require_subcommand(1);
+  admin->add_option("--data-dir")
+      ->description("Data directory of a server on this host; repeatable")
+      ->default_str(kDefaultDataDirectory)
+      ->type_name("DIR")
+      ->take_all();
+  admin->add_option("--server")
+      ->description("Monitoring listener of a server, which is read-only; repeatable")
+      ->type_name("HOST:PORT")
+      ->take_all();
+  admin->add_flag("--json")->description("Print JSON instead of tables");
+  add_inspection_subcommands(app);
+  add_control_subcommands(app);
+}
+
+CLI::App* add_admin_subcommand(CLI::App& app, const std::string& name,
+                               const std::string& description,
+                               std::function<AdminJson()> build_arguments) {
+  auto* admin = app.get_subcommand("admin");
+  auto* subcommand = admin->add_subcommand(name, description);
+  subcommand->fallthrough();
+  subcommand->footer("The options of `rangefs admin` (--data-dir, --server, --json) also apply.");
+  subcommand->callback([admin, name, build_arguments = std::move(build_arguments)] {
+    run_subcommand(*admin, name, build_arguments ? build_arguments() : AdminJson::object());
+  });
+  return subcommand;
+}
+
+}  // namespace rangefs

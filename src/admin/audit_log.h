@@ -1,0 +1,55 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <filesystem>
+#include <mutex>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "admin/admin_request.h"
+#include "admin/server_slot.h"
+
+namespace rangefs {
+
+/// Appends one JSON object per line to a file, and syncs it, on its own thread. The file is opened
+/// for each batch, so renaming it rotates it. An event that cannot be written goes to the server's
+/// log instead. Thread-safe.
+class AuditLog {
+ public:
+  /// `slot` must outlive the log. The destructor writes the queued events.
+  AuditLog(std::filesystem::path path, const ServerSlot& slot);
+
+  /// Queues the event with the current time and returns at once. The paths of `file_ids` become
+  /// its member "files".
+  void append_event(const char* name, const AdminJson& details, std::vector<FileId> file_ids = {});
+  /// Returns when no event is queued or being written.
+  void wait_until_written();
+
+  /// Events that were not written because the queue was full or the write failed.
+  [[nodiscard]] uint64_t get_lost_event_count() const { return lost_event_count_; }
+
+ private:
+  /// Above the number of clients that one server admits.
+  static constexpr size_t kMaxQueuedEvents = 200'000;
+
+  struct Event {
+    AdminJson record;
+    std::vector<FileId> file_ids;
+  };
+
+  void write_events(const std::stop_token& stop_token);
+  std::string format_events(std::vector<Event>& events) const;
+
+  const std::filesystem::path path_;
+  const ServerSlot& slot_;
+  std::atomic<uint64_t> lost_event_count_ = 0;
+  std::mutex mutex_;
+  std::condition_variable_any queue_changed_;
+  std::vector<Event> queue_;
+  bool is_writing_ = false;
+  std::jthread writer_;
+};
+
+}  // namespace rangefs

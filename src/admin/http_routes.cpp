@@ -1,0 +1,117 @@
+#include "admin/http_routes.h"
+
+#include <httplib.h>
+
+#include <regex>
+
+#include "admin/text_format.h"
+#include "admin_embedded.h"
+
+namespace rangefs {
+namespace {
+
+using httplib::Request;
+using httplib::Response;
+
+constexpr const char* kPlainText = "text/plain; charset=utf-8";
+
+bool write_line(httplib::DataSink& sink, const AdminJson& message) {
+  const std::string line = format_json(message) + '\n';
+  return sink.write(line.data(), line.size());
+}
+
+AdminResult run_without_arguments(const CommandRunner& run_command, const char* name) {
+  return run_command(name, {AdminJson::object(), [](const std::string&) { return true; }});
+}
+
+/// Arguments are flat, and copying a deeply nested value would overflow the stack.
+AdminJson parse_arguments(const std::string& body) {
+  constexpr int kMaxDepth = 8;
+  bool is_too_deep = false;
+  const auto check_depth = [&](int depth, AdminJson::parse_event_t, AdminJson&) {
+    is_too_deep |= depth > kMaxDepth;
+    return !is_too_deep;
+  };
+  auto arguments = AdminJson::parse(body, check_depth, false);
+  return is_too_deep ? AdminJson{} : arguments;
+}
+
+void add_command_route(httplib::Server& server, const CommandRunner& run_command) {
+  server.Post("/api/([a-z_-]{1,64})", [=](const Request& request, Response& response) {
+    const AdminJson arguments = parse_arguments(request.body);
+    if (!arguments.is_object()) {
+      response.status = 400;
+      response.set_content("the request body must be a JSON object\n", kPlainText);
+      return;
+    }
+    const std::string name = request.matches[1];
+    response.set_chunked_content_provider(
+        "application/x-ndjson", [=](size_t /*offset*/, httplib::DataSink& sink) {
+          const auto report_progress = [&sink](const std::string& text) {
+            return write_line(sink, {{"progress", text}});
+          };
+          auto result = run_command(name, {arguments, report_progress});
+          write_line(sink, result ? AdminJson{{"result", std::move(*result)}}
+                                  : AdminJson{{"error", result.error()}});
+          sink.done();
+          return true;
+        });
+  });
+}
+
+void add_monitoring_routes(httplib::Server& server, const CommandRunner& run_command) {
+  server.Get("/metrics", [=](const Request& /*request*/, Response& response) {
+    const auto result = run_without_arguments(run_command, "metrics");
+    response.status = result ? 200 : 503;
+    response.set_content(result ? result->at("text").get<std::string>() : result.error(),
+                         "text/plain; version=0.0.4; charset=utf-8");
+  });
+  const auto add_health_route = [&](const char* path, const char* required_member) {
+    server.Get(path, [=](const Request& /*request*/, Response& response) {
+      const auto result = run_without_arguments(run_command, "health");
+      response.status = result && result->at(required_member) == true ? 200 : 503;
+      response.set_content(format_json(result ? *result : AdminJson{{"error", result.error()}}),
+                           "application/json");
+    });
+  };
+  add_health_route("/health", "ok");
+  add_health_route("/health/primary", "serving");
+}
+
+void add_page_routes(httplib::Server& server) {
+  const auto add_file = [&](const char* path, const char* content, const char* content_type) {
+    server.Get(path, [=](const Request& /*request*/, Response& response) {
+      response.set_content(content, content_type);
+    });
+  };
+  add_file("/", kPageHtml, "text/html; charset=utf-8");
+  add_file("/index.css", kPageStyle, "text/css; charset=utf-8");
+  add_file("/index.js", kPageScript, "text/javascript; charset=utf-8");
+}
+
+}  // namespace
+
+void add_http_routes(httplib::Server& server, const CommandRunner& run_command) {
+  server.set_default_headers(
+      {{"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"},
+       {"X-Content-Type-Options", "nosniff"},
+       {"Cache-Control", "no-store"}});
+  add_command_route(server, run_command);
+  add_monitoring_routes(server, run_command);
+  add_page_routes(server);
+}
+
+void refuse_foreign_hosts(httplib::Server& server) {
+  const std::regex local_host{R"((localhost|[0-9.]{0,15}|\[[0-9a-f:.]{2,45}\])(:[0-9]{1,5})?)",
+                              std::regex::icase};
+  server.set_pre_routing_handler([=](const Request& request, Response& response) {
+    if (std::regex_match(request.get_header_value("Host"), local_host)) {
+      return httplib::Server::HandlerResponse::Unhandled;
+    }
+    response.status = 403;
+    response.set_content("the Host header must be localhost or an IP address\n", kPlainText);
+    return httplib::Server::HandlerResponse::Handled;
+  });
+}
+
+}  // namespace rangefs

@@ -1,0 +1,57 @@
+#include "admin/report_json.h"
+
+#include <fmt/format.h>
+
+#include "admin/text_format.h"
+
+namespace rangefs {
+namespace {
+
+const char* get_state_name(const ClientReport& client) {
+  if (client.is_fenced) return "fenced";
+  if (client.is_lease_expired) return "expired";
+  if (client.is_reclaiming) return "reclaiming";
+  return "active";
+}
+
+const char* get_state_name(const DelegationReport& delegation) {
+  if (delegation.is_overdue) return "overdue";
+  return delegation.recall_age ? "recalled" : "held";
+}
+
+}  // namespace
+
+std::string format_client_id(uint64_t client_id) { return fmt::format("{:016x}", client_id); }
+
+AdminJson append_client_columns(AdminJson row, const ClientName& client) {
+  row["host"] = make_printable(client.host);
+  row["address"] = client.address;
+  row["client_id"] =
+      client.client_id == 0 ? AdminJson{} : AdminJson(format_client_id(client.client_id));
+  row["client_owner"] = make_printable(client.owner);
+  return row;
+}
+
+AdminJson describe_client(const ClientReport& client) {
+  return append_client_columns(
+      {{"state", get_state_name(client)},
+       {"silent_seconds", to_seconds(client.silence)},
+       {"files", client.file_count},
+       {"locks", client.lock_count},
+       {"delegations", client.delegation_count},
+       {"backchannel", client.has_backchannel},
+       {"callbacks", client.busy_callback_slot_count + client.queued_callback_count}},
+      client.name);
+}
+
+AdminJson describe_delegation(const std::string& path, const DelegationReport& delegation) {
+  const auto& recall_age = delegation.recall_age;
+  return append_client_columns(
+      {{"path", path},
+       {"state", get_state_name(delegation)},
+       {"age_seconds", to_seconds(delegation.age)},
+       {"recall_age_seconds", recall_age ? AdminJson(to_seconds(*recall_age)) : AdminJson{}}},
+      delegation.client);
+}
+
+}  // namespace rangefs

@@ -1,0 +1,25 @@
+#pragma once
+
+// JSON forms of the protocol core's reports, shared by the commands and the audit log.
+
+#include <string>
+
+#include "admin/admin_request.h"
+#include "state/inspection.h"
+
+namespace rangefs {
+
+inline double to_seconds(Duration duration) {
+  return std::chrono::duration<double>{duration}.count();
+}
+
+/// 16 hexadecimal digits, because JSON readers round 64-bit numbers.
+std::string format_client_id(uint64_t client_id);
+
+/// Returns `row` followed by the columns that identify `client`.
+AdminJson append_client_columns(AdminJson row, const ClientName& client);
+
+AdminJson describe_client(const ClientReport& client);
+AdminJson describe_delegation(const std::string& path, const DelegationReport& delegation);
+
+}  // namespace rangefs

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <future>
+#include <memory>
+#include <mutex>
+
+#include "admin/file_paths.h"
+#include "state/nfs_server.h"
+
+namespace rangefs {
+
+struct AttachedServer {
+  NfsServer& server;
+  const Store& store;
+  FilePathCache path_cache;
+
+  std::vector<std::string> find_paths(std::span<const FileId> file_ids) {
+    return path_cache.find_paths(store, file_ids);
+  }
+};
+
+/// The server instance that administration currently inspects, if any. Thread-safe.
+class ServerSlot {
+ public:
+  void attach_server(NfsServer& server, const Store& store) {
+    detach_server();
+    auto released = std::make_shared<std::promise<void>>();
+    const std::lock_guard lock{mutex_};
+    released_ = released->get_future();
+    attached_.reset(new AttachedServer{server, store}, [released](AttachedServer* attached) {
+      delete attached;
+      released->set_value();
+    });
+  }
+
+  /// Empties the slot, then waits until every result of `get_server` is destroyed.
+  void detach_server() {
+    std::unique_lock lock{mutex_};
+    attached_.reset();
+    const auto released = released_;
+    lock.unlock();
+    if (released.valid()) released.wait();
+  }
+
+  /// Null if the slot is empty. Holding the result delays a failover: do not block meanwhile.
+  [[nodiscard]] std::shared_ptr<AttachedServer> get_server() const {
+    const std::lock_guard lock{mutex_};
+    return attached_;
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::shared_ptr<AttachedServer> attached_;
+  std::shared_future<void> released_;
+};
+
+}  // namespace rangefs

@@ -1,0 +1,300 @@
+#include "admin/state_commands.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+#include <tuple>
+
+#include "admin/report_json.h"
+#include "admin/text_format.h"
+
+namespace rangefs {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr const char* kNotServingMessage =
+    "this server is not serving files: it is a standby, or is starting or stopping";
+
+/// Bounded, so that adding it to a time point cannot overflow.
+Duration get_duration_argument(const AdminJson& arguments, const char* name) {
+  constexpr double kSecondsPerYear = 365 * 86'400;
+  const double seconds = std::clamp(arguments.at(name).get<double>(), 0.0, kSecondsPerYear);
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>{seconds});
+}
+
+/// Keeps the `limit` elements with the largest keys, largest first.
+template <typename Element, typename KeyFunction>
+void keep_largest(std::vector<Element>& elements, size_t limit, const KeyFunction& get_key) {
+  const auto end = elements.begin() + std::min(limit, elements.size());
+  std::partial_sort(
+      elements.begin(), end, elements.end(),
+      [&](const auto& left, const auto& right) { return get_key(left) > get_key(right); });
+  elements.erase(end, elements.end());
+}
+
+AdminResult list_clients(AttachedServer& attached, const AdminJson& arguments) {
+  const std::string host = arguments.value("host", "");
+  auto clients = attached.server.list_clients();
+  std::erase_if(clients, [&](const ClientReport& client) {
+    return !host.empty() && !absl::EqualsIgnoreCase(client.name.host, host);
+  });
+  std::sort(clients.begin(), clients.end(), [](const auto& left, const auto& right) {
+    return std::tie(left.name.host, left.name.owner) < std::tie(right.name.host, right.name.owner);
+  });
+  auto rows = AdminJson::array();
+  for (const auto& client : clients) rows.push_back(describe_client(client));
+  return AdminJson{{"clients", std::move(rows)}};
+}
+
+tl::expected<std::vector<NamedFile>, std::string> list_sorted_files(const AttachedServer& attached,
+                                                                    const AdminJson& arguments) {
+  auto files = list_regular_files(attached.store, arguments.value("path", "/"));
+  if (files) {
+    std::sort(files->begin(), files->end(),
+              [](const auto& left, const auto& right) { return left.path < right.path; });
+  }
+  return files;
+}
+
+AdminJson describe_lock(const std::string& path, const LockReport& lock) {
+  const bool is_unbounded = lock.range.last == LockRange::kLastOffset;
+  return {{"path", path},
+          {"offset", lock.range.first},
+          {"length", is_unbounded ? AdminJson{} : AdminJson(lock.range.get_length())},
+          {"kind", lock.kind == LockKind::kExclusive ? "exclusive" : "shared"},
+          {"lock_owner", make_printable(lock.owner)}};
+}
+
+AdminResult list_locks(AttachedServer& attached, const AdminJson& arguments) {
+  const uint64_t offset = arguments.value("offset", uint64_t{0});
+  const uint64_t length = arguments.value("length", LockRange::kLastOffset);
+  const auto range = LockRange::from_length(offset, length);
+  if (!range) {
+    return tl::make_unexpected(
+        fmt::format("offset={} and length={} give an empty range or overflow", offset, length));
+  }
+  const auto files = list_sorted_files(attached, arguments);
+  if (!files) return tl::make_unexpected(files.error());
+
+  auto holders = AdminJson::array();
+  auto waiters = AdminJson::array();
+  auto delegations = AdminJson::array();
+  auto parked_requests = AdminJson::array();
+  for (const auto& [file_id, path] : *files) {
+    FileReport report = attached.server.describe_file(file_id);
+    std::sort(report.locks.begin(), report.locks.end(), [](const auto& left, const auto& right) {
+      return left.range.first < right.range.first;
+    });
+    for (const auto& lock : report.locks) {
+      if (!lock.range.overlaps(*range)) continue;
+      holders.push_back(append_client_columns(describe_lock(path, lock), lock.client));
+    }
+    for (const auto& waiter : report.lock_waiters) {
+      if (!waiter.range.overlaps(*range)) continue;
+      AdminJson row = describe_lock(path, waiter);
+      row["wait_seconds"] = to_seconds(waiter.wait);
+      waiters.push_back(append_client_columns(std::move(row), waiter.client));
+    }
+    if (report.delegation) delegations.push_back(describe_delegation(path, *report.delegation));
+    for (const auto& client : report.parked_clients) {
+      parked_requests.push_back(append_client_columns(
+          {{"path", path}, {"waits_for", report.is_in_grace ? "grace" : "recall"}}, client));
+    }
+  }
+  AdminJson result;
+  if (!delegations.empty()) {
+    result["note"] = "a delegation's holder grants locks itself; recall the file to list them";
+  }
+  result["holders"] = std::move(holders);
+  result["waiters"] = std::move(waiters);
+  result["delegations"] = std::move(delegations);
+  result["parked_requests"] = std::move(parked_requests);
+  return result;
+}
+
+AdminResult list_delegations(AttachedServer& attached, const AdminJson& arguments) {
+  const bool only_overdue = arguments.value("overdue", false);
+  const bool only_recalled = only_overdue || arguments.value("recalled", false);
+  const auto files = list_sorted_files(attached, arguments);
+  if (!files) return tl::make_unexpected(files.error());
+
+  std::map<FileId, DelegationReport> delegations;
+  for (auto& delegation : attached.server.list_delegations(only_recalled)) {
+    if (!only_overdue || delegation.is_overdue) delegations[delegation.file_id] = delegation;
+  }
+  auto rows = AdminJson::array();
+  for (const auto& [file_id, path] : *files) {
+    if (const auto entry = delegations.extract(file_id)) {
+      rows.push_back(describe_delegation(path, entry.mapped()));
+    }
+  }
+  return AdminJson{{"delegations", std::move(rows)}};
+}
+
+AdminResult describe_grace(AttachedServer& attached, const AdminJson& /*arguments*/) {
+  const GraceReport grace = attached.server.get_grace_report();
+  auto missing_clients = AdminJson::array();
+  for (const auto& client : grace.missing_clients) {
+    missing_clients.push_back(append_client_columns(AdminJson::object(), client));
+  }
+  return AdminJson{{"in_grace", grace.is_active},
+                   {"remaining_seconds", to_seconds(grace.remaining)},
+                   {"recorded_clients", grace.recorded_client_count},
+                   {"waiting_files", grace.waiting_file_count},
+                   {"missing_clients", std::move(missing_clients)}};
+}
+
+AdminJson list_hottest_files(AttachedServer& attached, size_t limit) {
+  auto files = attached.server.list_file_activity();
+  keep_largest(files, limit, [](const FileActivity& file) {
+    return std::tuple{file.waiter_count, file.lock_conflict_count, file.lock_request_count};
+  });
+  std::vector<FileId> file_ids;
+  file_ids.reserve(files.size());
+  for (const auto& file : files) file_ids.push_back(file.file_id);
+  const auto paths = attached.find_paths(file_ids);
+  auto rows = AdminJson::array();
+  for (size_t index = 0; index < files.size(); ++index) {
+    rows.push_back({{"path", paths[index]},
+                    {"waiters", files[index].waiter_count},
+                    {"conflicts", files[index].lock_conflict_count},
+                    {"lock_requests", files[index].lock_request_count}});
+  }
+  return rows;
+}
+
+/// Clients with unanswered recalls come first, then those with the longest completed recall.
+AdminJson list_slowest_holders(const AttachedServer& attached, size_t limit) {
+  struct OpenRecalls {
+    Duration oldest_age{};
+    size_t count = 0;
+  };
+  absl::flat_hash_map<uint64_t, OpenRecalls> open_recalls;
+  for (const auto& delegation : attached.server.list_delegations(true)) {
+    auto& recalls = open_recalls[delegation.client.client_id];
+    recalls.oldest_age = std::max(recalls.oldest_age, delegation.recall_age.value_or(Duration{}));
+    ++recalls.count;
+  }
+  auto clients = attached.server.list_clients();
+  std::erase_if(clients, [&](const ClientReport& client) {
+    return open_recalls[client.name.client_id].count == 0 && client.longest_recall == Duration{};
+  });
+  keep_largest(clients, limit, [&](const ClientReport& client) {
+    return std::tuple{open_recalls[client.name.client_id].oldest_age, client.longest_recall};
+  });
+  auto rows = AdminJson::array();
+  for (const auto& client : clients) {
+    const OpenRecalls recalls = open_recalls[client.name.client_id];
+    rows.push_back(append_client_columns(
+        {{"open_recalls", recalls.count},
+         {"oldest_recall_seconds",
+          recalls.count > 0 ? AdminJson(to_seconds(recalls.oldest_age)) : AdminJson{}},
+         {"slowest_return_seconds", to_seconds(client.longest_recall)},
+         {"silent_seconds", to_seconds(client.silence)}},
+        client.name));
+  }
+  return rows;
+}
+
+AdminResult describe_contention(AttachedServer& attached, const AdminJson& arguments) {
+  const size_t limit = arguments.value("limit", size_t{10});
+  return AdminJson{{"hottest_files", list_hottest_files(attached, limit)},
+                   {"slowest_holders", list_slowest_holders(attached, limit)}};
+}
+
+AdminResult revoke_client(AttachedServer& attached, const AdminJson& arguments) {
+  const auto text = arguments.at("client_id").get<std::string>();
+  uint64_t client_id = 0;
+  if (!absl::SimpleHexAtoi(text, &client_id)) {
+    return tl::make_unexpected(fmt::format(
+        "client_id={} is not a hexadecimal number; `rangefs admin clients` lists the IDs", text));
+  }
+  const auto clients = attached.server.list_clients();
+  const auto client = std::find_if(clients.begin(), clients.end(), [&](const auto& candidate) {
+    return candidate.name.client_id == client_id;
+  });
+  if (client == clients.end() || !attached.server.revoke_client(client_id)) {
+    return tl::make_unexpected(fmt::format("no client has client_id={}", text));
+  }
+  return append_client_columns(
+      {{"note",
+        "the client's requests are refused; its locks are released when it acknowledges "
+        "the loss or when its lease expires"},
+       {"locks", client->lock_count},
+       {"delegations", client->delegation_count}},
+      client->name);
+}
+
+/// Starts the recalls, then waits for the returns without holding the server between polls.
+AdminResult recall_subtree(const ServerSlot& slot, const AdminRequest& request) {
+  const Duration holdoff = get_duration_argument(request.arguments, "hold_seconds");
+  const TimePoint start = BootClock::now();
+  const TimePoint deadline = start + get_duration_argument(request.arguments, "wait_seconds");
+  auto attached = slot.get_server();
+  if (!attached) return tl::make_unexpected(kNotServingMessage);
+  auto files = list_sorted_files(*attached, request.arguments);
+  if (!files) return tl::make_unexpected(files.error());
+  AdminJson result{{"files", files->size()}};
+  std::erase_if(*files, [&](const NamedFile& file) {
+    return !attached->server.recall_file(file.file_id, holdoff, BootClock::now());
+  });
+  result["recalled"] = files->size();
+
+  for (TimePoint next_report = start + 1s;;) {
+    std::erase_if(*files, [&](const NamedFile& file) {
+      const auto delegation = attached->server.describe_file(file.file_id).delegation;
+      return !delegation || !delegation->recall_age;
+    });
+    if (files->empty() || BootClock::now() >= deadline) break;
+    attached.reset();
+    std::this_thread::sleep_for(20ms);
+    if (BootClock::now() >= next_report) {
+      next_report += 1s;
+      if (!request.report_progress(fmt::format("waiting for {} delegations", files->size()))) {
+        return tl::make_unexpected("the wait was interrupted; the recalls continue");
+      }
+    }
+    attached = slot.get_server();
+    if (!attached) return tl::make_unexpected(kNotServingMessage);
+  }
+
+  auto outstanding = AdminJson::array();
+  for (const auto& [file_id, path] : *files) {
+    if (const auto delegation = attached->server.describe_file(file_id).delegation) {
+      outstanding.push_back(describe_delegation(path, *delegation));
+    }
+  }
+  result["elapsed_seconds"] = to_seconds(BootClock::now() - start);
+  result["hold_seconds"] = to_seconds(holdoff);
+  result["ok"] = outstanding.empty();
+  result["not_returned"] = std::move(outstanding);
+  return result;
+}
+
+}  // namespace
+
+void add_state_commands(AdminService& service, const ServerSlot& slot) {
+  const auto add_command = [&](const char* name, AdminAccess access, auto run) {
+    service.add_command(name, access, [&slot, run](const AdminRequest& request) -> AdminResult {
+      const auto attached = slot.get_server();
+      if (!attached) return tl::make_unexpected(kNotServingMessage);
+      return run(*attached, request.arguments);
+    });
+  };
+  add_command("clients", AdminAccess::kReadOnly, list_clients);
+  add_command("locks", AdminAccess::kReadOnly, list_locks);
+  add_command("delegations", AdminAccess::kReadOnly, list_delegations);
+  add_command("grace", AdminAccess::kReadOnly, describe_grace);
+  add_command("contention", AdminAccess::kReadOnly, describe_contention);
+  add_command("revoke", AdminAccess::kPrivileged, revoke_client);
+  service.add_command("recall", AdminAccess::kPrivileged, [&slot](const AdminRequest& request) {
+    return recall_subtree(slot, request);
+  });
+}
+
+}  // namespace rangefs
