@@ -1,0 +1,133 @@
+// The FileSystem handlers that open, read, write and close regular files.
+
+#include <spdlog/spdlog.h>
+
+#include "mount/file_system.h"
+
+namespace rangefs::mount {
+namespace {
+
+/// __FMODE_EXEC: the open is for execve.
+constexpr int kExecuteFlag = 0x20;
+
+client::Access get_access(int flags) {
+  if ((flags & O_ACCMODE) == O_WRONLY) return client::Access::kWrite;
+  const bool is_read_only = (flags & (O_ACCMODE | O_TRUNC)) == O_RDONLY;
+  return is_read_only ? client::Access::kRead : client::Access::kReadWrite;
+}
+
+client::OpenOptions make_open_options(int flags, client::Credentials credentials) {
+  return {.access = get_access(flags),
+          .truncate = (flags & O_TRUNC) != 0,
+          .caller = std::move(credentials)};
+}
+
+/// A commit failure after the last close has no caller left to receive it.
+void log_close_failure(const client::Result<void>& result) {
+  if (result || result.error().code != client::ErrorCode::kFileSystem) return;
+  spdlog::warn("closing a file failed: {}", client::format_error(result.error()));
+}
+
+}  // namespace
+
+client::Callback<client::File> FileSystem::make_open_callback(InterruptMonitor::Ticket ticket,
+                                                              const fuse_file_info& info,
+                                                              std::optional<fuse_ino_t> parent) {
+  return [this, ticket, flags = info.flags, parent](client::Result<client::File> file) {
+    interrupts_.finish_request(ticket);
+    if (parent || (flags & O_TRUNC)) listings_.invalidate_entries();
+    if (!file) return reply_error(ticket.request, file.error());
+    // Locking neither flushes nor invalidates the kernel's page cache, so it must be bypassed.
+    fuse_file_info reply{.flags = flags, .direct_io = 1};
+    OpenHandle& handle = files_.create_handle(reply);
+    handle.file = std::move(*file);
+    handle.access = get_access(flags);
+    if (!parent) return static_cast<void>(fuse_reply_open(ticket.request, &reply));
+    const fuse_entry_param entry = make_entry(*parent, handle.file.get_node());
+    fuse_reply_create(ticket.request, &entry, &reply);
+  };
+}
+
+void FileSystem::open_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
+  const client::Handle handle = get_handle(node_id);
+  // An fstat of the new descriptor must not be answered from a listing.
+  listings_.take_attributes(*fuse_req_ctx(request), handle);
+  const auto options = make_open_options(info->flags, credentials_.get_credentials(request));
+  if (info->flags & kExecuteFlag) {
+    loop_.release_leadership();
+    const auto permission = client_.check_access(handle, X_OK, options.caller);
+    if (!permission) return reply_error(request, permission.error());
+  }
+  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kCancelOnKill);
+  interrupts_.set_request_id(
+      ticket, client_.open_handle_async(handle, options, make_open_callback(ticket, *info, {})));
+}
+
+void FileSystem::create_file(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
+                             fuse_file_info* info) {
+  const client::Handle directory = get_handle(parent);
+  auto options = make_open_options(info->flags, credentials_.get_credentials(request));
+  options.creation =
+      info->flags & O_EXCL ? client::Creation::kCreateNew : client::Creation::kCreateIfMissing;
+  options.mode = mode & ALLPERMS;
+  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kCancelOnKill);
+  interrupts_.set_request_id(
+      ticket,
+      client_.open_at_async(directory, name, options, make_open_callback(ticket, *info, parent)));
+}
+
+void FileSystem::read_file(fuse_req_t request, fuse_ino_t /*node_id*/, size_t size, off_t offset,
+                           fuse_file_info* info) {
+  // The copy outlives the call; the handle can be released as soon as the reply is sent.
+  const client::File file = files_.get_handle(info).file;
+  const auto buffer = std::make_shared_for_overwrite<char[]>(size);
+  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
+  file.read_async(offset, std::as_writable_bytes(std::span{buffer.get(), size}),
+                  [this, ticket, buffer](const client::Result<size_t>& read_size) {
+                    if (!interrupts_.finish_request(ticket)) return;
+                    if (!read_size) return reply_error(ticket.request, read_size.error());
+                    fuse_reply_buf(ticket.request, buffer.get(), *read_size);
+                  });
+}
+
+void FileSystem::write_file(fuse_req_t request, fuse_ino_t /*node_id*/, const char* data,
+                            size_t size, off_t offset, fuse_file_info* info) {
+  const client::File file = files_.get_handle(info).file;
+  const auto bytes = std::as_bytes(std::span{data, size});
+  const auto stability =
+      info->flags & O_DSYNC ? client::Stability::kStable : client::Stability::kUnstable;
+  if (info->flags & O_APPEND) {
+    // The kernel derived `offset` from the last size it saw, which another client may have changed.
+    return run_modification(
+        request,
+        [&](const client::Caller& /*caller*/) {
+          return file.get_attributes().and_then([&](const client::Attributes& attributes) {
+            return file.write(attributes.size, bytes, stability);
+          });
+        },
+        [&] { fuse_reply_write(request, size); });
+  }
+  // The next request overwrites `data`.
+  const auto copy = std::make_shared<std::vector<std::byte>>(bytes.begin(), bytes.end());
+  file.write_async(
+      offset, *copy, stability, [this, request, copy](const client::Result<void>& result) {
+        listings_.invalidate_entries();
+        reply_result(request, result, [&] { fuse_reply_write(request, copy->size()); });
+      });
+}
+
+void FileSystem::sync_file(fuse_req_t request, fuse_ino_t /*node_id*/, int /*is_data_only*/,
+                           fuse_file_info* info) {
+  const client::File file = files_.get_handle(info).file;
+  file.commit_async(make_status_callback(request));
+}
+
+void FileSystem::release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
+  const auto handle = files_.remove_handle(info);
+  release_description_locks(inodes_.get_inode(node_id), *handle);
+  if (handle->flock_file) handle->flock_file->close_async(log_close_failure);
+  handle->file.close_async(log_close_failure);
+  fuse_reply_err(request, 0);
+}
+
+}  // namespace rangefs::mount

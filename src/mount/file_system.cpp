@@ -1,0 +1,54 @@
+#include "mount/file_system.h"
+
+#include <limits>
+
+namespace rangefs::mount {
+namespace {
+
+template <auto kMethod, typename... Arguments>
+void call_method(fuse_req_t request, Arguments... arguments) {
+  (static_cast<FileSystem*>(fuse_req_userdata(request))->*kMethod)(request, arguments...);
+}
+
+void configure_connection(void* /*file_system*/, fuse_conn_info* connection) {
+  // libfuse enables POSIX and flock locks because their handlers exist.
+  connection->want &= ~(FUSE_CAP_SPLICE_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_AUTO_INVAL_DATA);
+  // RELEASE is a background request. Beyond this limit, later lock requests would overtake it.
+  connection->max_background = std::numeric_limits<uint16_t>::max();
+}
+
+}  // namespace
+
+fuse_lowlevel_ops FileSystem::get_operations() {
+  fuse_lowlevel_ops operations{};
+  operations.init = configure_connection;
+  operations.lookup = call_method<&FileSystem::look_up_name>;
+  operations.forget = call_method<&FileSystem::forget_inode>;
+  operations.getattr = call_method<&FileSystem::get_attributes>;
+  operations.setattr = call_method<&FileSystem::set_attributes>;
+  operations.access = call_method<&FileSystem::check_access>;
+  operations.statfs = call_method<&FileSystem::get_usage>;
+  operations.readlink = call_method<&FileSystem::read_link>;
+  operations.mknod = call_method<&FileSystem::make_node>;
+  operations.mkdir = call_method<&FileSystem::make_directory>;
+  operations.symlink = call_method<&FileSystem::make_symlink>;
+  operations.link = call_method<&FileSystem::make_link>;
+  operations.unlink = operations.rmdir = call_method<&FileSystem::remove_name>;
+  operations.rename = call_method<&FileSystem::rename_entry>;
+  operations.opendir = call_method<&FileSystem::open_directory>;
+  operations.readdir = call_method<&FileSystem::read_directory>;
+  operations.releasedir = call_method<&FileSystem::release_directory>;
+  operations.open = call_method<&FileSystem::open_file>;
+  operations.create = call_method<&FileSystem::create_file>;
+  operations.read = call_method<&FileSystem::read_file>;
+  operations.write = call_method<&FileSystem::write_file>;
+  operations.fsync = call_method<&FileSystem::sync_file>;
+  operations.flush = call_method<&FileSystem::flush_file>;
+  operations.release = call_method<&FileSystem::release_file>;
+  operations.getlk = call_method<&FileSystem::test_lock>;
+  operations.setlk = call_method<&FileSystem::set_lock>;
+  operations.flock = call_method<&FileSystem::set_flock>;
+  return operations;
+}
+
+}  // namespace rangefs::mount

@@ -1,0 +1,157 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include "mount/credential_cache.h"
+#include "mount/handle_table.h"
+#include "mount/inode_table.h"
+#include "mount/interrupt_monitor.h"
+#include "mount/listing_cache.h"
+#include "mount/request_loop.h"
+#include "rangefs/client.h"
+
+namespace rangefs::mount {
+
+/// One open file description.
+struct OpenHandle {
+  client::File file;
+  client::Access access{};
+  std::atomic<size_t> pending_lock_count = 0;
+
+  std::mutex flock_mutex;
+  /// A second open, if flock needed more access than `file` has. Guarded by `flock_mutex`.
+  std::optional<client::File> flock_file;
+  std::atomic<bool> has_shared_flock = false;
+};
+
+/// One open directory. The kernel serializes its requests.
+struct DirectoryStream {
+  client::DirectoryPage page;
+  size_t next_index = 0;   ///< In `page.entries`.
+  off_t next_offset = -1;  ///< The offset at which a request continues from `next_index`.
+};
+
+/// Translates FUSE requests into client calls made with each caller's credentials; the server
+/// checks all permissions. The kernel caches no file data and no attributes.
+///
+/// Each handler starts on the leader thread of the RequestLoop and causes exactly one reply.
+class FileSystem {
+ public:
+  FileSystem(client::Client& client, const client::Node& root, RequestLoop& loop)
+      : client_(client), loop_(loop), inodes_(root), interrupts_(client) {}
+
+  /// The session's user data must be a FileSystem.
+  static fuse_lowlevel_ops get_operations();
+
+ private:
+  // namespace_operations.cpp
+  void look_up_name(fuse_req_t request, fuse_ino_t parent, const char* name);
+  void forget_inode(fuse_req_t request, fuse_ino_t node_id, uint64_t reference_count);
+  void get_attributes(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
+  void set_attributes(fuse_req_t request, fuse_ino_t node_id, struct stat* values, int mask,
+                      fuse_file_info* info);
+  void check_access(fuse_req_t request, fuse_ino_t node_id, int mask);
+  void get_usage(fuse_req_t request, fuse_ino_t node_id);
+  void read_link(fuse_req_t request, fuse_ino_t node_id);
+  void make_node(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
+                 dev_t device);
+  void make_directory(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode);
+  void make_symlink(fuse_req_t request, const char* target, fuse_ino_t parent, const char* name);
+  void make_link(fuse_req_t request, fuse_ino_t node_id, fuse_ino_t parent, const char* name);
+  void remove_name(fuse_req_t request, fuse_ino_t parent, const char* name);
+  void rename_entry(fuse_req_t request, fuse_ino_t source_parent, const char* source_name,
+                    fuse_ino_t target_parent, const char* target_name, unsigned flags);
+  void open_directory(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
+  void read_directory(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
+                      fuse_file_info* info);
+  void release_directory(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
+
+  void create_node(fuse_req_t request, fuse_ino_t parent, const char* name,
+                   const client::NodeSpecification& specification);
+  /// Adds a kernel reference to `node`.
+  fuse_entry_param make_entry(fuse_ino_t parent, const client::Node& node);
+  void reply_entry(fuse_req_t request, fuse_ino_t parent, const client::Node& node);
+  void reply_attributes(fuse_req_t request, fuse_ino_t node_id,
+                        const client::Attributes& attributes);
+
+  // file_operations.cpp
+  void open_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
+  void create_file(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
+                   fuse_file_info* info);
+  void read_file(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
+                 fuse_file_info* info);
+  void write_file(fuse_req_t request, fuse_ino_t node_id, const char* data, size_t size,
+                  off_t offset, fuse_file_info* info);
+  void sync_file(fuse_req_t request, fuse_ino_t node_id, int is_data_only, fuse_file_info* info);
+  void release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
+
+  /// `parent` is set if the reply is to a CREATE.
+  client::Callback<client::File> make_open_callback(InterruptMonitor::Ticket ticket,
+                                                    const fuse_file_info& info,
+                                                    std::optional<fuse_ino_t> parent);
+
+  // lock_operations.cpp
+  void test_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info, struct flock* lock);
+  void set_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info, struct flock* lock,
+                int should_wait);
+  void set_flock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info, int operation);
+  void flush_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
+
+  void acquire_lock(InterruptMonitor::Ticket ticket, OpenHandle& handle, const client::File& file,
+                    const client::LockRequest& lock);
+  void release_description_locks(Inode& inode, const OpenHandle& handle);
+
+  const client::Handle& get_handle(fuse_ino_t node_id) { return inodes_.get_inode(node_id).handle; }
+
+  static void reply_error(fuse_req_t request, const client::Error& error) {
+    fuse_reply_err(request, client::get_errno(error));
+  }
+  static void reply_status(fuse_req_t request, const client::Result<void>& result) {
+    fuse_reply_err(request, result ? 0 : client::get_errno(result.error()));
+  }
+  static client::Callback<void> make_status_callback(fuse_req_t request) {
+    return [request](const client::Result<void>& result) { reply_status(request, result); };
+  }
+  /// Passes the value of `result`, if it has one, to `reply`; otherwise replies with the error.
+  template <typename Value>
+  static void reply_result(fuse_req_t request, client::Result<Value> result, const auto& reply) {
+    if (!result) {
+      reply_error(request, result.error());
+    } else if constexpr (std::is_void_v<Value>) {
+      reply();
+    } else {
+      reply(std::move(*result));
+    }
+  }
+
+  /// Runs the blocking `call(caller)`, which has no side effect. A fatal signal abandons the
+  /// request, so `call` must own copies of the inode and handle data that it uses.
+  void run_query(fuse_req_t request, const auto& call, const auto& reply) {
+    const client::Caller caller = credentials_.get_credentials(request);
+    const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
+    loop_.release_leadership();
+    auto result = call(caller);
+    if (interrupts_.finish_request(ticket)) reply_result(request, std::move(result), reply);
+  }
+
+  /// Runs the blocking `call(caller)` to completion, even if the caller is killed: the call must
+  /// not take effect after the caller's locks are released.
+  void run_modification(fuse_req_t request, const auto& call, const auto& reply) {
+    const client::Caller caller = credentials_.get_credentials(request);
+    loop_.release_leadership();
+    auto result = call(caller);
+    listings_.invalidate_entries();
+    reply_result(request, std::move(result), reply);
+  }
+
+  client::Client& client_;
+  RequestLoop& loop_;
+  CredentialCache credentials_;  // Leader only.
+  InodeTable inodes_;
+  ListingCache listings_;
+  HandleTable<OpenHandle> files_;
+  HandleTable<DirectoryStream> directories_;
+  InterruptMonitor interrupts_;
+};
+
+}  // namespace rangefs::mount

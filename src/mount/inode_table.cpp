@@ -1,0 +1,78 @@
+#include "mount/inode_table.h"
+
+#include <sys/sysmacros.h>
+
+#include <algorithm>
+#include <array>
+
+namespace rangefs::mount {
+namespace {
+
+/// Indexed by FileType.
+constexpr std::array<mode_t, 8> kTypeBits{0,       S_IFREG, S_IFDIR,  S_IFBLK,
+                                          S_IFCHR, S_IFLNK, S_IFSOCK, S_IFIFO};
+constexpr mode_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
+constexpr int kVolumeIndexShift = 48;
+/// Programs size their I/O by st_blksize, and each call is a round trip.
+constexpr blksize_t kPreferredIoSize = 128 * 1024;
+
+}  // namespace
+
+mode_t get_type_bits(client::FileType type) {
+  const auto index = static_cast<size_t>(type);
+  return index < kTypeBits.size() ? kTypeBits[index] : 0;
+}
+
+client::FileType get_file_type(mode_t mode) {
+  return static_cast<client::FileType>(
+      std::find(kTypeBits.begin(), kTypeBits.end(), mode & S_IFMT) - kTypeBits.begin());
+}
+
+InodeTable::InodeTable(const client::Node& root) {
+  root_ = &get_inode(add_reference(root.handle));
+  (void)make_stat(FUSE_ROOT_ID, root.attributes);
+}
+
+fuse_ino_t InodeTable::add_reference(const client::Handle& handle) {
+  const std::lock_guard lock(mutex_);
+  Inode& inode = inodes_[std::pair{handle.group_index, handle.bytes}];
+  if (inode.lookup_count++ == 0) inode.handle = handle;
+  return &inode == root_ ? FUSE_ROOT_ID : reinterpret_cast<fuse_ino_t>(&inode);
+}
+
+void InodeTable::remove_references(fuse_ino_t node_id, uint64_t reference_count) {
+  if (node_id == FUSE_ROOT_ID) return;
+  const std::lock_guard lock(mutex_);
+  Inode& inode = get_inode(node_id);
+  inode.lookup_count -= reference_count;
+  if (inode.lookup_count == 0)
+    inodes_.erase(std::pair{inode.handle.group_index, inode.handle.bytes});
+}
+
+ino_t InodeTable::get_inode_number(const client::Attributes& attributes) {
+  const std::lock_guard lock(mutex_);
+  const uint64_t volume_index =
+      index_by_volume_id_.try_emplace(attributes.volume_id, index_by_volume_id_.size())
+          .first->second;
+  return attributes.file_id ^ volume_index << kVolumeIndexShift;
+}
+
+struct stat InodeTable::make_stat(fuse_ino_t node_id, const client::Attributes& attributes) {
+  get_inode(node_id).is_searchable_by_all = (attributes.mode & kSearchBits) == kSearchBits;
+  struct stat status {};
+  status.st_ino = get_inode_number(attributes);
+  status.st_mode = get_type_bits(attributes.type) | attributes.mode;
+  status.st_nlink = attributes.link_count;
+  status.st_uid = attributes.uid;
+  status.st_gid = attributes.gid;
+  status.st_rdev = makedev(attributes.device_major, attributes.device_minor);
+  status.st_size = static_cast<off_t>(attributes.size);
+  status.st_blksize = kPreferredIoSize;
+  status.st_blocks = static_cast<blkcnt_t>((attributes.space_used + S_BLKSIZE - 1) / S_BLKSIZE);
+  status.st_atim = attributes.access_time;
+  status.st_mtim = attributes.modify_time;
+  status.st_ctim = attributes.change_time;
+  return status;
+}
+
+}  // namespace rangefs::mount

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+#include <fuse_lowlevel.h>
+
+#include <atomic>
+#include <mutex>
+
+#include "rangefs/types.h"
+
+namespace rangefs::mount {
+
+struct OpenHandle;
+
+/// A file that the kernel knows. Valid while a request that names it is unanswered.
+struct Inode {
+  client::Handle handle;
+  /// True for a directory whose last seen mode lets every user search it.
+  std::atomic<bool> is_searchable_by_all = false;
+  /// The handle through which each lock owner last requested a lock. Leader only.
+  absl::flat_hash_map<uint64_t, OpenHandle*> handle_by_lock_owner;
+  /// Guarded by the table's mutex.
+  uint64_t lookup_count = 0;
+};
+
+/// Maps the kernel's node IDs to filehandles, and counts the kernel's references. Thread-safe.
+class InodeTable {
+ public:
+  explicit InodeTable(const client::Node& root);
+
+  [[nodiscard]] Inode& get_inode(fuse_ino_t node_id) {
+    return node_id == FUSE_ROOT_ID ? *root_ : *reinterpret_cast<Inode*>(node_id);
+  }
+  /// Returns the node ID of `handle`, which stays valid until its references are removed.
+  fuse_ino_t add_reference(const client::Handle& handle);
+  void remove_references(fuse_ino_t node_id, uint64_t reference_count);
+
+  /// An `st_ino` that is unique across the volumes of this mount.
+  [[nodiscard]] ino_t get_inode_number(const client::Attributes& attributes);
+  /// Converts `attributes`, and records them as the last seen ones of `node_id`.
+  [[nodiscard]] struct stat make_stat(fuse_ino_t node_id, const client::Attributes& attributes);
+
+ private:
+  std::mutex mutex_;
+  absl::node_hash_map<std::pair<uint32_t, std::string>, Inode> inodes_;
+  absl::flat_hash_map<uint64_t, uint64_t> index_by_volume_id_;
+  Inode* root_ = nullptr;
+};
+
+/// The S_IFMT bits of `type`, and the reverse.
+[[nodiscard]] mode_t get_type_bits(client::FileType type);
+[[nodiscard]] client::FileType get_file_type(mode_t mode);
+
+}  // namespace rangefs::mount

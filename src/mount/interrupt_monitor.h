@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <fuse_lowlevel.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "rangefs/client.h"
+
+namespace rangefs::mount {
+
+/// Programs do not expect EINTR from file I/O, so only lock requests end on a handled signal; the
+/// kernel restarts those under SA_RESTART.
+enum class InterruptPolicy : uint8_t {
+  kCancelOnSignal,  ///< Any signal cancels the client request, whose callback then replies.
+  kCancelOnKill,    ///< The same, but only for a fatal signal.
+  kAbandonOnKill,   ///< On a fatal signal the monitor replies, and the result is discarded.
+};
+
+/// Ends pending FUSE requests whose caller received a signal. Without a reply, not even SIGKILL
+/// ends the caller's wait. Thread-safe.
+class InterruptMonitor {
+ public:
+  /// The serial number distinguishes an abandoned request from a later one at the same address.
+  struct Ticket {
+    fuse_req_t request = nullptr;
+    uint64_t serial_number = 0;
+  };
+
+  explicit InterruptMonitor(client::Client& client);
+  ~InterruptMonitor();
+
+  /// Call before anything can reply to `request`.
+  [[nodiscard]] Ticket watch_request(fuse_req_t request, InterruptPolicy policy);
+  /// Names the client request to cancel. Does nothing if the request has finished.
+  void set_request_id(Ticket ticket, client::RequestId request_id);
+  /// Call before replying. Returns false if the request was abandoned and must not be used.
+  bool finish_request(Ticket ticket);
+
+ private:
+  struct Entry {
+    uint64_t serial_number = 0;
+    InterruptPolicy policy{};
+    pid_t thread_id = 0;
+    client::RequestId request_id{};
+    bool is_interrupted = false;
+  };
+
+  static void record_interrupt(fuse_req_t request, void* monitor);
+  Entry* find_entry(Ticket ticket);
+  void run_thread();
+
+  client::Client& client_;
+  std::mutex mutex_;
+  std::condition_variable state_changed_;
+  absl::flat_hash_map<fuse_req_t, Entry> entries_;
+  uint64_t last_serial_number_ = 0;
+  bool has_new_interrupt_ = false;
+  bool is_stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace rangefs::mount

@@ -1,0 +1,53 @@
+#include "mount/listing_cache.h"
+
+namespace rangefs::mount {
+namespace {
+
+constexpr std::chrono::seconds kLifetime{1};
+constexpr size_t kMaximumEntryCount = 65'536;  // Of one listing.
+
+}  // namespace
+
+bool ListingCache::is_current(Version version) const {
+  return version.generation == generation_ && BootClock::now() < version.time + kLifetime;
+}
+
+void ListingCache::add_page(const fuse_ctx& caller, const client::Handle& directory,
+                            const client::DirectoryPage& page, Version version) {
+  if (caller.pid == 0) return;  // All callers outside the mount's PID namespace have this value.
+  const std::lock_guard lock(mutex_);
+  absl::erase_if(listings_,
+                 [this](const auto& item) { return !is_current(item.second.newest_version); });
+  Listing& listing = listings_[make_key(caller)];
+  if (listing.directory != directory || listing.entries.size() >= kMaximumEntryCount) {
+    listing = {.directory = directory};
+  }
+  listing.newest_version = version;
+  for (const auto& entry : page.entries) listing.entries[entry.name] = {entry.node, version};
+}
+
+std::optional<client::Node> ListingCache::take_entry(const fuse_ctx& caller,
+                                                     const client::Handle& directory,
+                                                     std::string_view name) {
+  const std::lock_guard lock(mutex_);
+  const auto item = listings_.find(make_key(caller));
+  if (item == listings_.end()) return std::nullopt;
+  Listing& listing = item->second;
+  listing.last_entry.reset();
+  if (listing.directory != directory) return std::nullopt;
+  auto entry = listing.entries.extract(absl::string_view{name.data(), name.size()});
+  if (!entry || !is_current(entry.mapped().version)) return std::nullopt;
+  return listing.last_entry.emplace(std::move(entry.mapped())).node;
+}
+
+std::optional<client::Attributes> ListingCache::take_attributes(const fuse_ctx& caller,
+                                                                const client::Handle& handle) {
+  const std::lock_guard lock(mutex_);
+  const auto item = listings_.find(make_key(caller));
+  if (item == listings_.end()) return std::nullopt;
+  const auto entry = std::exchange(item->second.last_entry, std::nullopt);
+  if (!entry || entry->node.handle != handle || !is_current(entry->version)) return std::nullopt;
+  return entry->node.attributes;
+}
+
+}  // namespace rangefs::mount

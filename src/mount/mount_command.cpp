@@ -1,0 +1,83 @@
+#include "mount/mount_command.h"
+
+#include <fcntl.h>
+#include <spdlog/sinks/syslog_sink.h>
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "base/unique_fd.h"
+#include "mount/mount_session.h"
+
+namespace rangefs {
+namespace {
+
+struct MountArguments {
+  std::string source;
+  std::string mountpoint;
+  std::vector<std::string> options;
+  bool is_daemon = false;
+};
+
+/// Forks, and returns a pipe in the child. The parent exits with 0 when the child writes a byte to
+/// it, and with 1 if the child exits first.
+UniqueFd fork_daemon() {
+  std::array<int, 2> pipe_ends{};
+  RANGEFS_CHECK(pipe2(pipe_ends.data(), O_CLOEXEC) == 0);
+  const UniqueFd read_end(pipe_ends[0]);
+  UniqueFd write_end(pipe_ends[1]);
+  if (fork() == 0) return write_end;
+  write_end.reset();
+  char byte = 0;
+  _exit(read(read_end.get(), &byte, 1) == 1 ? 0 : 1);
+}
+
+void detach_daemon(const UniqueFd& parent_pipe) {
+  setsid();
+  RANGEFS_CHECK(chdir("/") == 0);
+  const UniqueFd null_device(open("/dev/null", O_RDWR | O_CLOEXEC));
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    dup2(null_device.get(), stream);
+  }
+  // The write fails only if the parent has already exited.
+  [[maybe_unused]] const auto written_size = write(parent_pipe.get(), "", 1);
+}
+
+void run_mount_command(const MountArguments& arguments) {
+  const auto result =
+      mount::parse_mount_options(arguments.source, arguments.mountpoint, arguments.options)
+          .and_then([&](const mount::MountOptions& options) {
+            if (!arguments.is_daemon) return mount::run_mount(options, [] {});
+            const UniqueFd parent_pipe = fork_daemon();
+            spdlog::set_default_logger(
+                spdlog::syslog_logger_mt("mount", "rangefs", LOG_PID, LOG_DAEMON));
+            return mount::run_mount(options, [&] { detach_daemon(parent_pipe); });
+          });
+  if (result) return;
+  fmt::print(stderr, "rangefs mount: {}\n", result.error());
+  throw CLI::RuntimeError(1);
+}
+
+}  // namespace
+
+void add_mount_command(CLI::App& app) {
+  const auto arguments = std::make_shared<MountArguments>();
+  CLI::App* command = app.add_subcommand("mount", "Mount a server with FUSE");
+  command
+      ->add_option("server", arguments->source,
+                   "HOST:PORT or unix:PATH; separate a replica group's addresses with commas; "
+                   "append :/DIRECTORY to mount a subdirectory")
+      ->required();
+  command->add_option("mountpoint", arguments->mountpoint, "An existing directory")->required();
+  command
+      ->add_option("-o,--options", arguments->options,
+                   "Comma-separated: tls_ca=FILE, tls_cert=FILE, tls_key=FILE, "
+                   "tls_server_name=NAME, connect_timeout=SECONDS, nodelegations, and FUSE options "
+                   "such as ro")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command->add_flag("--daemon", arguments->is_daemon,
+                    "Continue in the background once mounted, and log to syslog");
+  command->callback([arguments] { run_mount_command(*arguments); });
+}
+
+}  // namespace rangefs

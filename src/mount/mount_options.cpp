@@ -1,0 +1,88 @@
+#include "mount/mount_options.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+
+#include <filesystem>
+
+namespace rangefs::mount {
+namespace {
+
+/// mount(8) and systemd interpret these options, and still pass some of them to the helper.
+bool is_generic_option(const std::string& name) {
+  static const absl::flat_hash_set<std::string> kNames{
+      "",     "defaults", "auto",  "noauto", "nofail", "_netdev", "comment",
+      "user", "nouser",   "users", "owner",  "group",  "relatime"};
+  return kNames.contains(name) || name.starts_with("x-") || name.starts_with("X-");
+}
+
+/// Moves a trailing ":/PATH" from `addresses` to `export_path`. "unix:/PATH" is an address.
+void split_export_path(std::string& addresses, std::string& export_path) {
+  const size_t separator = addresses.rfind(":/");
+  if (separator == std::string::npos) return;
+  const std::string prefix = "," + addresses.substr(0, separator);
+  if (prefix.ends_with(",unix")) return;
+  export_path = addresses.substr(separator + 1);
+  addresses.resize(separator);
+}
+
+}  // namespace
+
+tl::expected<MountOptions, std::string> parse_mount_options(
+    const std::string& source, const std::string& mountpoint,
+    const std::vector<std::string>& options) {
+  // The daemon changes its working directory, and opens these paths again later.
+  const auto make_absolute = [](const std::string& path) {
+    return path.empty() ? path : std::filesystem::absolute(path).string();
+  };
+  MountOptions result{.source = source, .mountpoint = make_absolute(mountpoint)};
+  result.client.name = "mount";
+  std::string addresses = source;
+  split_export_path(addresses, result.export_path);
+  for (const absl::string_view part : absl::StrSplit(addresses, ',')) {
+    const std::string address(part);
+    const std::string scheme = "unix:";
+    result.client.addresses.push_back(address.starts_with(scheme)
+                                          ? scheme + make_absolute(address.substr(scheme.size()))
+                                          : address);
+  }
+
+  client::TlsOptions tls;
+  const absl::flat_hash_map<std::string, std::string*> tls_fields{
+      {"tls_ca", &tls.ca_file},
+      {"tls_cert", &tls.certificate_file},
+      {"tls_key", &tls.key_file},
+      {"tls_server_name", &tls.server_name}};
+  for (const std::string& option : options) {
+    const auto [name, value] =
+        std::pair<std::string, std::string>(absl::StrSplit(option, absl::MaxSplits('=', 1)));
+    if (const auto field = tls_fields.find(name); field != tls_fields.end()) {
+      if (value.empty()) return tl::make_unexpected(fmt::format("option {} needs a value", name));
+      *field->second = name == "tls_server_name" ? value : make_absolute(value);
+      result.client.tls = tls;
+    } else if (name == "connect_timeout") {
+      uint32_t seconds = 0;
+      if (!absl::SimpleAtoi(value, &seconds) || seconds == 0) {
+        return tl::make_unexpected(
+            fmt::format("option connect_timeout={} must be a positive number of seconds", value));
+      }
+      result.client.connect_timeout = std::chrono::seconds{seconds};
+    } else if (option == "nodelegations") {
+      result.client.use_delegations = false;
+    } else if (!is_generic_option(name)) {
+      result.fuse_options.push_back(option);
+    }
+  }
+  if (result.client.tls && tls.ca_file.empty()) {
+    return tl::make_unexpected("the tls_* options need tls_ca=FILE to verify the server");
+  }
+  if (tls.certificate_file.empty() != tls.key_file.empty()) {
+    return tl::make_unexpected("options tls_cert and tls_key must be given together");
+  }
+  return result;
+}
+
+}  // namespace rangefs::mount

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+#include <tl/expected.hpp>
+#include <vector>
+
+#include "rangefs/types.h"
+
+namespace rangefs::mount {
+
+struct MountOptions {
+  std::string source;  ///< As given; shown in /proc/mounts.
+  std::string mountpoint;
+  std::string export_path = "/";
+  client::ClientOptions client;
+  std::vector<std::string> fuse_options;  ///< libfuse validates them.
+};
+
+/// `source` is "ADDRESS[,ADDRESS...][:/PATH]". Each of `options` is "NAME" or "NAME=VALUE", as in
+/// fstab. The error is a message that names the invalid option.
+[[nodiscard]] tl::expected<MountOptions, std::string> parse_mount_options(
+    const std::string& source, const std::string& mountpoint,
+    const std::vector<std::string>& options);
+
+}  // namespace rangefs::mount

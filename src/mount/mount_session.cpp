@@ -1,0 +1,118 @@
+#include "mount/mount_session.h"
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/mount.h>
+#include <sys/signalfd.h>
+
+#include <csignal>
+#include <filesystem>
+
+#include "mount/file_system.h"
+
+namespace rangefs::mount {
+namespace {
+
+using Session = std::unique_ptr<fuse_session, decltype(&fuse_session_destroy)>;
+
+void log_event(const client::Event& event) {
+  switch (event.type) {
+    case client::EventType::kDisconnected:
+      return spdlog::warn("disconnected from the server; requests wait");
+    case client::EventType::kRecovered:
+      return spdlog::info("connected to the server again");
+    case client::EventType::kLeaseExpired:
+      return spdlog::warn("the lease expired; the server may revoke this mount's locks");
+    case client::EventType::kLeaseRestored:
+      return spdlog::info("the lease is valid again");
+    case client::EventType::kLocksLost:
+      return spdlog::error(
+          "the server revoked an open file with lock_count={}; its descriptors "
+          "fail with EIO",
+          event.lock_count);
+  }
+}
+
+/// Also detaches the remains of a killed mount process, which would otherwise block every restart.
+tl::expected<void, std::string> prepare_mountpoint(const std::string& path) {
+  std::error_code error;
+  bool is_directory = std::filesystem::is_directory(path, error);
+  if (error == std::errc::not_connected && umount2(path.c_str(), MNT_DETACH) == 0) {
+    is_directory = std::filesystem::is_directory(path, error);
+  }
+  if (is_directory) return {};
+  if (!error) error = std::make_error_code(std::errc::not_a_directory);
+  return tl::make_unexpected(fmt::format("mountpoint {}: {}", path, error.message()));
+}
+
+/// Returns null, after libfuse has printed the reason, if an option is invalid.
+Session create_session(const MountOptions& options, FileSystem& file_system) {
+  char* option_list = nullptr;
+  fuse_opt_add_opt(&option_list, "subtype=rangefs");
+  fuse_opt_add_opt_escaped(&option_list, ("fsname=" + options.source).c_str());
+  // The server checks each caller's permissions. Other users need user_allow_other in fuse.conf.
+  if (geteuid() == 0) fuse_opt_add_opt(&option_list, "allow_other");
+  for (const auto& option : options.fuse_options) fuse_opt_add_opt(&option_list, option.c_str());
+  fuse_args arguments{};
+  for (const char* argument : std::array<const char*, 3>{"rangefs", "-o", option_list}) {
+    fuse_opt_add_arg(&arguments, argument);
+  }
+  const fuse_lowlevel_ops operations = FileSystem::get_operations();
+  Session session(fuse_session_new(&arguments, &operations, sizeof operations, &file_system),
+                  fuse_session_destroy);
+  fuse_opt_free_args(&arguments);
+  std::free(option_list);
+  return session;
+}
+
+UniqueFd block_termination_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int number : {SIGTERM, SIGINT, SIGHUP}) sigaddset(&signals, number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return UniqueFd(signalfd(-1, &signals, SFD_CLOEXEC));
+}
+
+}  // namespace
+
+tl::expected<void, std::string> run_mount(MountOptions options,
+                                          const std::function<void()>& on_mounted) {
+  if (auto prepared = prepare_mountpoint(options.mountpoint); !prepared) return prepared;
+  std::signal(SIGPIPE, SIG_IGN);
+  const UniqueFd signal_descriptor = block_termination_signals();
+  options.client.on_event = log_event;
+  const auto connection = client::Client::connect(options.client);
+  if (!connection) return tl::make_unexpected(client::format_error(connection.error()));
+  client::Client& client = **connection;
+  const auto root = client.resolve_path(options.export_path);
+  if (!root) return tl::make_unexpected(client::format_error(root.error()));
+  if (root->attributes.type != client::FileType::kDirectory) {
+    return tl::make_unexpected(fmt::format("{} is not a directory", options.export_path));
+  }
+
+  RequestLoop loop;
+  Session session(nullptr, fuse_session_destroy);  // Outlives the file system's replies.
+  {
+    FileSystem file_system(client, *root, loop);
+    session = create_session(options, file_system);
+    if (!session) return tl::make_unexpected("invalid mount option");
+    if (fuse_session_mount(session.get(), options.mountpoint.c_str()) != 0) {
+      return tl::make_unexpected(fmt::format("cannot mount at {}", options.mountpoint));
+    }
+    loop.start_threads(session.get());
+    spdlog::info("mounted {} at {}", options.source, options.mountpoint);
+    on_mounted();
+
+    std::array descriptors{pollfd{signal_descriptor.get(), POLLIN, 0},
+                           pollfd{loop.get_stop_descriptor(), POLLIN, 0}};
+    while (poll(descriptors.data(), descriptors.size(), -1) < 0 && errno == EINTR) {
+    }
+    loop.request_stop();
+    client.shut_down();  // Ends the blocking calls of the loop's threads.
+    loop.join_threads();
+  }
+  fuse_session_unmount(session.get());
+  return {};
+}
+
+}  // namespace rangefs::mount

@@ -1,0 +1,290 @@
+// The FileSystem handlers for names, attributes and directories.
+
+#include <sys/sysmacros.h>
+
+#include "mount/file_system.h"
+
+namespace rangefs::mount {
+namespace {
+
+using client::Caller;
+
+constexpr double kDirectoryEntryTimeoutSeconds = 1;
+constexpr uint32_t kDirectoryPageBytes = 256 * 1024;
+constexpr unsigned long kUsageBlockSize = 4096;
+/// The offset after "." and "..". The server's cookies are larger.
+constexpr off_t kFirstEntryOffset = 2;
+/// FUSE_UNKNOWN_INO. Zero would hide the entry from readdir(3).
+constexpr ino_t kUnknownInodeNumber = 0xffffffff;
+
+client::AttributeChanges make_changes(const struct stat& values, int mask) {
+  constexpr timespec kServerTime{.tv_nsec = UTIME_NOW};
+  client::AttributeChanges changes;
+  if (mask & FUSE_SET_ATTR_SIZE) changes.size = values.st_size;
+  if (mask & FUSE_SET_ATTR_MODE) changes.mode = values.st_mode & ALLPERMS;
+  if (mask & FUSE_SET_ATTR_UID) changes.uid = values.st_uid;
+  if (mask & FUSE_SET_ATTR_GID) changes.gid = values.st_gid;
+  if (mask & FUSE_SET_ATTR_ATIME) changes.access_time = values.st_atim;
+  if (mask & FUSE_SET_ATTR_MTIME) changes.modify_time = values.st_mtim;
+  if (mask & FUSE_SET_ATTR_ATIME_NOW) changes.access_time = kServerTime;
+  if (mask & FUSE_SET_ATTR_MTIME_NOW) changes.modify_time = kServerTime;
+  return changes;
+}
+
+/// The reply to a READDIR request.
+class DirectoryBuffer {
+ public:
+  DirectoryBuffer(fuse_req_t request, size_t capacity) : request_(request), bytes_(capacity) {}
+
+  /// Returns false if the entry does not fit.
+  bool add_entry(const char* name, ino_t inode_number, mode_t type_bits, off_t next_offset) {
+    const struct stat status { .st_ino = inode_number, .st_mode = type_bits };
+    const size_t free_size = bytes_.size() - size_;
+    const size_t entry_size =
+        fuse_add_direntry(request_, bytes_.data() + size_, free_size, name, &status, next_offset);
+    if (entry_size > free_size) return false;
+    size_ += entry_size;
+    return true;
+  }
+  void send_reply() const { fuse_reply_buf(request_, bytes_.data(), size_); }
+
+ private:
+  fuse_req_t request_;
+  std::vector<char> bytes_;
+  size_t size_ = 0;
+};
+
+}  // namespace
+
+fuse_entry_param FileSystem::make_entry(fuse_ino_t parent, const client::Node& node) {
+  fuse_entry_param entry{.ino = inodes_.add_reference(node.handle)};
+  entry.attr = inodes_.make_stat(entry.ino, node.attributes);
+  // All users share the kernel's name cache, and a cached name skips the server's check of search
+  // permission on the parent.
+  if (node.attributes.type == client::FileType::kDirectory &&
+      inodes_.get_inode(parent).is_searchable_by_all) {
+    entry.entry_timeout = kDirectoryEntryTimeoutSeconds;
+  }
+  return entry;
+}
+
+void FileSystem::reply_entry(fuse_req_t request, fuse_ino_t parent, const client::Node& node) {
+  const fuse_entry_param entry = make_entry(parent, node);
+  fuse_reply_entry(request, &entry);
+}
+
+void FileSystem::reply_attributes(fuse_req_t request, fuse_ino_t node_id,
+                                  const client::Attributes& attributes) {
+  const struct stat status = inodes_.make_stat(node_id, attributes);
+  fuse_reply_attr(request, &status, /*attr_timeout=*/0);
+}
+
+void FileSystem::look_up_name(fuse_req_t request, fuse_ino_t parent, const char* name) {
+  if (const auto node = listings_.take_entry(*fuse_req_ctx(request), get_handle(parent), name)) {
+    return reply_entry(request, parent, *node);
+  }
+  run_query(
+      request,
+      [&, directory = get_handle(parent)](const Caller& caller) {
+        return client_.lookup(directory, name, caller);
+      },
+      [&](const client::Node& node) { reply_entry(request, parent, node); });
+}
+
+void FileSystem::forget_inode(fuse_req_t request, fuse_ino_t node_id, uint64_t reference_count) {
+  inodes_.remove_references(node_id, reference_count);
+  fuse_reply_none(request);
+}
+
+void FileSystem::get_attributes(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* /*info*/) {
+  if (const auto cached = listings_.take_attributes(*fuse_req_ctx(request), get_handle(node_id))) {
+    return reply_attributes(request, node_id, *cached);
+  }
+  run_query(
+      request,
+      [this, handle = get_handle(node_id)](const Caller& caller) {
+        return client_.get_attributes(handle, caller);
+      },
+      [&](const client::Attributes& values) { reply_attributes(request, node_id, values); });
+}
+
+void FileSystem::set_attributes(fuse_req_t request, fuse_ino_t node_id, struct stat* values,
+                                int mask, fuse_file_info* info) {
+  run_modification(
+      request,
+      [&](const Caller& caller) {
+        // ftruncate. The server itself updates the times and clears the set-ID bits.
+        if (info != nullptr && (mask & FUSE_SET_ATTR_SIZE)) {
+          return files_.get_handle(info).file.set_size(values->st_size);
+        }
+        return client_.set_attributes(get_handle(node_id), make_changes(*values, mask), caller);
+      },
+      [&](const client::Attributes& result) { reply_attributes(request, node_id, result); });
+}
+
+void FileSystem::check_access(fuse_req_t request, fuse_ino_t node_id, int mask) {
+  run_query(
+      request,
+      [&, handle = get_handle(node_id)](const Caller& caller) {
+        return client_.check_access(handle, mask, caller);
+      },
+      [&] { fuse_reply_err(request, 0); });
+}
+
+void FileSystem::get_usage(fuse_req_t request, fuse_ino_t node_id) {
+  run_query(
+      request,
+      [this, handle = get_handle(node_id)](const Caller& caller) {
+        return client_.get_usage(handle, caller);
+      },
+      [&](const client::FileSystemUsage& usage) {
+        const struct statvfs status {
+          .f_bsize = kUsageBlockSize, .f_frsize = kUsageBlockSize,
+          .f_blocks = usage.total_bytes / kUsageBlockSize,
+          .f_bfree = usage.free_bytes / kUsageBlockSize,
+          .f_bavail = usage.available_bytes / kUsageBlockSize, .f_files = usage.total_files,
+          .f_ffree = usage.free_files, .f_favail = usage.available_files,
+          .f_namemax = usage.max_name_length
+        };
+        fuse_reply_statfs(request, &status);
+      });
+}
+
+void FileSystem::read_link(fuse_req_t request, fuse_ino_t node_id) {
+  run_query(
+      request,
+      [this, handle = get_handle(node_id)](const Caller& caller) {
+        return client_.read_link(handle, caller);
+      },
+      [&](const std::string& target) { fuse_reply_readlink(request, target.c_str()); });
+}
+
+void FileSystem::create_node(fuse_req_t request, fuse_ino_t parent, const char* name,
+                             const client::NodeSpecification& specification) {
+  run_modification(
+      request,
+      [&](const Caller& caller) {
+        if (specification.type != client::FileType::kRegular) {
+          return client_.create_node(get_handle(parent), name, specification, caller);
+        }
+        const client::OpenOptions options{.creation = client::Creation::kCreateNew,
+                                          .mode = specification.mode,
+                                          .want_delegation = false,
+                                          .caller = caller};
+        return client_.open_at(get_handle(parent), name, options).map([](const client::File& file) {
+          return file.get_node();
+        });
+      },
+      [&](const client::Node& node) { reply_entry(request, parent, node); });
+}
+
+void FileSystem::make_node(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
+                           dev_t device) {
+  create_node(request, parent, name,
+              {.type = get_file_type(mode),
+               .mode = mode & ALLPERMS,
+               .device_major = major(device),
+               .device_minor = minor(device)});
+}
+
+void FileSystem::make_directory(fuse_req_t request, fuse_ino_t parent, const char* name,
+                                mode_t mode) {
+  make_node(request, parent, name, S_IFDIR | mode, 0);
+}
+
+void FileSystem::make_symlink(fuse_req_t request, const char* target, fuse_ino_t parent,
+                              const char* name) {
+  create_node(request, parent, name,
+              {.type = client::FileType::kSymlink, .mode = ACCESSPERMS, .link_target = target});
+}
+
+void FileSystem::make_link(fuse_req_t request, fuse_ino_t node_id, fuse_ino_t parent,
+                           const char* name) {
+  run_modification(
+      request,
+      [&](const Caller& caller) {
+        return client_.create_link(get_handle(node_id), get_handle(parent), name, caller);
+      },
+      [&](const client::Node& node) { reply_entry(request, parent, node); });
+}
+
+void FileSystem::remove_name(fuse_req_t request, fuse_ino_t parent, const char* name) {
+  run_modification(
+      request,
+      [&](const Caller& caller) { return client_.remove(get_handle(parent), name, caller); },
+      [&] { fuse_reply_err(request, 0); });
+}
+
+void FileSystem::rename_entry(fuse_req_t request, fuse_ino_t source_parent, const char* source_name,
+                              fuse_ino_t target_parent, const char* target_name, unsigned flags) {
+  // NFS cannot do RENAME_NOREPLACE or RENAME_EXCHANGE atomically. EINVAL makes callers fall back.
+  if (flags != 0) return static_cast<void>(fuse_reply_err(request, EINVAL));
+  run_modification(
+      request,
+      [&](const Caller& caller) {
+        return client_.rename(get_handle(source_parent), source_name, get_handle(target_parent),
+                              target_name, caller);
+      },
+      [&] { fuse_reply_err(request, 0); });
+}
+
+void FileSystem::open_directory(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
+  run_query(
+      request,
+      [this, handle = get_handle(node_id)](const Caller& caller) {
+        return client_.check_access(handle, R_OK, caller);
+      },
+      [&] {
+        directories_.create_handle(*info);
+        fuse_reply_open(request, info);
+      });
+}
+
+void FileSystem::read_directory(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
+                                fuse_file_info* info) {
+  DirectoryStream& stream = directories_.get_handle(info);
+  const auto reply_from_stream = [&] {
+    DirectoryBuffer buffer(request, size);
+    if (offset < 1) buffer.add_entry(".", kUnknownInodeNumber, S_IFDIR, 1);
+    if (offset < 2) buffer.add_entry("..", kUnknownInodeNumber, S_IFDIR, kFirstEntryOffset);
+    stream.next_offset = std::max(offset, kFirstEntryOffset);
+    for (; stream.next_index < stream.page.entries.size(); ++stream.next_index) {
+      const auto& [name, cookie, node] = stream.page.entries[stream.next_index];
+      if (!buffer.add_entry(name.c_str(), inodes_.get_inode_number(node.attributes),
+                            get_type_bits(node.attributes.type), static_cast<off_t>(cookie))) {
+        break;
+      }
+      stream.next_offset = static_cast<off_t>(cookie);
+    }
+    buffer.send_reply();
+  };
+
+  // The kernel discards the entries that do not fit the caller's buffer, and asks for them again.
+  const auto& entries = stream.page.entries;
+  while (offset > kFirstEntryOffset && offset != stream.next_offset && stream.next_index > 1) {
+    stream.next_offset = static_cast<off_t>(entries[--stream.next_index - 1].cookie);
+  }
+  if (offset == stream.next_offset && (stream.next_index < entries.size() || stream.page.is_last)) {
+    return reply_from_stream();
+  }
+  const ListingCache::Version version = listings_.get_version();
+  run_query(
+      request,
+      [&, handle = get_handle(node_id)](const Caller& caller) {
+        return client_.read_directory(handle, offset > kFirstEntryOffset ? offset : 0,
+                                      kDirectoryPageBytes, caller);
+      },
+      [&](client::DirectoryPage page) {
+        listings_.add_page(*fuse_req_ctx(request), get_handle(node_id), page, version);
+        stream = {std::move(page)};
+        reply_from_stream();
+      });
+}
+
+void FileSystem::release_directory(fuse_req_t request, fuse_ino_t /*node_id*/,
+                                   fuse_file_info* info) {
+  directories_.remove_handle(info);
+  fuse_reply_err(request, 0);
+}
+
+}  // namespace rangefs::mount

@@ -1,0 +1,99 @@
+#include "mount/request_loop.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include <array>
+#include <cerrno>
+#include <cstdlib>
+
+#include "base/check.h"
+#include "base/time.h"
+
+namespace rangefs::mount {
+namespace {
+
+/// Limits concurrent blocking calls. Lock waits, opens, reads and writes occupy no thread.
+constexpr size_t kMaximumThreadCount = 1024;
+
+/// How long the leader polls for the next request before it sleeps. See journal/mount-dispatch.md.
+const Duration kPollDuration =
+    std::chrono::microseconds{getenv("POLL") ? atoi(getenv("POLL")) : 100};
+
+thread_local bool is_leader = false;
+
+}  // namespace
+
+RequestLoop::RequestLoop() : stop_event_(eventfd(0, EFD_CLOEXEC)) { RANGEFS_CHECK(stop_event_); }
+
+void RequestLoop::start_threads(fuse_session* session) {
+  session_ = session;
+  RANGEFS_CHECK(fcntl(fuse_session_fd(session), F_SETFL, O_NONBLOCK) == 0);
+  const std::lock_guard lock(mutex_);
+  threads_.emplace_back(&RequestLoop::run_thread, this);
+}
+
+void RequestLoop::release_leadership() {
+  if (!std::exchange(is_leader, false)) return;
+  {
+    const std::lock_guard lock(mutex_);
+    has_leader_ = false;
+    if (follower_count_ == 0 && threads_.size() < kMaximumThreadCount && !is_stopping_) {
+      threads_.emplace_back(&RequestLoop::run_thread, this);
+    }
+  }
+  leadership_released_.notify_one();
+}
+
+bool RequestLoop::acquire_leadership() {
+  std::unique_lock lock(mutex_);
+  ++follower_count_;
+  leadership_released_.wait(lock, [this] { return !has_leader_ || is_stopping_; });
+  --follower_count_;
+  has_leader_ = is_leader = true;
+  return !is_stopping_;
+}
+
+void RequestLoop::request_stop() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  leadership_released_.notify_all();
+  eventfd_write(stop_event_.get(), 1);
+}
+
+void RequestLoop::join_threads() {
+  request_stop();  // No thread is added from here on.
+  for (std::thread& thread : threads_) thread.join();
+  threads_.clear();
+}
+
+bool RequestLoop::receive_request(fuse_buf& buffer) {
+  const TimePoint poll_deadline = BootClock::now() + kPollDuration;
+  while (!is_stopping_) {
+    const int result = fuse_session_receive_buf(session_, &buffer);
+    if (result > 0) return true;
+    if (result != -EAGAIN && result != -EINTR) break;
+    if (BootClock::now() < poll_deadline) {
+      std::this_thread::yield();
+      continue;
+    }
+    std::array descriptors{pollfd{fuse_session_fd(session_), POLLIN, 0},
+                           pollfd{stop_event_.get(), POLLIN, 0}};
+    poll(descriptors.data(), descriptors.size(), -1);
+  }
+  return false;
+}
+
+void RequestLoop::run_thread() {
+  fuse_buf buffer{};
+  while ((is_leader || acquire_leadership()) && receive_request(buffer)) {
+    fuse_session_process_buf(session_, &buffer);
+  }
+  std::free(buffer.mem);
+  request_stop();
+}
+
+}  // namespace rangefs::mount

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "base/unique_fd.h"
+
+namespace rangefs::mount {
+
+/// Reads and dispatches FUSE requests in the leader/followers pattern. One thread, the leader,
+/// starts all requests in the kernel's order, so the RELEASE of a closed file precedes every later
+/// lock request. A handler that has to block calls `release_leadership` first.
+class RequestLoop {
+ public:
+  RequestLoop();
+  ~RequestLoop() { join_threads(); }
+
+  /// `session` must be mounted, and must outlive `join_threads`.
+  void start_threads(fuse_session* session);
+
+  /// Lets another thread dispatch requests. The caller must not use leader-only state afterwards.
+  /// Does nothing on a thread that is not the leader.
+  void release_leadership();
+
+  /// Ends dispatching. Thread-safe. Also happens when the file system is unmounted.
+  void request_stop();
+  /// Becomes readable when a stop was requested.
+  [[nodiscard]] int get_stop_descriptor() const { return stop_event_.get(); }
+  /// Requests a stop and waits for running handlers.
+  void join_threads();
+
+ private:
+  void run_thread();
+  bool acquire_leadership();
+  bool receive_request(fuse_buf& buffer);
+
+  fuse_session* session_ = nullptr;
+  UniqueFd stop_event_;
+  std::atomic<bool> is_stopping_ = false;
+
+  std::mutex mutex_;
+  std::condition_variable leadership_released_;
+  bool has_leader_ = false;
+  size_t follower_count_ = 0;
+  std::vector<std::thread> threads_;
+};
+
+}  // namespace rangefs::mount
