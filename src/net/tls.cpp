@@ -1,10 +1,12 @@
 #include "net/tls.h"
 
 #include <openssl/err.h>
+#include <openssl/sha.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
 #include <array>
+#include <cstring>
 
 #include "base/check.h"
 
@@ -14,6 +16,7 @@ struct TlsContext::State {
   std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context{nullptr, SSL_CTX_free};
   TlsRole role = TlsRole::kClient;
   std::basic_string<unsigned char> alpn_list;
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> shared_key{};
 };
 
 namespace {
@@ -24,7 +27,7 @@ std::string take_openssl_error() {
   ERR_clear_error();
   if (ERR_SYSTEM_ERROR(code)) return std::generic_category().message(ERR_GET_REASON(code));
   const char* reason = ERR_reason_error_string(code);
-  return reason != nullptr ? reason : "connection closed by the peer";
+  return reason != nullptr ? reason : "unknown error";
 }
 
 tl::unexpected<NetError> make_file_error(std::string_view description, const std::string& path) {
@@ -109,6 +112,37 @@ NetResult<TlsContext> TlsContext::create(TlsRole role, const TlsFiles& files,
   return result;
 }
 
+TlsContext TlsContext::create_with_shared_secret(TlsRole role, std::string_view secret) {
+  auto state = std::make_shared<State>();
+  state->role = role;
+  SHA256(reinterpret_cast<const unsigned char*>(secret.data()), secret.size(),
+         state->shared_key.data());
+  state->context.reset(SSL_CTX_new(TLS_method()));
+  SSL_CTX* context = state->context.get();
+  RANGEFS_CHECK(context != nullptr);
+  SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
+  SSL_CTX_set_num_tickets(context, 0);
+  // No authority is trusted, so a peer that offers a certificate instead is rejected.
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_app_data(context, state.get());
+  static constexpr auto copy_key = [](SSL* ssl, const char*, unsigned char* output, unsigned) {
+    const auto& key = static_cast<State*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)))->shared_key;
+    std::memcpy(output, key.data(), key.size());
+    return static_cast<unsigned>(key.size());
+  };
+  SSL_CTX_set_psk_server_callback(context, copy_key);
+  SSL_CTX_set_psk_client_callback(
+      context, [](SSL* ssl, const char*, char* identity, unsigned max_identity_length,
+                  unsigned char* output, unsigned max_key_length) {
+        std::strncpy(identity, "rangefs", max_identity_length);
+        return copy_key(ssl, identity, output, max_key_length);
+      });
+  TlsContext result;
+  result.state_ = std::move(state);
+  return result;
+}
+
 void TlsSession::SslDeleter::operator()(ssl_st* ssl) const { SSL_free(ssl); }
 
 TlsSession::TlsSession(const TlsContext& context, const std::string& server_name)
@@ -160,14 +194,20 @@ bool TlsSession::is_established() const { return SSL_is_init_finished(ssl_.get()
 
 std::string TlsSession::get_peer_subject() const {
   const std::unique_ptr<BIO, decltype(&BIO_free)> text(BIO_new(BIO_s_mem()), BIO_free);
-  X509_NAME_print_ex(text.get(), X509_get_subject_name(SSL_get0_peer_certificate(ssl_.get())), 0,
-                     XN_FLAG_RFC2253);
+  const X509* certificate = SSL_get0_peer_certificate(ssl_.get());
+  if (X509_NAME_print_ex(text.get(), X509_get_subject_name(certificate), 0, XN_FLAG_RFC2253) <= 0) {
+    // RFC 5280 section 4.1.2.6: a certificate without a subject has alternative names.
+    const int index = X509_get_ext_by_NID(certificate, NID_subject_alt_name, -1);
+    if (index < 0) return "(anonymous certificate)";
+    X509V3_EXT_print(text.get(), X509_get_ext(certificate, index), 0, 0);
+  }
   char* data = nullptr;
   const size_t size = BIO_get_mem_data(text.get(), &data);
   return {data, size};
 }
 
 tl::unexpected<NetError> TlsSession::make_session_error() const {
+  if (ERR_peek_error() == 0) return make_net_error(ECONNRESET, "connection closed by the peer");
   std::string message = "TLS: " + take_openssl_error();
   if (const long result = SSL_get_verify_result(ssl_.get()); result != X509_V_OK) {
     message += fmt::format(" ({})", X509_verify_cert_error_string(result));

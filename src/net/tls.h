@@ -30,6 +30,9 @@ class TlsContext {
   /// A client offers `alpn_protocol`; a server rejects a client that offers only others.
   static NetResult<TlsContext> create(TlsRole role, const TlsFiles& files,
                                       std::string_view alpn_protocol = kRpcAlpnProtocol);
+  /// Both sides prove knowledge of `secret` instead of presenting a certificate (RFC 8446 section
+  /// 2.2), so `TlsSession::get_peer_subject` must not be called. `secret` must be unguessable.
+  static TlsContext create_with_shared_secret(TlsRole role, std::string_view secret);
 
  private:
   friend class TlsSession;
@@ -53,7 +56,8 @@ class TlsSession {
   NetResult<void> encrypt(std::string_view plaintext, std::string& ciphertext_output);
 
   [[nodiscard]] bool is_established() const;
-  /// The RFC 2253 subject of the peer's verified certificate. Precondition: `is_established()`.
+  /// The RFC 2253 subject of the peer's verified certificate or, if that is empty, its alternative
+  /// names. Precondition: `is_established()`.
   [[nodiscard]] std::string get_peer_subject() const;
 
  private:

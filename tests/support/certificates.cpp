@@ -11,8 +11,8 @@ void create_certificate(const std::string& path_prefix, const std::string& commo
                         std::vector<std::string> arguments) {
   arguments.insert(arguments.begin(), {"openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt",
                                        "ec_paramgen_curve:P-256", "-noenc", "-days", "2", "-subj",
-                                       "/CN=" + common_name, "-keyout", path_prefix + ".key",
-                                       "-out", path_prefix + ".pem"});
+                                       common_name.empty() ? "/" : "/CN=" + common_name, "-keyout",
+                                       path_prefix + ".key", "-out", path_prefix + ".pem"});
   const CommandResult result = run_command(arguments);
   if (result.exit_code != 0) throw std::runtime_error("openssl req failed: " + result.output);
 }

@@ -1,0 +1,18 @@
+#include <CLI/CLI.hpp>
+
+#include "admin/admin_command.h"
+#include "cli/serve_command.h"
+
+int main(int argc, char** argv) try {
+  CLI::App app{"An NFSv4.1 file server whose clients take byte-range locks locally", "rangefs"};
+  app.set_version_flag("--version", "rangefs " RANGEFS_VERSION);
+  app.require_subcommand(1);
+  app.get_formatter()->column_width(40);
+  rangefs::add_serve_command(app);
+  rangefs::add_admin_command(app);
+  CLI11_PARSE(app, argc, argv);
+  return 0;
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "rangefs: %s\n", error.what());
+  return 1;
+}

@@ -1,0 +1,171 @@
+#include "cli/mount_supervisor.h"
+
+#include <absl/strings/ascii.h>
+#include <fcntl.h>
+#include <spawn.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/mount.h>
+#include <sys/wait.h>
+
+#include <condition_variable>
+#include <csignal>
+#include <fstream>
+
+#include "base/time.h"
+#include "net/error.h"
+
+namespace rangefs {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kLockFileName = "mount.lock";
+constexpr std::string_view kLogFileName = "mount.log";
+constexpr std::chrono::milliseconds kPollInterval{100};
+constexpr std::chrono::milliseconds kMaxRestartDelay{10'000};
+
+/// Starts `program` in a new session, with its output appended to `log_file`. It inherits only
+/// `inherited_descriptor`, if that is not negative.
+NetResult<pid_t> spawn_process(const char* program, std::vector<std::string> arguments,
+                               const fs::path& log_file, int inherited_descriptor) {
+  std::vector<char*> pointers;
+  pointers.reserve(arguments.size() + 1);
+  for (std::string& argument : arguments) pointers.push_back(argument.data());
+  pointers.push_back(nullptr);
+
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  int first_closed = STDERR_FILENO + 1;
+  if (inherited_descriptor >= 0) {
+    posix_spawn_file_actions_adddup2(&actions, inherited_descriptor, first_closed++);
+  }
+  posix_spawn_file_actions_addclosefrom_np(&actions, first_closed);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_file.c_str(),
+                                   O_WRONLY | O_CREAT | O_APPEND, 0600);
+  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  // The initial mask of the attributes is empty.
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK);
+  pid_t pid = -1;
+  const int error = posix_spawnp(&pid, program, &actions, &attributes, pointers.data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) return make_system_error(error, fmt::format("cannot run {}", arguments.front()));
+  return pid;
+}
+
+std::string read_from_offset(const fs::path& path, uintmax_t offset) {
+  std::ifstream file(path);
+  file.seekg(static_cast<std::streamoff>(offset));
+  std::string text(std::istreambuf_iterator<char>(file), {});
+  absl::StripAsciiWhitespace(&text);
+  return text;
+}
+
+/// Returns no descriptor while a mount process holds the lock.
+UniqueFd try_lock_file(const fs::path& path) {
+  UniqueFd file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (file && flock(file.get(), LOCK_EX | LOCK_NB) != 0) file.reset();
+  return file;
+}
+
+/// Returns 0 or an errno value. O_PATH avoids requests that a live mount would send to the server.
+int check_directory(const fs::path& path) {
+  return UniqueFd(open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)) ? 0 : errno;
+}
+
+}  // namespace
+
+tl::expected<std::unique_ptr<MountSupervisor>, std::string> MountSupervisor::start(
+    MountSupervisorOptions options) {
+  const fs::path lock_path = options.data_directory / kLockFileName;
+  if (const int error = check_directory(options.mountpoint); error != 0 && error != ENOTCONN) {
+    return tl::make_unexpected(
+        make_system_error(error, fmt::format("mount={}", options.mountpoint.native()))
+            .value()
+            .message);
+  }
+  if (!try_lock_file(lock_path)) {
+    const std::string description = read_from_offset(lock_path, 0);
+    const std::string running_mountpoint = description.substr(description.find(' ') + 1);
+    if (!description.empty() && options.mountpoint / "" != fs::path(running_mountpoint) / "") {
+      return tl::make_unexpected(
+          fmt::format("mount={}: this data directory is still mounted at {}; unmount that first",
+                      options.mountpoint.native(), running_mountpoint));
+    }
+    spdlog::info("{} is still mounted", options.mountpoint.native());
+  }
+  std::unique_ptr<MountSupervisor> supervisor(new MountSupervisor(std::move(options)));
+  supervisor->thread_ = std::jthread(
+      [self = supervisor.get()](const std::stop_token& token) { self->run_supervisor(token); });
+  return supervisor;
+}
+
+void MountSupervisor::stop() { thread_ = {}; }
+
+void MountSupervisor::run_supervisor(const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::condition_variable_any stop_signal;
+  std::unique_lock lock(mutex);
+  Duration restart_delay = kPollInterval;
+  TimePoint start_time;
+  while (!stop_token.stop_requested()) {
+    if (int status = 0; child_pid_ > 0 && waitpid(child_pid_, &status, WNOHANG) != 0) {
+      child_pid_ = -1;
+      report_mount_exit(status);
+    }
+    const Duration elapsed = BootClock::now() - start_time;
+    if (child_pid_ < 0 && elapsed >= restart_delay) {
+      if (const UniqueFd lock_file = try_lock_file(options_.data_directory / kLockFileName)) {
+        restart_delay = elapsed > 2 * kMaxRestartDelay
+                            ? kPollInterval
+                            : std::min<Duration>(2 * restart_delay, kMaxRestartDelay);
+        start_time += elapsed;
+        start_mount_process(lock_file.get());
+      }
+    }
+    stop_signal.wait_for(lock, stop_token, kPollInterval, [] { return false; });
+  }
+}
+
+void MountSupervisor::start_mount_process(int lock_file) {
+  const fs::path& mountpoint = options_.mountpoint;
+  std::error_code error;
+  const fs::path log_file = options_.data_directory / kLogFileName;
+  log_offset_ = fs::exists(log_file, error) ? fs::file_size(log_file, error) : 0;
+  const auto pid =
+      spawn_process("/proc/self/exe", {"rangefs", "mount", options_.server_address, mountpoint},
+                    log_file, lock_file);
+  if (!pid) {
+    spdlog::error("{}", pid.error().message);
+    return;
+  }
+  child_pid_ = *pid;
+  std::ofstream(options_.data_directory / kLockFileName)
+      << child_pid_ << ' ' << mountpoint.native() << '\n';
+  spdlog::info("mounting {} with process {}", mountpoint.native(), child_pid_);
+}
+
+void MountSupervisor::report_mount_exit(int wait_status) const {
+  constexpr size_t kMaxQuotedSize = 500;
+  const std::string log = read_from_offset(options_.data_directory / kLogFileName, log_offset_);
+  spdlog::error("the mount process of {} ended with {} {} and will be restarted; its log ends: {}",
+                options_.mountpoint.native(), WIFEXITED(wait_status) ? "exit code" : "signal",
+                WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : WTERMSIG(wait_status),
+                log.substr(log.size() - std::min(log.size(), kMaxQuotedSize)));
+}
+
+bool MountSupervisor::unmount_if_unused() {
+  stop();
+  if (umount2(options_.mountpoint.c_str(), 0) == 0) return true;
+  if (errno != EPERM) return false;
+  const auto pid = spawn_process("fusermount3", {"fusermount3", "-u", options_.mountpoint},
+                                 options_.data_directory / kLogFileName, -1);
+  int status = -1;
+  return pid && waitpid(*pid, &status, 0) == *pid && status == 0;
+}
+
+}  // namespace rangefs

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <thread>
+#include <tl/expected.hpp>
+#include <vector>
+
+#include "base/unique_fd.h"
+
+namespace rangefs {
+
+struct MountSupervisorOptions {
+  std::filesystem::path data_directory;  ///< Receives mount.lock and mount.log.
+  std::filesystem::path mountpoint;
+  std::string server_address;  ///< The argument of `rangefs mount`.
+};
+
+/// Keeps one `rangefs mount` process running. That process has its own session and outlives the
+/// server, so that its programs keep their locks across a restart. It inherits a lock on
+/// mount.lock, by which the next server finds it alive instead of starting another.
+class MountSupervisor {
+ public:
+  /// Fails if the mountpoint is not a directory. Errors of the mount process are logged.
+  static tl::expected<std::unique_ptr<MountSupervisor>, std::string> start(
+      MountSupervisorOptions options);
+
+  /// Ends supervision and leaves the mount running. The destructor does the same.
+  void stop();
+  /// Stops, then unmounts unless a program is using the mount. Returns whether it unmounted.
+  bool unmount_if_unused();
+
+ private:
+  explicit MountSupervisor(MountSupervisorOptions options) : options_(std::move(options)) {}
+
+  void run_supervisor(const std::stop_token& stop_token);
+  void start_mount_process(int lock_file);
+  void report_mount_exit(int wait_status) const;
+
+  MountSupervisorOptions options_;
+  pid_t child_pid_ = -1;
+  uintmax_t log_offset_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace rangefs

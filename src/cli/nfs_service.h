@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <tl/expected.hpp>
+
+#include "server/transport.h"
+#include "state/nfs_server.h"
+#include "storage/log_store.h"
+
+namespace rangefs {
+
+/// One server instance: the protocol core and its transport, over a store.
+class NfsService final : private RecordHandler {
+ public:
+  /// `store` must outlive the service. Supplies `nfs_options.fill_random`.
+  static tl::expected<std::unique_ptr<NfsService>, std::string> start(
+      LogStore& store, NfsServerOptions nfs_options, TransportOptions transport_options);
+  /// Closes every connection and stops the store. Clients reclaim from the next instance.
+  ~NfsService() override;
+
+  NfsServer& get_server() { return server_; }
+  LogStore& get_store() { return store_; }
+  [[nodiscard]] const Transport& get_transport() const { return *transport_; }
+
+ private:
+  NfsService(LogStore& store, NfsServerOptions options);
+
+  void handle_record(const std::shared_ptr<Connection>& connection, std::string_view record,
+                     TimePoint now) override;
+  void handle_disconnect(const std::shared_ptr<Connection>& connection) override;
+  void advance_time(TimePoint now) override;
+
+  LogStore& store_;
+  std::unique_ptr<Transport> transport_;  ///< Outlives `server_`, which holds its connections.
+  NfsServer server_;
+};
+
+}  // namespace rangefs

@@ -1,0 +1,85 @@
+#include "cli/serve_command.h"
+
+#include <fcntl.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/un.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "cli/server_daemon.h"
+#include "net/socket.h"
+
+namespace rangefs {
+namespace {
+
+/// Raises the descriptor limit, and lowers `max_connections` to the connections' share of it.
+void prepare_descriptors(TransportLimits& limits) {
+  constexpr size_t kMaxPreallocatedCount = 1 << 17;
+  const size_t descriptor_limit = raise_descriptor_limit();
+  // Each growth of the descriptor table stalls every thread for an RCU grace period.
+  const UniqueFd highest_descriptor(
+      fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(descriptor_limit, kMaxPreallocatedCount) - 1));
+  // The store's cache takes up to two fifths.
+  const size_t available_count = descriptor_limit * 11 / 20;
+  if (limits.max_connections > available_count) {
+    limits.max_connections = available_count;
+    spdlog::info("the descriptor limit {} allows {} connections", descriptor_limit,
+                 available_count);
+  }
+}
+
+/// Implements the readiness protocol of sd_notify(3).
+void notify_service_manager(std::string_view message) {
+  const char* variable = std::getenv("NOTIFY_SOCKET");
+  if (variable == nullptr) return;
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const size_t length = std::string_view{variable}.copy(address.sun_path, sizeof(address.sun_path));
+  if (address.sun_path[0] == '@') address.sun_path[0] = '\0';
+  const UniqueFd socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  sendto(socket.get(), message.data(), message.size(), MSG_NOSIGNAL,
+         reinterpret_cast<const sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + length);
+}
+
+tl::expected<void, std::string> run_server(ServeConfig config) {
+  spdlog::set_default_logger(spdlog::stderr_color_mt("serve"));
+  spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %^%l%$: %v");
+  spdlog::set_level(spdlog::level::from_str(config.log_level));
+  prepare_descriptors(config.transport.limits);
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  // Every thread inherits this mask.
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGTERM);
+  sigaddset(&stop_signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+
+  ServerDaemon daemon(std::move(config));
+  if (auto started = daemon.start(); !started) return started;
+  notify_service_manager("READY=1");
+
+  int signal_number = 0;
+  sigwait(&stop_signals, &signal_number);
+  spdlog::info("received SIG{}, stopping", sigabbrev_np(signal_number));
+  notify_service_manager("STOPPING=1");
+  // A second signal ends the process at once, which is as safe as a crash.
+  pthread_sigmask(SIG_UNBLOCK, &stop_signals, nullptr);
+  daemon.release_mount(signal_number == SIGINT);
+  return {};
+}
+
+}  // namespace
+
+void add_serve_command(CLI::App& app) {
+  CLI::App* command = app.add_subcommand("serve", "Run the NFSv4.1 and 4.2 server");
+  command->callback([parser = std::make_shared<ServeConfigParser>(*command)] {
+    if (const auto result = parser->load_config().and_then(run_server); !result) {
+      fmt::print(stderr, "rangefs serve: {}\n", result.error());
+      throw CLI::RuntimeError(1);
+    }
+  });
+}
+
+}  // namespace rangefs

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "server/transport_options.h"
+#include "state/server_options.h"
+
+namespace rangefs {
+
+struct SettingInfo {
+  std::string_view key;
+  std::string_view value_name;
+  std::string_view help;
+  int64_t minimum = 1;  ///< For integers.
+  int64_t maximum = INT32_MAX;
+};
+
+/// The settings of `rangefs serve` as users write them, with their defaults.
+struct ServeSettings {
+  std::filesystem::path data_dir;
+  std::vector<std::string> listen = {"127.0.0.1:2049"};
+  std::vector<std::string> allow_network;
+  int64_t lease_seconds = NfsServerOptions{}.lease.count();
+  int64_t threads = 0;
+  bool root_squash = true;
+  bool delegations = true;
+  std::filesystem::path mount;
+  std::string monitor;
+  std::string log_level = "info";
+  std::filesystem::path tls_certificate;
+  std::filesystem::path tls_key;
+  std::filesystem::path tls_ca;
+  bool require_tls = false;
+  std::filesystem::path group_config;
+  std::string node;
+  int64_t max_connections = TransportLimits{}.max_connections;
+  int64_t max_connections_per_host = TransportLimits{}.max_connections_per_host;
+  int64_t max_buffered_mib = TransportLimits{}.max_buffered_bytes >> 20;
+  int64_t max_clients = StateLimits{}.max_clients;
+  int64_t max_sessions_per_client = StateLimits{}.max_sessions_per_client;
+  int64_t max_stateids_per_client = StateLimits{}.max_stateids_per_client;
+  int64_t max_locks_per_client = StateLimits{}.max_locks_per_client;
+  int64_t park_timeout_ms = NfsServerOptions{}.park_timeout / std::chrono::milliseconds{1};
+  int64_t min_delegation_holdoff_ms =
+      NfsServerOptions{}.min_delegation_holdoff / std::chrono::milliseconds{1};
+  int64_t max_delegation_holdoff_ms =
+      NfsServerOptions{}.max_delegation_holdoff / std::chrono::milliseconds{1};
+
+  /// Calls `visit(SettingInfo, field)` for each setting.
+  void visit_fields(auto visit) {
+    using Info = SettingInfo;
+    visit(Info{"data_dir", "DIR", "Data directory; initialized if empty (required)"}, data_dir);
+    visit(Info{"listen", "ADDRESS", "HOST:PORT, [IPV6]:PORT or unix:PATH; repeatable"}, listen);
+    visit(Info{"allow_network", "CIDR", "Accept clients of this network too; repeatable"},
+          allow_network);
+    visit(Info{"lease_seconds", "N", "Lease and grace period", 1, 3600}, lease_seconds);
+    visit(Info{"threads", "N", "Event loops; 0 means one per available core", 0, 1024}, threads);
+    visit(Info{"root_squash", "", "Treat user 0 as nobody"}, root_squash);
+    visit(Info{"delegations", "", "Grant delegations"}, delegations);
+    visit(Info{"mount", "DIR", "Keep the export mounted here for programs on this host"}, mount);
+    visit(Info{"monitor", "HOST:PORT", "Serve metrics, health and the live page"}, monitor);
+    visit(Info{"log_level", "LEVEL", "debug, info, warning or error"}, log_level);
+    visit(Info{"tls_certificate", "FILE", "Offer RPC-with-TLS with this PEM certificate"},
+          tls_certificate);
+    visit(Info{"tls_key", "FILE", "Private key of the certificate"}, tls_key);
+    visit(Info{"tls_ca", "FILE", "Authorities that sign client certificates"}, tls_ca);
+    visit(Info{"require_tls", "", "Reject TCP clients that do not use TLS"}, require_tls);
+    visit(Info{"group_config", "FILE", "Run as a member of this replica group"}, group_config);
+    visit(Info{"node", "NAME", "This member's name in the replica group"}, node);
+    visit(Info{"max_connections", "N", "Connections in total"}, max_connections);
+    visit(Info{"max_connections_per_host", "N", "Connections from one remote address"},
+          max_connections_per_host);
+    visit(Info{"max_buffered_mib", "N", "Incomplete requests and unsent replies, in MiB", 8},
+          max_buffered_mib);
+    visit(Info{"max_clients", "N", "Client IDs in total"}, max_clients);
+    visit(Info{"max_sessions_per_client", "N", "Sessions of one client"}, max_sessions_per_client);
+    visit(Info{"max_stateids_per_client", "N", "Stateids of one client"}, max_stateids_per_client);
+    visit(Info{"max_locks_per_client", "N", "Locks of one client"}, max_locks_per_client);
+    visit(Info{"park_timeout_ms", "N", "Wait of a conflicting request before a retry reply", 0,
+               10'000},
+          park_timeout_ms);
+    visit(Info{"min_delegation_holdoff_ms", "N", "Shortest time from contention to delegation", 0},
+          min_delegation_holdoff_ms);
+    visit(Info{"max_delegation_holdoff_ms", "N", "Longest time from contention to delegation", 0},
+          max_delegation_holdoff_ms);
+  }
+};
+
+}  // namespace rangefs

@@ -1,0 +1,142 @@
+#include "cli/server_daemon.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cstdlib>
+
+namespace rangefs {
+namespace {
+
+[[noreturn]] void exit_after_failure(const std::string& message) {
+  spdlog::critical("{}", message);
+  std::_Exit(1);
+}
+
+Endpoint get_mount_endpoint(const ServeConfig& config) {
+  return {.unix_path = config.data_directory / "nfs.sock"};
+}
+
+void announce_endpoints(const Transport& transport, const TransportOptions& options) {
+  for (const Endpoint& endpoint : transport.get_endpoints()) {
+    fmt::print("listening on {}\n", format_endpoint(endpoint));
+    const auto addresses = resolve_endpoint(endpoint);
+    if (addresses && !is_local_address(addresses->front()) && options.allowed_networks.empty()) {
+      spdlog::warn("{} accepts only loopback clients until allow_network (--allow-network) is set",
+                   format_endpoint(endpoint));
+    }
+  }
+  std::fflush(stdout);
+}
+
+}  // namespace
+
+ServerDaemon::ServerDaemon(ServeConfig config) : config_(std::move(config)) {
+  if (!config_.mountpoint.empty()) {
+    config_.transport.listen_endpoints.push_back(get_mount_endpoint(config_));
+  }
+}
+
+ServerDaemon::~ServerDaemon() {
+  mount_.reset();
+  if (admin_) admin_->stop();
+  stop_service();
+}
+
+tl::expected<void, std::string> ServerDaemon::start() {
+  StoreOptions store_options;
+  store_options.on_failure = [](const IoError& error) { exit_after_failure(error.message); };
+  auto store = LogStore::open(config_.data_directory, std::move(store_options));
+  if (!store) return tl::make_unexpected(store.error().message);
+  store_ = std::move(*store);
+  return start_admin().and_then([this] { return start_service(*store_, {}); }).and_then([this] {
+    return start_mount();
+  });
+}
+
+tl::expected<void, std::string> ServerDaemon::start_admin() {
+  const Endpoint monitor = config_.monitor.value_or(Endpoint{});
+  auto admin = AdminService::start({.data_directory = config_.data_directory,
+                                    .monitor_host = monitor.host,
+                                    .monitor_port = monitor.port});
+  if (!admin) return tl::make_unexpected(admin.error());
+  admin_ = std::move(*admin);
+  admin_->add_metrics([this] { return collect_metrics(); });
+  admin_->add_health_check([this] { return check_health(); });
+  if (config_.monitor) {
+    fmt::print("monitor on http://{}/\n",
+               format_endpoint({.host = monitor.host, .port = admin_->get_monitor_port()}));
+    std::fflush(stdout);
+  }
+  return {};
+}
+
+tl::expected<void, std::string> ServerDaemon::start_mount() {
+  if (config_.mountpoint.empty()) return {};
+  return MountSupervisor::start({.data_directory = config_.data_directory,
+                                 .mountpoint = config_.mountpoint,
+                                 .server_address = format_endpoint(get_mount_endpoint(config_))})
+      .map([this](auto supervisor) { mount_ = std::move(supervisor); });
+}
+
+void ServerDaemon::release_mount(bool should_unmount) {
+  if (!mount_) return;
+  mount_->stop();
+  if (should_unmount && mount_->unmount_if_unused()) return;
+  spdlog::info("{0} stays mounted, so that its locks survive a restart; `umount {0}` removes it",
+               config_.mountpoint.native());
+}
+
+tl::expected<void, std::string> ServerDaemon::start_service(LogStore& store,
+                                                            std::function<bool()> may_reply) {
+  NfsServerOptions options = config_.nfs;
+  options.may_reply = std::move(may_reply);
+  options.observer = &admin_->get_observer();
+  auto service = NfsService::start(store, std::move(options), config_.transport);
+  if (!service) return tl::make_unexpected(service.error());
+  admin_->attach_server((*service)->get_server(), store);
+  announce_endpoints((*service)->get_transport(), config_.transport);
+  const std::lock_guard lock(service_mutex_);
+  service_ = std::move(*service);
+  return {};
+}
+
+void ServerDaemon::stop_service() {
+  if (admin_) admin_->detach_server();
+  const std::lock_guard lock(service_mutex_);
+  service_.reset();
+}
+
+std::vector<MetricSample> ServerDaemon::collect_metrics() {
+  const std::lock_guard lock(service_mutex_);
+  if (!service_) return {};
+  std::vector<MetricSample> samples;
+  const auto add = [&samples](const char* name, const char* help, double value) {
+    samples.push_back({.name = name, .help = help, .value = value});
+  };
+  const TransportStatistics& transport = service_->get_transport().get_statistics();
+  add("connections", "Open client connections", transport.connections);
+  add("connection_buffer_bytes", "Incomplete requests and unsent replies",
+      transport.buffered_bytes);
+  add("connections_accepted_total", "Connections accepted", transport.accepted_connections);
+  add("connections_refused_total", "Connections refused by network or by a connection limit",
+      transport.refused_connections);
+  add("connections_dropped_total", "Connections closed for bad input, a timeout or a buffer limit",
+      transport.dropped_connections);
+  const StoreStatistics store = service_->get_store().get_statistics();
+  add("log_syncs_total", "Syncs of the log", store.log_sync_count);
+  add("log_sync_seconds_total", "Time spent in syncs of the log", store.log_sync_nanoseconds / 1e9);
+  add("log_written_bytes_total", "Bytes written to the log", store.log_written_bytes);
+  add("log_used_bytes", "Bytes of the log that a restart would replay", store.log_used_bytes);
+  add("checkpoints_total", "Checkpoints completed", store.checkpoint_count);
+  add("blocked_writes_total", "Writes that waited for the write buffer", store.blocked_write_count);
+  add("write_buffer_bytes", "Logged bytes not yet in the data files", store.buffered_bytes);
+  return samples;
+}
+
+std::optional<std::string> ServerDaemon::check_health() {
+  const std::lock_guard lock(service_mutex_);
+  if (!service_ || !service_->get_store().get_statistics().is_out_of_space) return std::nullopt;
+  return "the disk of the data directory is full";
+}
+
+}  // namespace rangefs

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <tl/expected.hpp>
+#include <vector>
+
+#include "admin/admin_service.h"
+#include "cli/mount_supervisor.h"
+#include "cli/nfs_service.h"
+#include "cli/serve_config.h"
+
+namespace rangefs {
+
+/// The components of a `rangefs serve` process, started and stopped in dependency order.
+/// A failure of the store logs its cause and exits the process with code 1.
+class ServerDaemon {
+ public:
+  explicit ServerDaemon(ServeConfig config);
+  /// Stops whatever has started.
+  ~ServerDaemon();
+
+  tl::expected<void, std::string> start();
+  /// Ends supervision of the mount, which keeps running unless `should_unmount` is set and no
+  /// program is using it.
+  void release_mount(bool should_unmount);
+
+ private:
+  tl::expected<void, std::string> start_admin();
+  tl::expected<void, std::string> start_mount();
+  tl::expected<void, std::string> start_service(LogStore& store, std::function<bool()> may_reply);
+  void stop_service();
+  std::vector<MetricSample> collect_metrics();
+  std::optional<std::string> check_health();
+
+  ServeConfig config_;
+  std::unique_ptr<LogStore> store_;
+  std::unique_ptr<AdminService> admin_;
+  std::mutex service_mutex_;  ///< Guards `service_` against the threads of `admin_`.
+  std::unique_ptr<NfsService> service_;
+  std::unique_ptr<MountSupervisor> mount_;
+};
+
+}  // namespace rangefs

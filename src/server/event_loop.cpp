@@ -1,0 +1,220 @@
+#include "server/event_loop.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <array>
+
+namespace rangefs {
+namespace {
+
+/// One read per connection and iteration, so that a busy connection cannot starve the others.
+constexpr size_t kReadSize = 32 << 10;
+constexpr size_t kLargeRecordReadSize = 256 << 10;
+constexpr size_t kMaxEventCount = 64;
+constexpr std::chrono::milliseconds kTimeoutCheckInterval{250};
+
+thread_local EventLoop* current_loop = nullptr;
+
+}  // namespace
+
+NetResult<std::unique_ptr<EventLoop>> EventLoop::start(TransportContext& context) {
+  UniqueFd epoll(epoll_create1(EPOLL_CLOEXEC));
+  UniqueFd wakeup(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  // Edge-triggered, so the counter never needs to be read.
+  epoll_event event{.events = EPOLLIN | EPOLLET};
+  if (!epoll || !wakeup || epoll_ctl(epoll.get(), EPOLL_CTL_ADD, wakeup.get(), &event) != 0) {
+    return make_system_error(errno, "cannot create an event loop");
+  }
+  return std::unique_ptr<EventLoop>(new EventLoop(context, std::move(epoll), std::move(wakeup)));
+}
+
+EventLoop::EventLoop(TransportContext& context, UniqueFd epoll, UniqueFd wakeup)
+    : context_(context),
+      epoll_(std::move(epoll)),
+      wakeup_(std::move(wakeup)),
+      thread_([this] { run_loop(); }) {}
+
+EventLoop::~EventLoop() { stop(); }
+
+void EventLoop::stop() {
+  if (!thread_.joinable()) return;
+  post_task({TaskKind::kStop});
+  thread_.join();
+}
+
+void EventLoop::add_connection(AcceptedSocket accepted) {
+  ++connection_count_;
+  post_task(
+      {TaskKind::kAdd, std::make_shared<SocketConnection>(std::move(accepted), context_, *this)});
+}
+
+void EventLoop::schedule_write(std::shared_ptr<SocketConnection> connection) {
+  if (current_loop != nullptr) {
+    current_loop->pending_writes_.push_back(std::move(connection));
+  } else {
+    post_task({TaskKind::kWrite, std::move(connection)});
+  }
+}
+
+void EventLoop::schedule_resume(std::shared_ptr<SocketConnection> connection) {
+  post_task({TaskKind::kResume, std::move(connection)});
+}
+
+void EventLoop::post_task(Task task) {
+  std::unique_lock lock(task_mutex_);
+  tasks_.push_back(std::move(task));
+  if (!std::exchange(is_sleeping_, false)) return;
+  lock.unlock();
+  eventfd_write(wakeup_.get(), 1);
+}
+
+void EventLoop::run_loop() {
+  pthread_setname_np(pthread_self(), "rangefs-loop");
+  current_loop = this;
+  input_buffer_.resize(kLargeRecordReadSize);
+  std::array<epoll_event, kMaxEventCount> events{};
+  TimePoint next_check_time;
+  while (!is_stopping_) {
+    const int timeout_ms = prepare_to_sleep() ? kTimeoutCheckInterval.count() : 0;
+    const int event_count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
+    {
+      const std::lock_guard lock(task_mutex_);
+      is_sleeping_ = false;
+      running_tasks_.swap(tasks_);
+    }
+    // An event disconnects only its own entry, so the later pointers of the batch stay valid.
+    for (int index = 0; index < event_count; ++index) {
+      if (auto* entry = static_cast<Entry*>(events[index].data.ptr)) {
+        handle_events(*entry, events[index].events);
+      }
+    }
+    const TimePoint now = BootClock::now();
+    run_tasks(now);
+    if (now >= next_check_time) {
+      check_timeouts(now);
+      next_check_time = now + kTimeoutCheckInterval;
+    }
+  }
+  for (auto entry = entries_.begin(); entry != entries_.end();) disconnect_entry(entry++->second);
+}
+
+bool EventLoop::prepare_to_sleep() {
+  const std::lock_guard lock(task_mutex_);
+  is_sleeping_ = tasks_.empty();
+  return is_sleeping_;
+}
+
+void EventLoop::run_tasks(TimePoint now) {
+  for (Task& task : running_tasks_) {
+    switch (task.kind) {
+      case TaskKind::kAdd:
+        register_connection(task.connection);
+        break;
+      case TaskKind::kWrite:
+        write_output(std::move(task.connection));
+        break;
+      case TaskKind::kResume:
+        if (const auto found = entries_.find(task.connection.get()); found != entries_.end()) {
+          finish_event(found->second, task.connection->resume_input(found->second.handle, now));
+        }
+        break;
+      case TaskKind::kStop:
+        is_stopping_ = true;
+        break;
+    }
+  }
+  running_tasks_.clear();
+}
+
+void EventLoop::register_connection(const std::shared_ptr<SocketConnection>& connection) {
+  Entry& entry = entries_[connection.get()];
+  entry = {.handle = connection, .connection = connection.get(), .events = EPOLLIN};
+  epoll_event event{.events = entry.events, .data = {.ptr = &entry}};
+  if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, connection->get_descriptor(), &event) != 0) {
+    disconnect_entry(entry);
+  }
+}
+
+void EventLoop::handle_events(Entry& entry, uint32_t events) {
+  if ((events & EPOLLOUT) != 0 && std::exchange(entry.is_write_blocked, false)) {
+    pending_writes_.push_back(entry.connection->shared_from_this());
+  }
+  const bool is_open =
+      (events & EPOLLIN) != 0 ? read_input(entry) : (events & (EPOLLHUP | EPOLLERR)) == 0;
+  finish_event(entry, is_open);
+}
+
+bool EventLoop::read_input(Entry& entry) {
+  SocketConnection& connection = *entry.connection;
+  const size_t size = connection.is_receiving_large_record() ? kLargeRecordReadSize : kReadSize;
+  const ssize_t byte_count = recv(connection.get_descriptor(), input_buffer_.data(), size, 0);
+  if (byte_count <= 0) return byte_count < 0 && (errno == EAGAIN || errno == EINTR);
+  return connection.handle_input(
+      entry.handle, {input_buffer_.data(), static_cast<size_t>(byte_count)}, BootClock::now());
+}
+
+void EventLoop::finish_event(Entry& entry, bool is_open) {
+  write_pending_output();
+  if (is_open && entry.connection->charge_buffers()) {
+    update_events(entry);
+  } else {
+    disconnect_entry(entry);
+  }
+}
+
+void EventLoop::write_pending_output() {
+  for (auto& connection : pending_writes_) write_output(std::move(connection));
+  pending_writes_.clear();
+}
+
+void EventLoop::write_output(std::shared_ptr<SocketConnection> connection) {
+  for (std::string_view output; !(output = connection->take_output()).empty();) {
+    const ssize_t byte_count =
+        send(connection->get_descriptor(), output.data(), output.size(), MSG_NOSIGNAL);
+    if (byte_count < 0 && errno != EAGAIN) {
+      connection->close_connection();
+      continue;
+    }
+    if (byte_count > 0) connection->consume_output(byte_count);
+    if (static_cast<size_t>(byte_count) == output.size()) continue;
+
+    // The socket is full, and only its owner can wait for it.
+    if (EventLoop& owner = connection->get_owner(); &owner != this) {
+      owner.post_task({TaskKind::kWrite, std::move(connection)});
+    } else {
+      Entry& entry = entries_.at(connection.get());
+      entry.is_write_blocked = true;
+      update_events(entry);
+    }
+    return;
+  }
+}
+
+void EventLoop::update_events(Entry& entry) {
+  const uint32_t events = (entry.connection->is_input_paused() ? 0U : EPOLLIN) |
+                          (entry.is_write_blocked ? EPOLLOUT : 0U);
+  if (std::exchange(entry.events, events) == events) return;
+  epoll_event event{.events = events, .data = {.ptr = &entry}};
+  epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, entry.connection->get_descriptor(), &event);
+}
+
+void EventLoop::check_timeouts(TimePoint now) {
+  for (auto iterator = entries_.begin(); iterator != entries_.end();) {
+    Entry& entry = iterator++->second;
+    if (!entry.connection->check_timeouts(now)) disconnect_entry(entry);
+  }
+}
+
+void EventLoop::disconnect_entry(Entry& entry) {
+  SocketConnection* connection = entry.connection;
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, connection->get_descriptor(), nullptr);
+  connection->disconnect();
+  if (entry.is_write_blocked) connection->take_output();
+  context_.handler.handle_disconnect(entry.handle);
+  entries_.erase(connection);
+  --connection_count_;
+  write_pending_output();
+}
+
+}  // namespace rangefs

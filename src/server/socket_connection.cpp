@@ -1,0 +1,250 @@
+#include "server/socket_connection.h"
+
+#include "server/event_loop.h"
+
+namespace rangefs {
+namespace {
+
+/// An idle connection keeps output buffers up to this capacity.
+constexpr size_t kRetainedCapacity = 1024;
+
+void free_buffer(std::string& buffer) { std::string{}.swap(buffer); }
+
+void clear_buffer(std::string& buffer) {
+  if (buffer.capacity() > kRetainedCapacity) free_buffer(buffer);
+  buffer.clear();
+}
+
+std::string describe_peer(const AcceptedSocket& accepted) {
+  if (accepted.peer_address.storage.ss_family != AF_UNIX) {
+    return format_endpoint(convert_to_endpoint(accepted.peer_address));
+  }
+  ucred credentials{};
+  socklen_t length = sizeof(credentials);
+  getsockopt(accepted.socket.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &length);
+  return fmt::format("unix:pid={}", credentials.pid);
+}
+
+}  // namespace
+
+SocketConnection::SocketConnection(AcceptedSocket accepted, TransportContext& context,
+                                   EventLoop& owner)
+    : context_(context),
+      owner_(owner),
+      progress_time_(BootClock::now()),
+      peer_(accepted.peer_address) {
+  peer_address = describe_peer(accepted);
+  socket_ = std::move(accepted.socket);
+}
+
+void SocketConnection::send_record(std::string_view record) {
+  std::unique_lock lock(mutex_);
+  if (is_closing_) return;
+  if (get_output_size_locked() + record.size() > kMaxOutputSize) {
+    lock.unlock();
+    report_drop(fmt::format("more than {} bytes of replies are unread", kMaxOutputSize));
+    close_connection();
+    return;
+  }
+  (tls_ ? tls_->plaintext_output : output_).append(record);
+  schedule_write(lock);
+}
+
+void SocketConnection::schedule_write(std::unique_lock<std::mutex>& lock) {
+  output_size_.store(get_output_size_locked(), std::memory_order_relaxed);
+  if (std::exchange(has_write_token_, true)) return;
+  lock.unlock();
+  owner_.schedule_write(shared_from_this());
+}
+
+size_t SocketConnection::get_output_size_locked() const {
+  return output_.size() + sending_.size() + (tls_ ? tls_->plaintext_output.size() : 0);
+}
+
+void SocketConnection::close_connection() {
+  const std::lock_guard lock(mutex_);
+  // The owner then receives a hang-up event.
+  if (!std::exchange(is_closing_, true)) shutdown(socket_.get(), SHUT_RDWR);
+}
+
+std::string_view SocketConnection::take_output() {
+  std::unique_lock lock(mutex_);
+  if (!is_closing_ && sent_size_ < sending_.size()) {
+    return std::string_view{sending_}.substr(sent_size_);
+  }
+  clear_buffer(sending_);
+  sent_size_ = 0;
+  if (!is_closing_) {
+    if (tls_ && !tls_->plaintext_output.empty()) {
+      // Encryption fails only after a failed decryption, which disconnects.
+      static_cast<void>(tls_->session.encrypt(tls_->plaintext_output, output_));
+      clear_buffer(tls_->plaintext_output);
+    }
+    if (!output_.empty()) sending_.swap(output_);
+  }
+  output_size_.store(sending_.size(), std::memory_order_relaxed);
+  if (!sending_.empty()) return sending_;
+
+  has_write_token_ = false;
+  if (is_disconnected_) socket_.reset();
+  if (std::exchange(needs_resume_, false)) {
+    lock.unlock();
+    owner_.schedule_resume(shared_from_this());
+  }
+  return {};
+}
+
+void SocketConnection::consume_output(size_t byte_count) { sent_size_ += byte_count; }
+
+bool SocketConnection::handle_input(const std::shared_ptr<Connection>& handle,
+                                    std::string_view input, TimePoint now) {
+  if (!tls_) return deliver_records(handle, input, now);
+  thread_local std::string plaintext;
+  plaintext.clear();
+  return decrypt_input(input, plaintext) && deliver_records(handle, plaintext, now);
+}
+
+bool SocketConnection::resume_input(const std::shared_ptr<Connection>& handle, TimePoint now) {
+  is_input_paused_ = false;
+  if (is_admitted_) progress_time_ = now;
+  const std::string input = std::exchange(paused_input_, {});
+  return deliver_records(handle, input, now);
+}
+
+bool SocketConnection::decrypt_input(std::string_view ciphertext, std::string& plaintext) {
+  std::unique_lock lock(mutex_);
+  const auto result = tls_->session.decrypt(ciphertext, plaintext, output_);
+  if (result && peer_identity.empty() && !is_admitted_ && tls_->session.is_established()) {
+    peer_identity = tls_->session.get_peer_subject();
+  }
+  if (!output_.empty()) schedule_write(lock);
+  if (result) return true;
+  return result.error().error_number != ECONNRESET && report_drop(result.error().message);
+}
+
+bool SocketConnection::deliver_records(const std::shared_ptr<Connection>& handle,
+                                       std::string_view input, TimePoint now) {
+  while (true) {
+    if (is_input_paused_ ||
+        (output_size_.load(std::memory_order_relaxed) > kPauseOutputSize && pause_input())) {
+      paused_input_.append(input);
+      return true;
+    }
+    std::string_view record;
+    const auto outcome = assembler_.take_record(input, record);
+    if (outcome == RecordAssembler::Outcome::kNeedsInput) return true;
+    if (outcome == RecordAssembler::Outcome::kTooLarge) {
+      return report_drop(fmt::format("an RPC record exceeds {} bytes", kMaxRecordSize));
+    }
+    if (!is_admitted_) {
+      const bool had_tls = tls_ != nullptr;
+      if (answer_before_admission(record)) {
+        // Otherwise injected cleartext would count as sent by the certificate's owner.
+        if (tls_ && !had_tls && !input.empty()) {
+          return report_drop("cleartext follows the AUTH_TLS probe");
+        }
+        continue;
+      }
+      is_admitted_ = true;
+    }
+    progress_time_ = now;
+    context_.handler.handle_record(handle, record, now);
+  }
+}
+
+/// Returns false if the output has drained meanwhile.
+bool SocketConnection::pause_input() {
+  const std::lock_guard lock(mutex_);
+  needs_resume_ = has_write_token_;
+  is_input_paused_ = has_write_token_;
+  return is_input_paused_;
+}
+
+/// Implements RFC 9289 section 4.1. Returns false if `record` is for the handler.
+bool SocketConnection::answer_before_admission(std::string_view record) {
+  const TransportOptions& options = context_.options;
+  if (!options.tls || tls_) return false;
+  const bool is_tls_required = options.require_tls && peer_.storage.ss_family != AF_UNIX;
+  XdrReader reader(record);
+  MessagePrefix prefix;
+  CallHeader call;
+  if (!reader(prefix, call) || prefix.type != MessageType::kCall) return is_tls_required;
+
+  const bool is_null_call = call.rpc_version == kRpcVersion && call.program == kNfsProgram &&
+                            call.version == kNfsVersion && call.procedure == kNullProcedure;
+  if (is_null_call && call.credential.flavor == AuthFlavor::kTls) {
+    send_reply(prefix.xid, {.verifier = {.body = kStartTlsVerifier}});
+    auto tls = std::make_unique<TlsState>(TlsState{TlsSession(*options.tls)});
+    const std::lock_guard lock(mutex_);
+    tls_ = std::move(tls);
+  } else if (is_null_call) {
+    send_reply(prefix.xid, {});
+  } else if (is_tls_required) {
+    context_.drop_log.log_warning(
+        fmt::format("rejected a request from {}: require_tls is set", peer_address));
+    send_reply(prefix.xid, {.status = ReplyStatus::kDenied, .auth_status = AuthStatus::kTooWeak});
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void SocketConnection::send_reply(uint32_t xid, const ReplyHeader& header) {
+  XdrWriter writer;
+  begin_record(writer, xid, MessageType::kReply);
+  writer(header);
+  send_record(finish_record(writer));
+}
+
+bool SocketConnection::charge_buffers() {
+  size_t size = assembler_.get_buffered_size() + paused_input_.size() +
+                output_size_.load(std::memory_order_relaxed);
+  if (size <= kUnchargedSize) size = 0;
+  if (size == charged_size_) return true;
+  const auto growth = static_cast<int64_t>(size - std::exchange(charged_size_, size));
+  const auto total_size = static_cast<size_t>(context_.statistics.buffered_bytes += growth);
+  const size_t limit = context_.options.limits.max_buffered_bytes;
+  return growth < 0 || total_size <= limit ||
+         report_drop(fmt::format("max_buffered_mib={} is reached", limit >> 20));
+}
+
+bool SocketConnection::check_timeouts(TimePoint now) {
+  const TransportLimits& limits = context_.options.limits;
+  const Duration idle_time = now - progress_time_;
+  if (!is_admitted_ && idle_time > limits.first_request_timeout) {
+    return report_drop("no request was admitted in time");
+  }
+  if (!charge_buffers()) return false;
+  if (charged_size_ == 0) {
+    // A stall starts when the buffers fill, however long the connection was idle before.
+    if (is_admitted_) progress_time_ = now;
+    return true;
+  }
+  return idle_time <= limits.stall_timeout ||
+         static_cast<size_t>(context_.statistics.buffered_bytes) <= limits.max_buffered_bytes / 2 ||
+         report_drop(fmt::format("it is stalled with {} buffered bytes", charged_size_));
+}
+
+void SocketConnection::disconnect() {
+  context_.statistics.buffered_bytes -= static_cast<int64_t>(std::exchange(charged_size_, 0));
+  context_.release_peer(peer_);
+  // Assignment from an empty string would keep the capacity.
+  static_cast<void>(std::exchange(assembler_, {}));
+  free_buffer(paused_input_);
+  close_connection();
+  const std::lock_guard lock(mutex_);
+  is_disconnected_ = true;
+  free_buffer(output_);
+  tls_.reset();
+  if (!has_write_token_) socket_.reset();
+}
+
+/// Returns false.
+bool SocketConnection::report_drop(std::string_view reason) {
+  ++context_.statistics.dropped_connections;
+  context_.drop_log.log_warning(
+      fmt::format("closed the connection from {}: {}", peer_address, reason));
+  return false;
+}
+
+}  // namespace rangefs

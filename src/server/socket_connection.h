@@ -1,0 +1,109 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "net/socket.h"
+#include "server/transport_context.h"
+#include "wire/rpc.h"
+
+namespace rangefs {
+
+class EventLoop;
+
+/// The buffers, record framing and TLS state of one client connection.
+///
+/// Input is handled only by the owning event loop. Output is written by whichever loop holds the
+/// connection's write token: the first `send_record` on an idle connection creates the token and
+/// gives it to a loop, and `take_output` destroys it when nothing is left. A loop can therefore
+/// write to another loop's connection without waking that loop.
+class SocketConnection final : public Connection,
+                               public std::enable_shared_from_this<SocketConnection> {
+ public:
+  /// Input pauses while more than this is waiting to be sent.
+  static constexpr size_t kPauseOutputSize = 256 << 10;
+  /// Replies to earlier requests still arrive while input is paused. This holds a full session's.
+  static constexpr size_t kMaxOutputSize = 80 << 20;
+  /// Buffers up to this size do not count against `max_buffered_bytes`.
+  static constexpr size_t kUnchargedSize = 16 << 10;
+
+  /// Precondition: `context.admit_peer` accepted the peer.
+  SocketConnection(AcceptedSocket accepted, TransportContext& context, EventLoop& owner);
+
+  void send_record(std::string_view record) override;
+  void close_connection() override;
+
+  [[nodiscard]] EventLoop& get_owner() const { return owner_; }
+  /// Valid for the owner until `disconnect`, and for the holder of the write token.
+  [[nodiscard]] int get_descriptor() const { return socket_.get(); }
+
+  // For the holder of the write token.
+
+  /// The bytes to write next. If there are none, the caller no longer holds the token.
+  std::string_view take_output();
+  void consume_output(size_t byte_count);
+
+  // For the owner. A result of false means that the caller must call `disconnect`.
+
+  /// Delivers the complete records. `handle` must point to this object. If the input pauses, the
+  /// rest is kept, and the owner is later told to call `resume_input`.
+  bool handle_input(const std::shared_ptr<Connection>& handle, std::string_view input,
+                    TimePoint now);
+  bool resume_input(const std::shared_ptr<Connection>& handle, TimePoint now);
+  [[nodiscard]] bool is_input_paused() const { return is_input_paused_; }
+  [[nodiscard]] bool is_receiving_large_record() const {
+    return assembler_.get_buffered_size() > kUnchargedSize;
+  }
+  /// Updates this connection's share of `max_buffered_bytes`.
+  bool charge_buffers();
+  bool check_timeouts(TimePoint now);
+  /// Frees the buffers, and closes the socket as soon as no loop holds the write token.
+  void disconnect();
+
+ private:
+  struct TlsState {
+    TlsSession session;
+    std::string plaintext_output;
+  };
+
+  bool deliver_records(const std::shared_ptr<Connection>& handle, std::string_view input,
+                       TimePoint now);
+  bool decrypt_input(std::string_view ciphertext, std::string& plaintext);
+  bool answer_before_admission(std::string_view record);
+  void send_reply(uint32_t xid, const ReplyHeader& header);
+  bool pause_input();
+  void schedule_write(std::unique_lock<std::mutex>& lock);
+  [[nodiscard]] size_t get_output_size_locked() const;
+  bool report_drop(std::string_view reason);
+
+  TransportContext& context_;
+  EventLoop& owner_;
+  UniqueFd socket_;
+
+  // Guarded by `mutex_`. Only the owner assigns `tls_`, so it may test the pointer without.
+  std::mutex mutex_;
+  bool has_write_token_ = false;
+  bool is_closing_ = false;
+  bool is_disconnected_ = false;
+  bool needs_resume_ = false;
+  std::string output_;
+  std::unique_ptr<TlsState> tls_;
+  std::atomic<size_t> output_size_ = 0;  ///< Includes `sending_`. May be read without the mutex.
+
+  // Used by the holder of the write token, which resizes `sending_` only under `mutex_`.
+  std::string sending_;
+  size_t sent_size_ = 0;
+
+  // Used by the owner.
+  bool is_admitted_ = false;  ///< A record has reached the handler, so the identity is fixed.
+  bool is_input_paused_ = false;
+  RecordAssembler assembler_;
+  std::string paused_input_;
+  size_t charged_size_ = 0;
+  TimePoint progress_time_;  ///< Of the accept, then of the latest record or resumption.
+  SocketAddress peer_;
+};
+
+}  // namespace rangefs

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "base/unique_fd.h"
+#include "server/transport_context.h"
+
+namespace rangefs {
+
+class EventLoop;
+
+/// ONC RPC over TCP and Unix sockets: the listeners, the event loops, and one more thread that
+/// accepts connections and calls `advance_time` every `kTickInterval`.
+class Transport {
+ public:
+  /// `handler` must stay valid until `stop` returns.
+  static NetResult<std::unique_ptr<Transport>> start(TransportOptions options,
+                                                     RecordHandler& handler);
+  /// No call of a connection's methods may be in progress on another thread.
+  ~Transport();
+
+  /// Closes the listeners and connections and joins the threads. Idempotent. Other threads may
+  /// still call the methods of the connections, which do nothing.
+  void stop();
+
+  /// The bound addresses, in the order of `listen_endpoints`.
+  [[nodiscard]] const std::vector<Endpoint>& get_endpoints() const { return endpoints_; }
+  [[nodiscard]] const TransportStatistics& get_statistics() const { return context_.statistics; }
+
+ private:
+  Transport(TransportOptions options, RecordHandler& handler);
+
+  NetResult<void> add_listener(const Endpoint& endpoint);
+  void run_acceptor(const std::stop_token& stop_token);
+  bool accept_connections(int listener);
+
+  TransportContext context_;
+  std::vector<UniqueFd> listeners_;
+  std::vector<Endpoint> endpoints_;
+  std::vector<std::unique_ptr<EventLoop>> loops_;
+  std::jthread acceptor_;
+};
+
+}  // namespace rangefs

@@ -1,0 +1,45 @@
+#include "server/transport_context.h"
+
+#include <algorithm>
+
+namespace rangefs {
+
+bool TransportContext::admit_peer(const SocketAddress& peer) {
+  const TransportLimits& limits = options.limits;
+  const bool is_local = is_local_address(peer);
+  if (!is_local && std::none_of(options.allowed_networks.begin(), options.allowed_networks.end(),
+                                [&](const IpNetwork& network) { return network.contains(peer); })) {
+    return refuse_peer(peer, "its network is not listed in allow_network (--allow-network)");
+  }
+  const std::lock_guard lock(mutex_);
+  if (static_cast<size_t>(statistics.connections) >= limits.max_connections) {
+    return refuse_peer(peer, fmt::format("max_connections={} is reached", limits.max_connections));
+  }
+  if (!is_local) {
+    size_t& host_count = connection_counts_by_host_[convert_to_endpoint(peer).host];
+    if (host_count >= limits.max_connections_per_host) {
+      return refuse_peer(peer, fmt::format("max_connections_per_host={} is reached", host_count));
+    }
+    ++host_count;
+  }
+  ++statistics.connections;
+  ++statistics.accepted_connections;
+  return true;
+}
+
+void TransportContext::release_peer(const SocketAddress& peer) {
+  --statistics.connections;
+  if (is_local_address(peer)) return;
+  const std::lock_guard lock(mutex_);
+  const auto entry = connection_counts_by_host_.find(convert_to_endpoint(peer).host);
+  if (--entry->second == 0) connection_counts_by_host_.erase(entry);
+}
+
+bool TransportContext::refuse_peer(const SocketAddress& peer, std::string_view reason) {
+  ++statistics.refused_connections;
+  refusal_log_.log_warning(fmt::format("refused a connection from {}: {}",
+                                       format_endpoint(convert_to_endpoint(peer)), reason));
+  return false;
+}
+
+}  // namespace rangefs

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+#include "net/address.h"
+#include "net/tls.h"
+#include "state/connection.h"
+
+namespace rangefs {
+
+/// Receives the events of a transport. The contracts are those of the NfsServer methods.
+class RecordHandler {
+ public:
+  virtual ~RecordHandler() = default;
+  virtual void handle_record(const std::shared_ptr<Connection>& connection, std::string_view record,
+                             TimePoint now) = 0;
+  virtual void handle_disconnect(const std::shared_ptr<Connection>& connection) = 0;
+  virtual void advance_time(TimePoint now) = 0;
+};
+
+/// Exceeding a limit closes a connection. That loses no state: the client reconnects and resends.
+struct TransportLimits {
+  size_t max_connections = 65'536;
+  /// Does not apply to loopback and Unix socket peers.
+  size_t max_connections_per_host = 8'192;
+  /// Bounds the sum of incomplete requests and unsent replies over all connections that hold more
+  /// than SocketConnection::kUnchargedSize. Above half of it, stalled connections are closed.
+  size_t max_buffered_bytes = size_t{512} << 20;
+  /// A connection is stalled if it completes no request and drains no reply for this long.
+  Duration stall_timeout = std::chrono::seconds{2};
+  /// From the accept to the first admitted request, including any TLS handshake.
+  Duration first_request_timeout = std::chrono::seconds{30};
+};
+
+struct TransportOptions {
+  std::vector<Endpoint> listen_endpoints;
+  /// Loopback and Unix socket peers are always allowed.
+  std::vector<IpNetwork> allowed_networks;
+  size_t thread_count = 1;
+  /// If set, the server offers RPC-with-TLS.
+  std::optional<TlsContext> tls;
+  /// Rejects every call but NULL on TCP connections without TLS.
+  bool require_tls = false;
+  TransportLimits limits;
+};
+
+struct TransportStatistics {
+  std::atomic<int64_t> connections = 0;
+  std::atomic<int64_t> buffered_bytes = 0;
+  std::atomic<int64_t> accepted_connections = 0;
+  std::atomic<int64_t> refused_connections = 0;  ///< By network or connection limit.
+  std::atomic<int64_t> dropped_connections = 0;  ///< For bad input, a timeout or a buffer limit.
+};
+
+}  // namespace rangefs

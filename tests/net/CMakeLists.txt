@@ -1,0 +1,1 @@
+rangefs_add_test(net rangefs_test_support)

@@ -1,0 +1,1 @@
+rangefs_add_test(server rangefs_server rangefs_test_support)

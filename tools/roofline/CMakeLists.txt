@@ -1,0 +1,3 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(rangefs-roofline ${sources})
+target_link_libraries(rangefs-roofline PRIVATE rangefs_server)
