@@ -1,0 +1,178 @@
+"""The connection to a server, and operations on names."""
+
+import atexit
+import ctypes
+import dataclasses
+import itertools
+import os
+import weakref
+from collections.abc import Sequence
+from typing import Literal, Self
+
+from rangefs import _native
+from rangefs._file import File
+from rangefs._native import check_status, check_unsigned, encode_text, library
+
+PathLike = str | os.PathLike[str]
+OpenMode = Literal["r", "r+", "c+", "x+", "w+"]
+
+_READ_WRITE = _native.OPEN_READ | _native.OPEN_WRITE
+_OPEN_FLAGS = {
+    "r": _native.OPEN_READ,
+    "r+": _READ_WRITE,
+    "c+": _READ_WRITE | _native.OPEN_CREATE,
+    "x+": _READ_WRITE | _native.OPEN_EXCLUSIVE,
+    "w+": _READ_WRITE | _native.OPEN_CREATE | _native.OPEN_TRUNCATE,
+}
+_MAX_PERMISSIONS = 0o7777
+
+_clients: "weakref.WeakSet[Client]" = weakref.WeakSet()
+
+
+@atexit.register
+def _close_clients() -> None:
+    """Releases all locks at exit; otherwise other users would wait for the lease to expire."""
+    for client in list(_clients):
+        client.close()
+
+
+@dataclasses.dataclass(frozen=True)
+class TlsOptions:
+    """RPC-with-TLS. The files are PEM; `server_name` defaults to the host of the address."""
+
+    ca_file: PathLike
+    certificate_file: PathLike | None = None
+    key_file: PathLike | None = None
+    server_name: str | None = None
+
+
+@dataclasses.dataclass(frozen=True)
+class Attributes:
+    size: int
+    modify_time_ns: int
+    mode: int
+    """File type and permissions, for the functions of the module stat."""
+    link_count: int
+    uid: int
+    gid: int
+
+
+@dataclasses.dataclass(frozen=True)
+class Statistics:
+    local_lock_count: int
+    """Locks granted under a delegation, without a message."""
+    server_lock_count: int
+    message_count: int
+    handoff_count: int
+    reconnect_count: int
+    lost_lock_count: int
+
+
+def _get_members(structure: ctypes.Structure) -> dict[str, int]:
+    return {field[0]: getattr(structure, field[0]) for field in structure._fields_}
+
+
+class Client:
+    """A connection that renews its lease, returns recalled delegations and reconnects by itself.
+
+    `addresses` are the servers of one replica group: HOST, HOST:PORT, [IPV6]:PORT or unix:PATH.
+    Administrators see `name` beside the host name and process ID. Paths are relative to the root
+    of the export. A child process must create its own Client.
+    """
+
+    def __init__(
+        self,
+        addresses: str | Sequence[str],
+        *,
+        name: str = "",
+        delegations: bool = True,
+        tls: TlsOptions | None = None,
+        connect_timeout: float | None = 10,
+    ) -> None:
+        self._handle = ctypes.c_void_p()
+        options = _native.ClientOptions(
+            flags=0 if delegations else _native.CLIENT_NO_DELEGATIONS,
+            name=encode_text(name),
+            connect_timeout_ns=_native.convert_timeout(connect_timeout) or 1,
+        )
+        for member, value in vars(tls).items() if tls else ():
+            setattr(options, f"tls_{member}", None if value is None else encode_text(value))
+        address_list = addresses if isinstance(addresses, str) else ",".join(addresses)
+        check_status(library.rangefs_connect(encode_text(address_list), options, self._handle))
+        _clients.add(self)
+
+    def open(
+        self,
+        path: PathLike,
+        mode: OpenMode = "r+",
+        *,
+        permissions: int = 0o644,
+        delegation: bool = True,
+        timeout: float | None = None,
+    ) -> File:
+        """Opens a file. Every `mode` but "r" permits reading and writing.
+
+        "r" and "r+" need an existing file, "c+" creates a missing one, "x+" needs a missing one,
+        and "w+" creates or truncates. `timeout` bounds the wait for a recall, a grace period or an
+        unreachable server; signals interrupt that wait.
+        """
+        if mode not in _OPEN_FLAGS:
+            raise ValueError(f"mode={mode!r} must be one of {', '.join(_OPEN_FLAGS)}")
+        file = File(self)
+        request = ctypes.c_void_p()
+        status = library.rangefs_begin_open(
+            self._handle,
+            encode_text(path),
+            _OPEN_FLAGS[mode] | (0 if delegation else _native.OPEN_NO_DELEGATION),
+            check_unsigned("permissions", permissions, _MAX_PERMISSIONS),
+            _native.convert_timeout(timeout),
+            file._handle,
+            request,
+        )
+        if status == _native.PENDING:
+            status = _native.finish_request(request, lambda: False)
+        check_status(status)
+        return file
+
+    def get_attributes(self, path: PathLike) -> Attributes:
+        attributes = _native.Attributes()
+        check_status(library.rangefs_get_attributes(self._handle, encode_text(path), attributes))
+        return Attributes(**_get_members(attributes))
+
+    def list_directory(self, path: PathLike = "/") -> list[str]:
+        names = ctypes.POINTER(ctypes.c_char_p)()
+        try:
+            check_status(library.rangefs_list_directory(self._handle, encode_text(path), names))
+            entries = (names[index] for index in itertools.count())
+            return [os.fsdecode(name) for name in itertools.takewhile(bool, entries)]
+        finally:
+            library.rangefs_free_names(names)
+
+    def make_directory(self, path: PathLike, permissions: int = 0o755) -> None:
+        check_unsigned("permissions", permissions, _MAX_PERMISSIONS)
+        check_status(library.rangefs_make_directory(self._handle, encode_text(path), permissions))
+
+    def remove(self, path: PathLike) -> None:
+        """Removes a file or an empty directory."""
+        check_status(library.rangefs_remove(self._handle, encode_text(path)))
+
+    def rename(self, source: PathLike, target: PathLike) -> None:
+        check_status(library.rangefs_rename(self._handle, encode_text(source), encode_text(target)))
+
+    def get_statistics(self) -> Statistics:
+        statistics = _native.Statistics()
+        check_status(library.rangefs_get_statistics(self._handle, statistics))
+        return Statistics(**_get_members(statistics))
+
+    def close(self) -> None:
+        """Closes all files, releases their locks and ends their waits. Idempotent."""
+        library.rangefs_shut_down(self._handle)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def __del__(self) -> None:
+        library.rangefs_free_client(self._handle)

@@ -1,0 +1,33 @@
+"""Exceptions. Other failures raise the built-in subclass of OSError, such as FileNotFoundError."""
+
+
+class Error(OSError):
+    """Base class of the failures that are particular to rangefs."""
+
+
+class LockConflictError(Error, BlockingIOError):
+    """Another owner holds a conflicting lock, and the timeout was 0."""
+
+
+class GracePeriodError(Error, BlockingIOError):
+    """The server restarted and the file waits for a client to reclaim its locks. Retry later."""
+
+
+class WaitTimeoutError(Error, TimeoutError):
+    """The timeout elapsed. No lock was acquired."""
+
+
+class LockLostError(Error):
+    """The server revoked the file's locks. Close the file, open it again and redo the work."""
+
+
+class BadFileError(Error):
+    """The file is closed, or its mode does not permit the call."""
+
+
+class ClientClosedError(Error):
+    """The client is closed, or was inherited through fork."""
+
+
+class ConnectionFailedError(Error, ConnectionError):
+    """No server answered at any of the addresses."""

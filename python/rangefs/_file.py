@@ -1,0 +1,198 @@
+"""Open files and their byte-range locks."""
+
+import contextlib
+import ctypes
+import dataclasses
+import itertools
+from typing import Self
+
+from rangefs import _native
+from rangefs._errors import BadFileError, ClientClosedError, Error
+from rangefs._native import check_status, check_unsigned, library
+
+_owner_ids = itertools.count(1)
+
+
+def _convert_range(offset: int, length: int | None) -> tuple[int, int]:
+    check_unsigned("offset", offset)
+    if length is None:
+        return offset, _native.TO_END
+    if not 0 < length <= _native.TO_END - offset:
+        raise ValueError(f"length={length} must be positive, and offset + length below 2**64")
+    return offset, length
+
+
+@dataclasses.dataclass(frozen=True)
+class ConflictingLock:
+    offset: int
+    length: int | None
+    """None if the lock extends past any end of file."""
+    shared: bool
+    process_id: int
+    """On the holder's host; 0 if unknown."""
+    owner: str
+
+
+class Lock:
+    """A held byte-range lock, from `File.lock`. Leaving its `with` block releases it.
+
+    Each Lock is a separate owner. It excludes other threads as it excludes other hosts, releasing
+    it never affects another Lock, and, like threading.Lock, it is not reentrant.
+    """
+
+    __slots__ = ("_file", "_owners", "_range")
+
+    def __init__(self, file: "File", owner: int, byte_range: tuple[int, int]) -> None:
+        self._file = file
+        self._owners = [owner]  # Emptied atomically by the first release.
+        self._range = byte_range
+
+    def release(self) -> None:
+        """Releases the lock, once. Raises LockLostError if the server has revoked it."""
+        try:
+            owner = self._owners.pop()
+        except IndexError:
+            return
+        file = self._file
+        status = library.rangefs_unlock(file._handle, owner, *self._range)
+        if status == _native.OK:
+            file._idle_owners.append(owner)
+        elif not file.closed or file.is_lost:
+            check_status(status)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.release()
+
+
+class File:
+    """An open file, from `Client.open`. Leaving its `with` block closes it."""
+
+    def __init__(self, client: object) -> None:
+        self._client = client  # Collecting the client would close this file.
+        self._handle = ctypes.c_void_p()
+        self._owners: list[int] = []
+        self._idle_owners: list[int] = []  # Reused, because each owner has state at the server.
+        self.closed = False
+
+    def lock(
+        self,
+        offset: int = 0,
+        length: int | None = None,
+        *,
+        shared: bool = False,
+        timeout: float | None = None,
+    ) -> Lock:
+        """Locks `length` bytes at `offset`, or all bytes from `offset` if `length` is None.
+
+        With `timeout` 0 a conflict raises LockConflictError; a positive `timeout`, in seconds,
+        raises WaitTimeoutError. Signals, such as Ctrl-C, interrupt the wait.
+        """
+        byte_range = _convert_range(offset, length)
+        timeout_ns = _native.convert_timeout(timeout)
+        lock_type = _native.SHARED if shared else _native.EXCLUSIVE
+        try:
+            owner = self._idle_owners.pop()
+        except IndexError:
+            owner = next(_owner_ids)
+            self._owners.append(owner)
+        request = ctypes.c_void_p()
+        try:
+            status = library.rangefs_begin_lock(
+                self._handle, owner, *byte_range, lock_type, timeout_ns, request
+            )
+            if status == _native.PENDING:
+                status = _native.finish_request(request, lambda: self.closed)
+        except BaseException:
+            library.rangefs_unlock_all(self._handle, owner)
+            raise
+        if status != _native.OK:
+            self._idle_owners.append(owner)
+            check_status(status)
+        return Lock(self, owner, byte_range)
+
+    def test_lock(
+        self, offset: int = 0, length: int | None = None, *, shared: bool = False
+    ) -> ConflictingLock | None:
+        """Returns a lock that would make the same `lock` call wait, if there is one."""
+        conflict = _native.Conflict()
+        lock_type = _native.SHARED if shared else _native.EXCLUSIVE
+        byte_range = _convert_range(offset, length)
+        check_status(library.rangefs_test_lock(self._handle, 0, *byte_range, lock_type, conflict))
+        if conflict.type == 0:
+            return None
+        return ConflictingLock(
+            offset=conflict.offset,
+            length=None if conflict.length == _native.TO_END else conflict.length,
+            shared=conflict.type == _native.SHARED,
+            process_id=conflict.process_id,
+            owner=conflict.owner.decode(),
+        )
+
+    def read(self, offset: int, length: int) -> bytes:
+        """Returns `length` bytes at `offset`, or fewer at the end of the file."""
+        check_unsigned("offset", offset)
+        buffer = ctypes.create_string_buffer(check_unsigned("length", length))
+        read_size = ctypes.c_size_t()
+        check_status(library.rangefs_read(self._handle, offset, buffer, length, read_size))
+        return bytes(memoryview(buffer)[: read_size.value])
+
+    def write(
+        self, offset: int, data: bytes | bytearray | memoryview, *, stable: bool = True
+    ) -> None:
+        """Writes all of `data` at `offset`, to stable storage unless `stable` is false.
+
+        Other clients see unstable data at once. It becomes stable at `commit` or `close`, and
+        before another client can lock the range.
+        """
+        check_unsigned("offset", offset)
+        content = data if isinstance(data, bytes) else memoryview(data).tobytes()
+        flags = 0 if stable else _native.WRITE_UNSTABLE
+        check_status(library.rangefs_write(self._handle, offset, content, len(content), flags))
+
+    def commit(self) -> None:
+        """Makes all completed writes stable."""
+        check_status(library.rangefs_commit(self._handle))
+
+    def get_size(self) -> int:
+        size = ctypes.c_uint64()
+        check_status(library.rangefs_get_size(self._handle, size))
+        return size.value
+
+    def set_size(self, size: int) -> None:
+        check_status(library.rangefs_set_size(self._handle, check_unsigned("size", size)))
+
+    @property
+    def is_delegated(self) -> bool:
+        """True while locks on this file are granted without a message."""
+        return bool(library.rangefs_is_delegated(self._handle))
+
+    @property
+    def is_lost(self) -> bool:
+        """True once the server has revoked this file's locks."""
+        return bool(library.rangefs_is_lost(self._handle))
+
+    def close(self) -> None:
+        """Commits, releases this file's locks and ends its waits. Idempotent."""
+        if self.closed:
+            return
+        self.closed = True
+        # A failure here is also the result of rangefs_close.
+        for owner in self._owners:
+            library.rangefs_unlock_all(self._handle, owner)
+        with contextlib.suppress(BadFileError, ClientClosedError):
+            check_status(library.rangefs_close(self._handle))
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def __del__(self) -> None:
+        if self._handle:
+            with contextlib.suppress(Error):
+                self.close()
+            library.rangefs_free_file(self._handle)

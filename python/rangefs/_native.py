@@ -1,0 +1,190 @@
+"""Declarations of rangefs.h, and conversions between its values and Python's."""
+
+import ctypes
+import os
+from collections.abc import Callable, Sequence
+from ctypes import POINTER, c_char_p, c_int, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
+from typing import Any
+
+from rangefs import _errors
+
+OK = 0
+PENDING = 10
+WAIT_FOREVER = -1
+TO_END = 2**64 - 1
+SHARED = 1
+EXCLUSIVE = 2
+CLIENT_NO_DELEGATIONS = 1
+OPEN_READ = 1
+OPEN_WRITE = 2
+OPEN_CREATE = 4
+OPEN_EXCLUSIVE = 8
+OPEN_TRUNCATE = 16
+OPEN_NO_DELEGATION = 32
+WRITE_UNSTABLE = 1
+
+_SIGNAL_CHECK_INTERVAL_NS = 50_000_000
+
+_EXCEPTION_TYPES: dict[int, type[OSError]] = {
+    1: _errors.LockConflictError,
+    2: _errors.GracePeriodError,
+    3: _errors.WaitTimeoutError,
+    4: _errors.BadFileError,  # A wait is cancelled only by closing its file.
+    5: _errors.LockLostError,
+    6: _errors.BadFileError,
+    7: _errors.ClientClosedError,
+    8: _errors.ConnectionFailedError,
+}
+
+
+class SizedStructure(ctypes.Structure):
+    _fields_: Sequence[tuple[str, type[Any]]] = [("struct_size", c_size_t)]
+
+    def __init__(self, **members: object) -> None:
+        super().__init__(struct_size=ctypes.sizeof(self), **members)
+
+
+class ClientOptions(SizedStructure):
+    _fields_ = [
+        ("flags", c_uint64),
+        ("name", c_char_p),
+        ("connect_timeout_ns", c_int64),
+        ("tls_ca_file", c_char_p),
+        ("tls_certificate_file", c_char_p),
+        ("tls_key_file", c_char_p),
+        ("tls_server_name", c_char_p),
+    ]
+
+
+class Statistics(SizedStructure):
+    _fields_ = [
+        ("local_lock_count", c_uint64),
+        ("server_lock_count", c_uint64),
+        ("message_count", c_uint64),
+        ("handoff_count", c_uint64),
+        ("reconnect_count", c_uint64),
+        ("lost_lock_count", c_uint64),
+    ]
+
+
+class Attributes(SizedStructure):
+    _fields_ = [
+        ("size", c_uint64),
+        ("modify_time_ns", c_int64),
+        ("mode", c_uint32),
+        ("link_count", c_uint32),
+        ("uid", c_uint32),
+        ("gid", c_uint32),
+    ]
+
+
+class Conflict(SizedStructure):
+    _fields_ = [
+        ("offset", c_uint64),
+        ("length", c_uint64),
+        ("type", c_uint32),
+        ("process_id", c_uint32),
+        ("owner", ctypes.c_char * 256),
+    ]
+
+
+def _load_library() -> ctypes.CDLL:
+    path = os.environ.get("RANGEFS_LIBRARY", "librangefs.so.1")
+    try:
+        loaded = ctypes.CDLL(path)
+    except OSError as error:
+        raise ImportError(
+            f"{error}; install the Debian package librangefs1, "
+            "or set RANGEFS_LIBRARY to the path of librangefs.so.1"
+        ) from error
+    handle, output = c_void_p, POINTER(c_void_p)
+    owner_range = [handle, c_uint64, c_uint64, c_uint64]
+    signatures: dict[str, tuple[type[Any] | None, list[type[Any]]]] = {
+        "get_version": (c_char_p, []),
+        "get_error_message": (c_char_p, []),
+        "get_errno": (c_int, []),
+        "connect": (c_int, [c_char_p, POINTER(ClientOptions), output]),
+        "shut_down": (None, [handle]),
+        "free_client": (None, [handle]),
+        "get_statistics": (c_int, [handle, POINTER(Statistics)]),
+        "get_attributes": (c_int, [handle, c_char_p, POINTER(Attributes)]),
+        "make_directory": (c_int, [handle, c_char_p, c_uint32]),
+        "remove": (c_int, [handle, c_char_p]),
+        "rename": (c_int, [handle, c_char_p, c_char_p]),
+        "list_directory": (c_int, [handle, c_char_p, POINTER(POINTER(c_char_p))]),
+        "free_names": (None, [POINTER(c_char_p)]),
+        "begin_open": (c_int, [handle, c_char_p, c_uint32, c_uint32, c_int64, output, output]),
+        "close": (c_int, [handle]),
+        "free_file": (None, [handle]),
+        "read": (c_int, [handle, c_uint64, c_void_p, c_size_t, POINTER(c_size_t)]),
+        "write": (c_int, [handle, c_uint64, c_char_p, c_size_t, c_uint32]),
+        "commit": (c_int, [handle]),
+        "get_size": (c_int, [handle, POINTER(c_uint64)]),
+        "set_size": (c_int, [handle, c_uint64]),
+        "is_delegated": (c_int, [handle]),
+        "is_lost": (c_int, [handle]),
+        "begin_lock": (c_int, [*owner_range, c_int, c_int64, output]),
+        "unlock": (c_int, owner_range),
+        "unlock_all": (c_int, [handle, c_uint64]),
+        "test_lock": (c_int, [*owner_range, c_int, POINTER(Conflict)]),
+        "wait_for_request": (c_int, [handle, c_int64]),
+        "cancel_request": (None, [handle]),
+        "finish_request": (c_int, [handle]),
+    }
+    for name, (result_type, argument_types) in signatures.items():
+        function = getattr(loaded, f"rangefs_{name}")
+        function.restype = result_type
+        function.argtypes = argument_types
+    return loaded
+
+
+library = _load_library()
+
+
+def check_status(status: int) -> None:
+    """Raises the exception for a status that the library just returned on this thread."""
+    if status != OK:
+        message = os.fsdecode(library.rangefs_get_error_message())
+        raise _EXCEPTION_TYPES.get(status, OSError)(library.rangefs_get_errno(), message)
+
+
+def finish_request(request: c_void_p, is_abandoned: Callable[[], bool]) -> int:
+    """Waits for a pending request and returns its status. Signal handlers run meanwhile.
+
+    The request is cancelled when a handler raises or `is_abandoned` returns true. It may have
+    succeeded just before, so after an exception the caller must release what it asked for.
+    """
+    try:
+        while library.rangefs_wait_for_request(request, _SIGNAL_CHECK_INTERVAL_NS) == PENDING:
+            if is_abandoned():
+                library.rangefs_cancel_request(request)
+    except BaseException:
+        library.rangefs_cancel_request(request)
+        library.rangefs_finish_request(request)
+        raise
+    status: int = library.rangefs_finish_request(request)
+    return status
+
+
+def check_unsigned(name: str, value: int, limit: int = TO_END) -> int:
+    """Returns `value`, which ctypes would silently truncate if it were out of range."""
+    if not 0 <= value <= limit:
+        raise ValueError(f"{name}={value} must be between 0 and {limit}")
+    return value
+
+
+def convert_timeout(timeout: float | None) -> int:
+    """Converts seconds to nanoseconds. A positive timeout stays positive."""
+    if timeout is None or timeout >= 2**32:
+        return WAIT_FOREVER
+    if not timeout >= 0:
+        raise ValueError(f"timeout={timeout} must be None or at least 0")
+    return max(int(timeout * 1e9), 1) if timeout > 0 else 0
+
+
+def encode_text(text: str | os.PathLike[str]) -> bytes:
+    """Encodes a path or name as a C string."""
+    encoded = os.fsencode(text)
+    if b"\0" in encoded:
+        raise ValueError(f"{text!r} contains a NUL character")
+    return encoded

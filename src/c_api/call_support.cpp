@@ -1,0 +1,75 @@
+#include "c_api/call_support.h"
+
+#include <pthread.h>
+
+#include <cerrno>
+
+namespace rangefs::c_api {
+namespace {
+
+using client::ErrorCode;
+
+uint64_t fork_generation = 0;  // Written only in a new child, which has one thread.
+[[maybe_unused]] const int kForkHandlerResult =
+    pthread_atfork(nullptr, nullptr, [] { ++fork_generation; });
+
+thread_local std::string last_error_message;
+thread_local int last_errno = 0;
+
+rangefs_status convert_error_code(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kWouldBlock:
+      return RANGEFS_WOULD_BLOCK;
+    case ErrorCode::kRetryLater:
+      return RANGEFS_RETRY_LATER;
+    case ErrorCode::kTimedOut:
+      return RANGEFS_TIMED_OUT;
+    case ErrorCode::kCancelled:
+      return RANGEFS_CANCELLED;
+    case ErrorCode::kLockLost:
+      return RANGEFS_LOCK_LOST;
+    case ErrorCode::kBadFile:
+      return RANGEFS_BAD_FILE;
+    case ErrorCode::kShutDown:
+      return RANGEFS_SHUT_DOWN;
+    case ErrorCode::kConnectionFailed:
+      return RANGEFS_CONNECTION_FAILED;
+    case ErrorCode::kFileSystem:
+      break;
+  }
+  return RANGEFS_SYSTEM_ERROR;
+}
+
+}  // namespace
+
+uint64_t get_fork_generation() { return fork_generation; }
+
+rangefs_status report_error(const client::Error& error) noexcept {
+  last_errno = client::get_errno(error);
+  try {
+    last_error_message = client::format_error(error);
+  } catch (const std::bad_alloc&) {
+    last_error_message.clear();
+  }
+  return convert_error_code(error.code);
+}
+
+rangefs_status report_current_exception() noexcept {
+  try {
+    throw;
+  } catch (const std::bad_alloc&) {
+    return report_error({.system_errno = ENOMEM});
+  } catch (const std::invalid_argument& error) {
+    return report_error({.system_errno = EINVAL, .detail = error.what()});
+  } catch (const std::exception& error) {
+    return report_error({.system_errno = EIO, .detail = error.what()});
+  }
+}
+
+}  // namespace rangefs::c_api
+
+const char* rangefs_get_version() { return RANGEFS_VERSION; }
+
+const char* rangefs_get_error_message() { return rangefs::c_api::last_error_message.c_str(); }
+
+int rangefs_get_errno() { return rangefs::c_api::last_errno; }
