@@ -1,0 +1,63 @@
+# Alert rules for servers that Prometheus scrapes as the job "rangefs". The page docs/operations.md
+# says what to do about each alert.
+groups:
+  - name: rangefs
+    rules:
+      - alert: RangefsDown
+        expr: up{job="rangefs"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+
+      - alert: RangefsUnhealthy
+        expr: rangefs_health_problems > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reports a problem: run `rangefs admin health`."
+
+      - alert: RangefsRecallOverdue
+        expr: rangefs_overdue_recalls > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} files are blocked: run `rangefs admin delegations --overdue`."
+
+      - alert: RangefsClientRevoked
+        expr: increase(rangefs_revocations_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A client of {{ $labels.instance }} lost its locks: see audit.log."
+
+      - alert: RangefsSlowHandoff
+        expr: histogram_quantile(0.99, rate(rangefs_handoff_wait_seconds_bucket[5m])) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 handoff wait is above 0.5 s: run `rangefs admin contention`."
+
+      - alert: RangefsGraceWaitsForClients
+        expr: rangefs_grace_missing_clients > 0 and rangefs_files_in_grace > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} clients have not reclaimed: run `rangefs admin grace`."
+
+      - alert: RangefsDiskNearlyFull
+        expr: rangefs_disk_available_bytes / rangefs_disk_size_bytes < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Less than 10% of the disk of {{ $labels.instance }} is available."
+
+      - alert: RangefsConnectionsRefused
+        expr: increase(rangefs_connections_refused_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refused connections: its log names the limit."
+
+      - alert: RangefsAuditEventsLost
+        expr: increase(rangefs_audit_events_lost_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write audit.log: its log has the events."
