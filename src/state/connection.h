@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -26,10 +27,12 @@ class Connection {
   /// connections with the identity that created it. Constant from the first record on.
   std::string peer_identity;
 
-  /// Used only by the core, on the thread that delivers this connection's events.
+  /// Used only by the core.
   struct CoreState {
-    std::shared_ptr<Session> last_session;
+    std::shared_ptr<Session> last_session;  ///< Accessed only while a record is delivered.
+    std::mutex mutex;                       ///< Guards the fields below.
     std::vector<std::weak_ptr<Session>> backchannel_sessions;
+    bool is_disconnected = false;
   } core_state;
 };
 

@@ -41,6 +41,8 @@ struct NfsServerOptions {
   std::function<bool()> may_reply;
   /// If set, must outlive the server.
   ServerObserver* observer = nullptr;
+  /// Times waits that end in a store callback, for `observer` only. Affects no decision.
+  std::function<TimePoint()> read_clock = BootClock::now;
 };
 
 /// A volume that another server holds. Its directories here are referrals (RFC 8881 section 11.5).

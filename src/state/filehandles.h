@@ -1,0 +1,33 @@
+#pragma once
+
+// Filehandles, names and the current filehandle.
+
+#include "state/compound.h"
+
+namespace rangefs {
+
+inline constexpr size_t kMaxNameSize = 255;
+
+/// The same on every replica and after every restart.
+std::string encode_filehandle(const ServerState& server, FileId file_id, uint64_t generation);
+
+/// The volume's location if `file` is a directory that another server holds.
+std::optional<RemoteVolume> find_remote_volume(ServerState& server, const FileMetadata& file);
+
+/// Sets the current filehandle and clears the current stateid.
+void set_current_file(Compound& compound, const FileMetadata& file);
+
+bool is_valid_utf8(std::string_view text);
+
+/// Checks that `directory` is a directory that the caller may search and that `name` is valid.
+/// Names are bytes, as in POSIX: they need not be UTF-8.
+NfsResult<FileMetadata> get_parent_directory(Compound& compound, const CurrentFile& directory,
+                                             std::string_view name);
+
+NfsResult<FileMetadata> lookup_child(Compound& compound, FileId directory_id,
+                                     std::string_view name);
+
+/// The error for opening, locking or doing I/O on a file of this type.
+Status check_regular_file(FileType type);
+
+}  // namespace rangefs

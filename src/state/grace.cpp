@@ -1,0 +1,169 @@
+#include "state/grace.h"
+
+#include "state/delegations.h"
+#include "state/leases.h"
+#include "state/nfs_server.h"
+#include "state/operations.h"
+
+namespace rangefs {
+namespace {
+
+/// A returning client that is still reclaiming after this many grace periods is fenced.
+constexpr int kMaxGracePeriodCount = 2;
+
+/// The `identity` of a ClientRecord. Part of the on-disk format.
+struct StoredIdentity {
+  static constexpr uint32_t kVersion = 1;
+
+  uint32_t version = kVersion;
+  std::string owner;
+  Principal principal;
+  std::string host;
+  std::string address;
+};
+
+void expire_absent_clients(EventContext& context) {
+  ServerState& server = context.server;
+  std::unique_lock lock{server.registry_mutex};
+  const auto absent_clients = std::exchange(server.absent_clients, {});
+  // Erased under the mutex, so that a client returning now writes its new record after this.
+  for (const auto& [key, recovery] : absent_clients) {
+    server.raise_barrier(server.store.erase_client_record(recovery->record_id));
+  }
+  lock.unlock();
+  for (const auto& [key, recovery] : absent_clients) {
+    resolve_recovery(context, *recovery, nullptr);
+    server.statistics.add(&ServerStatistics::revocations);
+    server.observer.record_revocation(
+        {.client = recovery->name,
+         .reason = RevocationReason::kMissedGrace,
+         .file_ids = {recovery->file_ids.begin(), recovery->file_ids.end()}});
+  }
+}
+
+bool is_recovering_file(const Client& client, FileId file_id) {
+  return client.recovery && client.recovery->file_ids.contains(file_id);
+}
+
+}  // namespace
+
+void start_grace(ServerState& server) {
+  const RecoveryRecords records = server.store.get_recovery_records();
+  for (const ClientRecord& record : records.clients) {
+    server.next_record_id = std::max(server.next_record_id.load(), record.record_id + 1);
+    if (record.file_ids.empty()) {
+      server.store.erase_client_record(record.record_id);
+      continue;
+    }
+    // No client matches an unreadable identity, so its files wait for the whole grace period.
+    StoredIdentity identity;
+    if (!XdrReader{record.identity}(identity) || identity.version != StoredIdentity::kVersion)
+      identity = {};
+    for (const FileId file_id : record.file_ids) {
+      if (server.files.lock_file(file_id)->grace_count++ == 0) {
+        server.statistics.add(&ServerStatistics::files_in_grace);
+      }
+    }
+    server.absent_clients.emplace(
+        std::pair{identity.owner, identity.principal},
+        std::make_unique<Recovery>(
+            Recovery{record.record_id,
+                     {.owner = identity.owner, .host = identity.host, .address = identity.address},
+                     {record.file_ids.begin(), record.file_ids.end()}}));
+  }
+  for (const FileId file_id : server.store.list_orphans())
+    server.files.lock_file(file_id)->is_orphan = true;
+  server.recorded_client_count = server.unresolved_recovery_count = server.absent_clients.size();
+
+  // The stored lease is the longest that any recorded client can be relying on.
+  std::chrono::seconds longest_lease = server.options.lease;
+  if (!server.absent_clients.empty()) {
+    const std::chrono::seconds previous_lease{records.lease_seconds};
+    longest_lease = std::max(longest_lease, previous_lease);
+    server.grace_end = previous_lease + NfsServer::kMaxTickGap;
+    server.timers.add_timer(server.grace_end, expire_absent_clients);
+  }
+  if (longest_lease.count() != records.lease_seconds) {
+    server.raise_barrier(server.store.put_lease_seconds(longest_lease.count()));
+  }
+}
+
+void adopt_recovery(ServerState& server, const std::shared_ptr<Client>& client) {
+  auto node = server.absent_clients.extract(std::pair{client->name.owner, client->principal});
+  if (!node) return;
+  const std::scoped_lock lock{client->mutex};
+  client->recovery = std::move(node.mapped());
+  client->record_id = client->recovery->record_id;
+  client->min_lease_expiry = server.grace_end;
+  renew_lease(server, *client);
+  server.timers.add_timer(kMaxGracePeriodCount * server.grace_end,
+                          [weak = std::weak_ptr{client}](EventContext& context) {
+                            const auto late_client = weak.lock();
+                            if (late_client && !late_client->is_reclaim_complete)
+                              fence_client(context.server, late_client);
+                          });
+}
+
+bool may_reclaim(Client& client, FileId file_id) {
+  const std::scoped_lock lock{client.mutex};
+  return is_recovering_file(client, file_id);
+}
+
+void resolve_recovery(EventContext& context, const Recovery& recovery, Client* client) {
+  ServerState& server = context.server;
+  for (const FileId file_id : recovery.file_ids) {
+    const LockedFile file = server.files.lock_file(file_id);
+    if (client != nullptr && file->find_holder(*client) == nullptr) {
+      server.raise_barrier(server.store.remove_client_file(recovery.record_id, file_id));
+    }
+    if (--file->grace_count == 0) {
+      server.statistics.add(&ServerStatistics::files_in_grace, -1);
+      wake_parked_compounds(context, *file);
+    }
+  }
+  const std::scoped_lock lock{server.registry_mutex};
+  if (--server.unresolved_recovery_count == 0) {
+    server.store.put_lease_seconds(server.options.lease.count());
+    server.observer.record_grace_end(server.get_lease_time());
+  }
+}
+
+LogPosition record_client_file(ServerState& server, Client& client, FileId file_id) {
+  if (is_recovering_file(client, file_id)) return 0;
+  if (client.record_id == 0) {
+    client.record_id = server.next_record_id++;
+    server.store.put_client_record(client.record_id,
+                                   encode_xdr(StoredIdentity{.owner = client.name.owner,
+                                                             .principal = client.principal,
+                                                             .host = client.name.host,
+                                                             .address = client.name.address}));
+  }
+  return server.store.add_client_file(client.record_id, file_id);
+}
+
+LogPosition erase_client_file(ServerState& server, Client& client, FileId file_id) {
+  if (client.is_revoked || is_recovering_file(client, file_id)) return 0;
+  return server.store.remove_client_file(client.record_id, file_id);
+}
+
+Status execute_operation(Compound& compound, const nfs::ReclaimCompleteArgs& args) {
+  // The per-file-system form only follows a migration (RFC 8881 section 18.51.3).
+  if (args.is_one_file_system)
+    return compound.current.file_id == 0 ? Status::kNoFileHandle : Status::kOk;
+  Client& client = compound.get_client();
+  std::unique_ptr<Recovery> recovery;
+  std::shared_ptr<Client> predecessor;
+  {
+    const std::scoped_lock lock{client.mutex};
+    if (client.is_revoked) return Status::kDeadSession;
+    if (client.is_reclaim_complete.exchange(true)) return Status::kCompleteAlready;
+    recovery = std::move(client.recovery);
+    predecessor = std::move(client.fenced_predecessor);
+  }
+  // The client has now learned that it cannot reclaim its predecessor's state.
+  if (predecessor) revoke_client(*compound.context, predecessor, RevocationReason::kAdministrator);
+  if (recovery) resolve_recovery(*compound.context, *recovery, &client);
+  return Status::kOk;
+}
+
+}  // namespace rangefs

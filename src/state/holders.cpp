@@ -1,0 +1,110 @@
+#include "state/holders.h"
+
+#include "state/delegations.h"
+#include "state/grace.h"
+#include "state/leases.h"
+#include "state/lock_queue.h"
+
+namespace rangefs {
+namespace {
+
+Holder* find_share_conflict(const FileState& file, const Client& client, uint32_t access,
+                            uint32_t deny, std::optional<uint64_t> ignored_serial) {
+  if (deny == 0 && file.denying_open_count == 0) return nullptr;
+  for (const auto& [client_serial, holder] : file.holders) {
+    for (const auto& [serial, open] : holder->opens) {
+      const bool is_ignored = client_serial == client.serial && serial == ignored_serial;
+      if (!is_ignored && ((open.deny & access) != 0 || (open.access & deny) != 0))
+        return holder.get();
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file) {
+  Client& client = compound.get_client();
+  Holder* holder = file.find_holder(client);
+  if (holder == nullptr) {
+    const std::scoped_lock lock{client.mutex};
+    if (client.is_revoked) return Failure{Status::kExpired};
+    client.file_ids.insert(file.id);
+    holder = (file.holders[client.serial] = std::make_unique<Holder>()).get();
+    holder->client = compound.session->client;
+    holder->record_position = record_client_file(compound.get_server(), client, file.id);
+  }
+  compound.require_durable(holder->record_position);
+  return holder;
+}
+
+void release_holder_if_unused(EventContext& context, FileState& file, Holder& holder) {
+  const std::shared_ptr<Client> client = holder.client;
+  if (!holder.opens.empty() || file.is_delegated_to(*client)) return;
+  {
+    const std::scoped_lock lock{client->mutex};
+    client->file_ids.erase(file.id);
+    file.release_position =
+        std::max(file.release_position, erase_client_file(context.server, *client, file.id));
+  }
+  file.holders.erase(client->serial);
+  if (!file.holders.empty()) file.contention_time = context.server.get_lease_time();
+  remove_lock_waiters(context, file, *client);
+}
+
+void drop_holder(EventContext& context, FileState& file, Holder& holder) {
+  while (!holder.opens.empty()) drop_open_state(context, file, holder, holder.opens.begin()->first);
+  if (file.is_delegated_to(*holder.client)) end_delegation(context, file);
+  release_holder_if_unused(context, file, holder);
+}
+
+bool drop_holder_if_expired(EventContext& context, FileState& file, Holder& holder) {
+  if (!revoke_if_expired(context, holder.client)) return false;
+  drop_holder(context, file, holder);
+  return true;
+}
+
+void drop_open_state(EventContext& context, FileState& file, Holder& holder, uint64_t serial) {
+  OpenState& open = holder.opens.at(serial);
+  for (const auto& [owner_id, lock_serial] : open.lock_serials)
+    drop_lock_state(context, file, holder, lock_serial);
+  set_share_mode(file, open, 0, 0);
+  holder.open_serials.erase(open.owner);
+  holder.opens.erase(serial);
+  --holder.client->stateid_count;
+  context.server.statistics.add(&ServerStatistics::open_states, -1);
+}
+
+void drop_lock_state(EventContext& context, FileState& file, Holder& holder, uint64_t serial) {
+  const OwnerId owner_id = holder.lock_states.at(serial).owner_id;
+  holder.lock_states.erase(serial);
+  --holder.client->stateid_count;
+  LockOwner& owner = file.lock_owners.at(owner_id);
+  if (--owner.stateid_count > 0) return;
+  holder.lock_owner_ids.erase(owner.name);
+  file.lock_owners.erase(owner_id);
+  if (!file.locks.has_locks(owner_id)) return;
+  change_locks(context.server, file, *holder.client,
+               [&](LockTable& locks) { locks.release_owner(owner_id); });
+  wake_lock_waiters(context, file, LockRange{});
+}
+
+void set_share_mode(FileState& file, OpenState& open, uint32_t access, uint32_t deny) {
+  if (open.deny != 0) --file.denying_open_count;
+  if (deny != 0) ++file.denying_open_count;
+  open.access = access;
+  open.deny = deny;
+}
+
+bool has_share_conflict(Compound& compound, FileState& file, uint32_t access, uint32_t deny,
+                        std::optional<uint64_t> ignored_serial) {
+  const Client& client = compound.get_client();
+  while (Holder* holder = find_share_conflict(file, client, access, deny, ignored_serial)) {
+    if (holder->client.get() == &client ||
+        !drop_holder_if_expired(*compound.context, file, *holder))
+      return true;
+  }
+  return false;
+}
+
+}  // namespace rangefs

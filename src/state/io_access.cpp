@@ -1,0 +1,105 @@
+#include "state/io_access.h"
+
+#include "state/delegations.h"
+#include "state/filehandles.h"
+#include "state/holders.h"
+#include "state/operations.h"
+#include "state/stateids.h"
+
+namespace rangefs {
+
+Status authorize_io(Compound& compound, FileState& file, const FileMetadata& metadata,
+                    const nfs::Stateid& stateid, uint32_t access) {
+  RANGEFS_RETURN_IF_ERROR(check_regular_file(metadata.type));
+  if (stateid == nfs::kAnonymousStateid || stateid == nfs::kBypassStateid) {
+    RANGEFS_RETURN_IF_ERROR(check_io_permissions(compound.caller, metadata, access));
+    RANGEFS_RETURN_IF_ERROR(wait_for_grace_and_recall(compound, file));
+    const bool bypasses_reservations = stateid == nfs::kBypassStateid && access == nfs::kShareRead;
+    return !bypasses_reservations && has_share_conflict(compound, file, access, 0) ? Status::kLocked
+                                                                                   : Status::kOk;
+  }
+  RANGEFS_ASSIGN_OR_RETURN(state,
+                           find_state(compound, file, resolve_current_stateid(compound, stateid)));
+  const OpenState* open = state.open;
+  // A write-only open may read, because clients read whole pages to modify them.
+  if (open != nullptr && access == nfs::kShareWrite && (open->access & access) == 0)
+    return Status::kOpenMode;
+  if (open == nullptr || open->uid != compound.caller.uid || (open->access & access) == 0) {
+    RANGEFS_RETURN_IF_ERROR(check_io_permissions(compound.caller, metadata, access));
+  }
+  if (open != nullptr && (open->access & access) == 0 &&
+      has_share_conflict(compound, file, access, 0, open->version.serial)) {
+    return Status::kLocked;
+  }
+  return wait_for_recall(compound, file);
+}
+
+Status execute_operation(Compound& compound, const nfs::ReadArgs& args) {
+  Store& store = compound.get_store();
+  const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
+  RANGEFS_ASSIGN_OR_RETURN(metadata, store.get_metadata(file->id));
+  RANGEFS_RETURN_IF_ERROR(authorize_io(compound, *file, metadata, args.stateid, nfs::kShareRead));
+
+  XdrWriter& reply = compound.reply;
+  const size_t header_offset = reply.get_size();
+  reply(nfs::ReadResult{});
+  const size_t count = std::min<uint64_t>(
+      {args.count, kMaxIoSize, metadata.size - std::min(args.offset, metadata.size)});
+  if (count > compound.get_reply_space()) return Status::kRepTooBig;
+  ReadOutcome outcome{.is_end_of_file = args.offset >= metadata.size};
+  if (count > 0) {
+    const auto result = store.read_file(file->id, args.offset, {reply.extend(count), count});
+    if (!result && result.error() == StoreError::kWouldBlock) {
+      store.prefetch_range(file->id, args.offset, count, make_wake_callback(compound));
+      return kSuspended;
+    }
+    if (!result) return convert_error(result.error());
+    outcome = *result;
+  }
+  reply.truncate(header_offset + 8 + outcome.byte_count);
+  const size_t padding_size = get_padded_size(outcome.byte_count) - outcome.byte_count;
+  std::fill_n(reply.extend(padding_size), padding_size, 0);
+  reply.set_word(header_offset, outcome.is_end_of_file ? 1 : 0);
+  reply.set_word(header_offset + 4, outcome.byte_count);
+  compound.add_statistic(&ServerStatistics::read_bytes, outcome.byte_count);
+  return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::WriteArgs& args) {
+  if (args.stability > nfs::Stability::kFileSync) return Status::kBadXdr;
+  Store& store = compound.get_store();
+  const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
+  RANGEFS_ASSIGN_OR_RETURN(metadata, store.get_metadata(file->id));
+  RANGEFS_RETURN_IF_ERROR(authorize_io(compound, *file, metadata, args.stateid, nfs::kShareWrite));
+
+  const std::string_view data = args.data.substr(0, kMaxIoSize);
+  const bool is_stable = args.stability != nfs::Stability::kUnstable;
+  if (!data.empty()) {
+    if (const auto mode = get_mode_after_write(compound.caller, metadata)) {
+      if (const auto result = store.update_metadata(file->id, {.mode = mode}); !result)
+        return convert_error(result.error());
+    }
+    const auto position = store.write_file(file->id, args.offset, data);
+    if (!position && position.error() == StoreError::kWouldBlock) {
+      store.call_when_writable(make_wake_callback(compound));
+      return kSuspended;
+    }
+    if (!position) return convert_error(position.error());
+    if (is_stable) compound.require_durable(*position);
+  }
+  compound.reply(nfs::WriteResult{static_cast<uint32_t>(data.size()),
+                                  is_stable ? nfs::Stability::kFileSync : nfs::Stability::kUnstable,
+                                  compound.get_server().write_verifier});
+  compound.add_statistic(&ServerStatistics::written_bytes, data.size());
+  return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::CommitArgs& args) {
+  RANGEFS_RETURN_IF_ERROR(check_regular_file(compound.current.type));
+  if (args.count > UINT64_MAX - args.offset) return Status::kInval;
+  compound.require_durable(compound.get_store().get_last_position());
+  compound.reply(compound.get_server().write_verifier);
+  return Status::kOk;
+}
+
+}  // namespace rangefs

@@ -1,0 +1,119 @@
+#include "state/leases.h"
+
+#include "state/grace.h"
+#include "state/holders.h"
+#include "state/nfs_server.h"
+#include "state/sessions.h"
+
+namespace rangefs {
+namespace {
+
+constexpr int kRetainedLeaseCount = 10;
+
+/// `client->mutex` must be held.
+void mark_revoked(EventContext& context, const std::shared_ptr<Client>& client,
+                  RevocationReason reason) {
+  if (client->is_revoked) return;
+  ServerState& server = context.server;
+  std::optional<Revocation> revocation;
+  if (!client->file_ids.empty() || client->recovery) {
+    revocation = Revocation{client->name,
+                            reason,
+                            {client->file_ids.begin(), client->file_ids.end()},
+                            static_cast<size_t>(client->lock_count),
+                            static_cast<size_t>(client->delegation_count)};
+  }
+  if (client->record_id != 0) {
+    const LogPosition position = server.store.erase_client_record(client->record_id);
+    if (revocation) server.raise_barrier(position);
+  }
+  client->is_revoked = true;  // Last: other threads drop the client's state once they see it.
+  context.revoked_clients.push_back({client, std::move(revocation)});
+}
+
+void check_lease(EventContext& context, const std::shared_ptr<Client>& client) {
+  ServerState& server = context.server;
+  LeaseTime removal_time{};
+  {
+    const std::scoped_lock lock{server.registry_mutex, client->mutex};
+    removal_time = client->lease_expiry;
+    if (client->is_confirmed && !client->is_fenced && !client->recovery) {
+      removal_time += kRetainedLeaseCount * server.options.lease;
+    }
+  }
+  const LeaseTime now = server.get_lease_time();
+  if (client->is_revoked || (now >= removal_time && revoke_if_expired(context, client))) return;
+  start_lease_timer(server, client, std::max(removal_time, now + NfsServer::kTickInterval));
+}
+
+}  // namespace
+
+void renew_lease(ServerState& server, Client& client) {
+  // Lease time lags real time, but the next tick advances it by at most kMaxTickGap.
+  client.renewal_time = server.get_lease_time();
+  const LeaseTime expiry = client.renewal_time + server.options.lease + NfsServer::kMaxTickGap;
+  client.lease_expiry.store(std::max(expiry, client.min_lease_expiry), std::memory_order_relaxed);
+}
+
+bool revoke_if_expired(EventContext& context, const std::shared_ptr<Client>& client) {
+  const auto has_expired = [&] {
+    return context.server.get_lease_time() >= client->lease_expiry.load();
+  };
+  if (!client->is_revoked && has_expired()) {
+    const std::scoped_lock lock{client->mutex};
+    // RFC 8881 section 8.3: a lease does not expire while a request that renewed it executes.
+    if (has_expired() && client->executing_count == 0) {
+      mark_revoked(
+          context, client,
+          client->is_fenced ? RevocationReason::kAdministrator : RevocationReason::kLeaseExpired);
+    }
+  }
+  return client->is_revoked;
+}
+
+void revoke_client(EventContext& context, const std::shared_ptr<Client>& client,
+                   RevocationReason reason) {
+  const std::scoped_lock lock{client->mutex};
+  mark_revoked(context, client, reason);
+}
+
+void fence_client(ServerState& server, const std::shared_ptr<Client>& client) {
+  {
+    const std::scoped_lock lock{client->mutex};
+    if (std::exchange(client->is_fenced, true)) return;
+  }
+  start_lease_timer(server, client, client->lease_expiry);
+}
+
+void start_lease_timer(ServerState& server, const std::shared_ptr<Client>& client,
+                       LeaseTime deadline) {
+  server.timers.add_timer(deadline, [weak = std::weak_ptr{client}](EventContext& context) {
+    if (const auto checked = weak.lock()) check_lease(context, checked);
+  });
+}
+
+void release_revoked_client(EventContext& context, const RevokedClient& revoked) {
+  ServerState& server = context.server;
+  Client& client = *revoked.client;
+  unregister_client(server, revoked.client);
+
+  std::vector<FileId> file_ids;
+  std::unique_ptr<Recovery> recovery;
+  {
+    const std::scoped_lock lock{client.mutex};
+    file_ids.assign(client.file_ids.begin(), client.file_ids.end());
+    recovery = std::move(client.recovery);
+    client.callback_queue.clear();
+  }
+  for (const FileId file_id : file_ids) {
+    const LockedFile file = server.files.lock_file(file_id);
+    if (Holder* holder = file->find_holder(client)) drop_holder(context, *file, *holder);
+  }
+  if (recovery) resolve_recovery(context, *recovery, nullptr);
+  if (revoked.revocation) {
+    server.statistics.add(&ServerStatistics::revocations);
+    server.observer.record_revocation(*revoked.revocation);
+  }
+}
+
+}  // namespace rangefs

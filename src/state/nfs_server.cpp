@@ -1,0 +1,81 @@
+#include "state/nfs_server.h"
+
+#include "state/callbacks.h"
+#include "state/delegations.h"
+#include "state/grace.h"
+#include "state/leases.h"
+
+namespace rangefs {
+
+NfsServer::NfsServer(Store& store, NfsServerOptions options, TimePoint now)
+    : state_(std::make_unique<ServerState>(store, std::move(options), now)) {
+  start_grace(*state_);
+}
+
+NfsServer::~NfsServer() {
+  {
+    const std::unique_lock lock{state_->lifetime->mutex};
+    state_->lifetime->server = nullptr;
+  }
+  // Breaks the reference cycles between clients, sessions and connections.
+  for (const auto& [id, session] : state_->sessions) {
+    session->backchannel = nullptr;
+    session->is_destroyed = true;
+    session->client->sessions.clear();
+  }
+}
+
+void NfsServer::handle_record(const std::shared_ptr<Connection>& connection,
+                              std::string_view record, TimePoint now) {
+  EventContext context{*state_, now};
+  XdrReader reader{record};
+  MessagePrefix prefix;
+  if (!reader(prefix) || prefix.type > MessageType::kReply) return connection->close_connection();
+  if (prefix.type == MessageType::kCall) {
+    handle_call(context, connection, prefix.xid, reader, record.size());
+  } else {
+    handle_callback_reply(context, *connection, prefix.xid, reader);
+  }
+  context.run_deferred_work();
+}
+
+void NfsServer::handle_disconnect(const std::shared_ptr<Connection>& connection) {
+  unbind_connection(*state_, *connection);
+}
+
+void NfsServer::advance_time(TimePoint now) {
+  if (now > state_->last_tick_time) {
+    state_->lease_time =
+        state_->get_lease_time() + std::min(now - state_->last_tick_time, kMaxTickGap);
+    state_->last_tick_time = now;
+  }
+  EventContext context{*state_, now};
+  for (const auto& action : state_->timers.take_due_actions(state_->get_lease_time())) {
+    action(context);
+    context.run_deferred_work();
+  }
+}
+
+void NfsServer::set_remote_volumes(std::vector<RemoteVolume> volumes) {
+  const std::unique_lock lock{state_->volume_mutex};
+  state_->remote_volumes.clear();
+  for (RemoteVolume& volume : volumes) state_->remote_volumes[volume.volume_id] = std::move(volume);
+}
+
+bool NfsServer::recall_file(FileId file_id, Duration holdoff, TimePoint now) {
+  EventContext context{*state_, now};
+  const LockedFile file = state_->files.lock_file(file_id);
+  reserve_file(*state_, *file, 0, holdoff);
+  begin_recall(context, *file);
+  return file->delegation != nullptr;
+}
+
+bool NfsServer::revoke_client(uint64_t client_id) {
+  const std::scoped_lock lock{state_->registry_mutex};
+  const auto iterator = state_->clients.find(client_id);
+  if (iterator == state_->clients.end()) return false;
+  fence_client(*state_, iterator->second);
+  return true;
+}
+
+}  // namespace rangefs

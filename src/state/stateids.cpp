@@ -1,0 +1,98 @@
+#include "state/stateids.h"
+
+#include "state/holders.h"
+#include "state/operations.h"
+
+namespace rangefs {
+namespace {
+
+FileId get_file_id(const nfs::Stateid& stateid) {
+  return boost::endian::load_big_u48(stateid.other.data());
+}
+
+Status check_seqid(uint32_t seqid, StateVersion version) {
+  const auto difference = static_cast<int32_t>(seqid - version.seqid);
+  if (seqid == 0 || difference == 0) return Status::kOk;
+  return difference < 0 ? Status::kOldStateid : Status::kBadStateid;
+}
+
+}  // namespace
+
+nfs::Stateid encode_stateid(FileId file_id, StateVersion version) {
+  nfs::Stateid stateid{.seqid = version.seqid};
+  boost::endian::store_big_u48(stateid.other.data(), file_id);
+  boost::endian::store_big_u48(stateid.other.data() + 6, version.serial);
+  return stateid;
+}
+
+StateVersion allocate_stateid(Client& client) {
+  ++client.stateid_count;
+  return {.serial = client.next_stateid_serial++};
+}
+
+Status check_client_limit(int64_t count, size_t limit, bool is_transfer) {
+  const size_t effective_limit = is_transfer ? limit * StateLimits::kTransferFactor : limit;
+  return static_cast<size_t>(count) < effective_limit ? Status::kOk : Status::kNoSpc;
+}
+
+nfs::Stateid resolve_current_stateid(const Compound& compound, const nfs::Stateid& stateid,
+                                     bool keep_seqid) {
+  if (stateid != nfs::kCurrentStateid) return stateid;
+  if (!compound.current.stateid) return nfs::kInvalidStateid;
+  return {keep_seqid ? compound.current.stateid->seqid : 0, compound.current.stateid->other};
+}
+
+NfsResult<NamedState> find_state(const Compound& compound, FileState& file,
+                                 const nfs::Stateid& stateid) {
+  // The client may have been revoked while this compound was executing.
+  if (compound.get_client().is_revoked) return Failure{Status::kExpired};
+  Holder* holder = file.find_holder(compound.get_client());
+  if (holder == nullptr || get_file_id(stateid) != file.id) return Failure{Status::kBadStateid};
+  const uint64_t serial = boost::endian::load_big_u48(stateid.other.data() + 6);
+
+  if (const auto lock = holder->lock_states.find(serial); lock != holder->lock_states.end()) {
+    RANGEFS_RETURN_IF_ERROR(check_seqid(stateid.seqid, lock->second.version));
+    return NamedState{holder, &holder->opens.at(lock->second.open_serial), &lock->second};
+  }
+  if (const auto open = holder->opens.find(serial); open != holder->opens.end()) {
+    RANGEFS_RETURN_IF_ERROR(check_seqid(stateid.seqid, open->second.version));
+    return NamedState{holder, &open->second};
+  }
+  if (file.delegation && file.delegation->holder == holder &&
+      file.delegation->version.serial == serial) {
+    RANGEFS_RETURN_IF_ERROR(check_seqid(stateid.seqid, file.delegation->version));
+    return NamedState{holder};
+  }
+  return Failure{Status::kBadStateid};
+}
+
+void reply_stateid(Compound& compound, StateVersion version) {
+  compound.current.stateid = encode_stateid(compound.current.file_id, version);
+  compound.reply(*compound.current.stateid);
+}
+
+Status execute_operation(Compound& compound, const nfs::TestStateidArgs& args) {
+  compound.reply(static_cast<uint32_t>(args.stateids.size()));
+  for (const nfs::Stateid& stateid : args.stateids) {
+    const LockedFile file = compound.get_server().files.lock_file_if_present(get_file_id(stateid));
+    const auto state =
+        file ? find_state(compound, *file, stateid) : tl::make_unexpected(Status::kBadStateid);
+    compound.reply(state ? Status::kOk : state.error());
+  }
+  return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::FreeStateidArgs& args) {
+  const nfs::Stateid stateid = resolve_current_stateid(compound, args.stateid);
+  const LockedFile file = compound.get_server().files.lock_file_if_present(get_file_id(stateid));
+  if (!file) return Status::kBadStateid;
+  RANGEFS_ASSIGN_OR_RETURN(state, find_state(compound, *file, stateid));
+  if (state.lock == nullptr || file->locks.has_locks(state.lock->owner_id))
+    return Status::kLocksHeld;
+  const LockState lock = *state.lock;
+  state.open->lock_serials.erase(lock.owner_id);
+  drop_lock_state(*compound.context, *file, *state.holder, lock.version.serial);
+  return Status::kOk;
+}
+
+}  // namespace rangefs

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <mutex>
+#include <tuple>
+#include <vector>
+
+#include "base/time.h"
+
+namespace rangefs {
+
+struct EventContext;
+
+/// Time since the server instance started, without its stalls. Advances only with ticks.
+using LeaseTime = Duration;
+inline constexpr LeaseTime kNever = LeaseTime::max();
+
+/// One-shot timers. They cannot be cancelled: an action checks whether it is still needed.
+/// Thread-safe.
+class TimerQueue {
+ public:
+  using Action = std::function<void(EventContext&)>;
+
+  void add_timer(LeaseTime deadline, Action action) {
+    const std::scoped_lock lock{mutex_};
+    heap_.push_back({deadline, next_serial_++, std::move(action)});
+    std::push_heap(heap_.begin(), heap_.end(), is_later);
+  }
+
+  /// Removes due timers in order. The batch is a fraction of the queue, so that a burst of timers
+  /// is spread over several ticks and delays no request for long.
+  std::vector<Action> take_due_actions(LeaseTime now) {
+    const std::scoped_lock lock{mutex_};
+    const size_t max_count = 512 + heap_.size() / 32;
+    std::vector<Action> actions;
+    while (!heap_.empty() && heap_.front().deadline <= now && actions.size() < max_count) {
+      std::pop_heap(heap_.begin(), heap_.end(), is_later);
+      actions.push_back(std::move(heap_.back().action));
+      heap_.pop_back();
+    }
+    return actions;
+  }
+
+ private:
+  struct Timer {
+    LeaseTime deadline;
+    uint64_t serial;
+    Action action;
+  };
+  static bool is_later(const Timer& left, const Timer& right) {
+    return std::tie(left.deadline, left.serial) > std::tie(right.deadline, right.serial);
+  }
+
+  std::mutex mutex_;
+  std::vector<Timer> heap_;
+  uint64_t next_serial_ = 0;
+};
+
+}  // namespace rangefs
