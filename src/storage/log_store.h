@@ -125,6 +125,8 @@ class LogStore : public Store {
   /// The cursor of the latest mutation, durable or not. Position 0 means that the store was
   /// initialized as a standby and holds nothing.
   [[nodiscard]] virtual LogCursor get_last_cursor() const = 0;
+  /// Every mutation up to this position is on this machine's disk. One atomic load.
+  [[nodiscard]] virtual LogPosition get_local_durable_position() const = 0;
   /// Turns a standby into a primary, in memory only. Fails unless `epoch` exceeds the epoch of the
   /// last position; no two calls in a group may use the same epoch. Logs one mutation, which
   /// persists the epoch. From then on a position is durable once it is on the local disk and

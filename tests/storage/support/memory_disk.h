@@ -99,6 +99,7 @@ class MemoryDisk final : public Disk {
   File log_;
   uint64_t log_bytes_ = 0;
   std::map<FileId, File> data_files_;
+  std::mutex rows_mutex_;
   std::map<MetadataKey, std::string> rows_;
   uint64_t capacity_bytes_ = uint64_t{1} << 42;
   uint64_t reserve_bytes_ = 0;

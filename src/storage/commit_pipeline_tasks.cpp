@@ -1,0 +1,336 @@
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "base/time.h"
+#include "storage/commit_pipeline.h"
+#include "storage/disk_update.h"
+
+namespace rangefs {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kPrefetchThreadCount = 8;
+/// The apply thread polls at this interval while frames arrive, which spares commits a wake-up.
+constexpr auto kApplyInterval = 2ms;
+constexpr auto kRetryInterval = 100ms;
+constexpr auto kMaxCheckpointInterval = 30s;
+constexpr uint64_t kMinAvailableFileCount = 1024;
+
+}  // namespace
+
+IoResult<> CommitPipeline::replay_log() {
+  RANGEFS_RETURN_IF_ERROR(log_.replay_frames(checkpoint_control_, [&](Frame frame) -> IoResult<> {
+    RANGEFS_RETURN_IF_ERROR(
+        visit_mutations(frame.get_payload(), [&](const Operation& operation, LogPosition position) {
+          return state_.apply_operation(operation, position);
+        }));
+    last_cursor_ = frame.last;
+    end_offset_ = frame.get_end_offset();
+    is_tail_confirmed_ = frame.payload_size == 0;
+    if (frame.payload_size > 0) retained_frames_.emplace_back(frame).data.reset();
+    // The data files catch up in the background; until then reads are served from these frames.
+    unapplied_frames_.push_back(std::move(frame));
+    return {};
+  }));
+  // A killed process may have written its last frame without syncing it.
+  RANGEFS_RETURN_IF_ERROR(disk_.sync_log());
+  sealed_cursor_ = last_cursor_;
+  last_position_ = durable_position_ = synced_position_ = last_cursor_.position;
+  return {};
+}
+
+IoResult<> CommitPipeline::start() {
+  RANGEFS_RETURN_IF_ERROR(replay_log());
+  Lock lock{*this};
+  refresh_space(lock.guard_);
+  if (options_.role == StoreRole::kStandalone) {
+    // Positions serve as change attributes, so the epoch must be durable before one is seen.
+    RANGEFS_RETURN_IF_ERROR(begin_epoch(lock, get_epoch(last_cursor_.position) + 1));
+    RANGEFS_RETURN_IF_ERROR(
+        run_tasks_until(lock.guard_, [&] { return synced_position_ == last_cursor_.position; }));
+  }
+  if (!options_.has_threads) return {};
+  const auto start_threads = [&](const char* name, size_t count, void (CommitPipeline::*loop)()) {
+    for (size_t index = 0; index < count; ++index) {
+      pthread_setname_np(threads_.emplace_back(loop, this).native_handle(), name);
+    }
+  };
+  start_threads("store-commit", 2, &CommitPipeline::run_commit_thread);
+  start_threads("store-apply", 1, &CommitPipeline::run_apply_thread);
+  start_threads("store-checkpt", 1, &CommitPipeline::run_checkpoint_thread);
+  start_threads("store-prefetch", kPrefetchThreadCount, &CommitPipeline::run_prefetch_thread);
+  return {};
+}
+
+void CommitPipeline::stop() {
+  const std::lock_guard stop_lock{stop_mutex_};
+  Guard guard{mutex_};
+  is_stopping_ = true;
+  guard.unlock();
+  for (auto* condition : {&commit_condition_, &apply_condition_, &checkpoint_condition_,
+                          &prefetch_condition_, &progress_condition_}) {
+    condition->notify_all();
+  }
+  const bool had_threads = !threads_.empty();
+  for (std::thread& thread : std::exchange(threads_, {})) thread.join();
+  guard.lock();
+  if (had_threads && !failure_) {
+    // Frames remain only if the log was full.
+    const auto flushed = run_tasks_until(
+        guard, [&] { return unwritten_frames_.empty() && !unsynced_frame_.has_value(); });
+    if (!flushed) report_failure(guard, flushed.error());
+  }
+  const auto durability_callbacks = std::exchange(durability_callbacks_, {});
+  const auto writability_callbacks = std::exchange(writability_callbacks_, {});
+  const auto prefetch_tasks = std::exchange(prefetch_tasks_, {});
+  guard.unlock();
+}
+
+bool CommitPipeline::run_task(StoreTask task) {
+  RANGEFS_CHECK(!options_.has_threads);
+  Guard guard{mutex_};
+  return !is_halted() && run_task(guard, task);
+}
+
+bool CommitPipeline::run_task(Guard& guard, StoreTask task) {
+  switch (task) {
+    case StoreTask::kWriteLog:
+      return write_frame(guard);
+    case StoreTask::kSyncLog:
+      return sync_frame(guard);
+    case StoreTask::kCallbacks:
+      return run_callbacks(guard);
+    case StoreTask::kPrefetch:
+      return run_prefetch(guard);
+    case StoreTask::kApply:
+      return apply_frame(guard);
+    case StoreTask::kCheckpoint:
+      refresh_space(guard);
+      return run_checkpoint(guard);
+  }
+  return false;
+}
+
+IoResult<> CommitPipeline::run_tasks_until(Guard& guard, absl::FunctionRef<bool()> is_done) {
+  while (!is_done()) {
+    if (failure_) return make_halt_error();
+    if (!sync_frame(guard) && !write_frame(guard) && !apply_frame(guard) &&
+        !run_checkpoint(guard)) {
+      return make_io_error(IoErrorKind::kNoSpace,
+                           "cannot write to {}: no disk space or file descriptor is available",
+                           disk_.get_name());
+    }
+  }
+  return {};
+}
+
+IoResult<> CommitPipeline::write_checkpoint() {
+  Guard guard{mutex_};
+  const uint64_t offset = end_offset_;
+  requested_checkpoint_offset_ = offset;
+  const auto is_done = [&] { return checkpoint_control_.log_offset >= offset; };
+  if (!options_.has_threads) return run_tasks_until(guard, is_done);
+  checkpoint_condition_.notify_one();
+  progress_condition_.wait(guard,
+                           [&] { return is_done() || is_halted() || is_stalled_for_space(); });
+  if (is_done()) return {};
+  if (is_halted()) return make_halt_error();
+  return make_system_error(ENOSPC, "write a checkpoint to", disk_.get_name());
+}
+
+IoResult<> CommitPipeline::wait_until_applied(LogPosition position) {
+  Guard guard{mutex_};
+  while (applied_control_.cursor.position < position) {
+    if (is_halted()) return make_halt_error();
+    if (is_stalled_for_space()) return make_system_error(ENOSPC, "write to", disk_.get_name());
+    if (!options_.has_threads) {
+      return make_io_error(IoErrorKind::kWouldBlock, "position {} is not applied yet", position);
+    }
+    progress_condition_.wait(guard);
+  }
+  return {};
+}
+
+void CommitPipeline::queue_prefetch(std::function<void()> task) {
+  {
+    const Guard guard{mutex_};
+    if (is_halted()) return;
+    prefetch_tasks_.push_back(std::move(task));
+  }
+  prefetch_condition_.notify_one();
+}
+
+bool CommitPipeline::run_prefetch(Guard& guard) {
+  if (prefetch_tasks_.empty()) return false;
+  Callback task = std::move(prefetch_tasks_.front());
+  prefetch_tasks_.pop_front();
+  guard.unlock();
+  std::exchange(task, nullptr)();
+  guard.lock();
+  return true;
+}
+
+// Writes are refused well before the disk is full. If another program fills it anyway, releasing
+// the reserve lets acknowledged writes, and the deletions queued behind them, reach the data files.
+void CommitPipeline::refresh_space(Guard& guard) {
+  guard.unlock();
+  const std::lock_guard space_lock{space_mutex_};
+  const uint64_t reserve_bytes = options_.write_buffer_bytes;
+  auto space = disk_.query_space();
+  if (space && !has_reserve_ && space->available_bytes >= 2 * reserve_bytes) {
+    has_reserve_ = disk_.resize_reserve(reserve_bytes).has_value();
+    space = disk_.query_space();
+  }
+  guard.lock();
+  if (space) space_ = *space;
+  const bool is_out_of_space = space_error_count_ > 0 || !has_reserve_ ||
+                               space_.available_bytes < reserve_bytes ||
+                               space_.available_file_count < kMinAvailableFileCount;
+  if (std::exchange(statistics_.is_out_of_space, is_out_of_space) == is_out_of_space) return;
+  commit_condition_.notify_one();
+  if (is_out_of_space) {
+    spdlog::error("{} is out of space (available_bytes={}, available_inodes={}): refusing writes",
+                  disk_.get_name(), space_.available_bytes, space_.available_file_count);
+  } else {
+    spdlog::info("{} has space again: accepting writes", disk_.get_name());
+  }
+}
+
+/// Returns whether anything changed, so that the task should be tried again at once.
+bool CommitPipeline::handle_write_error(Guard& guard, const IoError& error) {
+  if (error.kind == IoErrorKind::kWouldBlock) return false;
+  if (error.kind != IoErrorKind::kNoSpace) {
+    report_failure(guard, error);
+    return true;
+  }
+  guard.unlock();
+  {
+    const std::lock_guard space_lock{space_mutex_};
+    static_cast<void>(disk_.resize_reserve(0));
+    has_reserve_ = false;
+  }
+  guard.lock();
+  const bool is_first_error = ++space_error_count_ == 1;
+  progress_condition_.notify_all();
+  refresh_space(guard);
+  return is_first_error;
+}
+
+bool CommitPipeline::apply_frame(Guard& guard) {
+  if (failure_ || unapplied_frames_.empty()) return false;
+  Frame frame = unapplied_frames_.front();
+  guard.unlock();
+  bool has_changed_data = false;
+  const auto applied =
+      visit_mutations(frame.get_payload(), [&](const Operation& operation, LogPosition) {
+        if (!is_data_operation(operation)) return IoResult<>{};
+        has_changed_data = true;
+        return apply_data_operation(disk_, operation);
+      });
+  if (!applied) {
+    guard.lock();
+    return handle_write_error(guard, applied.error());
+  }
+  {
+    const std::lock_guard delta_lock{delta_mutex_};
+    RANGEFS_CHECK(
+        visit_mutations(frame.get_payload(), [&](const Operation& operation, LogPosition position) {
+          if (is_data_operation(operation)) {
+            state_.files.retire_operation(operation, position);
+          } else {
+            merge_row_operation(delta_, operation);
+          }
+          return IoResult<>{};
+        }));
+    guard.lock();
+    applied_control_.log_offset = frame.get_end_offset();
+    applied_control_.cursor = frame.last;
+  }
+  unapplied_frames_.pop_front();
+  space_error_count_ = 0;
+  progress_condition_.notify_all();
+  if (is_checkpoint_due()) checkpoint_condition_.notify_one();
+  if (!writability_callbacks_.empty()) commit_condition_.notify_one();
+  guard.unlock();
+  frame.data.reset();  // May unmap a buffer.
+  guard.lock();
+  if (has_changed_data) refresh_space(guard);
+  return true;
+}
+
+bool CommitPipeline::is_checkpoint_due() const {
+  const uint64_t checkpoint_offset = checkpoint_control_.log_offset;
+  return applied_control_.log_offset - checkpoint_offset >= log_.get_capacity() / 4 ||
+         (checkpoint_offset < requested_checkpoint_offset_ &&
+          requested_checkpoint_offset_ <= applied_control_.log_offset);
+}
+
+bool CommitPipeline::run_checkpoint(Guard& guard) {
+  if (failure_ || !is_checkpoint_due()) return false;
+  guard.unlock();
+  if (!pending_checkpoint_) {
+    {
+      const std::lock_guard delta_lock{delta_mutex_};
+      pending_checkpoint_.emplace(applied_control_, std::exchange(delta_, {}));
+    }
+    pending_checkpoint_->second.rows[kControlKey] = encode_value(pending_checkpoint_->first);
+    if (const auto synced = disk_.sync_data(); !synced) {
+      guard.lock();
+      report_failure(guard, synced.error());
+      return true;
+    }
+  }
+  const ControlRow control = pending_checkpoint_->first;
+  const auto committed = disk_.commit_metadata(pending_checkpoint_->second);
+  if (committed) pending_checkpoint_.reset();
+  guard.lock();
+  if (!committed) return handle_write_error(guard, committed.error());
+  checkpoint_control_ = control;
+  ++statistics_.checkpoint_count;
+  space_error_count_ = 0;
+  progress_condition_.notify_all();
+  commit_condition_.notify_one();
+  return true;
+}
+
+void CommitPipeline::run_apply_thread() {
+  Guard guard{mutex_};
+  while (!is_stopping_) {
+    if (apply_frame(guard)) continue;
+    const bool is_retry = !unapplied_frames_.empty();
+    if (is_stopping_) return;
+    apply_condition_.wait_for(guard, is_retry ? kRetryInterval : kApplyInterval);
+    is_apply_thread_idle_ = true;
+    apply_condition_.wait(guard, [&] { return is_stopping_ || !unapplied_frames_.empty(); });
+    is_apply_thread_idle_ = false;
+  }
+}
+
+void CommitPipeline::run_checkpoint_thread() {
+  Guard guard{mutex_};
+  TimePoint deadline = BootClock::now() + kMaxCheckpointInterval;
+  while (!is_stopping_) {
+    if (run_checkpoint(guard)) {
+      deadline = BootClock::now() + kMaxCheckpointInterval;
+      continue;
+    }
+    if (is_stopping_) return;
+    checkpoint_condition_.wait_for(guard, 5 * kRetryInterval);
+    refresh_space(guard);
+    if (BootClock::now() >= deadline) {
+      requested_checkpoint_offset_ =
+          std::max(requested_checkpoint_offset_, applied_control_.log_offset);
+    }
+  }
+}
+
+void CommitPipeline::run_prefetch_thread() {
+  Guard guard{mutex_};
+  while (!is_stopping_) {
+    if (!run_prefetch(guard)) prefetch_condition_.wait(guard);
+  }
+}
+
+}  // namespace rangefs

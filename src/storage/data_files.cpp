@@ -1,0 +1,164 @@
+#include "storage/data_files.h"
+
+#include <fcntl.h>
+#include <linux/openat2.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <charconv>
+
+#include "storage/file_io.h"
+
+namespace rangefs {
+
+DataFiles::Descriptor DataFiles::Shard::take_entry(FileId file_id) {
+  const auto node = entries_by_file_id.extract(file_id);
+  if (!node) return nullptr;
+  Descriptor descriptor = std::move(node.mapped()->second);
+  entries.erase(node.mapped());
+  return descriptor;
+}
+
+DataFiles::DataFiles(std::filesystem::path path, UniqueFd directory, size_t max_open_files)
+    : path_(std::move(path)),
+      directory_(std::move(directory)),
+      shard_capacity_(std::max<size_t>(1, max_open_files / kShardCount)) {}
+
+tl::unexpected<IoError> DataFiles::make_file_error(int error_number, std::string_view action,
+                                                   FileId file_id) const {
+  return make_system_error(error_number, action, fmt::format("{}/{}", path_.native(), file_id));
+}
+
+int DataFiles::open_descriptor(FileId file_id, OpenMode mode) const {
+  constexpr int kFlags = O_RDWR | O_CLOEXEC | O_NOATIME;
+  const std::string name = std::to_string(file_id);
+  if (mode == OpenMode::kCachedOnly) {
+    open_how how{.flags = kFlags, .resolve = RESOLVE_CACHED};
+    const int descriptor = syscall(SYS_openat2, directory_.get(), name.c_str(), &how, sizeof(how));
+    // Container sandboxes and kernels before 5.12 refuse the call.
+    if (descriptor >= 0 || (errno != ENOSYS && errno != EPERM && errno != EINVAL)) {
+      return descriptor;
+    }
+  }
+  return openat(directory_.get(), name.c_str(), kFlags | (mode == OpenMode::kCreate ? O_CREAT : 0),
+                0600);
+}
+
+void DataFiles::evict_from_each_shard() {
+  for (Shard& shard : shards_) {
+    const std::lock_guard lock{shard.mutex};
+    if (!shard.entries.empty()) shard.take_entry(shard.entries.back().first);
+  }
+}
+
+IoResult<DataFiles::Descriptor> DataFiles::open_file(FileId file_id, OpenMode mode) {
+  Shard& shard = shards_[file_id % kShardCount];
+  Descriptor evicted_descriptor;
+  std::unique_lock lock{shard.mutex};
+  if (const auto entry = shard.entries_by_file_id.find(file_id);
+      entry != shard.entries_by_file_id.end()) {
+    shard.entries.splice(shard.entries.begin(), shard.entries, entry->second);
+    return entry->second->second;
+  }
+  const uint64_t deletion_count = shard.deletion_count;
+  lock.unlock();
+  int raw_descriptor = open_descriptor(file_id, mode);
+  if (raw_descriptor < 0 && errno == EMFILE) {
+    evict_from_each_shard();
+    raw_descriptor = open_descriptor(file_id, mode);
+  }
+  if (raw_descriptor < 0) {
+    if (errno == ENOENT && mode != OpenMode::kCreate) return nullptr;
+    return make_file_error(errno, "open", file_id);
+  }
+  auto descriptor = std::make_shared<UniqueFd>(raw_descriptor);
+  lock.lock();
+  // After a concurrent deletion the descriptor may refer to an unlinked file.
+  if (deletion_count == shard.deletion_count && !shard.entries_by_file_id.contains(file_id)) {
+    if (shard.entries.size() >= shard_capacity_) {
+      evicted_descriptor = shard.take_entry(shard.entries.back().first);
+    }
+    shard.entries.emplace_front(file_id, descriptor);
+    shard.entries_by_file_id.emplace(file_id, shard.entries.begin());
+  }
+  return descriptor;
+}
+
+IoResult<> DataFiles::read_data(FileId file_id, uint64_t offset, std::span<char> output,
+                                ReadMode mode) {
+  const bool may_block = mode == ReadMode::kBlocking;
+  const auto file = open_file(file_id, may_block ? OpenMode::kExisting : OpenMode::kCachedOnly);
+  RANGEFS_RETURN_IF_ERROR(file);
+  tl::expected<size_t, int> byte_count = 0;
+  if (*file) {
+    byte_count = read_fully((*file)->get(), offset, output, may_block ? 0 : RWF_NOWAIT);
+    // tmpfs and overlayfs do not support RWF_NOWAIT.
+    if (!byte_count && byte_count.error() == EOPNOTSUPP) {
+      byte_count = read_fully((*file)->get(), offset, output);
+    }
+  }
+  if (!byte_count) return make_file_error(byte_count.error(), "read", file_id);
+  std::fill(output.begin() + *byte_count, output.end(), '\0');
+  return {};
+}
+
+IoResult<> DataFiles::write_data(FileId file_id, uint64_t offset, std::string_view data) {
+  const auto file = open_file(file_id, OpenMode::kCreate);
+  RANGEFS_RETURN_IF_ERROR(file);
+  const auto written = write_fully((*file)->get(), offset, data);
+  if (!written) return make_file_error(written.error(), "write", file_id);
+  return {};
+}
+
+IoResult<> DataFiles::truncate_data(FileId file_id, uint64_t size) {
+  if (size == 0) {
+    if (unlinkat(directory_.get(), std::to_string(file_id).c_str(), 0) != 0 && errno != ENOENT) {
+      return make_file_error(errno, "delete", file_id);
+    }
+    Shard& shard = shards_[file_id % kShardCount];
+    Descriptor descriptor;
+    const std::lock_guard lock{shard.mutex};
+    ++shard.deletion_count;
+    descriptor = shard.take_entry(file_id);
+    return {};
+  }
+  const auto file = open_file(file_id, OpenMode::kExisting);
+  RANGEFS_RETURN_IF_ERROR(file);
+  if (*file && ftruncate((*file)->get(), size) != 0) {
+    return make_file_error(errno, "truncate", file_id);
+  }
+  return {};
+}
+
+IoResult<DataExtent> DataFiles::find_data_extent(FileId file_id, uint64_t offset) {
+  const auto file = open_file(file_id, OpenMode::kExisting);
+  RANGEFS_RETURN_IF_ERROR(file);
+  if (!*file) return DataExtent{};
+  const auto extent = seek_data_extent((*file)->get(), offset);
+  if (!extent) return make_file_error(extent.error(), "seek in", file_id);
+  return *extent;
+}
+
+IoResult<std::vector<FileId>> DataFiles::list_files() {
+  std::vector<FileId> file_ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry{path_, error}, end; !error && entry != end;
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    FileId file_id = 0;
+    std::from_chars(name.data(), name.data() + name.size(), file_id);
+    if (std::to_string(file_id) == name) file_ids.push_back(file_id);
+  }
+  if (error) return make_system_error(error.value(), "list", path_.native());
+  return file_ids;
+}
+
+IoResult<> DataFiles::sync_files() {
+  // Since Linux 5.8 this reports every writeback error of the file system since `directory_` was
+  // opened, even for files that are no longer open.
+  if (syncfs(directory_.get()) != 0) return make_system_error(errno, "sync", path_.native());
+  return {};
+}
+
+}  // namespace rangefs

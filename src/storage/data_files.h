@@ -1,0 +1,56 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <list>
+#include <mutex>
+
+#include "base/unique_fd.h"
+#include "storage/disk.h"
+
+namespace rangefs {
+
+/// The sparse files of one directory, named by file ID, behind a bounded cache of descriptors.
+/// Implements the data calls of Disk. Thread-safe, but only one thread at a time may change a file.
+class DataFiles {
+ public:
+  DataFiles(std::filesystem::path path, UniqueFd directory, size_t max_open_files);
+
+  IoResult<> read_data(FileId file_id, uint64_t offset, std::span<char> output, ReadMode mode);
+  IoResult<> write_data(FileId file_id, uint64_t offset, std::string_view data);
+  IoResult<> truncate_data(FileId file_id, uint64_t size);
+  IoResult<DataExtent> find_data_extent(FileId file_id, uint64_t offset);
+  IoResult<std::vector<FileId>> list_files();
+  IoResult<> sync_files();
+
+ private:
+  enum class OpenMode : uint8_t { kCachedOnly, kExisting, kCreate };
+  using Descriptor = std::shared_ptr<UniqueFd>;
+
+  struct alignas(64) Shard {
+    using Entries = std::list<std::pair<FileId, Descriptor>>;
+
+    /// Removes the entry, and returns its descriptor to be closed outside the mutex.
+    Descriptor take_entry(FileId file_id);
+
+    std::mutex mutex;
+    Entries entries;  ///< The most recently used one is first.
+    absl::flat_hash_map<FileId, Entries::iterator> entries_by_file_id;
+    uint64_t deletion_count = 0;
+  };
+  static constexpr size_t kShardCount = 32;
+
+  /// Null if the file does not exist.
+  IoResult<Descriptor> open_file(FileId file_id, OpenMode mode);
+  [[nodiscard]] int open_descriptor(FileId file_id, OpenMode mode) const;
+  void evict_from_each_shard();
+  [[nodiscard]] tl::unexpected<IoError> make_file_error(int error_number, std::string_view action,
+                                                        FileId file_id) const;
+
+  std::filesystem::path path_;
+  UniqueFd directory_;
+  size_t shard_capacity_;
+  std::array<Shard, kShardCount> shards_;
+};
+
+}  // namespace rangefs

@@ -1,0 +1,142 @@
+#pragma once
+
+// The persistent formats, all in XDR. docs/storage.md describes them.
+
+#include "storage/log_store.h"
+#include "wire/xdr.h"
+
+namespace rangefs {
+
+inline constexpr uint32_t kFormatVersion = 1;
+
+template <typename T>
+std::string encode_value(const T& value) {
+  XdrWriter writer;
+  writer(value);
+  return std::string{writer.get_bytes()};
+}
+
+/// Whether `bytes` is exactly one T.
+template <typename T>
+[[nodiscard]] bool decode_value(std::string_view bytes, T& value) {
+  XdrReader reader{bytes};
+  return reader(value) && reader.get_remaining().empty();
+}
+
+[[nodiscard]] uint64_t compute_checksum(std::string_view bytes, uint64_t seed = 0);
+
+// Metadata rows.
+
+inline constexpr MetadataKey kControlKey{MetadataTable::kControl, 1};        ///< ControlRow
+inline constexpr MetadataKey kStoreIdKey{MetadataTable::kSettings, 1};       ///< 16 bytes
+inline constexpr MetadataKey kNextFileIdKey{MetadataTable::kSettings, 2};    ///< uint64_t
+inline constexpr MetadataKey kLeaseSecondsKey{MetadataTable::kSettings, 3};  ///< uint32_t
+inline constexpr uint64_t kSymlinkChildId = 1;
+
+/// The row of the FileMetadata; with a `child_id`, of the symlink target or of an EntryRow.
+constexpr MetadataKey make_file_key(FileId file_id, uint64_t child_id = 0) {
+  return {MetadataTable::kFiles, file_id, child_id};
+}
+/// The row of the client's identity.
+constexpr MetadataKey make_client_key(uint64_t record_id) {
+  return {MetadataTable::kClients, record_id};
+}
+/// An empty row that permits the client to reclaim state on `file_id`.
+constexpr MetadataKey make_client_file_key(uint64_t record_id, FileId file_id) {
+  return {MetadataTable::kClients, record_id, file_id + 1};
+}
+
+struct EntryRow {
+  FileId file_id = 0;
+  std::string_view name;
+};
+
+/// The checkpoint. The only row that differs between replicas.
+struct ControlRow {
+  uint32_t format_version = kFormatVersion;
+  bool is_installing_snapshot = false;
+  uint64_t log_bytes = 0;
+  uint64_t log_salt = 0;    ///< Secret, so that file data cannot imitate a frame header.
+  uint64_t log_offset = 0;  ///< Where replay starts. Never wraps: take it modulo `log_bytes`.
+  LogCursor cursor;
+};
+
+/// Validates the version and the values.
+IoResult<ControlRow> decode_control_row(std::string_view value);
+[[nodiscard]] bool is_valid_log_size(uint64_t log_bytes);
+
+// Mutations.
+
+enum class OperationKind : uint32_t { kPutRow = 1, kEraseRow = 2, kWrite = 3, kTruncate = 4 };
+
+/// No operation depends on the state that it changes. Replaying the log from any earlier point
+/// therefore gives the same result, even on files that a crash left partly written.
+struct Operation {
+  OperationKind kind = OperationKind::kPutRow;
+  MetadataKey key;      ///< For kWrite and kTruncate, `make_file_key` of the file.
+  uint64_t offset = 0;  ///< For kTruncate, the new size.
+  std::string_view bytes;
+};
+
+using OperationVisitor = absl::FunctionRef<IoResult<>(const Operation&)>;
+
+/// Decodes consecutive operations. Fails with kCorrupt, or with the visitor's first error.
+IoResult<> visit_operations(std::string_view operations, OperationVisitor visitor);
+
+/// One atomic change. `cursor.history_hash` is the checksum of the rest of its encoding, seeded
+/// with the previous mutation's.
+struct Mutation {
+  LogCursor cursor;
+  std::string_view operations;
+  std::string_view encoding;
+};
+
+/// Consumes one mutation from `bytes` without verifying its checksum.
+[[nodiscard]] std::optional<Mutation> take_mutation(std::string_view& bytes);
+
+/// The last cursor of `bytes`, if it consists of intact mutations that follow `previous`.
+[[nodiscard]] std::optional<LogCursor> verify_mutations(std::string_view bytes, LogCursor previous);
+
+/// Visits each operation of verified mutations.
+IoResult<> visit_mutations(std::string_view bytes,
+                           absl::FunctionRef<IoResult<>(const Operation&, LogPosition)> visitor);
+
+/// Encodes operations. Reusable. Not thread-safe.
+class OperationWriter {
+ public:
+  void put_row(const MetadataKey& key, std::string_view value) {
+    output_(Operation{OperationKind::kPutRow, key, 0, value});
+  }
+  template <typename T>
+  void put_value(const MetadataKey& key, const T& value) {
+    value_.truncate(0);
+    value_(value);
+    put_row(key, value_.get_bytes());
+  }
+  void put_metadata(const FileMetadata& metadata) {
+    put_value(make_file_key(metadata.file_id), metadata);
+  }
+  void erase_row(const MetadataKey& key) { output_(Operation{OperationKind::kEraseRow, key}); }
+  void write_data(FileId file_id, uint64_t offset, std::string_view data) {
+    output_(Operation{OperationKind::kWrite, make_file_key(file_id), offset, data});
+  }
+  void truncate_data(FileId file_id, uint64_t size) {
+    output_(Operation{OperationKind::kTruncate, make_file_key(file_id), size});
+  }
+  void append_encoded(std::string_view operations) { output_.append_bytes(operations); }
+
+  void clear() { output_.truncate(0); }
+  [[nodiscard]] std::string_view get_bytes() const { return output_.get_bytes(); }
+
+ private:
+  XdrWriter output_;
+  XdrWriter value_;
+};
+
+inline constexpr size_t kMutationHeaderSize = 20;
+
+/// Writes `kMutationHeaderSize + operations.size()` bytes to `output`.
+Mutation encode_mutation(const LogCursor& previous, LogPosition position,
+                         std::string_view operations, char* output);
+
+}  // namespace rangefs

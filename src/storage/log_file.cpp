@@ -1,0 +1,156 @@
+#include "storage/log_file.h"
+
+#include <new>
+
+namespace rangefs {
+namespace {
+
+constexpr uint32_t kFrameMagic = 0x52464c00 + kFormatVersion;  // "RFL" and the version.
+constexpr size_t kChecksumOffset = Frame::kHeaderSize - sizeof(uint64_t);
+constexpr size_t kReplayWindowSize = size_t{4} << 20;
+/// How far past a damaged frame recovery looks for a later one: several frames of the largest size.
+constexpr uint64_t kCorruptionScanBytes = 4 * kMaxBatchBytes;
+
+struct FrameHeader {
+  uint32_t magic = kFrameMagic;
+  uint32_t payload_size = 0;
+  uint64_t log_offset = 0;
+  LogCursor last;
+};
+
+}  // namespace
+
+std::shared_ptr<char> allocate_log_buffer(size_t size) {
+  constexpr std::align_val_t kAlignment{kLogBlockSize};
+  return {static_cast<char*>(operator new(size, kAlignment)),
+          [](char* buffer) { operator delete(buffer, kAlignment); }};
+}
+
+std::shared_ptr<char> LogBufferPool::take_buffer() {
+  const std::lock_guard lock{mutex_};
+  if (spare_buffers_.empty()) spare_buffers_.push_back(allocate_log_buffer(buffer_size_));
+  std::shared_ptr<char> buffer = std::move(spare_buffers_.back());
+  spare_buffers_.pop_back();
+  char* data = buffer.get();
+  return {data, [pool = shared_from_this(), buffer = std::move(buffer)](char*) mutable {
+            const std::lock_guard pool_lock{pool->mutex_};
+            if (pool->spare_buffers_.size() < kMaxSpareCount) {
+              pool->spare_buffers_.push_back(std::move(buffer));
+            }
+          }};
+}
+
+/// Serves ascending reads from large sequential ones.
+class LogFile::Window {
+ public:
+  explicit Window(const LogFile& log) : log_(log) {}
+
+  IoResult<std::shared_ptr<char>> read_range(uint64_t log_offset, size_t size) {
+    if (log_offset < start_offset_ || log_offset + size > end_offset_) {
+      const size_t window_size = std::min(kReplayWindowSize, 2 * log_.get_max_frame_size());
+      auto buffer = log_.read_blocks(log_offset, window_size);
+      RANGEFS_RETURN_IF_ERROR(buffer);
+      buffer_ = std::move(*buffer);
+      start_offset_ = log_offset;
+      end_offset_ = log_offset + window_size;
+    }
+    return std::shared_ptr<char>{buffer_, buffer_.get() + (log_offset - start_offset_)};
+  }
+
+ private:
+  const LogFile& log_;
+  std::shared_ptr<char> buffer_;
+  uint64_t start_offset_ = 0;
+  uint64_t end_offset_ = 0;
+};
+
+IoResult<> LogFile::write_frame(const Frame& frame) const {
+  XdrWriter header;
+  header(FrameHeader{kFrameMagic, static_cast<uint32_t>(frame.payload_size), frame.log_offset,
+                     frame.last});
+  header(compute_checksum(header.get_bytes(), salt_));
+  char* data = frame.data.get();
+  header.get_bytes().copy(data, Frame::kHeaderSize);
+  std::fill(data + Frame::kHeaderSize + frame.payload_size, data + frame.get_size(), '\0');
+
+  const std::string_view bytes{data, frame.get_size()};
+  const uint64_t file_offset = frame.log_offset % log_bytes_;
+  const std::string_view first_part = bytes.substr(0, log_bytes_ - file_offset);
+  RANGEFS_RETURN_IF_ERROR(disk_.write_log(file_offset, first_part));
+  if (first_part.size() == bytes.size()) return {};
+  return disk_.write_log(0, bytes.substr(first_part.size()));
+}
+
+IoResult<std::shared_ptr<char>> LogFile::read_blocks(uint64_t log_offset, size_t size) const {
+  auto buffer = allocate_log_buffer(size);
+  const uint64_t file_offset = log_offset % log_bytes_;
+  const size_t first_size = std::min<uint64_t>(size, log_bytes_ - file_offset);
+  RANGEFS_RETURN_IF_ERROR(disk_.read_log(file_offset, {buffer.get(), first_size}));
+  if (first_size < size) {
+    RANGEFS_RETURN_IF_ERROR(disk_.read_log(0, {buffer.get() + first_size, size - first_size}));
+  }
+  return buffer;
+}
+
+std::optional<Frame> LogFile::decode_header(const char* data, uint64_t log_offset) const {
+  XdrReader reader{{data, Frame::kHeaderSize}};
+  const auto header = reader.read_value<FrameHeader>();
+  const Frame frame{
+      .payload_size = header.payload_size, .log_offset = log_offset, .last = header.last};
+  if (header.magic != kFrameMagic || header.log_offset != log_offset ||
+      frame.get_size() > get_max_frame_size() ||
+      reader.read_value<uint64_t>() != compute_checksum({data, kChecksumOffset}, salt_)) {
+    return std::nullopt;
+  }
+  return frame;
+}
+
+IoResult<Frame> LogFile::reload_frame(Frame frame) const {
+  auto buffer = read_blocks(frame.log_offset, frame.get_size());
+  RANGEFS_RETURN_IF_ERROR(buffer);
+  frame.data = std::move(*buffer);
+  if (verify_mutations(frame.get_payload(), frame.previous) != frame.last) {
+    return make_io_error(IoErrorKind::kNotInLog, "the log no longer holds position {}",
+                         frame.last.position);
+  }
+  return frame;
+}
+
+IoResult<> LogFile::replay_frames(const ControlRow& control,
+                                  absl::FunctionRef<IoResult<>(Frame)> visitor) const {
+  Window window{*this};
+  const uint64_t limit_offset = control.log_offset + log_bytes_;
+  uint64_t log_offset = control.log_offset;
+  LogCursor cursor = control.cursor;
+  while (log_offset < limit_offset) {
+    auto data = window.read_range(log_offset, kLogBlockSize);
+    RANGEFS_RETURN_IF_ERROR(data);
+    auto frame = decode_header(data->get(), log_offset);
+    if (!frame) break;
+    data = window.read_range(log_offset, frame->get_size());
+    RANGEFS_RETURN_IF_ERROR(data);
+    frame->data = std::move(*data);
+    frame->previous = cursor;
+    if (verify_mutations(frame->get_payload(), cursor) != frame->last) break;
+    cursor = frame->last;
+    log_offset = frame->get_end_offset();
+    RANGEFS_RETURN_IF_ERROR(visitor(std::move(*frame)));
+  }
+
+  const uint64_t scan_end_offset = std::min(limit_offset, log_offset + kCorruptionScanBytes);
+  for (uint64_t offset = log_offset + kLogBlockSize; offset < scan_end_offset;
+       offset += kLogBlockSize) {
+    const auto data = window.read_range(offset, kLogBlockSize);
+    RANGEFS_RETURN_IF_ERROR(data);
+    if (decode_header(data->get(), offset)) {
+      return make_io_error(IoErrorKind::kCorrupt,
+                           "the log is corrupt at byte {}: the frame there is damaged, but a later "
+                           "one exists at byte {}, so acknowledged changes would be lost; restore "
+                           "the data directory from a backup or a replica",
+                           log_offset % log_bytes_, offset % log_bytes_);
+    }
+  }
+  return {};
+}
+
+}  // namespace rangefs

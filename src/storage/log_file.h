@@ -1,0 +1,83 @@
+#pragma once
+
+#include <mutex>
+
+#include "storage/format.h"
+
+namespace rangefs {
+
+constexpr uint64_t round_up_to_block(uint64_t size) {
+  return (size + kLogBlockSize - 1) / kLogBlockSize * kLogBlockSize;
+}
+
+/// `size` uninitialized bytes, aligned for direct I/O.
+std::shared_ptr<char> allocate_log_buffer(size_t size);
+
+/// Recycles log buffers of one size, so that a mutation does not pay for page faults while it holds
+/// the pipeline's mutex. Thread-safe.
+class LogBufferPool : public std::enable_shared_from_this<LogBufferPool> {
+ public:
+  explicit LogBufferPool(size_t buffer_size) : buffer_size_(buffer_size) {}
+  /// The buffer returns to the pool with its last reference.
+  std::shared_ptr<char> take_buffer();
+
+ private:
+  static constexpr size_t kMaxSpareCount = 4;
+
+  size_t buffer_size_;
+  std::mutex mutex_;
+  std::vector<std::shared_ptr<char>> spare_buffers_;
+};
+
+/// The unit of group commit: a header, mutations and zero padding to a block boundary, so that a
+/// torn write cannot damage an earlier frame.
+struct Frame {
+  static constexpr size_t kHeaderSize = 40;
+
+  std::shared_ptr<char> data;  ///< Points at the header. May share a buffer with other frames.
+  size_t payload_size = 0;
+  uint64_t log_offset = 0;
+  LogCursor previous;
+  LogCursor last;
+
+  [[nodiscard]] std::string_view get_payload() const {
+    return {data.get() + kHeaderSize, payload_size};
+  }
+  [[nodiscard]] size_t get_size() const { return round_up_to_block(kHeaderSize + payload_size); }
+  [[nodiscard]] uint64_t get_end_offset() const { return log_offset + get_size(); }
+};
+
+/// Reads and writes frames in the circular log of a disk. Thread-safe.
+class LogFile {
+ public:
+  LogFile(Disk& disk, const ControlRow& control)
+      : disk_(disk), log_bytes_(control.log_bytes), salt_(control.log_salt) {}
+
+  [[nodiscard]] uint64_t get_capacity() const { return log_bytes_; }
+  [[nodiscard]] size_t get_max_frame_size() const {
+    return std::min<uint64_t>(kMaxBatchBytes, round_up_to_block(log_bytes_ / 8));
+  }
+
+  /// Fills in the header and the padding, and writes the frame without syncing it. The previous
+  /// frame must be durable: recovery relies on that to tell a torn tail from corruption.
+  IoResult<> write_frame(const Frame& frame) const;
+  /// Reads a frame again, given all its fields but `data`. kNotInLog if it was overwritten.
+  IoResult<Frame> reload_frame(Frame frame) const;
+  /// Visits the intact frames that follow the checkpoint. Fails with kCorrupt if a later frame
+  /// proves that the first damaged one was once durable.
+  IoResult<> replay_frames(const ControlRow& control,
+                           absl::FunctionRef<IoResult<>(Frame)> visitor) const;
+
+ private:
+  class Window;
+
+  IoResult<std::shared_ptr<char>> read_blocks(uint64_t log_offset, size_t size) const;
+  /// The frame that the header at `data` describes, if it was written for `log_offset`.
+  [[nodiscard]] std::optional<Frame> decode_header(const char* data, uint64_t log_offset) const;
+
+  Disk& disk_;
+  uint64_t log_bytes_;
+  uint64_t salt_;
+};
+
+}  // namespace rangefs

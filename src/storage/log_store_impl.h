@@ -1,0 +1,130 @@
+#pragma once
+
+#include "storage/commit_pipeline.h"
+
+namespace rangefs {
+
+/// The implementation of LogStore. A mutating call takes the pipeline's lock, validates against
+/// the state, and encodes the resulting operations; the pipeline then applies them to the state.
+class LogStoreImpl final : public LogStore {
+ public:
+  LogStoreImpl(std::shared_ptr<Disk> disk, StoreOptions options);
+  ~LogStoreImpl() override;
+  /// Must succeed before any other call.
+  IoResult<> recover();
+
+  // namespace_mutations.cpp
+  StoreResult<CreatedFile> create_file(FileId directory_id, std::string_view name,
+                                       const NewFile& file) override;
+  StoreResult<LogPosition> link_file(FileId file_id, FileId directory_id,
+                                     std::string_view name) override;
+  StoreResult<LogPosition> remove_entry(FileId directory_id, std::string_view name) override;
+  StoreResult<LogPosition> rename_entry(FileId source_directory_id, std::string_view source_name,
+                                        FileId target_directory_id,
+                                        std::string_view target_name) override;
+  void delete_orphan(FileId file_id) override;
+  StoreResult<LogPosition> update_metadata(FileId file_id, const MetadataUpdate& update) override;
+
+  // log_store.cpp
+  [[nodiscard]] Timestamp get_current_time() const override;
+  [[nodiscard]] std::vector<FileId> list_orphans() const override;
+  StoreResult<ReadOutcome> read_file(FileId file_id, uint64_t offset,
+                                     std::span<char> output) override;
+  void prefetch_range(FileId file_id, uint64_t offset, size_t length,
+                      std::function<void()> callback) override;
+  StoreResult<LogPosition> write_file(FileId file_id, uint64_t offset,
+                                      std::string_view data) override;
+  [[nodiscard]] RecoveryRecords get_recovery_records() const override;
+  LogPosition put_lease_seconds(uint32_t lease_seconds) override;
+  LogPosition put_client_record(uint64_t record_id, std::string_view identity) override;
+  LogPosition erase_client_record(uint64_t record_id) override;
+  LogPosition add_client_file(uint64_t record_id, FileId file_id) override;
+  LogPosition remove_client_file(uint64_t record_id, FileId file_id) override;
+
+  // snapshot_reader.cpp
+  IoResult<std::unique_ptr<SnapshotReader>> create_snapshot(std::string_view manifest) override;
+
+  [[nodiscard]] std::array<uint8_t, 16> get_store_id() const override { return state_.store_id; }
+  [[nodiscard]] StoreResult<FileMetadata> get_metadata(FileId file_id) const override {
+    return state_.files.get_metadata(file_id);
+  }
+  [[nodiscard]] StoreResult<FileId> lookup_name(FileId directory_id,
+                                                std::string_view name) const override {
+    return state_.files.find_entry(directory_id, name).map([](const DirectoryLink& link) {
+      return link.file_id;
+    });
+  }
+  [[nodiscard]] StoreResult<std::vector<StoredEntry>> list_directory(
+      FileId directory_id, uint64_t cookie, size_t max_count) const override {
+    return state_.files.list_directory(directory_id, cookie, max_count);
+  }
+  [[nodiscard]] StoreResult<std::string> read_symlink(FileId file_id) const override {
+    return state_.files.read_symlink(file_id);
+  }
+
+  [[nodiscard]] SpaceUsage get_space_usage() const override { return pipeline_->get_space_usage(); }
+  [[nodiscard]] StoreStatistics get_statistics() const override {
+    return pipeline_->get_statistics();
+  }
+  [[nodiscard]] LogPosition get_last_position() const override {
+    return pipeline_->get_last_position();
+  }
+  [[nodiscard]] LogPosition get_durable_position() const override {
+    return pipeline_->get_durable_position();
+  }
+  [[nodiscard]] LogPosition get_local_durable_position() const override {
+    return pipeline_->get_local_durable_position();
+  }
+  [[nodiscard]] LogCursor get_last_cursor() const override { return pipeline_->get_last_cursor(); }
+  void call_when_durable(LogPosition position, std::function<void()> callback) override {
+    pipeline_->call_when_durable(position, std::move(callback));
+  }
+  void call_when_writable(std::function<void()> callback) override {
+    pipeline_->call_when_writable(std::move(callback));
+  }
+  void stop() override { pipeline_->stop(); }
+  IoResult<> write_checkpoint() override { return pipeline_->write_checkpoint(); }
+  bool run_task(StoreTask task) override { return pipeline_->run_task(task); }
+  IoResult<> promote(uint64_t epoch) override { return pipeline_->promote(epoch); }
+  void set_replicated_position(LogPosition position) override {
+    pipeline_->set_replicated_position(position);
+  }
+  void set_batch_listener(std::function<void(const LogBatch&)> listener) override {
+    pipeline_->set_batch_listener(std::move(listener));
+  }
+  IoResult<LogBatch> read_batch(const LogCursor& cursor) override {
+    return pipeline_->read_batch(cursor);
+  }
+  IoResult<LogPosition> append_batch(std::string_view bytes) override {
+    return pipeline_->append_batch(bytes);
+  }
+
+ private:
+  using Lock = CommitPipeline::Lock;
+
+  IoResult<ControlRow> initialize_disk();
+  /// Logs and clears `operations_`. Returns a position that never becomes durable if the store
+  /// does not accept mutations.
+  LogPosition commit_operations(Lock& lock);
+  /// Marks `metadata` as changed by the next mutation.
+  static void mark_changed(const Lock& lock, Timestamp now, FileMetadata& metadata);
+  static void mark_modified(const Lock& lock, Timestamp now, FileMetadata& metadata);
+  /// The directory, if `name` can be added to it.
+  [[nodiscard]] StoreResult<FileMetadata> check_new_name(const Lock& lock, FileId directory_id,
+                                                         std::string_view name) const;
+  /// The file, if one of its names can be removed.
+  [[nodiscard]] StoreResult<FileMetadata> check_removable(FileId file_id) const;
+  /// Encodes the loss of one name of `file`, and adjusts the link count of `directory`.
+  void unlink_file(const Lock& lock, Timestamp now, FileMetadata file, FileMetadata& directory);
+
+  const std::shared_ptr<Disk> disk_;
+  const StoreOptions options_;
+  StoreState state_;
+  std::function<uint64_t()> random_source_;  ///< Guarded by the pipeline's lock.
+  OperationWriter operations_;               ///< Guarded by the pipeline's lock.
+  std::mutex unreadable_mutex_;
+  absl::btree_set<FileId> unreadable_file_ids_;  ///< Their last prefetch failed.
+  std::unique_ptr<CommitPipeline> pipeline_;
+};
+
+}  // namespace rangefs

@@ -1,0 +1,2 @@
+add_subdirectory(support)
+rangefs_add_test(storage rangefs_memory_disk)

@@ -1,0 +1,155 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <thread>
+
+#include "storage/random_workload.h"
+
+namespace rangefs {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+class DataDirectoryTest : public testing::Test {
+ protected:
+  IoResult<std::unique_ptr<LogStore>> open_store() {
+    auto disk = open_data_directory(path_, {.max_open_files = 32});
+    RANGEFS_RETURN_IF_ERROR(disk);
+    return LogStore::open(*disk, {.log_bytes = 4 << 20, .write_buffer_bytes = 1 << 20});
+  }
+
+  /// Inverts the first byte of the first occurrence of `pattern`.
+  static void corrupt_file(const fs::path& path, std::string_view pattern) {
+    std::fstream file{path, std::ios::in | std::ios::out | std::ios::binary};
+    const std::string contents{std::istreambuf_iterator<char>{file}, {}};
+    const size_t offset = contents.find(pattern);
+    ASSERT_NE(offset, std::string::npos);
+    file.seekp(offset).put(static_cast<char>(~pattern[0]));
+  }
+
+  ScratchDirectory scratch_;
+  fs::path path_ = scratch_ / "store";
+};
+
+TEST_F(DataDirectoryTest, KeepsRandomMutationsAcrossRestarts) {
+  RandomWorkload workload{1};
+  auto store = unwrap(open_store());
+  for (int round = 0; round < 4; ++round) {
+    for (int count = 0; count < 3000; ++count) workload.mutate(*store);
+    if (round % 2 == 0) unwrap(store->write_checkpoint());
+    const std::string expected = describe_store(*store);
+    store.reset();
+    store = unwrap(open_store());
+    ASSERT_EQ(describe_store(*store), expected);
+  }
+}
+
+TEST_F(DataDirectoryTest, ServesConcurrentWritersOnMoreFilesThanDescriptors) {
+  constexpr int kThreadCount = 4;
+  constexpr int kFileCount = 50;
+  constexpr int kRoundCount = 8;
+  const auto make_record = [](int file_index, int round) {
+    return std::string(4096, static_cast<char>('A' + (file_index + round) % 50));
+  };
+  auto store = unwrap(open_store());
+  std::vector<std::vector<FileId>> file_ids(kThreadCount);
+  std::vector<std::jthread> threads;
+  threads.reserve(kThreadCount);
+  for (int thread_index = 0; thread_index < kThreadCount; ++thread_index) {
+    threads.emplace_back([&, thread_index] {
+      auto& own_ids = file_ids[thread_index];
+      for (int index = 0; index < kFileCount; ++index) {
+        own_ids.push_back(create_file(*store, fmt::format("{}-{}", thread_index, index)));
+      }
+      for (int round = 0; round < kRoundCount; ++round) {
+        for (int index = 0; index < kFileCount; ++index) {
+          if (round > 0) {
+            EXPECT_TRUE(read_all(*store, own_ids[index]) == make_record(index, round - 1));
+          }
+          if (round % 2 == 0) store->update_metadata(own_ids[index], {.size = 0}).value();
+          write_blocking(*store, own_ids[index], 0, make_record(index, round));
+        }
+        wait_until_durable(*store);
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_GT(store->get_statistics().checkpoint_count, 0);
+  store.reset();
+  store = unwrap(open_store());
+  for (const auto& own_ids : file_ids) {
+    for (int index = 0; index < kFileCount; ++index) {
+      EXPECT_TRUE(read_all(*store, own_ids[index]) == make_record(index, kRoundCount - 1));
+    }
+  }
+}
+
+TEST_F(DataDirectoryTest, IsPrivate) {
+  fs::create_directory(path_);
+  fs::permissions(path_, fs::perms::all);
+  unwrap(open_store());
+  EXPECT_EQ(fs::status(path_).permissions(), fs::perms::owner_all);
+}
+
+TEST_F(DataDirectoryTest, RefusesASecondStore) {
+  auto store = unwrap(open_store());
+  const auto second = open_store();
+  ASSERT_EQ(get_error_kind(second), IoErrorKind::kLocked);
+  EXPECT_THAT(second.error().message, HasSubstr(path_.native() + " is in use"));
+  store.reset();
+  EXPECT_TRUE(open_store());
+}
+
+TEST_F(DataDirectoryTest, LeavesADirectoryWithOtherFilesUntouched) {
+  fs::create_directory(path_);
+  fs::permissions(path_, fs::perms::all);
+  std::ofstream{path_ / "ledger.dat"} << "records";
+  const auto store = open_store();
+  ASSERT_EQ(get_error_kind(store), IoErrorKind::kInvalid);
+  EXPECT_THAT(store.error().message, HasSubstr("ledger.dat"));
+  EXPECT_EQ(std::distance(fs::directory_iterator{path_}, {}), 1);
+  EXPECT_EQ(fs::status(path_).permissions(), fs::perms::all);
+}
+
+TEST_F(DataDirectoryTest, ReportsCorruptionOfTheLastMutationBeforeACleanStop) {
+  {
+    const auto store = unwrap(open_store());
+    store->write_file(create_file(*store, "ledger"), 0, "closing balance").value();
+  }
+  corrupt_file(path_ / "log", "closing balance");
+  const auto store = open_store();
+  ASSERT_EQ(get_error_kind(store), IoErrorKind::kCorrupt);
+  EXPECT_THAT(store.error().message, HasSubstr("the log is corrupt at byte"));
+}
+
+TEST_F(DataDirectoryTest, ReportsACorruptMetadataRow) {
+  {
+    const auto store = unwrap(open_store());
+    create_file(*store, "general-ledger");
+    unwrap(store->write_checkpoint());
+  }
+  corrupt_file(path_ / "metadata.mdb", "general-ledger");
+  const auto store = open_store();
+  ASSERT_EQ(get_error_kind(store), IoErrorKind::kCorrupt);
+  EXPECT_THAT(store.error().message, HasSubstr("wrong checksum"));
+}
+
+TEST_F(DataDirectoryTest, RefusesAStoreWithAMissingPart) {
+  for (const char* name : {"log", "metadata.mdb", "data"}) {
+    SCOPED_TRACE(name);
+    fs::remove_all(path_);
+    {
+      const auto store = unwrap(open_store());
+      store->write_file(create_file(*store, "ledger"), 0, "record").value();
+      unwrap(store->write_checkpoint());
+    }
+    fs::remove_all(path_ / name);
+    const auto store = open_store();
+    ASSERT_FALSE(store);
+    EXPECT_THAT(store.error().message, HasSubstr(name));
+  }
+}
+
+}  // namespace
+}  // namespace rangefs

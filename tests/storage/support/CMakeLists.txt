@@ -1,0 +1,2 @@
+rangefs_add_library(memory_disk rangefs_storage)
+target_include_directories(rangefs_memory_disk PUBLIC ${PROJECT_SOURCE_DIR}/tests)
