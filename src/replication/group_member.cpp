@@ -24,7 +24,13 @@ GroupEffects GroupMember::advance(const DiskState& disk, TimePoint now) {
   if (now - advance_time_ > timing.standby_timeout / 2) resume_time_ = now;
   advance_time_ = now;
 
-  if (disk.disk_id != disk_.disk_id) is_disk_verified_ = false;
+  if (disk.disk_id != disk_.disk_id) {
+    is_disk_verified_ = false;
+    step_down({}, now);  // A snapshot of the previous role began just as a claim took effect.
+  }
+  if (primary_ && disk.durable_position > disk_.durable_position) {
+    primary_->disk_progress_time = now;
+  }
   disk_ = disk;
   if (verification_target_ && disk_.is_ready && disk_.tail.epoch == verification_target_->epoch &&
       disk_.durable_position >= verification_target_->position) {

@@ -71,7 +71,6 @@ class GroupMember {
 
   /// The primary's inputs. Each does nothing unless this is the primary of `epoch`.
   void set_epoch_start(Epoch epoch, uint64_t position);
-  void record_local_durability(Epoch epoch, uint64_t position, TimePoint now);
   /// The log of `replica` is a prefix of this one, and durable up to `position`.
   void record_acknowledgement(Epoch epoch, const Replica& replica, uint64_t position,
                               TimePoint now);
@@ -87,9 +86,10 @@ class GroupMember {
   void step_down(const std::string& successor, TimePoint now);
 
   [[nodiscard]] Role get_role() const;
-  /// Whether this primary has committed its epoch record.
+  /// Whether every in-sync standby has this primary's epoch record.
   [[nodiscard]] bool is_established() const;
-  /// 0 unless `is_established`.
+  /// Entries up to here are committed once they are durable on the local disk too. 0 unless
+  /// `is_established`.
   [[nodiscard]] uint64_t get_commit_position() const;
   /// The NFS server may reply only before this time. In the past unless `is_established`.
   [[nodiscard]] TimePoint get_lease_deadline() const;
@@ -116,7 +116,6 @@ class GroupMember {
 
   struct Primary {
     std::optional<uint64_t> epoch_start;
-    uint64_t durable_position = 0;
     uint64_t commit_position = 0;
     TimePoint disk_progress_time;
     TimePoint serving_time;  ///< When this primary last held the lease.

@@ -7,7 +7,7 @@
 namespace rangefs {
 
 std::optional<GroupState> GroupMember::plan_bootstrap(TimePoint now) const {
-  if (!disk_.is_ready) return std::nullopt;
+  if (!disk_.is_ready || disk_.store_id.empty()) return std::nullopt;
   // Any member might hold the only copy of the data, so all of them must report.
   for (const std::string& name : options_.members) {
     if (name == options_.name) continue;

@@ -60,7 +60,7 @@ void GroupMember::step_down(const std::string& successor, TimePoint now) {
 }
 
 std::optional<GroupState> GroupMember::advance_primary(TimePoint now) {
-  if (primary_->durable_position >= disk_.tail.position) primary_->disk_progress_time = now;
+  if (disk_.durable_position >= disk_.tail.position) primary_->disk_progress_time = now;
   if (now < get_lease_deadline()) primary_->serving_time = now;
   if (const std::optional<std::string> successor = plan_handover(now)) {
     step_down(*successor, now);
@@ -71,7 +71,7 @@ std::optional<GroupState> GroupMember::advance_primary(TimePoint now) {
     if (standby.acknowledged_position < standby.target_position) continue;
     // Reaching the initial target of 0 says nothing about the lag.
     if (standby.target_position != 0) standby.last_lag = now - standby.target_time;
-    standby.target_position = std::max(primary_->durable_position, *primary_->epoch_start);
+    standby.target_position = std::max(disk_.durable_position, *primary_->epoch_start);
     standby.target_time = now;
   }
   return plan_in_sync_change(now);
@@ -155,8 +155,7 @@ std::pair<uint64_t, TimePoint> GroupMember::get_standby_minimum() const {
 }
 
 void GroupMember::advance_commit_position(TimePoint now) {
-  const auto [standby_position, lease_expiry] = get_standby_minimum();
-  const uint64_t position = std::min(standby_position, primary_->durable_position);
+  const auto [position, lease_expiry] = get_standby_minimum();
   // Entries of earlier epochs commit only with the epoch record, which orders this log after the
   // logs of all earlier primaries. `has_witness` relies on commits happening under the lease.
   if (primary_->epoch_start && position >= *primary_->epoch_start && now < lease_expiry) {
@@ -166,13 +165,6 @@ void GroupMember::advance_commit_position(TimePoint now) {
 
 void GroupMember::set_epoch_start(Epoch epoch, uint64_t position) {
   if (primary_ && state_->epoch == epoch) primary_->epoch_start = position;
-}
-
-void GroupMember::record_local_durability(Epoch epoch, uint64_t position, TimePoint now) {
-  if (!primary_ || state_->epoch != epoch || position <= primary_->durable_position) return;
-  primary_->durable_position = position;
-  primary_->disk_progress_time = now;
-  advance_commit_position(now);
 }
 
 void GroupMember::record_acknowledgement(Epoch epoch, const Replica& replica, uint64_t position,

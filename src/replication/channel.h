@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string>
+#include <string_view>
+
+#include "net/stream.h"
+#include "replication/messages.h"
+#include "wire/xdr.h"
+
+namespace rangefs {
+
+struct Message {
+  MessageType type = MessageType::kHello;
+  std::string_view payload;  ///< Valid until the next `receive_message`.
+};
+
+/// Typed messages over a TLS connection. Calls block for at most their timeout, and every error is
+/// final. Any thread may send or shut down; one thread at a time may receive.
+class Channel {
+ public:
+  explicit Channel(UniqueFd socket) : stream_(std::move(socket)) {}
+
+  NetResult<void> start_tls(const TlsContext& context, Duration timeout);
+  NetResult<void> send_message(MessageType type, std::string_view payload, Duration timeout);
+  /// `timeout` limits each wait for more bytes, so a large message may take longer.
+  NetResult<Message> receive_message(Duration timeout);
+
+  /// Receives a message that must have `type` and hold an XDR-encoded `Value`.
+  template <typename Value>
+  NetResult<Value> receive_value(MessageType type, Duration timeout) {
+    return receive_message(timeout).and_then([&](const Message& message) -> NetResult<Value> {
+      Value value{};
+      if (message.type != type || !XdrReader(message.payload)(value)) return reject(message);
+      return value;
+    });
+  }
+
+  [[nodiscard]] static tl::unexpected<NetError> reject(const Message& message);
+  void shut_down() { stream_.shut_down(); }
+
+ private:
+  NetResult<void> fill_input(size_t size, Duration timeout);
+
+  Stream stream_;
+  std::mutex send_mutex_;
+  XdrWriter output_;
+  std::string input_;
+  size_t input_start_ = 0;
+  size_t input_end_ = 0;
+};
+
+}  // namespace rangefs

@@ -1,0 +1,196 @@
+#include "replication/coordinator.h"
+
+#include <spdlog/spdlog.h>
+
+namespace rangefs {
+namespace {
+
+GroupMemberOptions make_member_options(const GroupConfig& config, const std::string& name) {
+  GroupMemberOptions options{
+      .name = name, .process_id = generate_random_id(), .timing = config.timing};
+  for (const MemberConfig& member : config.members) options.members.push_back(member.name);
+  return options;
+}
+
+tl::expected<EtcdReply, std::string> execute_request(EtcdClient& etcd, const std::string& key,
+                                                     const EtcdRequest& request) {
+  EtcdClient::Value expected;
+  if (request.expected) expected = encode_group_state(*request.expected);
+  const auto value =
+      request.desired ? etcd.compare_and_swap(key, expected, encode_group_state(*request.desired))
+                      : etcd.get_value(key);
+  if (!value) return tl::make_unexpected(value.error());
+  if (!*value) return EtcdReply{.is_available = true};
+  std::optional<GroupState> state = decode_group_state(**value);
+  if (!state) {
+    return tl::make_unexpected(fmt::format("etcd key {} is not a group state of format version {}",
+                                           key, kReplicationFormatVersion));
+  }
+  return EtcdReply{.is_available = true, .state = std::move(state)};
+}
+
+}  // namespace
+
+Coordinator::Coordinator(const GroupConfig& config, std::string name, const ReplicaDisk& disk)
+    : config_(config),
+      name_(std::move(name)),
+      disk_(disk),
+      member_(make_member_options(config, name_), BootClock::now()),
+      obstacle_log_time_(BootClock::now() + 2 * config.timing.lease) {}
+
+void Coordinator::start(PeerNetwork& network) {
+  update_member([&](GroupMember&, TimePoint) { network_ = &network; });
+  etcd_thread_ = std::jthread([this](const std::stop_token& token) { run_etcd_requests(token); });
+  timer_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      std::this_thread::sleep_for(config_.timing.get_heartbeat_interval() / 4);
+      update_member([](GroupMember&, TimePoint) {});
+    }
+  });
+}
+
+void Coordinator::stop() {
+  update_member([&](GroupMember&, TimePoint) { network_ = nullptr; });
+  etcd_thread_ = {};
+  timer_thread_ = {};
+}
+
+void Coordinator::update_member(Action action) {
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = BootClock::now();
+  action(member_, now);
+  GroupEffects effects = member_.advance(disk_.get_state(), now);
+  publish_commit();
+  if (Role role = member_.get_role(); role != role_) {
+    role_ = std::move(role);
+    std::exchange(role_source_, {}).request_stop();
+  }
+  if (effects.etcd_request) {
+    etcd_request_ = std::move(effects.etcd_request);
+    etcd_condition_.notify_one();
+  }
+  for (Heartbeat& heartbeat : effects.heartbeats) {
+    if (network_ != nullptr) network_->post_heartbeat(std::move(heartbeat));
+  }
+  member_condition_.notify_all();
+  log_changes(now);
+}
+
+void Coordinator::record_acknowledgement(Epoch epoch, const Replica& replica,
+                                         LogPosition position) {
+  const std::lock_guard lock(mutex_);
+  const bool was_established = member_.is_established();
+  member_.record_acknowledgement(epoch, replica, position, BootClock::now());
+  publish_commit();
+  if (!was_established) member_condition_.notify_all();
+}
+
+void Coordinator::publish_commit() {
+  const bool is_current = member_.is_established() && primary_store_ != nullptr &&
+                          member_.get_state()->epoch == primary_epoch_;
+  // Every reply reads this cache line, so it is written only when it changes.
+  const TimePoint deadline = is_current ? member_.get_lease_deadline() : TimePoint::min();
+  if (deadline != lease_deadline_.load()) lease_deadline_ = deadline;
+  if (is_current && member_.get_commit_position() > published_position_) {
+    published_position_ = member_.get_commit_position();
+    primary_store_->set_replicated_position(published_position_);
+  }
+}
+
+void Coordinator::log_changes(TimePoint now) {
+  if (const auto& state = member_.get_state(); state && state->version != logged_version_) {
+    logged_version_ = state->version;
+    std::vector<std::string> names;
+    for (const Replica& replica : state->in_sync) names.push_back(replica.name);
+    spdlog::info("group {}: epoch {}, primary {}, in sync: {}", config_.name, state->epoch,
+                 state->primary, fmt::join(names, ", "));
+  }
+  if (now < obstacle_log_time_) return;
+  obstacle_log_time_ = now + config_.timing.lease;
+  std::string obstacle = member_.describe_obstacle(now);
+  if (!obstacle.empty() && obstacle != logged_obstacle_) {
+    spdlog::warn("group {}: {}", config_.name, obstacle);
+  }
+  logged_obstacle_ = std::move(obstacle);
+}
+
+void Coordinator::run_etcd_requests(const std::stop_token& stop_token) {
+  // If etcd runs on the members' machines in the same order, each prefers its local one.
+  const size_t member_index = config_.find_member(name_) - config_.members.data();
+  EtcdClient etcd(config_.etcd, config_.timing.standby_timeout, member_index);
+  ThrottledWarning warning;
+  while (true) {
+    std::unique_lock lock(mutex_);
+    etcd_condition_.wait(lock, stop_token, [&] { return etcd_request_.has_value(); });
+    if (stop_token.stop_requested()) return;
+    const EtcdRequest request = *std::exchange(etcd_request_, std::nullopt);
+    lock.unlock();
+    const auto reply = execute_request(etcd, config_.get_state_key(), request);
+    if (!reply) warning.log_message(reply.error());
+    update_member([&](GroupMember& member, TimePoint now) {
+      member.receive_etcd_reply(reply.value_or(EtcdReply{}), now);
+    });
+  }
+}
+
+bool Coordinator::wait_until(const std::stop_token& stop_token, Duration timeout,
+                             Predicate predicate) {
+  std::unique_lock lock(mutex_);
+  return member_condition_.wait_for(lock, stop_token, timeout, [&] { return predicate(member_); });
+}
+
+std::pair<Role, std::stop_source> Coordinator::get_role() {
+  update_member([](GroupMember&, TimePoint) {});  // The caller may have changed the disk.
+  const std::lock_guard lock(mutex_);
+  if (role_source_.stop_requested()) role_source_ = {};
+  return {role_, role_source_};
+}
+
+void Coordinator::set_primary_store(Epoch epoch, LogStore* store) {
+  const std::lock_guard lock(mutex_);
+  lease_deadline_ = TimePoint::min();
+  primary_epoch_ = epoch;
+  primary_store_ = store;
+  publish_commit();
+}
+
+void Coordinator::report_catch_up(const std::string& member, const SnapshotProgress* progress) {
+  const std::lock_guard lock(mutex_);
+  std::string& text = catch_up_[member];
+  if (progress == nullptr) return text.clear();
+  text = fmt::format("snapshot: {} of {} files, {} MiB", progress->copied_file_count,
+                     progress->total_file_count, progress->byte_count >> 20);
+  if (const TimePoint now = BootClock::now(); now >= next_catch_up_log_time_) {
+    next_catch_up_log_time_ = now + std::chrono::seconds{1};
+    spdlog::info("member {} is catching up: {}", member, text);
+  }
+}
+
+GroupStatus Coordinator::get_status() {
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = BootClock::now();
+  const GroupState state = member_.get_state().value_or(GroupState{});
+  const DiskState own_disk = disk_.get_state();
+  GroupStatus status{.group = config_.name,
+                     .node = name_,
+                     .epoch = state.epoch,
+                     .primary = state.primary,
+                     .is_serving = may_reply(state.epoch),
+                     .is_etcd_available = member_.is_etcd_available(),
+                     .obstacle = member_.describe_obstacle(now)};
+  for (const MemberConfig& config : config_.members) {
+    const Heartbeat* peer = member_.find_reachable_peer(config.name, now);
+    const DiskState* disk = config.name == name_ ? &own_disk : peer ? &peer->disk : nullptr;
+    const bool is_in_sync =
+        std::any_of(state.in_sync.begin(), state.in_sync.end(), [&](const Replica& replica) {
+          return replica.name == config.name &&
+                 (disk == nullptr ||
+                  (disk->disk_id == replica.disk_id && disk->store_id == state.store_id));
+        });
+    status.members.push_back({config.name, disk != nullptr, is_in_sync,
+                              disk != nullptr ? disk->tail : LogTail{}, catch_up_[config.name]});
+  }
+  return status;
+}
+
+}  // namespace rangefs

@@ -1,0 +1,1 @@
+rangefs_add_test(replication rangefs_replication rangefs_test_support)

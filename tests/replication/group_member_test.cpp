@@ -1,0 +1,249 @@
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "replication/simulated_group.h"
+
+namespace rangefs {
+namespace {
+
+using namespace std::chrono_literals;
+using Node = SimulatedGroup::Node;
+
+constexpr Duration kNever = Duration::max();
+
+class GroupMemberTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  void SetUp() override {
+    ASSERT_LT(wait_until_intact(), 5s);
+    group_.run_for(2s);
+    ASSERT_EQ(group_.find_serving_node(), &primary_);
+  }
+  void TearDown() override { EXPECT_EQ(group_.violation, ""); }
+
+  Duration wait_until_intact() {
+    return group_.run_until([&] { return group_.are_all_intact(); }, 30s);
+  }
+  void cut_etcd() {
+    for (const Node& node : group_.nodes) group_.cut_links.insert({node.name, "etcd"});
+  }
+
+  SimulatedGroup group_{GetParam(), 3};
+  Node& primary_ = group_.nodes[0];
+  Node& standby_ = group_.nodes[1];
+  Node& other_standby_ = group_.nodes[2];
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, GroupMemberTest, testing::Values(1, 2));
+
+TEST_P(GroupMemberTest, ReplacesACrashedPrimaryAfterOneLease) {
+  group_.crash_node(primary_);
+  EXPECT_LT(group_.measure_write_stall(), 1500ms);
+  group_.start_node(primary_);
+  EXPECT_LT(wait_until_intact(), 2s);
+}
+
+TEST_P(GroupMemberTest, ReplacesAPrimaryThatCannotReceive) {
+  group_.cut_links = {{"b", "a"}, {"c", "a"}};
+  EXPECT_LT(group_.measure_write_stall(), 2300ms);
+  EXPECT_NE(group_.find_serving_node(), &primary_);
+}
+
+TEST_P(GroupMemberTest, ReplacesAPrimaryThatCannotSend) {
+  group_.cut_links = {{"a", "b"}, {"a", "c"}};
+  EXPECT_LT(group_.measure_write_stall(), 1500ms);
+  EXPECT_NE(group_.find_serving_node(), &primary_);
+}
+
+TEST_P(GroupMemberTest, ReplacesAPrimaryWhoseDiskStalls) {
+  primary_.is_disk_stalled = true;
+  EXPECT_LT(group_.measure_write_stall(), GroupTiming{}.disk_timeout + 1500ms);
+}
+
+TEST_P(GroupMemberTest, ReplacesAPrimaryThatLosesEtcdAndAStandby) {
+  group_.cut_links = {{"a", "etcd"}};
+  group_.crash_node(other_standby_);
+  EXPECT_LT(group_.measure_write_stall(), 4s);
+  EXPECT_EQ(group_.find_serving_node(), &standby_);
+}
+
+TEST_P(GroupMemberTest, KeepsTheLeaseWhileRemovingASilentStandby) {
+  standby_.is_paused = true;
+  EXPECT_EQ(group_.run_until([&] { return group_.find_serving_node() != &primary_; }, 5s), kNever);
+  standby_.is_paused = false;
+  EXPECT_LT(wait_until_intact(), 2s);
+  EXPECT_EQ(group_.etcd_state->epoch, 1);
+}
+
+TEST_P(GroupMemberTest, RemovesAStandbyWhoseDiskStalls) {
+  standby_.is_disk_stalled = true;
+  EXPECT_LT(group_.measure_write_stall(), 600ms);
+  group_.run_for(3s);
+  EXPECT_EQ(group_.etcd_state->in_sync.size(), 2);
+}
+
+TEST_P(GroupMemberTest, AcknowledgesNothingWithoutAStandby) {
+  group_.crash_node(standby_);
+  group_.crash_node(other_standby_);
+  EXPECT_EQ(group_.measure_write_stall(), kNever);
+  group_.start_node(standby_);
+  EXPECT_LT(group_.measure_write_stall(), 2s);
+}
+
+TEST_P(GroupMemberTest, ServesThroughAnEtcdOutageAndAStandbyRestart) {
+  cut_etcd();
+  EXPECT_EQ(group_.run_until([&] { return group_.find_serving_node() != &primary_; }, 20s), kNever);
+  group_.crash_node(standby_);
+  group_.run_for(3s);
+  group_.start_node(standby_);
+  EXPECT_LT(group_.measure_write_stall(), 1s);
+}
+
+TEST_P(GroupMemberTest, SwitchesOverWithoutWaitingForTheLease) {
+  group_.step_down(primary_, "c");
+  EXPECT_LT(group_.measure_write_stall(), 500ms);
+  EXPECT_NE(group_.find_serving_node(), &primary_);
+}
+
+TEST_P(GroupMemberTest, RefusesASwitchoverDuringAnEtcdOutage) {
+  cut_etcd();
+  group_.run_for(2s);
+  group_.step_down(primary_, "c");
+  EXPECT_EQ(group_.find_serving_node(), &primary_);
+}
+
+TEST_P(GroupMemberTest, NeverPromotesAnOldImageOfAnInSyncDisk) {
+  group_.crash_node(other_standby_);
+  group_.run_for(1s);
+  const SimulatedGroup::Disk old_image = standby_.disk;
+  group_.run_for(1s);
+  group_.crash_node(primary_);
+  group_.crash_node(standby_);
+  standby_.disk = old_image;
+  group_.start_node(standby_);
+  group_.start_node(other_standby_);
+  EXPECT_EQ(group_.measure_write_stall(), kNever);
+  group_.start_node(primary_);
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+}
+
+TEST_P(GroupMemberTest, RecoversFromTheLossOfEtcdData) {
+  for (Node& node : group_.nodes) group_.crash_node(node);
+  group_.run_for(1s);
+  group_.etcd_state.reset();
+  group_.start_node(standby_);
+  group_.start_node(other_standby_);
+  EXPECT_EQ(group_.measure_write_stall(), kNever);
+  group_.start_node(primary_);
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+}
+
+/// Injects random faults. At most one disk at a time is replaced by an empty or old one.
+class FaultInjector {
+ public:
+  explicit FaultInjector(SimulatedGroup& group) : group_(group) {}
+
+  void inject_fault() {
+    if (group_.are_all_intact()) may_replace_disk_ = true;
+    Node& node = draw_node();
+    switch (group_.draw_below(14)) {
+      case 0:
+        return group_.crash_node(node);
+      case 1:
+        group_.crash_node(node);
+        return group_.start_node(node);
+      case 2:
+        node.is_paused = node.member != nullptr;
+        return;
+      case 3:
+      case 4:
+        group_.cut_links.insert({draw_endpoint(), draw_endpoint()});
+        return;
+      case 5:
+        for (const Node& other : group_.nodes) group_.cut_links.insert({node.name, other.name});
+        return;
+      case 6:
+        old_images_[node.name] = node.disk;
+        node.is_disk_stalled = true;
+        return;
+      case 7:
+        return replace_disk(node);
+      case 8:
+        if (node.member && !node.is_paused) group_.step_down(node, "");
+        return;
+      case 9:
+        for (Node& other : group_.nodes) group_.crash_node(other);
+        [[fallthrough]];
+      case 10:
+        for (Node& other : group_.nodes) group_.start_node(other);
+        return;
+      default:
+        return end_faults();
+    }
+  }
+
+  void end_faults() {
+    group_.cut_links.clear();
+    for (Node& node : group_.nodes) {
+      node.is_paused = node.is_disk_stalled = false;
+      group_.start_node(node);
+    }
+  }
+
+ private:
+  Node& draw_node() {
+    Node* serving_node = group_.draw_below(3) == 0 ? group_.find_serving_node() : nullptr;
+    return serving_node ? *serving_node : group_.nodes[group_.draw_below(group_.nodes.size())];
+  }
+  std::string draw_endpoint() { return group_.draw_below(4) == 0 ? "etcd" : draw_node().name; }
+
+  void replace_disk(Node& node) {
+    const bool has_other_copy =
+        std::any_of(group_.nodes.begin(), group_.nodes.end(),
+                    [&](const Node& other) { return &other != &node && group_.is_intact(other); });
+    if (!may_replace_disk_ || !has_other_copy) return;
+    may_replace_disk_ = false;
+    group_.crash_node(node);
+    const auto image = old_images_.find(node.name);
+    node.disk = image != old_images_.end() && group_.draw_below(3) != 0 ? image->second
+                                                                        : group_.make_empty_disk();
+    group_.start_node(node);
+  }
+
+  SimulatedGroup& group_;
+  std::map<std::string, SimulatedGroup::Disk> old_images_;
+  bool may_replace_disk_ = false;
+};
+
+uint64_t get_environment_number(const char* name, uint64_t fallback) {
+  const char* value = std::getenv(name);
+  return value != nullptr ? std::stoull(value) : fallback;
+}
+
+TEST(GroupScheduleTest, StaysSafeUnderRandomFaultsAndRecoversAfterThem) {
+  const uint64_t first_seed = get_environment_number("RANGEFS_FIRST_SEED", 0);
+  const uint64_t seed_count = get_environment_number("RANGEFS_SEED_COUNT", 100);
+  Epoch epoch_count = 0;
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    SCOPED_TRACE("RANGEFS_FIRST_SEED=" + std::to_string(seed));
+    SimulatedGroup group(seed, std::array{3, 3, 2, 5}[seed % 4]);
+    FaultInjector injector(group);
+    group.disorder_percent = std::array{0, 3, 15}[seed % 3];
+    for (int fault_index = 0; fault_index < 40; ++fault_index) {
+      group.run_for(group.draw_below(group.draw_below(2) == 0 ? 100 : 2500) * 1ms);
+      injector.inject_fault();
+    }
+    injector.end_faults();
+    group.disorder_percent = 0;
+    group.run_for(4s);
+    const Duration write_stall = group.measure_write_stall();
+    ASSERT_EQ(group.violation, "");
+    ASSERT_LT(write_stall, 4s);
+    ASSERT_LT(group.run_until([&] { return group.are_all_intact(); }, 5s), kNever);
+    epoch_count += group.etcd_state->epoch;
+  }
+  EXPECT_GT(epoch_count, 4 * seed_count);
+}
+
+}  // namespace
+}  // namespace rangefs

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <random>
+#include <set>
+
+#include "replication/group_member.h"
+
+namespace rangefs {
+
+/// GroupMembers in virtual time, with a model of their logs, the network and etcd. The primary
+/// writes continuously. Every step checks that at most one primary may reply, that no reply comes
+/// from an earlier epoch than another, and that no acknowledged entry is lost.
+class SimulatedGroup {
+ public:
+  struct Disk {
+    uint64_t disk_id = 0;
+    std::string store_id;
+    std::vector<uint64_t> log;  ///< Positions. Each epoch has one writer, so they identify entries.
+    size_t durable_count = 0;
+  };
+  struct Node {
+    std::string name;
+    Disk disk;
+    std::unique_ptr<GroupMember> member;  ///< Null while the process is down.
+    uint64_t process_id = 0;
+    Epoch promoted_epoch = 0;
+    bool is_paused = false;
+    bool is_disk_stalled = false;
+    double clock_rate = 1;
+  };
+
+  SimulatedGroup(uint64_t seed, size_t node_count);
+
+  void run_for(Duration duration);
+  /// Returns the elapsed time, or `Duration::max()` if `timeout` passes first.
+  Duration run_until(const std::function<bool()>& predicate, Duration timeout);
+  /// The time until an entry that is written from now on is acknowledged.
+  Duration measure_write_stall();
+
+  void start_node(Node& node);
+  /// Loses a random part of the entries that are not durable.
+  void crash_node(Node& node);
+  [[nodiscard]] Disk make_empty_disk();
+  void step_down(Node& node, const std::string& successor);
+  /// The node that may reply now, or null.
+  [[nodiscard]] Node* find_serving_node();
+  [[nodiscard]] bool holds_acknowledged_entries(const Disk& disk) const;
+  /// Whether etcd lists the node's current disk, and that disk holds every acknowledged entry.
+  [[nodiscard]] bool is_intact(const Node& node) const;
+  [[nodiscard]] bool are_all_intact() const;
+  uint64_t draw_below(uint64_t limit) { return random_() % limit; }
+
+  std::vector<Node> nodes;
+  std::optional<GroupState> etcd_state;
+  std::set<std::pair<std::string, std::string>> cut_links;  ///< (sender, recipient) or "etcd".
+  /// The percentage of messages that are lost, duplicated, or delayed by up to three leases.
+  uint64_t disorder_percent = 0;
+  std::string violation;  ///< The first one.
+
+ private:
+  void schedule_event(Duration delay, std::function<void()> event);
+  void send_message(const std::string& sender, Node& recipient, std::function<void()> deliver);
+  void deliver_when_running(Node& node, uint64_t process_id, std::function<void()> deliver);
+  [[nodiscard]] Duration draw_delay();
+  [[nodiscard]] TimePoint get_local_time(const Node& node) const;
+  Node& get_node(const std::string& name) { return nodes.at(name.at(0) - 'a'); }
+  void tick_node(Node& node);
+  void advance_node(Node& node);
+  void send_etcd_request(Node& node, const EtcdRequest& request);
+  void pull_log(Node& standby, const Role& role);
+  void install_snapshot(Node& standby, const Role& role, const Disk& source);
+  void check_replies();
+  void report_violation(const std::string& description);
+
+  std::mt19937_64 random_;
+  Duration now_{};
+  std::multimap<Duration, std::function<void()>> events_;
+  std::vector<uint64_t> acknowledged_log_;
+  Duration acknowledged_write_time_{};
+  std::map<uint64_t, Duration> write_times_;
+  Epoch replying_epoch_ = 0;
+};
+
+}  // namespace rangefs
