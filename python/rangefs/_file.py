@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import dataclasses
 import itertools
+import operator
 from typing import Self
 
 from rangefs import _native
@@ -17,7 +18,7 @@ def _convert_range(offset: int, length: int | None) -> tuple[int, int]:
     check_unsigned("offset", offset)
     if length is None:
         return offset, _native.TO_END
-    if not 0 < length <= _native.TO_END - offset:
+    if not 0 < operator.index(length) <= _native.TO_END - offset:
         raise ValueError(f"length={length} must be positive, and offset + length below 2**64")
     return offset, length
 

@@ -1,6 +1,7 @@
 """Declarations of rangefs.h, and conversions between its values and Python's."""
 
 import ctypes
+import operator
 import os
 from collections.abc import Callable, Sequence
 from ctypes import POINTER, c_char_p, c_int, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
@@ -89,7 +90,9 @@ class Conflict(SizedStructure):
 
 
 def _load_library() -> ctypes.CDLL:
-    path = os.environ.get("RANGEFS_LIBRARY", "librangefs.so.1")
+    name = "librangefs.so.1"
+    bundled_path = os.path.join(os.path.dirname(__file__), name)
+    path = os.environ.get("RANGEFS_LIBRARY", bundled_path if os.path.exists(bundled_path) else name)
     try:
         loaded = ctypes.CDLL(path)
     except OSError as error:
@@ -131,8 +134,8 @@ def _load_library() -> ctypes.CDLL:
         "cancel_request": (None, [handle]),
         "finish_request": (c_int, [handle]),
     }
-    for name, (result_type, argument_types) in signatures.items():
-        function = getattr(loaded, f"rangefs_{name}")
+    for suffix, (result_type, argument_types) in signatures.items():
+        function = getattr(loaded, f"rangefs_{suffix}")
         function.restype = result_type
         function.argtypes = argument_types
     return loaded
@@ -168,7 +171,7 @@ def finish_request(request: c_void_p, is_abandoned: Callable[[], bool]) -> int:
 
 def check_unsigned(name: str, value: int, limit: int = TO_END) -> int:
     """Returns `value`, which ctypes would silently truncate if it were out of range."""
-    if not 0 <= value <= limit:
+    if not 0 <= operator.index(value) <= limit:
         raise ValueError(f"{name}={value} must be between 0 and {limit}")
     return value
 
