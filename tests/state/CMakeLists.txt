@@ -1,0 +1,1 @@
+rangefs_add_test(state rangefs_state rangefs_memory_disk)

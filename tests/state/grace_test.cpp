@@ -1,0 +1,129 @@
+#include "state/protocol_fixture.h"
+
+namespace rangefs::nfs {
+namespace {
+
+using namespace std::chrono_literals;
+using GraceTest = ProtocolTest;
+
+TEST_F(GraceTest, OnlyTheAbsentClientsFilesWait) {
+  TestClient& absent = add_client("absent");
+  TestClient& present = add_client("present");
+  absent.open_file("absent ledger");
+  const OpenFile held = present.open_file("present ledger");
+  restart_server();
+
+  present.establish_session();
+  EXPECT_TRUE(present.get_opened_file(present.send_reclaim(held)).delegation);
+  present.complete_reclaims();
+  TestClient& clerk = add_client("clerk");
+  EXPECT_EQ(clerk.get_reply(clerk.send_open("new ledger")).status, Status::kOk);
+  EXPECT_EQ(server->get_grace_report().missing_clients.at(0).owner, "absent");
+
+  const uint32_t early_xid = clerk.send_open("absent ledger");
+  advance_time(kLease - 100ms, {&clerk});
+  EXPECT_EQ(clerk.get_reply(early_xid).status, Status::kGrace);
+  const uint32_t xid = clerk.send_open("absent ledger");
+  advance_time(100ms);
+  EXPECT_FALSE(clerk.has_reply(xid));
+  advance_time(200ms);
+  EXPECT_EQ(clerk.get_reply(xid).status, Status::kOk);
+  EXPECT_FALSE(server->get_grace_report().is_active);
+}
+
+TEST_F(GraceTest, ReclaimedLockSurvivesASecondRestartDuringGrace) {
+  TestClient& holder = add_client("holder");
+  OpenFile file = holder.open_file("ledger", kShareBoth | kWantNoDelegation);
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    restart_server();
+    holder.establish_session();
+    file = holder.get_opened_file(holder.send_reclaim(file));
+    EXPECT_EQ(holder.lock_record(file, 0, LockType::kWrite, true), Status::kOk);
+  }
+  TestClient& clerk = add_client("clerk");
+  const uint32_t xid = clerk.send_open("ledger");
+  EXPECT_FALSE(clerk.has_reply(xid));
+  holder.complete_reclaims();
+  EXPECT_EQ(clerk.lock_record(clerk.get_opened_file(xid), 0), Status::kDenied);
+  EXPECT_EQ(holder.lock_record(file, 1, LockType::kWrite, true), Status::kNoGrace);
+}
+
+TEST_F(GraceTest, RevocationIsDurableBeforeTheConflictingGrant) {
+  TestClient& holder = add_client("holder");
+  TestClient& clerk = add_client("clerk");
+  const OpenFile held = holder.open_file("ledger", kShareBoth | kWantNoDelegation);
+  const OpenFile shared = clerk.open_file("ledger");
+  holder.lock_record(held, 0);
+  advance_time(2 * kLease, {&clerk});
+  is_disk_stalled = true;
+  const uint32_t xid = clerk.send_lock(shared, 0);
+  EXPECT_FALSE(clerk.has_reply(xid));
+  is_disk_stalled = false;
+  EXPECT_EQ(clerk.get_reply(xid).status, Status::kOk);
+  restart_server();
+  holder.establish_session();
+  EXPECT_EQ(holder.get_reply(holder.send_reclaim(held)).status, Status::kNoGrace);
+}
+
+TEST_F(GraceTest, ClientThatMissedAGracePeriodCannotReclaimInTheNext) {
+  TestClient& holder = add_client("holder");
+  const OpenFile held = holder.open_file("ledger");
+  restart_server();
+  advance_time(kLease + 1s);
+  add_client("clerk").open_file("ledger");
+  restart_server();
+  holder.establish_session();
+  EXPECT_EQ(holder.get_reply(holder.send_reclaim(held)).status, Status::kNoGrace);
+}
+
+TEST_F(GraceTest, LastsThePreviousLeaseAfterTheLeaseIsShortened) {
+  add_client("holder").open_file("ledger");
+  options.lease = 2s;
+  restart_server();
+  advance_time(1s);
+  store->run_pending_tasks();
+  restart_server();
+  advance_time(kLease);
+  EXPECT_TRUE(server->get_grace_report().is_active);
+  advance_time(1s);
+  EXPECT_FALSE(server->get_grace_report().is_active);
+}
+
+TEST_F(GraceTest, ClientThatNeverCompletesIsFencedAndThenRevoked) {
+  TestClient& holder = add_client("holder");
+  holder.open_file("ledger");
+  restart_server();
+  holder.establish_session();
+  advance_time(2 * kLease, {&holder});
+  advance_time(1s);
+  EXPECT_EQ(holder.call_server().status, Status::kBadSession);
+  EXPECT_TRUE(server->get_grace_report().is_active);
+  advance_time(kLease);
+  EXPECT_FALSE(server->get_grace_report().is_active);
+}
+
+TEST_F(GraceTest, AnotherPrincipalCannotReclaim) {
+  TestClient& holder = add_client("holder");
+  const OpenFile held = holder.open_file("ledger");
+  restart_server();
+  holder.uid = 2000;
+  holder.establish_session();
+  EXPECT_EQ(holder.get_reply(holder.send_reclaim(held)).status, Status::kNoGrace);
+}
+
+TEST_F(GraceTest, UnlinkedOpenFileSurvivesARestartUntilItIsClosed) {
+  TestClient& holder = add_client("holder");
+  OpenFile file = holder.open_file("ledger", kShareBoth | kWantNoDelegation);
+  ASSERT_EQ(holder.call_server(PutRootFhArgs{}, RemoveArgs{"ledger"}).status, Status::kOk);
+  restart_server();
+  holder.establish_session();
+  file = holder.get_opened_file(holder.send_reclaim(file));
+  holder.complete_reclaims();
+  EXPECT_EQ(
+      holder.call_server(PutFhArgs{file.filehandle}, CloseArgs{.stateid = file.stateid}).status,
+      Status::kOk);
+  EXPECT_EQ(holder.call_server(PutFhArgs{file.filehandle}).status, Status::kStale);
+}
+
+}  // namespace
+}  // namespace rangefs::nfs

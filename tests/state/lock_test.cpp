@@ -1,0 +1,117 @@
+#include "state/protocol_fixture.h"
+
+namespace rangefs::nfs {
+namespace {
+
+using namespace std::chrono_literals;
+using LockTest = ProtocolTest;
+
+constexpr uint32_t kUndelegated = kShareBoth | kWantNoDelegation;
+
+TEST_F(LockTest, GrantsBlockingRequestsInArrivalOrderAcrossPolls) {
+  TestClient& holder = add_client("holder");
+  TestClient& first = add_client("first");
+  TestClient& second = add_client("second");
+  const OpenFile held = holder.open_file("ledger", kUndelegated);
+  const OpenFile first_file = first.open_file("ledger");
+  const OpenFile second_file = second.open_file("ledger");
+  ASSERT_EQ(holder.lock_record(held, 0), Status::kOk);
+  const uint32_t poll_xid = first.send_lock(first_file, 0, LockType::kBlockingWrite);
+  advance_time(500ms);
+  const uint32_t second_xid = second.send_lock(second_file, 0, LockType::kBlockingWrite);
+  advance_time(550ms);
+  EXPECT_EQ(first.get_reply(poll_xid).status, Status::kDenied);
+
+  holder.unlock_record(held, 0);
+  EXPECT_EQ(first.take_callbacks().at(0).op, CallbackOp::kNotifyLock);
+  EXPECT_FALSE(second.has_reply(second_xid));
+  EXPECT_EQ(first.lock_record(first_file, 0, LockType::kBlockingWrite), Status::kOk);
+  first.unlock_record(first_file, 0);
+  EXPECT_EQ(second.get_reply(second_xid).status, Status::kOk);
+}
+
+TEST_F(LockTest, AbandonedWaiterDelaysOthersOnlyBriefly) {
+  TestClient& holder = add_client("holder");
+  TestClient& first = add_client("first");
+  TestClient& second = add_client("second");
+  const OpenFile held = holder.open_file("ledger", kUndelegated);
+  holder.lock_record(held, 0);
+  first.send_lock(first.open_file("ledger"), 0, LockType::kBlockingWrite);
+  advance_time(2s);
+  const uint32_t xid = second.send_lock(second.open_file("ledger"), 0, LockType::kBlockingWrite);
+  holder.unlock_record(held, 0);
+  advance_time(600ms);
+  EXPECT_EQ(second.get_reply(xid).status, Status::kOk);
+}
+
+TEST_F(LockTest, NewReaderWaitsBehindAWriterButATryLockGetsTheTrueAnswer) {
+  TestClient& reader = add_client("reader");
+  TestClient& writer = add_client("writer");
+  TestClient& late_reader = add_client("late reader");
+  const OpenFile read_file = reader.open_file("ledger", kUndelegated);
+  const OpenFile write_file = writer.open_file("ledger");
+  const OpenFile late_file = late_reader.open_file("ledger");
+  reader.lock_record(read_file, 0, LockType::kRead);
+  const uint32_t write_xid = writer.send_lock(write_file, 0, LockType::kBlockingWrite);
+  EXPECT_EQ(late_reader.lock_record(late_file, 0, LockType::kRead), Status::kOk);
+  late_reader.unlock_record(late_file, 0, LockType::kRead);
+
+  const uint32_t read_xid = late_reader.send_lock(late_file, 0, LockType::kBlockingRead);
+  reader.unlock_record(read_file, 0, LockType::kRead);
+  EXPECT_EQ(writer.get_reply(write_xid).status, Status::kOk);
+  EXPECT_FALSE(late_reader.has_reply(read_xid));
+  EXPECT_EQ(writer.lock_record(write_file, 0, LockType::kRead), Status::kOk);
+  EXPECT_EQ(late_reader.get_reply(read_xid).status, Status::kOk);
+}
+
+TEST_F(LockTest, CloseReleasesLocksAndWakesTheWaiter) {
+  TestClient& holder = add_client("holder");
+  TestClient& waiter = add_client("waiter");
+  const OpenFile held = holder.open_file("ledger", kUndelegated);
+  holder.lock_record(held, 0);
+  const uint32_t xid = waiter.send_lock(waiter.open_file("ledger"), 0, LockType::kBlockingWrite);
+  holder.call_server(PutFhArgs{held.filehandle}, CloseArgs{.stateid = held.stateid});
+  EXPECT_EQ(waiter.get_reply(xid).status, Status::kOk);
+  EXPECT_EQ(server->get_statistics().locks, 1);
+}
+
+TEST_F(LockTest, ExpiredClientKeepsItsLockUntilAConflict) {
+  TestClient& holder = add_client("holder");
+  TestClient& other = add_client("other");
+  const OpenFile held = holder.open_file("ledger", kUndelegated);
+  const OpenFile other_file = other.open_file("ledger");
+  holder.lock_record(held, 0);
+  advance_time(2 * kLease, {&other});
+  EXPECT_EQ(holder.call_server().status, Status::kOk);
+  EXPECT_EQ(other.lock_record(other_file, 0), Status::kDenied);
+  advance_time(2 * kLease, {&other});
+  EXPECT_EQ(other.lock_record(other_file, 0), Status::kOk);
+  EXPECT_EQ(holder.call_server().status, Status::kBadSession);
+}
+
+TEST_F(LockTest, RejectsInvalidRangesAndModes) {
+  TestClient& client = add_client("client");
+  const OpenFile file = client.open_file("ledger", kShareRead);
+  EXPECT_EQ(client.lock_record(file, 0, LockType::kWrite), Status::kOpenMode);
+  for (const uint64_t length : {uint64_t{0}, UINT64_MAX - 1}) {
+    EXPECT_EQ(
+        client.call_server(PutFhArgs{file.filehandle}, LockTArgs{.offset = 5, .length = length})
+            .status,
+        Status::kInval);
+  }
+}
+
+TEST_F(LockTest, LimitRefusesNewLocksButNotAHandoff) {
+  options.limits.max_locks_per_client = 2;
+  restart_server();
+  TestClient& client = add_client("client");
+  const OpenFile delegated = client.open_file("delegated");
+  const OpenFile shared = client.open_file("shared", kUndelegated);
+  EXPECT_EQ(client.lock_record(shared, 0), Status::kOk);
+  EXPECT_EQ(client.lock_record(shared, 2), Status::kOk);
+  EXPECT_EQ(client.lock_record(shared, 4), Status::kNoSpc);
+  EXPECT_EQ(client.lock_record(delegated, 0), Status::kOk);
+}
+
+}  // namespace
+}  // namespace rangefs::nfs

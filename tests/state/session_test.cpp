@@ -1,0 +1,97 @@
+#include "state/protocol_fixture.h"
+
+namespace rangefs::nfs {
+namespace {
+
+using namespace std::chrono_literals;
+using SessionTest = ProtocolTest;
+
+TEST_F(SessionTest, RetransmissionGetsTheCachedReplyAndDoesNotExecuteAgain) {
+  TestClient& client = add_client("client");
+  const Reply original = client.get_reply(client.send_open("ledger"));
+  EXPECT_EQ(client.get_reply(client.retransmit_request()).record, original.record);
+  EXPECT_EQ(server->get_statistics().opens, 1);
+}
+
+TEST_F(SessionTest, RetransmissionOfAnExecutingRequestGetsDelay) {
+  TestClient& client = add_client("client");
+  is_disk_stalled = true;
+  client.send_open("ledger");
+  EXPECT_EQ(client.get_reply(client.retransmit_request()).status, Status::kDelay);
+}
+
+TEST_F(SessionTest, RetransmissionOfAnUncachedReplyIsReported) {
+  TestClient& client = add_client("client");
+  const OpenFile file = client.open_file("ledger");
+  const std::string data(kRecordSize, 'x');
+  client.call_server(PutFhArgs{file.filehandle}, WriteArgs{.data = data});
+  const Reply reply =
+      client.call_server(PutFhArgs{file.filehandle}, ReadArgs{.count = 2 * kRecordSize});
+  EXPECT_EQ(reply.get_result<ReadResult>(Op::kRead).data, data);
+  EXPECT_EQ(client.get_reply(client.retransmit_request()).status, Status::kRetryUncachedRep);
+}
+
+TEST_F(SessionTest, RejectsMisorderedSequenceAndOperationsWithoutOne) {
+  TestClient& client = add_client("client");
+  const auto get_status = [&](const auto& args) {
+    return client.get_reply(client.send_without_sequence(args)).status;
+  };
+  EXPECT_EQ(get_status(SequenceArgs{client.session_id, 5}), Status::kSeqMisordered);
+  EXPECT_EQ(get_status(SequenceArgs{client.session_id, 1, 16}), Status::kBadSlot);
+  EXPECT_EQ(get_status(PutRootFhArgs{}), Status::kOpNotInSession);
+}
+
+TEST_F(SessionTest, ChecksStateidSequenceNumbers) {
+  TestClient& client = add_client("client");
+  client.open_file("ledger");
+  const OpenFile file = client.open_file("ledger");
+  const auto read_with_seqid = [&](uint32_t seqid) {
+    return client.call_server(PutFhArgs{file.filehandle}, ReadArgs{{seqid, file.stateid.other}})
+        .status;
+  };
+  EXPECT_EQ(read_with_seqid(0), Status::kOk);
+  EXPECT_EQ(read_with_seqid(1), Status::kOldStateid);
+  EXPECT_EQ(read_with_seqid(2), Status::kOk);
+  EXPECT_EQ(read_with_seqid(3), Status::kBadStateid);
+}
+
+TEST_F(SessionTest, StableWriteIsAnsweredOnlyWhenDurable) {
+  TestClient& client = add_client("client");
+  const OpenFile file = client.open_file("ledger");
+  is_disk_stalled = true;
+  const PutFhArgs put_file{file.filehandle};
+  EXPECT_TRUE(client.has_reply(
+      client.send_request(put_file, WriteArgs{.stability = Stability::kUnstable, .data = "x"})));
+  EXPECT_FALSE(client.has_reply(client.send_request(put_file, CommitArgs{})));
+  const uint32_t xid = client.send_request(put_file, WriteArgs{.data = "y"});
+  EXPECT_FALSE(client.has_reply(xid));
+  is_disk_stalled = false;
+  EXPECT_EQ(client.get_reply(xid).status, Status::kOk);
+}
+
+TEST_F(SessionTest, RestartedClientReleasesItsPreviousState) {
+  TestClient& client = add_client("client");
+  client.open_file("ledger");
+  client.verifier = {1};
+  client.establish_session();
+  EXPECT_TRUE(add_client("other").open_file("ledger").delegation);
+}
+
+TEST_F(SessionTest, AbandonedClientsAreRemoved) {
+  add_client("client").open_file("ledger");
+  advance_time(12 * kLease);
+  EXPECT_EQ(server->get_statistics().clients, 0);
+  EXPECT_EQ(server->get_statistics().delegations, 0);
+}
+
+TEST_F(SessionTest, SendsNoReplyWithoutPermissionToServe) {
+  bool may_reply = true;
+  options.may_reply = [&] { return may_reply; };
+  restart_server();
+  TestClient& client = add_client("client");
+  may_reply = false;
+  EXPECT_FALSE(client.has_reply(client.send_request()));
+}
+
+}  // namespace
+}  // namespace rangefs::nfs
