@@ -10,6 +10,7 @@
 
 #include "server/transport_options.h"
 #include "state/server_options.h"
+#include "storage/log_store.h"
 
 namespace CLI {
 class App;
@@ -22,6 +23,7 @@ struct ServeConfig {
   std::filesystem::path data_directory;
   TransportOptions transport;
   NfsServerOptions nfs;
+  StoreOptions store;
   std::filesystem::path mountpoint;  ///< Empty if no mount is supervised.
   std::optional<Endpoint> monitor;
   std::filesystem::path group_config;  ///< Empty for a single server.

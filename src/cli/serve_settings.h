@@ -8,6 +8,7 @@
 
 #include "server/transport_options.h"
 #include "state/server_options.h"
+#include "storage/log_store.h"
 
 namespace rangefs {
 
@@ -37,6 +38,7 @@ struct ServeSettings {
   bool require_tls = false;
   std::filesystem::path group_config;
   std::string node;
+  int64_t log_size_mib = StoreOptions{}.log_bytes >> 20;
   int64_t max_connections = TransportLimits{}.max_connections;
   int64_t max_connections_per_host = TransportLimits{}.max_connections_per_host;
   int64_t max_buffered_mib = TransportLimits{}.max_buffered_bytes >> 20;
@@ -71,6 +73,8 @@ struct ServeSettings {
     visit(Info{"require_tls", "", "Reject TCP clients that do not use TLS"}, require_tls);
     visit(Info{"group_config", "FILE", "Run as a member of this replica group"}, group_config);
     visit(Info{"node", "NAME", "This member's name in the replica group"}, node);
+    visit(Info{"log_size_mib", "N", "Write-ahead log of a new data directory, in MiB", 16, 4096},
+          log_size_mib);
     visit(Info{"max_connections", "N", "Connections in total"}, max_connections);
     visit(Info{"max_connections_per_host", "N", "Connections from one remote address"},
           max_connections_per_host);

@@ -4,6 +4,9 @@
 
 #include <cstdlib>
 
+#include "replication/replica_disk.h"
+#include "replication/replication_admin.h"
+
 namespace rangefs {
 namespace {
 
@@ -38,18 +41,36 @@ ServerDaemon::ServerDaemon(ServeConfig config) : config_(std::move(config)) {
 
 ServerDaemon::~ServerDaemon() {
   mount_.reset();
+  if (node_) node_->stop();
   if (admin_) admin_->stop();
   stop_service();
 }
 
 tl::expected<void, std::string> ServerDaemon::start() {
-  StoreOptions store_options;
-  store_options.on_failure = [](const IoError& error) { exit_after_failure(error.message); };
-  auto store = LogStore::open(config_.data_directory, std::move(store_options));
+  return (config_.group_config.empty() ? start_single_server() : start_group_member())
+      .and_then([this] { return start_mount(); });
+}
+
+tl::expected<void, std::string> ServerDaemon::start_single_server() {
+  RANGEFS_RETURN_IF_ERROR(check_not_group_member(config_.data_directory));
+  config_.store.on_failure = [](const IoError& error) { exit_after_failure(error.message); };
+  auto store = LogStore::open(config_.data_directory, config_.store);
   if (!store) return tl::make_unexpected(store.error().message);
   store_ = std::move(*store);
-  return start_admin().and_then([this] { return start_service(*store_, {}); }).and_then([this] {
-    return start_mount();
+  return start_admin().and_then([this] { return start_service(*store_, {}); });
+}
+
+tl::expected<void, std::string> ServerDaemon::start_group_member() {
+  auto node = ReplicaNode::start(
+      {config_.group_config, config_.node_name, config_.data_directory, config_.store},
+      {.start_service = std::bind_front(&ServerDaemon::start_service, this),
+       .stop_service = [this] { stop_service(); },
+       .on_failure = exit_after_failure});
+  if (!node) return tl::make_unexpected(node.error());
+  node_ = std::move(*node);
+  return start_admin().map([this] {
+    add_replication_admin(*admin_, *node_);
+    node_->run();
   });
 }
 
@@ -72,9 +93,15 @@ tl::expected<void, std::string> ServerDaemon::start_admin() {
 
 tl::expected<void, std::string> ServerDaemon::start_mount() {
   if (config_.mountpoint.empty()) return {};
+  std::string addresses = format_endpoint(get_mount_endpoint(config_));
+  if (node_) {
+    for (const auto& member : node_->get_config().members) {
+      if (member.name != config_.node_name) addresses += "," + member.nfs_address;
+    }
+  }
   return MountSupervisor::start({.data_directory = config_.data_directory,
                                  .mountpoint = config_.mountpoint,
-                                 .server_address = format_endpoint(get_mount_endpoint(config_))})
+                                 .server_address = addresses})
       .map([this](auto supervisor) { mount_ = std::move(supervisor); });
 }
 

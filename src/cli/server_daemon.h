@@ -11,6 +11,7 @@
 #include "cli/mount_supervisor.h"
 #include "cli/nfs_service.h"
 #include "cli/serve_config.h"
+#include "replication/replica_node.h"
 
 namespace rangefs {
 
@@ -28,6 +29,8 @@ class ServerDaemon {
   void release_mount(bool should_unmount);
 
  private:
+  tl::expected<void, std::string> start_single_server();
+  tl::expected<void, std::string> start_group_member();
   tl::expected<void, std::string> start_admin();
   tl::expected<void, std::string> start_mount();
   tl::expected<void, std::string> start_service(LogStore& store, std::function<bool()> may_reply);
@@ -36,7 +39,8 @@ class ServerDaemon {
   std::optional<std::string> check_health();
 
   ServeConfig config_;
-  std::unique_ptr<LogStore> store_;
+  std::unique_ptr<LogStore> store_;  ///< Null in a group, where `node_` owns the store.
+  std::unique_ptr<ReplicaNode> node_;
   std::unique_ptr<AdminService> admin_;
   std::mutex service_mutex_;  ///< Guards `service_` against the threads of `admin_`.
   std::unique_ptr<NfsService> service_;

@@ -5,7 +5,7 @@
 #include <mutex>
 #include <string>
 
-#include "server/throttled_log.h"
+#include "net/throttled_log.h"
 #include "server/transport_options.h"
 
 namespace rangefs {

@@ -43,6 +43,7 @@ void ServerProcess::start() {
                                         "--listen=" + get_address(),
                                         "--listen=" + get_unix_address(),
                                         fmt::format("--lease-seconds={}", options_.lease_seconds),
+                                        fmt::format("--log-size-mib={}", options_.log_size_mib),
                                         fmt::format("--threads={}", options_.thread_count)};
   if (!options_.squashes_root) arguments.emplace_back("--no-root-squash");
   arguments.insert(arguments.end(), options_.extra_arguments.begin(),

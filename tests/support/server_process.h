@@ -28,6 +28,7 @@ struct ServerProcessOptions {
   int lease_seconds = 90;
   int thread_count = 2;
   bool squashes_root = false;
+  int log_size_mib = 32;
   std::vector<std::string> extra_arguments;
   std::vector<std::string> environment;  ///< Additional NAME=VALUE entries.
 };

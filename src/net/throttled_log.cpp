@@ -1,4 +1,4 @@
-#include "server/throttled_log.h"
+#include "net/throttled_log.h"
 
 #include <spdlog/spdlog.h>
 

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <boost/mp11.hpp>
+
+#include "wire/file_types.h"
+
+namespace rangefs::nfs {
+
+struct NoResult {};
+
+struct ReadDirResult {
+  Verifier verifier{};
+  std::vector<DirectoryEntry> entries;
+  bool is_end = false;
+
+  static void code_fields(XdrReader& reader, ReadDirResult& self) {
+    reader(self.verifier);
+    while (reader.read_value<bool>()) reader(self.entries.emplace_back());
+    reader(self.is_end);
+  }
+};
+
+template <typename ArgsType, typename ResultType = NoResult>
+struct Operation {
+  using Args = ArgsType;
+  using Result = ResultType;
+};
+
+/// The operations that create or use lock state.
+using StateOperations = boost::mp11::mp_list<
+    Operation<OpenArgs, OpenResult>, Operation<LockArgs, Stateid>, Operation<LockUArgs, Stateid>,
+    Operation<LockTArgs>, Operation<CloseArgs, Stateid>, Operation<DelegReturnArgs>,
+    Operation<WantDelegationArgs, OpenDelegation>, Operation<OpenDowngradeArgs, Stateid>,
+    Operation<FreeStateidArgs>, Operation<ReadArgs, ReadResult>, Operation<WriteArgs, WriteResult>>;
+
+/// Every operation that the server implements.
+using Operations = boost::mp11::mp_push_back<
+    StateOperations, Operation<PutRootFhArgs>, Operation<EmptyArgs<Op::kPutPubFh>>,
+    Operation<PutFhArgs>, Operation<GetFhArgs, std::string_view>, Operation<SaveFhArgs>,
+    Operation<RestoreFhArgs>, Operation<LookupArgs>, Operation<LookupPArgs>,
+    Operation<ReadLinkArgs, std::string_view>, Operation<RemoveArgs, ChangeInfo>,
+    Operation<LinkArgs, ChangeInfo>, Operation<RenameArgs, RenameResult>,
+    Operation<CreateArgs, CreateResult>, Operation<ReadDirArgs, ReadDirResult>,
+    Operation<SecInfoArgs, std::vector<AuthFlavor>>,
+    Operation<SecInfoNoNameArgs, std::vector<AuthFlavor>>, Operation<AccessArgs, AccessResult>,
+    Operation<GetAttrArgs, Attributes>, Operation<SetAttrArgs, Bitmap>, Operation<VerifyArgs>,
+    Operation<NVerifyArgs>, Operation<CommitArgs, Verifier>,
+    Operation<TestStateidArgs, std::vector<Status>>, Operation<ReclaimCompleteArgs>,
+    Operation<SequenceArgs, SequenceResult>, Operation<ExchangeIdArgs, ExchangeIdResult>,
+    Operation<CreateSessionArgs, CreateSessionResult>, Operation<DestroySessionArgs>,
+    Operation<DestroyClientidArgs>, Operation<BackchannelCtlArgs>,
+    Operation<BindConnToSessionArgs, BindConnToSessionResult>>;
+
+}  // namespace rangefs::nfs

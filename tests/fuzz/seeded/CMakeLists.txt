@@ -1,0 +1,1 @@
+rangefs_add_test(fuzz rangefs_fuzz_targets)
