@@ -1,2 +1,3 @@
+add_subdirectory(benchmark)
 add_subdirectory(support)
 rangefs_add_test(storage rangefs_memory_disk)

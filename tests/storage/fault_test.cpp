@@ -1,0 +1,210 @@
+#include <gmock/gmock.h>
+
+#include "storage/store_fixture.h"
+
+namespace rangefs {
+namespace {
+
+using testing::HasSubstr;
+
+class FaultTest : public SteppedStoreTest {
+ protected:
+  FaultTest() : file_id_(create_file(*store_, "ledger")) { store_->run_pending_tasks(); }
+
+  /// The log offset of the next frame. Valid until the first checkpoint.
+  uint64_t get_log_end() { return store_->get_statistics().log_used_bytes; }
+
+  /// Appends blocks of `fill` until a write is refused, and returns the reason.
+  StoreError write_until_refused(char fill, const std::function<void()>& run_tasks) {
+    while (true) {
+      const auto written = store_->write_file(file_id_, store_->get_metadata(file_id_)->size,
+                                              std::string(8192, fill));
+      if (!written) return written.error();
+      run_tasks();
+    }
+  }
+
+  FileId file_id_;
+};
+
+TEST_F(FaultTest, AcknowledgesAWriteOnlyAfterTheSync) {
+  bool is_acknowledged = false;
+  store_->call_when_durable(*store_->write_file(file_id_, 0, "record"),
+                            [&] { is_acknowledged = true; });
+  for (const StoreTask task : kStoreTasks) {
+    if (task != StoreTask::kSyncLog) store_->run_task(task);
+  }
+  EXPECT_FALSE(is_acknowledged);
+  EXPECT_TRUE(unwrap(disk_->list_data_files()).empty());
+  store_->run_pending_tasks();
+  EXPECT_TRUE(is_acknowledged);
+}
+
+TEST_F(FaultTest, TheChangeAttributeOfALostWriteIsNotReused) {
+  std::set<uint64_t> changes;
+  for (int crash_count = 0; crash_count < 3; ++crash_count) {
+    ASSERT_TRUE(store_->write_file(file_id_, 0, std::to_string(crash_count)));
+    EXPECT_TRUE(changes.insert(store_->get_metadata(file_id_)->change).second);
+    restart_after_power_loss();
+    EXPECT_EQ(read_all(*store_, file_id_), "");
+  }
+}
+
+TEST_F(FaultTest, AFailedLogWriteOrSyncAcknowledgesNothingEvenIfARetryWouldSucceed) {
+  for (const DiskOperation operation : {DiskOperation::kWriteLog, DiskOperation::kSyncLog}) {
+    failures_.clear();
+    disk_->inject_failure(operation, IoErrorKind::kIo);
+    const LogPosition position = *store_->write_file(file_id_, 0, "record");
+    store_->call_when_durable(position, [] { ADD_FAILURE() << "the write was acknowledged"; });
+    store_->run_pending_tasks();
+    disk_->clear_failures();
+    store_->run_pending_tasks();
+    EXPECT_EQ(failures_.size(), 1);
+    EXPECT_TRUE(store_->get_statistics().has_failed);
+    EXPECT_LT(store_->get_durable_position(), position);
+    EXPECT_GT(store_->put_client_record(1, "client"), store_->get_durable_position());
+    EXPECT_EQ(get_error(store_->write_file(file_id_, 0, "record")), StoreError::kIo);
+    restart_after_power_loss();
+  }
+}
+
+TEST_F(FaultTest, AFailedCheckpointStopsTheStoreAndKeepsTheLog) {
+  for (const DiskOperation operation :
+       {DiskOperation::kWriteData, DiskOperation::kSyncData, DiskOperation::kCommitMetadata}) {
+    failures_.clear();
+    const std::string record = fmt::format("record {}", static_cast<int>(operation));
+    ASSERT_TRUE(store_->write_file(file_id_, 0, record));
+    commit_log();
+    disk_->inject_failure(operation, IoErrorKind::kIo);
+    EXPECT_EQ(get_error_kind(store_->write_checkpoint()), IoErrorKind::kIo);
+    EXPECT_EQ(failures_.size(), 1);
+    restart_after_power_loss();
+    EXPECT_EQ(read_all(*store_, file_id_), record);
+  }
+}
+
+TEST_F(FaultTest, DiscardsATornLastFrame) {
+  ASSERT_TRUE(store_->write_file(file_id_, 0, "acknowledged"));
+  commit_log();
+  const uint64_t frame_offset = get_log_end();
+  ASSERT_TRUE(store_->write_file(file_id_, 0, std::string(20'000, 'x')));
+  store_->run_task(StoreTask::kWriteLog);
+  disk_->corrupt_log(frame_offset + 10'000);
+  restart_after_power_loss();
+  EXPECT_EQ(read_all(*store_, file_id_), "acknowledged");
+}
+
+TEST_F(FaultTest, ReportsDamageToAnyByteOfAFrameThatHasASuccessor) {
+  const uint64_t frame_offset = get_log_end();
+  ASSERT_TRUE(store_->write_file(file_id_, 0, "first"));
+  commit_log();
+  ASSERT_TRUE(store_->write_file(file_id_, 5, "second"));
+  commit_log();
+  store_.reset();
+  // The frame header, the mutation header, the write and most of the metadata row.
+  for (uint64_t offset = frame_offset; offset < frame_offset + 250; ++offset) {
+    SCOPED_TRACE(offset);
+    disk_->corrupt_log(offset);
+    const auto store = LogStore::open(disk_, options_);
+    ASSERT_EQ(get_error_kind(store), IoErrorKind::kCorrupt);
+    EXPECT_THAT(store.error().message, HasSubstr(fmt::format("corrupt at byte {}", frame_offset)));
+    disk_->corrupt_log(offset);
+  }
+  EXPECT_EQ(read_all(*unwrap(LogStore::open(disk_, options_)), file_id_), "firstsecond");
+}
+
+TEST_F(FaultTest, RefusesWritesWhileTheBufferIsFullButAcceptsRecoveryRecords) {
+  ASSERT_EQ(write_until_refused('a', [&] { commit_log(); }), StoreError::kWouldBlock);
+  EXPECT_LT(store_->get_statistics().buffered_bytes, options_.write_buffer_bytes + 16384);
+  bool is_writable = false;
+  store_->call_when_writable([&] { is_writable = true; });
+  const LogPosition position = store_->put_client_record(1, "client");
+  commit_log();
+  store_->run_task(StoreTask::kCallbacks);
+  EXPECT_EQ(store_->get_durable_position(), position);
+  EXPECT_FALSE(is_writable);
+  store_->run_pending_tasks();
+  EXPECT_TRUE(is_writable);
+  EXPECT_TRUE(store_->write_file(file_id_, 0, "record"));
+}
+
+TEST_F(FaultTest, AFullLogIsNotOverwrittenBeforeItsCheckpoint) {
+  uint64_t record_count = 0;
+  while (store_->get_durable_position() == store_->get_last_position()) {
+    store_->put_client_record(++record_count, "client");
+    commit_log();
+  }
+  restart_after_power_loss();
+  EXPECT_EQ(store_->get_recovery_records().clients.size(), record_count - 1);
+}
+
+TEST_F(FaultTest, AFullDiskRefusesWritesAndRecoversAfterADeletion) {
+  disk_->set_capacity(2 << 20);
+  ASSERT_EQ(write_until_refused('a', [&] { store_->run_pending_tasks(); }), StoreError::kNoSpace);
+  EXPECT_EQ(get_error(store_->create_file(kRootFileId, "other", {})), StoreError::kNoSpace);
+  EXPECT_EQ(store_->get_space_usage().available_bytes, 0);
+  const uint64_t size = store_->get_metadata(file_id_)->size;
+  EXPECT_GT(size, 1 << 20);
+  store_->put_client_record(1, "client");
+  store_->run_pending_tasks();
+  restart_after_power_loss();
+  EXPECT_TRUE(read_all(*store_, file_id_) == std::string(size, 'a'));
+  EXPECT_EQ(store_->get_recovery_records().clients.size(), 1);
+
+  ASSERT_TRUE(store_->update_metadata(file_id_, {.size = 0}));
+  store_->run_pending_tasks();
+  EXPECT_TRUE(store_->write_file(file_id_, 0, "record"));
+  EXPECT_TRUE(failures_.empty());
+}
+
+TEST_F(FaultTest, AcknowledgedWritesUseTheReserveIfAnotherProgramFillsTheDisk) {
+  ASSERT_TRUE(store_->write_file(file_id_, 0, "record"));
+  commit_log();
+  disk_->set_capacity(options_.write_buffer_bytes);
+  unwrap(store_->write_checkpoint());
+  EXPECT_EQ(get_error(store_->write_file(file_id_, 0, "refused")), StoreError::kNoSpace);
+  restart_after_power_loss();
+  EXPECT_EQ(read_all(*store_, file_id_), "record");
+}
+
+TEST_F(FaultTest, AcknowledgedWritesStayInTheLogWhileNoSpaceCanBeFreed) {
+  for (const DiskOperation operation :
+       {DiskOperation::kWriteData, DiskOperation::kCommitMetadata}) {
+    const std::string record = fmt::format("record {}", static_cast<int>(operation));
+    ASSERT_TRUE(store_->write_file(file_id_, 0, record));
+    disk_->inject_failure(operation, IoErrorKind::kNoSpace);
+    EXPECT_EQ(get_error_kind(store_->write_checkpoint()), IoErrorKind::kNoSpace);
+    EXPECT_EQ(get_error(store_->write_file(file_id_, 0, "refused")), StoreError::kNoSpace);
+    EXPECT_EQ(read_all(*store_, file_id_), record);
+
+    disk_->clear_failures();
+    unwrap(store_->write_checkpoint());
+    store_->run_pending_tasks();
+    EXPECT_FALSE(store_->get_statistics().is_out_of_space);
+    restart_after_power_loss();
+    EXPECT_EQ(read_all(*store_, file_id_), record);
+  }
+  EXPECT_TRUE(failures_.empty());
+}
+
+TEST_F(FaultTest, AnUncachedReadSucceedsOrFailsAfterOnePrefetch) {
+  ASSERT_TRUE(store_->write_file(file_id_, 0, "record"));
+  store_->run_pending_tasks();
+  std::string output(6, '\0');
+  const auto read_after_prefetch = [&] {
+    disk_->evict_cache();
+    EXPECT_EQ(get_error(store_->read_file(file_id_, 0, output)), StoreError::kWouldBlock);
+    std::optional<StoreError> error = StoreError::kWouldBlock;
+    store_->prefetch_range(file_id_, 0, output.size(),
+                           [&] { error = get_error(store_->read_file(file_id_, 0, output)); });
+    store_->run_pending_tasks();
+    return error;
+  };
+  EXPECT_EQ(read_after_prefetch(), std::nullopt);
+  EXPECT_EQ(output, "record");
+  disk_->inject_failure(DiskOperation::kReadData, IoErrorKind::kIo);
+  EXPECT_EQ(read_after_prefetch(), StoreError::kIo);
+}
+
+}  // namespace
+}  // namespace rangefs

@@ -1,0 +1,208 @@
+#include "storage/random_workload.h"
+
+namespace rangefs {
+namespace {
+
+struct Node {
+  explicit Node(uint64_t seed) : options(make_stepped_options(seed)) {
+    options.role = StoreRole::kStandby;
+    open_store();
+  }
+  void open_store() {
+    store.reset();
+    store = unwrap(LogStore::open(disk, options));
+  }
+
+  std::shared_ptr<MemoryDisk> disk = std::make_shared<MemoryDisk>();
+  StoreOptions options;
+  std::unique_ptr<LogStore> store;
+};
+
+/// Installs a snapshot, calling `between_chunks` before each chunk. Returns the bytes sent.
+uint64_t copy_snapshot(Node& source, Node& target,
+                       const std::function<void()>& between_chunks = {}) {
+  target.store.reset();
+  const auto installer = unwrap(SnapshotInstaller::create(target.disk, target.options));
+  const auto reader = unwrap(source.store->create_snapshot(installer->get_manifest()));
+  for (bool is_complete = false; !is_complete;) {
+    if (between_chunks) between_chunks();
+    const auto chunk = reader->read_chunk();
+    if (get_error_kind(chunk) == IoErrorKind::kWouldBlock) {
+      source.store->run_pending_tasks();
+    } else {
+      is_complete = unwrap(installer->install_chunk(unwrap(chunk)));
+    }
+  }
+  EXPECT_EQ(unwrap(reader->read_chunk()), "");
+  target.disk->crash(1);
+  target.open_store();
+  return reader->get_progress().byte_count;
+}
+
+void catch_up(Node& source, Node& target) {
+  source.store->run_pending_tasks();
+  while (true) {
+    const LogBatch batch = unwrap(source.store->read_batch(target.store->get_last_cursor()));
+    if (batch.bytes.empty()) return;
+    EXPECT_EQ(unwrap(target.store->append_batch(batch.bytes)), batch.last.position);
+    target.store->run_pending_tasks();
+  }
+}
+
+void fill_file(LogStore& store, FileId file_id, uint64_t size, char fill) {
+  const std::string block(32768, fill);
+  for (uint64_t offset = 0; offset < size; offset += block.size()) {
+    store.write_file(file_id, offset, block).value();
+    store.run_pending_tasks();
+  }
+}
+
+class ReplicaTest : public testing::Test {
+ protected:
+  ReplicaTest() {
+    unwrap(primary_.store->promote(1));
+    copy_snapshot(primary_, standby_);
+  }
+
+  Node primary_{1};
+  Node standby_{2};
+};
+
+TEST_F(ReplicaTest, APositionIsDurableOnlyWhenBothSyncedAndReplicated) {
+  LogStore& store = *primary_.store;
+  const LogPosition first_position = store.put_lease_seconds(1);
+  store.run_pending_tasks();
+  EXPECT_EQ(store.get_local_durable_position(), first_position);
+  EXPECT_EQ(store.get_durable_position(), 0);
+
+  const LogPosition second_position = store.put_lease_seconds(2);
+  store.set_replicated_position(second_position);
+  EXPECT_EQ(store.get_durable_position(), first_position);
+  store.run_pending_tasks();
+  EXPECT_EQ(store.get_durable_position(), second_position);
+}
+
+TEST_F(ReplicaTest, AStandbyThatFollowsTheListenerCanTakeOver) {
+  RandomWorkload workload{1};
+  primary_.store->set_batch_listener([&](const LogBatch& batch) {
+    EXPECT_LT(primary_.store->get_local_durable_position(), batch.last.position);
+    EXPECT_EQ(batch.previous, standby_.store->get_last_cursor());
+    while (get_error_kind(standby_.store->append_batch(batch.bytes)) == IoErrorKind::kWouldBlock) {
+      standby_.store->run_pending_tasks();
+    }
+  });
+  for (int count = 0; count < 3000; ++count) {
+    workload.mutate(*primary_.store);
+    workload.run_random_tasks(*primary_.store);
+    workload.run_random_tasks(*standby_.store);
+  }
+  primary_.store->run_pending_tasks();
+  EXPECT_EQ(get_error(standby_.store->create_file(kRootFileId, "new", {})), StoreError::kIo);
+  EXPECT_EQ(get_error_kind(standby_.store->promote(1)), IoErrorKind::kInvalid);
+  unwrap(standby_.store->promote(5));
+  standby_.store->run_pending_tasks();
+  standby_.open_store();
+  EXPECT_EQ(get_epoch(standby_.store->get_last_position()), 5);
+  EXPECT_EQ(standby_.store->get_store_id(), primary_.store->get_store_id());
+  EXPECT_EQ(describe_store(*standby_.store), describe_store(*primary_.store));
+}
+
+TEST_F(ReplicaTest, RejectsDamagedRepeatedAndSkippedBatches) {
+  std::vector<std::string> batches;
+  primary_.store->set_batch_listener(
+      [&](const LogBatch& batch) { batches.emplace_back(batch.bytes); });
+  for (const char* name : {"first", "second"}) {
+    create_file(*primary_.store, name);
+    primary_.store->run_pending_tasks();
+  }
+  std::string damaged_batch = batches[0];
+  damaged_batch.back() ^= 1;
+  EXPECT_EQ(get_error_kind(standby_.store->append_batch(damaged_batch)), IoErrorKind::kNotInLog);
+  EXPECT_EQ(get_error_kind(standby_.store->append_batch(batches[1])), IoErrorKind::kNotInLog);
+  unwrap(standby_.store->append_batch(batches[0] + batches[1]));
+  EXPECT_EQ(get_error_kind(standby_.store->append_batch(batches[1])), IoErrorKind::kNotInLog);
+  EXPECT_EQ(describe_store(*standby_.store), describe_store(*primary_.store));
+}
+
+TEST_F(ReplicaTest, CatchesUpFromTheLogUntilItIsOverwritten) {
+  const FileId file_id = create_file(*primary_.store, "ledger");
+  fill_file(*primary_.store, file_id, 640 << 10, 'a');
+  ASSERT_GT(primary_.store->get_statistics().checkpoint_count, 0);
+  catch_up(primary_, standby_);
+  EXPECT_EQ(describe_store(*standby_.store), describe_store(*primary_.store));
+  fill_file(*primary_.store, file_id, 1 << 20, 'b');
+  EXPECT_EQ(get_error_kind(primary_.store->read_batch(standby_.store->get_last_cursor())),
+            IoErrorKind::kNotInLog);
+}
+
+TEST_F(ReplicaTest, ADivergedNodeReceivesOnlyTheFilesThatDiffer) {
+  const FileId ledger_id = create_file(*primary_.store, "ledger");
+  fill_file(*primary_.store, create_file(*primary_.store, "archive"), 512 << 10, 'a');
+  catch_up(primary_, standby_);
+  // The old primary's last mutations reach only its own disk.
+  primary_.store->write_file(ledger_id, 100, "unacknowledged").value();
+  const FileId lost_id = create_file(*primary_.store, "lost");
+  primary_.store->write_file(lost_id, 0, "unacknowledged").value();
+  unwrap(primary_.store->write_checkpoint());
+
+  Node& successor = standby_;
+  unwrap(successor.store->promote(2));
+  ASSERT_EQ(create_file(*successor.store, "new"), lost_id);
+  successor.store->write_file(lost_id, 50, "record").value();
+  successor.store->write_file(ledger_id, 200, "record").value();
+  successor.store->run_pending_tasks();
+  EXPECT_EQ(get_error_kind(successor.store->read_batch(primary_.store->get_last_cursor())),
+            IoErrorKind::kNotInLog);
+  EXPECT_LT(copy_snapshot(successor, primary_), 8192);
+  EXPECT_EQ(primary_.store->get_last_cursor(), successor.store->get_last_cursor());
+  EXPECT_EQ(describe_store(*primary_.store), describe_store(*successor.store));
+}
+
+TEST_F(ReplicaTest, ASnapshotUnderLoadEqualsTheSourceAtItsCursor) {
+  RandomWorkload workload{7};
+  LogStore& source = *primary_.store;
+  FileId padding_id = 0;
+  for (int round = 0; round < 12; ++round) {
+    SCOPED_TRACE(round);
+    // A new large file splits the snapshot, so that mutations fall between its chunks.
+    std::ignore = source.remove_entry(kRootFileId, "padding");
+    source.delete_orphan(padding_id);
+    padding_id = create_file(source, "padding");
+    fill_file(source, padding_id, 1200 << 10, 'p');
+    source.update_metadata(padding_id, {.mode = 0600}).value();
+    const auto mutate_source = [&] {
+      for (int count = 0; count < 60; ++count) {
+        workload.mutate(source);
+        workload.run_random_tasks(source);
+      }
+    };
+    mutate_source();
+    copy_snapshot(primary_, standby_, mutate_source);
+    // A standby that was inexact at its cursor would stay so in the files that the log skips.
+    catch_up(primary_, standby_);
+    ASSERT_EQ(describe_store(*standby_.store), describe_store(source));
+  }
+}
+
+TEST_F(ReplicaTest, AnInterruptedInstallationCannotBeOpenedAndCanBeRepeated) {
+  fill_file(*primary_.store, create_file(*primary_.store, "ledger"), 3 << 20, 'a');
+  standby_.store.reset();
+  {
+    const auto installer = unwrap(SnapshotInstaller::create(standby_.disk, standby_.options));
+    const auto reader = unwrap(primary_.store->create_snapshot(installer->get_manifest()));
+    ASSERT_FALSE(unwrap(installer->install_chunk(unwrap(reader->read_chunk()))));
+    std::string chunk = unwrap(reader->read_chunk());
+    chunk[chunk.size() / 2] ^= 1;
+    EXPECT_EQ(get_error_kind(installer->install_chunk(chunk)), IoErrorKind::kCorrupt);
+    EXPECT_EQ(get_error_kind(installer->install_chunk(unwrap(reader->read_chunk()))),
+              IoErrorKind::kCorrupt);
+  }
+  standby_.disk->crash(1);
+  EXPECT_EQ(get_error_kind(LogStore::open(standby_.disk, standby_.options)),
+            IoErrorKind::kIncompleteSnapshot);
+  copy_snapshot(primary_, standby_);
+  EXPECT_EQ(describe_store(*standby_.store), describe_store(*primary_.store));
+}
+
+}  // namespace
+}  // namespace rangefs
