@@ -45,6 +45,16 @@ NfsResult<Timestamp> decode_time(Store& store, const nfs::SetTime& time,
   return Timestamp{time->seconds, time->nanoseconds};
 }
 
+Status get_locations(ServerState& server, const FileMetadata& referral,
+                     nfs::FsLocations& locations) {
+  const std::shared_lock lock{server.volume_mutex};
+  const auto iterator = server.remote_volumes.find(referral.volume_id);
+  if (iterator == server.remote_volumes.end()) return Status::kDelay;
+  const RemoteVolume& volume = iterator->second;
+  locations = {volume.path, {{volume.servers, volume.remote_path}}};
+  return Status::kOk;
+}
+
 /// The current file as other clients see it, which may need a query of its delegation holder.
 NfsResult<nfs::Attributes> query_current_attributes(Compound& compound, const Bitmap& mask) {
   RANGEFS_RETURN_IF_ERROR(check_readable(mask));
@@ -98,10 +108,11 @@ nfs::Attributes get_attributes(ServerState& server, const FileMetadata& file, co
     attributes.space_avail = attributes.space_free = usage.available_bytes;
     attributes.space_total = usage.total_bytes;
   }
-  if (const auto volume = find_remote_volume(server, file)) {
+  if (is_referral(file)) {
     attributes.mask = attributes.mask & kOfReferral;
-    attributes.fs_locations = {volume->path, {{volume->servers, volume->remote_path}}};
-    if (!is_referral_request(mask)) attributes.rdattr_error = Status::kMoved;
+    attributes.rdattr_error = is_referral_request(mask)
+                                  ? get_locations(server, file, attributes.fs_locations)
+                                  : Status::kMoved;
   }
   return attributes;
 }
@@ -143,6 +154,7 @@ Status execute_operation(Compound& compound, const nfs::GetAttrArgs& args) {
   if (compound.current.file_id == 0) return Status::kNoFileHandle;
   if (compound.current.is_referral && !is_referral_request(args.mask)) return Status::kMoved;
   RANGEFS_ASSIGN_OR_RETURN(attributes, query_current_attributes(compound, args.mask));
+  RANGEFS_RETURN_IF_ERROR(attributes.rdattr_error);
   compound.reply(attributes);
   return Status::kOk;
 }

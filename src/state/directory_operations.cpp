@@ -35,6 +35,11 @@ NfsResult<LockedFile> lock_for_unlink(Compound& compound, const FileMetadata& di
   RANGEFS_RETURN_IF_ERROR(check_unlink_permissions(compound.caller, directory, metadata));
   // Only the administrator changes the volume map.
   if (metadata.volume_id != directory.volume_id) return Failure{Status::kXDev};
+  if (metadata.type == FileType::kDirectory) {
+    ServerState& server = compound.get_server();
+    const std::shared_lock lock{server.volume_mutex};
+    if (server.referral_ancestor_ids.contains(metadata.file_id)) return Failure{Status::kPerm};
+  }
   return lock_for_name_change(compound, metadata);
 }
 

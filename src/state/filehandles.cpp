@@ -59,18 +59,11 @@ std::string encode_filehandle(const ServerState& server, FileId file_id, uint64_
       Filehandle{.store_tag = get_store_tag(server), .file_id = file_id, .generation = generation});
 }
 
-std::optional<RemoteVolume> find_remote_volume(ServerState& server, const FileMetadata& file) {
-  if (file.type != FileType::kDirectory || file.volume_id == 0) return std::nullopt;
-  const std::shared_lock lock{server.volume_mutex};
-  const auto iterator = server.remote_volumes.find(file.volume_id);
-  return iterator == server.remote_volumes.end() ? std::nullopt : std::optional{iterator->second};
-}
-
 void set_current_file(Compound& compound, const FileMetadata& file) {
   compound.current = {.file_id = file.file_id,
                       .generation = file.generation,
                       .type = file.type,
-                      .is_referral = find_remote_volume(compound.get_server(), file).has_value()};
+                      .is_referral = is_referral(file)};
 }
 
 bool is_valid_utf8(std::string_view text) {

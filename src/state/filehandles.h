@@ -11,8 +11,9 @@ inline constexpr size_t kMaxNameSize = 255;
 /// The same on every replica and after every restart.
 std::string encode_filehandle(const ServerState& server, FileId file_id, uint64_t generation);
 
-/// The volume's location if `file` is a directory that another server holds.
-std::optional<RemoteVolume> find_remote_volume(ServerState& server, const FileMetadata& file);
+inline bool is_referral(const FileMetadata& file) {
+  return (file.volume_id & kReferralVolumeFlag) != 0;
+}
 
 /// Sets the current filehandle and clears the current stateid.
 void set_current_file(Compound& compound, const FileMetadata& file);

@@ -59,7 +59,15 @@ void NfsServer::advance_time(TimePoint now) {
 void NfsServer::set_remote_volumes(std::vector<RemoteVolume> volumes) {
   const std::unique_lock lock{state_->volume_mutex};
   state_->remote_volumes.clear();
-  for (RemoteVolume& volume : volumes) state_->remote_volumes[volume.volume_id] = std::move(volume);
+  state_->referral_ancestor_ids.clear();
+  for (RemoteVolume& volume : volumes) {
+    FileId directory_id = kRootFileId;
+    for (const std::string& name : volume.path) {
+      state_->referral_ancestor_ids.insert(directory_id);
+      directory_id = state_->store.lookup_name(directory_id, name).value_or(0);
+    }
+    state_->remote_volumes[volume.volume_id] = std::move(volume);
+  }
 }
 
 bool NfsServer::recall_file(FileId file_id, Duration holdoff, TimePoint now) {

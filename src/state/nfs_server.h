@@ -42,7 +42,7 @@ class NfsServer {
   /// Advances lease time and runs the timers. Calls must not overlap.
   void advance_time(TimePoint now);
 
-  /// Replaces the set of volumes that are answered with referrals.
+  /// Replaces the locations of the referrals. The directories on their paths cannot be renamed.
   void set_remote_volumes(std::vector<RemoteVolume> volumes);
 
   /// Starts a recall if the file is delegated, and delegates it to nobody for `holdoff`.

@@ -45,9 +45,13 @@ struct NfsServerOptions {
   std::function<TimePoint()> read_clock = BootClock::now;
 };
 
-/// A volume that another server holds. Its directories here are referrals (RFC 8881 section 11.5).
+/// A directory whose volume ID has this bit is a referral (RFC 8881 section 11.5). The bit is
+/// stored, so a server that does not yet know the volume's location never serves it as empty.
+inline constexpr uint32_t kReferralVolumeFlag = 0x80000000;
+
+/// Where a referral leads.
 struct RemoteVolume {
-  uint32_t volume_id = 0;
+  uint32_t volume_id = 0;                ///< Includes kReferralVolumeFlag.
   std::vector<std::string> path;         ///< Of the volume's root on this server.
   std::vector<std::string> remote_path;  ///< Of the volume's root on `servers`.
   std::vector<std::string> servers;      ///< fs_location4 server strings of one replica group.

@@ -64,6 +64,7 @@ struct ServerState {
 
   std::shared_mutex volume_mutex;
   std::map<uint32_t, RemoteVolume> remote_volumes;
+  absl::btree_set<FileId> referral_ancestor_ids;
 
   std::mutex registry_mutex;
   // Guarded by `registry_mutex`.

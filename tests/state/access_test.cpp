@@ -93,17 +93,22 @@ TEST_F(AccessTest, EnforcesShareReservations) {
 }
 
 TEST_F(AccessTest, RefersToTheServerOfARemoteVolume) {
-  ASSERT_TRUE(
-      store->create_file(kRootFileId, "east", {.type = FileType::kDirectory, .volume_id = 7}));
-  server->set_remote_volumes({{7, {"east"}, {"east"}, {"192.0.2.1"}}});
+  constexpr uint32_t kVolumeId = 7 | kReferralVolumeFlag;
+  ASSERT_TRUE(store->create_file(kRootFileId, "east",
+                                 {.type = FileType::kDirectory, .volume_id = kVolumeId}));
   TestClient& client = add_client("client");
+  EXPECT_EQ(
+      client.call_server(PutRootFhArgs{}, LookupArgs{"east"}, GetAttrArgs{{Attr::kFsLocations}})
+          .status,
+      Status::kDelay);
+  server->set_remote_volumes({{kVolumeId, {"east"}, {"east"}, {"192.0.2.1"}}});
   EXPECT_EQ(client.call_server(PutRootFhArgs{}, LookupArgs{"east"}, GetFhArgs{}).status,
             Status::kMoved);
   const auto attributes = client
                               .call_server(PutRootFhArgs{}, LookupArgs{"east"},
                                            GetAttrArgs{{Attr::kFsid, Attr::kFsLocations}})
                               .get_result<Attributes>(Op::kGetAttr);
-  EXPECT_EQ(attributes.fsid.minor_id, 7);
+  EXPECT_EQ(attributes.fsid.minor_id, kVolumeId);
   EXPECT_EQ(attributes.fs_locations.locations.at(0).servers.at(0), "192.0.2.1");
 }
 
