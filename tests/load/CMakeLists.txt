@@ -1,0 +1,6 @@
+if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/client/CMakeLists.txt)
+  return()
+endif()
+rangefs_add_test(load rangefs_load rangefs_test_support)
+target_compile_definitions(load_test PRIVATE WORKLOAD_DIRECTORY="${PROJECT_SOURCE_DIR}/workloads")
+add_dependencies(load_test rangefs rangefs-load rangefs-history)

@@ -1,0 +1,147 @@
+// Small runs of rangefs-load with real processes. No test asserts a latency.
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "support/child_process.h"
+#include "support/server_process.h"
+
+namespace rangefs::load {
+namespace {
+
+using nlohmann::json;
+using ::testing::HasSubstr;
+using Arguments = std::vector<std::string>;
+
+Arguments operator+(Arguments left, const Arguments& right) {
+  left.insert(left.end(), right.begin(), right.end());
+  return left;
+}
+
+/// 9 desktops, 120 files, 60 of them contended, and 450 held locks.
+Arguments make_close_arguments() {
+  return {"--scale=0.003",
+          "--set=duration_seconds=2.5",
+          "--set=close.clerks=2",
+          "--set=close.batch_interface=library",
+          "--set=close.start_seconds=0.5",
+          "--set=close.arrival_seconds=0.5",
+          "--set=close.duration_seconds=1.5",
+          "--set=desktops.pause_seconds=0.7"};
+}
+
+class RunTest : public ::testing::Test {
+ protected:
+  [[nodiscard]] Arguments make_command(const std::string& workload,
+                                       const std::string& output = "output") const {
+    return {get_program_path("rangefs-load"), "run",
+            fmt::format("{}/{}.toml", WORKLOAD_DIRECTORY, workload),
+            "--output=" + directory_.get_path(output), "--quiet"};
+  }
+
+  json run_workload(const std::string& workload, const Arguments& arguments,
+                    int expected_exit_code = 0) {
+    const CommandResult result =
+        run_command(make_command(workload) + arguments + Arguments{"--server-argument=--threads=2"},
+                    std::chrono::minutes{5});
+    EXPECT_EQ(result.exit_code, expected_exit_code) << result.output;
+    return read_summary();
+  }
+
+  [[nodiscard]] json read_summary() const {
+    return json::parse(read_text_file(directory_.get_path("output/summary.json")));
+  }
+
+  TemporaryDirectory directory_;
+};
+
+TEST_F(RunTest, NormalDaySendsNoLockMessage) {
+  json summary = run_workload("normal-day", {"--scale=0.003", "--set=duration_seconds=1"});
+  EXPECT_EQ(summary["counters"]["lock_messages"], 0);
+  EXPECT_EQ(summary["counters"]["delegated_at_end"], 120);
+  EXPECT_GT(summary["history"]["client_granted_holds"], 450);
+  EXPECT_EQ(summary["counters"]["denied_probes"], 450);
+}
+
+TEST_F(RunTest, CloseHandsOverEveryContendedFile) {
+  Arguments arguments = make_close_arguments();
+  const bool has_fuse = access("/dev/fuse", W_OK) == 0;
+  if (has_fuse) arguments.emplace_back("--set=close.batch_interface=mount");
+  json summary = run_workload("close", arguments);
+  int handoff_count = 0;
+  for (const char* holder : {"responsive", "slow", "paused", "non_reading"}) {
+    handoff_count += summary["handoff"]["waits"][holder]["count"].get<int>();
+  }
+  EXPECT_EQ(handoff_count, 60);
+  EXPECT_GE(summary["counters"]["recalls"], 1);
+  EXPECT_EQ(summary["history"]["server_local_holds"] > 0, has_fuse);
+  EXPECT_GE(summary["history"]["updates"], 60);
+}
+
+TEST_F(RunTest, RestartLosesNoLock) {
+  json summary =
+      run_workload("close", make_close_arguments() + Arguments{"--set=server.kill_at_seconds=[1]"});
+  EXPECT_EQ(summary["restarts"].size(), 1);
+  EXPECT_GE(summary["counters"]["denied_probes"], 450);
+}
+
+TEST_F(RunTest, InterfacesShareOneArbiter) {
+  json summary = run_workload("durable-updates",
+                              {"--set=duration_seconds=1.5", "--set=throughput.library_processes=2",
+                               "--set=throughput.wire_processes=2", "--set=throughput.file_count=1",
+                               "--set=files.size_mib=1"});
+  EXPECT_GT(summary["history"]["updates"], 0);
+  EXPECT_GT(summary["counters"]["audited_records"], 0);
+}
+
+// A misconfigured deployment: the "mount" is a plain directory, so its users and the server's
+// clients have different arbiters and different data.
+TEST_F(RunTest, CheckerRejectsRunWithTwoArbiters) {
+  const TemporaryDirectory plain_directory;
+  json summary = run_workload(
+      "durable-updates",
+      {"--mount", plain_directory.get_path(), "--set=duration_seconds=4", "--set=files.size_mib=1",
+       "--set=files.record_skew=0.99", "--set=throughput.library_processes=4",
+       "--set=throughput.mount_processes=4", "--set=throughput.file_count=1"},
+      1);
+  EXPECT_GT(summary["history"]["overlaps"], 0);
+  EXPECT_GT(summary["history"]["lost_updates"], 0);
+  EXPECT_FALSE(summary.contains("phases"));
+
+  const CommandResult check =
+      run_command({get_program_path("rangefs-history"), directory_.get_path("output")});
+  EXPECT_EQ(check.exit_code, 1);
+  EXPECT_THAT(check.output, HasSubstr("FAIL"));
+}
+
+TEST_F(RunTest, MergesPartsOfOneRun) {
+  const ServerProcess server;
+  const Arguments arguments =
+      make_close_arguments() + Arguments{"--parts=2", "--server=" + server.get_address(),
+                                         fmt::format("--start-at={}", std::time(nullptr) + 15)};
+  ChildProcess first(make_command("close") + arguments);
+  ChildProcess second(make_command("close", "second") + arguments + Arguments{"--part=1"});
+  ASSERT_EQ(first.wait_for_exit(std::chrono::minutes{5}), 0) << first.get_output();
+  ASSERT_EQ(second.wait_for_exit(std::chrono::minutes{5}), 0) << second.get_output();
+
+  const Arguments report = {get_program_path("rangefs-load"), "report",
+                            directory_.get_path("output")};
+  EXPECT_THAT(run_command(report).output, HasSubstr("the run has 2 parts"));
+  const CommandResult result = run_command(report + Arguments{directory_.get_path("second")});
+  EXPECT_EQ(result.exit_code, 0) << result.output;
+  EXPECT_THAT(result.output, HasSubstr("2 clocks"));
+  EXPECT_EQ(read_summary()["counters"]["held_locks"], 450);
+}
+
+TEST_F(RunTest, KeepsExistingOutputDirectory) {
+  std::filesystem::create_directories(directory_.get_path("output/data"));
+  const CommandResult result = run_command(make_command("normal-day"));
+  EXPECT_EQ(result.exit_code, 2);
+  EXPECT_THAT(result.output, HasSubstr("is not empty"));
+  EXPECT_TRUE(std::filesystem::exists(directory_.get_path("output/data")));
+}
+
+}  // namespace
+}  // namespace rangefs::load

@@ -1,0 +1,288 @@
+#include "load/controller.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+#include <deque>
+#include <fstream>
+#include <thread>
+
+#include "load/deployment.h"
+#include "load/usage.h"
+#include "load/worker.h"
+
+namespace rangefs::load {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+/// A slow desktop runs for this long between two stops.
+constexpr milliseconds kSlowRunTime{20};
+
+Duration get_unix_offset() {
+  return std::chrono::system_clock::now().time_since_epoch() - BootClock::now().time_since_epoch();
+}
+
+/// Machines restored from one snapshot have the same boot ID, so the part is included.
+uint64_t get_clock_id(uint32_t part) {
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  return std::hash<std::string>{}(boot_id) + part;
+}
+
+std::string make_directory_name(const RunOptions& options) {
+  if (options.part_count > 1) return fmt::format("load-{:.0f}", options.start_at_unix_seconds);
+  return fmt::format("load-{}-{}", std::time(nullptr), getpid());
+}
+
+class Controller {
+ public:
+  Controller(const Workload& workload, const RunOptions& options)
+      : workload_(workload),
+        options_(options),
+        plan_(workload, make_directory_name(options)),
+        processes_(plan_.get_processes(options.part, options.part_count)),
+        shared_(workload.duration, plan_.get_arrivals().size()),
+        deployment_(options, workload) {}
+
+  ~Controller() {
+    for (const Child& worker : workers_) worker.send_signal(SIGKILL);
+    // A worker that is blocked in the mount exits only after the mount process does.
+    deployment_.stop_mount();
+  }
+
+  Measurement run() {
+    set_up();
+    run_schedule();
+    wait_for_workers("finishing", shared_.get_totals().finished_count);
+    run_audit();
+    context_->exit_gate.open();
+    wait_for_exits("writing histories", workers_);
+    Measurement measurement = collect_measurement(plan_, shared_, options_.part_count);
+    measurement.restarts = restarts_;
+    measurement.usage = usage_;
+    return measurement;
+  }
+
+ private:
+  [[nodiscard]] bool uses_interface(Interface interface) const {
+    return std::any_of(processes_.begin(), processes_.end(),
+                       [&](const Process& process) { return process.interface == interface; });
+  }
+
+  [[nodiscard]] Interface get_audit_interface() const {
+    if (uses_interface(Interface::kLibrary)) return Interface::kLibrary;
+    return uses_interface(Interface::kWire) ? Interface::kWire : Interface::kMount;
+  }
+
+  void set_up() {
+    deployment_.start(uses_interface(Interface::kLibrary) || uses_interface(Interface::kWire),
+                      uses_interface(Interface::kMount));
+    context_.emplace(
+        RunContext{.plan = plan_,
+                   .shared = shared_,
+                   .client_options = {.addresses = deployment_.get_addresses(),
+                                      .use_delegations = workload_.use_delegations,
+                                      .connect_timeout = seconds{30}},
+                   .mount_directory = deployment_.get_mount_directory(),
+                   .history_directory = options_.output_directory / "history",
+                   .history_header = {.clock_id = get_clock_id(options_.part),
+                                      .unix_offset = get_unix_offset().count(),
+                                      .may_lose_locks = options_.allows_lock_loss},
+                   .part = options_.part,
+                   .part_count = options_.part_count,
+                   .auditor_count = std::clamp<uint32_t>(processes_.size() / 8, 1, 64)});
+    if (!options_.tls.ca_file.empty()) context_->client_options.tls = options_.tls;
+    std::filesystem::create_directory(context_->history_directory);
+
+    std::deque<Child> creators;
+    creators.emplace_back(options_.client_cpus, [this] {
+      create_directories(get_audit_interface());
+      if (uses_interface(Interface::kMount)) create_directories(Interface::kMount);
+    });
+    wait_for_exits("creating directories", creators);
+    for (const Process& process : processes_) start_process(process, workers_);
+    wait_for_workers("setting up", shared_.get_totals().ready_count);
+  }
+
+  void create_directories(Interface interface) const {
+    const auto ledger = connect_ledger(*context_, interface);
+    for (const std::string& path : plan_.get_directories()) {
+      if (const auto result = ledger->create_directory(path); !result) {
+        throw std::runtime_error(fmt::format("cannot create {}: {}", path, result.error().message));
+      }
+    }
+  }
+
+  void start_process(const Process& process, std::deque<Child>& children) {
+    children.emplace_back(options_.client_cpus, [&] { run_process(*context_, process); });
+  }
+
+  [[nodiscard]] TimePoint choose_start_time() const {
+    const TimePoint now = BootClock::now();
+    if (options_.start_at_unix_seconds == 0) {
+      return now + milliseconds{100} + std::chrono::microseconds{200} * workers_.size();
+    }
+    const TimePoint start_time{convert_from_seconds(options_.start_at_unix_seconds) -
+                               get_unix_offset()};
+    if (start_time < now) {
+      throw std::runtime_error(fmt::format("set-up ended {:.1f} s after --start-at",
+                                           convert_to_seconds(now - start_time)));
+    }
+    return start_time;
+  }
+
+  void run_schedule() {
+    start_time_ = choose_start_time();
+    shared_.get_totals().start_time = start_time_;
+    context_->start_gate.open();
+
+    std::multimap<Duration, std::function<void()>> events;
+    events.emplace(Duration{}, [this] {
+      measure_usage();
+      print_progress("started");
+    });
+    for (Duration time = seconds{1}; time <= workload_.duration; time += seconds{1}) {
+      events.emplace(time, [this, time] { report_second(time); });
+    }
+    for (const Duration time : workload_.server.kill_times) {
+      events.emplace(time, [this] {
+        restarts_.push_back({.killed_at = get_seconds()});
+        deployment_.kill_server();
+      });
+      events.emplace(time + workload_.server.downtime, [this] {
+        restarts_.back().started_at = get_seconds();
+        deployment_.start_server();
+      });
+    }
+    schedule_stops(events);
+    for (const auto& [time, handle_event] : events) {
+      wait_until([] { return false; }, start_time_ + time - BootClock::now(), milliseconds{100});
+      handle_event();
+    }
+  }
+
+  void schedule_stops(std::multimap<Duration, std::function<void()>>& events) {
+    const auto add_stop = [&](const Child& worker, Duration time, Duration length) {
+      events.emplace(time, [&worker] { worker.send_signal(SIGSTOP); });
+      events.emplace(time + length, [&worker] { worker.send_signal(SIGCONT); });
+    };
+    const Duration slow_period = workload_.desktops.slow_stop + kSlowRunTime;
+    const Duration close_end = workload_.close.start + workload_.close.duration;
+    Random random(workload_.seed, 0);
+    for (size_t index = 0; index < processes_.size(); ++index) {
+      if (processes_[index].role != Role::kDesktop) continue;
+      const Holder holder = plan_.get_holder(processes_[index].index);
+      if (holder == Holder::kPaused) {
+        add_stop(workers_[index], plan_.get_fault_start(), workload_.desktops.pause);
+      } else if (holder == Holder::kSlow) {
+        for (Duration time = plan_.get_fault_start() + slow_period * random.draw_index(100) / 100;
+             time < close_end; time += slow_period) {
+          add_stop(workers_[index], time, workload_.desktops.slow_stop);
+        }
+      }
+    }
+  }
+
+  void run_audit() {
+    std::deque<Child> auditors;
+    for (uint32_t index = 0; index < context_->auditor_count; ++index) {
+      start_process(
+          {Role::kAuditor, options_.part * context_->auditor_count + index, get_audit_interface()},
+          auditors);
+    }
+    wait_for_exits("auditing", auditors);
+  }
+
+  [[nodiscard]] double get_seconds() const {
+    return convert_to_seconds(BootClock::now() - start_time_);
+  }
+
+  Usage measure_usage() {
+    return usage_monitor_.measure_usage(get_seconds(), deployment_.get_server_pid(),
+                                        deployment_.get_mount_pid());
+  }
+
+  void report_second(Duration time) {
+    count_running(workers_);
+    const Usage& usage = usage_.emplace_back(measure_usage());
+    std::string text = fmt::format("{:3} s", time / seconds{1});
+    for (const auto& [metric, label] : {std::pair{Metric::kLocalLock, "local locks"},
+                                        {Metric::kServerLock, "server locks"},
+                                        {Metric::kHandoff, "handoffs"},
+                                        {Metric::kWrite, "updates"},
+                                        {Metric::kOperation, "operations"}}) {
+      uint64_t total = 0;
+      for (const IntervalSamples& samples : shared_.get_samples(metric)) {
+        total += samples.completed_count;
+      }
+      const uint64_t count = total - std::exchange(reported_counts_[metric], total);
+      if (total > 0) text += fmt::format("  {:>7} {}", count, label);
+    }
+    print_progress(fmt::format("{}  cores: server {:.1f}, mount {:.1f}, machine {:.1f}", text,
+                               usage.server_cores, usage.mount_cores, usage.machine_cores));
+  }
+
+  void print_progress(const std::string& text) const {
+    if (!options_.is_quiet) fmt::print(stderr, "{}\n", text);
+  }
+
+  /// Throws if any process has failed.
+  size_t count_running(std::deque<Child>& children) {
+    deployment_.check_processes();
+    size_t running_count = 0;
+    for (Child& child : children) {
+      const std::optional<int> exit_code = child.poll_exit();
+      if (exit_code.value_or(0) != 0) {
+        throw std::runtime_error(
+            fmt::format("client process {} exited with status {}", child.get_pid(), *exit_code));
+      }
+      running_count += exit_code ? 0 : 1;
+    }
+    return running_count;
+  }
+
+  void wait_for_stage(std::string_view stage, size_t process_count,
+                      const std::function<size_t()>& count_remaining) {
+    const TimePoint deadline = BootClock::now() + options_.timeout;
+    while (!wait_until([&] { return count_remaining() == 0; }, seconds{1}, milliseconds{25})) {
+      const std::string text =
+          fmt::format("{}: {} of {} processes remain", stage, count_remaining(), process_count);
+      if (BootClock::now() > deadline) throw std::runtime_error("timed out " + text);
+      print_progress(text);
+    }
+  }
+
+  void wait_for_workers(std::string_view stage, const std::atomic<uint32_t>& done_count) {
+    wait_for_stage(stage, workers_.size(), [&] { return count_running(workers_) - done_count; });
+  }
+
+  void wait_for_exits(std::string_view stage, std::deque<Child>& children) {
+    wait_for_stage(stage, children.size(), [&] { return count_running(children); });
+  }
+
+  const Workload& workload_;
+  const RunOptions& options_;
+  Plan plan_;
+  std::vector<Process> processes_;
+  SharedState shared_;
+  Deployment deployment_;
+  std::optional<RunContext> context_;
+  /// Indexed like `processes_`.
+  std::deque<Child> workers_;
+  TimePoint start_time_;
+  UsageMonitor usage_monitor_;
+  std::vector<Usage> usage_;
+  std::vector<Restart> restarts_;
+  std::map<Metric, uint64_t> reported_counts_;
+};
+
+}  // namespace
+
+Measurement run_workload(const Workload& workload, const RunOptions& options) {
+  return Controller(workload, options).run();
+}
+
+}  // namespace rangefs::load

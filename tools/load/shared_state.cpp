@@ -1,0 +1,90 @@
+#include "load/shared_state.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <bit>
+#include <system_error>
+
+namespace rangefs::load {
+namespace {
+
+constexpr int kSubBucketBits = 4;
+constexpr std::chrono::milliseconds kMinInterval{100};
+constexpr int kMaxIntervalCount = 400;
+
+}  // namespace
+
+size_t get_bucket(Duration latency) {
+  const uint64_t value = std::max<int64_t>(latency.count(), 0);
+  const size_t shift = std::bit_width(value >> (kSubBucketBits + 1));
+  return std::min((shift << kSubBucketBits) + (value >> shift), kBucketCount - 1);
+}
+
+Duration get_bucket_limit(size_t bucket) {
+  const size_t shift = std::max<size_t>(bucket >> kSubBucketBits, 1) - 1;
+  return Duration{((bucket - (shift << kSubBucketBits) + 1) << shift) - 1};
+}
+
+void store_maximum(std::atomic<Duration>& target, Duration value) {
+  for (Duration old = target; old < value && !target.compare_exchange_weak(old, value);) {
+  }
+}
+
+template <typename T>
+std::span<T> SharedState::map_array(size_t count) {
+  const size_t size = std::max<size_t>(count * sizeof(T), 1);
+  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE,
+                      MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (memory == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "mmap");
+  mappings_.emplace_back(memory, [size](void* address) { munmap(address, size); });
+  return {static_cast<T*>(memory), count};
+}
+
+SharedState::SharedState(Duration duration, size_t arrival_count)
+    : interval_(kMinInterval * (duration / kMinInterval / kMaxIntervalCount + 1)),
+      // The last interval takes everything after the end of the run.
+      interval_count_((duration - Duration{1}) / interval_ + 2),
+      totals_(map_array<Totals>(1)),
+      samples_(map_array<IntervalSamples>(kMetricNames.size() * interval_count_)),
+      handoffs_(map_array<HandoffTimes>(arrival_count)),
+      activity_(map_array<std::atomic<uint8_t>>(duration / std::chrono::milliseconds{1})),
+      updated_records_(map_array<UpdatedRecord>(1 << 26)) {}
+
+void SharedState::prefault_samples() const {
+  madvise(samples_.data(), samples_.size_bytes(), MADV_POPULATE_READ);
+}
+
+void SharedState::add_samples(Metric metric, Duration scheduled_at, Duration completed_at,
+                              Duration latency, uint32_t count) const {
+  const auto get_samples_at = [&](Duration time) -> IntervalSamples& {
+    return get_samples(metric)[std::min<size_t>(time / interval_, interval_count_ - 1)];
+  };
+  get_samples_at(scheduled_at).buckets[get_bucket(latency)].fetch_add(count);
+  get_samples_at(completed_at).completed_count.fetch_add(count);
+}
+
+uint64_t SharedState::add_count(Counter counter, uint64_t count) const {
+  return get_totals().counters[static_cast<size_t>(counter)].fetch_add(count);
+}
+
+void SharedState::mark_activity(uint8_t kind, Duration time) const {
+  const size_t index = time / std::chrono::milliseconds{1};
+  if (index < activity_.size() && (activity_[index] & kind) == 0) activity_[index] |= kind;
+}
+
+void SharedState::add_updated_record(UpdatedRecord record) const {
+  const uint64_t index = get_totals().updated_record_count++;
+  if (index < updated_records_.size()) updated_records_[index] = record;
+}
+
+std::span<IntervalSamples> SharedState::get_samples(Metric metric) const {
+  return samples_.subspan(static_cast<size_t>(metric) * interval_count_, interval_count_);
+}
+
+std::span<const UpdatedRecord> SharedState::get_updated_records() const {
+  return updated_records_.first(
+      std::min<size_t>(get_totals().updated_record_count, updated_records_.size()));
+}
+
+}  // namespace rangefs::load

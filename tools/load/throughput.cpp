@@ -1,0 +1,146 @@
+// Processes that repeat one operation: bystanders, and the processes of throughput workloads.
+
+#include <set>
+
+#include "load/worker.h"
+
+namespace rangefs::load {
+namespace {
+
+/// Calls `operate` with the scheduled time of each Poisson arrival, or back to back if
+/// `operations_per_second` is 0.
+void repeat_operation(Worker& worker, double operations_per_second, Random random,
+                      const std::function<void(Duration)>& operate) {
+  const Duration end = worker.get_plan().get_workload().duration;
+  worker.wait_for_start();
+  if (operations_per_second == 0) worker.wait_for_arrival({});
+  for (Duration time{};;) {
+    if (operations_per_second == 0) {
+      time = worker.get_time();
+      if (time >= end) break;
+    } else {
+      time += random.draw_interval(operations_per_second);
+      if (time >= end || worker.wait_for_arrival(time) >= end) break;
+    }
+    operate(time);
+  }
+  worker.wait_for_exit();
+}
+
+class ThroughputProcess {
+ public:
+  explicit ThroughputProcess(Worker& worker)
+      : worker_(worker),
+        plan_(worker.get_plan()),
+        load_(plan_.get_workload().throughput),
+        index_(worker.get_process().index),
+        random_(worker.make_random()) {}
+
+  /// Opens popular files, which other processes have open too.
+  void open_shared_files() {
+    const ZipfDistribution indexes(load_.file_count, load_.file_skew);
+    std::set<uint32_t> chosen;
+    while (chosen.size() < std::min(load_.files_per_process, load_.file_count)) {
+      chosen.insert(indexes.draw_index(random_));
+    }
+    for (const uint32_t index : chosen) {
+      files_.push_back(worker_.create_file(plan_.get_throughput_file(index), false));
+    }
+  }
+
+  /// Lists the files that belong to process `owner_index`. That process creates them.
+  void list_private_files(uint32_t owner_index, bool stays_open) {
+    for (uint32_t index = 0; index < load_.files_per_process; ++index) {
+      WorkFile& file = files_.emplace_back();
+      file.number = plan_.get_throughput_file(owner_index * load_.files_per_process + index);
+      if (owner_index == index_) file = worker_.create_file(file.number, stays_open);
+      if (!stays_open) worker_.close_file(file);
+    }
+  }
+
+  void lock_record(Duration scheduled_at) {
+    WorkFile& file = files_[random_.draw_index(files_.size())];
+    const bool is_exclusive = !random_.draw_flag(load_.shared_fraction);
+    const auto hold = worker_.acquire_lock(file, {plan_.draw_record(random_), is_exclusive});
+    if (!hold) return;
+    const Access access = is_exclusive ? Access::kUpdate : Access::kRead;
+    worker_.complete_hold(file, *hold,
+                          load_.operation == Operation::kLock ? Access::kNone : access);
+    worker_.add_sample(Metric::kOperation, scheduled_at, worker_.get_time());
+  }
+
+  /// Times a batch of pairs on a private file. Recording each hold would cost as much as the pair.
+  void lock_privately(Duration scheduled_at) {
+    constexpr uint32_t kPairCount = 1000;
+    LedgerFile& file = *files_[random_.draw_index(files_.size())].handle;
+    for (uint32_t record = 0; record < kPairCount; ++record) {
+      if (!file.lock_record({record}) || !file.unlock_record(record)) {
+        throw std::runtime_error("cannot lock or unlock a private file");
+      }
+    }
+    const Duration now = worker_.get_time();
+    worker_.get_shared().add_samples(Metric::kOperation, scheduled_at, now,
+                                     (now - scheduled_at) / kPairCount, kPairCount);
+  }
+
+  /// Opens the next file with a request for a delegation, takes a lock, and closes it.
+  void reopen_file(Duration scheduled_at) {
+    WorkFile& file = files_[operation_count_++ % files_.size()];
+    const auto hold = worker_.acquire_lock(file, {.record = 0}, true);
+    if (!hold) return;
+    const bool is_race = load_.operation == Operation::kRace;
+    worker_.complete_hold(file, *hold, is_race ? Access::kUpdate : Access::kNone);
+    worker_.close_file(file);
+    worker_.add_sample(Metric::kOperation, scheduled_at, worker_.get_time());
+  }
+
+ private:
+  Worker& worker_;
+  const Plan& plan_;
+  const Workload::Throughput& load_;
+  uint32_t index_;
+  Random random_;
+  std::vector<WorkFile> files_;
+  size_t operation_count_ = 0;
+};
+
+}  // namespace
+
+void run_throughput(Worker& worker) {
+  const Workload& workload = worker.get_plan().get_workload();
+  const auto& load = workload.throughput;
+  ThroughputProcess process(worker);
+  // The two processes of a race have the same files and the same schedule.
+  const uint32_t index = worker.get_process().index;
+  const uint32_t leader_index = load.operation == Operation::kRace ? index & ~1U : index;
+  auto operate = &ThroughputProcess::lock_record;
+  if (load.operation == Operation::kLock || load.operation == Operation::kUpdate) {
+    process.open_shared_files();
+  } else {
+    const bool is_local = load.operation == Operation::kLocalLock;
+    process.list_private_files(leader_index, is_local);
+    operate = is_local ? &ThroughputProcess::lock_privately : &ThroughputProcess::reopen_file;
+  }
+  repeat_operation(worker, load.operations_per_second / load.get_process_count(),
+                   Random(workload.seed, leader_index + 1),
+                   [&](Duration scheduled_at) { (process.*operate)(scheduled_at); });
+}
+
+void run_bystander(Worker& worker) {
+  const Plan& plan = worker.get_plan();
+  WorkFile file = worker.create_file(plan.get_bystander_file(worker.get_process().index), false);
+  worker.close_file(file);
+  Random random = worker.make_random();
+  repeat_operation(worker, plan.get_workload().bystanders.operations_per_second,
+                   Random(plan.get_workload().seed, ~file.number), [&](Duration scheduled_at) {
+                     const auto hold = worker.acquire_lock(file, {plan.draw_record(random)});
+                     if (!hold) return;
+                     worker.complete_hold(file, *hold, Access::kUpdate);
+                     worker.close_file(file);
+                     worker.add_sample(Metric::kBystanderLock, scheduled_at,
+                                       worker.get_grant_time(*hold));
+                     worker.add_sample(Metric::kBystander, scheduled_at, worker.get_time());
+                   });
+}
+
+}  // namespace rangefs::load

@@ -1,0 +1,270 @@
+#include "load/worker.h"
+
+#include <fmt/format.h>
+#include <sys/prctl.h>
+
+#include <list>
+
+#include "load/relay.h"
+
+namespace rangefs::load {
+namespace {
+
+constexpr std::array kRoleNames = {"desktop", "clerk", "bystander", "throughput", "auditor"};
+constexpr uint64_t kMaxPrintedErrorCount = 20;
+
+using RecordWords = std::array<uint64_t, kRecordSize / sizeof(uint64_t)>;
+
+/// Every word depends on the version and the location, so that a torn or misplaced record differs.
+RecordWords encode_record(const history::Hold& hold, history::RecordVersion version) {
+  RecordWords words{version.number, version.writer};
+  if (version == history::RecordVersion{}) return words;
+  const uint64_t pattern =
+      (version.number * 0x9e3779b97f4a7c15 + version.writer) ^ (hold.offset << 24) ^ hold.file;
+  for (size_t index = 2; index < words.size(); ++index) words[index] = pattern * (2 * index + 1);
+  return words;
+}
+
+RecordBuffer view_record(RecordWords& words) { return std::as_writable_bytes(std::span{words}); }
+
+history::Timestamp get_timestamp(TimePoint time) { return time.time_since_epoch().count(); }
+
+bool is_silenced_past_lease(const Plan& plan, const Process& process) {
+  // The lease counts from the last renewal, which can precede the pause by up to half a lease.
+  const Workload& workload = plan.get_workload();
+  return process.role == Role::kDesktop && plan.get_holder(process.index) > Holder::kSlow &&
+         2 * workload.desktops.pause >= std::chrono::seconds{workload.server.lease_seconds};
+}
+
+history::Header make_header(history::Header header, uint32_t owner, bool may_lose_locks) {
+  header.owner = owner;
+  header.may_lose_locks = may_lose_locks;
+  return header;
+}
+
+}  // namespace
+
+std::unique_ptr<Ledger> connect_ledger(const RunContext& context, Interface interface) {
+  if (interface == Interface::kMount) return open_posix_ledger(context.mount_directory);
+  if (interface == Interface::kWire) {
+    return connect_wire_ledger(context.client_options.addresses.front(),
+                               context.plan.get_workload().throughput.wire_polls);
+  }
+  return connect_library_ledger(context.client_options);
+}
+
+Worker::Worker(const RunContext& context, const Process& process, std::unique_ptr<Ledger> ledger)
+    : context_(context),
+      process_(process),
+      owner_((static_cast<uint32_t>(process.role) + 1) * 10'000'000 + process.index),
+      may_lose_locks_(context.history_header.may_lose_locks ||
+                      is_silenced_past_lease(context.plan, process)),
+      ledger_(std::move(ledger)),
+      history_(context.history_directory / fmt::format("{}-{}{}",
+                                                       kRoleNames[static_cast<int>(process.role)],
+                                                       process.index, history::kFileExtension),
+               make_header(context.history_header, owner_, may_lose_locks_)) {}
+
+void Worker::wait_for_start() {
+  get_shared().prefault_samples();
+  ++get_shared().get_totals().ready_count;
+  context_.start_gate.wait_until_open();
+  start_time_ = get_shared().get_totals().start_time;
+}
+
+void Worker::wait_for_exit() {
+  sleep_until(start_time_ + get_plan().get_workload().duration);
+  const client::Statistics statistics = ledger_->get_statistics();
+  for (const auto& [counter, count] :
+       {std::pair{Counter::kMessages, statistics.message_count},
+        {Counter::kLockMessages, statistics.lock_message_count},
+        {Counter::kDelegations, statistics.delegation_count},
+        {Counter::kRecalls, statistics.recall_count},
+        {Counter::kRecallRaces, statistics.recall_race_count},
+        {Counter::kTransferredLocks, statistics.transferred_lock_count},
+        {Counter::kRecoveries, statistics.recovery_count},
+        {Counter::kReclaimedLocks, statistics.reclaimed_lock_count},
+        {Counter::kLostLocks, statistics.lost_lock_count}}) {
+    get_shared().add_count(counter, count);
+  }
+  ++get_shared().get_totals().finished_count;
+  context_.exit_gate.wait_until_open();
+}
+
+void Worker::finish_history() {
+  if (const auto result = history_.finish(); !result) throw std::runtime_error(result.error());
+}
+
+Duration Worker::wait_for_arrival(Duration time) const {
+  if (const Duration now = get_time(); now >= time) return now;
+  sleep_until(start_time_ + time);
+  const Duration now = get_time();
+  if (process_.role != Role::kDesktop) add_sample(Metric::kWakeLag, time, now);
+  return now;
+}
+
+WorkFile Worker::create_file(uint32_t number, bool want_delegation) {
+  const std::string path = get_plan().get_path(number);
+  auto opened = ledger_->open_file(path, {.create = true, .want_delegation = want_delegation});
+  if (!opened) {
+    throw std::runtime_error(fmt::format("cannot create {}: {}", path, opened.error().message));
+  }
+  return {number, std::move(opened->file)};
+}
+
+bool Worker::open_file(WorkFile& file, bool want_delegation) {
+  auto opened =
+      ledger_->open_file(get_plan().get_path(file.number), {.want_delegation = want_delegation});
+  if (opened) {
+    file.handle = std::move(opened->file);
+  } else {
+    report_failure(file.number, opened.error());
+  }
+  return opened.has_value();
+}
+
+void Worker::close_file(WorkFile& file) {
+  if (!file.handle) return;
+  if (const auto result = file.handle->close(); !result) {
+    report_failure(file.number, result.error());
+  }
+  file.handle.reset();
+}
+
+std::optional<history::Hold> Worker::acquire_lock(WorkFile& file, const RecordLock& lock,
+                                                  bool want_delegation) {
+  const auto open_and_lock = [&] {
+    return ledger_
+        ->open_file(get_plan().get_path(file.number),
+                    {.want_delegation = want_delegation, .first_lock = lock})
+        .map([&](OpenedFile&& opened) {
+          file.handle = std::move(opened.file);
+          return opened.grantor;
+        });
+  };
+  const auto grantor = file.handle ? file.handle->lock_record(lock) : open_and_lock();
+  if (!grantor) {
+    if (grantor.error().kind == Failure::Kind::kDenied && !lock.is_blocking) {
+      get_shared().add_count(Counter::kDeniedProbes);
+    } else {
+      report_failure(file.number, grantor.error());
+    }
+    // A desktop keeps a lost file, whose long-held locks it has yet to record.
+    if (grantor.error().kind == Failure::Kind::kLockLost && process_.role != Role::kDesktop) {
+      file.handle.reset();
+    }
+    return {};
+  }
+  const history::Hold hold{.offset = lock.record * kRecordSize,
+                           .length = kRecordSize,
+                           .acquired_at = get_timestamp(BootClock::now()),
+                           .file = file.number,
+                           .is_exclusive = lock.is_exclusive,
+                           .grantor = *grantor};
+  if (*grantor != history::Grantor::kClient) {
+    get_shared().mark_activity(kServerGrantActivity, get_grant_time(hold));
+  }
+  return hold;
+}
+
+Outcome<void> Worker::access_record(LedgerFile& file, history::Hold& hold, Access access) {
+  const uint32_t record = hold.offset / kRecordSize;
+  RecordWords words{};
+  if (auto result = file.read_record(record, view_record(words)); !result) return result;
+  hold.has_read = true;
+  hold.read_version = {words[0], static_cast<uint32_t>(words[1])};
+  if (words != encode_record(hold, hold.read_version)) {
+    hold.read_version = {history::kCorruptVersion, 0};
+    return {};
+  }
+  if (access == Access::kRead) return {};
+
+  words = encode_record(hold, {hold.read_version.number + 1, owner_});
+  const Duration started_at = get_time();
+  auto result = file.write_record(record, view_record(words));
+  hold.write = result ? history::WriteOutcome::kAcknowledged : history::WriteOutcome::kUnknown;
+  if (result) {
+    const Duration now = get_time();
+    const bool is_stoppable = process_.role == Role::kDesktop &&
+                              get_plan().get_holder(process_.index) != Holder::kResponsive;
+    if (!is_stoppable) add_sample(Metric::kWrite, started_at, now);
+    get_shared().mark_activity(kWriteActivity, now);
+    get_shared().add_updated_record({hold.file, record});
+  }
+  return result;
+}
+
+void Worker::complete_hold(WorkFile& file, history::Hold hold, Access access) {
+  Outcome<void> result;
+  if (access != Access::kNone) result = access_record(*file.handle, hold, access);
+  hold.released_at = get_timestamp(BootClock::now());
+  const std::optional<TimePoint> lease_deadline = file.handle->get_lease_deadline();
+  if (auto unlocked = file.handle->unlock_record(hold.offset / kRecordSize); !unlocked && result) {
+    result = std::move(unlocked);
+  }
+  if (!result) {
+    report_failure(file.number, result.error());
+    hold.is_lost = result.error().kind == Failure::Kind::kLockLost;
+  }
+
+  // The owner may rely on a lock only until its lease deadline.
+  if (lease_deadline) {
+    hold.released_at = std::min(hold.released_at, get_timestamp(*lease_deadline));
+  } else if (hold.is_lost && hold.write != history::WriteOutcome::kAcknowledged) {
+    hold.released_at = 0;
+  }
+  // The owner never could rely on this lock: it is recorded as a hold before all others.
+  if (hold.released_at < hold.acquired_at) hold.acquired_at = hold.released_at = 0;
+  const std::lock_guard guard(history_mutex_);
+  history_.append_hold(hold);
+}
+
+void Worker::probe_held_lock(WorkFile& file, uint32_t lock_index) {
+  const RecordLock lock{.record = get_plan().get_held_record(lock_index), .is_blocking = false};
+  if (const auto hold = acquire_lock(file, lock)) complete_hold(file, *hold, Access::kNone);
+}
+
+void Worker::report_failure(uint32_t file, const Failure& failure) const {
+  if (failure.kind == Failure::Kind::kLockLost && may_lose_locks_) return;
+  if (get_shared().add_count(Counter::kErrors) < kMaxPrintedErrorCount) {
+    fmt::print(stderr, "error: {} {} on {}: {}\n", kRoleNames[static_cast<int>(process_.role)],
+               process_.index, get_plan().get_path(file), failure.message);
+  }
+}
+
+void run_process(RunContext& context, const Process& process) {
+  context.start_gate.enter_child();
+  context.exit_gate.enter_child();
+  const char* role_name = kRoleNames[static_cast<int>(process.role)];
+  prctl(PR_SET_NAME, role_name);
+  context.client_options.name = fmt::format("{}-{}", role_name, process.index);
+  context.client_options.on_event = [&shared = context.shared](const client::Event& event) {
+    if (event.type != client::EventType::kRecovered) return;
+    shared.mark_activity(kRecoveryActivity,
+                         BootClock::now() - shared.get_totals().start_time.load());
+  };
+  // Desktops keep the default 50 us, which lets the kernel combine their timer interrupts.
+  if (process.role != Role::kDesktop) prctl(PR_SET_TIMERSLACK, 1);
+
+  std::list<Relay> relays;
+  if (process.role == Role::kDesktop &&
+      context.plan.get_holder(process.index) == Holder::kNonReading) {
+    const auto is_reading = [&context] {
+      const TimePoint start_time = context.shared.get_totals().start_time;
+      const Duration elapsed = BootClock::now() - start_time - context.plan.get_fault_start();
+      return start_time == TimePoint{} || elapsed < Duration{} ||
+             elapsed > context.plan.get_workload().desktops.pause;
+    };
+    for (std::string& address : context.client_options.addresses) {
+      address = relays.emplace_back(address, is_reading).get_address();
+    }
+  }
+
+  Worker worker(context, process, connect_ledger(context, process.interface));
+  constexpr std::array kRoleFunctions = {run_desktop, run_clerk, run_bystander, run_throughput,
+                                         run_auditor};
+  kRoleFunctions[static_cast<int>(process.role)](worker);
+  worker.finish_history();
+}
+
+}  // namespace rangefs::load
