@@ -8,6 +8,7 @@
 #include <future>
 #include <memory>
 #include <optional>
+#include <regex>
 
 #include "admin/text_format.h"
 
@@ -15,6 +16,20 @@ namespace rangefs {
 namespace {
 
 constexpr const char* kDefaultDataDirectory = "/var/lib/rangefs";
+
+struct AdminApp : CLI::App {
+  AdminApp() : App("Inspect and control running servers", "admin") {}
+
+  NamedTargets targets;
+};
+
+AdminApp& get_admin_app(CLI::App& app) {
+  return dynamic_cast<AdminApp&>(*app.get_subcommand("admin"));
+}
+
+NamedTargets select_data_directory(const std::string& path) {
+  return {{path, std::filesystem::path{path}}};
+}
 
 struct ServerCall {
   std::string server_name;
@@ -26,20 +41,6 @@ std::string get_operator_name() {
   if (const char* name = std::getenv("SUDO_USER")) return name;
   const passwd* user = getpwuid(getuid());
   return user != nullptr ? user->pw_name : std::to_string(getuid());
-}
-
-std::vector<std::pair<std::string, AdminTarget>> list_targets(const CLI::App& admin) {
-  std::vector<std::pair<std::string, AdminTarget>> targets;
-  for (const auto& path : admin.get_option("--data-dir")->results()) {
-    targets.emplace_back(path, std::filesystem::path{path});
-  }
-  for (const auto& address : admin.get_option("--server")->results()) {
-    targets.emplace_back(address, MonitorAddress{address});
-  }
-  if (targets.empty()) {
-    targets.emplace_back(kDefaultDataDirectory, std::filesystem::path{kDefaultDataDirectory});
-  }
-  return targets;
 }
 
 /// A result that is one member "text" is printed verbatim.
@@ -72,10 +73,12 @@ void print_results(const std::vector<ServerCall>& calls, bool prints_json) {
   }
 }
 
-void run_subcommand(const CLI::App& admin, const std::string& name, AdminJson arguments) {
+void run_subcommand(const AdminApp& admin, const std::string& name, AdminJson arguments) {
   arguments["operator"] = get_operator_name();
   std::vector<ServerCall> calls;
-  for (const auto& [server_name, target] : list_targets(admin)) {
+  const NamedTargets targets =
+      admin.targets.empty() ? select_data_directory(kDefaultDataDirectory) : admin.targets;
+  for (const auto& [server_name, target] : targets) {
     const auto show_progress = [](const std::string& text) {
       fmt::print(stderr, "{}\n", make_printable(text));
     };
@@ -87,6 +90,15 @@ void run_subcommand(const CLI::App& admin, const std::string& name, AdminJson ar
     const AdminResult& result = call.result.get();
     if (!result || !result->value("ok", true)) throw CLI::RuntimeError{1};
   }
+}
+
+/// CLI11 alone would wrap "-1", accept "nan", and read "010" as octal.
+std::string normalize_decimal(std::string& text) {
+  if (text.size() > 32 || !std::regex_match(text, std::regex{R"(\d+(\.\d+)?)"})) {
+    return fmt::format("{} is not a decimal number of at least 0", make_printable(text));
+  }
+  text = std::regex_replace(text, std::regex{R"(^0+(?=\d))"}, "");
+  return {};
 }
 
 /// Declares a subcommand whose options are stored in the JSON object of its arguments.
@@ -105,7 +117,7 @@ class SubcommandBuilder {
         [arguments = arguments_, key](const Value& value) { (*arguments)[key] = value; },
         description);
     if constexpr (std::is_arithmetic_v<Value>)
-      option->check(CLI::NonNegativeNumber.description(""));
+      option->transform(CLI::Validator{normalize_decimal, ""});
     if (default_value) {
       (*arguments_)[key] = *default_value;
       option->default_str(fmt::format("{}", *default_value));
@@ -168,26 +180,42 @@ void add_control_subcommands(CLI::App& app) {
 }  // namespace
 
 void add_admin_command(CLI::App& app) {
-  auto* admin = app.add_subcommand("admin", "Inspect and control running servers");
-  admin->require_subcommand(1);
-  admin->add_option("--data-dir")
-      ->description("Data directory of a server on this host; repeatable")
+  auto* admin = app.add_subcommand(std::make_shared<AdminApp>());
+  admin->formatter(app.get_formatter())->require_subcommand(1);
+  add_admin_target_option(app, "--data-dir", "Data directory of a server on this host; repeatable",
+                          select_data_directory)
       ->default_str(kDefaultDataDirectory)
-      ->type_name("DIR")
-      ->take_all();
-  admin->add_option("--server")
-      ->description("Monitoring listener of a server, which is read-only; repeatable")
-      ->type_name("HOST:PORT")
-      ->take_all();
+      ->type_name("DIR");
+  add_admin_target_option(app, "--server", "Read-only monitoring listener of a server; repeatable",
+                          [](const std::string& address) -> NamedTargets {
+                            return {{address, MonitorAddress{address}}};
+                          })
+      ->type_name("HOST:PORT");
   admin->add_flag("--json")->description("Print JSON instead of tables");
   add_inspection_subcommands(app);
   add_control_subcommands(app);
 }
 
+CLI::Option* add_admin_target_option(
+    CLI::App& app, const std::string& name, const std::string& description,
+    std::function<NamedTargets(const std::string& value)> resolve) {
+  AdminApp& admin = get_admin_app(app);
+  const auto add_targets = [&admin, name,
+                            resolve = std::move(resolve)](const std::vector<std::string>& values) {
+    for (const auto& value : values) {
+      const NamedTargets targets = resolve(value);
+      if (targets.empty()) throw CLI::ValidationError{name, value + " selects no server"};
+      admin.targets.insert(admin.targets.end(), targets.begin(), targets.end());
+    }
+  };
+  return admin.add_option_function<std::vector<std::string>>(name, add_targets, description)
+      ->allow_extra_args(false);
+}
+
 CLI::App* add_admin_subcommand(CLI::App& app, const std::string& name,
                                const std::string& description,
                                std::function<AdminJson()> build_arguments) {
-  auto* admin = app.get_subcommand("admin");
+  auto* admin = &get_admin_app(app);
   auto* subcommand = admin->add_subcommand(name, description);
   subcommand->fallthrough();
   subcommand->footer("The options of `rangefs admin` (--data-dir, --server, --json) also apply.");

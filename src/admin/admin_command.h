@@ -8,7 +8,8 @@
 
 namespace CLI {
 class App;
-}
+class Option;
+}  // namespace CLI
 
 namespace rangefs {
 
@@ -23,5 +24,14 @@ void add_admin_command(CLI::App& app);
 CLI::App* add_admin_subcommand(CLI::App& app, const std::string& name,
                                const std::string& description,
                                std::function<AdminJson()> build_arguments = {});
+
+/// Servers, each with the name that labels its result.
+using NamedTargets = std::vector<std::pair<std::string, AdminTarget>>;
+
+/// Adds a repeatable option to `rangefs admin` that selects servers. `resolve` runs for each value,
+/// and may throw std::runtime_error.
+CLI::Option* add_admin_target_option(CLI::App& app, const std::string& name,
+                                     const std::string& description,
+                                     std::function<NamedTargets(const std::string& value)> resolve);
 
 }  // namespace rangefs
