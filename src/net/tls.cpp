@@ -123,8 +123,8 @@ TlsContext TlsContext::create_with_shared_secret(TlsRole role, std::string_view 
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
   SSL_CTX_set_num_tickets(context, 0);
-  // No authority is trusted, so a peer that offers a certificate instead is rejected.
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  // A server has no certificate, and a client trusts no authority, so only the key can succeed.
+  if (role == TlsRole::kClient) SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
   SSL_CTX_set_app_data(context, state.get());
   static constexpr auto copy_key = [](SSL* ssl, const char*, unsigned char* output, unsigned) {
     const auto& key = static_cast<State*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)))->shared_key;

@@ -12,6 +12,8 @@ namespace rangefs {
 void fuzz_decoders(std::string_view input);
 /// The records of a stream must not depend on how the stream is split into reads.
 void fuzz_framing(std::string_view input);
+/// Recovery from a damaged log must report corruption, or restore a prefix of the writes.
+void fuzz_log(std::string_view input);
 /// Runs `input` as a script of requests, faults and restarts against a server with valid sessions.
 /// Every reply must be well-formed, and no two owners may hold conflicting locks.
 /// Returns the statistics of the last server instance.

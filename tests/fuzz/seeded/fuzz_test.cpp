@@ -25,6 +25,10 @@ TEST(FuzzTest, DecodersAndFramingSurviveSeededInput) {
   }
 }
 
+TEST(FuzzTest, LogReaderSurvivesSeededDamage) {
+  for (uint64_t seed = 0; seed < 300; ++seed) fuzz_log(generate_input(seed, 100, 0));
+}
+
 TEST(FuzzTest, ServerSurvivesSeededScriptsThatReachLocksAndRecalls) {
   int64_t lock_count = 0;
   int64_t recall_count = 0;

@@ -1,0 +1,92 @@
+#include "base/check.h"
+#include "fuzz/targets.h"
+#include "fuzz/value_generator.h"
+#include "storage/format.h"
+#include "storage/support/memory_disk.h"
+
+namespace rangefs {
+namespace {
+
+constexpr size_t kLogSize = 256 << 10;
+constexpr size_t kRecordSize = 1500;
+
+StoreOptions make_options() {
+  StoreOptions options = make_stepped_options();
+  options.log_bytes = kLogSize;
+  return options;
+}
+
+std::string make_record(size_t index) { return std::string(kRecordSize, 'a' + index % 26); }
+
+/// Overwrites bytes of the log with input bytes, with zeros or with a copy of another block.
+void damage_log(Disk& disk, ValueGenerator& generator) {
+  const auto take_block_offset = [&] { return generator.take_index(24) * kLogBlockSize; };
+  const uint64_t offset = take_block_offset();
+  std::string block(kLogBlockSize, '\0');
+  const size_t kind = generator.take_index(4);
+  if (kind != 0) RANGEFS_CHECK(disk.read_log(kind == 1 ? take_block_offset() : offset, block));
+  if (kind > 1) {
+    const size_t index = generator.take_index(256) * (kind == 2 ? 1 : 15);
+    const std::string_view bytes = generator.take_bytes(1 + generator.take_index(16));
+    bytes.copy(&block[index], bytes.size());
+  }
+  RANGEFS_CHECK(disk.write_log(offset, block));
+}
+
+void recover_damaged_log(ValueGenerator& generator) {
+  const auto disk = std::make_shared<MemoryDisk>();
+  auto store = LogStore::open(disk, make_options()).value();
+  const FileId file_id = store->create_file(kRootFileId, "file", {}).value().metadata.file_id;
+  RANGEFS_CHECK(store->write_checkpoint());
+  const size_t record_count = generator.take_index(12);
+  for (size_t index = 0; index < record_count; ++index) {
+    RANGEFS_CHECK(store->write_file(file_id, index * kRecordSize, make_record(index)));
+    if (!generator.take_rare_flag(4)) store->run_pending_tasks();
+  }
+  store->run_pending_tasks();
+  store.reset();
+  disk->crash(generator.take_index(256));
+  const size_t damage_count = generator.take_index(4);
+  for (size_t index = 0; index < damage_count; ++index) damage_log(*disk, generator);
+
+  auto recovered = LogStore::open(disk, make_options());
+  if (!recovered) {
+    RANGEFS_CHECK(damage_count > 0 && recovered.error().kind == IoErrorKind::kCorrupt);
+    return;
+  }
+  const uint64_t size = (*recovered)->get_metadata(file_id).value().size;
+  RANGEFS_CHECK(size % kRecordSize == 0 && size <= record_count * kRecordSize);
+  RANGEFS_CHECK(damage_count > 0 || size == record_count * kRecordSize);
+  std::string content(kRecordSize, '\0');
+  for (size_t index = 0; index < size / kRecordSize; ++index) {
+    while (!(*recovered)->read_file(file_id, index * kRecordSize, content)) {
+      (*recovered)->prefetch_range(file_id, index * kRecordSize, kRecordSize, [] {});
+      (*recovered)->run_pending_tasks();
+    }
+    RANGEFS_CHECK(content == make_record(index));
+  }
+}
+
+/// Gives `operations` a valid checksum, so that they reach the decoders behind it.
+void decode_checksummed_operations(std::string_view operations) {
+  std::string bytes(kMutationHeaderSize + operations.size(), '\0');
+  encode_mutation({}, 1, operations, bytes.data());
+  RANGEFS_CHECK(verify_mutations(bytes, {}));
+  const auto result = visit_mutations(bytes, [&](const Operation& operation, LogPosition) {
+    RANGEFS_CHECK(operation.bytes.size() <= operations.size());
+    static_cast<void>(decode_control_row(operation.bytes));
+    return IoResult<>{};
+  });
+  RANGEFS_CHECK(result || result.error().kind == IoErrorKind::kCorrupt);
+}
+
+}  // namespace
+
+void fuzz_log(std::string_view input) {
+  static_cast<void>(verify_mutations(input, {}));
+  decode_checksummed_operations(input.substr(0, input.size() / 4 * 4));
+  ValueGenerator generator(input);
+  recover_damaged_log(generator);
+}
+
+}  // namespace rangefs
