@@ -35,8 +35,7 @@ Coordinator::Coordinator(const GroupConfig& config, std::string name, const Repl
     : config_(config),
       name_(std::move(name)),
       disk_(disk),
-      member_(make_member_options(config, name_), BootClock::now()),
-      obstacle_log_time_(BootClock::now() + 2 * config.timing.lease) {}
+      member_(make_member_options(config, name_), BootClock::now()) {}
 
 void Coordinator::start(PeerNetwork& network) {
   update_member([&](GroupMember&, TimePoint) { network_ = &network; });
@@ -108,17 +107,19 @@ void Coordinator::log_changes(TimePoint now) {
   if (now < obstacle_log_time_) return;
   obstacle_log_time_ = now + config_.timing.lease;
   std::string obstacle = member_.describe_obstacle(now);
-  if (!obstacle.empty() && obstacle != logged_obstacle_) {
+  // Every change of the primary has a brief obstacle, so only one that persists is logged.
+  obstacle_sample_count_ = obstacle == sampled_obstacle_ ? obstacle_sample_count_ + 1 : 1;
+  if (!obstacle.empty() && obstacle_sample_count_ == 2) {
     spdlog::warn("group {}: {}", config_.name, obstacle);
   }
-  logged_obstacle_ = std::move(obstacle);
+  sampled_obstacle_ = std::move(obstacle);
 }
 
 void Coordinator::run_etcd_requests(const std::stop_token& stop_token) {
   // If etcd runs on the members' machines in the same order, each prefers its local one.
   const size_t member_index = config_.find_member(name_) - config_.members.data();
   EtcdClient etcd(config_.etcd, config_.timing.standby_timeout, member_index);
-  ThrottledWarning warning;
+  size_t failure_count = 0;
   while (true) {
     std::unique_lock lock(mutex_);
     etcd_condition_.wait(lock, stop_token, [&] { return etcd_request_.has_value(); });
@@ -126,7 +127,11 @@ void Coordinator::run_etcd_requests(const std::stop_token& stop_token) {
     const EtcdRequest request = *std::exchange(etcd_request_, std::nullopt);
     lock.unlock();
     const auto reply = execute_request(etcd, config_.get_state_key(), request);
-    if (!reply) warning.log_message(reply.error());
+    if (reply) {
+      if (std::exchange(failure_count, 0) > 0) spdlog::info("etcd is available");
+    } else if (failure_count++ < config_.etcd.endpoints.size()) {
+      spdlog::warn("{}", reply.error());
+    }
     update_member([&](GroupMember& member, TimePoint now) {
       member.receive_etcd_reply(reply.value_or(EtcdReply{}), now);
     });

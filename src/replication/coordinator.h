@@ -92,7 +92,8 @@ class Coordinator {
   std::map<std::string, std::string> catch_up_;
   TimePoint next_catch_up_log_time_;
   uint64_t logged_version_ = 0;
-  std::string logged_obstacle_;
+  std::string sampled_obstacle_;
+  size_t obstacle_sample_count_ = 0;
   TimePoint obstacle_log_time_;
 
   std::jthread timer_thread_;

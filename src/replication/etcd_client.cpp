@@ -47,8 +47,8 @@ EtcdClient::Result<KeyValues> EtcdClient::send_request(const std::string& path,
   std::string error;
   try {
     if (!client_) {
-      client_ = std::make_unique<httplib::Client>(endpoint, options_.certificate_file,
-                                                  options_.key_file);
+      client_ =
+          std::make_unique<httplib::Client>(endpoint, options_.certificate_file, options_.key_file);
       if (!client_->is_valid()) throw std::runtime_error("cannot load the client certificate");
       if (!options_.ca_file.empty()) client_->set_ca_cert_path(options_.ca_file);
       client_->set_keep_alive(true);

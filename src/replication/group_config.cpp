@@ -41,24 +41,41 @@ class ConfigTable {
     return *value;
   }
 
-  [[nodiscard]] std::string get_name() const {
-    std::string name = get_string("name");
+  [[nodiscard]] std::string get_name(std::string_view key = "name",
+                                     const std::optional<std::string>& fallback = {}) const {
+    std::string name = get_string(key, fallback);
     if (name.size() > 64 || !std::all_of(name.begin(), name.end(), [](char character) {
           return absl::ascii_isalnum(character) || character == '-' || character == '_' ||
                  character == '.';
         })) {
-      reject("name", "must have at most 64 letters, digits, '-', '_' and '.'");
+      reject(key, "must have at most 64 letters, digits, '-', '_' and '.'");
     }
     return name;
   }
 
-  [[nodiscard]] Endpoint get_endpoint(std::string_view key, uint16_t default_port,
- const std::optional<std::string>& fallback = {}) const {
-    const auto endpoint =
-        parse_endpoint(get_string(key, fallback), default_port);
+  /// Empty if the key is absent.
+  [[nodiscard]] std::vector<std::string> get_strings(std::string_view key) const {
+    if (!table_->contains(key)) return {};
+    const toml::array* array = (*table_)[key].as_array();
+    if (array == nullptr || !array->is_homogeneous<std::string>()) {
+      reject(key, "must be a non-empty array of strings");
+    }
+    std::vector<std::string> strings;
+    for (const toml::node& node : *array) strings.push_back(node.ref<std::string>());
+    return strings;
+  }
+
+  [[nodiscard]] Endpoint parse_address(std::string_view key, const std::string& text,
+                                       uint16_t default_port) const {
+    const auto endpoint = parse_endpoint(text, default_port);
     if (!endpoint) reject(key, "is invalid: " + endpoint.error().message);
     if (endpoint->port == 0) reject(key, "must be HOST:PORT with a port above 0");
     return *endpoint;
+  }
+
+  [[nodiscard]] Endpoint get_endpoint(std::string_view key, uint16_t default_port,
+                                      const std::optional<std::string>& fallback = {}) const {
+    return parse_address(key, get_string(key, fallback), default_port);
   }
 
   [[nodiscard]] Duration get_milliseconds(std::string_view key, Duration fallback) const {
@@ -79,8 +96,8 @@ std::string read_secret(const ConfigTable& table, const std::filesystem::path& d
   if (!file) table.reject("secret_file", fmt::format("\"{}\" cannot be read", path.string()));
   if ((status(path).permissions() & std::filesystem::perms::others_all) !=
       std::filesystem::perms::none) {
-    table.reject("secret_file",
-                 fmt::format("\"{}\" is accessible to all users; run chmod o= on it", path.string()));
+    table.reject("secret_file", fmt::format("\"{}\" is accessible to all users; run chmod o= on it",
+                                            path.string()));
   }
   std::ostringstream contents;
   contents << file.rdbuf();
@@ -99,17 +116,13 @@ EtcdOptions parse_etcd(const toml::table& root, const std::filesystem::path& dir
   const ConfigTable table(root["etcd"].as_table(), "etcd.",
                           {"endpoints", "key_prefix", "ca_file", "certificate_file", "key_file"});
   EtcdOptions options;
-  const toml::array* endpoints = root["etcd"]["endpoints"].as_array();
-  if (endpoints == nullptr || endpoints->empty()) {
-    table.reject("endpoints", "must be a non-empty array");
-  }
-  for (const toml::node& node : *endpoints) {
-    std::string url = node.value_or(std::string{});
+  options.endpoints = table.get_strings("endpoints");
+  if (options.endpoints.empty()) table.reject("endpoints", "is missing");
+  for (std::string& url : options.endpoints) {
     if (url.ends_with('/')) url.pop_back();
     if (!url.starts_with("http://") && !url.starts_with("https://")) {
       table.reject("endpoints", fmt::format("has \"{}\"; expected http[s]://HOST:PORT", url));
     }
-    options.endpoints.push_back(std::move(url));
   }
   options.key_prefix = table.get_string("key_prefix", options.key_prefix);
   const auto get_path = [&](std::string_view key) {
@@ -127,10 +140,12 @@ EtcdOptions parse_etcd(const toml::table& root, const std::filesystem::path& dir
 }
 
 GroupConfig parse_group(const toml::table& root, const std::filesystem::path& directory) {
-  const ConfigTable table(&root, "",
-                          {"name", "secret_file", "primary_lease_milliseconds",
-                           "standby_timeout_milliseconds", "etcd", "member"});
+  const ConfigTable table(
+      &root, "",
+      {"name", "root_group", "referral_addresses", "secret_file", "primary_lease_milliseconds",
+       "standby_timeout_milliseconds", "etcd", "member"});
   GroupConfig config{.name = table.get_name(),
+                     .root_group = table.get_name("root_group", table.get_name()),
                      .secret = read_secret(table, directory),
                      .etcd = parse_etcd(root, directory)};
   GroupTiming& timing = config.timing;
@@ -160,6 +175,15 @@ GroupConfig parse_group(const toml::table& root, const std::filesystem::path& di
       if (other.address == member.address) entry.reject("address", "repeats that of " + other.name);
     }
     config.members.push_back(std::move(member));
+  }
+  for (const std::string& address : table.get_strings("referral_addresses")) {
+    config.referral_addresses.push_back(
+        format_endpoint(table.parse_address("referral_addresses", address, kNfsPort)));
+  }
+  if (config.referral_addresses.empty()) {
+    for (const MemberConfig& member : config.members) {
+      config.referral_addresses.push_back(member.nfs_address);
+    }
   }
   return config;
 }

@@ -21,6 +21,9 @@ struct MemberConfig {
 /// The group configuration file, described in docs/replication.md.
 struct GroupConfig {
   std::string name;
+  std::string root_group;  ///< Groups with one root group form one namespace. Defaults to `name`.
+  /// What other groups tell clients to connect to. Defaults to each member's `nfs_address`.
+  std::vector<std::string> referral_addresses;
   std::string secret;  ///< The contents of `secret_file`, without surrounding white space.
   GroupTiming timing;
   EtcdOptions etcd;

@@ -129,6 +129,8 @@ LocalGroup LocalLauncher::start_group(const LocalGroupOptions& options) {
   }
   std::ostringstream config;
   config << toml::table{{"name", options.name},
+                        {"root_group",
+                         options.root_group.empty() ? options.name : options.root_group},
                         {"secret_file", "group.key"},
                         {"etcd", toml::table{{"endpoints", toml::array{etcd_endpoint_}}}},
                         {"member", member_tables}}
@@ -209,6 +211,39 @@ void LocalLauncher::restart_exited_processes() {
       spawn_process(process);
     }
   }
+}
+
+void run_local_groups(const std::filesystem::path& directory,
+                      const std::vector<LocalGroupOptions>& options,
+                      const std::function<void(const std::vector<LocalGroup>&)>& on_ready) {
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGINT);
+  sigaddset(&stop_signals, SIGTERM);
+  sigprocmask(SIG_BLOCK, &stop_signals, nullptr);
+  const auto wait_for_stop_signal = [&] {
+    const timespec poll_interval{.tv_nsec = 50'000'000};
+    return sigtimedwait(&stop_signals, nullptr, &poll_interval) > 0;
+  };
+
+  LocalLauncher launcher(std::filesystem::read_symlink("/proc/self/exe"), directory);
+  std::vector<LocalGroup> groups;
+  for (const LocalGroupOptions& group_options : options) {
+    for (const LocalMember& member :
+         groups.emplace_back(launcher.start_group(group_options)).members) {
+      fmt::print("member {0}: data {1}, log {1}.log, monitor http://{2}/\n", member.name,
+                 member.data_directory.string(), member.monitor_address);
+    }
+  }
+  std::fflush(stdout);
+  while (!std::all_of(groups.begin(), groups.end(), std::mem_fn(&LocalGroup::is_ready))) {
+    launcher.check_processes();
+    if (wait_for_stop_signal()) return;
+  }
+  if (on_ready) on_ready(groups);
+  fmt::print("listening on {}\n", groups.at(0).get_nfs_addresses());
+  std::fflush(stdout);
+  while (!wait_for_stop_signal()) launcher.restart_exited_processes();
 }
 
 }  // namespace rangefs

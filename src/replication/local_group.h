@@ -5,6 +5,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -33,6 +34,7 @@ struct LocalGroup {
 struct LocalGroupOptions {
   std::filesystem::path directory;  ///< Created if necessary. Existing data is kept.
   std::string name = "local";
+  std::string root_group;  ///< Empty means `name`.
   size_t member_count = 3;
   uint16_t first_nfs_port = 0;  ///< The members use consecutive ports. 0 selects free ones.
   std::vector<std::string> serve_arguments;
@@ -72,6 +74,12 @@ class LocalLauncher {
   std::vector<UniqueFd> reserved_ports_;
   std::vector<Process> processes_;  ///< etcd is the first.
 };
+
+/// Runs etcd in `directory`, and the groups, until SIGINT or SIGTERM. When all are ready, calls
+/// `on_ready` if it is set, and prints the addresses of the first. Throws std::runtime_error.
+void run_local_groups(const std::filesystem::path& directory,
+                      const std::vector<LocalGroupOptions>& options,
+                      const std::function<void(const std::vector<LocalGroup>&)>& on_ready = {});
 
 /// The command line of a one-member etcd. The addresses are HOST:PORT.
 std::vector<std::string> make_etcd_command(const std::filesystem::path& data_directory,

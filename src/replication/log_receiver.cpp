@@ -56,8 +56,8 @@ NetResult<void> receive_snapshot(const LogReceiver& receiver, Channel& channel) 
   RANGEFS_RETURN_IF_ERROR(channel.send_message(MessageType::kSnapshotRequest,
                                                (*installer)->get_manifest(), kTransferTimeout));
   for (bool is_first_chunk = true;; is_first_chunk = false) {
-    const auto chunk = channel.receive_value<SnapshotChunk>(
-        MessageType::kSnapshotChunk, kTransferTimeout);
+    const auto chunk =
+        channel.receive_value<SnapshotChunk>(MessageType::kSnapshotChunk, kTransferTimeout);
     RANGEFS_RETURN_IF_ERROR(chunk);
     if (is_first_chunk) {
       RANGEFS_RETURN_IF_ERROR(receiver.disk.discard_identity().map_error(convert_error));
@@ -76,7 +76,7 @@ NetResult<void> receive_snapshot(const LogReceiver& receiver, Channel& channel) 
 }  // namespace
 
 IoResult<> LogReceiver::follow_primary(const Role& role, const std::stop_token& stop_token) const {
-  ThrottledWarning warning;
+  std::string logged_message;
   // A new primary accepts streams a moment after it is announced.
   constexpr Duration kMinRetryDelay = std::chrono::milliseconds{2};
   Duration retry_delay = kMinRetryDelay;
@@ -99,9 +99,9 @@ IoResult<> LogReceiver::follow_primary(const Role& role, const std::stop_token& 
     }
     if (result || BootClock::now() - start_time > timing.lease) retry_delay = kMinRetryDelay;
     if (result) continue;
-    if (retry_delay == timing.standby_timeout) {
-      warning.log_message(
-          fmt::format("cannot follow the primary {}: {}", role.primary, result.error().message));
+    if (retry_delay == timing.standby_timeout && result.error().message != logged_message) {
+      logged_message = result.error().message;
+      spdlog::warn("cannot follow the primary {}: {}", role.primary, logged_message);
     }
     coordinator.wait_until(stop_token, retry_delay, [](const GroupMember&) { return false; });
     retry_delay = std::min(2 * retry_delay, timing.standby_timeout);

@@ -47,8 +47,9 @@ void LogSender::serve_standby(const std::shared_ptr<Channel>& channel, const Hel
   for (Subscriber& other : subscribers_) {
     if (is_same_standby(other)) close_subscriber(other);
   }
-  progress_condition_.wait(
-      lock, [&] { return std::none_of(subscribers_.begin(), subscribers_.end(), is_same_standby); });
+  progress_condition_.wait(lock, [&] {
+    return std::none_of(subscribers_.begin(), subscribers_.end(), is_same_standby);
+  });
   if (is_stopped_) return;
   const auto subscriber = subscribers_.emplace(subscribers_.end());
   subscriber->replica = hello.sender;
@@ -84,7 +85,8 @@ NetResult<void> LogSender::answer_requests(Subscriber& subscriber) {
     coordinator_.update_member([&](GroupMember& member, TimePoint) {
       member.record_stream_failure(epoch_, subscriber.replica.name);
     });
-    RANGEFS_RETURN_IF_ERROR(channel.send_message(MessageType::kSnapshotRequired, {}, timing_.lease));
+    RANGEFS_RETURN_IF_ERROR(
+        channel.send_message(MessageType::kSnapshotRequired, {}, timing_.lease));
   }
 }
 
@@ -98,7 +100,8 @@ NetResult<void> LogSender::send_snapshot(Subscriber& subscriber, std::string_vie
     const SnapshotProgress progress = (*reader)->get_progress();
     coordinator_.report_catch_up(subscriber.replica.name, &progress);
     RANGEFS_RETURN_IF_ERROR(subscriber.channel->send_message(
-        MessageType::kSnapshotChunk, encode_xdr(SnapshotChunk{progress, *chunk}), kTransferTimeout));
+        MessageType::kSnapshotChunk, encode_xdr(SnapshotChunk{progress, *chunk}),
+        kTransferTimeout));
   }
 }
 
@@ -127,9 +130,9 @@ IoResult<LogBatch> LogSender::wait_for_batch(Subscriber& subscriber, const LogCu
     while (!recent.empty() && recent.front().last.position <= cursor.position) recent.pop_front();
     return !recent.empty();
   };
-  if (subscriber.is_caught_up &&
-      !subscriber.condition.wait_for(lock, timing_.lease / 4,
-                                     [&] { return subscriber.is_closed || has_recent_batch(); })) {
+  if (subscriber.is_caught_up && !subscriber.condition.wait_for(lock, timing_.lease / 4, [&] {
+        return subscriber.is_closed || has_recent_batch();
+      })) {
     return LogBatch{.previous = cursor, .last = cursor};
   }
   if (subscriber.is_closed) return make_io_error(IoErrorKind::kIo, "the connection was closed");

@@ -15,13 +15,6 @@ constexpr ptrdiff_t kMaxHandshakeCount = 32;
 
 }  // namespace
 
-void ThrottledWarning::log_message(const std::string& message) {
-  const TimePoint now = BootClock::now();
-  if (now < next_time_.load()) return;
-  next_time_ = now + std::chrono::seconds{10};
-  spdlog::warn("{}", message);
-}
-
 PeerNetwork::PeerNetwork(const GroupConfig& config, std::string name, UniqueFd listener,
                          Handlers handlers)
     : config_(config),
@@ -79,7 +72,7 @@ NetResult<std::shared_ptr<Channel>> PeerNetwork::open_channel(const std::string&
 void PeerNetwork::send_heartbeats(const std::stop_token& stop_token, const std::string& recipient) {
   Outbox& outbox = outboxes_.at(recipient);
   NetResult<std::shared_ptr<Channel>> channel = tl::make_unexpected(NetError{});
-  ThrottledWarning warning;
+  int logged_error_number = 0;
   std::unique_lock lock(mutex_);
   while (outbox.condition.wait(lock, stop_token, [&] { return outbox.heartbeat.has_value(); })) {
     if (!channel) {
@@ -89,14 +82,15 @@ void PeerNetwork::send_heartbeats(const std::stop_token& stop_token, const std::
     }
     const Heartbeat heartbeat = *std::exchange(outbox.heartbeat, std::nullopt);
     lock.unlock();
-    if (!channel) {
-      warning.log_message(fmt::format(
-          "member {} is unreachable: {}{}", recipient, channel.error().message,
-          channel.error().error_number == EPROTO ? "; check that secret_file is identical" : ""));
-    } else if (auto sent = (*channel)->send_message(
-                   MessageType::kHeartbeat, encode_heartbeat(heartbeat), config_.timing.lease);
-               !sent) {
-      channel = tl::make_unexpected(sent.error());
+    if (channel) {
+      logged_error_number = 0;
+      const auto sent = (*channel)->send_message(MessageType::kHeartbeat,
+                                                 encode_heartbeat(heartbeat), config_.timing.lease);
+      if (!sent) channel = tl::make_unexpected(sent.error());
+    } else if (const NetError& error = channel.error(); error.error_number != logged_error_number) {
+      logged_error_number = error.error_number;
+      spdlog::warn("member {} is unreachable: {}{}", recipient, error.message,
+                   error.error_number == EPROTO ? "; check that secret_file is identical" : "");
     }
     lock.lock();
   }
@@ -126,7 +120,7 @@ void PeerNetwork::accept_connections(const std::stop_token& stop_token) {
     connection.thread = std::jthread([this, &connection, address = accepted->peer_address] {
       const NetResult<void> result = serve_connection(connection);
       if (!result && result.error().error_number == EPROTO) {
-        rejection_warning_.log_message(fmt::format("rejected a replication connection from {}: {}",
+        rejection_warning_.log_warning(fmt::format("rejected a replication connection from {}: {}",
                                                    format_endpoint(convert_to_endpoint(address)),
                                                    result.error().message));
       }

@@ -7,19 +7,11 @@
 #include <map>
 #include <thread>
 
+#include "net/throttled_log.h"
 #include "replication/channel.h"
 #include "replication/group_config.h"
 
 namespace rangefs {
-
-/// Logs a recurring warning at most once every ten seconds. Thread-safe.
-class ThrottledWarning {
- public:
-  void log_message(const std::string& message);
-
- private:
-  std::atomic<TimePoint> next_time_{};
-};
 
 /// The authenticated connections of one member. Heartbeats have their own connection in each
 /// direction, so they never queue behind the log. Thread-safe.
@@ -64,7 +56,7 @@ class PeerNetwork {
   const Handlers handlers_;
   const TlsContext client_context_;
   const TlsContext server_context_;
-  ThrottledWarning rejection_warning_;
+  ThrottledLog rejection_warning_;
   std::mutex mutex_;
   std::map<std::string, Outbox> outboxes_;
   std::vector<std::jthread> threads_;

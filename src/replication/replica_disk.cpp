@@ -137,7 +137,8 @@ IoResult<> ReplicaDisk::write_identity(uint64_t disk_id, bool has_joined) {
   const std::string temporary_path = path + ".new";
   const Identity identity{.group = group_, .disk_id = disk_id, .has_joined = has_joined};
   const std::string text = nlohmann::json(identity).dump() + "\n";
-  const UniqueFd file(::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  const UniqueFd file(
+      ::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
   if (!file || write(file.get(), text.data(), text.size()) != std::ssize(text) ||
       fsync(file.get()) != 0 || rename(temporary_path.c_str(), path.c_str()) != 0) {
     return make_system_error(errno, "write", path);

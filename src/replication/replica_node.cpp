@@ -51,7 +51,8 @@ void ReplicaNode::run() {
         [&](GroupMember& member, TimePoint now) { member.receive_heartbeat(heartbeat, now); });
   };
   handlers.serve_standby = std::bind_front(&ReplicaNode::serve_standby, this);
-  network_ = std::make_unique<PeerNetwork>(config_, name_, std::move(listener_), std::move(handlers));
+  network_ =
+      std::make_unique<PeerNetwork>(config_, name_, std::move(listener_), std::move(handlers));
   coordinator_->start(*network_);
   role_thread_ = std::jthread([this](const std::stop_token& token) { run_roles(token); });
 }
@@ -145,12 +146,14 @@ tl::expected<std::string, std::string> ReplicaNode::switch_over(const std::strin
   std::pair<Role, std::stop_source> current = coordinator_->get_role();
   const Role& role = current.first;
   if (role.kind != Role::Kind::kPrimary) {
-    return tl::make_unexpected(fmt::format("{} is not the primary{}", name_,
-                                           role.primary.empty() ? "" : "; run this on " + role.primary));
+    return tl::make_unexpected(
+        fmt::format("{} is not the primary{}", name_,
+                    role.primary.empty() ? "" : "; run this on " + role.primary));
   }
   tl::expected<std::string, std::string> selected;
-  coordinator_->update_member(
-      [&](GroupMember& member, TimePoint now) { selected = member.find_successor(successor, now); });
+  coordinator_->update_member([&](GroupMember& member, TimePoint now) {
+    selected = member.find_successor(successor, now);
+  });
   RANGEFS_RETURN_IF_ERROR(selected);
   {
     const std::lock_guard lock(mutex_);

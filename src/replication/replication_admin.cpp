@@ -9,13 +9,13 @@ AdminJson describe_group(const GroupStatus& status) {
   AdminJson members = AdminJson::array();
   for (const MemberStatus& member : status.members) {
     const uint64_t index = member.tail.position - (member.tail.epoch << kEpochShift);
-    members.push_back(
-        {{"name", member.name},
-         {"role", member.name == status.primary ? "primary" : "standby"},
-         {"reachable", member.is_reachable},
-         {"in_sync", member.is_in_sync},
-         {"log_position", member.is_reachable ? fmt::format("{}:{}", member.tail.epoch, index) : ""},
-         {"catch_up", member.catch_up}});
+    members.push_back({{"name", member.name},
+                       {"role", member.name == status.primary ? "primary" : "standby"},
+                       {"reachable", member.is_reachable},
+                       {"in_sync", member.is_in_sync},
+                       {"log_position",
+                        member.is_reachable ? fmt::format("{}:{}", member.tail.epoch, index) : ""},
+                       {"catch_up", member.catch_up}});
   }
   AdminJson result = {{"group", status.group},        {"node", status.node},
                       {"epoch", status.epoch},        {"primary", status.primary},

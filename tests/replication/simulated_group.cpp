@@ -66,7 +66,8 @@ void SimulatedGroup::step_down(Node& node, const std::string& successor) {
 }
 
 TimePoint SimulatedGroup::get_local_time(const Node& node) const {
-  return TimePoint{node.name[0] * 1h + std::chrono::duration_cast<Duration>(now_ * node.clock_rate)};
+  return TimePoint{node.name[0] * 1h +
+                   std::chrono::duration_cast<Duration>(now_ * node.clock_rate)};
 }
 
 Duration SimulatedGroup::draw_delay() {
@@ -81,9 +82,8 @@ void SimulatedGroup::deliver_when_running(Node& node, uint64_t process_id,
                                           std::function<void()> deliver) {
   if (!node.member || node.process_id != process_id) return;
   if (node.is_paused) {
-    return schedule_event(draw_below(200) * 1ms, [=, this, &node] {
-      deliver_when_running(node, process_id, deliver);
-    });
+    return schedule_event(draw_below(200) * 1ms,
+                          [=, this, &node] { deliver_when_running(node, process_id, deliver); });
   }
   deliver();
   advance_node(node);
@@ -270,7 +270,8 @@ void SimulatedGroup::run_for(Duration duration) {
 }
 
 Duration SimulatedGroup::measure_write_stall() {
-  return run_until([this, start_time = now_] { return acknowledged_write_time_ > start_time; }, 30s);
+  return run_until([this, start_time = now_] { return acknowledged_write_time_ > start_time; },
+                   30s);
 }
 
 }  // namespace rangefs

@@ -1,0 +1,129 @@
+#include "replication/test_group.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "replication/etcd_client.h"
+#include "replication/local_group.h"
+
+namespace rangefs {
+
+void TestEtcd::start() {
+  process_.emplace(
+      make_etcd_command(directory_.get_path("data"), get_address(), peer_port_.get_address()));
+  EtcdClient client({.endpoints = {"http://" + get_address()}}, std::chrono::seconds{1});
+  if (!wait_until([&] { return client.get_value("/probe").has_value(); })) {
+    throw std::runtime_error("etcd did not start: " + process_->get_output());
+  }
+}
+
+TestGroup::TestGroup() {
+  for (size_t index = 0; index < kMemberCount; ++index) write_config(index);
+}
+
+TestGroup::~TestGroup() {
+  for (size_t index = 0; index < kMemberCount; ++index) {
+    kill_member(index);
+    if (testing::Test::HasFailure() || std::uncaught_exceptions() > 0) {
+      fmt::print(stderr, "--- member {}\n{}", get_name(index), members_[index].earlier_output);
+    }
+  }
+}
+
+void TestGroup::write_config(size_t index) {
+  Member& member = members_[index];
+  member.etcd_proxy.emplace(etcd_.get_address());
+  std::string config =
+      fmt::format("name = 'test'\nsecret_file = '{}.key'\netcd.endpoints = ['http://{}']\n",
+                  get_name(index), member.etcd_proxy->get_address());
+  for (size_t peer = 0; peer < kMemberCount; ++peer) {
+    std::string address = members_[peer].replication_port.get_address();
+    if (peer != index) {
+      address = member.peer_proxies.try_emplace(peer, address).first->second.get_address();
+    }
+    config += fmt::format("[[member]]\nname = '{}'\naddress = '{}'\nnfs_address = '{}'\n",
+                          get_name(peer), address, get_nfs_address(peer));
+  }
+  write_text_file(directory_.get_path(get_name(index) + ".toml"), config);
+  write_text_file(get_secret_path(index), std::string(32, 's'));
+  permissions(get_secret_path(index), std::filesystem::perms::owner_all);
+}
+
+std::vector<std::string> TestGroup::make_standalone_command(size_t index) const {
+  return {get_program_path(),
+          "serve",
+          "--data-dir=" + get_data_directory(index).string(),
+          "--listen=" + get_nfs_address(index),
+          "--threads=2",
+          "--log-size-mib=16",
+          "--no-root-squash"};
+}
+
+void TestGroup::start_member(size_t index) {
+  std::vector<std::string> command = make_standalone_command(index);
+  command.push_back("--group-config=" + directory_.get_path(get_name(index) + ".toml"));
+  command.push_back("--node=" + get_name(index));
+  members_[index].process.emplace(command);
+}
+
+size_t TestGroup::start_all() {
+  for (size_t index = 0; index < kMemberCount; ++index) {
+    if (!members_[index].process) start_member(index);
+  }
+  return wait_until_in_sync();
+}
+
+void TestGroup::kill_member(size_t index) {
+  Member& member = members_[index];
+  if (!member.process) return;
+  const std::string output = member.process->get_output();
+  if (!member.process->is_running()) EXPECT_EQ(member.process->wait_for_exit(), 0) << output;
+  member.earlier_output += output;
+  member.process.reset();
+}
+
+AdminJson TestGroup::get_status(size_t index) {
+  return call_admin_command(get_data_directory(index), "group").value_or(AdminJson::object());
+}
+
+size_t TestGroup::wait_for_primary(std::optional<size_t> excluded_index) {
+  size_t index = 0;
+  const bool is_found = wait_until([&] {
+    index = (index + 1) % kMemberCount;
+    return index != excluded_index && get_status(index).value("serving", false) &&
+           is_nfs_server_responding(get_nfs_address(index));
+  });
+  if (!is_found) throw std::runtime_error("no member became primary");
+  return index;
+}
+
+size_t TestGroup::wait_until_in_sync() {
+  size_t index = 0;
+  const bool is_in_sync = wait_until([&] {
+    index = wait_for_primary();
+    const AdminJson members = get_status(index).value("members", AdminJson::array());
+    return std::count_if(members.begin(), members.end(), [](const AdminJson& member) {
+             return member["in_sync"] == true && member["reachable"] == true;
+           }) == kMemberCount;
+  });
+  if (!is_in_sync) throw std::runtime_error("not in sync: " + get_status(index).dump());
+  return index;
+}
+
+void TestGroup::hold_traffic(size_t sender, size_t recipient) {
+  members_[sender].peer_proxies.at(recipient).hold_traffic(Direction::kToServer);
+  members_[recipient].peer_proxies.at(sender).hold_traffic(Direction::kToClient);
+}
+
+void TestGroup::release_traffic() {
+  for (Member& member : members_) {
+    member.etcd_proxy->release_traffic();
+    for (auto& [peer, proxy] : member.peer_proxies) proxy.release_traffic();
+  }
+}
+
+std::vector<std::string> TestGroup::get_nfs_addresses() const {
+  return {get_nfs_address(0), get_nfs_address(1), get_nfs_address(2)};
+}
+
+}  // namespace rangefs

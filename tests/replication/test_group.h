@@ -1,0 +1,91 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+
+#include "admin/admin_client.h"
+#include "support/server_process.h"
+#include "support/tcp_proxy.h"
+
+namespace rangefs {
+
+/// A one-member etcd in a temporary directory.
+class TestEtcd {
+ public:
+  TestEtcd() { start(); }
+  /// Waits until etcd answers.
+  void start();
+  void kill() { process_.reset(); }
+  [[nodiscard]] std::string get_address() const { return client_port_.get_address(); }
+
+ private:
+  TemporaryDirectory directory_;
+  ReservedPort client_port_;
+  ReservedPort peer_port_;
+  std::optional<ChildProcess> process_;
+};
+
+/// Three `rangefs serve` processes and their etcd. Every connection that a member opens passes
+/// through its own proxy. Prints the logs if the test fails.
+class TestGroup {
+ public:
+  static constexpr size_t kMemberCount = 3;
+
+  /// Starts only etcd.
+  TestGroup();
+  ~TestGroup();
+
+  void start_member(size_t index);
+  /// Starts every stopped member, and calls `wait_until_in_sync`.
+  size_t start_all();
+  void kill_member(size_t index);
+  /// The command line of a member, without the options for the group.
+  [[nodiscard]] std::vector<std::string> make_standalone_command(size_t index) const;
+
+  /// Waits for a serving primary other than `excluded_index`, and returns its index.
+  size_t wait_for_primary(std::optional<size_t> excluded_index = {});
+  /// Waits until every member is in sync and reachable, and returns the primary's index.
+  size_t wait_until_in_sync();
+  /// The result of `rangefs admin group`, or an empty object.
+  AdminJson get_status(size_t index);
+
+  /// Holds all data that member `sender` sends to member `recipient`.
+  void hold_traffic(size_t sender, size_t recipient);
+  void hold_etcd_traffic(size_t index) { members_[index].etcd_proxy->hold_traffic(); }
+  void release_traffic();
+
+  TestEtcd& get_etcd() { return etcd_; }
+  ChildProcess& get_process(size_t index) { return *members_[index].process; }
+  [[nodiscard]] static std::string get_name(size_t index) {
+    return {static_cast<char>('a' + index)};
+  }
+  [[nodiscard]] std::filesystem::path get_data_directory(size_t index) const {
+    return directory_.get_path(get_name(index));
+  }
+  [[nodiscard]] std::filesystem::path get_secret_path(size_t index) const {
+    return directory_.get_path(get_name(index) + ".key");
+  }
+  [[nodiscard]] std::string get_nfs_address(size_t index) const {
+    return members_[index].nfs_port.get_address();
+  }
+  [[nodiscard]] std::vector<std::string> get_nfs_addresses() const;
+
+ private:
+  struct Member {
+    ReservedPort nfs_port;
+    ReservedPort replication_port;
+    std::optional<TcpProxy> etcd_proxy;
+    std::map<size_t, TcpProxy> peer_proxies;
+    std::optional<ChildProcess> process;
+    std::string earlier_output;
+  };
+
+  void write_config(size_t index);
+
+  TemporaryDirectory directory_;
+  TestEtcd etcd_;
+  std::array<Member, kMemberCount> members_;
+};
+
+}  // namespace rangefs
