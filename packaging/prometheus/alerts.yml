@@ -61,3 +61,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot write audit.log: its log has the events."
+
+      - alert: RangefsReplicaOutOfSync
+        expr: rangefs_replication_in_sync == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A member of the group of {{ $labels.instance }} is behind: run `rangefs admin group`."
+
+      - alert: RangefsEtcdUnreachable
+        expr: rangefs_replication_etcd_available == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach etcd, so its group cannot fail over."

@@ -1,5 +1,6 @@
 #include "admin/admin_client.h"
 
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 #include <httplib.h>
 
@@ -8,6 +9,7 @@
 
 #include "admin/admin_socket.h"
 #include "admin/text_format.h"
+#include "net/address.h"
 
 namespace rangefs {
 namespace {
@@ -86,13 +88,12 @@ AdminResult call_admin_command(const AdminTarget& target, const std::string& nam
                                const AdminJson& arguments, const ProgressFunction& show_progress) {
   if (const auto* address = std::get_if<MonitorAddress>(&target)) {
     const std::string& text = address->host_and_port;
-    static const std::regex kAddress{
-        R"((?:http://)?(\[[0-9a-fA-F:.]+\]|[^:/?#\[\]]+):(\d{1,5})/?)"};
-    std::smatch parts;
-    if (text.size() > 300 || !std::regex_match(text, parts, kAddress)) {
+    const auto endpoint =
+        parse_endpoint(std::string{absl::StripSuffix(absl::StripPrefix(text, "http://"), "/")}, 0);
+    if (!endpoint || endpoint->port == 0) {
       return tl::make_unexpected(fmt::format("server={} must have the form HOST:PORT", text));
     }
-    httplib::Client client{fmt::format("http://{}:{}", parts.str(1), parts.str(2))};
+    httplib::Client client{endpoint->host, endpoint->port};
     return send_command(client, text, name, arguments, show_progress);
   }
   const auto& data_directory = std::get<std::filesystem::path>(target);

@@ -8,7 +8,6 @@
 #include <future>
 #include <memory>
 #include <optional>
-#include <regex>
 
 #include "admin/text_format.h"
 
@@ -94,10 +93,10 @@ void run_subcommand(const AdminApp& admin, const std::string& name, AdminJson ar
 
 /// CLI11 alone would wrap "-1", accept "nan", and read "010" as octal.
 std::string normalize_decimal(std::string& text) {
-  if (text.size() > 32 || !std::regex_match(text, std::regex{R"(\d+(\.\d+)?)"})) {
-    return fmt::format("{} is not a decimal number of at least 0", make_printable(text));
+  if (text.empty() || text.find_first_not_of("0123456789.") != std::string::npos) {
+    return fmt::format("'{}' is not a decimal number of at least 0", make_printable(text));
   }
-  text = std::regex_replace(text, std::regex{R"(^0+(?=\d))"}, "");
+  text.erase(0, std::min(text.find_first_not_of('0'), text.size() - 1));
   return {};
 }
 

@@ -1,11 +1,11 @@
 #include "admin/http_routes.h"
 
+#include <absl/strings/match.h>
 #include <httplib.h>
-
-#include <regex>
 
 #include "admin/text_format.h"
 #include "admin_embedded.h"
+#include "net/address.h"
 
 namespace rangefs {
 namespace {
@@ -102,10 +102,11 @@ void add_http_routes(httplib::Server& server, const CommandRunner& run_command) 
 }
 
 void refuse_foreign_hosts(httplib::Server& server) {
-  const std::regex local_host{R"((localhost|[0-9.]{0,15}|\[[0-9a-f:.]{2,45}\])(:[0-9]{1,5})?)",
-                              std::regex::icase};
-  server.set_pre_routing_handler([=](const Request& request, Response& response) {
-    if (std::regex_match(request.get_header_value("Host"), local_host)) {
+  server.set_pre_routing_handler([](const Request& request, Response& response) {
+    const std::string header = request.get_header_value("Host");
+    const auto endpoint = parse_endpoint(header);
+    if (header.empty() || (endpoint && (absl::EqualsIgnoreCase(endpoint->host, "localhost") ||
+                                        IpNetwork::parse(endpoint->host)))) {
       return httplib::Server::HandlerResponse::Unhandled;
     }
     response.status = 403;

@@ -17,6 +17,8 @@ tests:
       - {series: 'rangefs_disk_size_bytes{instance="a"}', values: 100x41}
       - {series: 'rangefs_connections_refused_total{instance="a"}', values: 2x20 3+1x20}
       - {series: 'rangefs_audit_events_lost_total{instance="a"}', values: 0x20 1x20}
+      - {series: 'rangefs_replication_in_sync{instance="a"}', values: 1x20 0x20}
+      - {series: 'rangefs_replication_etcd_available{instance="a"}', values: 1x20 0x20}
     promql_expr_test:
       - expr: ALERTS
         eval_time: 19m
@@ -33,3 +35,5 @@ tests:
           - {labels: '{alertname="RangefsDiskNearlyFull"}', value: 1}
           - {labels: '{alertname="RangefsConnectionsRefused"}', value: 1}
           - {labels: '{alertname="RangefsAuditEventsLost"}', value: 1}
+          - {labels: '{alertname="RangefsReplicaOutOfSync"}', value: 1}
+          - {labels: '{alertname="RangefsEtcdUnreachable"}', value: 1}
