@@ -51,7 +51,8 @@ class File {
   /// this fails.
   Result<void> close() const;
 
-  /// Asynchronous forms. Buffers must stay valid until the callback runs.
+  /// Asynchronous forms. Buffers must stay valid until the callback runs. A lock or test never
+  /// conflicts with a lock whose unlock was started earlier through the same Client.
   RequestId lock_async(const LockRequest& request, Callback<Grantor> callback) const;
   void unlock_async(Range range, LockOwner owner, Callback<void> callback) const;
   void unlock_all_async(LockOwner owner, Callback<void> callback) const;
@@ -113,6 +114,10 @@ class Client {
   [[nodiscard]] Result<Node> lookup(const Handle& directory, std::string_view name,
                                     const Caller& caller = {});
   [[nodiscard]] Result<Attributes> get_attributes(const Handle& handle, const Caller& caller = {});
+  void lookup_async(const Handle& directory, std::string_view name, const Caller& caller,
+                    Callback<Node> callback);
+  void get_attributes_async(const Handle& handle, const Caller& caller,
+                            Callback<Attributes> callback);
   [[nodiscard]] Result<Attributes> set_attributes(const Handle& handle,
                                                   const AttributeChanges& changes,
                                                   const Caller& caller = {});

@@ -134,6 +134,8 @@ struct NodeSpecification {
 struct DirectoryEntry {
   std::string name;
   uint64_t cookie = 0;  ///< Resumes the listing after this entry; always above 2.
+  /// For the root of a volume on another server, only `type` and `file_id` are set, and
+  /// `handle.bytes` is empty: `Client::lookup` follows the referral.
   Node node;
 };
 
@@ -186,7 +188,7 @@ enum class Stability : uint8_t {
 /// RPC-with-TLS (RFC 9289). Files are PEM.
 struct TlsOptions {
   std::string ca_file;           ///< Verifies the server.
-  std::string certificate_file;  ///< With `key_file`, identifies this client. Optional.
+  std::string certificate_file;  ///< With `key_file`, identifies this client.
   std::string key_file;
   std::string server_name;  ///< Expected in the server's certificate; default: the address's host.
 };

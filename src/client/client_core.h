@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <memory>
 #include <span>
@@ -30,15 +32,6 @@ class CoreEffects {
   virtual void report_event(const Event& event) = 0;
 };
 
-/// Safeguards that the simulator removes, one at a time, to show that its checks detect the
-/// result. The public API cannot change them.
-struct CoreSafeguards {
-  bool enforce_lease_deadline = true;
-  bool honor_referring_calls = true;
-  bool transfer_locks = true;
-  bool resend_unstable_writes = true;
-};
-
 struct CoreOptions {
   std::string client_owner;  ///< Unique among the server's clients.
   uint64_t verifier = 0;     ///< Differs between instances with the same `client_owner`.
@@ -50,7 +43,6 @@ struct CoreOptions {
   /// If positive, the core probes the server after half this much silence, and drops the
   /// connection after all of it, so that the caller can try another address.
   Duration failover_timeout{};
-  CoreSafeguards safeguards;
 };
 
 /// The node reached by looking up `components` from `base`. Empty `base.bytes` is the root.
@@ -109,11 +101,20 @@ class ClientCore {
 
   /// True once a session exists and reclaim is complete.
   [[nodiscard]] bool is_ready() const;
+  /// The result of every operation after `shut_down`, `abort` or a server that refuses a session.
+  [[nodiscard]] std::optional<Error> get_final_error() const;
   [[nodiscard]] Statistics get_statistics() const;
-  /// For the namespace operations of client/namespace_requests.h.
-  [[nodiscard]] CoreState& get_state() { return *state_; }
+  /// Runs `action`, which starts operations of client/namespace_requests.h.
+  void execute(TimePoint now, absl::FunctionRef<void(CoreState&)> action);
 
-  /// These four are thread-safe.
+  /// The functions below are thread-safe, also against calls of the core.
+  ///
+  /// These two succeed only if the call needs nothing but the file's delegation and lock table.
+  /// Otherwise they change nothing, and the caller continues with `lock` or `unlock`, which try
+  /// them first.
+  [[nodiscard]] static bool try_local_lock(OpenInstance& file, const LockRequest& request,
+                                           TimePoint now);
+  [[nodiscard]] static bool try_local_unlock(OpenInstance& file, Range range, LockOwner owner);
   [[nodiscard]] static const Node& get_node(const OpenInstance& file);
   [[nodiscard]] static bool is_delegated(const OpenInstance& file);
   [[nodiscard]] static bool is_lost(const OpenInstance& file);

@@ -1,0 +1,279 @@
+#include "rangefs/client.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+
+#include "client/errors.h"
+#include "client/namespace_requests.h"
+#include "client/open_file.h"
+#include "client/open_request.h"
+#include "client/referrals.h"
+
+namespace rangefs::client {
+namespace {
+
+/// The target of a call, and the text that names it in errors.
+struct Target {
+  Result<Location> location;
+  std::string_view name;
+};
+
+Target parse_path(std::string_view path) {
+  if (path.size() >= PATH_MAX) return {tl::make_unexpected(make_errno_error(ENAMETOOLONG)), "path"};
+  Location location;
+  for (const absl::string_view component :
+       absl::StrSplit(absl::string_view{path.data(), path.size()}, '/', absl::SkipEmpty{})) {
+    if (component == "..") {
+      return {tl::make_unexpected(make_errno_error(EINVAL, fmt::format("{}: \"..\" in a path", path))), path};
+    }
+    if (component != ".") location.components.emplace_back(component);
+  }
+  return {std::move(location), path};
+}
+
+Result<void> check_name(std::string_view name, size_t max_size = PATH_MAX) {
+  if (name.size() < max_size) return {};
+  return tl::make_unexpected(make_errno_error(ENAMETOOLONG));
+}
+
+Target make_entry_target(const Handle& directory, std::string_view name) {
+  if (name == ".") return {Location{directory}, name};
+  return {check_name(name).map([&] { return Location{directory, {std::string{name}}}; }), name};
+}
+
+template <typename T>
+Result<T> name_error(Result<T> result, std::string_view name) {
+  if (!result && result.error().detail.empty()) result.error().detail = name;
+  return result;
+}
+
+/// Calls `start(core, callback)` on the core of `handle` and waits for the callback.
+template <typename T, typename Start>
+Result<T> call_on_handle(Driver& driver, const Handle& handle, const Start& start) {
+  return driver.call_blocking<T>([&](TimePoint now, Callback<T> done) {
+    driver.get_core(handle.group_index).execute(now, [&](CoreState& core) { start(core, std::move(done)); });
+  });
+}
+
+/// As `call_on_handle`, for a call on the entry `name` of `directory`.
+template <typename T, typename Start>
+Result<T> call_on_entry(Driver& driver, const Handle& directory, std::string_view name,
+                        const Start& start) {
+  return name_error(
+      check_name(name).and_then([&] { return call_on_handle<T>(driver, directory, start); }), name);
+}
+
+void start_lookup(Driver& driver, TimePoint now, Result<Location> target, const Caller& caller,
+                  Callback<Node> callback) {
+  if (!target) return callback(tl::make_unexpected(target.error()));
+  const RoutedCall<Node>::Attempt attempt = [caller](CoreState& core, const Location& location, Timeout,
+                                Callback<Node> done) {
+    lookup_node(core, location, caller, std::move(done));
+  };
+  RoutedCall<Node>::start(driver, now, {.location = std::move(*target), .caller = caller,
+                                        .attempt = attempt, .callback = std::move(callback)});
+}
+
+Result<Node> lookup_target(Driver& driver, Target target, const Caller& caller) {
+  auto node = driver.call_blocking<Node>([&](TimePoint now, Callback<Node> done) {
+    start_lookup(driver, now, std::move(target.location), caller, std::move(done));
+  });
+  return name_error(std::move(node), target.name);
+}
+
+void start_open(Driver& driver, TimePoint now, RequestId id, Result<Location> target,
+                const OpenOptions& options, Callback<OpenReference> callback) {
+  if (!target) return callback(tl::make_unexpected(target.error()));
+  // The lock's timeout bounds the whole call, including the way through referrals.
+  Timeout timeout = options.timeout > kNoWait ? options.timeout : kWaitForever;
+  if (options.first_lock && options.first_lock->timeout > kNoWait) {
+    timeout = std::min(timeout, options.first_lock->timeout);
+  }
+  const RoutedCall<OpenReference>::Attempt attempt = [id, options](CoreState& core, const Location& location, Timeout remaining,
+                                     Callback<OpenReference> done) {
+    OpenOptions attempt_options = options;
+    attempt_options.timeout = remaining;
+    open_file(core, id, location, attempt_options, std::move(done));
+  };
+  RoutedCall<OpenReference>::start(
+      driver, now, {std::move(*target), options.caller, id, timeout, attempt, std::move(callback)});
+}
+
+Result<File> make_file(const std::shared_ptr<Driver>& driver, Result<OpenReference> open,
+                       std::string_view name) {
+  return name_error(std::move(open), name).map([&](OpenReference reference) {
+    return File{std::make_shared<OpenFile>(driver, std::move(reference))};
+  });
+}
+
+Result<File> open_target(const std::shared_ptr<Driver>& driver, Target target,
+                         const OpenOptions& options) {
+  auto open = driver->call_blocking<OpenReference>([&](TimePoint now, Callback<OpenReference> done) {
+    start_open(*driver, now, RequestId{}, std::move(target.location), options, std::move(done));
+  });
+  return make_file(driver, std::move(open), target.name);
+}
+
+RequestId open_target_async(const std::shared_ptr<Driver>& driver, Target target,
+                            const OpenOptions& options, Callback<File> callback) {
+  const RequestId id = driver->allocate_request_id();
+  Callback<OpenReference> done = driver->defer_callback<OpenReference>(
+      [driver, name = std::string{target.name}, callback = std::move(callback)](Result<OpenReference> open) {
+        Result<File> file = make_file(driver, std::move(open), name);
+        if (callback) callback(std::move(file));
+      });
+  driver->call_async([&](TimePoint now) {
+    start_open(*driver, now, id, std::move(target.location), options, std::move(done));
+  });
+  return id;
+}
+
+tl::unexpected<Error> make_cross_volume_error(std::string_view name) {
+  return tl::make_unexpected(make_errno_error(EXDEV, std::string{name}));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Client>> Client::connect(ClientOptions options) {
+  return Driver::create(std::move(options)).map([](std::shared_ptr<Driver> driver) {
+    return std::unique_ptr<Client>{new Client{std::move(driver)}};
+  });
+}
+
+Client::~Client() { shut_down(); }
+
+void Client::shut_down() { driver_->shut_down(); }
+
+Result<File> Client::open(std::string_view path, const OpenOptions& options) {
+  return open_target(driver_, parse_path(path), options);
+}
+
+Result<File> Client::open_at(const Handle& directory, std::string_view name,
+                             const OpenOptions& options) {
+  return open_target(driver_, make_entry_target(directory, name), options);
+}
+
+Result<File> Client::open_handle(const Handle& file, const OpenOptions& options) {
+  return open_target(driver_, {Location{file}}, options);
+}
+
+RequestId Client::open_async(std::string_view path, const OpenOptions& options,
+                             Callback<File> callback) {
+  return open_target_async(driver_, parse_path(path), options, std::move(callback));
+}
+
+RequestId Client::open_at_async(const Handle& directory, std::string_view name,
+                                const OpenOptions& options, Callback<File> callback) {
+  return open_target_async(driver_, make_entry_target(directory, name), options, std::move(callback));
+}
+
+RequestId Client::open_handle_async(const Handle& file, const OpenOptions& options,
+                                    Callback<File> callback) {
+  return open_target_async(driver_, {Location{file}}, options, std::move(callback));
+}
+
+void Client::cancel(RequestId request) { driver_->cancel(request); }
+
+Result<Node> Client::resolve_path(std::string_view path, const Caller& caller) {
+  return lookup_target(*driver_, parse_path(path), caller);
+}
+
+Result<Node> Client::lookup(const Handle& directory, std::string_view name, const Caller& caller) {
+  return lookup_target(*driver_, make_entry_target(directory, name), caller);
+}
+
+void Client::lookup_async(const Handle& directory, std::string_view name, const Caller& caller,
+                          Callback<Node> callback) {
+  driver_->call_async([&](TimePoint now) {
+    start_lookup(*driver_, now, make_entry_target(directory, name).location, caller,
+                 driver_->defer_callback(std::move(callback)));
+  });
+}
+
+void Client::get_attributes_async(const Handle& handle, const Caller& caller,
+                                  Callback<Attributes> callback) {
+  driver_->call_async([&](TimePoint now) {
+    driver_->get_core(handle.group_index).execute(now, [&](CoreState& core) {
+      client::get_attributes(core, handle, caller, driver_->defer_callback(std::move(callback)));
+    });
+  });
+}
+
+Result<Attributes> Client::get_attributes(const Handle& handle, const Caller& caller) {
+  return call_on_handle<Attributes>(*driver_, handle, [&](CoreState& core, auto done) {
+    client::get_attributes(core, handle, caller, std::move(done));
+  });
+}
+
+Result<Attributes> Client::set_attributes(const Handle& handle, const AttributeChanges& changes,
+                                          const Caller& caller) {
+  return call_on_handle<Attributes>(*driver_, handle, [&](CoreState& core, auto done) {
+    client::set_attributes(core, handle, changes, caller, std::move(done));
+  });
+}
+
+Result<void> Client::check_access(const Handle& handle, int mask, const Caller& caller) {
+  return call_on_handle<void>(*driver_, handle, [&](CoreState& core, auto done) {
+    client::check_access(core, handle, mask, caller, std::move(done));
+  });
+}
+
+Result<DirectoryPage> Client::read_directory(const Handle& directory, uint64_t cookie,
+                                             uint32_t max_bytes, const Caller& caller) {
+  return call_on_handle<DirectoryPage>(*driver_, directory, [&](CoreState& core, auto done) {
+    client::read_directory(core, directory, cookie, max_bytes, caller, std::move(done));
+  });
+}
+
+Result<Node> Client::create_node(const Handle& directory, std::string_view name,
+                                 const NodeSpecification& specification, const Caller& caller) {
+  if (auto valid = check_name(specification.link_target); !valid) {
+    return tl::make_unexpected(valid.error());
+  }
+  return call_on_entry<Node>(*driver_, directory, name, [&](CoreState& core, auto done) {
+    client::create_node(core, directory, std::string{name}, specification, caller, std::move(done));
+  });
+}
+
+Result<std::string> Client::read_link(const Handle& link, const Caller& caller) {
+  return call_on_handle<std::string>(*driver_, link, [&](CoreState& core, auto done) {
+    client::read_link(core, link, caller, std::move(done));
+  });
+}
+
+Result<Node> Client::create_link(const Handle& file, const Handle& directory, std::string_view name,
+                                 const Caller& caller) {
+  if (file.group_index != directory.group_index) return make_cross_volume_error(name);
+  return call_on_entry<Node>(*driver_, directory, name, [&](CoreState& core, auto done) {
+    client::create_link(core, file, directory, std::string{name}, caller, std::move(done));
+  });
+}
+
+Result<void> Client::remove(const Handle& directory, std::string_view name, const Caller& caller) {
+  return call_on_entry<void>(*driver_, directory, name, [&](CoreState& core, auto done) {
+    remove_entry(core, directory, std::string{name}, caller, std::move(done));
+  });
+}
+
+Result<void> Client::rename(const Handle& source_directory, std::string_view source_name,
+                            const Handle& target_directory, std::string_view target_name,
+                            const Caller& caller) {
+  if (source_directory.group_index != target_directory.group_index) {
+    return make_cross_volume_error(source_name);
+  }
+  if (auto valid = check_name(target_name); !valid) return valid;
+  return call_on_entry<void>(*driver_, source_directory, source_name, [&](CoreState& core, auto done) {
+    rename_entry(core, source_directory, std::string{source_name}, target_directory,
+                 std::string{target_name}, caller, std::move(done));
+  });
+}
+
+Result<FileSystemUsage> Client::get_usage(const Handle& handle, const Caller& caller) {
+  return call_on_handle<FileSystemUsage>(*driver_, handle, [&](CoreState& core, auto done) {
+    client::get_usage(core, handle, caller, std::move(done));
+  });
+}
+
+Statistics Client::get_statistics() const { return driver_->get_statistics(); }
+
+}  // namespace rangefs::client

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "net/address.h"
+#include "net/stream.h"
+#include "rangefs/error.h"
+
+namespace rangefs::client {
+
+struct TlsSettings {
+  TlsContext context;
+  std::string server_name;  ///< Empty means the host of the address.
+};
+
+/// Finds the member of a replica group that is serving. One thread at a time may call `connect`.
+class Connector {
+ public:
+  Connector(std::vector<Endpoint> endpoints, std::optional<TlsSettings> tls);
+
+  /// Tries the endpoints in turn, with backoff, until one answers. With several endpoints it starts
+  /// after the one last connected. Fails at `deadline`, after `cancel`, or, if there is a
+  /// deadline, at a TLS error.
+  [[nodiscard]] Result<Stream> connect(TimePoint deadline);
+  /// Thread-safe and final.
+  void cancel();
+
+  [[nodiscard]] const std::vector<Endpoint>& get_endpoints() const { return endpoints_; }
+
+ private:
+  NetResult<Stream> connect_once(const Endpoint& endpoint, TimePoint deadline);
+  /// Returns false if cancelled.
+  bool sleep_for(Duration duration);
+
+  std::vector<Endpoint> endpoints_;
+  std::optional<TlsSettings> tls_;
+  size_t next_index_ = 0;
+  TimePoint last_connect_time_;
+
+  std::mutex mutex_;
+  std::condition_variable cancellation_;
+  bool is_cancelled_ = false;
+};
+
+}  // namespace rangefs::client

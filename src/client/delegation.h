@@ -1,0 +1,27 @@
+#pragma once
+
+#include "client/file_state.h"
+
+namespace rangefs::client {
+
+/// Installs the delegation in the reply to OPEN or WANT_DELEGATION, if there is one. It is returned
+/// at once if the file is not open or cannot use it.
+void accept_delegation(CoreState& core, std::string_view handle,
+                       const nfs::OpenDelegation& delegation, const Reply& reply);
+
+/// Appends WANT_DELEGATION and returns true if it is time to ask for `file` again.
+bool request_delegation_if_due(CoreState& core, FileState& file, nfs::CompoundBuilder& builder);
+void handle_delegation_result(CoreState& core, FileState& file, Reply& reply);
+
+/// Handles CB_RECALL. Idempotent.
+void recall_delegation(CoreState& core, std::string_view handle, const nfs::Stateid& stateid,
+                       const std::vector<nfs::ReferringCallList>& referring_calls);
+
+/// Sends DELEGRETURN for a delegation under which no lock is held.
+void return_delegation(CoreState& core, std::string handle, const nfs::Stateid& stateid,
+                       EncodedCredentials credentials = nullptr);
+
+/// Activates a pending delegation, or takes the next step of a handoff.
+void advance_delegation(CoreState& core, FileState& file);
+
+}  // namespace rangefs::client

@@ -1,0 +1,132 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "client/client_core.h"
+#include "client/connector.h"
+
+namespace rangefs::client {
+
+/// Runs one ClientCore for each replica group in use, with its socket and timers. Thread-safe.
+///
+/// A blocking call sends on its own thread and then waits for the sockets itself, so that a round
+/// trip wakes no other thread. Each socket is in two epoll sets with EPOLLEXCLUSIVE: the kernel
+/// wakes the caller if one is waiting, and the background thread otherwise.
+class Driver {
+ public:
+  /// Connects to the first group and starts the background thread.
+  [[nodiscard]] static Result<std::shared_ptr<Driver>> create(ClientOptions options);
+  explicit Driver(ClientOptions options);
+  ~Driver();
+
+  /// See `Client::shut_down`. Joins all threads.
+  void shut_down();
+
+  /// Calls `start(now, callback)` under the mutex, and blocks until `callback` is called.
+  template <typename T, typename Start>
+  Result<T> call_blocking(const Start& start) {
+    struct Call {
+      Waiter waiter;
+      std::optional<Result<T>> result;
+    } call;
+    Lock lock{mutex_};
+    start(BootClock::now(), Callback<T>{[this, &call](Result<T> result) {
+            call.result.emplace(std::move(result));
+            wake_waiter(call.waiter);
+          }});
+    wait_for_completion(lock, call.waiter);
+    return std::move(*call.result);
+  }
+
+  /// Calls `start(now)` under the mutex, then sends what it produced.
+  template <typename Start>
+  void call_async(const Start& start) {
+    Lock lock{mutex_};
+    start(BootClock::now());
+    apply_effects(lock);
+  }
+
+  /// Wraps an application's callback for the core, so that it runs, and is destroyed, without the
+  /// mutex. The result must be moved, not copied.
+  template <typename T>
+  Callback<T> defer_callback(Callback<T> callback) {
+    return [this, callback = std::move(callback)](Result<T> result) mutable {
+      defer_action([callback = std::exchange(callback, nullptr), result = std::move(result)]() mutable {
+        if (callback) callback(std::move(result));
+      });
+    };
+  }
+
+  [[nodiscard]] RequestId allocate_request_id() { return RequestId{++request_serial_}; }
+  void cancel(RequestId id);
+  [[nodiscard]] Statistics get_statistics();
+
+  /// These require the mutex.
+  void defer_action(std::function<void()> action) { deferred_actions_.push_back(std::move(action)); }
+  /// An index that is no group's gives the first group, which rejects the foreign handle.
+  [[nodiscard]] ClientCore& get_core(uint32_t group_index);
+  /// Returns the index of the group with these servers, connecting to it if it is new.
+  [[nodiscard]] Result<uint32_t> find_or_add_group(const std::vector<std::string>& servers);
+
+  /// Referrals seen so far, by the location of the referring directory. Requires the mutex.
+  std::map<std::tuple<uint32_t, std::string, std::vector<std::string>>, Location> referrals;
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+  struct Connection;
+  struct Channel;
+
+  struct Waiter {
+    bool is_done = false;
+    std::condition_variable* condition = nullptr;  ///< Set while it waits without the sockets.
+  };
+
+  Result<void> start();
+  Channel& add_channel(std::vector<Endpoint> endpoints);
+  void attach_connection(Channel& channel, Stream stream);
+  void detach_connection(Channel& channel);
+  void start_reconnect(Channel& channel);
+
+  void wait_for_completion(Lock& lock, Waiter& waiter);
+  void wake_waiter(Waiter& waiter);
+  void run_background_thread();
+  /// Waits for the events of `epoll` without the mutex, and handles them.
+  void poll_events(Lock& lock, int epoll);
+  void receive_records(Lock& lock, Channel& channel);
+  void send_output(Lock& lock, Channel& channel);
+  /// Sends output, runs deferred actions and arms the timer. May release the mutex meanwhile.
+  void apply_effects(Lock& lock);
+  void arm_timer(TimePoint deadline);
+  /// Runs the cores until `is_done`. Returns false if `get_deadline()` passes first.
+  bool wait_until(Lock& lock, absl::FunctionRef<bool()> is_done,
+                  absl::FunctionRef<TimePoint()> get_deadline);
+
+  ClientOptions options_;
+  CoreOptions core_options_;
+  std::optional<TlsSettings> tls_;
+  std::atomic<uint64_t> request_serial_{0};
+
+  UniqueFd caller_epoll_;
+  UniqueFd background_epoll_;
+  UniqueFd caller_wakeup_;
+  UniqueFd timer_;
+  std::thread background_thread_;
+  std::once_flag shutdown_flag_;
+
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<Channel>> channels_;
+  std::vector<std::function<void()>> deferred_actions_;
+  std::thread::id dispatching_thread_;  // Runs `deferred_actions_`; one at a time keeps their order.
+  Waiter* polling_waiter_ = nullptr;
+  std::thread::id polling_thread_;
+  TimePoint timer_deadline_ = TimePoint::max();
+  TimePoint last_receive_time_;
+  std::condition_variable progress_;
+  bool is_stopping_ = false;
+};
+
+}  // namespace rangefs::client

@@ -1,0 +1,186 @@
+#include "client/file_state.h"
+#include "client/namespace_requests.h"
+#include "client/open_file.h"
+#include "rangefs/client.h"
+
+namespace rangefs::client {
+namespace {
+
+using FilePointer = std::shared_ptr<OpenFile>;
+
+tl::unexpected<Error> make_closed_error() {
+  return tl::make_unexpected(Error{.code = ErrorCode::kBadFile, .detail = "the file is not open"});
+}
+
+/// Calls `start(core, now, callback)` and waits for the callback.
+template <typename T, typename Start>
+Result<T> call_blocking(const FilePointer& file, const Start& start) {
+  if (!file) return make_closed_error();
+  return file->driver->call_blocking<T>(
+      [&](TimePoint now, Callback<T> done) { start(file->get_core(), now, std::move(done)); });
+}
+
+template <typename T, typename Start>
+void call_async(const FilePointer& file, Callback<T> callback, const Start& start) {
+  if (!file) {
+    if (callback) callback(make_closed_error());
+    return;
+  }
+  // A callback that runs inside this call may destroy the last File.
+  const FilePointer reference = file;  // NOLINT(performance-unnecessary-copy-initialization)
+  Driver& driver = *reference->driver;
+  driver.call_async([&](TimePoint now) {
+    start(reference->get_core(), now, driver.defer_callback(std::move(callback)));
+  });
+}
+
+bool try_local_lock(const FilePointer& file, const LockRequest& request) {
+  return file && ClientCore::is_delegated(*file->open) &&
+         ClientCore::try_local_lock(*file->open, request, BootClock::now());
+}
+
+bool try_local_unlock(const FilePointer& file, Range range, LockOwner owner) {
+  return file && ClientCore::try_local_unlock(*file->open, range, owner);
+}
+
+}  // namespace
+
+OpenFile::~OpenFile() {
+  if (open->is_closed) return;
+  driver->call_async([&](TimePoint now) { get_core().close(open, now, [](const Result<void>&) {}); });
+}
+
+Result<Grantor> File::lock(const LockRequest& request) const {
+  if (try_local_lock(open_file_, request)) return Grantor::kLocal;
+  return call_blocking<Grantor>(open_file_, [&](ClientCore& core, TimePoint now, auto done) {
+    core.lock(RequestId{}, open_file_->open, request, now, std::move(done));
+  });
+}
+
+RequestId File::lock_async(const LockRequest& request, Callback<Grantor> callback) const {
+  if (try_local_lock(open_file_, request)) {
+    if (callback) callback(Grantor::kLocal);
+    return RequestId{};
+  }
+  const RequestId id = open_file_ ? open_file_->driver->allocate_request_id() : RequestId{};
+  call_async(open_file_, std::move(callback), [&](ClientCore& core, TimePoint now, auto done) {
+    core.lock(id, open_file_->open, request, now, std::move(done));
+  });
+  return id;
+}
+
+Result<void> File::unlock(Range range, LockOwner owner) const {
+  if (try_local_unlock(open_file_, range, owner)) return {};
+  return call_blocking<void>(open_file_, [&](ClientCore& core, TimePoint now, auto done) {
+    core.unlock(open_file_->open, range, owner, now, std::move(done));
+  });
+}
+
+void File::unlock_async(Range range, LockOwner owner, Callback<void> callback) const {
+  if (try_local_unlock(open_file_, range, owner)) {
+    if (callback) callback({});
+    return;
+  }
+  call_async(open_file_, std::move(callback), [&](ClientCore& core, TimePoint now, auto done) {
+    core.unlock(open_file_->open, range, owner, now, std::move(done));
+  });
+}
+
+Result<void> File::unlock_all(LockOwner owner) const {
+  return call_blocking<void>(open_file_, [&](ClientCore& core, TimePoint now, auto done) {
+    core.unlock_all(open_file_->open, owner, now, std::move(done));
+  });
+}
+
+void File::unlock_all_async(LockOwner owner, Callback<void> callback) const {
+  call_async(open_file_, std::move(callback), [&](ClientCore& core, TimePoint now, auto done) {
+    core.unlock_all(open_file_->open, owner, now, std::move(done));
+  });
+}
+
+Result<std::optional<ConflictingLock>> File::test_lock(const LockRequest& request) const {
+  return call_blocking<std::optional<ConflictingLock>>(
+      open_file_, [&](ClientCore& core, TimePoint now, auto done) {
+        core.test_lock(open_file_->open, request, now, std::move(done));
+      });
+}
+
+Result<size_t> File::read(uint64_t offset, std::span<std::byte> buffer) const {
+  return call_blocking<size_t>(open_file_, [&](ClientCore& core, TimePoint now, auto done) {
+    core.read(open_file_->open, offset, buffer, now, std::move(done));
+  });
+}
+
+void File::read_async(uint64_t offset, std::span<std::byte> buffer,
+                      Callback<size_t> callback) const {
+  call_async(open_file_, std::move(callback), [&](ClientCore& core, TimePoint now, auto done) {
+    core.read(open_file_->open, offset, buffer, now, std::move(done));
+  });
+}
+
+Result<void> File::write(uint64_t offset, std::span<const std::byte> data,
+                         Stability stability) const {
+  return call_blocking<void>(open_file_, [&](ClientCore& core, TimePoint now, auto done) {
+    core.write(open_file_->open, offset, data, stability, now, std::move(done));
+  });
+}
+
+void File::write_async(uint64_t offset, std::span<const std::byte> data, Stability stability,
+                       Callback<void> callback) const {
+  call_async(open_file_, std::move(callback), [&](ClientCore& core, TimePoint now, auto done) {
+    core.write(open_file_->open, offset, data, stability, now, std::move(done));
+  });
+}
+
+Result<void> File::commit() const {
+  return call_blocking<void>(open_file_, [&](ClientCore& core, TimePoint now, auto done) {
+    core.commit(open_file_->open, now, std::move(done));
+  });
+}
+
+void File::commit_async(Callback<void> callback) const {
+  call_async(open_file_, std::move(callback), [&](ClientCore& core, TimePoint now, auto done) {
+    core.commit(open_file_->open, now, std::move(done));
+  });
+}
+
+Result<void> File::close() const {
+  return call_blocking<void>(open_file_, [&](ClientCore& core, TimePoint now, auto done) {
+    core.close(open_file_->open, now, std::move(done));
+  });
+}
+
+void File::close_async(Callback<void> callback) const {
+  call_async(open_file_, std::move(callback), [&](ClientCore& core, TimePoint now, auto done) {
+    core.close(open_file_->open, now, std::move(done));
+  });
+}
+
+Result<Attributes> File::get_attributes() const {
+  return call_blocking<Attributes>(open_file_, [&](ClientCore& core, TimePoint now, auto done) {
+    core.execute(now, [&](CoreState& state) {
+      client::get_attributes(state, open_file_->open, std::move(done));
+    });
+  });
+}
+
+Result<Attributes> File::set_size(uint64_t size) const {
+  return call_blocking<Attributes>(open_file_, [&](ClientCore& core, TimePoint now, auto done) {
+    core.execute(now, [&](CoreState& state) {
+      set_attributes(state, open_file_->open, {.size = size}, std::move(done));
+    });
+  });
+}
+
+const Node& File::get_node() const { return ClientCore::get_node(*open_file_->open); }
+
+bool File::is_delegated() const { return open_file_ && ClientCore::is_delegated(*open_file_->open); }
+
+bool File::is_lost() const { return open_file_ && ClientCore::is_lost(*open_file_->open); }
+
+std::chrono::nanoseconds File::get_lease_deadline() const {
+  if (!open_file_) return {};
+  return ClientCore::get_lease_deadline(*open_file_->open).time_since_epoch();
+}
+
+}  // namespace rangefs::client

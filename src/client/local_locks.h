@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <thread>
+
+#include "locks/lock_table.h"
+
+namespace rangefs::client {
+
+/// The locks that the application holds on one file, whoever granted them.
+///
+/// The core owns them, except while it has enabled the fast path: then any thread may use them,
+/// one at a time, at the cost of one atomic operation and without the mutex around the core.
+class LocalLocks {
+ public:
+  struct Contents {
+    LockTable table;
+    /// `LockOwner::process_id` of the owners that gave one.
+    absl::flat_hash_map<OwnerId, uint32_t> process_ids;
+  };
+
+  /// Thread-safe. Returns `action(contents)`, or false if the fast path is disabled.
+  template <typename Action>
+  bool try_fast_path(const Action& action) {
+    if (!replace_enabled_state(State::kInUse)) return false;
+    const bool is_done = action(contents_);
+    state_.store(State::kEnabled, std::memory_order_release);
+    return is_done;
+  }
+
+  /// For the core. Disables the fast path, waiting for a thread that is in it.
+  Contents& take_contents() {
+    disable_fast_path();
+    return contents_;
+  }
+  void disable_fast_path() { replace_enabled_state(State::kDisabled); }
+  void enable_fast_path() {
+    if (state_.load(std::memory_order_relaxed) != State::kDisabled) return;
+    state_.store(State::kEnabled, std::memory_order_release);
+  }
+
+  /// Requires access to the contents, which makes the caller the only writer.
+  void count_local_grant() {
+    grant_count_.store(get_local_grant_count() + 1, std::memory_order_relaxed);
+  }
+  [[nodiscard]] uint64_t get_local_grant_count() const {
+    return grant_count_.load(std::memory_order_relaxed);
+  }
+
+ private:
+  enum class State : uint8_t { kDisabled, kEnabled, kInUse };
+  static constexpr int kSpinCount = 200;
+
+  bool replace_enabled_state(State replacement) {
+    for (int attempt_count = 0;; ++attempt_count) {
+      State state = state_.load(std::memory_order_relaxed);
+      if (state == State::kDisabled) return false;
+      if (state == State::kEnabled &&
+          state_.compare_exchange_weak(state, replacement, std::memory_order_acquire)) {
+        return true;
+      }
+      if (attempt_count > kSpinCount) std::this_thread::yield();
+    }
+  }
+
+  std::atomic<State> state_{State::kDisabled};
+  std::atomic<uint64_t> grant_count_{0};
+  Contents contents_;
+};
+
+}  // namespace rangefs::client

@@ -1,0 +1,153 @@
+// What lock operations have in common, and their scheduling on a file.
+
+#include "client/lock_operation.h"
+
+#include "client/delegation.h"
+#include "client/file_lifecycle.h"
+#include "client/lock_requests.h"
+#include "client/uncommitted_writes.h"
+
+namespace rangefs::client {
+namespace {
+
+using State = LockOperation::State;
+
+/// True if the operation must wait for another one of its owner that is with the session.
+bool is_owner_busy(const FileState& file, const HeldLock& lock) {
+  const auto entry = file.owners.find(lock.owner);
+  if (entry == file.owners.end() || entry->second.busy_ranges.empty()) return false;
+  const OwnerState& owner = entry->second;
+  return !owner.stateid || std::any_of(owner.busy_ranges.begin(), owner.busy_ranges.end(),
+                                       [&](LockRange range) { return range.overlaps(lock.range); });
+}
+
+void advance_local_operations(CoreState& core, FileState& file) {
+  for (const auto& operation : file.lock_operations) {
+    operation->poll_now();
+    if (operation->get_state() == State::kQueued) operation->run_locally();
+  }
+  if (core.session.is_lease_valid() || std::exchange(file.is_waiting_for_lease, true)) return;
+  core.session.call_when_lease_valid([&core, reference = file.shared_from_this()] {
+    reference->is_waiting_for_lease = false;
+    core.schedule_advance(*reference);
+  });
+}
+
+void advance_server_operations(FileState& file) {
+  absl::InlinedVector<HeldLock, 4> earlier_unlocks;
+  for (const auto& operation : file.lock_operations) {
+    const HeldLock& lock = operation->get_lock();
+    // An operation overtakes neither its owner's unlock nor one that could change its answer.
+    const auto must_follow = [&](const HeldLock& unlock) {
+      return unlock.range.overlaps(lock.range) &&
+             (unlock.owner == lock.owner || !(operation->is_release() || operation->is_blocking()));
+    };
+    // Releases go on while a new delegation waits for the calls in flight, which may wait for them.
+    if (operation->get_state() == State::kQueued &&
+        (file.delegation == DelegationState::kNone || operation->is_release()) &&
+        std::none_of(earlier_unlocks.begin(), earlier_unlocks.end(), must_follow) &&
+        operation->prepare_for_server() && !is_owner_busy(file, lock)) {
+      operation->submit_to_session();
+    }
+    if (operation->is_unlocking()) earlier_unlocks.push_back(lock);
+  }
+}
+
+}  // namespace
+
+LockOperation::LockOperation(CoreState& core, OpenReference open, const HeldLock& lock)
+    : core_(core), open_(std::move(open)), file_(*open_->file), lock_(lock) {
+  credentials = open_->credentials;
+}
+
+void LockOperation::submit_to_session() {
+  state_ = State::kSubmitted;
+  ++file_.submitted_lock_count;
+  get_or_add_owner(core_, file_, lock_.owner).busy_ranges.push_back(lock_.range);
+  core_.session.submit(shared_from_this());
+}
+
+void LockOperation::set_state(State state) {
+  if (std::exchange(state_, state) == State::kSubmitted) {
+    --file_.submitted_lock_count;
+    const auto owner = file_.owners.find(lock_.owner);
+    auto& ranges = owner->second.busy_ranges;
+    ranges.erase(std::find(ranges.begin(), ranges.end(), lock_.range));
+    if (ranges.empty() && !owner->second.stateid && state == State::kDone &&
+        !get_table().has_locks(lock_.owner)) {
+      file_.owners.erase(owner);
+    }
+  }
+  core_.schedule_advance(file_);
+}
+
+bool LockOperation::require_commit() {
+  if (file_.uncommitted.writes.empty() || std::exchange(is_commit_requested_, true)) return true;
+  set_state(State::kSleeping);
+  call_when_committed(core_, file_, [self = share(this)] {
+    if (self->state_ == State::kSleeping) self->set_state(State::kQueued);
+  });
+  return false;
+}
+
+bool LockOperation::encode(nfs::CompoundBuilder& builder) {
+  if (file_.final_error) return false;
+  builder.add_operations(nfs::PutFhArgs{file_.handle});
+  return encode_operations(builder);
+}
+
+void LockOperation::handle_reply(Reply& reply) {
+  reply.skip_results(1);
+  if (!file_.final_error) handle_results(reply);
+}
+
+void LockOperation::handle_failure(const Error& error) {
+  // The server may now hold something else than the table does.
+  lose_file(core_, file_, static_cast<nfs::Status>(error.nfs_status));
+}
+
+bool LockOperation::encode_changes(nfs::CompoundBuilder& builder) {
+  const bool is_last_compound = changes_.encode(core_, file_, builder);
+  if (changes_.get_encoded_count() == 0) return false;
+  is_delegation_requested_ = is_last_compound && request_delegation_if_due(core_, file_, builder);
+  return true;
+}
+
+bool LockOperation::decode_changes(Reply& reply) {
+  if (!changes_.decode(file_, reply)) return false;
+  if (is_delegation_requested_) handle_delegation_result(core_, file_, reply);
+  return true;
+}
+
+void advance_lock_operations(CoreState& core, FileState& file) {
+  if (file.lock_operations.empty()) return;
+  if (file.delegation == DelegationState::kNone || file.delegation == DelegationState::kPending) {
+    advance_server_operations(file);
+  } else if (file.delegation == DelegationState::kActive && !file.is_recalled) {
+    advance_local_operations(core, file);
+  }
+  file.lock_operations.remove_if(
+      [](const auto& operation) { return operation->get_state() == State::kDone; });
+}
+
+void cancel_lock_waits(CoreState& core, FileState& file, const OpenInstance* open,
+                       const Error& error) {
+  for (const auto& operation : file.lock_operations) {
+    if (open == nullptr || operation->get_open() == open) operation->interrupt(error);
+  }
+  core.schedule_advance(file);
+}
+
+void fail_lock_operations(FileState& file, const Error& error) {
+  for (const auto& operation : std::exchange(file.lock_operations, {})) operation->fail_call(error);
+}
+
+void notify_lock_waiters(CoreState& core, FileState& file, std::string_view owner_name) {
+  for (const auto& operation : file.lock_operations) {
+    const auto owner = file.owners.find(operation->get_lock().owner);
+    if (owner != file.owners.end() && owner->second.name == owner_name) operation->poll_now();
+  }
+  core.schedule_advance(file);
+}
+
+}  // namespace rangefs::client

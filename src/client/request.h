@@ -1,0 +1,78 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/time.h"
+#include "rangefs/error.h"
+#include "wire/compound_builder.h"
+
+namespace rangefs::client {
+
+/// The results of one COMPOUND, read in the order of its operations.
+class Reply {
+ public:
+  explicit Reply(XdrReader reader) : reader_(reader) {}
+
+  /// Reads the next operation's result. Returns false if it, or an earlier one, failed.
+  template <typename... Results>
+  bool take_result(Results&... results) {
+    if (status_ != nfs::Status::kOk) return false;
+    status_ = reader_.read_value<nfs::ResultHeader>().status;
+    if (status_ == nfs::Status::kOk && !reader_(results...)) status_ = nfs::Status::kBadXdr;
+    return status_ == nfs::Status::kOk;
+  }
+  /// Skips `count` results that have no body.
+  bool skip_results(size_t count) {
+    while (count > 0 && take_result()) --count;
+    return status_ == nfs::Status::kOk;
+  }
+  /// The status of the first failed operation that was read.
+  [[nodiscard]] nfs::Status get_status() const { return status_; }
+  [[nodiscard]] XdrReader& get_reader() { return reader_; }
+
+  /// True if this may be a cached reply that describes state as it was long ago.
+  bool is_retransmitted = false;
+
+ private:
+  XdrReader reader_;
+  nfs::Status status_ = nfs::Status::kOk;
+};
+
+/// The body of an AUTH_SYS credential.
+using EncodedCredentials = std::shared_ptr<const std::string>;
+
+enum class Priority : uint8_t {
+  kRecovery,  ///< Sent before the session is ready, and dropped with the session.
+  kUrgent,    ///< Releases state, so another client may be waiting for it.
+  kNormal,
+};
+
+/// Work for the server. It is encoded when a slot is free, and again if the session is lost before
+/// the reply, so that it always carries current stateids.
+class Request : public std::enable_shared_from_this<Request> {
+ public:
+  virtual ~Request() = default;
+
+  /// Appends the operations that follow SEQUENCE. Returns false to send nothing.
+  virtual bool encode(nfs::CompoundBuilder& builder) = 0;
+  /// `reply` is positioned after the result of SEQUENCE.
+  virtual void handle_reply(Reply& reply) = 0;
+  /// Called instead of `handle_reply` if the server rejected the call or the client aborted.
+  virtual void handle_failure(const Error& error) = 0;
+
+  EncodedCredentials credentials;  ///< Null means the client's default.
+  Priority priority = Priority::kNormal;
+  bool is_idempotent = false;      ///< The server need not cache the reply.
+  bool may_have_executed = false;  ///< An earlier attempt was in flight when its session was lost.
+  uint32_t retry_count = 0;
+  TimePoint send_time;  ///< Of the first transmission of the latest attempt.
+
+ protected:
+  template <typename Derived>
+  std::shared_ptr<Derived> share(Derived* self) {
+    return {shared_from_this(), self};
+  }
+};
+
+}  // namespace rangefs::client
