@@ -2,6 +2,7 @@
 
 #include "admin/admin_command.h"
 #include "cli/serve_command.h"
+#include "mount/mount_command.h"
 #include "replication/group_command.h"
 
 int main(int argc, char** argv) try {
@@ -10,6 +11,7 @@ int main(int argc, char** argv) try {
   app.require_subcommand(1);
   app.get_formatter()->column_width(40);
   rangefs::add_serve_command(app);
+  rangefs::add_mount_command(app);
   rangefs::add_admin_command(app);
   rangefs::add_group_command(app);
   CLI11_PARSE(app, argc, argv);
