@@ -74,14 +74,18 @@ bool is_valid_utf8(std::string_view text) {
   return true;
 }
 
+Status check_name(std::string_view name) {
+  if (name.empty()) return Status::kInval;
+  if (name.size() > kMaxNameSize) return Status::kNameTooLong;
+  if (name == "." || name == ".." || name.find('/') != std::string_view::npos)
+    return Status::kBadName;
+  return name.find('\0') == std::string_view::npos ? Status::kOk : Status::kBadChar;
+}
+
 NfsResult<FileMetadata> get_parent_directory(Compound& compound, const CurrentFile& directory,
                                              std::string_view name) {
   RANGEFS_ASSIGN_OR_RETURN(metadata, get_searchable_directory(compound, directory));
-  if (name.empty()) return Failure{Status::kInval};
-  if (name.size() > kMaxNameSize) return Failure{Status::kNameTooLong};
-  if (name == "." || name == ".." || name.find('/') != std::string_view::npos)
-    return Failure{Status::kBadName};
-  if (name.find('\0') != std::string_view::npos) return Failure{Status::kBadChar};
+  RANGEFS_RETURN_IF_ERROR(check_name(name));
   return metadata;
 }
 

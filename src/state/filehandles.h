@@ -20,8 +20,10 @@ void set_current_file(Compound& compound, const FileMetadata& file);
 
 bool is_valid_utf8(std::string_view text);
 
-/// Checks that `directory` is a directory that the caller may search and that `name` is valid.
 /// Names are bytes, as in POSIX: they need not be UTF-8.
+Status check_name(std::string_view name);
+
+/// Checks that `directory` is a directory that the caller may search and that `name` is valid.
 NfsResult<FileMetadata> get_parent_directory(Compound& compound, const CurrentFile& directory,
                                              std::string_view name);
 

@@ -163,7 +163,9 @@ void unregister_client(ServerState& server, const std::shared_ptr<Client>& clien
 Status execute_operation(Compound& compound, const nfs::ExchangeIdArgs& args) {
   if (args.owner.size() > nfs::kMaxOwnerSize) return Status::kBadXdr;
   if (args.protection == nfs::StateProtection::kSsv) return Status::kEncrAlgUnsupp;
-  if (args.owner.empty() || (args.flags & ~nfs::kExchangeValidRequestFlags) != 0 ||
+  const uint32_t valid_flags = nfs::kExchangeValidRequestFlags |
+                               (compound.minor_version == 2 ? nfs::kExchangeSupportsFencing : 0);
+  if (args.owner.empty() || (args.flags & ~valid_flags) != 0 ||
       args.protection != nfs::StateProtection::kNone) {
     return Status::kInval;
   }

@@ -54,7 +54,8 @@ inline constexpr uint32_t kExchangeSupportsReferrals = 0x1;
 inline constexpr uint32_t kExchangeUseNonPnfs = 0x10000;
 inline constexpr uint32_t kExchangeUpdateConfirmed = 0x40000000;
 inline constexpr uint32_t kExchangeConfirmed = 0x80000000;
-inline constexpr uint32_t kExchangeValidRequestFlags = 0x40070107;
+inline constexpr uint32_t kExchangeValidRequestFlags = 0x40070103;
+inline constexpr uint32_t kExchangeSupportsFencing = 0x4;  ///< Only in minor version 2.
 
 enum class StateProtection : uint32_t { kNone = 0, kMachineCredential = 1, kSsv = 2 };
 
