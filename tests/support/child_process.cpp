@@ -6,9 +6,6 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
-#include <boost/asio/use_future.hpp>
 #include <csignal>
 
 #include "support/files.h"
@@ -45,13 +42,15 @@ ChildProcess::ChildProcess(const std::vector<std::string>& arguments,
   for (char** entry = environ; *entry != nullptr; ++entry) environment_pointers.push_back(*entry);
   environment_pointers.push_back(nullptr);
 
-  // PR_SET_PDEATHSIG fires when the forking thread exits, so that thread must outlive every test.
-  static boost::asio::thread_pool forking_thread(1);
-  pid_ = boost::asio::post(forking_thread, boost::asio::use_future([&] {
-                             return spawn_process(argument_pointers.data(),
-                                                  environment_pointers.data(), output_.get());
-                           }))
-             .get();
+  std::promise<pid_t> spawned;
+  std::future<pid_t> pid = spawned.get_future();
+  parent_thread_ =
+      std::jthread([&, spawned = std::move(spawned), destroyed = lifetime_.get_future()]() mutable {
+        spawned.set_value(
+            spawn_process(argument_pointers.data(), environment_pointers.data(), output_.get()));
+        destroyed.wait();
+      });
+  pid_ = pid.get();
   if (pid_ < 0) throw std::runtime_error("cannot fork " + program_);
 }
 

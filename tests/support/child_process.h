@@ -2,7 +2,7 @@
 
 #include <sys/types.h>
 
-#include <functional>
+#include <future>
 #include <optional>
 #include <string>
 #include <vector>
@@ -39,6 +39,9 @@ class ChildProcess {
   UniqueFd output_;
   pid_t pid_ = -1;
   std::optional<int> exit_code_;
+  /// PR_SET_PDEATHSIG fires when the forking thread exits, so that thread waits for `lifetime_`.
+  std::jthread parent_thread_;
+  std::promise<void> lifetime_;
 };
 
 struct CommandResult {
