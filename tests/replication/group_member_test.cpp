@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <cstdlib>
 
@@ -112,6 +112,33 @@ TEST_P(GroupMemberTest, RefusesASwitchoverDuringAnEtcdOutage) {
   EXPECT_EQ(group_.find_serving_node(), &primary_);
 }
 
+TEST_P(GroupMemberTest, ALateClaimWaitsForALeaseGrantedAfterItWasSent) {
+  group_.etcd_request_delay = 3s;
+  group_.cut_links = {{"a", "etcd"}, {"a", "b"}, {"a", "c"}};
+  group_.run_for(2s);
+  group_.etcd_request_delay = {};
+  cut_etcd();
+  group_.cut_links.erase({"a", "b"});
+  group_.cut_links.erase({"a", "c"});
+  ASSERT_LT(group_.run_until([&] { return group_.etcd_state->epoch == 2; }, 5s), kNever);
+  ASSERT_EQ(group_.find_serving_node(), &primary_);
+  group_.cut_links = {{"a", "etcd"}, {"b", "a"}, {"c", "a"}, {"a", "b"}, {"a", "c"}};
+  group_.run_for(3s);
+  EXPECT_THAT(group_.find_serving_node(), testing::AnyOf(&standby_, &other_standby_));
+}
+
+TEST_P(GroupMemberTest, ALateJoinCannotAddAStandbyThatHasFallenBehind) {
+  standby_.is_paused = true;
+  group_.run_for(1s);
+  group_.etcd_request_delay = 2s;
+  standby_.is_paused = false;
+  group_.run_for(300ms);
+  standby_.is_paused = true;
+  group_.run_for(3s);
+  group_.etcd_request_delay = {};
+  EXPECT_LT(group_.measure_write_stall(), 2s);
+}
+
 TEST_P(GroupMemberTest, NeverPromotesAnOldImageOfAnInSyncDisk) {
   group_.crash_node(other_standby_);
   group_.run_for(1s);
@@ -120,6 +147,7 @@ TEST_P(GroupMemberTest, NeverPromotesAnOldImageOfAnInSyncDisk) {
   group_.crash_node(primary_);
   group_.crash_node(standby_);
   standby_.disk = old_image;
+  standby_.disk.is_old_image = true;
   group_.start_node(standby_);
   group_.start_node(other_standby_);
   EXPECT_EQ(group_.measure_write_stall(), kNever);
@@ -164,6 +192,7 @@ class FaultInjector {
         return;
       case 6:
         old_images_[node.name] = node.disk;
+        old_images_[node.name].is_old_image = true;
         node.is_disk_stalled = true;
         return;
       case 7:
@@ -237,6 +266,7 @@ TEST(GroupScheduleTest, StaysSafeUnderRandomFaultsAndRecoversAfterThem) {
     group.disorder_percent = 0;
     group.run_for(4s);
     const Duration write_stall = group.measure_write_stall();
+    SCOPED_TRACE(group.describe_nodes());
     ASSERT_EQ(group.violation, "");
     ASSERT_LT(write_stall, 4s);
     ASSERT_LT(group.run_until([&] { return group.are_all_intact(); }, 5s), kNever);

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "storage/log_store.h"
+#include "replication/messages.h"
 
 namespace rangefs {
 namespace {
@@ -156,7 +156,7 @@ void SimulatedGroup::send_etcd_request(Node& node, const EtcdRequest& request) {
   schedule_event(GroupTiming{}.standby_timeout, [=] { answer({}); });
   if (cut_links.contains({node.name, "etcd"})) return;
   // A request can take effect after its timeout, and after its process has ended.
-  schedule_event(draw_delay() + draw_delay() + draw_delay(), [=, this, &node] {
+  schedule_event(etcd_request_delay + draw_delay() + draw_delay(), [=, this, &node] {
     if (request.desired && request.expected == etcd_state) etcd_state = request.desired;
     if (cut_links.contains({"etcd", node.name})) return;
     schedule_event(draw_delay(), [=, state = etcd_state] { answer({true, state}); });
@@ -233,6 +233,20 @@ void SimulatedGroup::check_replies() {
   }
 }
 
+void SimulatedGroup::check_in_sync_set() {
+  if (!etcd_state) return;
+  for (const Replica& replica : etcd_state->in_sync) {
+    const Disk& disk = get_node(replica.name).disk;
+    if (disk.disk_id == replica.disk_id && !disk.is_old_image &&
+        !holds_acknowledged_entries(disk)) {
+      report_violation(fmt::format("{} is in sync without an acknowledged entry", replica.name));
+    }
+  }
+  if (!acknowledged_log_.empty() && etcd_state->version > 1 && etcd_state->in_sync.size() < 2) {
+    report_violation("the in-sync set has one replica");
+  }
+}
+
 bool SimulatedGroup::holds_acknowledged_entries(const Disk& disk) const {
   const size_t count = acknowledged_log_.size();
   return disk.durable_count >= count &&
@@ -249,6 +263,18 @@ bool SimulatedGroup::are_all_intact() const {
   return std::all_of(nodes.begin(), nodes.end(), [&](const Node& node) { return is_intact(node); });
 }
 
+std::string SimulatedGroup::describe_nodes() const {
+  std::string text = etcd_state ? encode_group_state(*etcd_state) : "no state in etcd";
+  for (const Node& node : nodes) {
+    text +=
+        fmt::format("\n{}: disk_id {}, position {:x}, old image {}, complete {}: {}", node.name,
+                    node.disk.disk_id, get_position(node.disk.log, node.disk.log.size()),
+                    node.disk.is_old_image, holds_acknowledged_entries(node.disk),
+                    node.member ? node.member->describe_obstacle(get_local_time(node)) : "down");
+  }
+  return text;
+}
+
 void SimulatedGroup::report_violation(const std::string& description) {
   if (violation.empty()) violation = fmt::format("at {} ms: {}", now_ / 1ms, description);
 }
@@ -261,6 +287,7 @@ Duration SimulatedGroup::run_until(const std::function<bool()>& predicate, Durat
     now_ = event.key();
     event.mapped()();
     check_replies();
+    check_in_sync_set();
   }
   return now_ - start_time;
 }

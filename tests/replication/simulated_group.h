@@ -20,6 +20,7 @@ class SimulatedGroup {
     std::string store_id;
     std::vector<uint64_t> log;  ///< Positions. Each epoch has one writer, so they identify entries.
     size_t durable_count = 0;
+    bool is_old_image = false;
   };
   struct Node {
     std::string name;
@@ -51,6 +52,7 @@ class SimulatedGroup {
   /// Whether etcd lists the node's current disk, and that disk holds every acknowledged entry.
   [[nodiscard]] bool is_intact(const Node& node) const;
   [[nodiscard]] bool are_all_intact() const;
+  [[nodiscard]] std::string describe_nodes() const;
   uint64_t draw_below(uint64_t limit) { return random_() % limit; }
 
   std::vector<Node> nodes;
@@ -58,6 +60,7 @@ class SimulatedGroup {
   std::set<std::pair<std::string, std::string>> cut_links;  ///< (sender, recipient) or "etcd".
   /// The percentage of messages that are lost, duplicated, or delayed by up to three leases.
   uint64_t disorder_percent = 0;
+  Duration etcd_request_delay{};
   std::string violation;  ///< The first one.
 
  private:
@@ -73,6 +76,7 @@ class SimulatedGroup {
   void pull_log(Node& standby, const Role& role);
   void install_snapshot(Node& standby, const Role& role, const Disk& source);
   void check_replies();
+  void check_in_sync_set();
   void report_violation(const std::string& description);
 
   std::mt19937_64 random_;

@@ -77,7 +77,7 @@ void TestGroup::kill_member(size_t index) {
   Member& member = members_[index];
   if (!member.process) return;
   const std::string output = member.process->get_output();
-  if (!member.process->is_running()) EXPECT_EQ(member.process->wait_for_exit(), 0) << output;
+  EXPECT_TRUE(member.process->is_running() || member.process->wait_for_exit() == 0) << output;
   member.earlier_output += output;
   member.process.reset();
 }
