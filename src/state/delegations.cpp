@@ -187,7 +187,7 @@ nfs::OpenDelegation offer_delegation(Compound& compound, FileState& file, Holder
   auto refusal = find_unwanted_reason(want);
   // A write delegation lets its holder read and write, whatever the mode of this open.
   if (!refusal &&
-      ((share_access & nfs::kShareWrite) == 0 ||
+      ((want == 0 && (share_access & nfs::kShareWrite) == 0) ||
        check_io_permissions(compound.caller, metadata, nfs::kShareBoth) != Status::kOk)) {
     refusal = NoDelegationReason::kNotSupportedForType;
   }
@@ -346,6 +346,9 @@ Status execute_operation(Compound& compound, const nfs::DelegReturnArgs& args) {
       state, find_state(compound, *file, resolve_current_stateid(compound, args.stateid)));
   if (state.open != nullptr) return Status::kBadStateid;
   compound.add_statistic(&ServerStatistics::delegations_returned);
+  if (const Client& client = compound.get_client(); !client.is_write_through) {
+    file->stale_pages = StalePageGuard::create(client.serial, file->locks);
+  }
   end_delegation(*compound.context, *file);
   release_holder_if_unused(*compound.context, *file, *state.holder);
   return Status::kOk;

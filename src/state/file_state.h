@@ -8,6 +8,7 @@
 
 #include "locks/lock_table.h"
 #include "state/client_state.h"
+#include "state/stale_page_guard.h"
 
 namespace rangefs {
 
@@ -110,6 +111,7 @@ struct FileState {
   uint64_t lock_conflict_count = 0;
 
   std::unique_ptr<Delegation> delegation;
+  std::unique_ptr<StalePageGuard> stale_pages;  ///< From the last return by a caching client.
   std::vector<std::shared_ptr<Compound>> parked_compounds;  ///< For a recall or the grace period.
   LeaseTime contention_time = LeaseTime::min();
   Duration holdoff{};

@@ -79,12 +79,18 @@ Status execute_operation(Compound& compound, const nfs::WriteArgs& args) {
       if (const auto result = store.update_metadata(file->id, {.mode = mode}); !result)
         return convert_error(result.error());
     }
-    const auto position = store.write_file(file->id, args.offset, data);
+    StalePageGuard* guard = file->stale_pages.get();
+    const uint64_t serial = compound.get_client().serial;
+    std::string buffer;
+    const auto position =
+        store.write_file(file->id, args.offset,
+                         guard ? guard->merge_write(serial, args.offset, data, buffer) : data);
     if (!position && position.error() == StoreError::kWouldBlock) {
       store.call_when_writable(make_wake_callback(compound));
       return kSuspended;
     }
     if (!position) return convert_error(position.error());
+    if (guard) guard->record_write(serial, args.offset, data);
     if (is_stable) compound.require_durable(*position);
   }
   compound.reply(nfs::WriteResult{static_cast<uint32_t>(data.size()),
