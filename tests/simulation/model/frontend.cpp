@@ -1,0 +1,170 @@
+#include "simulation/model/frontend.h"
+
+#include <algorithm>
+
+#include "simulation/model/messages.h"
+
+namespace rangefs::simulation {
+
+class Frontend::SimulatedConnection final
+    : public Connection,
+      public std::enable_shared_from_this<SimulatedConnection> {
+ public:
+  SimulatedConnection(Frontend& frontend, std::shared_ptr<Link> link, size_t client_index,
+                      RecordHandler deliver_to_client)
+      : frontend_(frontend),
+        link_(std::move(link)),
+        client_index_(client_index),
+        deliver_to_client_(std::move(deliver_to_client)) {
+    peer_address = std::to_string(client_index);
+  }
+
+  void send_record(std::string_view record) override {
+    record.remove_prefix(kRecordMarkerSize);
+    if (summarize_message(record, true).renews_lease) {
+      frontend_.renewal_times_[client_index_] = frontend_.get_running_time();
+    }
+    trace_record(record, true);
+    link_->send(frontend_.host_,
+                [deliver = deliver_to_client_, bytes = std::string{record}] { deliver(bytes); });
+  }
+
+  void close_connection() override {
+    close_link();
+    frontend_.host_.schedule({}, make_disconnect_handler());
+  }
+
+  void receive_record(std::string_view record) {
+    trace_record(record, false);
+    frontend_.server_->handle_record(shared_from_this(), record, frontend_.host_.read_clock());
+    frontend_.on_activity_();
+  }
+
+  Action make_disconnect_handler() {
+    return [weak_self = weak_from_this()] {
+      const auto self = weak_self.lock();
+      if (!self || std::exchange(self->is_disconnected_, true)) return;
+      Frontend& frontend = self->frontend_;
+      frontend.server_->handle_disconnect(self);
+      std::erase(frontend.connections_, self);
+      frontend.on_activity_();
+    };
+  }
+
+  void close_link() { link_->close(frontend_.host_); }
+
+ private:
+  void trace_record(std::string_view record, bool is_from_server) const {
+    const Scheduler& scheduler = frontend_.world_.scheduler;
+    if (!scheduler.is_tracing()) return;
+    scheduler.trace("  {} {} c{}: {}", frontend_.host_.get_name(), is_from_server ? "->" : "<-",
+                    client_index_, describe_message(record, is_from_server));
+  }
+
+  Frontend& frontend_;
+  std::shared_ptr<Link> link_;
+  size_t client_index_;
+  RecordHandler deliver_to_client_;
+  bool is_disconnected_ = false;
+};
+
+Frontend::Frontend(World& world, ServerAddress& address, Store& store,
+                   std::function<bool()> may_reply, Action on_activity)
+    : world_(world),
+      address_(address),
+      host_(*address.host),
+      may_reply_(std::move(may_reply)),
+      on_activity_(std::move(on_activity)),
+      renewal_times_(get_client_count(world.parameters), get_running_time()) {
+  const Parameters& parameters = world.parameters;
+  NfsServerOptions options{.lease = parameters.lease,
+                           .squash_root = false,
+                           .min_delegation_holdoff = parameters.max_delegation_holdoff / 3,
+                           .max_delegation_holdoff = parameters.max_delegation_holdoff,
+                           .may_reply = may_reply_};
+  options.fill_random = [&scheduler = world.scheduler](std::span<uint8_t> bytes) {
+    for (uint8_t& byte : bytes) byte = scheduler.draw_bits();
+  };
+  world.scheduler.trace("{} starts serving", host_.get_name());
+  world.scheduler.count_event("server_starts");
+  world.oracle.record_server_start();
+  server_ = std::make_shared<NfsServer>(store, std::move(options), host_.read_clock());
+  address_.frontend = this;
+  run_tick();
+}
+
+Frontend::~Frontend() {
+  address_.frontend = nullptr;
+  const ServerStatistics statistics = server_->get_statistics();
+  Scheduler& scheduler = world_.scheduler;
+  scheduler.count_event("recalls", statistics.recalls);
+  scheduler.count_event("recalls_racing_grant", statistics.recalls_racing_grant);
+  scheduler.count_event("replays", statistics.replays);
+  scheduler.count_event("revocations", statistics.revocations);
+  scheduler.count_event("locks_reclaimed", statistics.locks_reclaimed);
+  for (const auto& connection : connections_) connection->close_link();
+  server_.reset();
+}
+
+RecordHandler Frontend::accept_connection(const std::shared_ptr<Link>& link, Host& client_host,
+                                          size_t client_index, RecordHandler deliver_to_client) {
+  const auto connection = connections_.emplace_back(
+      std::make_shared<SimulatedConnection>(*this, link, client_index, deliver_to_client));
+  link->set_close_handler(host_, connection->make_disconnect_handler());
+  return
+      [link, &client_host, weak_connection = std::weak_ptr{connection}](std::string_view record) {
+        link->send(client_host, [weak_connection, bytes = std::string{record}] {
+          if (const auto receiver = weak_connection.lock()) receiver->receive_record(bytes);
+        });
+      };
+}
+
+Time Frontend::get_running_time() const {
+  return world_.scheduler.get_time() - host_.get_paused_duration();
+}
+
+void Frontend::run_tick() {
+  Scheduler& scheduler = world_.scheduler;
+  // Covers a fast server clock, and the ticks for which the server may count time too coarsely.
+  const Duration full_silence =
+      Duration{world_.parameters.lease} * 99 / 100 - 2 * NfsServer::kMaxTickGap;
+  const Duration tick_gap = get_running_time() - tick_time_;
+  tick_time_ += tick_gap;
+  // A client is not silent while the server would not answer it.
+  const bool is_serving = !may_reply_ || may_reply_();
+  for (size_t index = 0; index < renewal_times_.size(); ++index) {
+    if (!is_serving) renewal_times_[index] += tick_gap;
+    if (get_running_time() - renewal_times_[index] >= full_silence) {
+      world_.oracle.permit_revocation(index, scheduler.get_time() + NfsServer::kMaxTickGap);
+    }
+  }
+  server_->advance_time(host_.read_clock());
+  on_activity_();
+  host_.schedule(scheduler.draw_duration(NfsServer::kTickInterval, NfsServer::kMaxTickGap * 9 / 10),
+                 [this, weak_server = std::weak_ptr{server_}] {
+                   if (!weak_server.expired()) run_tick();
+                 });
+}
+
+void Frontend::revoke_random_client() {
+  std::vector<ClientReport> clients = server_->list_clients();
+  if (clients.empty()) return;
+  std::sort(clients.begin(), clients.end(), [](const auto& first, const auto& second) {
+    return first.name.client_id < second.name.client_id;
+  });
+  const ClientName& name = clients[world_.scheduler.draw_index(clients.size())].name;
+  if (name.address.empty() || !server_->revoke_client(name.client_id)) return;
+  world_.scheduler.trace("an administrator revokes c{}", name.address);
+  world_.oracle.permit_revocation(std::stoul(name.address),
+                                  world_.scheduler.get_time() + world_.parameters.lease);
+  on_activity_();
+}
+
+void Frontend::recall_random_file() {
+  const FileId file_id =
+      kRootFileId + 1 + world_.scheduler.draw_index(world_.parameters.file_count);
+  server_->recall_file(file_id, 100ms, host_.read_clock());
+  on_activity_();
+}
+
+}  // namespace rangefs::simulation

@@ -1,0 +1,124 @@
+#include "simulation/model/replica.h"
+#include "simulation/model/service.h"
+
+namespace rangefs::simulation {
+namespace {
+
+class Group final : public Service {
+ public:
+  explicit Group(World& world)
+      : scheduler_(world.scheduler),
+        environment_{.etcd_host = Host{scheduler_, "etcd", world.parameters.max_latency}} {
+    for (const char* name : {"s0", "s1", "s2"}) replicas_.emplace_back(world, environment_, name);
+    for (ReplicaHost& replica : replicas_) replica.start_process();
+  }
+
+  void inject_fault(Duration duration) override {
+    ReplicaHost& replica = draw_replica();
+    Host& host = replica.get_host();
+    const auto trace_fault = [&](const char* fault) {
+      scheduler_.trace("fault: {}: {} for {}", host.get_name(), fault, duration);
+    };
+    if (!replica.is_running()) return;
+    switch (scheduler_.draw_index(13)) {
+      case 0:
+        trace_fault("killed");
+        replica.end_process(duration);
+        break;
+      case 1:
+        trace_fault("power loss");
+        cut_power(replica, duration);
+        break;
+      case 2:
+        trace_fault("paused");
+        host.pause_process(duration);
+        break;
+      case 3:
+        trace_fault("disk stall");
+        replica.get_stepped_store().stall_disk(duration);
+        break;
+      case 4:
+        trace_fault("cut off from its peers and etcd, but not from clients");
+        for (ReplicaHost& peer : replicas_) block_both_directions(host, peer.get_host(), duration);
+        block_both_directions(host, environment_.etcd_host, duration);
+        break;
+      case 5:
+        trace_fault("one-way partition");
+        scheduler_.draw_percent(50) ? host.block_output(nullptr, duration)
+                                    : host.block_input(duration);
+        break;
+      case 6:
+        trace_fault("cut off from one peer");
+        block_both_directions(host, draw_replica().get_host(), duration);
+        break;
+      case 7:
+        trace_fault("connection reset");
+        if (const auto link = host.draw_link()) link->reset();
+        break;
+      case 8:
+        scheduler_.trace("fault: etcd is unavailable for {}", duration);
+        scheduler_.draw_percent(50) ? environment_.etcd_host.block_input(duration)
+                                    : environment_.etcd_host.block_output(nullptr, duration);
+        break;
+      case 9:
+        host.schedule({}, [&replica] { replica.switch_over(); });
+        break;
+      case 10:
+        cut_all_power(duration);
+        break;
+      default:
+        lose_disk(replica, duration);
+    }
+    if (scheduler_.draw_percent(30)) draw_replica().save_disk_image();
+  }
+
+  void cut_all_power(Duration duration) override {
+    scheduler_.trace("fault: all servers lose power for up to {}", duration);
+    for (ReplicaHost& replica : replicas_) {
+      if (replica.is_running()) cut_power(replica, scheduler_.draw_duration({}, duration));
+    }
+  }
+
+ private:
+  /// Prefers the primary.
+  ReplicaHost& draw_replica() {
+    for (ReplicaHost& replica : replicas_) {
+      if (replica.is_primary() && scheduler_.draw_percent(40)) return replica;
+    }
+    return replicas_[scheduler_.draw_index(replicas_.size())];
+  }
+
+  static void block_both_directions(Host& first, Host& second, Duration duration) {
+    first.block_output(&second, duration);
+    second.block_output(&first, duration);
+  }
+
+  void cut_power(ReplicaHost& replica, Duration duration) {
+    scheduler_.count_event("power_losses");
+    replica.end_process(duration);
+    replica.get_stepped_store().cut_power();
+    replica.get_host().block_output(nullptr, duration);
+  }
+
+  /// The group tolerates one lost disk at a time, once it has formed.
+  void lose_disk(ReplicaHost& replica, Duration duration) {
+    if (environment_.last_serving_epoch == 0 || std::exchange(has_lost_disk_, true)) return;
+    cut_power(replica, duration);
+    const bool is_old = replica.restore_disk_image();
+    if (!is_old) replica.replace_disk();
+    scheduler_.trace("fault: {} returns with an {} disk after {}", replica.get_host().get_name(),
+                     is_old ? "old" : "empty", duration);
+    scheduler_.count_event(is_old ? "old_disks" : "empty_disks");
+  }
+
+  Scheduler& scheduler_;
+  GroupEnvironment environment_;
+  std::deque<ReplicaHost> replicas_;
+  bool has_lost_disk_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Service> make_group(World& world) { return std::make_unique<Group>(world); }
+
+}  // namespace rangefs::simulation

@@ -1,0 +1,99 @@
+#pragma once
+
+#include "replication/group_member.h"
+#include "simulation/model/frontend.h"
+#include "simulation/model/stepped_store.h"
+
+namespace rangefs::simulation {
+
+class ReplicaHost;
+
+/// What the members of a group share: etcd, and each other's addresses.
+struct GroupEnvironment {
+  Host etcd_host;
+  std::optional<GroupState> etcd_value;
+  std::map<std::string, ReplicaHost*> replicas;
+  Epoch last_serving_epoch = 0;
+};
+
+/// One member of a group: the production GroupMember, LogStore and NfsServer, joined by a driver
+/// that does with events what the production driver does with threads and sockets.
+class ReplicaHost {
+ public:
+  ReplicaHost(World& world, GroupEnvironment& group, const std::string& name);
+
+  void start_process();
+  /// Starts the process again after `downtime`.
+  void end_process(Duration downtime);
+  /// Starts a planned switchover if this is the primary.
+  void switch_over();
+  /// These two need a stopped process.
+  void replace_disk();
+  /// Returns false if no image was saved.
+  bool restore_disk_image();
+  /// Copies the store of a standby.
+  void save_disk_image();
+
+  [[nodiscard]] bool is_running() const { return member_.has_value(); }
+  [[nodiscard]] bool is_primary() const { return role_.kind == Role::Kind::kPrimary; }
+  Host& get_host() { return host_; }
+  SteppedStore& get_stepped_store() { return store_; }
+
+ private:
+  /// The primary's end of the connection from one standby.
+  struct Stream {
+    std::shared_ptr<Link> link;
+    ReplicaHost* standby = nullptr;
+    std::optional<LogCursor> cursor;
+    std::unique_ptr<SnapshotReader> snapshot;
+  };
+
+  void run_timer();
+  void advance_member();
+  void request_etcd(const EtcdRequest& request);
+  void change_role(const Role& role);
+  void reopen_store();
+  [[nodiscard]] DiskState get_disk_state() const;
+  [[nodiscard]] bool check_may_reply();
+
+  // The primary's side of a stream.
+  void accept_stream(const std::shared_ptr<Link>& link, ReplicaHost& standby, Epoch epoch,
+                     std::optional<LogCursor> cursor);
+  void start_snapshot(const std::string& name, const std::string& manifest);
+  /// Returns false if the stream cannot continue.
+  bool send_stream_data(Stream& stream);
+  void close_stream(const std::string& name);
+
+  // The standby's side.
+  void connect_to_primary();
+  void close_primary_link();
+  void request_snapshot();
+  void receive_snapshot_chunk(const std::string& chunk);
+  void receive_batch(const std::string& bytes);
+  void acknowledge_durable_position();
+
+  World& world_;
+  Scheduler& scheduler_;
+  GroupEnvironment& group_;
+  Host host_;
+  ServerAddress& address_;
+  SteppedStore store_;
+  uint64_t disk_id_;
+  std::shared_ptr<MemoryDisk> disk_image_;
+  uint64_t disk_image_id_ = 0;
+
+  std::optional<GroupMember> member_;
+  Role role_;
+  uint64_t etcd_request_number_ = 0;
+  std::unique_ptr<Frontend> frontend_;
+  bool is_stepping_down_ = false;
+  std::map<std::string, Stream> streams_;
+
+  std::shared_ptr<Link> primary_link_;
+  bool is_following_log_ = false;
+  LogPosition acknowledged_position_ = 0;
+  std::unique_ptr<SnapshotInstaller> installer_;
+  DiskState state_before_snapshot_;
+};
+
+}  // namespace rangefs::simulation

@@ -1,0 +1,140 @@
+#include "simulation/model/schedule.h"
+
+#include <spdlog/spdlog.h>
+
+#include "simulation/model/clients.h"
+#include "simulation/model/service.h"
+
+namespace rangefs::simulation {
+namespace {
+
+Parameters draw_parameters(Scheduler& scheduler, bool is_group) {
+  return {.lease = scheduler.draw_choice({4s, 5s, 8s}),
+          .library_client_count = 2 + scheduler.draw_index(3),
+          .file_count = 1 + scheduler.draw_index(4),
+          .record_size = scheduler.draw_choice<uint64_t>({8, 600, 4096}),
+          .max_latency = scheduler.draw_choice({1ms, 10ms, 40ms}),
+          .max_disk_latency = scheduler.draw_choice({1ms, 10ms, 40ms}),
+          .max_think_time = scheduler.draw_choice({200ms, 600ms, 2000ms}),
+          .max_delegation_holdoff = scheduler.draw_choice({30ms, 300ms, 3000ms}),
+          .log_bytes = scheduler.draw_choice<uint64_t>({128 << 10, 256 << 10}),
+          .is_group = is_group};
+}
+
+class Schedule {
+ public:
+  Schedule(Scheduler& scheduler, const Parameters& parameters)
+      : scheduler_(scheduler),
+        lease_(parameters.lease),
+        world_{scheduler, parameters,
+               Oracle{scheduler, get_client_count(parameters), parameters.file_count}},
+        service_(parameters.is_group ? make_group(world_) : make_single_server(world_)),
+        mean_fault_gap_(lease_ / scheduler.draw_choice({1, 3, 10})),
+        server_fault_percent_(scheduler.draw_choice({0, 15, 40, 80})) {
+    scheduler.trace("lease {}, record size {}", parameters.lease, parameters.record_size);
+    while (clients_.size() < parameters.library_client_count) {
+      clients_.push_back(make_library_client(world_, clients_.size(), false));
+    }
+    if (scheduler.draw_percent(50))
+      clients_.push_back(make_minimal_client(world_, clients_.size()));
+    world_.server_fault_end = parameters.is_group ? 5s : 0s;
+    for (const auto& client : clients_) client->start_process();
+  }
+
+  void run() {
+    schedule_fault();
+    run_for(5 * lease_);
+    are_faults_enabled_ = false;
+    run_for(fault_end_ - scheduler_.get_time());
+
+    scheduler_.trace("faults have ended");
+    world_.is_stopping = true;
+    wait_for_clients();
+
+    world_.server_fault_end = scheduler_.get_time() + get_recovery_time();
+    service_->cut_all_power(10ms);
+    clients_.push_back(make_library_client(world_, get_client_count(world_.parameters) - 1, true));
+    clients_.back()->start_process();
+    wait_for_clients();
+  }
+
+ private:
+  void run_for(Duration duration) {
+    scheduler_.run_until(scheduler_.get_time() + duration, [] { return false; });
+  }
+
+  /// An upper bound for an election, a grace period and the reclaims.
+  [[nodiscard]] Duration get_recovery_time() const {
+    return lease_ + (world_.parameters.is_group ? 8s : 2s);
+  }
+
+  void wait_for_clients() {
+    const Time deadline = scheduler_.get_time() + 6 * lease_ + 30s;
+    std::string pending_work;
+    do {
+      run_for(500ms);
+      pending_work.clear();
+      for (const auto& client : clients_) pending_work += client->describe_pending_work();
+    } while (!pending_work.empty() && scheduler_.get_time() < deadline &&
+             scheduler_.get_violation().empty());
+    if (!pending_work.empty()) scheduler_.report_violation("liveness: {}", pending_work);
+  }
+
+  void schedule_fault() {
+    // Some faults come in bursts, to fall inside the recovery from the previous one.
+    const Duration gap = scheduler_.draw_percent(25)
+                             ? scheduler_.draw_skewed_duration(500ms)
+                             : scheduler_.draw_duration({}, 2 * mean_fault_gap_);
+    scheduler_.schedule(gap, [this] {
+      if (!are_faults_enabled_) return;
+      inject_fault();
+      schedule_fault();
+    });
+  }
+
+  void inject_fault() {
+    scheduler_.count_event("faults");
+    const bool is_server_fault = scheduler_.draw_percent(server_fault_percent_);
+    const Duration duration = scheduler_.draw_percent(is_server_fault ? 10 : 40)
+                                  ? scheduler_.draw_duration(lease_ * 3 / 4, lease_ * 5 / 2)
+                                  : scheduler_.draw_skewed_duration(lease_);
+    const Time end = scheduler_.get_time() + duration;
+    fault_end_ = std::max(fault_end_, end);
+    if (is_server_fault) {
+      world_.server_fault_end = std::max(world_.server_fault_end, end + get_recovery_time());
+      service_->inject_fault(duration);
+    } else if (scheduler_.draw_percent(90)) {
+      clients_[scheduler_.draw_index(clients_.size())]->inject_fault(duration);
+    } else {
+      for (const ServerAddress& server : world_.servers) {
+        server.host->schedule({}, [&server, revokes = scheduler_.draw_percent(30)] {
+          if (server.frontend == nullptr) return;
+          revokes ? server.frontend->revoke_random_client() : server.frontend->recall_random_file();
+        });
+      }
+    }
+  }
+
+  Scheduler& scheduler_;
+  Duration lease_;
+  World world_;
+  /// Declared before `service_`, which still refers to the clients' hosts when it is destroyed.
+  std::vector<std::unique_ptr<ClientHost>> clients_;
+  std::unique_ptr<Service> service_;
+  Duration mean_fault_gap_;
+  size_t server_fault_percent_;
+  bool are_faults_enabled_ = true;
+  Time fault_end_{};
+};
+
+}  // namespace
+
+ScheduleResult run_schedule(const ScheduleOptions& options) {
+  spdlog::set_level(options.is_tracing ? spdlog::level::info : spdlog::level::off);
+  Scheduler scheduler{options.seed, options.is_tracing};
+  Schedule{scheduler, draw_parameters(scheduler, options.is_group)}.run();
+  scheduler.count_event("simulated_milliseconds", scheduler.get_time() / 1ms);
+  return {scheduler.get_violation(), scheduler.get_counters()};
+}
+
+}  // namespace rangefs::simulation

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <memory>
+
+#include "simulation/model/world.h"
+
+namespace rangefs::simulation {
+
+/// The server side of a schedule. It adds its hosts to `World::servers`.
+class Service {
+ public:
+  virtual ~Service() = default;
+  /// Injects one random fault, whose cause ends after `duration`.
+  virtual void inject_fault(Duration duration) = 0;
+  /// Cuts the power of every server for `duration`.
+  virtual void cut_all_power(Duration duration) = 0;
+};
+
+std::unique_ptr<Service> make_single_server(World& world);
+/// Three replicas and etcd.
+std::unique_ptr<Service> make_group(World& world);
+
+}  // namespace rangefs::simulation

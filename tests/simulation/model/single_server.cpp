@@ -1,0 +1,97 @@
+#include "simulation/model/frontend.h"
+#include "simulation/model/service.h"
+#include "simulation/model/stepped_store.h"
+
+namespace rangefs::simulation {
+namespace {
+
+class SingleServer final : public Service {
+ public:
+  explicit SingleServer(World& world)
+      : world_(world),
+        scheduler_(world.scheduler),
+        host_(scheduler_, "server", world.parameters.max_latency),
+        address_(world.servers.emplace_back(ServerAddress{&host_})),
+        store_(world, host_, nullptr) {
+    start_process();
+  }
+
+  void inject_fault(Duration duration) override {
+    if (!frontend_) return;
+    switch (scheduler_.draw_index(6)) {
+      case 0:
+        scheduler_.trace("fault: the server is killed for {}", duration);
+        end_process(duration);
+        break;
+      case 1:
+        scheduler_.trace("fault: the server is paused for {}", duration);
+        host_.pause_process(duration);
+        break;
+      case 2:
+        scheduler_.trace("fault: the disk stalls for {}", duration);
+        store_.stall_disk(duration);
+        break;
+      case 3: {
+        // Widens the interval in which replies could precede the writes that they depend on.
+        const Duration stall = scheduler_.draw_duration({}, duration);
+        scheduler_.trace("fault: the disk stalls for {}, until a power loss", stall);
+        store_.stall_disk(stall);
+        scheduler_.schedule(stall, [this, rest = duration - stall] { cut_all_power(rest); });
+        break;
+      }
+      default:
+        cut_all_power(duration);
+    }
+  }
+
+  void cut_all_power(Duration duration) override {
+    if (!frontend_) return;
+    scheduler_.trace("fault: the server loses power for {}", duration);
+    scheduler_.count_event("power_losses");
+    end_process(duration);
+    store_.cut_power();
+    if (scheduler_.draw_percent(25)) interrupt_recovery();
+    if (scheduler_.draw_percent(50)) host_.block_output(nullptr, duration);
+  }
+
+ private:
+  void start_process() {
+    if (const auto result = store_.open_store(StoreRole::kStandalone); !result) {
+      scheduler_.report_violation("data: the store does not open: {}", result.error().message);
+      return;
+    }
+    frontend_ = std::make_unique<Frontend>(world_, address_, *store_.get_store(), nullptr,
+                                           [this] { store_.wake_tasks(); });
+  }
+
+  void end_process(Duration downtime) {
+    frontend_.reset();
+    store_.close_store();
+    host_.end_process();
+    host_.schedule(downtime, [this] { start_process(); });
+  }
+
+  /// A second power loss, inside recovery or the checkpoint that follows it.
+  void interrupt_recovery() {
+    store_.get_disk()->fail_after_operations(scheduler_.draw_index(12));
+    if (store_.open_store(StoreRole::kStandalone)) {
+      static_cast<void>(store_.get_store()->write_checkpoint());
+    }
+    store_.cut_power();
+  }
+
+  World& world_;
+  Scheduler& scheduler_;
+  Host host_;
+  ServerAddress& address_;
+  SteppedStore store_;
+  std::unique_ptr<Frontend> frontend_;
+};
+
+}  // namespace
+
+std::unique_ptr<Service> make_single_server(World& world) {
+  return std::make_unique<SingleServer>(world);
+}
+
+}  // namespace rangefs::simulation

@@ -1,0 +1,49 @@
+#include <gtest/gtest.h>
+
+#include "simulation/model/schedule.h"
+
+namespace rangefs::simulation {
+namespace {
+
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+constexpr uint64_t kSeedCount = 60;
+#else
+constexpr uint64_t kSeedCount = 600;
+#endif
+
+/// Runs the seeds, and requires that each of the situations occurred in one of them.
+void check_schedules(bool is_group, uint64_t seed_count,
+                     std::initializer_list<const char*> expected_situations) {
+  std::map<std::string_view, uint64_t> totals;
+  for (uint64_t seed = 0; seed < seed_count; ++seed) {
+    const ScheduleResult result = run_schedule({.seed = seed, .is_group = is_group});
+    ASSERT_EQ(result.violation, "") << "to reproduce: rangefs-simulator --trace --seed " << seed
+                                    << (is_group ? " --group" : "");
+    for (const auto& [name, count] : result.counters) totals[name] += count;
+  }
+  for (const char* situation : expected_situations) EXPECT_GT(totals[situation], 0) << situation;
+}
+
+TEST(SimulationTest, OneServerKeepsEveryPromise) {
+  check_schedules(
+      false, kSeedCount,
+      {"local_grants", "server_grants", "recalls_before_grant", "replays", "revocations",
+       "superseded_holders", "writes_after_revocation", "writes_with_old_seqid", "locks_reclaimed",
+       "power_losses", "checkpoints", "checked_reads", "waits_for_silent_holders"});
+}
+
+TEST(SimulationTest, ReplicaGroupKeepsEveryPromise) {
+  check_schedules(true, kSeedCount / 2,
+                  {"local_grants", "server_grants", "locks_reclaimed", "power_losses", "snapshots",
+                   "switchovers", "empty_disks", "checked_reads"});
+}
+
+TEST(SimulationTest, SeedDeterminesTheSchedule) {
+  for (uint64_t seed = 0; seed < kSeedCount / 10; ++seed) {
+    const ScheduleOptions options{.seed = seed, .is_group = seed % 3 == 0};
+    EXPECT_TRUE(run_schedule(options) == run_schedule(options)) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace rangefs::simulation
