@@ -1,2 +1,2 @@
-rangefs_add_test(cli rangefs_test_support rangefs_wire)
+rangefs_add_test(cli rangefs_client rangefs_test_support rangefs_wire)
 add_dependencies(cli_test rangefs)
