@@ -2,6 +2,7 @@
 
 #include "admin/admin_command.h"
 #include "cli/serve_command.h"
+#include "cluster/cluster_command.h"
 #include "mount/mount_command.h"
 #include "replication/group_command.h"
 
@@ -14,6 +15,7 @@ int main(int argc, char** argv) try {
   rangefs::add_mount_command(app);
   rangefs::add_admin_command(app);
   rangefs::add_group_command(app);
+  rangefs::add_cluster_command(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 } catch (const std::exception& error) {

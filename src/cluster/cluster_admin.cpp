@@ -1,0 +1,161 @@
+#include "cluster/cluster_admin.h"
+
+#include <fmt/format.h>
+
+#include <future>
+#include <thread>
+
+#include "replication/group_config.h"
+
+namespace rangefs {
+namespace {
+
+constexpr std::array kSummedGauges = {"clients",        "locks",           "delegations",
+                                      "active_recalls", "overdue_recalls", "files_in_grace"};
+
+template <typename T>
+T get_or_throw(ClusterResult<T> result) {
+  if (!result) throw std::runtime_error(result.error());
+  return std::move(*result);
+}
+
+VolumeMapClient create_map_client(const std::filesystem::path& group_config) {
+  const GroupConfig config = get_or_throw(load_group_config(group_config));
+  return {config.etcd, config.root_group};
+}
+
+struct MemberProbe {
+  std::string name;
+  std::string monitor_address;
+  std::shared_future<AdminResult> status;
+
+  [[nodiscard]] bool is_primary() const {
+    return status.get() && status.get()->contains("current");
+  }
+};
+
+/// Asks every member for its status, concurrently. The result is by group name.
+std::map<std::string, std::vector<MemberProbe>> probe_members(const VolumeMap& map) {
+  std::map<std::string, std::vector<MemberProbe>> probes;
+  for (const auto& [group_name, group] : map.groups) {
+    std::vector<MemberProbe>& members = probes[group_name];
+    for (const auto& [name, address] : group.monitor_addresses) {
+      const MonitorAddress target{address};
+      members.push_back({name, address, std::async(std::launch::async, [target] {
+                           return call_admin_command(target, "status");
+                         })});
+    }
+  }
+  return probes;
+}
+
+const MemberProbe* find_primary(const std::vector<MemberProbe>& members) {
+  const auto primary =
+      std::find_if(members.begin(), members.end(), std::mem_fn(&MemberProbe::is_primary));
+  return primary == members.end() ? nullptr : &*primary;
+}
+
+AdminJson describe_group(const std::string& name, const std::vector<MemberProbe>& members) {
+  const MemberProbe* primary = find_primary(members);
+  const auto reachable_count =
+      std::count_if(members.begin(), members.end(),
+                    [](const MemberProbe& member) { return member.status.get().has_value(); });
+  AdminJson row{{"group", name},
+                {"primary", primary != nullptr ? primary->name : ""},
+                {"reachable", fmt::format("{}/{}", reachable_count, members.size())}};
+  for (const char* gauge : kSummedGauges) {
+    row[gauge] = primary != nullptr ? primary->status.get()->at("current").at(gauge) : AdminJson{};
+  }
+  if (primary != nullptr) {
+    row["problems"] = fmt::format(
+        "{}",
+        fmt::join(primary->status.get()->at("problems").get<std::vector<std::string>>(), "; "));
+  } else {
+    row["problems"] =
+        members.empty() ? "no member has a monitoring listener (--monitor)" : "no primary answers";
+  }
+  return row;
+}
+
+}  // namespace
+
+ClusterAdmin::ClusterAdmin(const std::filesystem::path& group_config)
+    : client_(create_map_client(group_config)) {}
+
+VolumeMap ClusterAdmin::read_map() { return get_or_throw(client_.read_map()); }
+
+void ClusterAdmin::add_volume(const VolumeEntry& volume, Duration timeout) {
+  const TimePoint deadline = BootClock::now() + timeout;
+  const std::string path = get_or_throw(normalize_volume_path(volume.path));
+  VolumeMap map = get_or_throw(
+      client_.update_map([&](VolumeMap& changed) { return changed.add_volume(volume); }));
+  while (true) {
+    const VolumeEntry* entry = map.find_volume(path);
+    if (entry == nullptr)
+      throw std::runtime_error(
+          fmt::format("volume \"{}\" was replaced by a concurrent change", path));
+    if (entry->state == VolumeState::kActive) return;
+    if (entry->state == VolumeState::kFailed)
+      throw std::runtime_error(fmt::format("volume \"{}\" was not created {}", path, entry->error));
+    if (BootClock::now() >= deadline) {
+      throw std::runtime_error(fmt::format(
+          "volume \"{}\" waits for the primary of {}, and will be completed when that serves", path,
+          entry->state == VolumeState::kCreating ? "group \"" + entry->group + "\""
+                                                 : "the root group"));
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds{50});
+    map = read_map();
+  }
+}
+
+AdminJson ClusterAdmin::describe_cluster() {
+  const VolumeMap map = read_map();
+  AdminJson result{{"ok", !map.groups.empty()}};
+  for (const char* gauge : kSummedGauges) result[gauge] = 0;
+  result["groups"] = AdminJson::array();
+  result["volumes"] = AdminJson::array();
+  for (const auto& [name, members] : probe_members(map)) {
+    AdminJson row = describe_group(name, members);
+    if (!row["problems"].get<std::string>().empty()) result["ok"] = false;
+    for (const char* gauge : kSummedGauges) {
+      if (row[gauge].is_number())
+        result[gauge] = result[gauge].get<int64_t>() + row[gauge].get<int64_t>();
+    }
+    result["groups"].push_back(std::move(row));
+  }
+  for (const VolumeEntry& volume : map.volumes) {
+    result["volumes"].push_back({{"path", volume.path},
+                                 {"group", volume.group},
+                                 {"state", format_volume_state(volume.state)},
+                                 {"error", volume.error}});
+  }
+  return result;
+}
+
+NamedTargets ClusterAdmin::list_primaries() {
+  NamedTargets targets;
+  for (const auto& [name, members] : probe_members(read_map())) {
+    if (members.empty())
+      throw std::runtime_error(
+          fmt::format("no member of group \"{}\" has a monitoring listener (--monitor)", name));
+    const MemberProbe* primary = find_primary(members);
+    const MemberProbe& member = primary != nullptr ? *primary : members.front();
+    targets.emplace_back(name + "/" + member.name, MonitorAddress{member.monitor_address});
+  }
+  if (targets.empty()) throw std::runtime_error("no group has joined this namespace");
+  return targets;
+}
+
+AdminJson ClusterAdmin::list_scrape_targets() {
+  AdminJson targets = AdminJson::array();
+  const VolumeMap map = read_map();
+  for (const auto& [group_name, group] : map.groups) {
+    for (const auto& [name, address] : group.monitor_addresses) {
+      targets.push_back({{"targets", AdminJson::array({address})},
+                         {"labels", {{"group", group_name}, {"node", name}}}});
+    }
+  }
+  return targets;
+}
+
+}  // namespace rangefs

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "admin/admin_command.h"
+#include "cluster/volume_map.h"
+
+namespace rangefs {
+
+/// Administration of one namespace. Calls block, and throw std::runtime_error on failure.
+class ClusterAdmin {
+ public:
+  /// `group_config` is the group file of any group in the namespace.
+  explicit ClusterAdmin(const std::filesystem::path& group_config);
+
+  /// Adds the volume and waits until clients can use it. After `timeout` the groups still finish.
+  void add_volume(const VolumeEntry& volume, Duration timeout);
+  /// The groups with their primaries and load, the totals and the volumes. "ok" is false if a group
+  /// has no primary or reports a problem.
+  AdminJson describe_cluster();
+  /// The monitoring listener of each group's primary, or of a member if it has none.
+  NamedTargets list_primaries();
+  /// Every monitoring listener, in the format of Prometheus file-based service discovery.
+  AdminJson list_scrape_targets();
+  VolumeMap read_map();
+
+ private:
+  VolumeMapClient client_;
+};
+
+}  // namespace rangefs

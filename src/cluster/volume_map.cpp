@@ -1,0 +1,146 @@
+#include "cluster/volume_map.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "state/filehandles.h"
+
+namespace rangefs {
+
+// NOLINTNEXTLINE(performance-unnecessary-value-param): in the library's macro.
+NLOHMANN_JSON_SERIALIZE_ENUM(VolumeState, {{VolumeState::kFailed, "failed"},
+                                           {VolumeState::kCreating, "creating"},
+                                           {VolumeState::kLinking, "linking"},
+                                           {VolumeState::kActive, "active"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeEntry, id, path, group, uid, gid, mode, state, error)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GroupEntry, nfs_addresses, monitor_addresses)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeMap, last_volume_id, groups, volumes)
+
+namespace {
+
+constexpr std::chrono::seconds kEtcdTimeout{2};
+constexpr size_t kMaxPathSize = 1024;
+
+bool is_inside(const std::string& path, const std::string& directory) {
+  return path.starts_with(directory + "/");
+}
+
+}  // namespace
+
+std::string format_volume_state(VolumeState state) {
+  return nlohmann::json(state).get<std::string>();
+}
+
+const VolumeEntry* VolumeMap::find_volume(const std::string& path) const {
+  const auto volume = std::find_if(volumes.begin(), volumes.end(),
+                                   [&](const VolumeEntry& entry) { return entry.path == path; });
+  return volume == volumes.end() ? nullptr : &*volume;
+}
+
+ClusterResult<> VolumeMap::add_volume(VolumeEntry volume) {
+  const auto path = normalize_volume_path(volume.path);
+  if (!path) return tl::make_unexpected(path.error());
+  volume.path = *path;
+  if (!groups.contains(volume.group)) {
+    return tl::make_unexpected(
+        fmt::format("group \"{}\" has not joined this namespace; start it with root_group set in "
+                    "its group file",
+                    volume.group));
+  }
+  std::erase_if(volumes, [&](const VolumeEntry& other) {
+    return other.state == VolumeState::kFailed &&
+           (other.path == volume.path || is_inside(other.path, volume.path) ||
+            is_inside(volume.path, other.path));
+  });
+  for (const VolumeEntry& other : volumes) {
+    if (other.path == volume.path && other.group == volume.group) return {};
+    if (other.path == volume.path || is_inside(other.path, volume.path) ||
+        is_inside(volume.path, other.path)) {
+      return tl::make_unexpected(
+          fmt::format("path \"{}\" overlaps the volume \"{}\" of group \"{}\"; volumes do not nest",
+                      volume.path, other.path, other.group));
+    }
+  }
+  if (volumes.size() >= kMaxVolumeCount) {
+    return tl::make_unexpected(
+        fmt::format("the namespace already has the maximum of {} volumes", kMaxVolumeCount));
+  }
+  volume.id = ++last_volume_id;
+  volumes.push_back(std::move(volume));
+  return {};
+}
+
+std::vector<std::string> split_volume_path(std::string_view path) {
+  return absl::StrSplit(std::string{path}, '/', absl::SkipEmpty{});
+}
+
+ClusterResult<std::string> normalize_volume_path(std::string_view path) {
+  const std::vector<std::string> names = split_volume_path(path);
+  if (names.empty())
+    return tl::make_unexpected(
+        "the path of a volume must be below the root, such as /clients/east");
+  if (path.size() > kMaxPathSize || !is_valid_utf8(path)) {
+    return tl::make_unexpected(
+        fmt::format("the path of a volume must be UTF-8 of at most {} bytes", kMaxPathSize));
+  }
+  for (const std::string& name : names) {
+    if (check_name(name) != Status::kOk) {
+      return tl::make_unexpected(
+          fmt::format("path \"{}\" contains the invalid name \"{}\"", path, name));
+    }
+  }
+  return fmt::format("/{}", fmt::join(names, "/"));
+}
+
+VolumeMapClient::VolumeMapClient(EtcdOptions options, const std::string& root_group)
+    : endpoint_count_(options.endpoints.size()),
+      etcd_(std::move(options), kEtcdTimeout),
+      key_("/namespaces/" + root_group) {}
+
+ClusterResult<VolumeMap> VolumeMapClient::decode_map(const EtcdClient::Value& value) const {
+  if (!value) return VolumeMap{};
+  try {
+    const auto json = nlohmann::json::parse(*value);
+    if (json.at("version") == VolumeMap::kFormatVersion) return json.get<VolumeMap>();
+    return tl::make_unexpected(
+        fmt::format("etcd key {} has format version {}; this program reads version {}", key_,
+                    json.at("version").dump(), VolumeMap::kFormatVersion));
+  } catch (const nlohmann::json::exception& error) {
+    return tl::make_unexpected(
+        fmt::format("etcd key {} is not a volume map: {}", key_, error.what()));
+  }
+}
+
+ClusterResult<EtcdClient::Value> VolumeMapClient::read_value() {
+  auto value = etcd_.get_value(key_);
+  for (size_t attempt = 1; !value && attempt < endpoint_count_; ++attempt)
+    value = etcd_.get_value(key_);
+  return value;
+}
+
+ClusterResult<VolumeMap> VolumeMapClient::read_map() {
+  return read_value().and_then(
+      [this](const EtcdClient::Value& value) { return decode_map(value); });
+}
+
+ClusterResult<VolumeMap> VolumeMapClient::update_map(
+    const std::function<ClusterResult<>(VolumeMap&)>& change) {
+  auto value = read_value();
+  while (value) {
+    auto previous = decode_map(*value);
+    if (!previous) return previous;
+    VolumeMap map = *previous;
+    if (const auto result = change(map); !result) return tl::make_unexpected(result.error());
+    if (map == *previous) return map;
+    nlohmann::json json = map;
+    json["version"] = VolumeMap::kFormatVersion;
+    const std::string desired = json.dump();
+    value = etcd_.compare_and_swap(key_, *value, desired);
+    if (value && *value == desired) return map;
+  }
+  return tl::make_unexpected(value.error());
+}
+
+}  // namespace rangefs

@@ -1,0 +1,87 @@
+#pragma once
+
+// The volume map: which replica group holds which subtree. One JSON value in etcd for each
+// namespace, changed by compare-and-swap. docs/cluster.md describes the format.
+
+#include <functional>
+#include <map>
+#include <string>
+#include <tl/expected.hpp>
+#include <vector>
+
+#include "replication/etcd_client.h"
+
+namespace rangefs {
+
+template <typename T = void>
+using ClusterResult = tl::expected<T, std::string>;
+
+enum class VolumeState : uint8_t {
+  kFailed,    ///< `error` says why. Adding the path again replaces the entry.
+  kCreating,  ///< Its group has yet to create its root directory.
+  kLinking,   ///< The root group has yet to create the referral.
+  kActive,
+};
+
+std::string format_volume_state(VolumeState state);
+
+struct VolumeEntry {
+  uint32_t id = 0;   ///< From 1. Never reused.
+  std::string path;  ///< Normalized, such as "/clients/east".
+  std::string group;
+  uint32_t uid = 0;  ///< The initial owner and mode of its root directory.
+  uint32_t gid = 0;
+  uint32_t mode = 01777;
+  VolumeState state = VolumeState::kCreating;
+  std::string error;
+  bool operator==(const VolumeEntry&) const = default;
+};
+
+struct GroupEntry {
+  std::vector<std::string> nfs_addresses;                ///< HOST:PORT with numeric hosts.
+  std::map<std::string, std::string> monitor_addresses;  ///< By member name.
+  bool operator==(const GroupEntry&) const = default;
+};
+
+struct VolumeMap {
+  static constexpr int kFormatVersion = 1;
+  static constexpr size_t kMaxVolumeCount = 1000;
+
+  uint32_t last_volume_id = 0;
+  std::map<std::string, GroupEntry> groups;
+  std::vector<VolumeEntry> volumes;
+  bool operator==(const VolumeMap&) const = default;
+
+  /// Null if there is none.
+  [[nodiscard]] const VolumeEntry* find_volume(const std::string& path) const;
+  /// Normalizes `volume.path` and assigns the ID. Does nothing if the same group already has that
+  /// volume. Fails if the group is unknown, or if the path is inside or above another volume.
+  ClusterResult<> add_volume(VolumeEntry volume);
+};
+
+/// Fails on the root, on "." and "..", and on names that are too long or not UTF-8.
+ClusterResult<std::string> normalize_volume_path(std::string_view path);
+std::vector<std::string> split_volume_path(std::string_view path);
+
+/// Reads and changes the map of the namespace whose root group is `root_group`. Calls block.
+/// Not thread-safe.
+class VolumeMapClient {
+ public:
+  VolumeMapClient(EtcdOptions options, const std::string& root_group);
+
+  /// Empty if no group has registered yet.
+  ClusterResult<VolumeMap> read_map();
+  /// Applies `change` atomically, calling it again after a concurrent change, and returns the new
+  /// map. Writes nothing if `change` fails or changes nothing.
+  ClusterResult<VolumeMap> update_map(const std::function<ClusterResult<>(VolumeMap&)>& change);
+
+ private:
+  [[nodiscard]] ClusterResult<VolumeMap> decode_map(const EtcdClient::Value& value) const;
+  ClusterResult<EtcdClient::Value> read_value();
+
+  size_t endpoint_count_;
+  EtcdClient etcd_;
+  std::string key_;
+};
+
+}  // namespace rangefs
