@@ -81,13 +81,10 @@ void FileSystem::read_file(fuse_req_t request, fuse_ino_t /*node_id*/, size_t si
   // The copy outlives the call; the handle can be released as soon as the reply is sent.
   const client::File file = files_.get_handle(info).file;
   const auto buffer = std::make_shared_for_overwrite<char[]>(size);
-  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
   file.read_async(offset, std::as_writable_bytes(std::span{buffer.get(), size}),
-                  [this, ticket, buffer](const client::Result<size_t>& read_size) {
-                    if (!interrupts_.finish_request(ticket)) return;
-                    if (!read_size) return reply_error(ticket.request, read_size.error());
-                    fuse_reply_buf(ticket.request, buffer.get(), *read_size);
-                  });
+                  make_query_callback<size_t>(request, [request, buffer](size_t read_size) {
+                    fuse_reply_buf(request, buffer.get(), read_size);
+                  }));
 }
 
 void FileSystem::write_file(fuse_req_t request, fuse_ino_t /*node_id*/, const char* data,

@@ -124,14 +124,24 @@ class FileSystem {
     }
   }
 
-  /// Runs the blocking `call(caller)`, which has no side effect. A fatal signal abandons the
-  /// request, so `call` must own copies of the inode and handle data that it uses.
+  /// The completion of a call that has no side effect. From here on a fatal signal abandons the
+  /// request, so the call must use copies of inode and handle data.
+  template <typename Value>
+  auto make_query_callback(fuse_req_t request, auto reply) {
+    const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
+    return [this, ticket, reply = std::move(reply)](client::Result<Value> result) {
+      if (interrupts_.finish_request(ticket))
+        reply_result(ticket.request, std::move(result), reply);
+    };
+  }
+
+  /// Runs the blocking `call(caller)` under the rules of `make_query_callback`.
   void run_query(fuse_req_t request, const auto& call, const auto& reply) {
     const client::Caller caller = credentials_.get_credentials(request);
-    const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
+    const auto finish =
+        make_query_callback<typename decltype(call(caller))::value_type>(request, reply);
     loop_.release_leadership();
-    auto result = call(caller);
-    if (interrupts_.finish_request(ticket)) reply_result(request, std::move(result), reply);
+    finish(call(caller));
   }
 
   /// Runs the blocking `call(caller)` to completion, even if the caller is killed: the call must

@@ -23,7 +23,10 @@ void ListingCache::add_page(const fuse_ctx& caller, const client::Handle& direct
     listing = {.directory = directory};
   }
   listing.newest_version = version;
-  for (const auto& entry : page.entries) listing.entries[entry.name] = {entry.node, version};
+  for (const auto& entry : page.entries) {
+    const bool is_referral = entry.node.handle.bytes.empty();
+    if (!is_referral) listing.entries[entry.name] = {entry.node, version};
+  }
 }
 
 std::optional<client::Node> ListingCache::take_entry(const fuse_ctx& caller,

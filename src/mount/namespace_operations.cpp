@@ -83,12 +83,13 @@ void FileSystem::look_up_name(fuse_req_t request, fuse_ino_t parent, const char*
   if (const auto node = listings_.take_entry(*fuse_req_ctx(request), get_handle(parent), name)) {
     return reply_entry(request, parent, *node);
   }
-  run_query(
-      request,
-      [&, directory = get_handle(parent)](const Caller& caller) {
-        return client_.lookup(directory, name, caller);
-      },
-      [&](const client::Node& node) { reply_entry(request, parent, node); });
+  const Caller caller = credentials_.get_credentials(request);
+  const client::Handle directory = get_handle(parent);
+  client_.lookup_async(
+      directory, name, caller,
+      make_query_callback<client::Node>(request, [this, request, parent](const client::Node& node) {
+        reply_entry(request, parent, node);
+      }));
 }
 
 void FileSystem::forget_inode(fuse_req_t request, fuse_ino_t node_id, uint64_t reference_count) {
@@ -100,12 +101,14 @@ void FileSystem::get_attributes(fuse_req_t request, fuse_ino_t node_id, fuse_fil
   if (const auto cached = listings_.take_attributes(*fuse_req_ctx(request), get_handle(node_id))) {
     return reply_attributes(request, node_id, *cached);
   }
-  run_query(
-      request,
-      [this, handle = get_handle(node_id)](const Caller& caller) {
-        return client_.get_attributes(handle, caller);
-      },
-      [&](const client::Attributes& values) { reply_attributes(request, node_id, values); });
+  const Caller caller = credentials_.get_credentials(request);
+  const client::Handle handle = get_handle(node_id);
+  client_.get_attributes_async(
+      handle, caller,
+      make_query_callback<client::Attributes>(
+          request, [this, request, node_id](const client::Attributes& values) {
+            reply_attributes(request, node_id, values);
+          }));
 }
 
 void FileSystem::set_attributes(fuse_req_t request, fuse_ino_t node_id, struct stat* values,

@@ -1,0 +1,42 @@
+# Lock table
+
+## Problem
+
+The library's whole budget for a delegated lock and unlock is 100 ns, and a typical file has about
+four locks (150,000 on 40,000 files). The same table serves files with 100,000 locks, where three
+queries must not be linear: a conflict check among many overlapping shared locks, a whole-file check
+by an owner that holds nearly all locks itself, and the release of one owner among many.
+
+## Options
+
+- **A sorted map of disjoint segments, each with its set of owners.** Rejected without building it:
+  n staggered shared locks make n segments with up to n owners each.
+- **An interval tree that stores each subtree's largest end.** It finds an overlap in O(log n), but
+  has to step over the caller's own locks one by one. `F_GETLK` on the whole file by the owner of
+  100,000 locks would visit all of them.
+- **The same tree with two entries per subtree:** the lock that ends last, and the one that ends last
+  among the other owners. Whichever owner is excluded, one of the two answers the query, so it is a
+  single root-to-leaf walk. Shared and exclusive locks have a tree each, and a B-tree ordered by
+  owner finds the ranges to split and merge. libstdc++'s `pb_ds` tree does the balancing.
+- **An unordered array** with linear scans.
+
+Neither of the last two wins everywhere, so the table is an array up to 128 locks and an index above
+that, and becomes an array again below 32. The split and merge logic exists once, above both.
+
+## Measurements
+
+`lock_table_benchmark`, one run on an idle 32-core 2.6 GHz virtual machine, in ns:
+
+| Locks held | Representation | Lock + unlock a free record | Shared lock + release over n shared owners | Whole-file test by the only owner |
+|---|---|---|---|---|
+| 0 | array | 11 | 9 | 2 |
+| 4 | array | 21 | 29 | 4 |
+| 50 | array | 54 | 129 | 29 |
+| 127 | array | 109 | 316 | 71 |
+| 130 | index | 288 | 598 | 39 |
+| 10,000 | index | 899 | 1,131 | 84 |
+| 100,000 | index | 1,953 | 1,003 | 116 |
+
+The first column includes the benchmark's random number. At the limit of 128 the array is still twice
+as fast as the index for updates and half as fast for tests, so the exact limit matters little. The
+index allocates a node per lock; the array allocates nothing in steady state.

@@ -1,0 +1,227 @@
+// The Linux NFS client, in a virtual machine, against the server, the library and the FUSE mount.
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "kernel/guest.h"
+#include "mount/support/mount_fixture.h"
+#include "rangefs/client.h"
+#include "support/tcp_proxy.h"
+
+namespace rangefs {
+namespace {
+
+constexpr int kLockCount = 10;
+
+class KernelClientTest : public MountFixture {
+ protected:
+  void SetUp() override {
+    if (const auto missing = Guest::find_missing_requirement()) {
+      GTEST_SKIP() << "this test needs " << *missing;
+    }
+    MountFixture::SetUp();
+  }
+
+  /// An idle Linux client notices a restart only when it renews, after two thirds of the lease.
+  void start_guest(int lease_seconds, const std::string& options = "vers=4.2") {
+    start_server({.lease_seconds = lease_seconds});
+    proxy_.emplace(server_->get_address());
+    guest_.emplace();
+    guest_->mount_server(proxy_->get_address(), options);
+  }
+
+  AgentFile open_in_guest(const std::string& name = "ledger") {
+    return open_file(fork_agent(guest_->get_agent()), "/mnt/" + name);
+  }
+
+  /// Locks the first kLockCount even records, and expects that no LOCK is sent.
+  AgentFile lock_under_delegation(const std::string& name = "ledger") {
+    const int previous_count = guest_->get_call_count("LOCK");
+    const AgentFile file = open_in_guest(name);
+    for (int index = 0; index < kLockCount; ++index) EXPECT_EQ(file.try_lock(2 * index), 0);
+    EXPECT_EQ(guest_->get_call_count("LOCK"), previous_count);
+    return file;
+  }
+
+  /// Expects that `holder` still has exactly the locks of `lock_under_delegation`.
+  static void expect_locks_held(const AgentFile& holder, const AgentFile& other) {
+    for (int index = 0; index < kLockCount; ++index) {
+      EXPECT_EQ(other.wait_for_lock(2 * index + 1), 0);
+      EXPECT_EQ(other.try_lock(2 * index), -EAGAIN) << "index=" << index;
+    }
+    EXPECT_EQ(holder.agent.write_text(holder.descriptor, 0, "held"), 4);
+    EXPECT_EQ(holder.unlock_record(0), 0);
+    EXPECT_EQ(other.wait_for_lock(0), 0);
+    EXPECT_EQ(other.agent.read_text(other.descriptor, 0, 4), "held");
+  }
+
+  /// Makes the guest send a request, so that it detects a restart.
+  void contact_server() {
+    EXPECT_EQ(guest_->get_agent().make_call(SYS_unlinkat,
+                                            {AT_FDCWD, fmt::format("/mnt/{}", ++name_count_), 0}),
+              -ENOENT);
+  }
+
+  std::optional<TcpProxy> proxy_;
+  std::optional<Guest> guest_;
+  int name_count_ = 0;
+};
+
+class MinorVersionTest : public KernelClientTest, public ::testing::WithParamInterface<int> {};
+
+TEST_P(MinorVersionTest, HandsOverLocksInBothDirections) {
+  start_guest(90, fmt::format("vers=4.{}", GetParam()));
+  const AgentFile holder = lock_under_delegation();
+  for (int iteration = 0; iteration < 100; ++iteration) {
+    ASSERT_EQ(holder.wait_for_lock(100), 0);
+    ASSERT_EQ(holder.unlock_record(100), 0);
+  }
+  EXPECT_EQ(guest_->get_call_count("LOCK") + guest_->get_call_count("LOCKU"), 0);
+  MountProcess& mount = start_mount();
+  expect_locks_held(holder, open_file(mount.get_path()));
+  EXPECT_EQ(guest_->get_call_count("LOCK"), kLockCount);
+
+  const auto library = client::Client::connect({.addresses = {server_->get_address()}}).value();
+  const auto file = library->open("library", {.creation = client::Creation::kCreateNew}).value();
+  ASSERT_EQ(file.lock({.range = {0, kRecordSize}}), client::Grantor::kLocal);
+  const AgentFile waiter = open_in_guest("library");
+  EXPECT_EQ(waiter.try_lock(0), -EAGAIN);
+  waiter.agent.start_lock(waiter.descriptor, F_SETLKW, 0);
+  EXPECT_TRUE(waiter.agent.is_call_pending(std::chrono::milliseconds{1500}));
+  ASSERT_TRUE(file.unlock({0, kRecordSize}));
+  // Without CB_NOTIFY_LOCK, Linux would ask again after 30 s.
+  EXPECT_FALSE(waiter.agent.is_call_pending(std::chrono::seconds{20}));
+  EXPECT_EQ(waiter.agent.finish_call(), 0);
+  EXPECT_FALSE(file.lock({.range = {0, 1}, .timeout = client::kNoWait}));
+
+  const AgentFile appender = open_in_guest("records");
+  ASSERT_EQ(appender.wait_for_lock(0), 0);
+  ASSERT_EQ(
+      appender.agent.write_text(appender.descriptor, 0, fmt::format("{:{}}", "0", kRecordSize)),
+      kRecordSize);
+  check_concurrent_appends(appender, open_file(mount.get_path("records")), 100);
+}
+
+INSTANTIATE_TEST_SUITE_P(Versions, MinorVersionTest, ::testing::Values(1, 2));
+
+TEST_F(KernelClientTest, ReclaimsDelegatedAndServerLocks) {
+  start_guest(90);
+  MountProcess& mount = start_mount();
+  const AgentFile delegated = lock_under_delegation("delegated");
+  const AgentFile shared = lock_under_delegation("shared");
+  const AgentFile other = open_file(mount.get_path("shared"));
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    server_->restart();
+    contact_server();
+  }
+  expect_locks_held(shared, other);
+  expect_locks_held(delegated, open_file(mount.get_path("delegated")));
+}
+
+TEST_F(KernelClientTest, KeepsLocksWhenTheServerRestartsDuringARecall) {
+  start_guest(90);
+  MountProcess& mount = start_mount();
+  // The guest sends one request per round trip: an OPEN, each LOCK, and DELEGRETURN.
+  for (const int transferred_count : {0, 1, kLockCount / 2, kLockCount}) {
+    SCOPED_TRACE(fmt::format("transferred_count={}", transferred_count));
+    const std::string name = fmt::format("ledger-{}", transferred_count);
+    const AgentFile holder = lock_under_delegation(name);
+    const int expected_count = guest_->get_call_count("LOCK") + transferred_count;
+    proxy_->set_delay(Direction::kToServer, std::chrono::milliseconds{100});
+    Agent& opener = start_agent();
+    opener.start_call(SYS_openat, {AT_FDCWD, mount.get_path(name), O_RDWR});
+    ASSERT_TRUE(wait_until([&] {
+      return guest_->get_call_count("LOCK") >= expected_count &&
+             proxy_->get_buffered_byte_count(Direction::kToServer) > 0;
+    }));
+    server_->kill();
+    proxy_->cut_connections();
+    proxy_->set_delay(Direction::kToServer, {});
+    server_->start();
+    contact_server();
+    expect_locks_held(holder, {opener, static_cast<int>(opener.finish_call())});
+  }
+}
+
+TEST_F(KernelClientTest, FailsWritesAfterRevocation) {
+  start_guest(6);
+  MountProcess& mount = start_mount();
+  const std::array names{"delegated", "shared"};
+  const std::array holders{lock_under_delegation(names[0]), lock_under_delegation(names[1])};
+  open_file(mount.get_path("shared"));
+  proxy_->hold_traffic();
+  for (const char* name : names) {
+    const AgentFile successor = open_file(mount.get_path(name));
+    ASSERT_EQ(successor.wait_for_lock(0), 0);
+    ASSERT_EQ(successor.agent.write_text(successor.descriptor, 0, "new"), 3);
+  }
+  // Linux checks no lease deadline, so it accepts this write into its page cache.
+  ASSERT_EQ(holders[0].agent.write_text(holders[0].descriptor, 0, std::string(kRecordSize, 'x')),
+            kRecordSize);
+  proxy_->release_traffic();
+  for (const auto& [agent, descriptor] : holders) {
+    const int64_t result = agent.write_text(descriptor, 0, "stale");
+    EXPECT_EQ(result < 0 ? result : agent.make_call(SYS_fsync, {descriptor}), -EIO);
+  }
+  for (const char* name : names) EXPECT_EQ(read_text_file(mount.get_path(name)), "new");
+}
+
+TEST_F(KernelClientTest, WiresharkDecodesAllTraffic) {
+  if (run_command({"sh", "-c", "command -v tshark"}).exit_code != 0)
+    GTEST_SKIP() << "this test needs tshark";
+  const TemporaryDirectory directory;
+  const std::string capture_path = directory.get_path("nfs.pcapng");
+  start_server({});
+  const std::string port = std::to_string(server_->get_port());
+  ChildProcess capture({"dumpcap", "-q", "-i", "lo", "-f", "tcp port " + port, "-w", capture_path});
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(capture_path); }))
+      << capture.get_output();
+  guest_.emplace();
+  guest_->mount_server(server_->get_address(), "vers=4.2");
+  MountProcess& mount = start_mount();
+  const AgentFile delegated = open_file(mount.get_path("delegated"));
+  ASSERT_EQ(delegated.try_lock(0), 0);
+  const AgentFile holder = lock_under_delegation();
+  EXPECT_EQ(open_in_guest("delegated").try_lock(0), -EAGAIN);
+  server_->restart();
+  contact_server();
+  expect_locks_held(holder, open_file(mount.get_path()));
+  std::filesystem::create_symlink("ledger", mount.get_path("link"));
+  std::filesystem::rename(mount.get_path("link"), mount.get_path("renamed"));
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(mount.get_mountpoint()), {}), 3);
+
+  const auto list_packets = [&](const std::string& filter) {
+    return run_command({"sh", "-c", "tshark -r $0 -d tcp.port==$1,rpc -Y \"$2\" 2>/dev/null",
+                        capture_path, port, filter})
+        .output;
+  };
+  EXPECT_TRUE(
+      wait_until([&] { return !list_packets("nfs.opcode == 26 && rpc.msgtyp == 1").empty(); }));
+  EXPECT_THAT(list_packets("nfs.cb.operation == 4"), ::testing::HasSubstr("CB_RECALL"));
+  EXPECT_EQ(list_packets("_ws.malformed"), "");
+}
+
+// Under a delegation Linux extends a write to its whole page, and it does not flush on a recall.
+TEST_F(KernelClientTest, DirtyPageDoesNotOverwriteAdjacentRecord) {
+  start_guest(90);
+  const auto lock_bytes = [](const AgentFile& file, short type, off_t offset) {
+    struct flock lock {
+      .l_type = type, .l_start = offset, .l_len = 4
+    };
+    return file.agent.make_call(SYS_fcntl, {file.descriptor, F_SETLKW, &lock});
+  };
+  const AgentFile holder = open_in_guest();
+  ASSERT_EQ(holder.agent.write_text(holder.descriptor, 0, "........"), 8);
+  ASSERT_EQ(lock_bytes(holder, F_WRLCK, 0), 0);
+  ASSERT_EQ(holder.agent.read_text(holder.descriptor), "........");
+  ASSERT_EQ(holder.agent.write_text(holder.descriptor, 0, "AAAA"), 4);
+  const AgentFile other = open_file(start_mount().get_path());
+  ASSERT_EQ(lock_bytes(other, F_WRLCK, 4), 0);
+  ASSERT_EQ(other.agent.write_text(other.descriptor, 4, "BBBB"), 4);
+  ASSERT_EQ(lock_bytes(other, F_UNLCK, 4), 0);
+  ASSERT_EQ(lock_bytes(holder, F_UNLCK, 0), 0);
+  EXPECT_EQ(other.agent.read_text(other.descriptor), "AAAABBBB");
+}
+
+}  // namespace
+}  // namespace rangefs

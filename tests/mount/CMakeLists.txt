@@ -1,0 +1,13 @@
+# The agent also runs in a guest that has no shared libraries, so it is static and unsanitized.
+add_executable(system_call_agent agent/system_call_agent.cpp)
+set_target_properties(system_call_agent PROPERTIES COMPILE_OPTIONS "-Wall;-Wextra"
+                                                   LINK_OPTIONS -static)
+target_include_directories(system_call_agent PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+
+add_subdirectory(support)
+rangefs_add_test(mount rangefs_mount_test_support rangefs_mount)
+
+find_package(benchmark REQUIRED)
+add_executable(file_system_benchmark benchmark/file_system_benchmark.cpp)
+target_link_libraries(file_system_benchmark PRIVATE rangefs_base benchmark::benchmark)
+target_include_directories(file_system_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/src)

@@ -1,0 +1,116 @@
+// file_system_benchmark DIRECTORY [benchmark options]: times system calls on any file system.
+
+#include <benchmark/benchmark.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <vector>
+
+#include "base/check.h"
+#include "base/unique_fd.h"
+
+namespace rangefs {
+namespace {
+
+constexpr int64_t kRecordSize = 4096;
+constexpr int64_t kFileSize = 64 << 20;
+
+std::string get_file_name(const benchmark::State& state) {
+  return fmt::format("benchmark-{}", state.thread_index());
+}
+
+UniqueFd open_file(const std::string& name) {
+  UniqueFd file(open(name.c_str(), O_RDWR | O_CREAT, 0644));
+  RANGEFS_CHECK(file);
+  return file;
+}
+
+void set_lock(const UniqueFd& file, short type) {
+  struct flock lock {
+    .l_type = type, .l_len = kRecordSize
+  };
+  RANGEFS_CHECK(fcntl(file.get(), F_SETLKW, &lock) == 0);
+}
+
+void lock_and_unlock(benchmark::State& state) {
+  const UniqueFd file = open_file(get_file_name(state));
+  for ([[maybe_unused]] auto iteration : state) {
+    set_lock(file, F_WRLCK);
+    set_lock(file, F_UNLCK);
+  }
+  state.SetItemsProcessed(state.iterations());
+}
+
+void update_record_durably(benchmark::State& state) {
+  const UniqueFd file = open_file(get_file_name(state));
+  std::vector<char> record(kRecordSize);
+  for ([[maybe_unused]] auto iteration : state) {
+    set_lock(file, F_WRLCK);
+    RANGEFS_CHECK(pread(file.get(), record.data(), kRecordSize, 0) >= 0);
+    RANGEFS_CHECK(pwrite(file.get(), record.data(), kRecordSize, 0) == kRecordSize);
+    RANGEFS_CHECK(fdatasync(file.get()) == 0);
+    set_lock(file, F_UNLCK);
+  }
+  state.SetItemsProcessed(state.iterations());
+}
+
+/// Transfers consecutive blocks of `state.range(0)` bytes within a 64 MiB file.
+template <auto kTransfer>
+void transfer_blocks(benchmark::State& state) {
+  const UniqueFd file = open_file(get_file_name(state));
+  const std::vector<char> contents(kFileSize, 'x');
+  RANGEFS_CHECK(pwrite(file.get(), contents.data(), kFileSize, 0) == kFileSize);
+  RANGEFS_CHECK(fsync(file.get()) == 0);
+  const int64_t size = state.range(0);
+  std::vector<char> block(size, 'y');
+  int64_t offset = 0;
+  for ([[maybe_unused]] auto iteration : state) {
+    RANGEFS_CHECK(kTransfer(file.get(), block.data(), size, offset) == size);
+    offset = (offset + size) % kFileSize;
+  }
+  state.SetBytesProcessed(state.iterations() * size);
+}
+
+void get_status_by_name(benchmark::State& state) {
+  const std::string name = get_file_name(state);
+  open_file(name);
+  struct stat status {};
+  for ([[maybe_unused]] auto iteration : state) RANGEFS_CHECK(stat(name.c_str(), &status) == 0);
+  state.SetItemsProcessed(state.iterations());
+}
+
+void open_lock_and_close(benchmark::State& state) {
+  const std::string name = get_file_name(state);
+  for ([[maybe_unused]] auto iteration : state) set_lock(open_file(name), F_WRLCK);
+  state.SetItemsProcessed(state.iterations());
+}
+
+void create_and_remove(benchmark::State& state) {
+  const std::string name = "temporary-" + get_file_name(state);
+  for ([[maybe_unused]] auto iteration : state) {
+    open_file(name);
+    RANGEFS_CHECK(unlink(name.c_str()) == 0);
+  }
+}
+
+BENCHMARK(lock_and_unlock)->UseRealTime()->Threads(1)->Threads(8);
+BENCHMARK(update_record_durably)->UseRealTime()->Threads(1)->Threads(8);
+BENCHMARK(transfer_blocks<pread>)->UseRealTime()->Arg(kRecordSize)->Arg(1 << 20);
+BENCHMARK(transfer_blocks<pwrite>)->UseRealTime()->Arg(kRecordSize)->Arg(1 << 20);
+BENCHMARK(get_status_by_name)->UseRealTime()->Threads(1)->Threads(8);
+BENCHMARK(open_lock_and_close)->UseRealTime()->Threads(1)->Threads(8);
+BENCHMARK(create_and_remove)->UseRealTime();
+
+}  // namespace
+}  // namespace rangefs
+
+int main(int argument_count, char** arguments) {
+  benchmark::Initialize(&argument_count, arguments);
+  if (argument_count != 2 || chdir(arguments[1]) != 0) {
+    fmt::print(stderr, "usage: {} EXISTING_DIRECTORY [--benchmark_filter=REGEX]\n", arguments[0]);
+    return 2;
+  }
+  benchmark::RunSpecifiedBenchmarks();
+  benchmark::Shutdown();
+}

@@ -1,0 +1,204 @@
+// Names, attributes, data and permissions through real mounts.
+
+#include <dirent.h>
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include <fstream>
+#include <random>
+#include <set>
+
+#include "mount/support/mount_fixture.h"
+
+namespace rangefs {
+namespace {
+
+namespace fs = std::filesystem;
+
+class FileSystemTest : public MountFixture {
+ protected:
+  void SetUp() override {
+    MountFixture::SetUp();
+    if (IsSkipped()) return;
+    first_ = start_mount().get_mountpoint();
+    second_ = start_mount().get_mountpoint();
+  }
+
+  Agent& start_user(uid_t uid, std::vector<gid_t> groups = {}) {
+    Agent& agent = start_agent();
+    agent.set_credentials(uid, uid, std::move(groups));
+    return agent;
+  }
+
+  fs::path first_;
+  fs::path second_;
+};
+
+struct stat get_status(const fs::path& path) {
+  struct stat status {};
+  EXPECT_EQ(lstat(path.c_str(), &status), 0) << path;
+  return status;
+}
+
+TEST_F(FileSystemTest, OtherMountSeesEveryNamespaceChange) {
+  fs::create_directories(first_ / "a/b");
+  EXPECT_FALSE(fs::exists(second_ / "a/b/file"));
+  write_text_file(first_ / "a/b/file", "one");
+  fs::create_hard_link(first_ / "a/b/file", first_ / "a/link");
+  fs::create_symlink("b/file", first_ / "a/symlink");
+  ASSERT_EQ(mkfifo((first_ / "fifo").c_str(), 0600), 0);
+  ASSERT_EQ(mknod((first_ / "empty").c_str(), S_IFREG | 0640, 0), 0);
+  EXPECT_EQ(read_text_file(second_ / "a/symlink"), "one");
+  EXPECT_TRUE(fs::equivalent(second_ / "a/link", second_ / "a/b/file"));
+  EXPECT_EQ(get_status(second_ / "a/link").st_nlink, 2);
+  EXPECT_EQ(get_status(second_ / "fifo").st_mode, S_IFIFO | 0600);
+  EXPECT_EQ(get_status(second_ / "empty").st_mode, S_IFREG | 0640);
+
+  write_text_file(first_ / "replacement", "two");
+  fs::rename(first_ / "replacement", first_ / "a/b/file");
+  EXPECT_EQ(read_text_file(second_ / "a/b/file"), "two");
+  EXPECT_EQ(read_text_file(second_ / "a/link"), "one");
+  EXPECT_EQ(
+      start_agent().make_call(SYS_unlinkat, {AT_FDCWD, (first_ / "a").string(), AT_REMOVEDIR}),
+      -ENOTEMPTY);
+  EXPECT_EQ(start_agent().open_file(second_ / "empty", O_RDWR | O_CREAT | O_EXCL), -EEXIST);
+
+  // The second mount has cached the names of the removed directories.
+  EXPECT_EQ(fs::remove_all(first_ / "a"), 5);
+  fs::create_directories(first_ / "a/b");
+  write_text_file(second_ / "a/b/file", "three");
+  EXPECT_EQ(read_text_file(first_ / "a/b/file"), "three");
+}
+
+TEST_F(FileSystemTest, SetsAttributes) {
+  const fs::path path = first_ / "file";
+  write_text_file(path, "0123456789");
+  const std::array times{timespec{1000, 1}, timespec{2000, 999'999'999}};
+  fs::resize_file(path, 1ULL << 33);
+  ASSERT_EQ(chown(path.c_str(), 1234, 5678), 0);
+  ASSERT_EQ(chmod(path.c_str(), 0604), 0);
+  ASSERT_EQ(utimensat(AT_FDCWD, path.c_str(), times.data(), 0), 0);
+  const struct stat status = get_status(second_ / "file");
+  EXPECT_EQ(std::tuple(status.st_size, status.st_uid, status.st_gid, status.st_mode),
+            std::tuple(1LL << 33, 1234, 5678, S_IFREG | 0604));
+  EXPECT_EQ(std::tuple(status.st_atim.tv_sec, status.st_mtim.tv_sec, status.st_mtim.tv_nsec),
+            std::tuple(1000, 2000, 999'999'999));
+  ASSERT_EQ(utimensat(AT_FDCWD, path.c_str(), nullptr, 0), 0);
+  EXPECT_GT(get_status(second_ / "file").st_mtim.tv_sec, 2000);
+  EXPECT_GT(fs::space(first_).capacity, 0);
+}
+
+TEST_F(FileSystemTest, TransfersLargeUnalignedData) {
+  std::string data(5'000'003, '\0');
+  std::generate(data.begin(), data.end(), std::minstd_rand(1));
+  const auto [writer, descriptor] = open_file(first_ / "file");
+  ASSERT_EQ(writer.write_text(descriptor, 1001, data), data.size());
+  const auto reader = open_file(second_ / "file", O_RDONLY);
+  EXPECT_TRUE(reader.agent.read_text(reader.descriptor, 0, 6'000'000) ==
+              std::string(1001, '\0') + data);
+  open_file(first_ / "file", O_WRONLY | O_TRUNC);
+  EXPECT_EQ(reader.agent.read_text(reader.descriptor), "");
+}
+
+TEST_F(FileSystemTest, AppendsAfterDataFromAnotherMount) {
+  const auto first = open_file(first_ / "log", O_WRONLY | O_CREAT | O_APPEND);
+  const auto second = open_file(second_ / "log", O_WRONLY | O_APPEND);
+  for (const auto& [file, text] : {std::pair{first, "a"}, {second, "b"}, {first, "c"}}) {
+    ASSERT_EQ(file.agent.make_call(SYS_write, {file.descriptor, text, 1}), 1);
+  }
+  EXPECT_EQ(read_text_file(second_ / "log"), "abc");
+}
+
+TEST_F(FileSystemTest, UnlinkedFileStaysUsable) {
+  const auto [agent, descriptor] = open_file(first_ / "file");
+  ASSERT_TRUE(fs::remove(first_ / "file"));
+  EXPECT_TRUE(fs::is_empty(first_));
+  EXPECT_EQ(agent.write_text(descriptor, 0, "data"), 4);
+  EXPECT_EQ(agent.make_call(SYS_ftruncate, {descriptor, 3}), 0);
+  EXPECT_EQ(agent.get_file_size(descriptor), 3);
+  EXPECT_EQ(agent.read_text(descriptor), "dat");
+  EXPECT_EQ(agent.close_file(descriptor), 0);
+}
+
+TEST_F(FileSystemTest, ListsAndSeeksInALargeDirectory) {
+  std::multiset<std::string> expected_names{".", ".."};
+  for (int index = 0; index < 1500; ++index) {
+    const auto name = expected_names.insert(fmt::format("{:x<{}}", index, 5 + index % 250));
+    fs::create_symlink("target", first_ / *name);
+  }
+  const std::unique_ptr<DIR, int (*)(DIR*)> directory(opendir(second_.c_str()), closedir);
+  ASSERT_TRUE(directory);
+  std::multiset<std::string> names;
+  std::vector<std::pair<long, std::string>> positions;
+  for (long position = 0; const dirent* entry = readdir(directory.get()); position = entry->d_off) {
+    positions.emplace_back(position, *names.insert(entry->d_name));
+  }
+  EXPECT_EQ(names, expected_names);
+  for (const size_t index : {1400, 1399, 700, 1, 2, 3, 0}) {
+    seekdir(directory.get(), positions.at(index).first);
+    EXPECT_EQ(readdir(directory.get())->d_name, positions[index].second);
+  }
+  for (const auto& entry : fs::directory_iterator(second_)) fs::remove(entry);
+  EXPECT_TRUE(fs::is_empty(first_));
+}
+
+TEST_F(FileSystemTest, ListingHidesNoChangeFromOtherProcessesOrLockHolders) {
+  write_text_file(first_ / "file", "");
+  const UniqueFd lock_file(open((first_ / "lock").c_str(), O_RDWR | O_CREAT, 0644));
+  const auto list_names = [&] { return std::distance(fs::directory_iterator(first_), {}); };
+  ASSERT_EQ(list_names(), 2);
+  fs::resize_file(second_ / "file", 1);
+  const auto other = open_file(first_ / "file", O_RDONLY);
+  EXPECT_EQ(other.agent.get_file_size(other.descriptor), 1);
+  ASSERT_EQ(lockf(lock_file.get(), F_LOCK, 0), 0);
+  EXPECT_EQ(fs::file_size(first_ / "file"), 1);
+  ASSERT_EQ(list_names(), 2);
+  ASSERT_EQ(other.agent.make_call(SYS_truncate, {(first_ / "file").string(), 2}), 0);
+  EXPECT_EQ(fs::file_size(first_ / "file"), 2);
+}
+
+TEST_F(FileSystemTest, UsesEachCallersCredentials) {
+  const fs::path directory = first_ / "accounts";
+  fs::create_directories(directory / "public");
+  write_text_file(directory / "public/file", "data");
+  ASSERT_EQ(chown(directory.c_str(), 0, 500), 0);
+  ASSERT_EQ(chmod(directory.c_str(), 0770), 0);
+  std::this_thread::sleep_for(std::chrono::milliseconds{1100});  // The cached name expires.
+  Agent& member = start_user(1001, {400, 500});
+  Agent& outsider = start_user(1002, {400});
+  EXPECT_GE(member.open_file(directory / "public/file", O_RDONLY), 0);
+  EXPECT_EQ(outsider.open_file(directory / "public/file", O_RDONLY), -EACCES);
+  EXPECT_EQ(outsider.open_file(directory, O_RDONLY | O_DIRECTORY), -EACCES);
+  EXPECT_EQ(outsider.make_call(SYS_faccessat, {AT_FDCWD, directory.string(), W_OK}), -EACCES);
+  EXPECT_EQ(member.make_call(SYS_faccessat, {AT_FDCWD, directory.string(), W_OK}), 0);
+  EXPECT_EQ(member.open_file(directory / "public/file", O_RDWR), -EACCES);
+  EXPECT_EQ(member.make_call(SYS_fchmodat, {AT_FDCWD, directory.string(), 0777}), -EPERM);
+
+  // The descriptor of a new read-only file is writable.
+  const int descriptor = member.open_file(directory / "own", O_RDWR | O_CREAT, 0400);
+  EXPECT_EQ(member.write_text(descriptor, 0, "data"), 4);
+  EXPECT_EQ(member.make_call(SYS_ftruncate, {descriptor, 2}), 0);
+  EXPECT_EQ(member.lock_record(descriptor, F_SETLK, 0), 0);
+  EXPECT_EQ(get_status(second_ / "accounts/own").st_uid, 1001);
+  EXPECT_EQ(member.open_file(directory / "own", O_RDWR), -EACCES);
+}
+
+TEST_F(FileSystemTest, DelegationGrantsOtherUsersNoAccess) {
+  const auto owner = open_file(first_ / "private");
+  ASSERT_EQ(owner.agent.make_call(SYS_fchmod, {owner.descriptor, 0600}), 0);
+  ASSERT_EQ(owner.try_lock(0), 0);
+  EXPECT_EQ(start_user(1001).open_file(first_ / "private", O_RDONLY), -EACCES);
+}
+
+TEST_F(FileSystemTest, ExecutesOnlyPermittedPrograms) {
+  const fs::path program = first_ / "program";
+  fs::copy_file("/bin/true", program);
+  ASSERT_EQ(chmod(program.c_str(), 0744), 0);
+  EXPECT_EQ(run_command({second_ / "program"}).exit_code, 0);
+  EXPECT_EQ(start_user(1001).make_call(SYS_execve, {program.string(), 0, 0}), -EACCES);
+}
+
+}  // namespace
+}  // namespace rangefs

@@ -1,0 +1,2 @@
+rangefs_add_library(mount_test_support rangefs_test_support GTest::gtest)
+add_dependencies(rangefs_mount_test_support system_call_agent rangefs)
