@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/node_hash_map.h>
+#include <liburing.h>
 
 #include <atomic>
 #include <memory>
@@ -38,28 +39,33 @@ class EventLoop {
   struct Entry {
     std::shared_ptr<Connection> handle;
     SocketConnection* connection = nullptr;
-    uint32_t events = 0;
-    bool is_write_blocked = false;  ///< This entry holds the write token.
+    bool is_receiving = false;  ///< A multishot receive refers to this entry.
+    bool is_cancelling = false;
+    bool is_open = true;
   };
 
-  EventLoop(TransportContext& context, UniqueFd epoll, UniqueFd wakeup);
+  EventLoop(TransportContext& context, UniqueFd wakeup);
 
   void post_task(Task task);
   void run_loop();
   bool prepare_to_sleep();
   void run_tasks(TimePoint now);
   void register_connection(const std::shared_ptr<SocketConnection>& connection);
-  void handle_events(Entry& entry, uint32_t events);
-  bool read_input(Entry& entry);
+  void create_ring();
+  io_uring_sqe* get_submission();
+  void handle_completion(const io_uring_cqe& completion);
+  void handle_receive(Entry& entry, const io_uring_cqe& completion);
+  void provide_buffer(uint16_t index);
   void finish_event(Entry& entry, bool is_open);
   void write_pending_output();
   void write_output(std::shared_ptr<SocketConnection> connection);
-  void update_events(Entry& entry);
   void check_timeouts(TimePoint now);
   void disconnect_entry(Entry& entry);
 
   TransportContext& context_;
-  UniqueFd epoll_;
+  io_uring ring_{};
+  io_uring_buf_ring* buffer_ring_ = nullptr;
+  size_t send_count_ = 0;
   UniqueFd wakeup_;
   std::atomic<size_t> connection_count_ = 0;
 
