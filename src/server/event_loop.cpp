@@ -1,35 +1,60 @@
 #include "server/event_loop.h"
 
-#include <poll.h>
+#include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/resource.h>
 
-#include <cstdlib>
-
-#include "base/check.h"
+#include <array>
 
 namespace rangefs {
 namespace {
 
-constexpr unsigned kRingSize = 1024;
-constexpr unsigned kBufferCount = 512;
-constexpr size_t kBufferSize = 8 << 10;
-constexpr size_t kMaxBatchSize = 32;
-/// The low bits of a completion's user data.
-enum OperationTag : uint64_t { kIgnored, kReceive, kSend, kTagMask };
+/// One read per connection and iteration, so that a busy connection cannot starve the others.
+constexpr size_t kReadSize = 32 << 10;
+constexpr size_t kLargeRecordReadSize = 256 << 10;
+constexpr size_t kMaxEventCount = 64;
 constexpr std::chrono::milliseconds kTimeoutCheckInterval{250};
 
 thread_local EventLoop* current_loop = nullptr;
+thread_local const SocketConnection* current_connection = nullptr;
+
+int read_experiment(const char* name) {
+  const char* value = std::getenv(name);
+  return value != nullptr ? std::atoi(value) : 0;
+}
+
+const int kDeferredBatchSize = read_experiment("RANGEFS_DEFER");
+const std::chrono::microseconds kSpinDuration{read_experiment("RANGEFS_SPIN_US")};
+
+void apply_scheduling_experiments() {
+  if (read_experiment("RANGEFS_PIN") != 0) {
+    static std::atomic<int> next_index;
+    cpu_set_t cores{};
+    CPU_SET(next_index++, &cores);
+    sched_setaffinity(0, sizeof(cores), &cores);
+  }
+  if (const int nice_value = read_experiment("RANGEFS_NICE"))
+    setpriority(PRIO_PROCESS, 0, nice_value);
+}
 
 }  // namespace
 
 NetResult<std::unique_ptr<EventLoop>> EventLoop::start(TransportContext& context) {
+  UniqueFd epoll(epoll_create1(EPOLL_CLOEXEC));
   UniqueFd wakeup(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
-  if (!wakeup) return make_system_error(errno, "cannot create an event loop");
-  return std::unique_ptr<EventLoop>(new EventLoop(context, std::move(wakeup)));
+  // Edge-triggered, so the counter never needs to be read.
+  epoll_event event{.events = EPOLLIN | EPOLLET};
+  if (!epoll || !wakeup || epoll_ctl(epoll.get(), EPOLL_CTL_ADD, wakeup.get(), &event) != 0) {
+    return make_system_error(errno, "cannot create an event loop");
+  }
+  return std::unique_ptr<EventLoop>(new EventLoop(context, std::move(epoll), std::move(wakeup)));
 }
 
-EventLoop::EventLoop(TransportContext& context, UniqueFd wakeup)
-    : context_(context), wakeup_(std::move(wakeup)), thread_([this] { run_loop(); }) {}
+EventLoop::EventLoop(TransportContext& context, UniqueFd epoll, UniqueFd wakeup)
+    : context_(context),
+      epoll_(std::move(epoll)),
+      wakeup_(std::move(wakeup)),
+      thread_([this] { run_loop(); }) {}
 
 EventLoop::~EventLoop() { stop(); }
 
@@ -53,6 +78,14 @@ void EventLoop::schedule_write(std::shared_ptr<SocketConnection> connection) {
   }
 }
 
+bool EventLoop::is_reading_from(const SocketConnection& connection) {
+  return kDeferredBatchSize > 0 && current_connection == &connection;
+}
+
+void EventLoop::defer_write(std::shared_ptr<SocketConnection> connection) {
+  deferred_writes_.push_back(std::move(connection));
+}
+
 void EventLoop::schedule_resume(std::shared_ptr<SocketConnection> connection) {
   post_task({TaskKind::kResume, std::move(connection)});
 }
@@ -65,72 +98,41 @@ void EventLoop::post_task(Task task) {
   eventfd_write(wakeup_.get(), 1);
 }
 
-void EventLoop::create_ring() {
-  RANGEFS_CHECK(io_uring_queue_init(kRingSize, &ring_,
-                                    IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN |
-                                        IORING_SETUP_SUBMIT_ALL) == 0);
-  io_uring_register_ring_fd(&ring_);
-  input_buffer_.resize(kBufferCount * kBufferSize);
-  buffer_ring_ = static_cast<io_uring_buf_ring*>(
-      std::aligned_alloc(4096, kBufferCount * sizeof(io_uring_buf)));
-  buffer_ring_->tail = 0;
-  io_uring_buf_reg registration{.ring_addr = reinterpret_cast<uint64_t>(buffer_ring_),
-                                .ring_entries = kBufferCount};
-  RANGEFS_CHECK(io_uring_register_buf_ring(&ring_, &registration, 0) == 0);
-  for (unsigned index = 0; index < kBufferCount; ++index) provide_buffer(index);
-  io_uring_prep_poll_multishot(get_submission(), wakeup_.get(), POLLIN);
-}
-
-void EventLoop::provide_buffer(uint16_t index) {
-  // The flexible array member of io_uring_buf_ring has the wrong offset in C++.
-  io_uring_buf& buffer =
-      reinterpret_cast<io_uring_buf*>(buffer_ring_)[buffer_ring_->tail % kBufferCount];
-  buffer.addr = reinterpret_cast<uint64_t>(&input_buffer_[index * kBufferSize]);
-  buffer.len = kBufferSize;
-  buffer.bid = index;
-  io_uring_buf_ring_advance(buffer_ring_, 1);
-}
-
-io_uring_sqe* EventLoop::get_submission() {
-  if (io_uring_sq_space_left(&ring_) == 0) io_uring_submit(&ring_);
-  io_uring_sqe* submission = io_uring_get_sqe(&ring_);
-  submission->user_data = kIgnored;
-  return submission;
-}
-
 void EventLoop::run_loop() {
   pthread_setname_np(pthread_self(), "rangefs-loop");
   current_loop = this;
-  create_ring();
+  apply_scheduling_experiments();
+  TimePoint spin_end_time;
+  input_buffer_.resize(kLargeRecordReadSize);
+  std::array<epoll_event, kMaxEventCount> events{};
   TimePoint next_check_time;
-  while (!is_stopping_ || !entries_.empty() || send_count_ > 0) {
-    io_uring_cqe* completion = nullptr;
-    if (prepare_to_sleep()) {
-      __kernel_timespec timeout{.tv_nsec = Duration{kTimeoutCheckInterval}.count()};
-      io_uring_submit_and_wait_timeout(&ring_, &completion, 1, &timeout, nullptr);
-    } else {
-      io_uring_submit_and_get_events(&ring_);
-    }
+  while (!is_stopping_) {
+    const int timeout_ms =
+        deferred_writes_.empty() && BootClock::now() >= spin_end_time && prepare_to_sleep()
+            ? kTimeoutCheckInterval.count()
+            : 0;
+    const int event_count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
     {
       const std::lock_guard lock(task_mutex_);
       is_sleeping_ = false;
       running_tasks_.swap(tasks_);
     }
-    for (unsigned count = io_uring_cq_ready(&ring_); count > 0; --count) {
-      io_uring_peek_cqe(&ring_, &completion);
-      handle_completion(*completion);
-      io_uring_cqe_seen(&ring_, completion);
-      if (io_uring_sq_ready(&ring_) >= kMaxBatchSize) io_uring_submit(&ring_);
+    // An event disconnects only its own entry, so the later pointers of the batch stay valid.
+    for (int index = 0; index < event_count; ++index) {
+      if (auto* entry = static_cast<Entry*>(events[index].data.ptr)) {
+        handle_events(*entry, events[index].events);
+      }
     }
     const TimePoint now = BootClock::now();
+    if (event_count > 0) spin_end_time = now + kSpinDuration;
     run_tasks(now);
-    if (now >= next_check_time || is_stopping_) {
+    write_deferred_output();
+    if (now >= next_check_time) {
       check_timeouts(now);
       next_check_time = now + kTimeoutCheckInterval;
     }
   }
-  io_uring_queue_exit(&ring_);
-  std::free(buffer_ring_);
+  for (auto entry = entries_.begin(); entry != entries_.end();) disconnect_entry(entry++->second);
 }
 
 bool EventLoop::prepare_to_sleep() {
@@ -149,8 +151,7 @@ void EventLoop::run_tasks(TimePoint now) {
         write_output(std::move(task.connection));
         break;
       case TaskKind::kResume:
-        if (const auto found = entries_.find(task.connection.get());
-            found != entries_.end() && found->second.is_open) {
+        if (const auto found = entries_.find(task.connection.get()); found != entries_.end()) {
           finish_event(found->second, task.connection->resume_input(found->second.handle, now));
         }
         break;
@@ -164,59 +165,40 @@ void EventLoop::run_tasks(TimePoint now) {
 
 void EventLoop::register_connection(const std::shared_ptr<SocketConnection>& connection) {
   Entry& entry = entries_[connection.get()];
-  entry = {.handle = connection, .connection = connection.get()};
-  finish_event(entry, true);
-}
-
-void EventLoop::handle_completion(const io_uring_cqe& completion) {
-  void* pointer = reinterpret_cast<void*>(completion.user_data & ~uint64_t{kTagMask});
-  if ((completion.user_data & kTagMask) == kReceive) {
-    handle_receive(*static_cast<Entry*>(pointer), completion);
-  } else if ((completion.user_data & kTagMask) == kSend) {
-    const std::unique_ptr<std::shared_ptr<SocketConnection>> connection(
-        static_cast<std::shared_ptr<SocketConnection>*>(pointer));
-    --send_count_;
-    if (completion.res > 0) {
-      (*connection)->consume_output(completion.res);
-    } else {
-      (*connection)->close_connection();
-    }
-    write_output(std::move(*connection));
+  entry = {.handle = connection, .connection = connection.get(), .events = EPOLLIN};
+  epoll_event event{.events = entry.events, .data = {.ptr = &entry}};
+  if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, connection->get_descriptor(), &event) != 0) {
+    disconnect_entry(entry);
   }
 }
 
-void EventLoop::handle_receive(Entry& entry, const io_uring_cqe& completion) {
-  if ((completion.flags & IORING_CQE_F_MORE) == 0) entry.is_receiving = entry.is_cancelling = false;
-  bool is_open = completion.res == -ENOBUFS || completion.res == -ECANCELED;
-  if ((completion.flags & IORING_CQE_F_BUFFER) != 0) {
-    const uint16_t index = completion.flags >> IORING_CQE_BUFFER_SHIFT;
-    is_open = entry.is_open && completion.res > 0 &&
-              entry.connection->handle_input(
-                  entry.handle,
-                  {&input_buffer_[index * kBufferSize], static_cast<size_t>(completion.res)},
-                  BootClock::now());
-    provide_buffer(index);
+void EventLoop::handle_events(Entry& entry, uint32_t events) {
+  if ((events & EPOLLOUT) != 0 && std::exchange(entry.is_write_blocked, false)) {
+    pending_writes_.push_back(entry.connection->shared_from_this());
   }
+  const bool is_open =
+      (events & EPOLLIN) != 0 ? read_input(entry) : (events & (EPOLLHUP | EPOLLERR)) == 0;
   finish_event(entry, is_open);
+}
+
+bool EventLoop::read_input(Entry& entry) {
+  SocketConnection& connection = *entry.connection;
+  const size_t size = connection.is_receiving_large_record() ? kLargeRecordReadSize : kReadSize;
+  const ssize_t byte_count = recv(connection.get_descriptor(), input_buffer_.data(), size, 0);
+  if (byte_count <= 0) return byte_count < 0 && (errno == EAGAIN || errno == EINTR);
+  current_connection = &connection;
+  const bool is_open = connection.handle_input(
+      entry.handle, {input_buffer_.data(), static_cast<size_t>(byte_count)}, BootClock::now());
+  current_connection = nullptr;
+  return is_open;
 }
 
 void EventLoop::finish_event(Entry& entry, bool is_open) {
   write_pending_output();
-  if (!is_open || !entry.is_open || !entry.connection->charge_buffers()) {
+  if (is_open && entry.connection->charge_buffers()) {
+    update_events(entry);
+  } else {
     disconnect_entry(entry);
-    return;
-  }
-  const uint64_t user_data = reinterpret_cast<uint64_t>(&entry) | kReceive;
-  if (entry.connection->is_input_paused()) {
-    if (entry.is_receiving && !std::exchange(entry.is_cancelling, true)) {
-      io_uring_prep_cancel64(get_submission(), user_data, 0);
-    }
-  } else if (!std::exchange(entry.is_receiving, true)) {
-    io_uring_sqe* submission = get_submission();
-    io_uring_prep_recv_multishot(submission, entry.connection->get_descriptor(), nullptr, 0, 0);
-    submission->flags |= IOSQE_BUFFER_SELECT;
-    submission->buf_group = 0;
-    submission->user_data = user_data;
   }
 }
 
@@ -225,35 +207,62 @@ void EventLoop::write_pending_output() {
   pending_writes_.clear();
 }
 
+void EventLoop::write_deferred_output() {
+  for (int count = 0; count < kDeferredBatchSize && !deferred_writes_.empty(); ++count) {
+    auto connection = std::move(deferred_writes_.front());
+    deferred_writes_.pop_front();
+    if (connection->claim_deferred_write()) write_output(std::move(connection));
+  }
+}
+
 void EventLoop::write_output(std::shared_ptr<SocketConnection> connection) {
-  const std::string_view output = connection->take_output();
-  if (output.empty()) return;
-  io_uring_sqe* submission = get_submission();
-  io_uring_prep_send(submission, connection->get_descriptor(), output.data(), output.size(),
-                     MSG_NOSIGNAL);
-  submission->user_data =
-      reinterpret_cast<uint64_t>(new std::shared_ptr(std::move(connection))) | kSend;
-  ++send_count_;
+  for (std::string_view output; !(output = connection->take_output()).empty();) {
+    const ssize_t byte_count =
+        send(connection->get_descriptor(), output.data(), output.size(), MSG_NOSIGNAL);
+    if (byte_count < 0 && errno != EAGAIN) {
+      connection->close_connection();
+      continue;
+    }
+    if (byte_count > 0) connection->consume_output(byte_count);
+    if (static_cast<size_t>(byte_count) == output.size()) continue;
+
+    // The socket is full, and only its owner can wait for it.
+    if (EventLoop& owner = connection->get_owner(); &owner != this) {
+      owner.post_task({TaskKind::kWrite, std::move(connection)});
+    } else {
+      Entry& entry = entries_.at(connection.get());
+      entry.is_write_blocked = true;
+      update_events(entry);
+    }
+    return;
+  }
+}
+
+void EventLoop::update_events(Entry& entry) {
+  const uint32_t events = (entry.connection->is_input_paused() ? 0U : EPOLLIN) |
+                          (entry.is_write_blocked ? EPOLLOUT : 0U);
+  if (std::exchange(entry.events, events) == events) return;
+  epoll_event event{.events = events, .data = {.ptr = &entry}};
+  epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, entry.connection->get_descriptor(), &event);
 }
 
 void EventLoop::check_timeouts(TimePoint now) {
   for (auto iterator = entries_.begin(); iterator != entries_.end();) {
     Entry& entry = iterator++->second;
-    if (entry.is_open && (is_stopping_ || !entry.connection->check_timeouts(now)))
-      disconnect_entry(entry);
+    if (!entry.connection->check_timeouts(now)) disconnect_entry(entry);
   }
 }
 
-/// The entry remains until its receive completes, which the shutdown of the socket causes.
 void EventLoop::disconnect_entry(Entry& entry) {
-  if (std::exchange(entry.is_open, false)) {
-    io_uring_submit(&ring_);
-    entry.connection->disconnect();
-    context_.handler.handle_disconnect(entry.handle);
-    --connection_count_;
-    write_pending_output();
-  }
-  if (!entry.is_receiving) entries_.erase(static_cast<SocketConnection*>(entry.connection));
+  SocketConnection* connection = entry.connection;
+  if (connection->claim_deferred_write()) write_output(connection->shared_from_this());
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, connection->get_descriptor(), nullptr);
+  connection->disconnect();
+  if (entry.is_write_blocked) connection->take_output();
+  context_.handler.handle_disconnect(entry.handle);
+  entries_.erase(connection);
+  --connection_count_;
+  write_pending_output();
 }
 
 }  // namespace rangefs

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <absl/container/node_hash_map.h>
-#include <liburing.h>
 
 #include <atomic>
+#include <deque>
 #include <memory>
 #include <mutex>
 #include <thread>
@@ -27,6 +27,10 @@ class EventLoop {
   /// Passes the write token of one of this loop's connections to the calling thread if that is an
   /// event loop, and otherwise to this loop.
   void schedule_write(std::shared_ptr<SocketConnection> connection);
+  /// Whether the calling thread is an event loop that is delivering the input of `connection`.
+  static bool is_reading_from(const SocketConnection& connection);
+  /// Queues a write behind the other deferred ones. Precondition: `is_reading_from(*connection)`.
+  void defer_write(std::shared_ptr<SocketConnection> connection);
   void schedule_resume(std::shared_ptr<SocketConnection> connection);
   [[nodiscard]] size_t get_connection_count() const { return connection_count_; }
 
@@ -39,39 +43,36 @@ class EventLoop {
   struct Entry {
     std::shared_ptr<Connection> handle;
     SocketConnection* connection = nullptr;
-    bool is_receiving = false;  ///< A multishot receive refers to this entry.
-    bool is_cancelling = false;
-    bool is_open = true;
+    uint32_t events = 0;
+    bool is_write_blocked = false;  ///< This entry holds the write token.
   };
 
-  EventLoop(TransportContext& context, UniqueFd wakeup);
+  EventLoop(TransportContext& context, UniqueFd epoll, UniqueFd wakeup);
 
   void post_task(Task task);
   void run_loop();
   bool prepare_to_sleep();
   void run_tasks(TimePoint now);
   void register_connection(const std::shared_ptr<SocketConnection>& connection);
-  void create_ring();
-  io_uring_sqe* get_submission();
-  void handle_completion(const io_uring_cqe& completion);
-  void handle_receive(Entry& entry, const io_uring_cqe& completion);
-  void provide_buffer(uint16_t index);
+  void handle_events(Entry& entry, uint32_t events);
+  bool read_input(Entry& entry);
   void finish_event(Entry& entry, bool is_open);
   void write_pending_output();
+  void write_deferred_output();
   void write_output(std::shared_ptr<SocketConnection> connection);
+  void update_events(Entry& entry);
   void check_timeouts(TimePoint now);
   void disconnect_entry(Entry& entry);
 
   TransportContext& context_;
-  io_uring ring_{};
-  io_uring_buf_ring* buffer_ring_ = nullptr;
-  size_t send_count_ = 0;
+  UniqueFd epoll_;
   UniqueFd wakeup_;
   std::atomic<size_t> connection_count_ = 0;
 
   // Used only by the loop's thread.
   absl::node_hash_map<SocketConnection*, Entry> entries_;
   std::vector<std::shared_ptr<SocketConnection>> pending_writes_;
+  std::deque<std::shared_ptr<SocketConnection>> deferred_writes_;
   std::vector<Task> running_tasks_;
   std::vector<char> input_buffer_;
   bool is_stopping_ = false;

@@ -51,10 +51,25 @@ void SocketConnection::send_record(std::string_view record) {
 }
 
 void SocketConnection::schedule_write(std::unique_lock<std::mutex>& lock) {
-  output_size_.store(get_output_size_locked(), std::memory_order_relaxed);
-  if (std::exchange(has_write_token_, true)) return;
+  const size_t size = get_output_size_locked();
+  output_size_.store(size, std::memory_order_relaxed);
+  const bool may_defer = size <= kUnchargedSize && EventLoop::is_reading_from(*this);
+  const WriteToken token = may_defer ? WriteToken::kDeferred : WriteToken::kHeld;
+  if (write_token_ >= token) return;
+  write_token_ = token;
   lock.unlock();
-  owner_.schedule_write(shared_from_this());
+  if (may_defer) {
+    owner_.defer_write(shared_from_this());
+  } else {
+    owner_.schedule_write(shared_from_this());
+  }
+}
+
+bool SocketConnection::claim_deferred_write() {
+  const std::lock_guard lock(mutex_);
+  if (write_token_ != WriteToken::kDeferred) return false;
+  write_token_ = WriteToken::kHeld;
+  return true;
 }
 
 size_t SocketConnection::get_output_size_locked() const {
@@ -85,7 +100,7 @@ std::string_view SocketConnection::take_output() {
   output_size_.store(sending_.size(), std::memory_order_relaxed);
   if (!sending_.empty()) return sending_;
 
-  has_write_token_ = false;
+  write_token_ = WriteToken::kNone;
   if (is_disconnected_) socket_.reset();
   if (std::exchange(needs_resume_, false)) {
     lock.unlock();
@@ -155,8 +170,8 @@ bool SocketConnection::deliver_records(const std::shared_ptr<Connection>& handle
 /// Returns false if the output has drained meanwhile.
 bool SocketConnection::pause_input() {
   const std::lock_guard lock(mutex_);
-  needs_resume_ = has_write_token_;
-  is_input_paused_ = has_write_token_;
+  is_input_paused_ = write_token_ != WriteToken::kNone;
+  needs_resume_ = is_input_paused_;
   return is_input_paused_;
 }
 
@@ -236,7 +251,7 @@ void SocketConnection::disconnect() {
   is_disconnected_ = true;
   free_buffer(output_);
   tls_.reset();
-  if (!has_write_token_) socket_.reset();
+  if (write_token_ != WriteToken::kHeld) socket_.reset();
 }
 
 /// Returns false.

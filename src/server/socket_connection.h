@@ -39,6 +39,9 @@ class SocketConnection final : public Connection,
   /// Valid for the owner until `disconnect`, and for the holder of the write token.
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
 
+  /// Takes the write token, unless a more urgent write has taken it since it was deferred.
+  bool claim_deferred_write();
+
   // For the holder of the write token.
 
   /// The bytes to write next. If there are none, the caller no longer holds the token.
@@ -63,6 +66,7 @@ class SocketConnection final : public Connection,
   void disconnect();
 
  private:
+  enum class WriteToken : uint8_t { kNone, kDeferred, kHeld };
   struct TlsState {
     TlsSession session;
     std::string plaintext_output;
@@ -84,7 +88,7 @@ class SocketConnection final : public Connection,
 
   // Guarded by `mutex_`. Only the owner assigns `tls_`, so it may test the pointer without.
   std::mutex mutex_;
-  bool has_write_token_ = false;
+  WriteToken write_token_ = WriteToken::kNone;
   bool is_closing_ = false;
   bool is_disconnected_ = false;
   bool needs_resume_ = false;
