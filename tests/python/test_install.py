@@ -63,7 +63,7 @@ def test_examples_build_with_cmake_and_pkg_config_and_share_a_ledger(prefix, ser
 def test_installed_programs_run_the_close(prefix, tmp_path):
     workload = prefix / "share/rangefs/workloads/close.toml"
     can_mount = os.access("/dev/fuse", os.R_OK | os.W_OK)
-    overrides = [] if can_mount else ["--set", "close.batch_jobs=0"]
+    overrides = [] if can_mount else ["--set", "close.batch_interface=library"]
     # The exit status reports a violation, a lost update or a failed call.
     run_program(
         prefix / "bin/rangefs-load", "run", workload, "--scale", "0.005", *overrides, cwd=tmp_path
