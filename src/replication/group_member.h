@@ -34,8 +34,9 @@ struct GroupMemberOptions {
 /// stream the log to the standbys that connect for `epoch`. Start the NFS server when
 /// `is_established`. On leaving this role, destroy the NFS server and reopen the store.
 ///
-/// kStandby: if the log of `primary` does not continue this one, install a snapshot under a new
-/// disk ID. Then append its stream and acknowledge durable positions.
+/// kStandby: if the log of `primary` does not continue this one, install a snapshot (once the
+/// primary `may_overwrite` it) under a new disk ID. Then append its stream and acknowledge durable
+/// positions.
 struct Role {
   enum class Kind : uint8_t { kIdle, kStandby, kPrimary };
   Kind kind = Kind::kIdle;
@@ -76,6 +77,10 @@ class GroupMember {
                               TimePoint now);
   /// The stream to `name` broke: remove it from the in-sync set without waiting for the timeout.
   void record_stream_failure(Epoch epoch, const std::string& name);
+
+  /// Whether this primary may overwrite `replica` with a snapshot now. An in-sync replica can be
+  /// the only other copy, so it first leaves the set, unless no other member could take its place.
+  [[nodiscard]] bool may_overwrite(const Replica& replica, TimePoint now) const;
 
   /// The healthy in-sync standby called `name` (if that is empty, the one with the longest log),
   /// or the reason why a switchover is impossible.

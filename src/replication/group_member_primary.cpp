@@ -17,6 +17,19 @@ void GroupMember::promote(TimePoint now) {
   next_heartbeat_time_ = now;
 }
 
+bool GroupMember::may_overwrite(const Replica& replica, TimePoint now) const {
+  if (!primary_) return false;
+  const std::vector<Replica>& in_sync = state_->in_sync;
+  if (std::count(in_sync.begin(), in_sync.end(), replica) == 0) return true;
+  return std::none_of(options_.members.begin(), options_.members.end(), [&](const auto& name) {
+    const Heartbeat* peer = find_reachable_peer(name, now);
+    if (name == replica.name || peer == nullptr) return false;
+    if (is_in_sync(name, peer->disk)) return is_healthy({name, peer->disk.disk_id}, now);
+    return !peer->disk.is_standalone &&
+           (peer->disk.is_empty() || peer->disk.store_id == state_->store_id);
+  });
+}
+
 tl::expected<std::string, std::string> GroupMember::find_successor(const std::string& name,
                                                                    TimePoint now) const {
   if (!primary_) return tl::make_unexpected(fmt::format("{} is not the primary", options_.name));

@@ -85,6 +85,11 @@ NetResult<void> LogSender::answer_requests(Subscriber& subscriber) {
     coordinator_.update_member([&](GroupMember& member, TimePoint) {
       member.record_stream_failure(epoch_, subscriber.replica.name);
     });
+    if (!coordinator_.wait_until({}, timing_.standby_timeout, [&](const GroupMember& member) {
+          return member.may_overwrite(subscriber.replica, BootClock::now());
+        })) {
+      return make_net_error(EAGAIN, "it needs a snapshot, but must first leave the in-sync set");
+    }
     RANGEFS_RETURN_IF_ERROR(
         channel.send_message(MessageType::kSnapshotRequired, {}, timing_.lease));
   }

@@ -155,6 +155,25 @@ TEST_P(GroupMemberTest, NeverPromotesAnOldImageOfAnInSyncDisk) {
   EXPECT_LT(group_.measure_write_stall(), 3s);
 }
 
+TEST_P(GroupMemberTest, KeepsADivergedInSyncCopyUntilAnotherReplacesIt) {
+  group_.crash_node(other_standby_);
+  group_.run_for(1s);
+  group_.cut_links = {{"a", "b"}, {"a", "c"}};
+  group_.run_for(200ms);
+  group_.crash_node(primary_);
+  const uint64_t disk_id = primary_.disk.disk_id;
+  other_standby_.is_disk_stalled = true;
+  group_.start_node(other_standby_);
+  ASSERT_LT(group_.run_until([&] { return standby_.promoted_epoch != 0; }, 5s), kNever);
+  group_.cut_links.clear();
+  group_.start_node(primary_);
+  group_.run_for(5s);
+  EXPECT_EQ(primary_.disk.disk_id, disk_id);
+  other_standby_.is_disk_stalled = false;
+  EXPECT_LT(wait_until_intact(), 2s);
+  EXPECT_NE(primary_.disk.disk_id, disk_id);
+}
+
 TEST_P(GroupMemberTest, RecoversFromTheLossOfEtcdData) {
   for (Node& node : group_.nodes) group_.crash_node(node);
   group_.run_for(1s);

@@ -179,6 +179,7 @@ void SimulatedGroup::pull_log(Node& standby, const Role& role) {
     const std::vector<uint64_t>& log = primary.disk.log;
     if (count == 0 || !has_prefix(log, count, position)) {
       primary.member->record_stream_failure(role.epoch, replica.name);
+      if (count != 0 && !primary.member->may_overwrite(replica, get_local_time(primary))) return;
       return send_message(primary.name, standby, [=, this, &standby, source = primary.disk] {
         if (is_unchanged()) install_snapshot(standby, role, source);
       });

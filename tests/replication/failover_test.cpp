@@ -1,0 +1,258 @@
+// Loss and replacement of the primary, with real processes and the client library.
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <regex>
+
+#include "net/socket.h"
+#include "net/stream.h"
+#include "replication/ledger_clients.h"
+#include "replication/test_group.h"
+
+namespace rangefs {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr uint64_t kLockCount = 100;
+
+/// Holds 100 locks granted by the server and 100 granted under a delegation.
+class LockHolder {
+ public:
+  explicit LockHolder(const std::vector<std::string>& addresses)
+      : client_(connect_client(addresses)),
+        files_{open_ledger(*client_, "arbitrated", false), open_ledger(*client_, "delegated")} {
+    EXPECT_TRUE(wait_until([&] {
+      get_value(files_[1].lock({.range = get_record_range(0)}));
+      return files_[1].is_delegated();
+    }));
+    for (const client::File& file : files_) {
+      for (uint64_t index = 0; index < kLockCount; ++index) {
+        get_value(file.lock({.range = get_record_range(2 * index)}));
+      }
+      write_counter(file, 42);
+    }
+  }
+
+  /// Another client gets the gaps between the locks, and none of the locked records.
+  void expect_locks_are_held(const std::vector<std::string>& addresses) {
+    const auto other_client = connect_client(addresses);
+    for (const char* name : {"arbitrated", "delegated"}) {
+      const client::File file = open_ledger(*other_client, name);
+      for (uint64_t index = 0; index < kLockCount; ++index) {
+        get_value(file.lock({.range = get_record_range(2 * index + 1), .timeout = kTestTimeout}));
+        const auto result =
+            file.lock({.range = get_record_range(2 * index), .timeout = client::kNoWait});
+        ASSERT_FALSE(result) << name << " record " << 2 * index;
+        EXPECT_THAT(result.error().code,
+                    testing::AnyOf(client::ErrorCode::kWouldBlock, client::ErrorCode::kRetryLater));
+      }
+      EXPECT_EQ(read_counter(file), 42);
+    }
+    EXPECT_GE(client_->get_statistics().recovery_count, 1);
+    EXPECT_EQ(client_->get_statistics().lost_lock_count, 0);
+  }
+
+ private:
+  std::unique_ptr<client::Client> client_;
+  std::array<client::File, 2> files_;
+};
+
+/// A connection that was established while its server was the primary.
+class EarlierConnection {
+ public:
+  explicit EarlierConnection(const std::string& address)
+      : stream_(connect_to(parse_endpoint(address).value(), kTestTimeout).value()) {
+    send_null_call();
+    EXPECT_TRUE(receive_reply());
+  }
+
+  void send_null_call() {
+    const std::string call =
+        absl::HexStringToBytes("80000028000000010000000000000002000186a300000004") +
+        std::string(20, '\0');
+    static_cast<void>(stream_.write_all(call, BootClock::now() + kTestTimeout));
+  }
+  /// False if the server closes the connection instead.
+  bool receive_reply() {
+    std::array<char, 28> reply{};
+    const auto result = stream_.read_exactly(reply, BootClock::now() + kTestTimeout);
+    EXPECT_TRUE(result || result.error().error_number != ETIMEDOUT);
+    return result.has_value();
+  }
+
+ private:
+  Stream stream_;
+};
+
+struct PrimaryFault {
+  const char* name;
+  bool is_killed = false;
+  bool is_paused = false;
+  bool cannot_send = false;
+  bool cannot_receive = false;
+  bool cannot_reach_etcd = false;
+};
+
+void PrintTo(const PrimaryFault& fault, std::ostream* output) { *output << fault.name; }
+
+class FailoverTest : public testing::TestWithParam<PrimaryFault> {};
+
+INSTANTIATE_TEST_SUITE_P(
+    Faults, FailoverTest,
+    testing::Values(PrimaryFault{.name = "KilledWithItsDisk", .is_killed = true},
+                    PrimaryFault{.name = "Paused", .is_paused = true},
+                    PrimaryFault{.name = "CannotSend", .cannot_send = true},
+                    PrimaryFault{.name = "CannotReceive", .cannot_receive = true},
+                    PrimaryFault{.name = "ReachableOnlyByClients",
+                                 .cannot_send = true,
+                                 .cannot_receive = true,
+                                 .cannot_reach_etcd = true}));
+
+TEST_P(FailoverTest, KeepsLocksAndWritesAndFencesThePreviousPrimary) {
+  const PrimaryFault& fault = GetParam();
+  TestGroup group;
+  group.start_all();
+  LockHolder holder(group.get_nfs_addresses());
+  CounterWorkload workload(group.get_nfs_addresses());
+  workload.wait_for_increments();
+  const size_t primary = group.wait_until_in_sync();
+  EarlierConnection connection(group.get_nfs_address(primary));
+
+  if (fault.is_killed) {
+    group.kill_member(primary);
+    remove_all(group.get_data_directory(primary));
+  }
+  if (fault.is_paused) group.get_process(primary).pause();
+  if (fault.cannot_reach_etcd) group.hold_etcd_traffic(primary);
+  for (const size_t peer : {(primary + 1) % 3, (primary + 2) % 3}) {
+    if (fault.cannot_send) group.hold_traffic(primary, peer);
+    if (fault.cannot_receive) group.hold_traffic(peer, primary);
+  }
+  group.wait_for_primary(primary);
+  connection.send_null_call();
+  workload.wait_for_increments();
+  holder.expect_locks_are_held(group.get_nfs_addresses());
+  if (fault.is_paused) group.get_process(primary).resume();
+  EXPECT_FALSE(connection.receive_reply());
+
+  group.release_traffic();
+  group.start_all();
+  workload.wait_for_increments();
+  workload.stop_and_verify();
+}
+
+CommandResult switch_over(TestGroup& group, size_t primary, const std::string& successor) {
+  return run_command({get_program_path(), "admin", "switchover", "--data-dir",
+                      group.get_data_directory(primary), "--to", successor});
+}
+
+TEST(SwitchoverTest, MovesThePrimaryThroughEveryMemberUnderLoad) {
+  TestGroup group;
+  group.start_all();
+  LockHolder holder(group.get_nfs_addresses());
+  CounterWorkload workload(group.get_nfs_addresses());
+  for (int round = 0; round < 3; ++round) {
+    const size_t primary = group.wait_until_in_sync();
+    const std::string successor = TestGroup::get_name((primary + 1) % 3);
+    EarlierConnection connection(group.get_nfs_address(primary));
+    const CommandResult result = switch_over(group, primary, successor);
+    ASSERT_EQ(result.exit_code, 0) << result.output;
+    EXPECT_THAT(result.output, HasSubstr(TestGroup::get_name(group.wait_for_primary(primary))));
+    connection.send_null_call();
+    EXPECT_FALSE(connection.receive_reply());
+    workload.wait_for_increments();
+  }
+  holder.expect_locks_are_held(group.get_nfs_addresses());
+  workload.stop_and_verify();
+}
+
+TEST(SwitchoverTest, RejectsAStandbyAsSourceAndAnUnknownSuccessor) {
+  TestGroup group;
+  const size_t primary = group.start_all();
+  const CommandResult on_standby = switch_over(group, (primary + 1) % 3, "a");
+  EXPECT_NE(on_standby.exit_code, 0);
+  EXPECT_THAT(on_standby.output, HasSubstr("is not the primary"));
+  const CommandResult to_unknown = switch_over(group, primary, "z");
+  EXPECT_NE(to_unknown.exit_code, 0);
+  EXPECT_THAT(to_unknown.output, HasSubstr("z is not an in-sync standby"));
+}
+
+TEST(SwitchoverTest, ARollingRestartHandsOverOnSigterm) {
+  TestGroup group;
+  group.start_all();
+  LockHolder holder(group.get_nfs_addresses());
+  CounterWorkload workload(group.get_nfs_addresses());
+  for (size_t index = 0; index < TestGroup::kMemberCount; ++index) {
+    group.get_process(index).send_signal(SIGTERM);
+    EXPECT_EQ(group.get_process(index).wait_for_exit(), 0);
+    group.kill_member(index);
+    workload.wait_for_increments();
+    group.start_all();
+  }
+  holder.expect_locks_are_held(group.get_nfs_addresses());
+  workload.stop_and_verify();
+}
+
+TEST(HaproxyTest, TheShippedConfigurationFollowsThePrimary) {
+  TestGroup group;
+  group.start_all();
+  const TemporaryDirectory directory;
+  const ReservedPort port;
+  write_text_file(directory.get_path("haproxy.cfg"),
+                  absl::StrReplaceAll(read_text_file(RANGEFS_EXAMPLE_DIRECTORY "/haproxy.cfg"),
+                                      {{"127.0.0.1:2049", port.get_address()},
+                                       {"192.0.2.1:2049", group.get_nfs_address(0)},
+                                       {"192.0.2.2:2049", group.get_nfs_address(1)},
+                                       {"192.0.2.3:2049", group.get_nfs_address(2)},
+                                       {"maxconn 8000", "maxconn 100"}}));
+  const ChildProcess haproxy({"/usr/sbin/haproxy", "-db", "-f", directory.get_path("haproxy.cfg")});
+  ASSERT_TRUE(wait_until([&] { return is_nfs_server_responding(port.get_address()); }))
+      << haproxy.get_output();
+  LockHolder holder({port.get_address()});
+  CounterWorkload workload({port.get_address()});
+
+  const size_t primary = group.wait_until_in_sync();
+  group.get_process(primary).pause();
+  group.wait_for_primary(primary);
+  workload.wait_for_increments();
+  holder.expect_locks_are_held({port.get_address()});
+  workload.stop_and_verify();
+}
+
+TEST(LocalGroupTest, ServesAndKeepsItsDataAcrossRuns) {
+  const TemporaryDirectory directory;
+  for (uint64_t run_index = 0; run_index < 2; ++run_index) {
+    ChildProcess launcher({get_program_path(), "local-group", "--dir", directory.get_path("group"),
+                           "--port=0", "--", "--threads=1", "--log-size-mib=16"});
+    std::string output;
+    std::smatch match;
+    ASSERT_TRUE(wait_until([&] {
+      output = launcher.get_output();
+      return std::regex_search(output, match, std::regex("listening on (.*)\n"));
+    })) << output;
+    const auto client = connect_client(absl::StrSplit(match.str(1), ','));
+    const client::File file = open_ledger(*client, "ledger");
+    EXPECT_EQ(read_counter(file), run_index);
+    write_counter(file, run_index + 1);
+    client->shut_down();
+    launcher.send_signal(SIGINT);
+    EXPECT_EQ(launcher.wait_for_exit(), 0);
+  }
+}
+
+TEST(LocalGroupTest, ReportsAMemberThatCannotStart) {
+  const TemporaryDirectory directory;
+  const CommandResult result =
+      run_command({get_program_path(), "local-group", "--dir", directory.get_path("group"),
+                   "--port=0", "--", "--lease-seconds=0"});
+  EXPECT_NE(result.exit_code, 0);
+  EXPECT_THAT(result.output, HasSubstr("a process exited"));
+}
+
+}  // namespace
+}  // namespace rangefs
