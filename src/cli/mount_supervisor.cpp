@@ -104,8 +104,6 @@ tl::expected<std::unique_ptr<MountSupervisor>, std::string> MountSupervisor::sta
   return supervisor;
 }
 
-void MountSupervisor::stop() { thread_ = {}; }
-
 void MountSupervisor::run_supervisor(const std::stop_token& stop_token) {
   std::mutex mutex;
   std::condition_variable_any stop_signal;
@@ -159,7 +157,7 @@ void MountSupervisor::report_mount_exit(int wait_status) const {
 }
 
 bool MountSupervisor::unmount_if_unused() {
-  stop();
+  thread_ = {};
   if (umount2(options_.mountpoint.c_str(), 0) == 0) return true;
   if (errno != EPERM) return false;
   const auto pid = spawn_process("fusermount3", {"fusermount3", "-u", options_.mountpoint},

@@ -20,15 +20,15 @@ struct MountSupervisorOptions {
 /// Keeps one `rangefs mount` process running. That process has its own session and outlives the
 /// server, so that its programs keep their locks across a restart. It inherits a lock on
 /// mount.lock, by which the next server finds it alive instead of starting another.
+/// Destruction ends supervision and leaves the mount running.
 class MountSupervisor {
  public:
   /// Fails if the mountpoint is not a directory. Errors of the mount process are logged.
   static tl::expected<std::unique_ptr<MountSupervisor>, std::string> start(
       MountSupervisorOptions options);
 
-  /// Ends supervision and leaves the mount running. The destructor does the same.
-  void stop();
-  /// Stops, then unmounts unless a program is using the mount. Returns whether it unmounted.
+  /// Ends supervision, then unmounts unless a program is using the mount. Returns whether it
+  /// unmounted.
   bool unmount_if_unused();
 
  private:

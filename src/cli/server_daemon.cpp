@@ -1,5 +1,6 @@
 #include "cli/server_daemon.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <cstdlib>
@@ -40,15 +41,15 @@ ServerDaemon::ServerDaemon(ServeConfig config) : config_(std::move(config)) {
 }
 
 ServerDaemon::~ServerDaemon() {
-  mount_.reset();
+  take_mount();
   if (node_) node_->stop();
   if (admin_) admin_->stop();
   stop_service();
+  volumes_.reset();
 }
 
 tl::expected<void, std::string> ServerDaemon::start() {
-  return (config_.group_config.empty() ? start_single_server() : start_group_member())
-      .and_then([this] { return start_mount(); });
+  return config_.group_config.empty() ? start_single_server() : start_group_member();
 }
 
 tl::expected<void, std::string> ServerDaemon::start_single_server() {
@@ -57,7 +58,9 @@ tl::expected<void, std::string> ServerDaemon::start_single_server() {
   auto store = LogStore::open(config_.data_directory, config_.store);
   if (!store) return tl::make_unexpected(store.error().message);
   store_ = std::move(*store);
-  return start_admin().and_then([this] { return start_service(*store_, {}); });
+  RANGEFS_RETURN_IF_ERROR(start_admin());
+  RANGEFS_RETURN_IF_ERROR(start_service(*store_, {}));
+  return start_mount({format_endpoint(get_mount_endpoint(config_))});
 }
 
 tl::expected<void, std::string> ServerDaemon::start_group_member() {
@@ -68,10 +71,26 @@ tl::expected<void, std::string> ServerDaemon::start_group_member() {
        .on_failure = exit_after_failure});
   if (!node) return tl::make_unexpected(node.error());
   node_ = std::move(*node);
-  return start_admin().map([this] {
-    add_replication_admin(*admin_, *node_);
-    node_->run();
-  });
+  RANGEFS_RETURN_IF_ERROR(start_admin());
+  add_replication_admin(*admin_, *node_);
+
+  // The mount shows the whole namespace, so it starts at the root group.
+  const GroupConfig& group = node_->get_config();
+  VolumeServiceOptions volume_options{group, config_.node_name, config_.monitor};
+  if (group.root_group == group.name) {
+    std::vector<std::string> addresses = {format_endpoint(get_mount_endpoint(config_))};
+    for (const auto& member : group.members) {
+      if (member.name != config_.node_name) addresses.push_back(member.nfs_address);
+    }
+    RANGEFS_RETURN_IF_ERROR(start_mount(addresses));
+  } else {
+    volume_options.on_root_addresses = [this](const std::vector<std::string>& addresses) {
+      if (const auto started = start_mount(addresses); !started) spdlog::error(started.error());
+    };
+  }
+  volumes_ = std::make_unique<VolumeService>(std::move(volume_options));
+  node_->run();
+  return {};
 }
 
 tl::expected<void, std::string> ServerDaemon::start_admin() {
@@ -84,31 +103,32 @@ tl::expected<void, std::string> ServerDaemon::start_admin() {
   admin_->add_metrics([this] { return collect_metrics(); });
   admin_->add_health_check([this] { return check_health(); });
   if (config_.monitor) {
-    fmt::print("monitor on http://{}/\n",
-               format_endpoint({.host = monitor.host, .port = admin_->get_monitor_port()}));
+    config_.monitor->port = admin_->get_monitor_port();
+    fmt::print("monitor on http://{}/\n", format_endpoint(*config_.monitor));
     std::fflush(stdout);
   }
   return {};
 }
 
-tl::expected<void, std::string> ServerDaemon::start_mount() {
-  if (config_.mountpoint.empty()) return {};
-  std::string addresses = format_endpoint(get_mount_endpoint(config_));
-  if (node_) {
-    for (const auto& member : node_->get_config().members) {
-      if (member.name != config_.node_name) addresses += "," + member.nfs_address;
-    }
-  }
+tl::expected<void, std::string> ServerDaemon::start_mount(
+    const std::vector<std::string>& addresses) {
+  const std::lock_guard lock(mount_mutex_);
+  if (config_.mountpoint.empty() || is_stopping_) return {};
   return MountSupervisor::start({.data_directory = config_.data_directory,
                                  .mountpoint = config_.mountpoint,
-                                 .server_address = addresses})
+                                 .server_address = fmt::to_string(fmt::join(addresses, ","))})
       .map([this](auto supervisor) { mount_ = std::move(supervisor); });
 }
 
+std::unique_ptr<MountSupervisor> ServerDaemon::take_mount() {
+  const std::lock_guard lock(mount_mutex_);
+  is_stopping_ = true;
+  return std::move(mount_);
+}
+
 void ServerDaemon::release_mount(bool should_unmount) {
-  if (!mount_) return;
-  mount_->stop();
-  if (should_unmount && mount_->unmount_if_unused()) return;
+  const auto mount = take_mount();
+  if (!mount || (should_unmount && mount->unmount_if_unused())) return;
   spdlog::info("{0} stays mounted, so that its locks survive a restart; `umount {0}` removes it",
                config_.mountpoint.native());
 }
@@ -121,6 +141,7 @@ tl::expected<void, std::string> ServerDaemon::start_service(LogStore& store,
   auto service = NfsService::start(store, std::move(options), config_.transport);
   if (!service) return tl::make_unexpected(service.error());
   admin_->attach_server((*service)->get_server(), store);
+  if (volumes_) volumes_->attach_server((*service)->get_server(), store);
   announce_endpoints((*service)->get_transport(), config_.transport);
   const std::lock_guard lock(service_mutex_);
   service_ = std::move(*service);
@@ -129,6 +150,7 @@ tl::expected<void, std::string> ServerDaemon::start_service(LogStore& store,
 
 void ServerDaemon::stop_service() {
   if (admin_) admin_->detach_server();
+  if (volumes_) volumes_->detach_server();
   const std::lock_guard lock(service_mutex_);
   service_.reset();
 }

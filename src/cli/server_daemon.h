@@ -11,6 +11,7 @@
 #include "cli/mount_supervisor.h"
 #include "cli/nfs_service.h"
 #include "cli/serve_config.h"
+#include "cluster/volume_service.h"
 #include "replication/replica_node.h"
 
 namespace rangefs {
@@ -32,7 +33,8 @@ class ServerDaemon {
   tl::expected<void, std::string> start_single_server();
   tl::expected<void, std::string> start_group_member();
   tl::expected<void, std::string> start_admin();
-  tl::expected<void, std::string> start_mount();
+  tl::expected<void, std::string> start_mount(const std::vector<std::string>& addresses);
+  std::unique_ptr<MountSupervisor> take_mount();
   tl::expected<void, std::string> start_service(LogStore& store, std::function<bool()> may_reply);
   void stop_service();
   std::vector<MetricSample> collect_metrics();
@@ -44,7 +46,10 @@ class ServerDaemon {
   std::unique_ptr<AdminService> admin_;
   std::mutex service_mutex_;  ///< Guards `service_` against the threads of `admin_`.
   std::unique_ptr<NfsService> service_;
+  std::mutex mount_mutex_;  ///< Guards the next two members against the thread of `volumes_`.
   std::unique_ptr<MountSupervisor> mount_;
+  bool is_stopping_ = false;
+  std::unique_ptr<VolumeService> volumes_;
 };
 
 }  // namespace rangefs
