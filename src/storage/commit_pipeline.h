@@ -105,6 +105,7 @@ class CommitPipeline {
   bool run_prefetch(Guard& guard);
   bool apply_frame(Guard& guard);
   [[nodiscard]] bool is_checkpoint_due() const;
+  [[nodiscard]] bool is_write_back_due() const;
   bool run_checkpoint(Guard& guard);
   bool handle_write_error(Guard& guard, const IoError& error);
   [[nodiscard]] bool is_stalled_for_space() const { return space_error_count_ > 1; }
@@ -146,6 +147,7 @@ class CommitPipeline {
   ControlRow applied_control_;  ///< The checkpoint that `delta_` would complete.
   ControlRow checkpoint_control_;
   uint64_t requested_checkpoint_offset_ = 0;
+  uint64_t write_back_offset_ = 0;
   /// Taken before `mutex_`. Keeps `delta_` and `applied_control_` in step.
   std::mutex delta_mutex_;
   MetadataDelta delta_;

@@ -251,7 +251,7 @@ bool CommitPipeline::apply_frame(Guard& guard) {
   unapplied_frames_.pop_front();
   space_error_count_ = 0;
   progress_condition_.notify_all();
-  if (is_checkpoint_due()) checkpoint_condition_.notify_one();
+  if (is_checkpoint_due() || is_write_back_due()) checkpoint_condition_.notify_one();
   if (!writability_callbacks_.empty()) commit_condition_.notify_one();
   guard.unlock();
   frame.data.reset();  // May unmap a buffer.
@@ -265,6 +265,12 @@ bool CommitPipeline::is_checkpoint_due() const {
   return applied_control_.log_offset - checkpoint_offset >= log_.get_capacity() / 4 ||
          (checkpoint_offset < requested_checkpoint_offset_ &&
           requested_checkpoint_offset_ <= applied_control_.log_offset);
+}
+
+bool CommitPipeline::is_write_back_due() const {
+  static const char* const interval_kib = getenv("RANGEFS_WRITE_BACK_KIB");
+  static const uint64_t kWriteBackInterval = (interval_kib ? atoi(interval_kib) : 4096) << 10;
+  return applied_control_.log_offset - write_back_offset_ >= kWriteBackInterval;
 }
 
 bool CommitPipeline::run_checkpoint(Guard& guard) {
@@ -314,6 +320,13 @@ void CommitPipeline::run_checkpoint_thread() {
   while (!is_stopping_) {
     if (run_checkpoint(guard)) {
       deadline = BootClock::now() + kMaxCheckpointInterval;
+      continue;
+    }
+    if (is_write_back_due()) {
+      write_back_offset_ = applied_control_.log_offset;
+      guard.unlock();
+      disk_.write_back_data();
+      guard.lock();
       continue;
     }
     if (is_stopping_) return;

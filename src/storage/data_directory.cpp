@@ -6,6 +6,7 @@
 
 #include "storage/data_files.h"
 #include "storage/file_io.h"
+#include "storage/log_file.h"
 #include "storage/metadata_file.h"
 
 namespace rangefs {
@@ -77,6 +78,7 @@ class DataDirectory final : public Disk {
     const auto file = open_path(log_path_, O_RDWR | O_TRUNC);
     RANGEFS_RETURN_IF_ERROR(file);
     RANGEFS_RETURN_IF_ERROR(allocate_file(file->get(), byte_count, log_path_));
+    RANGEFS_RETURN_IF_ERROR(zero_log(byte_count));
     RANGEFS_RETURN_IF_ERROR(sync_path(log_path_));
     RANGEFS_RETURN_IF_ERROR(sync_path(path_));
     // The parent may be unreadable. Journaling file systems commit the new entry with its inode.
@@ -117,6 +119,7 @@ class DataDirectory final : public Disk {
     return data_files_.find_data_extent(file_id, offset);
   }
   IoResult<std::vector<FileId>> list_data_files() override { return data_files_.list_files(); }
+  void write_back_data() override { data_files_.write_back_files(); }
   IoResult<> sync_data() override { return data_files_.sync_files(); }
   IoResult<> scan_metadata(RowVisitor visitor) override { return metadata_->scan_rows(visitor); }
   IoResult<> commit_metadata(const MetadataDelta& delta) override {
@@ -124,6 +127,18 @@ class DataDirectory final : public Disk {
   }
 
  private:
+  /// A first write to an allocated block changes file system metadata, which a commit would have
+  /// to sync as well.
+  IoResult<> zero_log(uint64_t byte_count) {
+    const auto zeros = allocate_log_buffer(kMaxBatchBytes);
+    std::fill_n(zeros.get(), kMaxBatchBytes, '\0');
+    for (uint64_t offset = 0; offset < byte_count; offset += kMaxBatchBytes) {
+      RANGEFS_RETURN_IF_ERROR(
+          write_log(offset, {zeros.get(), std::min(kMaxBatchBytes, byte_count - offset)}));
+    }
+    return {};
+  }
+
   const fs::path path_;
   const fs::path log_path_;
   const UniqueFd directory_;  ///< Holds the lock.
@@ -134,7 +149,7 @@ class DataDirectory final : public Disk {
 
 /// Files that the server's other components, or mkfs, may have created before the store.
 bool is_auxiliary_name(std::string_view name) {
-  return name == "lost+found" || name == "admin.sock" || name.starts_with("audit.log") ||
+  return name == "lost+found" || name.starts_with("mount.") || name.starts_with("audit.log") ||
          name.starts_with("replica");
 }
 

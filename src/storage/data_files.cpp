@@ -7,6 +7,7 @@
 #include <sys/uio.h>
 
 #include <charconv>
+#include <deque>
 
 #include "storage/file_io.h"
 
@@ -108,6 +109,8 @@ IoResult<> DataFiles::write_data(FileId file_id, uint64_t offset, std::string_vi
   RANGEFS_RETURN_IF_ERROR(file);
   const auto written = write_fully((*file)->get(), offset, data);
   if (!written) return make_file_error(written.error(), "write", file_id);
+  const std::lock_guard lock{dirty_mutex_};
+  dirty_ranges_.push_back({file_id, offset, offset + data.size()});
   return {};
 }
 
@@ -154,7 +157,52 @@ IoResult<std::vector<FileId>> DataFiles::list_files() {
   return file_ids;
 }
 
+std::vector<DataFiles::DirtyRange> DataFiles::take_dirty_ranges() {
+  std::unique_lock lock{dirty_mutex_};
+  std::vector<DirtyRange> ranges = std::exchange(dirty_ranges_, {});
+  lock.unlock();
+  std::sort(ranges.begin(), ranges.end());
+  std::vector<DirtyRange> merged_ranges;
+  for (const DirtyRange& range : ranges) {
+    if (merged_ranges.empty() || merged_ranges.back().file_id != range.file_id ||
+        merged_ranges.back().end_offset < range.start_offset) {
+      merged_ranges.push_back(range);
+    }
+    merged_ranges.back().end_offset = std::max(merged_ranges.back().end_offset, range.end_offset);
+  }
+  return merged_ranges;
+}
+
+void DataFiles::write_back_files() {
+  const auto ranges = take_dirty_ranges();
+  // The queue deepens with the backlog, until writeback keeps up with the writers.
+  const char* fixed_depth = getenv("RANGEFS_WRITE_BACK_DEPTH");
+  const size_t queue_depth =
+      fixed_depth ? atoi(fixed_depth) : std::clamp<size_t>(ranges.size() / 256, 2, 128);
+  constexpr uint64_t kMaxRequestSize = 256 << 10;
+  std::deque<std::pair<Descriptor, DataExtent>> requests;
+  const auto wait_for_requests = [&](size_t remaining_count) {
+    for (; requests.size() > remaining_count; requests.pop_front()) {
+      const auto& [file, extent] = requests.front();
+      sync_file_range(file->get(), extent.offset, extent.length, SYNC_FILE_RANGE_WAIT_BEFORE);
+    }
+  };
+  for (const DirtyRange& range : ranges) {
+    if (queue_depth == 0) return;
+    const Descriptor file = open_file(range.file_id, OpenMode::kExisting).value_or(nullptr);
+    for (uint64_t offset = range.start_offset; file && offset < range.end_offset;
+         offset += kMaxRequestSize) {
+      const uint64_t length = std::min(kMaxRequestSize, range.end_offset - offset);
+      wait_for_requests(queue_depth - 1);
+      sync_file_range(file->get(), offset, length, SYNC_FILE_RANGE_WRITE);
+      requests.emplace_back(file, DataExtent{offset, length});
+    }
+  }
+  wait_for_requests(0);
+}
+
 IoResult<> DataFiles::sync_files() {
+  write_back_files();
   // Since Linux 5.8 this reports every writeback error of the file system since `directory_` was
   // opened, even for files that are no longer open.
   if (syncfs(directory_.get()) != 0) return make_system_error(errno, "sync", path_.native());

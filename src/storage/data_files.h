@@ -21,6 +21,7 @@ class DataFiles {
   IoResult<> truncate_data(FileId file_id, uint64_t size);
   IoResult<DataExtent> find_data_extent(FileId file_id, uint64_t offset);
   IoResult<std::vector<FileId>> list_files();
+  void write_back_files();
   IoResult<> sync_files();
 
  private:
@@ -40,6 +41,16 @@ class DataFiles {
   };
   static constexpr size_t kShardCount = 32;
 
+  struct DirtyRange {
+    FileId file_id = 0;
+    uint64_t start_offset = 0;
+    uint64_t end_offset = 0;
+    auto operator<=>(const DirtyRange&) const = default;
+  };
+
+  /// The ranges written since the last call: sorted, and merged where they touch.
+  std::vector<DirtyRange> take_dirty_ranges();
+
   /// Null if the file does not exist.
   IoResult<Descriptor> open_file(FileId file_id, OpenMode mode);
   [[nodiscard]] int open_descriptor(FileId file_id, OpenMode mode) const;
@@ -51,6 +62,8 @@ class DataFiles {
   UniqueFd directory_;
   size_t shard_capacity_;
   std::array<Shard, kShardCount> shards_;
+  std::mutex dirty_mutex_;
+  std::vector<DirtyRange> dirty_ranges_;
 };
 
 }  // namespace rangefs

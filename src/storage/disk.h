@@ -79,6 +79,9 @@ class Disk {
   /// The first range at or after `offset` that is not a hole. Its length is 0 if there is none.
   virtual IoResult<DataExtent> find_data_extent(FileId file_id, uint64_t offset) = 0;
   virtual IoResult<std::vector<FileId>> list_data_files() = 0;
+  /// Writes recently changed data to the device, a few blocks at a time, so that `sync_data` has
+  /// little left to queue in front of log writes. Guarantees nothing; `sync_data` reports errors.
+  virtual void write_back_data() {}
   /// Makes every completed `write_data` and `truncate_data` durable.
   virtual IoResult<> sync_data() = 0;
 

@@ -40,6 +40,7 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
       merge_row_operation(delta_, operation);
       return IoResult<>{};
     }));
+    disk_->write_back_data();
     if (chunk.is_last) {
       RANGEFS_RETURN_IF_ERROR(disk_->sync_data());
       control_.cursor = chunk.cursor;
