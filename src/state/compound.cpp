@@ -122,7 +122,7 @@ bool suspend_compound(Compound& compound) {
 }
 
 void send_reply(ServerState& server, Connection& connection, XdrWriter& reply) {
-  if (server.options.may_reply && !server.options.may_reply()) return connection.close_connection();
+  if (!server.may_reply()) return connection.close_connection();
   connection.send_record(finish_record(reply));
 }
 

@@ -44,11 +44,11 @@ void NfsServer::handle_disconnect(const std::shared_ptr<Connection>& connection)
 }
 
 void NfsServer::advance_time(TimePoint now) {
-  if (now > state_->last_tick_time) {
-    state_->lease_time =
-        state_->get_lease_time() + std::min(now - state_->last_tick_time, kMaxTickGap);
-    state_->last_tick_time = now;
-  }
+  const Duration gap = std::max(now - state_->last_tick_time, Duration{});
+  state_->last_tick_time += gap;
+  // A client that the server refuses to answer is not silent.
+  if (state_->may_reply())
+    state_->lease_time = state_->get_lease_time() + std::min(gap, kMaxTickGap);
   EventContext context{*state_, now};
   for (const auto& action : state_->timers.take_due_actions(state_->get_lease_time())) {
     action(context);

@@ -38,6 +38,7 @@ struct NfsServerOptions {
   /// Required, thread-safe. The source of client IDs, session IDs and the write verifier.
   std::function<void(std::span<uint8_t>)> fill_random;
   /// Thread-safe. If set and false when a reply is ready, the connection is closed instead.
+  /// No lease or grace time passes while it is false.
   std::function<bool()> may_reply;
   /// If set, must outlive the server.
   ServerObserver* observer = nullptr;

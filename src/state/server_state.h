@@ -36,6 +36,7 @@ struct ServerState {
     return value;
   }
   [[nodiscard]] LeaseTime get_lease_time() const { return lease_time.load(); }
+  [[nodiscard]] bool may_reply() const { return !options.may_reply || options.may_reply(); }
   /// Makes every later reply wait until `position` is durable.
   void raise_barrier(LogPosition position);
   /// Wraps `action` for the store: it runs as an event, unless the server is gone by then.

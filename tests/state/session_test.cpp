@@ -91,6 +91,8 @@ TEST_F(SessionTest, SendsNoReplyWithoutPermissionToServe) {
   TestClient& client = add_client("client");
   may_reply = false;
   EXPECT_FALSE(client.has_reply(client.send_request()));
+  advance_time(2 * kLease);
+  EXPECT_FALSE(server->list_clients().at(0).is_lease_expired);
 }
 
 }  // namespace
