@@ -1,0 +1,144 @@
+// One namespace on real processes: etcd and groups of two members.
+
+#include <gmock/gmock.h>
+#include <rangefs/client.h>
+
+#include <csignal>
+#include <regex>
+
+#include "cluster/cluster_admin.h"
+#include "replication/local_group.h"
+#include "support/child_process.h"
+#include "support/files.h"
+
+namespace rangefs {
+namespace {
+
+using testing::HasSubstr;
+
+const client::OpenOptions kCreate{.creation = client::Creation::kCreateIfMissing, .mode = 0666};
+const client::LockRequest kTryLock{.range = {0, 4096}, .timeout = client::kNoWait};
+
+std::unique_ptr<client::Client> connect_client(const std::vector<std::string>& addresses) {
+  return client::Client::connect({.addresses = addresses, .connect_timeout = kTestTimeout}).value();
+}
+
+class ClusterTest : public testing::Test {
+ protected:
+  LocalGroup start_group(const std::string& name, std::vector<std::string> serve_arguments = {}) {
+    serve_arguments.insert(serve_arguments.end(), {"--threads=1", "--log-size-mib=16"});
+    LocalGroupOptions options{
+        .directory = directory_.get_path(name), .name = name, .serve_arguments = serve_arguments};
+    options.root_group = "root";
+    LocalGroup group = launcher_.start_group(options);
+    EXPECT_TRUE(wait_until([&] { return group.is_ready(); }));
+    EXPECT_TRUE(wait_until(
+        [&] { return ClusterAdmin{group.config_path}.read_map().groups.contains(name); }));
+    return group;
+  }
+  CommandResult run_cluster_command(std::vector<std::string> arguments) {
+    arguments.insert(arguments.begin(), {get_program_path(), "cluster"});
+    arguments.insert(arguments.end(), {"--group-config", root_.config_path});
+    return run_command(arguments, 2 * kTestTimeout);
+  }
+  void add_volume(const std::string& path, const std::string& group) {
+    const CommandResult result = run_cluster_command({"add-volume", path, "--group", group});
+    ASSERT_EQ(result.exit_code, 0) << result.output;
+  }
+  std::unique_ptr<client::Client> connect_to_root() {
+    std::vector<std::string> addresses;
+    addresses.reserve(root_.members.size());
+    for (const LocalMember& member : root_.members) addresses.push_back(member.nfs_address);
+    return connect_client(addresses);
+  }
+  static void switch_primary(const LocalGroup& group) {
+    EXPECT_TRUE(
+        std::any_of(group.members.begin(), group.members.end(), [](const LocalMember& member) {
+          return call_admin_command(member.data_directory, "switchover").has_value();
+        }));
+  }
+
+  TemporaryDirectory directory_;
+  LocalLauncher launcher_{get_program_path(), directory_.get_path()};
+  LocalGroup root_ = start_group("root");
+};
+
+TEST_F(ClusterTest, AddsAGroupAndVolumesWhileServing) {
+  const auto desktop = connect_to_root();
+  const client::File root_file = desktop->open("/ledger", kCreate).value();
+  ASSERT_TRUE(root_file.lock(kTryLock));
+
+  const LocalGroup east = start_group("east");
+  add_volume("/clients/east", "east");
+  add_volume("/clients/local", "root");
+  const client::File east_file = desktop->open("/clients/east/ledger", kCreate).value();
+  EXPECT_EQ(east_file.lock(kTryLock), client::Grantor::kLocal);
+
+  const auto clerk = connect_to_root();
+  EXPECT_FALSE(clerk->open("/ledger").value().lock(kTryLock));
+  const AdminJson status = ClusterAdmin{east.config_path}.describe_cluster();
+  EXPECT_EQ(status.at("groups").at(0).at("group"), "east");
+  EXPECT_EQ(status.at("groups").at(0).at("clients"), 1) << "the clerk has not used this group";
+  EXPECT_EQ(status.at("clients"), 3);
+  EXPECT_EQ(clerk->open("/clients/east/ledger").value().lock(kTryLock).error().code,
+            client::ErrorCode::kWouldBlock);
+
+  const client::Handle root = clerk->resolve_path("/")->handle;
+  for (const char* volume : {"/clients/east", "/clients/local"}) {
+    const auto result = clerk->rename(root, "ledger", clerk->resolve_path(volume)->handle, "moved");
+    EXPECT_EQ(get_errno(result.error()), EXDEV) << volume;
+  }
+  const CommandResult locks =
+      run_command({get_program_path(), "admin", "--cluster", root_.config_path, "locks"});
+  EXPECT_EQ(locks.exit_code, 0) << locks.output;
+  EXPECT_THAT(locks.output, HasSubstr("/clients/east/ledger"));
+  EXPECT_EQ(AdminJson::parse(run_cluster_command({"targets"}).output).size(), 6);
+}
+
+TEST_F(ClusterTest, RefusesAVolumeOverExistingData) {
+  start_group("east");
+  const auto client = connect_to_root();
+  ASSERT_TRUE(client->create_node(client->resolve_path("/")->handle, "used", {}));
+  ASSERT_TRUE(client->open("/used/ledger", kCreate));
+  const CommandResult result = run_cluster_command({"add-volume", "/used", "--group", "east"});
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_THAT(result.output, HasSubstr("not an empty directory"));
+  EXPECT_TRUE(client->open("/used/ledger"));
+}
+
+TEST_F(ClusterTest, LocksAndReferralsSurviveAChangeOfEachPrimary) {
+  const LocalGroup east = start_group("east");
+  add_volume("/east", "east");
+  const auto desktop = connect_to_root();
+  const client::File file = desktop->open("/east/ledger", kCreate).value();
+  ASSERT_TRUE(file.lock(kTryLock));
+  switch_primary(east);
+  switch_primary(root_);
+  const auto clerk = connect_to_root();
+  EXPECT_EQ(clerk->open("/east/ledger").value().lock(kTryLock).error().code,
+            client::ErrorCode::kWouldBlock);
+  EXPECT_FALSE(file.is_lost());
+}
+
+TEST(LocalClusterTest, OneCommandStartsAWorkingNamespace) {
+  const TemporaryDirectory directory;
+  ChildProcess cluster{{get_program_path(), "local-cluster", "--dir", directory.get_path(),
+                        "--groups=2", "--members=2", "--port=0", "--", "--threads=1",
+                        "--log-size-mib=16"}};
+  std::smatch addresses;
+  std::string output;
+  ASSERT_TRUE(wait_until([&] {
+    output = cluster.get_output();
+    return std::regex_search(output, addresses, std::regex{"listening on (.*),(.*)\n"});
+  })) << output;
+  {
+    const auto client = connect_client({addresses[1], addresses[2]});
+    EXPECT_EQ(client->open("/volume0/ledger", kCreate).value().get_node().handle.group_index, 0);
+    EXPECT_EQ(client->open("/volume1/ledger", kCreate).value().get_node().handle.group_index, 1);
+  }
+  cluster.send_signal(SIGTERM);
+  EXPECT_EQ(cluster.wait_for_exit(), 0);
+}
+
+}  // namespace
+}  // namespace rangefs

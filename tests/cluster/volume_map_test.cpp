@@ -1,0 +1,63 @@
+#include <gmock/gmock.h>
+
+#include "cluster/volume_directories.h"
+#include "storage/support/memory_disk.h"
+
+namespace rangefs {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(VolumeMapTest, NormalizesPathsAndRejectsInvalidOnes) {
+  EXPECT_EQ(normalize_volume_path("clients//east/"), "/clients/east");
+  for (const std::string& path :
+       std::vector<std::string>{"", "/", "/a/..", "/\xff", std::string(256, 'a')}) {
+    EXPECT_FALSE(normalize_volume_path(path)) << path;
+  }
+}
+
+TEST(VolumeMapTest, RejectsUnknownGroupsAndOverlappingVolumes) {
+  VolumeMap map{.groups = {{"one", {}}, {"two", {}}}};
+  EXPECT_THAT(map.add_volume({.path = "/a", .group = "three"}).error(),
+              HasSubstr("has not joined"));
+  ASSERT_TRUE(map.add_volume({.path = "/a/b", .group = "one"}));
+  EXPECT_TRUE(map.add_volume({.path = "/a/b/", .group = "one"}));
+  EXPECT_EQ(map.volumes.size(), 1);
+  for (const char* path : {"/a", "/a/b", "/a/b/c"}) {
+    EXPECT_THAT(map.add_volume({.path = path, .group = "two"}).error(), HasSubstr("overlaps"));
+  }
+  EXPECT_TRUE(map.add_volume({.path = "/a/bc", .group = "two"}));
+}
+
+TEST(VolumeMapTest, ListsReferralsWithUniversalAddresses) {
+  const VolumeMap map{
+      .groups = {{"root", {}}, {"east", {{"192.0.2.1:2049", "[2001:db8::1]:258"}}}},
+      .volumes = {{.id = 1, .path = "/local", .group = "root", .state = VolumeState::kActive},
+                  {.id = 2, .path = "/a/b", .group = "east", .state = VolumeState::kActive},
+                  {.id = 3, .path = "/new", .group = "east"}}};
+  const auto volumes = list_remote_volumes(map, "root");
+  ASSERT_EQ(volumes.size(), 1);
+  EXPECT_THAT(volumes[0].path, testing::ElementsAre("a", "b"));
+  EXPECT_THAT(volumes[0].servers, testing::ElementsAre("192.0.2.1", "2001:db8::1.1.2"));
+}
+
+TEST(VolumeDirectoriesTest, NeverHidesData) {
+  const auto store = LogStore::open(std::make_shared<MemoryDisk>(), make_stepped_options()).value();
+  const FileId plain_id =
+      store->create_file(kRootFileId, "plain", {.type = FileType::kDirectory})->metadata.file_id;
+  ASSERT_TRUE(store->create_file(plain_id, "ledger", {}));
+  EXPECT_THAT(create_volume_directory(*store, {.path = "/plain"}, 1).error(),
+              HasSubstr("not an empty"));
+  EXPECT_THAT(create_volume_directory(*store, {.path = "/plain/ledger/x"}, 1).error(),
+              HasSubstr("not an empty"));
+
+  ASSERT_TRUE(create_volume_directory(*store, {.path = "/volume"}, 1));
+  const FileId root_id = store->lookup_name(kRootFileId, "volume").value();
+  ASSERT_TRUE(store->create_file(root_id, "ledger", {}));
+  EXPECT_FALSE(create_volume_directory(*store, {.path = "/volume"}, 2 | kReferralVolumeFlag));
+  EXPECT_TRUE(create_volume_directory(*store, {.path = "/volume"}, 2));
+  EXPECT_EQ(store->lookup_name(kRootFileId, "volume"), root_id);
+}
+
+}  // namespace
+}  // namespace rangefs
