@@ -37,12 +37,24 @@ void ClientHost::connect_to_server() {
     reconnect();
     handle_disconnect();
   });
-  send_to_server_ = server.frontend->accept_connection(link_, host_, client_index_,
-                                                       [this](std::string_view record) {
-                                                         check_received_record(record);
-                                                         handle_record(record);
-                                                       });
+  send_to_server_ = server.frontend->accept_connection(
+      link_, host_, client_index_, [this](std::string_view record) { receive_record(record); });
   handle_connect();
+}
+
+// Callbacks and replies can pass each other, as they do on separate connections.
+void ClientHost::receive_record(std::string_view record) {
+  const bool is_callback = summarize_message(record, true).is_call;
+  const Duration delay =
+      (is_callback ? callback_delay_end_ : reply_delay_end_) - scheduler_.get_time();
+  if (delay > Duration{}) {
+    host_.schedule(delay, [this, link = link_, bytes = std::string{record}] {
+      if (link == link_) receive_record(bytes);
+    });
+    return;
+  }
+  check_received_record(record);
+  handle_record(record);
 }
 
 void ClientHost::check_received_record(std::string_view record) {
@@ -82,7 +94,7 @@ void ClientHost::inject_fault(Duration duration) {
   const Time now = scheduler_.get_time();
   fault_end_ = std::max(fault_end_, now + duration + 1s);
   const std::string& name = host_.get_name();
-  switch (scheduler_.draw_index(8)) {
+  switch (scheduler_.draw_index(10)) {
     case 0:
       scheduler_.trace("fault: {} is paused for {}", name, duration);
       host_.pause_process(duration);
@@ -108,6 +120,14 @@ void ClientHost::inject_fault(Duration duration) {
       link_.reset();
       send_to_server_ = nullptr;
       host_.schedule(duration, [this] { start_process(); });
+      break;
+    case 5:
+      scheduler_.trace("fault: callbacks to {} are delayed for {}", name, duration);
+      callback_delay_end_ = std::max(callback_delay_end_, now + duration);
+      break;
+    case 6:
+      scheduler_.trace("fault: replies to {} are delayed for {}", name, duration);
+      reply_delay_end_ = std::max(reply_delay_end_, now + duration);
       break;
     default:
       // A short block first, so that requests or replies are in flight at the reset.

@@ -39,11 +39,14 @@ class ClientHost {
 
  private:
   void connect_to_server();
+  void receive_record(std::string_view record);
   void check_received_record(std::string_view record);
 
   size_t server_index_ = 0;
   std::shared_ptr<Link> link_;
   RecordHandler send_to_server_;
+  Time callback_delay_end_{};
+  Time reply_delay_end_{};
   /// All replies to this process: a stateid is known to it if the bytes occur here.
   std::string received_replies_;
   /// By transaction ID: the stateids of recalls that arrived before their grant.

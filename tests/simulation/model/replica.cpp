@@ -201,12 +201,16 @@ void ReplicaHost::accept_stream(const std::shared_ptr<Link>& link, ReplicaHost& 
   const std::string& name = standby.host_.get_name();
   close_stream(name);
   link->set_close_handler(host_, [this, name] { close_stream(name); });
+  const bool is_empty = !cursor;
   if (cursor && !store_.get_store()->read_batch(*cursor)) cursor.reset();
   streams_[name] = {.link = link, .standby = &standby, .cursor = cursor};
   if (cursor) {
     link->send(host_, [&standby] { standby.receive_batch({}); });
   } else {
     member_->record_stream_failure(epoch, name);
+    if (!is_empty && !member_->may_overwrite({name, standby.disk_id_}, host_.read_clock())) {
+      return close_stream(name);
+    }
     link->send(host_, [&standby] { standby.request_snapshot(); });
   }
 }
