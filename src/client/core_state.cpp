@@ -3,6 +3,9 @@
 
 namespace rangefs::client {
 
+FileState::FileState(CoreState& core)
+    : cache(core.cached_byte_count), lease(core.session.get_lease()) {}
+
 void Interruption::arm(CoreState& core, RequestId id, Timeout timeout,
                        std::function<void(Error)> interrupt) {
   if (timeout > kNoWait && timeout < TimePoint::max() - core.now) {

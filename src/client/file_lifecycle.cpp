@@ -116,7 +116,10 @@ void advance_file(CoreState& core, FileState& file) {
   advance_lock_operations(core, file);
   if (file.final_error) return;
   const bool is_delegated = file.delegation == DelegationState::kActive && !file.is_recalled;
-  file.is_delegated.store(is_delegated, std::memory_order_relaxed);
+  if (file.is_delegated != is_delegated) {
+    file.is_delegated = is_delegated;
+    file.cache.clear();
+  }
   if (is_unused(file)) return close_unused_file(core, file);
   if (is_delegated && file.lock_operations.empty() && !core.final_error) {
     file.locks.enable_fast_path();
@@ -148,18 +151,19 @@ void close_open(CoreState& core, const OpenReference& open, Callback<void> callb
       return close_unused_file(core, file);
     }
   }
-  call_when_committed(core, file, [&core, open, callback = std::move(callback),
-                                   pin = FilePin{core, open->file}]() mutable {
-    const Result<void> commit_result = take_commit_result(*open->file);
-    auto finish = [open, commit_result, callback](const Result<void>& result) {
-      FileState& closing_file = *open->file;
-      if (!result || !commit_result) return callback(result ? commit_result : result);
-      if (closing_file.open_count > 0) return callback({});
-      closing_file.close_callbacks.push_back(callback);
-    };
-    release_locks(core, open, open->private_owner, std::nullopt, std::move(finish));
-    pin.release();
-  });
+  call_when_committed(
+      core, file,
+      [&core, open, callback = std::move(callback), pin = FilePin{core, open->file}]() mutable {
+        const Result<void> commit_result = take_commit_result(*open->file);
+        auto finish = [open, commit_result, callback](const Result<void>& result) {
+          FileState& closing_file = *open->file;
+          if (!result || !commit_result) return callback(result ? commit_result : result);
+          if (closing_file.open_count > 0) return callback({});
+          closing_file.close_callbacks.push_back(callback);
+        };
+        release_locks(core, open, open->private_owner, std::nullopt, std::move(finish));
+        pin.release();
+      });
 }
 
 void close_at_server(CoreState& core, const FileReference& file, Callback<void> callback) {
@@ -172,6 +176,7 @@ void retire_file(CoreState& core, FileState& file, const Error& error) {
   file.final_error = error;
   file.locks.disable_fast_path();
   file.is_delegated = false;
+  file.cache.clear();
   file.final_deadline = std::min(core.now, file.lease.get_deadline());
   core.statistics.local_lock_count += file.locks.get_local_grant_count();
   core.files.erase(file.handle);

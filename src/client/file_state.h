@@ -5,6 +5,7 @@
 
 #include <list>
 
+#include "client/file_cache.h"
 #include "client/local_locks.h"
 #include "client/session.h"
 
@@ -56,7 +57,7 @@ struct UncommittedWrites {
 
 /// The client's state for one open file, shared by all its opens. The server sees one open-owner.
 struct FileState : std::enable_shared_from_this<FileState> {
-  explicit FileState(const Lease& client_lease) : lease(client_lease) {}
+  explicit FileState(CoreState& core);
 
   std::string handle;
   /// Names the open-owner and is part of each lock owner's name, so that state that is being
@@ -89,6 +90,7 @@ struct FileState : std::enable_shared_from_this<FileState> {
   bool is_waiting_for_lease = false;
 
   UncommittedWrites uncommitted;
+  FileCache cache;
 
   /// Set once the file has left `CoreState::files`: the result of every later call.
   std::optional<Error> final_error;
@@ -157,6 +159,10 @@ struct CoreState final : CoreContext, SessionListener {
   /// Returns the live state for `handle`, or null.
   [[nodiscard]] FileState* find_file(std::string_view handle) const;
   [[nodiscard]] std::vector<FileReference> list_files() const;
+  /// True while no other client can have changed `file`, so that its cache is exact.
+  [[nodiscard]] bool may_cache(const FileState& file) const {
+    return file.is_delegated && session.is_lease_valid();
+  }
 
   void start_reclaim() override;
   void handle_revocation() override;
@@ -169,6 +175,9 @@ struct CoreState final : CoreContext, SessionListener {
   bool is_executing = false;
   uint64_t next_serial = 1;
   size_t uncommitted_byte_count = 0;
+  size_t cached_byte_count = 0;
+  /// Counts this client's links, removals and renames, which change attributes without a recall.
+  uint64_t namespace_version = 0;
   bool server_supports_want_delegation = true;
   /// Delegations returned without having been seen, in case their grant is still in flight.
   std::deque<nfs::Stateid> unknown_delegations;

@@ -11,6 +11,9 @@ namespace {
 
 /// The most READ or WRITE calls in flight for one large call of the application.
 constexpr size_t kMaxStreamCount = 8;
+/// The cache is for records that are read again; a scan would only evict them.
+constexpr size_t kMaxCachedReadSize = 64 << 10;
+constexpr size_t kMaxCacheSize = 8 << 20;
 constexpr uint64_t kMaxFileOffset = std::numeric_limits<int64_t>::max();
 
 /// One read or write call. Its streams take consecutive chunks until none is left.
@@ -18,7 +21,7 @@ struct Transfer {
   OpenReference open;
   FilePin pin;
   uint64_t offset = 0;
-  size_t size = 0;  ///< A read lowers it at the end of the file.
+  size_t size = 0;                   ///< A read lowers it at the end of the file.
   std::byte* destination = nullptr;  ///< Null for a write.
   const std::byte* source = nullptr;
   Stability stability = Stability::kStable;
@@ -49,6 +52,7 @@ class TransferStream final : public Request {
     const uint64_t offset = transfer_->offset + position_;
     builder.add_operations(nfs::PutFhArgs{file_.handle});
     if (transfer_->destination != nullptr) {
+      cache_version_ = file_.cache.get_version();
       builder.add_operations(nfs::ReadArgs{file_.open_stateid, offset, get_request_size()});
       return true;
     }
@@ -68,7 +72,8 @@ class TransferStream final : public Request {
     if (reply.get_status() != nfs::Status::kOk) {
       return handle_failure(handle_file_status(core_, file_, reply.get_status()));
     }
-    if (!count) return handle_failure(make_errno_error(EIO, "the server returned an invalid count"));
+    if (!count)
+      return handle_failure(make_errno_error(EIO, "the server returned an invalid count"));
     position_ += *count;
     if (!select_chunk()) return finish();
     core_.session.submit(shared_from_this());
@@ -105,10 +110,22 @@ class TransferStream final : public Request {
       return std::nullopt;
     }
     std::memcpy(transfer_->destination + position_, result.data.data(), result.data.size());
+    store_in_cache(result.data);
     if (result.is_end_of_file) {
       transfer_->size = std::min(transfer_->size, position_ + result.data.size());
     }
     return result.data.size();
+  }
+
+  void store_in_cache(std::string_view data) {
+    if (transfer_->size > kMaxCachedReadSize || !core_.may_cache(file_) ||
+        cache_version_ != file_.cache.get_version()) {
+      return;
+    }
+    if (core_.cached_byte_count >= kMaxCacheSize) {
+      for (const auto& [handle, file] : core_.files) file->cache.clear();
+    }
+    file_.cache.store_data(transfer_->offset + position_, data);
   }
 
   std::optional<size_t> decode_write(Reply& reply) {
@@ -124,6 +141,7 @@ class TransferStream final : public Request {
   void finish() {
     Transfer& transfer = *transfer_;
     if (--transfer.stream_count > 0) return;
+    if (transfer.source != nullptr) file_.cache.invalidate_range(transfer.offset, transfer.size);
     transfer.pin.release();
     if (transfer.error) {
       complete_once(transfer.read_callback, tl::make_unexpected(*transfer.error));
@@ -139,6 +157,7 @@ class TransferStream final : public Request {
   FileState& file_;
   size_t position_ = 0;
   size_t end_position_ = 0;
+  uint64_t cache_version_ = 0;
 };
 
 void start_transfer(CoreState& core, Transfer description) {
@@ -158,6 +177,10 @@ void read_file(CoreState& core, const OpenReference& open, uint64_t offset,
     return callback(tl::make_unexpected(usable.error()));
   }
   if (buffer.empty() || offset >= kMaxFileOffset) return callback(0);
+  if (core.may_cache(*open->file) && open->file->cache.read_data(offset, buffer)) {
+    ++core.statistics.cached_read_count;
+    return callback(buffer.size());
+  }
   start_transfer(core, {.open = open,
                         .offset = offset,
                         .size = std::min<uint64_t>(buffer.size(), kMaxFileOffset - offset),

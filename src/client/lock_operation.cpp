@@ -119,6 +119,12 @@ bool LockOperation::decode_changes(Reply& reply) {
   return true;
 }
 
+void enqueue_operation(CoreState& core, FileState& file, std::shared_ptr<LockOperation> operation) {
+  file.locks.disable_fast_path();
+  file.lock_operations.push_back(std::move(operation));
+  core.schedule_advance(file);
+}
+
 void advance_lock_operations(CoreState& core, FileState& file) {
   if (file.lock_operations.empty()) return;
   if (file.delegation == DelegationState::kNone || file.delegation == DelegationState::kPending) {

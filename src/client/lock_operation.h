@@ -71,4 +71,6 @@ class LockOperation : public Request {
   bool is_delegation_requested_ = false;
 };
 
+void enqueue_operation(CoreState& core, FileState& file, std::shared_ptr<LockOperation> operation);
+
 }  // namespace rangefs::client

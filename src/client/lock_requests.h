@@ -1,5 +1,8 @@
 #pragma once
 
+// Byte-range locking. lock_acquisition.cpp has `acquire_lock`, lock_operation.cpp the scheduling,
+// and lock_requests.cpp the rest.
+
 #include "client/file_state.h"
 
 namespace rangefs::client {

@@ -32,19 +32,31 @@ Node take_node(const CoreState& core, Reply& reply) {
   return node;
 }
 
-SimpleRequest<Attributes>& submit_getattr(CoreState& core, const std::string& handle,
-                                          EncodedCredentials credentials,
-                                          Callback<Attributes> callback) {
+void submit_getattr(CoreState& core, const std::string& handle, EncodedCredentials credentials,
+                    bool requires_open, Callback<Attributes> callback) {
+  FileState* file = core.find_file(handle);
+  if (file != nullptr && core.may_cache(*file) && file->cache.attributes &&
+      file->cache.attributes->namespace_version == core.namespace_version) {
+    return callback(file->cache.attributes->attributes);
+  }
   auto& request = submit_request<Attributes>(
       core, std::move(credentials), Effect::kReadOnly,
-      [handle](CompoundBuilder& builder) { builder.add_operations(PutFhArgs{handle}, make_getattr()); },
-      [](Reply& reply) {
+      [handle](CompoundBuilder& builder) {
+        builder.add_operations(PutFhArgs{handle}, make_getattr());
+      },
+      [&core, file, namespace_version = core.namespace_version,
+       cache_version = file != nullptr ? file->cache.get_version() : 0](Reply& reply) {
         reply.skip_results(1);
-        return take_attributes(reply);
+        const Attributes attributes = take_attributes(reply);
+        if (file != nullptr && reply.get_status() == Status::kOk && core.may_cache(*file) &&
+            cache_version == file->cache.get_version()) {
+          file->cache.attributes = {attributes, namespace_version};
+        }
+        return attributes;
       },
       std::move(callback));
-  if (FileState* file = core.find_file(handle)) request.bind_to_file(*file);
-  return request;
+  request.requires_open = requires_open;
+  if (file != nullptr) request.bind_to_file(*file);
 }
 
 /// `open` may be null; a size change then needs write permission instead of write access.
@@ -62,7 +74,8 @@ void submit_setattr(CoreState& core, const std::string& handle, const OpenRefere
           builder.add_operations(PutFhArgs{handle}, nfs::SetAttrArgs{stateid, values.get_view()},
                                  make_getattr());
         },
-        [](Reply& reply) {
+        [&core, handle](Reply& reply) {
+          if (FileState* changed_file = core.find_file(handle)) changed_file->cache.clear();
           nfs::Bitmap attributes_set;
           reply.skip_results(1);
           reply.take_result(attributes_set);
@@ -91,7 +104,8 @@ Result<DirectoryPage> decode_directory(const CoreState& core, Reply& reply) {
     if (entry.attributes.rdattr_error == Status::kMoved || node.handle.bytes.empty()) {
       node.handle.bytes.clear();
       node.attributes.file_id = entry.attributes.mounted_on_fileid;
-      if (entry.attributes.rdattr_error == Status::kMoved) node.attributes.type = FileType::kDirectory;
+      if (entry.attributes.rdattr_error == Status::kMoved)
+        node.attributes.type = FileType::kDirectory;
     }
     page.entries.push_back({std::string{entry.name}, entry.cookie, std::move(node)});
   }
@@ -156,7 +170,8 @@ void find_referral(CoreState& core, RequestId id, Timeout timeout, Location loca
       .set_interruption(id, timeout);
 }
 
-void lookup_node(CoreState& core, Location location, const Caller& caller, Callback<Node> callback) {
+void lookup_node(CoreState& core, Location location, const Caller& caller,
+                 Callback<Node> callback) {
   const size_t component_count = location.components.size();
   submit_request<Node>(
       core, core.session.encode_credentials(caller), Effect::kReadOnly,
@@ -173,15 +188,15 @@ void lookup_node(CoreState& core, Location location, const Caller& caller, Callb
 
 void get_attributes(CoreState& core, const Handle& handle, const Caller& caller,
                     Callback<Attributes> callback) {
-  submit_getattr(core, handle.bytes, core.session.encode_credentials(caller), std::move(callback));
+  submit_getattr(core, handle.bytes, core.session.encode_credentials(caller), false,
+                 std::move(callback));
 }
 
 void get_attributes(CoreState& core, const OpenReference& open, Callback<Attributes> callback) {
   if (const auto usable = check_open(core, *open); !usable) {
     return callback(tl::make_unexpected(usable.error()));
   }
-  submit_getattr(core, open->file->handle, open->credentials, std::move(callback)).requires_open =
-      true;
+  submit_getattr(core, open->file->handle, open->credentials, true, std::move(callback));
 }
 
 void set_attributes(CoreState& core, const Handle& handle, const AttributeChanges& changes,

@@ -72,7 +72,8 @@ class OpenRequest final : public Request {
     std::optional<AttributeValues> values;
     if (options_.creation != Creation::kOpenExisting) {
       // The verifier identifies this creation if the call is repeated after a server restart.
-      const uint64_t verifier = core_.options.verifier + static_cast<uint64_t>(open_->private_owner);
+      const uint64_t verifier =
+          core_.options.verifier + static_cast<uint64_t>(open_->private_owner);
       args.create = {options_.creation == Creation::kCreateNew ? nfs::CreateMode::kExclusive41
                                                                : nfs::CreateMode::kUnchecked,
                      std::bit_cast<nfs::Verifier>(verifier),
@@ -93,7 +94,8 @@ class OpenRequest final : public Request {
     nfs::Attributes attributes;
     reply.take_result(attributes);
     const Status status = reply.get_status();
-    open_->node = {{std::string{handle}, core_.options.group_index}, convert_attributes(attributes)};
+    open_->node = {{std::string{handle}, core_.options.group_index},
+                   convert_attributes(attributes)};
     // RFC 8881 section 18.16.4: the server may have stored the verifier in the file's times.
     needs_time_reset_ = needs_time_reset_ || (options_.creation == Creation::kCreateNew &&
                                               result.attributes_set.has(nfs::Attr::kTimeModify));
@@ -156,7 +158,7 @@ class OpenRequest final : public Request {
     }
     // A repeated attempt keeps its open-owner, so that it cannot leave a second open behind.
     if (file_ && file_->handle.empty()) return;
-    file_ = std::make_shared<FileState>(core_.session.get_lease());
+    file_ = std::make_shared<FileState>(core_);
     file_->serial = core_.next_serial++;
     file_->credentials = credentials;
     file_->share_access = open_->share_access;
@@ -172,7 +174,8 @@ class OpenRequest final : public Request {
     }
     lock_changes_.clear();
     lock_changes_.is_blocking = options_.first_lock->timeout > kNoWait;
-    lock_changes_.add_change({first_lock_->owner, first_lock_->range, get_lock_action(first_lock_->kind)});
+    lock_changes_.add_change(
+        {first_lock_->owner, first_lock_->range, get_lock_action(first_lock_->kind)});
     lock_changes_.encode(core_, *file_, builder);
   }
 
@@ -212,7 +215,8 @@ class OpenRequest final : public Request {
       return finish_open();
     }
     // The lock under the redundant open would conflict with the real one.
-    close_at_server(core_, file_, [self = share(this)](const Result<void>&) { self->finish_open(); });
+    close_at_server(core_, file_,
+                    [self = share(this)](const Result<void>&) { self->finish_open(); });
   }
 
   void attach_to_file(FileState& file) {
@@ -258,12 +262,12 @@ class OpenRequest final : public Request {
 
   CoreState& core_;
   Location location_;
-  OpenOptions options_;  // The steps that are done are removed from it.
+  OpenOptions options_;               // The steps that are done are removed from it.
   Callback<OpenReference> callback_;  // Empty once the call is complete or abandoned.
   OpenReference open_;
   Interruption interruption_;
-  FileReference file_;  // Whose open-owner the latest attempt used.
-  FilePin pin_;         // Set if `file_` was open before that attempt.
+  FileReference file_;                  // Whose open-owner the latest attempt used.
+  FilePin pin_;                         // Set if `file_` was open before that attempt.
   std::optional<HeldLock> first_lock_;  // Set if it is part of that attempt.
   LockChangeList lock_changes_;
   bool needs_time_reset_ = false;

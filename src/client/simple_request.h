@@ -40,6 +40,7 @@ class SimpleRequest final : public Request {
   }
 
   void handle_reply(Reply& reply) override {
+    if (!is_idempotent) ++core_.namespace_version;
     Result<T> result = decoder_(reply);
     const nfs::Status status = reply.get_status();
     if (is_transient(status)) return core_.session.retry_later(shared_from_this());

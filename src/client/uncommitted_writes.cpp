@@ -54,7 +54,8 @@ void remove_writes(CoreState& core, FileState& file, size_t count) {
   core.schedule_advance(file);
 }
 
-/// Resends the writes if that is due, then commits and compares verifiers (RFC 8881 section 18.3.4).
+/// Resends the writes if that is due, then commits and compares verifiers (RFC 8881
+/// section 18.3.4).
 class CommitRequest final : public Request {
  public:
   CommitRequest(CoreState& core, FileState& file)
@@ -110,7 +111,7 @@ class CommitRequest final : public Request {
     return state_.resent_count && *state_.resent_count < state_.writes.size();
   }
   [[nodiscard]] bool is_committed(const nfs::Verifier& verifier) const {
-    return            std::all_of(state_.writes.begin(), state_.writes.begin() + covered_count_,
+    return std::all_of(state_.writes.begin(), state_.writes.begin() + covered_count_,
                        [&](const auto& write) { return write.verifier == verifier; });
   }
 
@@ -175,6 +176,7 @@ bool defer_during_resend(FileState& file, Request& request) {
 void discard_uncommitted_writes(CoreState& core, FileState& file, const Error& error) {
   if (file.uncommitted.writes.empty()) return;
   file.uncommitted.error = error;
+  file.cache.clear();
   remove_writes(core, file, file.uncommitted.writes.size());
 }
 
