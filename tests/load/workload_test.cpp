@@ -75,7 +75,7 @@ TEST(PlanTest, CloseHasTheStatedSize) {
       EXPECT_TRUE(processes.emplace(process.role, process.index).second);
     }
   }
-  EXPECT_EQ(processes.size(), 3000 + 400 + 60 + 40);
+  EXPECT_EQ(processes.size(), 3000 + 400 + 60 + 100);
 }
 
 TEST(PlanTest, SkewsFilesAcrossVolumes) {
