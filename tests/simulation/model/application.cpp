@@ -77,16 +77,18 @@ void Application::run_step() {
   }
   if (is_lost_ && scheduler_.draw_percent(50)) return write_record(0);
   const bool has_locks = draw_locked_record(Mode::kShared).has_value();
-  if (world_.is_stopping || is_lost_ || scheduler_.draw_percent(4)) {
+  if (world_.is_stopping || is_lost_ || scheduler_.draw_percent(world_.parameters.close_percent)) {
     return has_locks && owner_.id != 0 ? unlock_all() : close_file();
+  }
+  const auto writable_index = draw_locked_record(Mode::kExclusive);
+  if (writable_index && scheduler_.draw_percent(world_.parameters.extra_write_percent)) {
+    return write_record(*writable_index);
   }
   const size_t choice = scheduler_.draw_index(100);
   if (const auto index = draw_locked_record(Mode::kShared); index && choice < 25) {
     return read_record(*index);
   }
-  if (const auto index = draw_locked_record(Mode::kExclusive); index && choice < 50) {
-    return write_record(*index);
-  }
+  if (writable_index && choice < 50) return write_record(*writable_index);
   if (has_locks && choice < 65) return unlock_range(draw_range());
   if (has_locks && choice < 78) return unlock_all();
   if (choice >= 97) return test_lock();
@@ -274,7 +276,7 @@ void Application::read_record(size_t record_index) {
 void Application::write_record(size_t record_index) {
   const PendingWrite write = is_lost_ ? PendingWrite{.value = UINT64_MAX, .must_fail = true}
                                       : oracle_.begin_write(holder_, record_index);
-  const bool is_stable = scheduler_.draw_percent(60);
+  const bool is_stable = scheduler_.draw_percent(world_.parameters.stable_write_percent);
   buffer_.assign(world_.parameters.record_size, std::byte{});
   std::memcpy(buffer_.data(), &write.value, sizeof write.value);
   process_.core.write(file_, record_index * buffer_.size(), buffer_,

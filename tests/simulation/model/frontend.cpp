@@ -38,6 +38,7 @@ class Frontend::SimulatedConnection final
     trace_record(record, false);
     frontend_.server_->handle_record(shared_from_this(), record, frontend_.host_.read_clock());
     frontend_.on_activity_();
+    frontend_.world_.invite_fault(frontend_.world_.parameters.request_fault_permille);
   }
 
   Action make_disconnect_handler() {
@@ -81,7 +82,8 @@ Frontend::Frontend(World& world, ServerAddress& address, Store& store,
                            .squash_root = false,
                            .min_delegation_holdoff = parameters.max_delegation_holdoff / 3,
                            .max_delegation_holdoff = parameters.max_delegation_holdoff,
-                           .may_reply = may_reply_};
+                           .may_reply = may_reply_,
+                           .observer = this};
   options.fill_random = [&scheduler = world.scheduler](std::span<uint8_t> bytes) {
     for (uint8_t& byte : bytes) byte = scheduler.draw_bits();
   };
@@ -121,6 +123,11 @@ RecordHandler Frontend::accept_connection(const std::shared_ptr<Link>& link, Hos
 
 Time Frontend::get_running_time() const {
   return world_.scheduler.get_time() - host_.get_paused_duration();
+}
+
+void Frontend::record_revocation(const Revocation& revocation) {
+  world_.scheduler.trace("{} revokes {}", host_.get_name(), revocation.client.owner);
+  world_.invite_fault(300);
 }
 
 void Frontend::run_tick() {

@@ -9,11 +9,11 @@ using RecordHandler = std::function<void(std::string_view)>;
 
 /// One instance of the production NfsServer with its listener and timer. Measures each client's
 /// silence from the replies on the wire. Destroying it closes its connections.
-class Frontend {
+class Frontend final : private ServerObserver {
  public:
   Frontend(World& world, ServerAddress& address, Store& store, std::function<bool()> may_reply,
            Action on_activity);
-  ~Frontend();
+  ~Frontend() override;
 
   /// Returns the function through which the client sends records, without their markers.
   RecordHandler accept_connection(const std::shared_ptr<Link>& link, Host& client_host,
@@ -25,6 +25,7 @@ class Frontend {
  private:
   class SimulatedConnection;
 
+  void record_revocation(const Revocation& revocation) override;
   void run_tick();
   /// True time, without the pauses of this process.
   [[nodiscard]] Time get_running_time() const;

@@ -18,6 +18,10 @@ Parameters draw_parameters(Scheduler& scheduler, bool is_group) {
           .max_think_time = scheduler.draw_choice({200ms, 600ms, 2000ms}),
           .max_delegation_holdoff = scheduler.draw_choice({30ms, 300ms, 3000ms}),
           .log_bytes = scheduler.draw_choice<uint64_t>({128 << 10, 256 << 10}),
+          .stable_write_percent = scheduler.draw_choice<size_t>({20, 60, 100}),
+          .extra_write_percent = scheduler.draw_choice<size_t>({0, 0, 60}),
+          .close_percent = scheduler.draw_choice<size_t>({1, 4, 15}),
+          .request_fault_permille = scheduler.draw_choice<size_t>({0, 5, 30}),
           .is_group = is_group};
 }
 
@@ -31,6 +35,13 @@ class Schedule {
         service_(parameters.is_group ? make_group(world_) : make_single_server(world_)),
         mean_fault_gap_(lease_ / scheduler.draw_choice({1, 3, 10})),
         server_fault_percent_(scheduler.draw_choice({0, 15, 40, 80})) {
+    world_.invite_fault = [this](size_t permille) {
+      if (scheduler_.draw_index(1000) >= permille) return;
+      scheduler_.schedule(scheduler_.draw_skewed_duration(4 * world_.parameters.max_latency),
+                          [this] {
+                            if (are_faults_enabled_) inject_fault();
+                          });
+    };
     scheduler.trace("lease {}, record size {}", parameters.lease, parameters.record_size);
     while (clients_.size() < parameters.library_client_count) {
       clients_.push_back(make_library_client(world_, clients_.size(), false));

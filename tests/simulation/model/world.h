@@ -18,6 +18,10 @@ struct Parameters {
   Duration max_think_time{};
   Duration max_delegation_holdoff{};
   uint64_t log_bytes = 0;
+  size_t stable_write_percent = 0;
+  size_t extra_write_percent = 0;
+  size_t close_percent = 0;
+  size_t request_fault_permille = 0;
   bool is_group = false;
 };
 
@@ -42,6 +46,9 @@ struct World {
   Time server_fault_end{};
   /// Applications finish their work once this is set.
   bool is_stopping = false;
+  /// Injects a fault a moment later, with the given chance in 1000. Faults at random times would
+  /// rarely fall into the short intervals after a request or a revocation.
+  std::function<void(size_t permille)> invite_fault;
 };
 
 inline std::string make_file_name(size_t file_index) { return fmt::format("file{}", file_index); }
