@@ -50,3 +50,24 @@ The core reports revocations with mutexes held, so the observer only queues. Mak
 for the audit record was rejected: a full disk would then stop lock service. The price is that a
 crash can lose the latest events; an event that cannot be written goes to the server's log and
 increments a counter that has an alert.
+
+## Cost of large listings
+
+Measured with 3,000 clients, 40,000 files and 150,000 locks, as whole `rangefs admin` processes, on a
+32-core virtual machine that was busy with other work (so the times are upper bounds; two or three
+runs each).
+
+| Command | Result as a JSON tree | Rows encoded one by one |
+|---|---|---|
+| `locks` (150,000 rows) | 5.5 s | 3.3-3.5 s |
+| `delegations` (40,000 rows) | 0.90-0.94 s | 0.71-0.79 s |
+| Server's resident memory after all listings | 1,601 MiB | 299 MiB (179 MiB before the `locks` runs) |
+
+The tree was a surprise: an insertion-ordered JSON object is a vector of pairs with const keys, so
+each growth deep-copies its members, including a 150,000-row array that was added earlier, and each
+administration thread's allocator arena kept its own peak. Truncating at a row limit was rejected,
+because a script that reads `--json` would get an incomplete answer. Streaming rows to the socket was
+rejected, because a slow reader would hold the server instance and so delay a failover.
+
+In the same runs `status` and `metrics` took 15-20 ms, `clients` 75 ms, `contention` (which the live
+page calls once a second) 45-100 ms, and `recall /` moved all 40,000 delegations in 0.5-0.6 s.

@@ -37,3 +37,10 @@ A child inherits the parent's delegations as memory, and could grant a lock that
 grants; its exit handler would also destroy the parent's session through the shared socket. Python's
 `multiprocessing` forks by default, so this is an ordinary mistake. Handles carry a generation that a
 `pthread_atfork` handler increments, which costs one comparison instead of a `getpid` call.
+
+## Cost
+
+`with file.lock(...)` under a delegation takes 4.3-4.6 us (six runs of 100,000 on a busy 32-core
+virtual machine), against 1.9-2.4 us for a pair of `fcntl.lockf` calls on a local file and 67-245 us
+for a lock at the server on loopback. An extension module would be faster, but at 200 locks a second
+4.5 us is 0.1% of a core, so it was not built.

@@ -57,7 +57,9 @@ void print_results(const std::vector<ServerCall>& calls, bool prints_json) {
       fmt::print(stderr, "rangefs admin: {}{}\n", has_one_server ? "" : server_name + ": ",
                  make_printable(result.error()));
     }
-    if (prints_json) {
+    if (prints_json && result && has_one_server) {
+      fmt::print("{}\n", format_json(*result, 2));
+    } else if (prints_json) {
       AdminJson entry = has_one_server ? AdminJson::object() : AdminJson{{"server", server_name}};
       entry.update(result ? *result : AdminJson{{"error", result.error()}});
       json_results.push_back(std::move(entry));
@@ -67,7 +69,7 @@ void print_results(const std::vector<ServerCall>& calls, bool prints_json) {
       fmt::print("== {} ==\n{}\n", server_name, format_result(*result));
     }
   }
-  if (prints_json) {
+  if (!json_results.empty()) {
     fmt::print("{}\n", format_json(has_one_server ? json_results.front() : json_results, 2));
   }
 }

@@ -15,9 +15,34 @@ using httplib::Response;
 
 constexpr const char* kPlainText = "text/plain; charset=utf-8";
 
+bool write_text(httplib::DataSink& sink, std::string_view text) {
+  constexpr size_t kChunkSize = 65'536;  // The library copies each chunk.
+  for (size_t offset = 0; offset < text.size(); offset += kChunkSize) {
+    const auto chunk = text.substr(offset, kChunkSize);
+    if (!sink.write(chunk.data(), chunk.size())) return false;
+  }
+  return true;
+}
+
 bool write_line(httplib::DataSink& sink, const AdminJson& message) {
-  const std::string line = format_json(message) + '\n';
-  return sink.write(line.data(), line.size());
+  return write_text(sink, format_json(message) + '\n');
+}
+
+/// A binary member is JSON text from an EncodedTable.
+void write_result(httplib::DataSink& sink, const AdminJson& result) {
+  std::string text = R"({"result":{)";
+  const char* separator = "";
+  for (const auto& [name, value] : result.items()) {
+    text += std::exchange(separator, ",") + format_json(name) + ':';
+    if (!value.is_binary()) {
+      text += format_json(value);
+      continue;
+    }
+    const auto& table = value.get_binary();
+    write_text(sink, std::exchange(text, {}));
+    write_text(sink, {reinterpret_cast<const char*>(table.data()), table.size()});
+  }
+  write_text(sink, text + "}}\n");
 }
 
 AdminResult run_without_arguments(const CommandRunner& run_command, const char* name) {
@@ -50,9 +75,11 @@ void add_command_route(httplib::Server& server, const CommandRunner& run_command
           const auto report_progress = [&sink](const std::string& text) {
             return write_line(sink, {{"progress", text}});
           };
-          auto result = run_command(name, {arguments, report_progress});
-          write_line(sink, result ? AdminJson{{"result", std::move(*result)}}
-                                  : AdminJson{{"error", result.error()}});
+          if (const auto result = run_command(name, {arguments, report_progress})) {
+            write_result(sink, *result);
+          } else {
+            write_line(sink, {{"error", result.error()}});
+          }
           sink.done();
           return true;
         });

@@ -24,6 +24,8 @@ const char* get_state_name(const DelegationReport& delegation) {
 std::string format_client_id(uint64_t client_id) { return fmt::format("{:016x}", client_id); }
 
 AdminJson append_client_columns(AdminJson row, const ClientName& client) {
+  // The object is a vector whose growth copies its members.
+  row.get_ref<AdminJson::object_t&>().reserve(row.size() + 4);
   row["host"] = make_printable(client.host);
   row["address"] = client.address;
   row["client_id"] =

@@ -9,6 +9,7 @@
 #include <thread>
 #include <tuple>
 
+#include "admin/encoded_table.h"
 #include "admin/report_json.h"
 #include "admin/text_format.h"
 
@@ -46,9 +47,9 @@ AdminResult list_clients(AttachedServer& attached, const AdminJson& arguments) {
   std::sort(clients.begin(), clients.end(), [](const auto& left, const auto& right) {
     return std::tie(left.name.host, left.name.owner) < std::tie(right.name.host, right.name.owner);
   });
-  auto rows = AdminJson::array();
-  for (const auto& client : clients) rows.push_back(describe_client(client));
-  return AdminJson{{"clients", std::move(rows)}};
+  EncodedTable rows;
+  for (const auto& client : clients) rows.append_row(describe_client(client));
+  return AdminJson{{"clients", std::move(rows).finish_table()}};
 }
 
 tl::expected<std::vector<NamedFile>, std::string> list_sorted_files(const AttachedServer& attached,
@@ -81,10 +82,10 @@ AdminResult list_locks(AttachedServer& attached, const AdminJson& arguments) {
   const auto files = list_sorted_files(attached, arguments);
   if (!files) return tl::make_unexpected(files.error());
 
-  auto holders = AdminJson::array();
-  auto waiters = AdminJson::array();
-  auto delegations = AdminJson::array();
-  auto parked_requests = AdminJson::array();
+  EncodedTable holders;
+  EncodedTable waiters;
+  EncodedTable delegations;
+  EncodedTable parked_requests;
   for (const auto& [file_id, path] : *files) {
     FileReport report = attached.server.describe_file(file_id);
     std::sort(report.locks.begin(), report.locks.end(), [](const auto& left, const auto& right) {
@@ -92,28 +93,28 @@ AdminResult list_locks(AttachedServer& attached, const AdminJson& arguments) {
     });
     for (const auto& lock : report.locks) {
       if (!lock.range.overlaps(*range)) continue;
-      holders.push_back(append_client_columns(describe_lock(path, lock), lock.client));
+      holders.append_row(append_client_columns(describe_lock(path, lock), lock.client));
     }
     for (const auto& waiter : report.lock_waiters) {
       if (!waiter.range.overlaps(*range)) continue;
       AdminJson row = describe_lock(path, waiter);
       row["wait_seconds"] = to_seconds(waiter.wait);
-      waiters.push_back(append_client_columns(std::move(row), waiter.client));
+      waiters.append_row(append_client_columns(std::move(row), waiter.client));
     }
-    if (report.delegation) delegations.push_back(describe_delegation(path, *report.delegation));
+    if (report.delegation) delegations.append_row(describe_delegation(path, *report.delegation));
     for (const auto& client : report.parked_clients) {
-      parked_requests.push_back(append_client_columns(
+      parked_requests.append_row(append_client_columns(
           {{"path", path}, {"waits_for", report.is_in_grace ? "grace" : "recall"}}, client));
     }
   }
-  AdminJson result;
-  if (!delegations.empty()) {
-    result["note"] = "a delegation's holder grants locks itself; recall the file to list them";
-  }
-  result["holders"] = std::move(holders);
-  result["waiters"] = std::move(waiters);
-  result["delegations"] = std::move(delegations);
-  result["parked_requests"] = std::move(parked_requests);
+  const bool has_delegation = !delegations.is_empty();
+  AdminJson result{
+      {"note", "a delegation's holder grants locks itself; recall the file to list them"},
+      {"holders", std::move(holders).finish_table()},
+      {"waiters", std::move(waiters).finish_table()},
+      {"delegations", std::move(delegations).finish_table()},
+      {"parked_requests", std::move(parked_requests).finish_table()}};
+  if (!has_delegation) result.erase("note");
   return result;
 }
 
@@ -123,17 +124,19 @@ AdminResult list_delegations(AttachedServer& attached, const AdminJson& argument
   const auto files = list_sorted_files(attached, arguments);
   if (!files) return tl::make_unexpected(files.error());
 
-  std::map<FileId, DelegationReport> delegations;
+  absl::flat_hash_map<FileId, DelegationReport> delegations;
   for (auto& delegation : attached.server.list_delegations(only_recalled)) {
-    if (!only_overdue || delegation.is_overdue) delegations[delegation.file_id] = delegation;
+    if (only_overdue && !delegation.is_overdue) continue;
+    const FileId file_id = delegation.file_id;
+    delegations[file_id] = std::move(delegation);
   }
-  auto rows = AdminJson::array();
+  EncodedTable rows;
   for (const auto& [file_id, path] : *files) {
     if (const auto entry = delegations.extract(file_id)) {
-      rows.push_back(describe_delegation(path, entry.mapped()));
+      rows.append_row(describe_delegation(path, entry.mapped()));
     }
   }
-  return AdminJson{{"delegations", std::move(rows)}};
+  return AdminJson{{"delegations", std::move(rows).finish_table()}};
 }
 
 AdminResult describe_grace(AttachedServer& attached, const AdminJson& /*arguments*/) {
@@ -190,11 +193,13 @@ AdminJson list_slowest_holders(const AttachedServer& attached, size_t limit) {
   auto rows = AdminJson::array();
   for (const auto& client : clients) {
     const OpenRecalls recalls = open_recalls[client.name.client_id];
+    const bool has_returned = client.longest_recall > Duration{};
     rows.push_back(append_client_columns(
         {{"open_recalls", recalls.count},
          {"oldest_recall_seconds",
           recalls.count > 0 ? AdminJson(to_seconds(recalls.oldest_age)) : AdminJson{}},
-         {"slowest_return_seconds", to_seconds(client.longest_recall)},
+         {"slowest_return_seconds",
+          has_returned ? AdminJson(to_seconds(client.longest_recall)) : AdminJson{}},
          {"silent_seconds", to_seconds(client.silence)}},
         client.name));
   }

@@ -89,6 +89,7 @@ std::string format_table(const AdminJson& objects) {
 }  // namespace
 
 std::string make_printable(std::string_view bytes) {
+  if (std::all_of(bytes.begin(), bytes.end(), absl::ascii_isprint)) return std::string{bytes};
   const std::string quoted = fmt::format("{:?}", bytes);
   return absl::StrReplaceAll(quoted.substr(1, quoted.size() - 2),
                              {{R"(\\)", R"(\)"}, {R"(\")", R"(")"}});

@@ -4,7 +4,8 @@
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
-const HISTORY_SECONDS = 120;
+const HISTORY_SECONDS = 600;
+const WINDOW_STEP_SECONDS = 40;
 const MAX_MISSING_CLIENT_ROWS = 20;
 
 const samples = [];
@@ -76,7 +77,9 @@ function renderChart(id, seriesList) {
   const magnitude = 10 ** Math.floor(Math.log10(largest));
   const axisMaximum = [2, 4, 6, 8, 10].find((step) => step * magnitude >= largest) * magnitude;
   const latest = samples.at(-1);
-  const getX = (age) => width - 4 - age / HISTORY_SECONDS * (width - 4 - left);
+  const windowSeconds = WINDOW_STEP_SECONDS *
+      Math.max(1, Math.ceil((latest.time - samples[0].time) / WINDOW_STEP_SECONDS));
+  const getX = (age) => width - 4 - age / windowSeconds * (width - 4 - left);
   const getY = (value) => bottom - value / axisMaximum * (bottom - top);
 
   const svg = createSvgElement("svg", {
@@ -90,7 +93,7 @@ function renderChart(id, seriesList) {
         createSvgElement("line", {x1: left, x2: width, y1: y, y2: y}),
         createSvgElement("text", {x: left - 6, y: y + 4, "text-anchor": "end"}, formatCount(value)));
   }
-  for (let age = 0; age <= HISTORY_SECONDS; age += 30) {
+  for (let age = 0; age <= windowSeconds; age += windowSeconds / 4) {
     svg.append(createSvgElement(
         "text", {x: getX(age), y: height - 4, "text-anchor": age ? "middle" : "end"},
         age ? `−${age} s` : "now"));
