@@ -100,7 +100,7 @@ std::vector<DelegationReport> NfsServer::list_delegations(bool only_recalled) co
 std::vector<FileActivity> NfsServer::list_file_activity() const {
   std::vector<FileActivity> activities;
   state_->files.visit_files([&](const FileState& file) {
-    if (file.lock_request_count == 0) return;
+    if (file.lock_request_count == 0 && file.parked_compounds.empty()) return;
     activities.push_back({file.id, file.lock_request_count, file.lock_conflict_count,
                           file.lock_waiters.size() + file.parked_compounds.size()});
   });

@@ -59,7 +59,7 @@ class NfsServer {
   /// These three visit all state, one mutex at a time: call them off the event loops.
   [[nodiscard]] std::vector<ClientReport> list_clients() const;
   [[nodiscard]] std::vector<DelegationReport> list_delegations(bool only_recalled) const;
-  /// Files with at least one lock request at the server.
+  /// Files with a lock request at the server, or with a parked request.
   [[nodiscard]] std::vector<FileActivity> list_file_activity() const;
 
  private:
