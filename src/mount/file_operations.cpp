@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "mount/file_system.h"
+#include "mount/kernel_features.h"
 
 namespace rangefs::mount {
 namespace {
@@ -37,14 +38,13 @@ client::Callback<client::File> FileSystem::make_open_callback(InterruptMonitor::
     interrupts_.finish_request(ticket);
     if (parent || (flags & O_TRUNC)) listings_.invalidate_entries();
     if (!file) return reply_error(ticket.request, file.error());
-    // Locking neither flushes nor invalidates the kernel's page cache, so it must be bypassed.
-    fuse_file_info reply{.flags = flags, .direct_io = 1};
+    fuse_file_info reply{};
     OpenHandle& handle = files_.create_handle(reply);
     handle.file = std::move(*file);
     handle.access = get_access(flags);
-    if (!parent) return static_cast<void>(fuse_reply_open(ticket.request, &reply));
+    if (!parent) return reply_open(ticket.request, reply.fh, nullptr);
     const fuse_entry_param entry = make_entry(*parent, handle.file.get_node());
-    fuse_reply_create(ticket.request, &entry, &reply);
+    reply_open(ticket.request, reply.fh, &entry);
   };
 }
 

@@ -9,6 +9,7 @@
 #include <filesystem>
 
 #include "mount/file_system.h"
+#include "mount/kernel_features.h"
 
 namespace rangefs::mount {
 namespace {
@@ -99,6 +100,7 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     if (fuse_session_mount(session.get(), options.mountpoint.c_str()) != 0) {
       return tl::make_unexpected(fmt::format("cannot mount at {}", options.mountpoint));
     }
+    enable_parallel_lookups(session.get());
     loop.start_threads(session.get());
     spdlog::info("mounted {} at {}", options.source, options.mountpoint);
     on_mounted();

@@ -1,0 +1,52 @@
+#include "mount/kernel_features.h"
+
+#include <linux/fuse.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <utility>
+
+#include "base/check.h"
+
+namespace rangefs::mount {
+namespace {
+
+/// The kernel sends no other request before it has the INIT reply.
+std::atomic<bool> has_sent_init_reply = false;
+/// Added to the reply that this thread is writing, which ends with a fuse_open_out.
+thread_local uint32_t additional_open_flags = 0;
+
+ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* /*user_data*/) {
+  const iovec& last_part = parts[part_count - 1];
+  if (!has_sent_init_reply) {
+    has_sent_init_reply = true;
+    if (part_count > 1)
+      static_cast<fuse_init_out*>(last_part.iov_base)->flags |= FUSE_PARALLEL_DIROPS;
+  } else if (additional_open_flags != 0) {
+    char* end = static_cast<char*>(last_part.iov_base) + last_part.iov_len;
+    (reinterpret_cast<fuse_open_out*>(end) - 1)->open_flags |= additional_open_flags;
+  }
+  return writev(descriptor, parts, part_count);
+}
+
+ssize_t read_request(int descriptor, void* buffer, size_t size, void* /*user_data*/) {
+  return read(descriptor, buffer, size);
+}
+
+}  // namespace
+
+void enable_parallel_lookups(fuse_session* session) {
+  const fuse_custom_io functions{.writev = write_reply, .read = read_request};
+  RANGEFS_CHECK(fuse_session_custom_io(session, &functions, fuse_session_fd(session)) == 0);
+}
+
+void reply_open(fuse_req_t request, uint64_t file_handle, const fuse_entry_param* entry) {
+  const fuse_file_info info{.direct_io = 1, .fh = file_handle};
+  additional_open_flags = getenv("NOPDW") ? 0 : FOPEN_PARALLEL_DIRECT_WRITES;
+  entry != nullptr ? fuse_reply_create(request, entry, &info) : fuse_reply_open(request, &info);
+  additional_open_flags = 0;
+}
+
+}  // namespace rangefs::mount
