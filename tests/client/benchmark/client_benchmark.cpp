@@ -1,0 +1,109 @@
+// Times the client library against a real server on loopback.
+
+#include <benchmark/benchmark.h>
+
+#include "rangefs/client.h"
+#include "support/server_process.h"
+
+namespace rangefs::client {
+namespace {
+
+constexpr uint64_t kRecordSize = 4096;
+
+template <typename T>
+T get_value(Result<T> result) {
+  if (!result) throw std::runtime_error{format_error(result.error())};
+  if constexpr (!std::is_void_v<T>) return std::move(*result);
+}
+
+struct Environment {
+  ServerProcess server{{.thread_count = 4, .log_size_mib = 256}};
+  std::unique_ptr<Client> client = get_value(Client::connect({{server.get_address()}}));
+  std::unique_ptr<Client> rival = get_value(Client::connect({{server.get_address()}}));
+  std::atomic<int> file_count = 0;
+
+  std::string make_name() { return std::to_string(++file_count); }
+  File create_file(const std::string& name, bool want_delegation) const {
+    return get_value(
+        client->open(name, {.creation = Creation::kCreateNew, .want_delegation = want_delegation}));
+  }
+};
+
+Environment& get_environment() {
+  static Environment environment;
+  return environment;
+}
+
+void hold_locks(const File& file, int64_t count) {
+  for (int64_t index = 0; index < count; ++index) {
+    get_value(file.lock({{2 * index * kRecordSize, kRecordSize}, LockType::kExclusive, {1}}));
+  }
+}
+
+/// The argument is the number of other locks in the file. Each thread has its own file.
+void measure_lock_pair(benchmark::State& state, bool is_delegated) {
+  Environment& environment = get_environment();
+  const File file = environment.create_file(environment.make_name(), is_delegated);
+  hold_locks(file, state.range(0));
+  const Range range{(state.range(0) | 1) * kRecordSize, kRecordSize};
+  for ([[maybe_unused]] auto iteration : state) {
+    if (!file.lock({range}) || !file.unlock(range)) state.SkipWithError("a call failed");
+  }
+}
+BENCHMARK_CAPTURE(measure_lock_pair, local, true)->Arg(0)->Arg(4)->Arg(100)->Arg(10000);
+BENCHMARK_CAPTURE(measure_lock_pair, local, true)->Arg(4)->Threads(4);
+BENCHMARK_CAPTURE(measure_lock_pair, server, false)->Arg(4)->Arg(10000)->MeasureProcessCPUTime()->UseRealTime();
+
+/// From another client's open to its first lock. The argument is the number of locks transferred.
+void measure_handoff(benchmark::State& state) {
+  Environment& environment = get_environment();
+  for ([[maybe_unused]] auto iteration : state) {
+    const std::string name = environment.make_name();
+    const File file = environment.create_file(name, true);
+    hold_locks(file, state.range(0));
+    const TimePoint start_time = BootClock::now();
+    const File rival_file =
+        get_value(environment.rival->open(name, {.first_lock = LockRequest{{kRecordSize, 1}}}));
+    state.SetIterationTime(std::chrono::duration<double>{BootClock::now() - start_time}.count());
+    get_value(rival_file.close());
+    get_value(file.close());
+  }
+}
+BENCHMARK(measure_handoff)->Arg(4)->Arg(10000)->Arg(100000)->UseManualTime()->Unit(benchmark::kMicrosecond);
+
+void measure_open_close(benchmark::State& state) {
+  Environment& environment = get_environment();
+  const std::string name = environment.make_name();
+  get_value(environment.create_file(name, true).close());
+  for ([[maybe_unused]] auto iteration : state) {
+    get_value(get_value(environment.client->open(name)).close());
+  }
+}
+BENCHMARK(measure_open_close)->MeasureProcessCPUTime()->UseRealTime();
+
+/// The argument is the size of each call.
+void measure_read(benchmark::State& state, bool is_delegated) {
+  Environment& environment = get_environment();
+  const File file = environment.create_file(environment.make_name(), is_delegated);
+  std::vector<std::byte> buffer(state.range(0), std::byte{1});
+  get_value(file.write(0, buffer));
+  for ([[maybe_unused]] auto iteration : state) get_value(file.read(0, buffer));
+  state.SetBytesProcessed(state.iterations() * state.range(0));
+}
+BENCHMARK_CAPTURE(measure_read, cached, true)->Arg(kRecordSize);
+BENCHMARK_CAPTURE(measure_read, server, false)->Arg(kRecordSize)->Arg(1 << 20)->Arg(64 << 20)->MeasureProcessCPUTime()->UseRealTime();
+
+void measure_write(benchmark::State& state, Stability stability) {
+  Environment& environment = get_environment();
+  const File file = environment.create_file(environment.make_name(), true);
+  const std::vector<std::byte> buffer(state.range(0), std::byte{1});
+  for ([[maybe_unused]] auto iteration : state) get_value(file.write(0, buffer, stability));
+  state.SetBytesProcessed(state.iterations() * state.range(0));
+}
+BENCHMARK_CAPTURE(measure_write, stable, Stability::kStable)->Arg(kRecordSize)->Arg(64 << 20)->MeasureProcessCPUTime()->UseRealTime();
+BENCHMARK_CAPTURE(measure_write, unstable, Stability::kUnstable)->Arg(kRecordSize)->Arg(1 << 20)->MeasureProcessCPUTime()->UseRealTime();
+
+}  // namespace
+}  // namespace rangefs::client
+
+BENCHMARK_MAIN();

@@ -1,0 +1,84 @@
+#include "client/client_fixture.h"
+#include "support/certificates.h"
+#include "support/tcp_proxy.h"
+
+namespace rangefs::client {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using ConnectionTest = ClientFixture;
+
+TEST_F(ConnectionTest, ConnectsThroughAUnixSocket) {
+  get_value(write_text(open_file(connect_client({{server_.get_unix_address()}})), 0, "text"));
+  EXPECT_EQ(read_text(open_undelegated(), 0, 9), "text");
+}
+
+TEST(ConnectTest, NamesTheCauseOfAFailure) {
+  const ReservedPort unused_port;
+  const auto refused = Client::connect({.addresses = {unused_port.get_address()}, .connect_timeout = 50ms});
+  ASSERT_EQ(get_error_code(refused), ErrorCode::kConnectionFailed);
+  EXPECT_THAT(format_error(refused.error()), HasSubstr(unused_port.get_address()));
+  EXPECT_EQ(get_result_errno(Client::connect({})), EINVAL);
+  EXPECT_EQ(get_result_errno(Client::connect({{"127.0.0.1:port"}})), EINVAL);
+}
+
+TEST_F(ConnectionTest, LeavesASilentAddressWhileIdle) {
+  const ReservedPort standby;
+  TcpProxy first{server_.get_address()};
+  const TcpProxy second{server_.get_address()};
+  Client& client = connect_client({{first.get_address(), standby.get_address(), second.get_address()}});
+  const File file = open_file(client);
+  get_value(file.lock({}));
+  first.hold_traffic();
+  EXPECT_EQ(get_error_code(open_undelegated().lock(make_try_lock({}))), ErrorCode::kWouldBlock);
+  EXPECT_GE(second.get_accepted_connection_count(), 1);
+  EXPECT_FALSE(file.is_lost());
+  clients_.clear();
+}
+
+TEST_F(ConnectionTest, ShutsDownWhileTheServerIsPaused) {
+  Client& client = connect_client();
+  const File file = open_file(client);
+  server_.pause();
+  PendingResult<void> write;
+  const std::array<std::byte, 4> data{};
+  file.write_async(0, data, Stability::kStable, write.make_callback());
+  client.shut_down();
+  EXPECT_EQ(get_error_code(write.wait_for_result()), ErrorCode::kShutDown);
+  EXPECT_EQ(get_error_code(client.open("ledger")), ErrorCode::kShutDown);
+}
+
+TEST(TlsTest, RequiresCertificatesOfTheAuthority) {
+  TestCertificateAuthority authority;
+  const TlsFiles server_files = authority.issue_certificate("server");
+  ServerProcess server{{.extra_arguments = {"--tls-certificate", server_files.certificate_file,
+                                            "--tls-key", server_files.key_file, "--tls-ca",
+                                            server_files.ca_file, "--require-tls"}}};
+  const auto connect = [&](const TlsFiles& files, const std::string& server_name = {}) {
+    return Client::connect(
+        {.addresses = {server.get_address()},
+         .tls = TlsOptions{server_files.ca_file, files.certificate_file, files.key_file, server_name}});
+  };
+  const TlsFiles client_files = authority.issue_certificate("client");
+  const auto holder = get_value(connect(client_files));
+  const File file = get_value(holder->open("ledger", {.creation = Creation::kCreateNew}));
+  const std::string data(3 << 20, 'x');
+  get_value(file.lock({}));
+  get_value(write_text(file, 0, data));
+  server.restart();
+  const auto other = get_value(connect(client_files));
+  const File other_file = get_value(other->open("ledger"));
+  EXPECT_FALSE(other_file.lock(make_try_lock({})));
+  EXPECT_TRUE(read_text(other_file, 0, data.size()) == data);
+
+  EXPECT_FALSE(connect(client_files, "another-name"));
+  TestCertificateAuthority unknown_authority;
+  EXPECT_FALSE(connect(unknown_authority.issue_certificate("client")));
+  const auto plain = Client::connect({{server.get_address()}});
+  ASSERT_FALSE(plain);
+  EXPECT_THAT(format_error(plain.error()), HasSubstr("requires TLS"));
+}
+
+}  // namespace
+}  // namespace rangefs::client

@@ -1,0 +1,140 @@
+// Drives a ClientCore by hand against a real server, to control its clock and the order of records.
+
+#include "client/client_core.h"
+#include "client/client_fixture.h"
+#include "net/socket.h"
+#include "net/stream.h"
+#include "wire/rpc.h"
+
+namespace rangefs::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+class CoreTest : public ClientFixture, public CoreEffects {
+ protected:
+  CoreTest() { connect_core(); }
+
+  void send_record(std::span<const std::byte> record) override {
+    output_.append(reinterpret_cast<const char*>(record.data()), record.size());
+  }
+  void drop_connection() override { ADD_FAILURE() << "the core dropped its connection"; }
+  void report_event(const Event& /*event*/) override {}
+
+  void connect_core() {
+    output_.clear();
+    stream_.emplace(connect_to(parse_endpoint(server_.get_address()).value(), kTestTimeout).value());
+    core_.handle_connect(now_);
+    while (!core_.is_ready()) deliver_record(receive_record());
+  }
+  /// Sends the core's output, and returns the server's next record without delivering it.
+  std::string receive_record() {
+    const TimePoint deadline = BootClock::now() + kTestTimeout;
+    stream_->write_all(std::exchange(output_, {}), deadline).value();
+    std::array<char, kRecordMarkerSize> marker{};
+    stream_->read_exactly(marker, deadline).value();
+    std::string record(XdrReader{{marker.data(), marker.size()}}.read_value<uint32_t>() & 0x7fffffff, '\0');
+    stream_->read_exactly(record, deadline).value();
+    return record;
+  }
+  void deliver_record(const std::string& record) {
+    core_.handle_record(std::as_bytes(std::span{record}), now_);
+  }
+  template <typename T>
+  Result<T> run_until_done(PendingResult<T>& pending) {
+    while (!pending.is_ready()) deliver_record(receive_record());
+    return pending.wait_for_result();
+  }
+  void flush_output() {
+    stream_->write_all(std::exchange(output_, {}), BootClock::now() + kTestTimeout).value();
+  }
+  OpenReference open_ledger(OpenOptions options = {}) {
+    PendingResult<OpenReference> open;
+    options.creation = Creation::kCreateIfMissing;
+    core_.open({}, {.components = {"ledger"}}, options, now_, open.make_callback());
+    return get_value(run_until_done(open));
+  }
+
+  TimePoint now_{1h};
+  std::string output_;
+  std::optional<Stream> stream_;
+  ClientCore core_{{.client_owner = "core test", .machine_name = "test"}, *this};
+};
+
+TEST_F(CoreTest, ReturnsADelegationWhoseRecallOvertookTheGrant) {
+  PendingResult<OpenReference> open;
+  core_.open({}, {.components = {"ledger"}}, {.creation = Creation::kCreateNew}, now_, open.make_callback());
+  const std::string grant = receive_record();
+  PendingResult<File> rival;
+  connect_client().open_async("ledger", {.first_lock = LockRequest{}}, rival.make_callback());
+  deliver_record(receive_record());
+  flush_output();
+  EXPECT_EQ(core_.get_statistics().recall_race_count, 1);
+  EXPECT_FALSE(rival.is_ready());
+
+  deliver_record(grant);
+  const OpenReference file = get_value(open.wait_for_result());
+  EXPECT_FALSE(ClientCore::try_local_lock(*file, {}, now_));
+  flush_output();
+  EXPECT_TRUE(rival.wait_for_result());
+}
+
+TEST_F(CoreTest, GrantsNothingLocallyAfterTheDeadlineUntilARenewal) {
+  const OpenReference file = open_ledger();
+  const TimePoint deadline = ClientCore::get_lease_deadline(*file);
+  EXPECT_EQ(deadline, now_ + 81s);
+  EXPECT_TRUE(ClientCore::try_local_lock(*file, {get_record(0)}, deadline - 1ns));
+  now_ = deadline;
+  PendingResult<Grantor> lock;
+  core_.lock({}, file, {get_record(1)}, now_, lock.make_callback());
+  EXPECT_FALSE(lock.is_ready());
+  core_.handle_timer(now_);
+  EXPECT_EQ(get_value(run_until_done(lock)), Grantor::kLocal);
+}
+
+TEST_F(CoreTest, WithholdsAServerGrantThatArrivesAfterTheDeadline) {
+  const OpenReference file = open_ledger({.want_delegation = false});
+  PendingResult<Grantor> lock;
+  core_.lock({}, file, {}, now_, lock.make_callback());
+  const std::string grant = receive_record();
+  now_ += 100s;
+  deliver_record(grant);
+  EXPECT_FALSE(lock.is_ready());
+  core_.handle_timer(now_);
+  EXPECT_EQ(get_value(run_until_done(lock)), Grantor::kServer);
+}
+
+TEST_F(CoreTest, KeepsLocksWhenTheServerRestartsDuringAHandoff) {
+  Client& rival = connect_client();
+  for (const bool is_handoff_executed : {false, true}) {
+    SCOPED_TRACE(is_handoff_executed);
+    const std::string name = is_handoff_executed ? "executed" : "unsent";
+    PendingResult<OpenReference> open;
+    core_.open({}, {.components = {name}}, {.creation = Creation::kCreateNew}, now_, open.make_callback());
+    const OpenReference file = get_value(run_until_done(open));
+    ASSERT_TRUE(ClientCore::try_local_lock(*file, {get_record(0)}, now_));
+    PendingResult<File> rival_open;
+    rival.open_async(name, {}, rival_open.make_callback());
+    deliver_record(receive_record());
+    if (is_handoff_executed) receive_record();
+    server_.restart();
+    core_.handle_disconnect(now_);
+    connect_core();
+    EXPECT_EQ(get_error_code(get_value(rival_open.wait_for_result()).lock(make_try_lock({}))),
+              ErrorCode::kWouldBlock);
+    EXPECT_FALSE(ClientCore::is_lost(*file));
+  }
+}
+
+TEST_F(CoreTest, FailsACallWhoseReplyIsTruncated) {
+  const OpenReference file = open_ledger();
+  const std::string_view data = "record";
+  PendingResult<void> write;
+  core_.write(file, 0, std::as_bytes(std::span{data}), Stability::kStable, now_, write.make_callback());
+  const std::string reply = receive_record();
+  deliver_record(reply.substr(0, reply.size() - 4));
+  EXPECT_EQ(get_result_errno(write.wait_for_result()), EPROTO);
+}
+
+}  // namespace
+}  // namespace rangefs::client
