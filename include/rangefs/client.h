@@ -77,7 +77,7 @@ class File {
 };
 
 /// One NFSv4.1 client, with one thread that renews the lease, serves recalls and reconnects.
-/// Thread-safe. A child process must not use a Client that it inherited through fork.
+/// Thread-safe. In a forked child, calls fail with kShutDown and destruction does nothing.
 ///
 /// Paths are relative to the server's root, with or without a leading "/". They must not contain
 /// "..", and symbolic links in them are not followed. Referrals to other servers are followed.

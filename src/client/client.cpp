@@ -24,21 +24,18 @@ Target parse_path(std::string_view path) {
   for (const absl::string_view component :
        absl::StrSplit(absl::string_view{path.data(), path.size()}, '/', absl::SkipEmpty{})) {
     if (component == "..") {
-      return {tl::make_unexpected(make_errno_error(EINVAL, fmt::format("{}: \"..\" in a path", path))), path};
+      return {
+          tl::make_unexpected(make_errno_error(EINVAL, fmt::format("{}: \"..\" in a path", path))),
+          path};
     }
     if (component != ".") location.components.emplace_back(component);
   }
   return {std::move(location), path};
 }
 
-Result<void> check_name(std::string_view name, size_t max_size = PATH_MAX) {
-  if (name.size() < max_size) return {};
-  return tl::make_unexpected(make_errno_error(ENAMETOOLONG));
-}
-
 Target make_entry_target(const Handle& directory, std::string_view name) {
   if (name == ".") return {Location{directory}, name};
-  return {check_name(name).map([&] { return Location{directory, {std::string{name}}}; }), name};
+  return {Location{directory, {std::string{name}}}, name};
 }
 
 template <typename T>
@@ -51,7 +48,9 @@ Result<T> name_error(Result<T> result, std::string_view name) {
 template <typename T, typename Start>
 Result<T> call_on_handle(Driver& driver, const Handle& handle, const Start& start) {
   return driver.call_blocking<T>([&](TimePoint now, Callback<T> done) {
-    driver.get_core(handle.group_index).execute(now, [&](CoreState& core) { start(core, std::move(done)); });
+    driver.get_core(handle.group_index).execute(now, [&](CoreState& core) {
+      start(core, std::move(done));
+    });
   });
 }
 
@@ -59,19 +58,21 @@ Result<T> call_on_handle(Driver& driver, const Handle& handle, const Start& star
 template <typename T, typename Start>
 Result<T> call_on_entry(Driver& driver, const Handle& directory, std::string_view name,
                         const Start& start) {
-  return name_error(
-      check_name(name).and_then([&] { return call_on_handle<T>(driver, directory, start); }), name);
+  return name_error(call_on_handle<T>(driver, directory, start), name);
 }
 
 void start_lookup(Driver& driver, TimePoint now, Result<Location> target, const Caller& caller,
                   Callback<Node> callback) {
   if (!target) return callback(tl::make_unexpected(target.error()));
-  const RoutedCall<Node>::Attempt attempt = [caller](CoreState& core, const Location& location, Timeout,
-                                Callback<Node> done) {
+  const RoutedCall<Node>::Attempt attempt = [caller](CoreState& core, const Location& location,
+                                                     Timeout, Callback<Node> done) {
     lookup_node(core, location, caller, std::move(done));
   };
-  RoutedCall<Node>::start(driver, now, {.location = std::move(*target), .caller = caller,
-                                        .attempt = attempt, .callback = std::move(callback)});
+  RoutedCall<Node>::start(driver, now,
+                          {.location = std::move(*target),
+                           .caller = caller,
+                           .attempt = attempt,
+                           .callback = std::move(callback)});
 }
 
 Result<Node> lookup_target(Driver& driver, Target target, const Caller& caller) {
@@ -89,12 +90,13 @@ void start_open(Driver& driver, TimePoint now, RequestId id, Result<Location> ta
   if (options.first_lock && options.first_lock->timeout > kNoWait) {
     timeout = std::min(timeout, options.first_lock->timeout);
   }
-  const RoutedCall<OpenReference>::Attempt attempt = [id, options](CoreState& core, const Location& location, Timeout remaining,
-                                     Callback<OpenReference> done) {
-    OpenOptions attempt_options = options;
-    attempt_options.timeout = remaining;
-    open_file(core, id, location, attempt_options, std::move(done));
-  };
+  const RoutedCall<OpenReference>::Attempt attempt =
+      [id, options](CoreState& core, const Location& location, Timeout remaining,
+                    Callback<OpenReference> done) {
+        OpenOptions attempt_options = options;
+        attempt_options.timeout = remaining;
+        open_file(core, id, location, attempt_options, std::move(done));
+      };
   RoutedCall<OpenReference>::start(
       driver, now, {std::move(*target), options.caller, id, timeout, attempt, std::move(callback)});
 }
@@ -108,21 +110,22 @@ Result<File> make_file(const std::shared_ptr<Driver>& driver, Result<OpenReferen
 
 Result<File> open_target(const std::shared_ptr<Driver>& driver, Target target,
                          const OpenOptions& options) {
-  auto open = driver->call_blocking<OpenReference>([&](TimePoint now, Callback<OpenReference> done) {
-    start_open(*driver, now, RequestId{}, std::move(target.location), options, std::move(done));
-  });
+  auto open =
+      driver->call_blocking<OpenReference>([&](TimePoint now, Callback<OpenReference> done) {
+        start_open(*driver, now, RequestId{}, std::move(target.location), options, std::move(done));
+      });
   return make_file(driver, std::move(open), target.name);
 }
 
 RequestId open_target_async(const std::shared_ptr<Driver>& driver, Target target,
                             const OpenOptions& options, Callback<File> callback) {
   const RequestId id = driver->allocate_request_id();
-  Callback<OpenReference> done = driver->defer_callback<OpenReference>(
-      [driver, name = std::string{target.name}, callback = std::move(callback)](Result<OpenReference> open) {
-        Result<File> file = make_file(driver, std::move(open), name);
-        if (callback) callback(std::move(file));
-      });
-  driver->call_async([&](TimePoint now) {
+  Callback<OpenReference> wrap_file = [driver, name = std::string{target.name},
+                                       callback = std::move(callback)](Result<OpenReference> open) {
+    Result<File> file = make_file(driver, std::move(open), name);
+    if (callback) callback(std::move(file));
+  };
+  driver->call_async(std::move(wrap_file), [&](TimePoint now, Callback<OpenReference> done) {
     start_open(*driver, now, id, std::move(target.location), options, std::move(done));
   });
   return id;
@@ -164,7 +167,8 @@ RequestId Client::open_async(std::string_view path, const OpenOptions& options,
 
 RequestId Client::open_at_async(const Handle& directory, std::string_view name,
                                 const OpenOptions& options, Callback<File> callback) {
-  return open_target_async(driver_, make_entry_target(directory, name), options, std::move(callback));
+  return open_target_async(driver_, make_entry_target(directory, name), options,
+                           std::move(callback));
 }
 
 RequestId Client::open_handle_async(const Handle& file, const OpenOptions& options,
@@ -184,17 +188,17 @@ Result<Node> Client::lookup(const Handle& directory, std::string_view name, cons
 
 void Client::lookup_async(const Handle& directory, std::string_view name, const Caller& caller,
                           Callback<Node> callback) {
-  driver_->call_async([&](TimePoint now) {
+  driver_->call_async(std::move(callback), [&](TimePoint now, Callback<Node> done) {
     start_lookup(*driver_, now, make_entry_target(directory, name).location, caller,
-                 driver_->defer_callback(std::move(callback)));
+                 std::move(done));
   });
 }
 
 void Client::get_attributes_async(const Handle& handle, const Caller& caller,
                                   Callback<Attributes> callback) {
-  driver_->call_async([&](TimePoint now) {
+  driver_->call_async(std::move(callback), [&](TimePoint now, Callback<Attributes> done) {
     driver_->get_core(handle.group_index).execute(now, [&](CoreState& core) {
-      client::get_attributes(core, handle, caller, driver_->defer_callback(std::move(callback)));
+      client::get_attributes(core, handle, caller, std::move(done));
     });
   });
 }
@@ -227,9 +231,6 @@ Result<DirectoryPage> Client::read_directory(const Handle& directory, uint64_t c
 
 Result<Node> Client::create_node(const Handle& directory, std::string_view name,
                                  const NodeSpecification& specification, const Caller& caller) {
-  if (auto valid = check_name(specification.link_target); !valid) {
-    return tl::make_unexpected(valid.error());
-  }
   return call_on_entry<Node>(*driver_, directory, name, [&](CoreState& core, auto done) {
     client::create_node(core, directory, std::string{name}, specification, caller, std::move(done));
   });
@@ -261,11 +262,12 @@ Result<void> Client::rename(const Handle& source_directory, std::string_view sou
   if (source_directory.group_index != target_directory.group_index) {
     return make_cross_volume_error(source_name);
   }
-  if (auto valid = check_name(target_name); !valid) return valid;
-  return call_on_entry<void>(*driver_, source_directory, source_name, [&](CoreState& core, auto done) {
-    rename_entry(core, source_directory, std::string{source_name}, target_directory,
-                 std::string{target_name}, caller, std::move(done));
-  });
+
+  return call_on_entry<void>(
+      *driver_, source_directory, source_name, [&](CoreState& core, auto done) {
+        rename_entry(core, source_directory, std::string{source_name}, target_directory,
+                     std::string{target_name}, caller, std::move(done));
+      });
 }
 
 Result<FileSystemUsage> Client::get_usage(const Handle& handle, const Caller& caller) {

@@ -60,7 +60,8 @@ CoreOptions make_core_options(const ClientOptions& options) {
   gethostname(host_name.data(), host_name.size() - 1);
   std::random_device device;
   const uint64_t instance_id = std::uniform_int_distribution<uint64_t>{}(device);
-  const std::string_view name = options.name.empty() ? program_invocation_short_name : options.name.c_str();
+  const std::string_view name =
+      options.name.empty() ? program_invocation_short_name : options.name.c_str();
   return {.client_owner = fmt::format("{} on {} pid {} {:016x}", name.substr(0, kMaxNameSize),
                                       host_name.data(), getpid(), instance_id),
           .verifier = instance_id,
@@ -88,7 +89,8 @@ NetResult<Endpoint> parse_address(std::string_view address) { return parse_endpo
 /// "10.0.0.1.8.1" (RFC 8881 section 11.16).
 NetResult<Endpoint> parse_location_server(std::string_view server) {
   const bool is_ipv6 = std::count(server.begin(), server.end(), ':') > 1 && server.front() != '[';
-  const bool is_numeric = is_ipv6 || server.find_first_not_of("0123456789.") == std::string_view::npos;
+  const bool is_numeric =
+      is_ipv6 || server.find_first_not_of("0123456789.") == std::string_view::npos;
   if (!is_numeric) return parse_endpoint(server);
   Endpoint endpoint{.host = std::string{server}, .port = kNfsPort};
   const auto dot_count = std::count(server.begin(), server.end(), '.');
@@ -131,7 +133,8 @@ struct Driver::Channel final : CoreEffects {
         core(options, *this) {}
 
   void send_record(std::span<const std::byte> record) override {
-    if (connection) connection->output.append(reinterpret_cast<const char*>(record.data()), record.size());
+    if (connection)
+      connection->output.append(reinterpret_cast<const char*>(record.data()), record.size());
   }
   void drop_connection() override { driver.detach_connection(*this); }
   void report_event(const Event& event) override {
@@ -148,12 +151,24 @@ struct Driver::Channel final : CoreEffects {
 };
 
 Driver::Driver(ClientOptions options)
-    : options_(std::move(options)), core_options_(make_core_options(options_)) {}
+    : options_(std::move(options)), core_options_(make_core_options(options_)) {
+  static std::once_flag registration_flag;
+  std::call_once(registration_flag,
+                 [] { pthread_atfork(nullptr, nullptr, [] { ++fork_count_; }); });
+}
+
+tl::unexpected<Error> Driver::make_inherited_error() {
+  return tl::make_unexpected(
+      Error{.code = ErrorCode::kShutDown, .detail = "the client was inherited through fork"});
+}
 
 Driver::~Driver() = default;
 
 Result<std::shared_ptr<Driver>> Driver::create(ClientOptions options) {
-  auto driver = std::make_shared<Driver>(std::move(options));
+  // A forked child cannot destroy the parent's threads, so it leaves the object alone.
+  std::shared_ptr<Driver> driver{new Driver{std::move(options)}, [](Driver* unused) {
+                                   if (!unused->is_inherited()) delete unused;
+                                 }};
   if (auto started = driver->start(); !started) {
     driver->shut_down();
     return tl::make_unexpected(std::move(started.error()));
@@ -206,6 +221,7 @@ Result<void> Driver::start() {
 }
 
 void Driver::shut_down() {
+  if (is_inherited()) return;
   std::call_once(shutdown_flag_, [this] {
     Lock lock{mutex_};
     const TimePoint start_time = BootClock::now();
@@ -283,6 +299,7 @@ void Driver::cancel(RequestId id) {
 }
 
 Statistics Driver::get_statistics() {
+  if (is_inherited()) return {};
   const Lock lock{mutex_};
   Statistics total;
   for (const auto& channel : channels_) {
@@ -375,7 +392,8 @@ void Driver::poll_events(Lock& lock, int epoll) {
     is_timer_due = is_timer_due || index == kTimerEvent;
     if (index >= channels_.size()) continue;
     Channel& channel = *channels_[index];
-    if ((event.events & EPOLLOUT) != 0 && channel.connection && channel.connection->blocked_socket) {
+    if ((event.events & EPOLLOUT) != 0 && channel.connection &&
+        channel.connection->blocked_socket) {
       unwatch_descriptor(background_epoll_, channel.connection->blocked_socket.get());
       channel.connection->blocked_socket.reset();
     }
@@ -439,7 +457,8 @@ void Driver::send_output(Lock& lock, Channel& channel) {
     bool is_usable = size.has_value();
     connection.sent_size += size.value_or(0);
     if (is_usable && (*size < bytes.size() || connection.stream.has_buffered_output())) {
-      connection.blocked_socket.reset(fcntl(connection.stream.get_descriptor(), F_DUPFD_CLOEXEC, 0));
+      connection.blocked_socket.reset(
+          fcntl(connection.stream.get_descriptor(), F_DUPFD_CLOEXEC, 0));
       is_usable = watch_descriptor(background_epoll_, connection.blocked_socket.get(), EPOLLOUT,
                                    channel.index);
     }

@@ -33,6 +33,7 @@ class Driver {
       Waiter waiter;
       std::optional<Result<T>> result;
     } call;
+    if (is_inherited()) return make_inherited_error();
     Lock lock{mutex_};
     start(BootClock::now(), Callback<T>{[this, &call](Result<T> result) {
             call.result.emplace(std::move(result));
@@ -45,20 +46,30 @@ class Driver {
   /// Calls `start(now)` under the mutex, then sends what it produced.
   template <typename Start>
   void call_async(const Start& start) {
+    if (is_inherited()) return;
     Lock lock{mutex_};
     start(BootClock::now());
     apply_effects(lock);
   }
 
-  /// Wraps an application's callback for the core, so that it runs, and is destroyed, without the
-  /// mutex. The result must be moved, not copied.
-  template <typename T>
-  Callback<T> defer_callback(Callback<T> callback) {
-    return [this, callback = std::move(callback)](Result<T> result) mutable {
-      defer_action([callback = std::exchange(callback, nullptr), result = std::move(result)]() mutable {
-        if (callback) callback(std::move(result));
-      });
+  /// Calls `start(now, done)` under the mutex. `done` must be moved, not copied: it arranges for
+  /// `callback` to run, and to be destroyed, without the mutex.
+  template <typename T, typename Start>
+  void call_async(Callback<T> callback, const Start& start) {
+    if (is_inherited()) return callback ? callback(make_inherited_error()) : void();
+    Callback<T> done = [this, callback = std::move(callback)](Result<T> result) mutable {
+      defer_action(
+          [callback = std::exchange(callback, nullptr), result = std::move(result)]() mutable {
+            if (callback) callback(std::move(result));
+          });
     };
+    call_async([&](TimePoint now) { start(now, std::move(done)); });
+  }
+
+  /// True in a child of the process that created this object. The child has neither the thread nor
+  /// the lease, and shares the parent's socket, so it must not touch the driver.
+  [[nodiscard]] bool is_inherited() const {
+    return fork_count_.load(std::memory_order_relaxed) != initial_fork_count_;
   }
 
   [[nodiscard]] RequestId allocate_request_id() { return RequestId{++request_serial_}; }
@@ -66,7 +77,9 @@ class Driver {
   [[nodiscard]] Statistics get_statistics();
 
   /// These require the mutex.
-  void defer_action(std::function<void()> action) { deferred_actions_.push_back(std::move(action)); }
+  void defer_action(std::function<void()> action) {
+    deferred_actions_.push_back(std::move(action));
+  }
   /// An index that is no group's gives the first group, which rejects the foreign handle.
   [[nodiscard]] ClientCore& get_core(uint32_t group_index);
   /// Returns the index of the group with these servers, connecting to it if it is new.
@@ -85,6 +98,7 @@ class Driver {
     std::condition_variable* condition = nullptr;  ///< Set while it waits without the sockets.
   };
 
+  static tl::unexpected<Error> make_inherited_error();
   Result<void> start();
   Channel& add_channel(std::vector<Endpoint> endpoints);
   void attach_connection(Channel& channel, Stream stream);
@@ -105,6 +119,9 @@ class Driver {
   bool wait_until(Lock& lock, absl::FunctionRef<bool()> is_done,
                   absl::FunctionRef<TimePoint()> get_deadline);
 
+  static inline std::atomic<uint32_t> fork_count_{0};
+  const uint32_t initial_fork_count_ = fork_count_;
+
   ClientOptions options_;
   CoreOptions core_options_;
   std::optional<TlsSettings> tls_;
@@ -120,7 +137,8 @@ class Driver {
   std::mutex mutex_;
   std::vector<std::unique_ptr<Channel>> channels_;
   std::vector<std::function<void()>> deferred_actions_;
-  std::thread::id dispatching_thread_;  // Runs `deferred_actions_`; one at a time keeps their order.
+  std::thread::id
+      dispatching_thread_;  // Runs `deferred_actions_`; one at a time keeps their order.
   Waiter* polling_waiter_ = nullptr;
   std::thread::id polling_thread_;
   TimePoint timer_deadline_ = TimePoint::max();

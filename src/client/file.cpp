@@ -28,26 +28,27 @@ void call_async(const FilePointer& file, Callback<T> callback, const Start& star
   }
   // A callback that runs inside this call may destroy the last File.
   const FilePointer reference = file;  // NOLINT(performance-unnecessary-copy-initialization)
-  Driver& driver = *reference->driver;
-  driver.call_async([&](TimePoint now) {
-    start(reference->get_core(), now, driver.defer_callback(std::move(callback)));
+  reference->driver->call_async(std::move(callback), [&](TimePoint now, Callback<T> done) {
+    start(reference->get_core(), now, std::move(done));
   });
 }
 
 bool try_local_lock(const FilePointer& file, const LockRequest& request) {
-  return file && ClientCore::is_delegated(*file->open) &&
+  return file && ClientCore::is_delegated(*file->open) && !file->driver->is_inherited() &&
          ClientCore::try_local_lock(*file->open, request, BootClock::now());
 }
 
 bool try_local_unlock(const FilePointer& file, Range range, LockOwner owner) {
-  return file && ClientCore::try_local_unlock(*file->open, range, owner);
+  return file && !file->driver->is_inherited() &&
+         ClientCore::try_local_unlock(*file->open, range, owner);
 }
 
 }  // namespace
 
 OpenFile::~OpenFile() {
   if (open->is_closed) return;
-  driver->call_async([&](TimePoint now) { get_core().close(open, now, [](const Result<void>&) {}); });
+  driver->call_async(
+      [&](TimePoint now) { get_core().close(open, now, [](const Result<void>&) {}); });
 }
 
 Result<Grantor> File::lock(const LockRequest& request) const {
@@ -174,7 +175,9 @@ Result<Attributes> File::set_size(uint64_t size) const {
 
 const Node& File::get_node() const { return ClientCore::get_node(*open_file_->open); }
 
-bool File::is_delegated() const { return open_file_ && ClientCore::is_delegated(*open_file_->open); }
+bool File::is_delegated() const {
+  return open_file_ && ClientCore::is_delegated(*open_file_->open);
+}
 
 bool File::is_lost() const { return open_file_ && ClientCore::is_lost(*open_file_->open); }
 

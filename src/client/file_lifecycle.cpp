@@ -81,7 +81,7 @@ bool is_unused(const FileState& file) {
 }
 
 void close_unused_file(CoreState& core, FileState& file) {
-  if (!file.uncommitted.writes.empty()) {
+  if (!file.uncommitted.is_clean()) {
     return start_commit(core, file);
   }
   Result<void> commit_result = take_commit_result(file);
@@ -131,8 +131,8 @@ Result<void> check_open(const CoreState& core, const OpenInstance& open, uint32_
     return tl::make_unexpected(Error{.code = ErrorCode::kBadFile, .detail = detail});
   };
   if (open.is_closed) return make_bad_file_error("the file is closed");
-  if (open.file->final_error) return tl::make_unexpected(*open.file->final_error);
   if (core.final_error) return tl::make_unexpected(*core.final_error);
+  if (open.file->final_error) return tl::make_unexpected(*open.file->final_error);
   if ((share_access & ~open.share_access) == 0) return {};
   return make_bad_file_error(share_access == nfs::kShareRead ? "the file is not open for reading"
                                                              : "the file is not open for writing");
@@ -146,7 +146,7 @@ void close_open(CoreState& core, const OpenReference& open, Callback<void> callb
   core.schedule_advance(file);
   if (--file.open_count == 0 && file.pending_request_count == 0 && file.lock_operations.empty()) {
     // No later open may keep the locks alive, so the state ends in this call or after its commit.
-    if (!file.is_delegation_busy && file.uncommitted.writes.empty()) {
+    if (!file.is_delegation_busy && file.uncommitted.is_clean()) {
       file.close_callbacks.push_back(std::move(callback));
       return close_unused_file(core, file);
     }

@@ -31,24 +31,30 @@ struct OwnerState {
 
 /// Writes that the server acknowledged but could lose in a crash (RFC 8881 section 18.32.3).
 struct UncommittedWrites {
-  struct Write {
+  struct Extent {
     uint64_t offset = 0;
     std::string data;
-    nfs::Verifier verifier{};
+    uint64_t serial = 0;  ///< Of the write, in order of acknowledgement.
   };
   struct Waiter {
-    uint64_t write_count = 0;  ///< Waits until `committed_count` reaches this.
+    uint64_t last_serial = 0;
     std::function<void()> action;
   };
 
-  std::vector<Write> writes;  ///< In order of acknowledgement.
+  [[nodiscard]] bool is_clean() const { return extents.empty() && !is_commit_pending; }
+
+  absl::btree_map<uint64_t, Extent> extents;  ///< Disjoint, by end offset.
   size_t byte_count = 0;
-  uint64_t committed_count = 0;
+  uint64_t last_serial = 0;
+  std::optional<nfs::Verifier> verifier;
+  bool has_verifier_changed = false;
   std::vector<Waiter> waiters;
   bool is_commit_pending = false;
   TimerQueue::Key commit_timer;
-  /// Set while the writes are sent again: how many of them have been.
-  std::optional<size_t> resent_count;
+  /// Set while the extents are sent again: the bytes below it have been.
+  std::optional<uint64_t> resend_offset;
+  size_t write_in_flight_count = 0;
+  std::shared_ptr<Request> waiting_resend;  ///< Until no write is in flight.
   /// Requests that must not see or change the file before the resend is complete.
   std::vector<std::shared_ptr<Request>> blocked_requests;
   /// A failure to commit, kept for the next `commit` or `close`.

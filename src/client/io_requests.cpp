@@ -43,6 +43,7 @@ class TransferStream final : public Request {
   }
 
   bool encode(nfs::CompoundBuilder& builder) override {
+    end_attempt();
     if (file_.final_error) transfer_->error = file_.final_error;
     if (defer_during_resend(file_, *this)) return false;
     if (!select_chunk()) {
@@ -56,6 +57,8 @@ class TransferStream final : public Request {
       builder.add_operations(nfs::ReadArgs{file_.open_stateid, offset, get_request_size()});
       return true;
     }
+    is_write_in_flight_ = true;
+    ++file_.uncommitted.write_in_flight_count;
     const bool is_stable = transfer_->stability == Stability::kStable || !may_write_unstable(core_);
     builder.add_operations(nfs::WriteArgs{
         file_.open_stateid, offset,
@@ -64,6 +67,7 @@ class TransferStream final : public Request {
   }
 
   void handle_reply(Reply& reply) override {
+    end_attempt();
     if (file_.final_error) return handle_failure(*file_.final_error);
     reply.skip_results(1);
     const std::optional<size_t> count =
@@ -80,11 +84,16 @@ class TransferStream final : public Request {
   }
 
   void handle_failure(const Error& error) override {
+    end_attempt();
     transfer_->error = error;
     finish();
   }
 
  private:
+  void end_attempt() {
+    if (std::exchange(is_write_in_flight_, false)) end_write_attempt(core_, file_);
+  }
+
   /// Returns false if this stream has nothing more to do.
   bool select_chunk() {
     Transfer& transfer = *transfer_;
@@ -158,6 +167,7 @@ class TransferStream final : public Request {
   size_t position_ = 0;
   size_t end_position_ = 0;
   uint64_t cache_version_ = 0;
+  bool is_write_in_flight_ = false;
 };
 
 void start_transfer(CoreState& core, Transfer description) {

@@ -50,7 +50,7 @@ class OpenRequest final : public Request {
     }
     if (Interruption::is_needed(id, timeout)) {
       interruption_.arm(core_, id, timeout,
-                        [self = share(this)](const Error& error) { self->handle_failure(error); });
+                        [self = share(this)](const Error& error) { self->fail_call(error); });
     }
     core_.session.submit(shared_from_this());
   }
@@ -99,7 +99,7 @@ class OpenRequest final : public Request {
     // RFC 8881 section 18.16.4: the server may have stored the verifier in the file's times.
     needs_time_reset_ = needs_time_reset_ || (options_.creation == Creation::kCreateNew &&
                                               result.attributes_set.has(nfs::Attr::kTimeModify));
-    if (core_.final_error) handle_failure(*core_.final_error);
+    if (core_.final_error) fail_call(*core_.final_error);
     if (pin_.get() != nullptr) return handle_shared_open(reply, result, status);
 
     file_->handle = handle;
@@ -121,13 +121,19 @@ class OpenRequest final : public Request {
   }
 
   void handle_failure(const Error& error) override {
+    pin_.release();
+    fail_call(error);
+  }
+
+ private:
+  /// May be called while an attempt is in flight; its reply is then undone.
+  void fail_call(const Error& error) {
     if (!callback_) return;
     interruption_.disarm(core_);
     complete_once(callback_, tl::make_unexpected(error));
     if (open_->file) close_open(core_, open_, [](const Result<void>&) {});
   }
 
- private:
   [[nodiscard]] Result<void> check_options() const {
     if (location_.components.empty() && options_.creation != Creation::kOpenExisting) {
       return tl::make_unexpected(make_errno_error(EINVAL, "creation requires a name"));
@@ -245,7 +251,7 @@ class OpenRequest final : public Request {
       return set_attributes(core_, open_, {.access_time = now, .modify_time = now}, continue_after);
     }
     if (std::exchange(options_.truncate, false) &&
-        (open_->node.attributes.size > 0 || !open_->file->uncommitted.writes.empty())) {
+        (open_->node.attributes.size > 0 || !open_->file->uncommitted.is_clean())) {
       return set_attributes(core_, open_, {.size = 0}, continue_after);
     }
     if (const auto request = std::exchange(options_.first_lock, std::nullopt)) {

@@ -52,7 +52,8 @@ Session::Session(CoreContext& context, SessionListener& listener)
 
 EncodedCredentials Session::encode_credentials(const Caller& caller) const {
   if (!caller) return default_credentials_;
-  AuthSys body{.machine_name = context_.options.machine_name, .uid = caller->uid, .gid = caller->gid};
+  AuthSys body{
+      .machine_name = context_.options.machine_name, .uid = caller->uid, .gid = caller->gid};
   const size_t group_count = std::min(caller->groups.size(), AuthSys::kMaxGroupCount);
   body.groups.assign(caller->groups.begin(), caller->groups.begin() + group_count);
   return std::make_shared<const std::string>(encode_xdr(body));
@@ -154,6 +155,10 @@ void Session::send_request(std::shared_ptr<Request> request) {
                         .highest_slot_id = static_cast<uint32_t>(std::bit_width(busy_mask) - 1),
                         .cache_this = !request->is_idempotent});
   if (!request->encode(slot.call)) return;
+  // A server may close the connection instead of answering, and the call would be resent forever.
+  if (slot.call.get_size() - kRecordMarkerSize > limits_.max_request_size) {
+    return request->handle_failure(convert_status(Status::kReqTooBig));
+  }
   busy_slot_mask_ = busy_mask;
   request->send_time = context_.now;
   slot.request = std::move(request);
@@ -300,9 +305,7 @@ Status Session::check_callback_session(const nfs::SessionId& session_id) const {
   return setup_handler_ == &Session::handle_create_reply ? Status::kDelay : Status::kBadSession;
 }
 
-bool Session::is_lease_valid() const {
-  return context_.now < lease_.get_deadline();
-}
+bool Session::is_lease_valid() const { return context_.now < lease_.get_deadline(); }
 
 void Session::call_when_lease_valid(std::function<void()> action) {
   if (is_lease_valid() || abort_error_) return action();

@@ -7,20 +7,61 @@ namespace rangefs::client {
 namespace {
 
 using namespace std::chrono_literals;
+using Extent = UncommittedWrites::Extent;
 
 constexpr Duration kCommitDelay = 1s;
 constexpr size_t kCommitThresholdBytes = size_t{16} << 20;
 constexpr size_t kMaxUncommittedBytes = size_t{128} << 20;
-constexpr size_t kBytesPerRecord = sizeof(UncommittedWrites::Write);
 /// A server whose verifier keeps changing without a restart cannot store the data.
 constexpr int kMaxMismatchCount = 3;
+
+size_t get_memory_size(const Extent& extent) { return sizeof(Extent) + extent.data.size(); }
+
+void add_extent(CoreState& core, UncommittedWrites& state, Extent extent) {
+  state.byte_count += get_memory_size(extent);
+  core.uncommitted_byte_count += get_memory_size(extent);
+  const uint64_t end = extent.offset + extent.data.size();
+  state.extents.emplace(end, std::move(extent));
+}
+
+void release_memory(CoreState& core, UncommittedWrites& state, const Extent& extent) {
+  state.byte_count -= get_memory_size(extent);
+  core.uncommitted_byte_count -= get_memory_size(extent);
+}
+
+void erase_range(CoreState& core, UncommittedWrites& state, uint64_t offset, uint64_t end) {
+  for (auto entry = state.extents.upper_bound(offset);
+       entry != state.extents.end() && entry->second.offset < end;
+       entry = state.extents.upper_bound(offset)) {
+    const uint64_t old_end = entry->first;
+    const Extent old = std::move(entry->second);
+    state.extents.erase(entry);
+    release_memory(core, state, old);
+    if (old.offset < offset) {
+      add_extent(core, state, {old.offset, old.data.substr(0, offset - old.offset), old.serial});
+    }
+    if (old_end > end)
+      add_extent(core, state, {end, old.data.substr(end - old.offset), old.serial});
+  }
+}
+
+void note_verifier(UncommittedWrites& state, const nfs::Verifier& verifier) {
+  if (state.verifier && state.verifier != verifier) state.has_verifier_changed = true;
+  state.verifier = verifier;
+}
+
+void start_resend(UncommittedWrites& state) {
+  state.resend_offset = 0;
+  state.verifier.reset();
+  state.has_verifier_changed = false;
+}
 
 void schedule_commit(CoreState& core, FileState& file) {
   UncommittedWrites& state = file.uncommitted;
   if (!state.waiters.empty() || state.byte_count >= kCommitThresholdBytes) {
     return start_commit(core, file);
   }
-  if (state.writes.empty() || state.commit_timer != TimerQueue::Key{}) return;
+  if (state.extents.empty() || state.commit_timer != TimerQueue::Key{}) return;
   state.commit_timer =
       core.timers.add_timer(core.now + kCommitDelay, [&core, reference = file.shared_from_this()] {
         reference->uncommitted.commit_timer = {};
@@ -28,23 +69,23 @@ void schedule_commit(CoreState& core, FileState& file) {
       });
 }
 
-/// Forgets the first `count` writes, and wakes whatever waited for them.
-void remove_writes(CoreState& core, FileState& file, size_t count) {
+/// Forgets the writes up to `last_serial`, and wakes whatever waited for them.
+void finish_commit(CoreState& core, FileState& file, uint64_t last_serial) {
   UncommittedWrites& state = file.uncommitted;
-  for (size_t index = 0; index < count; ++index) {
-    const size_t size = state.writes[index].data.size() + kBytesPerRecord;
-    state.byte_count -= size;
-    core.uncommitted_byte_count -= size;
-  }
-  state.writes.erase(state.writes.begin(), state.writes.begin() + count);
-  state.committed_count += count;
-  state.resent_count.reset();
+  absl::erase_if(state.extents, [&](const auto& entry) {
+    if (entry.second.serial > last_serial) return false;
+    release_memory(core, state, entry.second);
+    return true;
+  });
+  state.is_commit_pending = false;
+  state.resend_offset.reset();
+  state.waiting_resend.reset();
   core.timers.cancel_timer(state.commit_timer);
   for (auto& request : std::exchange(state.blocked_requests, {})) {
     core.session.submit(std::move(request));
   }
   for (auto& waiter : std::exchange(state.waiters, {})) {
-    if (waiter.write_count <= state.committed_count) {
+    if (waiter.last_serial <= last_serial || state.extents.empty()) {
       waiter.action();
     } else {
       state.waiters.push_back(std::move(waiter));
@@ -54,8 +95,8 @@ void remove_writes(CoreState& core, FileState& file, size_t count) {
   core.schedule_advance(file);
 }
 
-/// Resends the writes if that is due, then commits and compares verifiers (RFC 8881
-/// section 18.3.4).
+/// Resends the extents if that is due, then commits and compares verifiers (RFC 8881 section
+/// 18.3.4).
 class CommitRequest final : public Request {
  public:
   CommitRequest(CoreState& core, FileState& file)
@@ -66,16 +107,27 @@ class CommitRequest final : public Request {
 
   bool encode(nfs::CompoundBuilder& builder) override {
     if (file_->final_error) return false;
-    builder.add_operations(nfs::PutFhArgs{file_->handle});
-    is_resend_ = needs_resend();
-    if (is_resend_) {
-      const auto& write = state_.writes[*state_.resent_count];
-      builder.add_operations(
-          nfs::WriteArgs{file_->open_stateid, write.offset, nfs::Stability::kUnstable, write.data});
-    } else {
-      covered_count_ = state_.writes.size();
-      builder.add_operations(nfs::CommitArgs{});
+    if (state_.resend_offset && state_.write_in_flight_count > 0) {
+      // A resent extent must not overtake a newer write.
+      state_.waiting_resend = shared_from_this();
+      return false;
     }
+    builder.add_operations(nfs::PutFhArgs{file_->handle});
+    const auto next = state_.resend_offset ? state_.extents.upper_bound(*state_.resend_offset)
+                                           : state_.extents.end();
+    if (next == state_.extents.end()) {
+      resent_size_ = 0;
+      covered_serial_ = state_.last_serial;
+      builder.add_operations(nfs::CommitArgs{});
+      return true;
+    }
+    const Extent& extent = next->second;
+    resent_offset_ = std::max(extent.offset, *state_.resend_offset);
+    const auto data = std::string_view{extent.data}.substr(resent_offset_ - extent.offset,
+                                                           core_.session.get_max_io_size());
+    resent_size_ = data.size();
+    builder.add_operations(
+        nfs::WriteArgs{file_->open_stateid, resent_offset_, nfs::Stability::kUnstable, data});
     return true;
   }
 
@@ -83,56 +135,59 @@ class CommitRequest final : public Request {
     if (file_->final_error) return;
     nfs::WriteResult result;
     reply.skip_results(1);
-    if (!(is_resend_ ? reply.take_result(result) : reply.take_result(result.verifier))) {
+    if (!(resent_size_ > 0 ? reply.take_result(result) : reply.take_result(result.verifier))) {
       if (is_transient(reply.get_status())) return core_.session.retry_later(shared_from_this());
       return handle_failure(handle_file_status(core_, *file_, reply.get_status()));
     }
-    if (is_resend_) {
-      auto& write = state_.writes[(*state_.resent_count)++];
-      if (result.count != write.data.size()) return handle_failure(make_errno_error(ENOSPC));
-      write.verifier = result.verifier;
-    } else if (!is_committed(result.verifier)) {
+    note_verifier(state_, result.verifier);
+    if (resent_size_ > 0) {
+      if (result.count == 0 || result.count > resent_size_)
+        return handle_failure(make_errno_error(EIO));
+      state_.resend_offset = resent_offset_ + result.count;
+    } else if (state_.has_verifier_changed) {
       if (++mismatch_count_ > kMaxMismatchCount) return handle_failure(make_errno_error(EIO));
-      state_.resent_count = 0;
-    } else if (!needs_resend()) {
-      state_.is_commit_pending = false;
-      return remove_writes(core_, *file_, covered_count_);
+      start_resend(state_);
+    } else {
+      return finish_commit(core_, *file_, covered_serial_);
     }
     core_.session.submit(shared_from_this());
   }
 
   void handle_failure(const Error& error) override {
-    state_.is_commit_pending = false;
     discard_uncommitted_writes(core_, *file_, error);
   }
 
  private:
-  [[nodiscard]] bool needs_resend() const {
-    return state_.resent_count && *state_.resent_count < state_.writes.size();
-  }
-  [[nodiscard]] bool is_committed(const nfs::Verifier& verifier) const {
-    return std::all_of(state_.writes.begin(), state_.writes.begin() + covered_count_,
-                       [&](const auto& write) { return write.verifier == verifier; });
-  }
-
   CoreState& core_;
   FileReference file_;
   UncommittedWrites& state_;
-  size_t covered_count_ = 0;
+  uint64_t covered_serial_ = 0;
+  uint64_t resent_offset_ = 0;
+  size_t resent_size_ = 0;  // 0 if the call in flight is COMMIT.
   int mismatch_count_ = 0;
-  bool is_resend_ = false;
 };
 
 }  // namespace
 
+void end_write_attempt(CoreState& core, FileState& file) {
+  UncommittedWrites& state = file.uncommitted;
+  if (--state.write_in_flight_count == 0 && state.waiting_resend) {
+    core.session.submit(std::exchange(state.waiting_resend, nullptr));
+  }
+}
+
 void record_write(CoreState& core, FileState& file, uint64_t offset, std::string_view data,
                   const nfs::WriteResult& result) {
   UncommittedWrites& state = file.uncommitted;
-  // A stable write is kept too if resending an earlier one could overwrite it.
-  if (result.committed != nfs::Stability::kUnstable && state.writes.empty()) return;
-  state.writes.push_back({offset, std::string{data}, result.verifier});
-  state.byte_count += data.size() + kBytesPerRecord;
-  core.uncommitted_byte_count += data.size() + kBytesPerRecord;
+  if (state.is_clean()) {
+    state.verifier.reset();
+    state.has_verifier_changed = false;
+  }
+  // Only the newest bytes are kept: a resend that stops halfway must not roll a write back.
+  erase_range(core, state, offset, offset + data.size());
+  if (result.committed != nfs::Stability::kUnstable) return;
+  note_verifier(state, result.verifier);
+  add_extent(core, state, {offset, std::string{data}, ++state.last_serial});
   schedule_commit(core, file);
 }
 
@@ -142,14 +197,14 @@ bool may_write_unstable(const CoreState& core) {
 
 void start_commit(CoreState& core, FileState& file) {
   UncommittedWrites& state = file.uncommitted;
-  if (state.writes.empty() || std::exchange(state.is_commit_pending, true)) return;
+  if (state.extents.empty() || std::exchange(state.is_commit_pending, true)) return;
   core.session.submit(std::make_shared<CommitRequest>(core, file));
 }
 
 void call_when_committed(CoreState& core, FileState& file, std::function<void()> action) {
   UncommittedWrites& state = file.uncommitted;
-  if (state.writes.empty()) return action();
-  state.waiters.push_back({state.committed_count + state.writes.size(), std::move(action)});
+  if (state.is_clean()) return action();
+  state.waiters.push_back({state.last_serial, std::move(action)});
   start_commit(core, file);
 }
 
@@ -162,22 +217,22 @@ Result<void> take_commit_result(FileState& file) {
 }
 
 void resend_uncommitted_writes(CoreState& core, FileState& file) {
-  if (file.uncommitted.writes.empty()) return;
-  file.uncommitted.resent_count = 0;
+  if (file.uncommitted.is_clean()) return;
+  start_resend(file.uncommitted);
   start_commit(core, file);
 }
 
 bool defer_during_resend(FileState& file, Request& request) {
-  if (!file.uncommitted.resent_count) return false;
+  if (!file.uncommitted.resend_offset) return false;
   file.uncommitted.blocked_requests.push_back(request.shared_from_this());
   return true;
 }
 
 void discard_uncommitted_writes(CoreState& core, FileState& file, const Error& error) {
-  if (file.uncommitted.writes.empty()) return;
+  if (file.uncommitted.is_clean()) return;
   file.uncommitted.error = error;
   file.cache.clear();
-  remove_writes(core, file, file.uncommitted.writes.size());
+  finish_commit(core, file, file.uncommitted.last_serial);
 }
 
 }  // namespace rangefs::client

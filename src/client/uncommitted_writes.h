@@ -4,6 +4,9 @@
 
 namespace rangefs::client {
 
+/// Decrements `write_in_flight_count`.
+void end_write_attempt(CoreState& core, FileState& file);
+
 /// Keeps a copy of an acknowledged write for as long as a server crash could undo it.
 void record_write(CoreState& core, FileState& file, uint64_t offset, std::string_view data,
                   const nfs::WriteResult& result);
@@ -20,7 +23,7 @@ void call_when_committed(CoreState& core, FileState& file, std::function<void()>
 /// Returns, once, the failure of an earlier commit. Always fails for a retired file.
 [[nodiscard]] Result<void> take_commit_result(FileState& file);
 
-/// Sends all recorded writes again, in order, because the server may have lost them.
+/// Sends the recorded writes again, because the server may have lost them.
 void resend_uncommitted_writes(CoreState& core, FileState& file);
 
 /// Returns true, and submits `request` later, if the server's copy of `file` is being repaired.

@@ -1,3 +1,5 @@
+#include <sys/wait.h>
+
 #include "client/client_fixture.h"
 #include "support/certificates.h"
 #include "support/tcp_proxy.h"
@@ -16,7 +18,8 @@ TEST_F(ConnectionTest, ConnectsThroughAUnixSocket) {
 
 TEST(ConnectTest, NamesTheCauseOfAFailure) {
   const ReservedPort unused_port;
-  const auto refused = Client::connect({.addresses = {unused_port.get_address()}, .connect_timeout = 50ms});
+  const auto refused =
+      Client::connect({.addresses = {unused_port.get_address()}, .connect_timeout = 50ms});
   ASSERT_EQ(get_error_code(refused), ErrorCode::kConnectionFailed);
   EXPECT_THAT(format_error(refused.error()), HasSubstr(unused_port.get_address()));
   EXPECT_EQ(get_result_errno(Client::connect({})), EINVAL);
@@ -27,7 +30,8 @@ TEST_F(ConnectionTest, LeavesASilentAddressWhileIdle) {
   const ReservedPort standby;
   TcpProxy first{server_.get_address()};
   const TcpProxy second{server_.get_address()};
-  Client& client = connect_client({{first.get_address(), standby.get_address(), second.get_address()}});
+  Client& client =
+      connect_client({{first.get_address(), standby.get_address(), second.get_address()}});
   const File file = open_file(client);
   get_value(file.lock({}));
   first.hold_traffic();
@@ -49,6 +53,21 @@ TEST_F(ConnectionTest, ShutsDownWhileTheServerIsPaused) {
   EXPECT_EQ(get_error_code(client.open("ledger")), ErrorCode::kShutDown);
 }
 
+TEST_F(ConnectionTest, AForkedChildCannotUseOrDisturbTheClient) {
+  const File file = open_file(connect_client());
+  get_value(file.lock({get_record(0)}));
+  const pid_t child = fork();
+  if (child == 0) {
+    const bool is_refused = get_error_code(file.lock({get_record(1)})) == ErrorCode::kShutDown;
+    clients_.clear();
+    _exit(is_refused ? 0 : 1);
+  }
+  int status = -1;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
+  EXPECT_FALSE(open_undelegated().lock(make_try_lock(get_record(0))));
+}
+
 TEST(TlsTest, RequiresCertificatesOfTheAuthority) {
   TestCertificateAuthority authority;
   const TlsFiles server_files = authority.issue_certificate("server");
@@ -56,9 +75,9 @@ TEST(TlsTest, RequiresCertificatesOfTheAuthority) {
                                             "--tls-key", server_files.key_file, "--tls-ca",
                                             server_files.ca_file, "--require-tls"}}};
   const auto connect = [&](const TlsFiles& files, const std::string& server_name = {}) {
-    return Client::connect(
-        {.addresses = {server.get_address()},
-         .tls = TlsOptions{server_files.ca_file, files.certificate_file, files.key_file, server_name}});
+    return Client::connect({.addresses = {server.get_address()},
+                            .tls = TlsOptions{server_files.ca_file, files.certificate_file,
+                                              files.key_file, server_name}});
   };
   const TlsFiles client_files = authority.issue_certificate("client");
   const auto holder = get_value(connect(client_files));

@@ -1,5 +1,6 @@
 // Drives a ClientCore by hand against a real server, to control its clock and the order of records.
 
+#include "base/check.h"
 #include "client/client_core.h"
 #include "client/client_fixture.h"
 #include "net/socket.h"
@@ -23,18 +24,20 @@ class CoreTest : public ClientFixture, public CoreEffects {
 
   void connect_core() {
     output_.clear();
-    stream_.emplace(connect_to(parse_endpoint(server_.get_address()).value(), kTestTimeout).value());
+    stream_.emplace(
+        connect_to(parse_endpoint(server_.get_address()).value(), kTestTimeout).value());
     core_.handle_connect(now_);
     while (!core_.is_ready()) deliver_record(receive_record());
   }
   /// Sends the core's output, and returns the server's next record without delivering it.
   std::string receive_record() {
     const TimePoint deadline = BootClock::now() + kTestTimeout;
-    stream_->write_all(std::exchange(output_, {}), deadline).value();
+    flush_output();
     std::array<char, kRecordMarkerSize> marker{};
-    stream_->read_exactly(marker, deadline).value();
-    std::string record(XdrReader{{marker.data(), marker.size()}}.read_value<uint32_t>() & 0x7fffffff, '\0');
-    stream_->read_exactly(record, deadline).value();
+    RANGEFS_CHECK(stream_->read_exactly(marker, deadline));
+    std::string record(
+        XdrReader{{marker.data(), marker.size()}}.read_value<uint32_t>() & 0x7fffffff, '\0');
+    RANGEFS_CHECK(stream_->read_exactly(record, deadline));
     return record;
   }
   void deliver_record(const std::string& record) {
@@ -46,7 +49,7 @@ class CoreTest : public ClientFixture, public CoreEffects {
     return pending.wait_for_result();
   }
   void flush_output() {
-    stream_->write_all(std::exchange(output_, {}), BootClock::now() + kTestTimeout).value();
+    RANGEFS_CHECK(stream_->write_all(std::exchange(output_, {}), BootClock::now() + kTestTimeout));
   }
   OpenReference open_ledger(OpenOptions options = {}) {
     PendingResult<OpenReference> open;
@@ -63,7 +66,8 @@ class CoreTest : public ClientFixture, public CoreEffects {
 
 TEST_F(CoreTest, ReturnsADelegationWhoseRecallOvertookTheGrant) {
   PendingResult<OpenReference> open;
-  core_.open({}, {.components = {"ledger"}}, {.creation = Creation::kCreateNew}, now_, open.make_callback());
+  core_.open({}, {.components = {"ledger"}}, {.creation = Creation::kCreateNew}, now_,
+             open.make_callback());
   const std::string grant = receive_record();
   PendingResult<File> rival;
   connect_client().open_async("ledger", {.first_lock = LockRequest{}}, rival.make_callback());
@@ -110,7 +114,8 @@ TEST_F(CoreTest, KeepsLocksWhenTheServerRestartsDuringAHandoff) {
     SCOPED_TRACE(is_handoff_executed);
     const std::string name = is_handoff_executed ? "executed" : "unsent";
     PendingResult<OpenReference> open;
-    core_.open({}, {.components = {name}}, {.creation = Creation::kCreateNew}, now_, open.make_callback());
+    core_.open({}, {.components = {name}}, {.creation = Creation::kCreateNew}, now_,
+               open.make_callback());
     const OpenReference file = get_value(run_until_done(open));
     ASSERT_TRUE(ClientCore::try_local_lock(*file, {get_record(0)}, now_));
     PendingResult<File> rival_open;
@@ -126,11 +131,37 @@ TEST_F(CoreTest, KeepsLocksWhenTheServerRestartsDuringAHandoff) {
   }
 }
 
+TEST_F(CoreTest, NeverResendsBytesThatALaterWriteReplaced) {
+  const OpenReference file = open_ledger();
+  const auto write_bytes = [&](uint64_t offset, std::string_view data, Stability stability) {
+    PendingResult<void> write;
+    core_.write(file, offset, std::as_bytes(std::span{data}), stability, now_,
+                write.make_callback());
+    get_value(run_until_done(write));
+  };
+  write_bytes(0, "head-superseded-tail", Stability::kUnstable);
+  write_bytes(5, "0123456789", Stability::kStable);
+  server_.restart();
+  core_.handle_disconnect(now_);
+  connect_core();
+  PendingResult<void> commit;
+  core_.commit(file, now_, commit.make_callback());
+  std::string resent_bytes;
+  while (!commit.is_ready()) {
+    resent_bytes += output_;
+    deliver_record(receive_record());
+  }
+  EXPECT_THAT(resent_bytes, testing::HasSubstr("head-"));
+  EXPECT_THAT(resent_bytes, testing::HasSubstr("-tail"));
+  EXPECT_THAT(resent_bytes, testing::Not(testing::HasSubstr("superseded")));
+}
+
 TEST_F(CoreTest, FailsACallWhoseReplyIsTruncated) {
   const OpenReference file = open_ledger();
   const std::string_view data = "record";
   PendingResult<void> write;
-  core_.write(file, 0, std::as_bytes(std::span{data}), Stability::kStable, now_, write.make_callback());
+  core_.write(file, 0, std::as_bytes(std::span{data}), Stability::kStable, now_,
+              write.make_callback());
   const std::string reply = receive_record();
   deliver_record(reply.substr(0, reply.size() - 4));
   EXPECT_EQ(get_result_errno(write.wait_for_result()), EPROTO);
