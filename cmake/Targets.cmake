@@ -16,6 +16,7 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-omit-fram
                     -fno-semantic-interposition)
 add_link_options(LINKER:--as-needed)
 if(RANGEFS_SANITIZERS)
+  set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1 -DNDEBUG")
   add_compile_options(-fsanitize=${RANGEFS_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${RANGEFS_SANITIZERS})
 endif()

@@ -143,6 +143,14 @@ void drop_expired_holders(Compound& compound, FileState& file) {
   }
 }
 
+/// If a restart interrupts its DELEGRETURN, Linux reclaims the delegation and the locks, and then
+/// sends that DELEGRETURN again with the old stateid. It neither uses nor returns the new one.
+bool is_return_from_before_restart(const Client& client, const FileState& file,
+                                   const nfs::Stateid& stateid) {
+  return file.is_delegated_to(client) && file.delegation->is_reclaimed &&
+         client.is_reclaim_complete && !client.is_write_through && get_file_id(stateid) == file.id;
+}
+
 }  // namespace
 
 Status wait_for_recall(Compound& compound, FileState& file) {
@@ -202,7 +210,10 @@ nfs::OpenDelegation offer_delegation(Compound& compound, FileState& file, Holder
 nfs::OpenDelegation reclaim_delegation(Compound& compound, FileState& file, Holder& holder,
                                        const FileMetadata& metadata) {
   // RFC 8881 section 10.2.1: always granted, because its holder reclaims none of its local locks.
-  if (!file.delegation) grant_delegation(compound, file, holder, metadata);
+  if (!file.delegation) {
+    grant_delegation(compound, file, holder, metadata);
+    file.delegation->is_reclaimed = true;
+  }
   if (file.holders.size() > 1 || file.grace_count > 1 ||
       !compound.get_server().options.grant_delegations) {
     begin_recall(*compound.context, file);
@@ -342,8 +353,13 @@ Status execute_operation(Compound& compound, const nfs::WantDelegationArgs& args
 
 Status execute_operation(Compound& compound, const nfs::DelegReturnArgs& args) {
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
-  RANGEFS_ASSIGN_OR_RETURN(
-      state, find_state(compound, *file, resolve_current_stateid(compound, args.stateid)));
+  const nfs::Stateid stateid = resolve_current_stateid(compound, args.stateid);
+  auto found = find_state(compound, *file, stateid);
+  if (!found && found.error() == Status::kBadStateid &&
+      is_return_from_before_restart(compound.get_client(), *file, stateid)) {
+    found = NamedState{file->delegation->holder};
+  }
+  RANGEFS_ASSIGN_OR_RETURN(state, found);
   if (state.open != nullptr) return Status::kBadStateid;
   compound.add_statistic(&ServerStatistics::delegations_returned);
   if (const Client& client = compound.get_client(); !client.is_write_through) {

@@ -72,6 +72,7 @@ struct Delegation {
   LeaseTime grant_time{};
   uint64_t generation = 0;  ///< Of the file, for its filehandle.
   uint64_t granted_change = 0;
+  bool is_reclaimed = false;
   std::optional<uint64_t> reported_size;  ///< From CB_GETATTR, if the holder has unsent changes.
   std::optional<Recall> recall;
 };

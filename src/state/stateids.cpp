@@ -6,10 +6,6 @@
 namespace rangefs {
 namespace {
 
-FileId get_file_id(const nfs::Stateid& stateid) {
-  return boost::endian::load_big_u48(stateid.other.data());
-}
-
 Status check_seqid(uint32_t seqid, StateVersion version) {
   const auto difference = static_cast<int32_t>(seqid - version.seqid);
   if (seqid == 0 || difference == 0) return Status::kOk;
@@ -23,6 +19,10 @@ nfs::Stateid encode_stateid(FileId file_id, StateVersion version) {
   boost::endian::store_big_u48(stateid.other.data(), file_id);
   boost::endian::store_big_u48(stateid.other.data() + 6, version.serial);
   return stateid;
+}
+
+FileId get_file_id(const nfs::Stateid& stateid) {
+  return boost::endian::load_big_u48(stateid.other.data());
 }
 
 StateVersion allocate_stateid(Client& client) {

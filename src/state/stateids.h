@@ -14,6 +14,7 @@ struct NamedState {
 };
 
 nfs::Stateid encode_stateid(FileId file_id, StateVersion version);
+FileId get_file_id(const nfs::Stateid& stateid);
 
 /// Returns a new version for the client and counts it against the client's limit.
 StateVersion allocate_stateid(Client& client);

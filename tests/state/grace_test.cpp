@@ -48,6 +48,19 @@ TEST_F(GraceTest, ReclaimedLockSurvivesASecondRestartDuringGrace) {
   EXPECT_EQ(holder.lock_record(file, 1, LockType::kWrite, true), Status::kNoGrace);
 }
 
+TEST_F(GraceTest, ReturnThatARestartInterruptedEndsTheReclaimedDelegation) {
+  TestClient& holder = add_client("holder");
+  const OpenFile held = holder.open_file("ledger");
+  restart_server();
+  holder.establish_session();
+  const OpenFile reclaimed = holder.get_opened_file(holder.send_reclaim(held));
+  EXPECT_EQ(holder.lock_record(reclaimed, 0, LockType::kWrite, true), Status::kOk);
+  holder.complete_reclaims();
+  EXPECT_EQ(holder.return_delegation(held), Status::kOk);
+  TestClient& clerk = add_client("clerk");
+  EXPECT_EQ(clerk.lock_record(clerk.open_file("ledger"), 0), Status::kDenied);
+}
+
 TEST_F(GraceTest, RevocationIsDurableBeforeTheConflictingGrant) {
   TestClient& holder = add_client("holder");
   TestClient& clerk = add_client("clerk");
