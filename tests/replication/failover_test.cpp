@@ -1,7 +1,6 @@
 // Loss and replacement of the primary, with real processes and the client library.
 
 #include <absl/strings/escaping.h>
-#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
 
@@ -201,26 +200,15 @@ TEST(SwitchoverTest, ARollingRestartHandsOverOnSigterm) {
 TEST(HaproxyTest, TheShippedConfigurationFollowsThePrimary) {
   TestGroup group;
   group.start_all();
-  const TemporaryDirectory directory;
-  const ReservedPort port;
-  write_text_file(directory.get_path("haproxy.cfg"),
-                  absl::StrReplaceAll(read_text_file(RANGEFS_EXAMPLE_DIRECTORY "/haproxy.cfg"),
-                                      {{"127.0.0.1:2049", port.get_address()},
-                                       {"192.0.2.1:2049", group.get_nfs_address(0)},
-                                       {"192.0.2.2:2049", group.get_nfs_address(1)},
-                                       {"192.0.2.3:2049", group.get_nfs_address(2)},
-                                       {"maxconn 8000", "maxconn 100"}}));
-  const ChildProcess haproxy({"/usr/sbin/haproxy", "-db", "-f", directory.get_path("haproxy.cfg")});
-  ASSERT_TRUE(wait_until([&] { return is_nfs_server_responding(port.get_address()); }))
-      << haproxy.get_output();
-  LockHolder holder({port.get_address()});
-  CounterWorkload workload({port.get_address()});
+  const std::string address = group.start_haproxy();
+  LockHolder holder({address});
+  CounterWorkload workload({address});
 
   const size_t primary = group.wait_until_in_sync();
   group.get_process(primary).pause();
   group.wait_for_primary(primary);
   workload.wait_for_increments();
-  holder.expect_locks_are_held({port.get_address()});
+  holder.expect_locks_are_held({address});
   workload.stop_and_verify();
 }
 

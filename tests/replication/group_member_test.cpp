@@ -155,6 +155,26 @@ TEST_P(GroupMemberTest, NeverPromotesAnOldImageOfAnInSyncDisk) {
   EXPECT_LT(group_.measure_write_stall(), 3s);
 }
 
+TEST_P(GroupMemberTest, ARestartedStandbyDoesNotTrustAnEarlierPrimary) {
+  other_standby_.is_paused = true;
+  group_.run_for(1s);
+  const SimulatedGroup::Disk old_image = standby_.disk;
+  primary_.is_paused = true;
+  other_standby_.is_paused = false;
+  group_.cut_links = {{"a", "etcd"}, {"b", "a"}, {"c", "a"}};
+  group_.run_for(5s);
+  ASSERT_EQ(group_.find_serving_node(), &standby_);
+
+  group_.crash_node(standby_);
+  standby_.disk = old_image;
+  standby_.disk.is_old_image = true;
+  group_.cut_links = {{"a", "etcd"}, {"b", "etcd"}, {"c", "a"}, {"c", "b"}};
+  group_.run_for(1s);
+  group_.start_node(standby_);
+  primary_.is_paused = false;
+  EXPECT_EQ(group_.measure_write_stall(), kNever);
+}
+
 TEST_P(GroupMemberTest, KeepsADivergedInSyncCopyUntilAnotherReplacesIt) {
   group_.crash_node(other_standby_);
   group_.run_for(1s);
@@ -192,6 +212,7 @@ class FaultInjector {
 
   void inject_fault() {
     if (group_.are_all_intact()) may_replace_disk_ = true;
+    if (std::exchange(group_.is_overwriting_in_sync_replica, false)) may_replace_disk_ = false;
     Node& node = draw_node();
     switch (group_.draw_below(14)) {
       case 0:

@@ -180,8 +180,9 @@ void SimulatedGroup::pull_log(Node& standby, const Role& role) {
     if (count == 0 || !has_prefix(log, count, position)) {
       primary.member->record_stream_failure(role.epoch, replica.name);
       if (count != 0 && !primary.member->may_overwrite(replica, get_local_time(primary))) return;
+      is_overwriting_in_sync_replica |= is_intact(standby);
       return send_message(primary.name, standby, [=, this, &standby, source = primary.disk] {
-        if (is_unchanged()) install_snapshot(standby, role, source);
+        if (is_unchanged()) install_snapshot(standby, source);
       });
     }
     primary.member->record_acknowledgement(role.epoch, replica, durable_position,
@@ -195,10 +196,10 @@ void SimulatedGroup::pull_log(Node& standby, const Role& role) {
 }
 
 // The first chunk destroys the standby's copy. The rest arrives only if the primary survives.
-void SimulatedGroup::install_snapshot(Node& standby, const Role& role, const Disk& source) {
+void SimulatedGroup::install_snapshot(Node& standby, const Disk& source) {
   if (standby.disk.log.empty()) {
     standby.disk = {random_(), source.store_id, source.log, source.log.size()};
-  } else if (get_node(role.primary).member) {
+  } else {
     standby.disk = {.disk_id = random_()};
   }
 }

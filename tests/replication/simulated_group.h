@@ -61,6 +61,9 @@ class SimulatedGroup {
   /// The percentage of messages that are lost, duplicated, or delayed by up to three leases.
   uint64_t disorder_percent = 0;
   Duration etcd_request_delay{};
+  /// A primary that reaches no third member has begun to overwrite an in-sync replica. Until that
+  /// is repaired, the loss of a disk is a second failure.
+  bool is_overwriting_in_sync_replica = false;
   std::string violation;  ///< The first one.
 
  private:
@@ -74,7 +77,7 @@ class SimulatedGroup {
   void advance_node(Node& node);
   void send_etcd_request(Node& node, const EtcdRequest& request);
   void pull_log(Node& standby, const Role& role);
-  void install_snapshot(Node& standby, const Role& role, const Disk& source);
+  void install_snapshot(Node& standby, const Disk& source);
   void check_replies();
   void check_in_sync_set();
   void report_violation(const std::string& description);

@@ -1,5 +1,6 @@
 #include "replication/test_group.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
@@ -80,6 +81,23 @@ void TestGroup::kill_member(size_t index) {
   EXPECT_TRUE(member.process->is_running() || member.process->wait_for_exit() == 0) << output;
   member.earlier_output += output;
   member.process.reset();
+}
+
+std::string TestGroup::start_haproxy() {
+  std::string address = haproxy_port_.get_address();
+  const std::string path = directory_.get_path("haproxy.cfg");
+  write_text_file(path,
+                  absl::StrReplaceAll(read_text_file(RANGEFS_EXAMPLE_DIRECTORY "/haproxy.cfg"),
+                                      {{"127.0.0.1:2049", address},
+                                       {"192.0.2.1:2049", get_nfs_address(0)},
+                                       {"192.0.2.2:2049", get_nfs_address(1)},
+                                       {"192.0.2.3:2049", get_nfs_address(2)},
+                                       {"maxconn 8000", "maxconn 100"}}));
+  haproxy_.emplace(std::vector<std::string>{"/usr/sbin/haproxy", "-db", "-f", path});
+  if (!wait_until([&] { return is_nfs_server_responding(address); })) {
+    throw std::runtime_error("HAProxy does not forward: " + haproxy_->get_output());
+  }
+  return address;
 }
 
 AdminJson TestGroup::get_status(size_t index) {

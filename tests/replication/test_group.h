@@ -43,6 +43,9 @@ class TestGroup {
   /// The command line of a member, without the options for the group.
   [[nodiscard]] std::vector<std::string> make_standalone_command(size_t index) const;
 
+  /// Runs the shipped HAProxy configuration, and returns its address once that answers.
+  std::string start_haproxy();
+
   /// Waits for a serving primary other than `excluded_index`, and returns its index.
   size_t wait_for_primary(std::optional<size_t> excluded_index = {});
   /// Waits until every member is in sync and reachable, and returns the primary's index.
@@ -86,6 +89,8 @@ class TestGroup {
   TemporaryDirectory directory_;
   TestEtcd etcd_;
   std::array<Member, kMemberCount> members_;
+  ReservedPort haproxy_port_;
+  std::optional<ChildProcess> haproxy_;
 };
 
 }  // namespace rangefs
