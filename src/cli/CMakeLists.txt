@@ -3,5 +3,5 @@ find_package(tomlplusplus REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(rangefs ${sources})
 target_compile_definitions(rangefs PRIVATE RANGEFS_VERSION="${PROJECT_VERSION}")
-target_link_libraries(rangefs PRIVATE rangefs_admin rangefs_cluster rangefs_mount rangefs_replication rangefs_server rangefs_state rangefs_storage
+target_link_libraries(rangefs PRIVATE rangefs_admin rangefs_cluster rangefs_mount rangefs_replication rangefs_server rangefs_state rangefs_storage rangefs_transfer
                                       tomlplusplus::tomlplusplus)

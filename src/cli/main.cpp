@@ -5,6 +5,7 @@
 #include "cluster/cluster_command.h"
 #include "mount/mount_command.h"
 #include "replication/group_command.h"
+#include "transfer/transfer_commands.h"
 
 int main(int argc, char** argv) try {
   CLI::App app{"An NFSv4.1 file server whose clients take byte-range locks locally", "rangefs"};
@@ -16,6 +17,7 @@ int main(int argc, char** argv) try {
   rangefs::add_admin_command(app);
   rangefs::add_group_command(app);
   rangefs::add_cluster_command(app);
+  rangefs::add_transfer_commands(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 } catch (const std::exception& error) {

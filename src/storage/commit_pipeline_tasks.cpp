@@ -21,7 +21,7 @@ constexpr uint64_t kMinAvailableFileCount = 1024;
 }  // namespace
 
 IoResult<> CommitPipeline::replay_log() {
-  RANGEFS_RETURN_IF_ERROR(log_.replay_frames(checkpoint_control_, [&](Frame frame) -> IoResult<> {
+  const auto replayed = log_.replay_frames(checkpoint_control_, [&](Frame frame) -> IoResult<> {
     RANGEFS_RETURN_IF_ERROR(
         visit_mutations(frame.get_payload(), [&](const Operation& operation, LogPosition position) {
           return state_.apply_operation(operation, position);
@@ -33,7 +33,11 @@ IoResult<> CommitPipeline::replay_log() {
     // The data files catch up in the background; until then reads are served from these frames.
     unapplied_frames_.push_back(std::move(frame));
     return {};
-  }));
+  });
+  if (!replayed) {
+    if (!options_.ignores_log_corruption) return replayed;
+    spdlog::warn("{}", replayed.error().message);
+  }
   // A killed process may have written its last frame without syncing it.
   RANGEFS_RETURN_IF_ERROR(disk_.sync_log());
   sealed_cursor_ = last_cursor_;

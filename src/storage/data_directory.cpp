@@ -68,8 +68,10 @@ class DataDirectory final : public Disk {
 
   IoResult<> resize_reserve(uint64_t byte_count) override {
     const fs::path path = path_ / kReserveName;
-    const auto file = open_path(path, O_WRONLY | O_CREAT | (byte_count == 0 ? O_TRUNC : 0));
+    const auto file =
+        open_path(path, O_WRONLY | O_CREAT | O_NOFOLLOW | (byte_count == 0 ? O_TRUNC : 0));
     RANGEFS_RETURN_IF_ERROR(file);
+    inherit_owner(directory_.get(), kReserveName);
     // Freed blocks become available when the file system commits its journal.
     return byte_count == 0 ? sync_path(path) : allocate_file(file->get(), byte_count, path);
   }
@@ -211,6 +213,8 @@ IoResult<std::shared_ptr<Disk>> open_data_directory(const fs::path& path,
   if (lseek(log->get(), 0, SEEK_END) == 0) mkdirat(directory->get(), kDataName, 0700);
   auto data_directory = open_path(path / kDataName, O_RDONLY | O_DIRECTORY);
   RANGEFS_RETURN_IF_ERROR(data_directory);
+  for (const char* name : {kMetadataName, kLogName, kDataName})
+    inherit_owner(directory->get(), name);
   return std::make_shared<DataDirectory>(
       path, std::move(*directory), std::move(*metadata), std::move(*log),
       std::move(*data_directory),

@@ -32,7 +32,7 @@ tl::unexpected<IoError> DataFiles::make_file_error(int error_number, std::string
 }
 
 int DataFiles::open_descriptor(FileId file_id, OpenMode mode) const {
-  constexpr int kFlags = O_RDWR | O_CLOEXEC | O_NOATIME;
+  constexpr int kFlags = O_RDWR | O_CLOEXEC | O_NOATIME | O_NOFOLLOW;
   const std::string name = std::to_string(file_id);
   if (mode == OpenMode::kCachedOnly) {
     open_how how{.flags = kFlags, .resolve = RESOLVE_CACHED};
@@ -42,8 +42,10 @@ int DataFiles::open_descriptor(FileId file_id, OpenMode mode) const {
       return descriptor;
     }
   }
-  return openat(directory_.get(), name.c_str(), kFlags | (mode == OpenMode::kCreate ? O_CREAT : 0),
-                0600);
+  if (mode != OpenMode::kCreate) return openat(directory_.get(), name.c_str(), kFlags);
+  const int descriptor = openat(directory_.get(), name.c_str(), kFlags | O_CREAT, 0600);
+  if (descriptor >= 0) inherit_owner(directory_.get(), name.c_str());
+  return descriptor;
 }
 
 void DataFiles::evict_from_each_shard() {

@@ -208,6 +208,18 @@ StoreResult<ReadPlan> FileIndex::read_buffered_data(FileId file_id, uint64_t off
       });
 }
 
+DataExtent FileIndex::find_buffered_extent(FileId file_id, uint64_t offset) const {
+  const Shard& shard = shards_[file_id % kShardCount];
+  const std::lock_guard lock{shard.mutex};
+  for (auto entry = shard.buffered_extents.upper_bound({file_id, offset});
+       entry != shard.buffered_extents.end() && entry->first.first == file_id; ++entry) {
+    if (entry->second.data == nullptr) continue;
+    const uint64_t start_offset = std::max(offset, entry->second.start_offset);
+    return {start_offset, entry->first.second - start_offset};
+  }
+  return {};
+}
+
 std::vector<FileId> FileIndex::find_files(
     absl::FunctionRef<bool(const FileMetadata&)> predicate) const {
   std::vector<FileId> file_ids;

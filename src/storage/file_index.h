@@ -45,6 +45,8 @@ class FileIndex {
   /// Fills `output` except for the returned extents, whose data file contents are current.
   [[nodiscard]] StoreResult<ReadPlan> read_buffered_data(FileId file_id, uint64_t offset,
                                                          std::span<char> output) const;
+  /// The first buffered write that ends after `offset`, from `offset` on; length 0 if none.
+  [[nodiscard]] DataExtent find_buffered_extent(FileId file_id, uint64_t offset) const;
   /// The IDs, in order, of the files that satisfy `predicate`, which runs under a shard's mutex.
   [[nodiscard]] std::vector<FileId> find_files(
       absl::FunctionRef<bool(const FileMetadata&)> predicate) const;

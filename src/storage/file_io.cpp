@@ -1,5 +1,7 @@
 #include "storage/file_io.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -27,6 +29,14 @@ tl::expected<void, int> write_fully(int descriptor, uint64_t offset, std::string
     offset += count;
   }
   return {};
+}
+
+void inherit_owner(int directory, const char* name) {
+  static const bool is_root = geteuid() == 0;
+  struct stat status {};
+  if (is_root && fstat(directory, &status) == 0 && status.st_uid != 0) {
+    std::ignore = fchownat(directory, name, status.st_uid, status.st_gid, AT_SYMLINK_NOFOLLOW);
+  }
 }
 
 tl::expected<DataExtent, int> seek_data_extent(int descriptor, uint64_t offset) {

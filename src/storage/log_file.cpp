@@ -146,7 +146,8 @@ IoResult<> LogFile::replay_frames(const ControlRow& control,
       return make_io_error(IoErrorKind::kCorrupt,
                            "the log is corrupt at byte {}: the frame there is damaged, but a later "
                            "one exists at byte {}, so acknowledged changes would be lost; restore "
-                           "the data directory from a backup or a replica",
+                           "the data directory from a backup or a replica, or copy what is "
+                           "readable with `rangefs export --salvage`",
                            log_offset % log_bytes_, offset % log_bytes_);
     }
   }

@@ -133,6 +133,35 @@ StoreResult<ReadOutcome> LogStoreImpl::read_file(FileId file_id, uint64_t offset
   return plan->outcome;
 }
 
+IoResult<> LogStoreImpl::read_file_blocking(FileId file_id, uint64_t offset,
+                                            std::span<char> output) {
+  const auto plan = state_.files.read_buffered_data(file_id, offset, output);
+  if (!plan || plan->outcome.byte_count != output.size()) {
+    return make_io_error(IoErrorKind::kInvalid, "file {} has no {} bytes at offset {}", file_id,
+                         output.size(), offset);
+  }
+  for (const DataExtent& extent : plan->disk_extents) {
+    RANGEFS_RETURN_IF_ERROR(disk_->read_data(file_id, extent.offset,
+                                             output.subspan(extent.offset - offset, extent.length),
+                                             ReadMode::kBlocking));
+  }
+  return {};
+}
+
+IoResult<DataExtent> LogStoreImpl::find_data_extent(FileId file_id, uint64_t offset) {
+  const auto file = get_metadata(file_id);
+  if (!file || file->space_used == 0) return DataExtent{};
+  const DataExtent buffered_extent = state_.files.find_buffered_extent(file_id, offset);
+  auto extent = disk_->find_data_extent(file_id, offset);
+  RANGEFS_RETURN_IF_ERROR(extent);
+  if (extent->length == 0 ||
+      (buffered_extent.length > 0 && buffered_extent.offset < extent->offset)) {
+    *extent = buffered_extent;
+  }
+  extent->length = std::min(extent->length, file->size - std::min(file->size, extent->offset));
+  return extent;
+}
+
 void LogStoreImpl::prefetch_range(FileId file_id, uint64_t offset, size_t length,
                                   std::function<void()> callback) {
   pipeline_->queue_prefetch([this, file_id, offset, length, callback = std::move(callback)] {

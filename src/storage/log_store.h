@@ -44,6 +44,9 @@ struct StoreOptions {
   uint64_t log_bytes = uint64_t{256} << 20;
   /// Writes get kWouldBlock while this many logged bytes have not reached the data files.
   uint64_t write_buffer_bytes = uint64_t{32} << 20;
+  /// For salvage: recovery stops at a corrupt frame instead of failing. Only for a standby without
+  /// threads whose tasks never run, so that the disk stays as it is.
+  bool ignores_log_corruption = false;
   /// For reproducible tests. The defaults are the system's random source and CLOCK_REALTIME.
   std::optional<uint64_t> random_seed;
   std::function<Timestamp()> wall_clock;
@@ -115,6 +118,13 @@ class LogStore : public Store {
   virtual IoResult<> write_checkpoint() = 0;
   [[nodiscard]] virtual StoreStatistics get_statistics() const = 0;
 
+  /// Like `read_file`, but waits for the disk. The range must be within the file.
+  virtual IoResult<> read_file_blocking(FileId file_id, uint64_t offset,
+                                        std::span<char> output) = 0;
+  /// The first range at or after `offset` that may hold data; its length is 0 if there is none.
+  /// Waits for the disk.
+  virtual IoResult<DataExtent> find_data_extent(FileId file_id, uint64_t offset) = 0;
+
   /// Only without threads. Runs one step, and returns whether there was anything to do.
   virtual bool run_task(StoreTask task) = 0;
   /// Only without threads. Runs tasks until none has work, and returns whether any had.
@@ -150,6 +160,13 @@ class LogStore : public Store {
   virtual IoResult<std::unique_ptr<SnapshotReader>> create_snapshot(std::string_view manifest) = 0;
 };
 
+enum class SnapshotUse : uint8_t {
+  kReplica,
+  /// The copy starts a history of its own. It has no client records, because the source may have
+  /// granted their locks to others since.
+  kRestore,
+};
+
 /// Replaces the contents of a disk with a snapshot. No LogStore may be open on the disk meanwhile.
 /// Calls block. Not thread-safe.
 ///
@@ -158,8 +175,9 @@ class LogStore : public Store {
 class SnapshotInstaller {
  public:
   /// Accepts a disk that is empty or holds any store, even a corrupt or incomplete one.
-  static IoResult<std::unique_ptr<SnapshotInstaller>> create(std::shared_ptr<Disk> disk,
-                                                             StoreOptions options = {});
+  static IoResult<std::unique_ptr<SnapshotInstaller>> create(
+      std::shared_ptr<Disk> disk, StoreOptions options = {},
+      SnapshotUse use = SnapshotUse::kReplica);
   virtual ~SnapshotInstaller() = default;
   /// Describes the files already on the disk, in 16 bytes each.
   [[nodiscard]] virtual const std::string& get_manifest() const = 0;

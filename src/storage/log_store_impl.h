@@ -30,6 +30,8 @@ class LogStoreImpl final : public LogStore {
   [[nodiscard]] std::vector<FileId> list_orphans() const override;
   StoreResult<ReadOutcome> read_file(FileId file_id, uint64_t offset,
                                      std::span<char> output) override;
+  IoResult<> read_file_blocking(FileId file_id, uint64_t offset, std::span<char> output) override;
+  IoResult<DataExtent> find_data_extent(FileId file_id, uint64_t offset) override;
   void prefetch_range(FileId file_id, uint64_t offset, size_t length,
                       std::function<void()> callback) override;
   StoreResult<LogPosition> write_file(FileId file_id, uint64_t offset,

@@ -21,4 +21,21 @@ struct SnapshotChunk {
   std::string_view operations;
 };
 
+inline constexpr size_t kMaxSnapshotChunkSize = size_t{8} << 20;
+
+/// The result refers to `bytes`. Fails with kCorrupt.
+inline IoResult<SnapshotChunk> decode_snapshot_chunk(std::string_view bytes,
+                                                     uint64_t expected_index) {
+  XdrReader reader{bytes};
+  const auto chunk = reader.read_value<SnapshotChunk>();
+  const std::string_view encoding = bytes.substr(0, bytes.size() - reader.get_remaining().size());
+  if (reader.read_value<uint64_t>() != compute_checksum(encoding) ||
+      chunk.magic != SnapshotChunk::kMagic || chunk.index != expected_index) {
+    return make_io_error(IoErrorKind::kCorrupt,
+                         "snapshot chunk {} is damaged, out of order or not of format version {}",
+                         expected_index, kFormatVersion);
+  }
+  return chunk;
+}
+
 }  // namespace rangefs

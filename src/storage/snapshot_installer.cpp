@@ -5,11 +5,17 @@ namespace rangefs {
 namespace {
 
 constexpr size_t kMaxDeltaRowCount = 100'000;
+/// A restored store skips epochs, so that it does not reuse the change attributes that its source
+/// issued after the backup.
+constexpr uint64_t kMinSkippedEpochs = 4096;
 
 class SnapshotInstallerImpl final : public SnapshotInstaller {
  public:
-  SnapshotInstallerImpl(std::shared_ptr<Disk> disk, StoreOptions options)
-      : disk_(std::move(disk)), options_(std::move(options)) {}
+  SnapshotInstallerImpl(std::shared_ptr<Disk> disk, StoreOptions options, SnapshotUse use)
+      : disk_(std::move(disk)),
+        options_(std::move(options)),
+        use_(use),
+        random_source_(make_random_source(options_.random_seed)) {}
 
   /// Leaves the manifest empty if the disk holds no usable store.
   IoResult<> build_manifest() {
@@ -25,25 +31,25 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
   [[nodiscard]] const std::string& get_manifest() const override { return manifest_; }
 
   IoResult<bool> install_chunk(std::string_view bytes) override {
-    XdrReader reader{bytes};
-    const auto chunk = reader.read_value<SnapshotChunk>();
-    const std::string_view encoding = bytes.substr(0, bytes.size() - reader.get_remaining().size());
-    if (reader.read_value<uint64_t>() != compute_checksum(encoding) ||
-        chunk.magic != SnapshotChunk::kMagic || chunk.index != chunk_count_) {
-      return make_io_error(IoErrorKind::kCorrupt,
-                           "snapshot chunk {} is damaged, out of order or not of format version {}",
-                           chunk_count_, kFormatVersion);
-    }
+    const auto decoded_chunk = decode_snapshot_chunk(bytes, chunk_count_);
+    RANGEFS_RETURN_IF_ERROR(decoded_chunk);
+    const SnapshotChunk& chunk = *decoded_chunk;
     if (chunk_count_++ == 0) RANGEFS_RETURN_IF_ERROR(discard_store());
     RANGEFS_RETURN_IF_ERROR(visit_operations(chunk.operations, [&](const Operation& operation) {
       if (is_data_operation(operation)) return apply_data_operation(*disk_, operation);
-      merge_row_operation(delta_, operation);
+      if (use_ == SnapshotUse::kReplica || operation.key.table != MetadataTable::kClients) {
+        merge_row_operation(delta_, operation);
+      }
       return IoResult<>{};
     }));
     disk_->write_back_data();
     if (chunk.is_last) {
       RANGEFS_RETURN_IF_ERROR(disk_->sync_data());
       control_.cursor = chunk.cursor;
+      if (use_ == SnapshotUse::kRestore) {
+        control_.cursor.position += (kMinSkippedEpochs + random_source_() % kMinSkippedEpochs)
+                                    << kEpochShift;
+      }
       delta_.rows[kControlKey] = encode_value(control_);
     }
     if (chunk.is_last || delta_.rows.size() + delta_.erased_keys.size() >= kMaxDeltaRowCount) {
@@ -84,8 +90,7 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
       if (manifest_file_ids_.contains(file_id)) continue;
       RANGEFS_RETURN_IF_ERROR(disk_->truncate_data(file_id, 0));
     }
-    const auto control =
-        create_log(*disk_, options_.log_bytes, make_random_source(options_.random_seed)());
+    const auto control = create_log(*disk_, options_.log_bytes, random_source_());
     RANGEFS_RETURN_IF_ERROR(control);
     control_ = *control;
     return {};
@@ -93,6 +98,8 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
 
   const std::shared_ptr<Disk> disk_;
   const StoreOptions options_;
+  const SnapshotUse use_;
+  std::function<uint64_t()> random_source_;
   std::string manifest_;
   absl::btree_set<FileId> manifest_file_ids_;
   uint64_t chunk_count_ = 0;
@@ -103,8 +110,10 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
 }  // namespace
 
 IoResult<std::unique_ptr<SnapshotInstaller>> SnapshotInstaller::create(std::shared_ptr<Disk> disk,
-                                                                       StoreOptions options) {
-  auto installer = std::make_unique<SnapshotInstallerImpl>(std::move(disk), std::move(options));
+                                                                       StoreOptions options,
+                                                                       SnapshotUse use) {
+  auto installer =
+      std::make_unique<SnapshotInstallerImpl>(std::move(disk), std::move(options), use);
   RANGEFS_RETURN_IF_ERROR(installer->build_manifest());
   return installer;
 }

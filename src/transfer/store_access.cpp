@@ -1,0 +1,90 @@
+#include "transfer/store_access.h"
+
+#include <absl/strings/str_split.h>
+#include <sys/stat.h>
+
+namespace rangefs {
+namespace {
+
+constexpr std::array<std::pair<FileType, mode_t>, 7> kFileTypes = {{
+    {FileType::kRegular, S_IFREG},
+    {FileType::kDirectory, S_IFDIR},
+    {FileType::kBlockDevice, S_IFBLK},
+    {FileType::kCharacterDevice, S_IFCHR},
+    {FileType::kSymlink, S_IFLNK},
+    {FileType::kSocket, S_IFSOCK},
+    {FileType::kFifo, S_IFIFO},
+}};
+
+}  // namespace
+
+IoResult<OfflineStore> open_offline_store(const std::filesystem::path& data_directory,
+                                          bool ignores_log_corruption) {
+  const auto disk =
+      open_data_directory(data_directory, {.may_create = false, .max_open_files = 64});
+  RANGEFS_RETURN_IF_ERROR(disk);
+  auto store = LogStore::open(*disk, {.role = StoreRole::kStandby,
+                                      .has_threads = false,
+                                      .ignores_log_corruption = ignores_log_corruption});
+  RANGEFS_RETURN_IF_ERROR(store);
+  return OfflineStore{*disk, std::move(*store)};
+}
+
+IoResult<> create_empty_directory(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::create_directories(path, error);
+  if (error) return make_system_error(error.value(), "create", path.native());
+  for (const auto& entry : std::filesystem::directory_iterator{path, error}) {
+    if (entry.path().filename() == "lost+found") continue;
+    return make_io_error(IoErrorKind::kInvalid, "{} must be empty, but it has {}", path.native(),
+                         entry.path().filename().native());
+  }
+  if (error) return make_system_error(error.value(), "list", path.native());
+  return {};
+}
+
+IoResult<std::vector<std::string>> split_store_path(std::string_view path) {
+  std::vector<std::string> names = absl::StrSplit(std::string{path}, '/', absl::SkipEmpty{});
+  std::erase(names, ".");
+  for (const std::string& name : names) {
+    if (name == ".." || name.size() > NAME_MAX) {
+      return make_io_error(IoErrorKind::kInvalid,
+                           "the path {} has \"..\" or a name of more than {} bytes", path,
+                           NAME_MAX);
+    }
+  }
+  return names;
+}
+
+IoResult<> visit_file_data(
+    LogStore& store, FileId file_id, std::span<char> buffer,
+    absl::FunctionRef<IoResult<>(uint64_t offset, std::string_view data)> visitor) {
+  for (uint64_t offset = 0;;) {
+    const auto extent = store.find_data_extent(file_id, offset);
+    RANGEFS_RETURN_IF_ERROR(extent);
+    if (extent->length == 0) return {};
+    const uint64_t end_offset = extent->offset + extent->length;
+    for (offset = extent->offset; offset < end_offset;) {
+      const auto data = buffer.first(std::min<uint64_t>(buffer.size(), end_offset - offset));
+      RANGEFS_RETURN_IF_ERROR(store.read_file_blocking(file_id, offset, data));
+      RANGEFS_RETURN_IF_ERROR(visitor(offset, {data.data(), data.size()}));
+      offset += data.size();
+    }
+  }
+}
+
+FileType get_file_type(mode_t mode) {
+  for (const auto& [type, mode_type] : kFileTypes) {
+    if (mode_type == (mode & S_IFMT)) return type;
+  }
+  return FileType::kRegular;
+}
+
+mode_t get_mode_type(FileType type) {
+  for (const auto& [other_type, mode_type] : kFileTypes) {
+    if (other_type == type) return mode_type;
+  }
+  return S_IFREG;
+}
+
+}  // namespace rangefs

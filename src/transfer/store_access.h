@@ -1,0 +1,38 @@
+#pragma once
+
+// What the commands that open a data directory themselves have in common.
+
+#include <sys/types.h>
+
+#include "storage/log_store.h"
+
+namespace rangefs {
+
+inline constexpr size_t kCopyBufferSize = size_t{1} << 20;
+
+/// A store that starts no epoch, and writes only if the caller runs its tasks.
+struct OfflineStore {
+  std::shared_ptr<Disk> disk;
+  std::unique_ptr<LogStore> store;
+};
+
+/// Fails with kLocked while a server uses the directory.
+IoResult<OfflineStore> open_offline_store(const std::filesystem::path& data_directory,
+                                          bool ignores_log_corruption = false);
+
+/// Creates `path` unless it exists. Fails if it has an entry other than lost+found.
+IoResult<> create_empty_directory(const std::filesystem::path& path);
+
+/// The names in a path within the store. Fails if it has the component "..".
+IoResult<std::vector<std::string>> split_store_path(std::string_view path);
+
+/// Calls `visitor` with each part of the file that is not a hole, read into `buffer`.
+IoResult<> visit_file_data(
+    LogStore& store, FileId file_id, std::span<char> buffer,
+    absl::FunctionRef<IoResult<>(uint64_t offset, std::string_view data)> visitor);
+
+/// Conversions of the S_IFMT bits of a mode.
+FileType get_file_type(mode_t mode);
+mode_t get_mode_type(FileType type);
+
+}  // namespace rangefs

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <filesystem>
+
+#include "transfer/transfer_report.h"
+
+namespace rangefs {
+
+/// Checks a store that no server is using. Replays its log as a server would, verifies every
+/// checksum, the directory tree and the data files, and with `reads_data` reads every data block.
+/// Repairs nothing. Fails if the store cannot be opened; other findings are problems in `report`.
+IoResult<> check_store(const std::filesystem::path& data_directory, bool reads_data,
+                       TransferReport& report);
+
+}  // namespace rangefs

@@ -1,0 +1,146 @@
+#include "transfer/tree_export.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include "base/unique_fd.h"
+#include "storage/file_io.h"
+#include "transfer/store_access.h"
+
+namespace rangefs {
+namespace {
+
+namespace fs = std::filesystem;
+
+IoResult<> check_call(int result, std::string_view action, const fs::path& path) {
+  if (result < 0) return make_system_error(errno, action, path.native());
+  return {};
+}
+
+IoResult<> set_attributes(const fs::path& path, const FileMetadata& file) {
+  mode_t mode = file.mode;
+  if (geteuid() == 0) {
+    RANGEFS_RETURN_IF_ERROR(
+        check_call(lchown(path.c_str(), file.uid, file.gid), "set the owner of", path));
+  } else if (file.type != FileType::kDirectory) {
+    mode &= ~(S_ISUID | S_ISGID);  // They would confer the rights of the exporting user.
+  }
+  if (file.type != FileType::kSymlink) {
+    RANGEFS_RETURN_IF_ERROR(check_call(chmod(path.c_str(), mode), "set the mode of", path));
+  }
+  const std::array<timespec, 2> times = {
+      {{file.access_time.seconds, file.access_time.nanoseconds},
+       {file.modify_time.seconds, file.modify_time.nanoseconds}}};
+  return check_call(utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW),
+                    "set the times of", path);
+}
+
+class TreeExporter {
+ public:
+  TreeExporter(LogStore& store, TransferReport& report) : store_(store), report_(report) {}
+
+  /// `path` exists and has mode 0700, so no other user can change the tree until it is complete.
+  IoResult<> export_tree(FileId directory_id, const fs::path& path) {
+    std::vector<std::pair<FileId, fs::path>> directories = {{directory_id, path}};
+    for (size_t index = 0; index < directories.size(); ++index) {
+      const auto entries = store_.list_directory(directories[index].first, 0, SIZE_MAX).value();
+      for (const StoredEntry& entry : entries) {
+        const fs::path entry_path = directories[index].second / entry.name;
+        const auto type = export_entry(entry, entry_path);
+        if (!type && type.error().kind == IoErrorKind::kNoSpace) RANGEFS_RETURN_IF_ERROR(type);
+        if (!type) report_.add_problem(type.error().message);
+        if (type && *type == FileType::kDirectory)
+          directories.emplace_back(entry.file_id, entry_path);
+      }
+    }
+    // Children first: a directory's final mode may forbid changes inside it.
+    for (auto directory = directories.rbegin(); directory != directories.rend(); ++directory) {
+      const auto updated =
+          set_attributes(directory->second, *store_.get_metadata(directory->first));
+      if (!updated) report_.add_problem(updated.error().message);
+      report_.add_file();
+    }
+    return {};
+  }
+
+ private:
+  IoResult<FileType> export_entry(const StoredEntry& entry, const fs::path& path) {
+    const auto file = store_.get_metadata(entry.file_id);
+    if (!file || entry.name.find('/') != std::string::npos) {
+      return make_io_error(IoErrorKind::kCorrupt, "the entry for {} is corrupt", path.native());
+    }
+    if (file->type == FileType::kDirectory) {
+      RANGEFS_RETURN_IF_ERROR(check_call(mkdir(path.c_str(), 0700), "create", path));
+      return file->type;
+    }
+    if (const auto linked = linked_paths_.find(file->file_id); linked != linked_paths_.end()) {
+      RANGEFS_RETURN_IF_ERROR(check_call(link(linked->second.c_str(), path.c_str()), "link", path));
+    } else {
+      RANGEFS_RETURN_IF_ERROR(create_file(*file, path));
+      RANGEFS_RETURN_IF_ERROR(set_attributes(path, *file));
+      if (file->link_count > 1) linked_paths_.emplace(file->file_id, path);
+    }
+    report_.add_file();
+    return file->type;
+  }
+
+  IoResult<> create_file(const FileMetadata& file, const fs::path& path) {
+    if (const auto target = store_.read_symlink(file.file_id)) {
+      return check_call(symlink(target->c_str(), path.c_str()), "create", path);
+    }
+    if (file.type != FileType::kRegular) {
+      const dev_t device = makedev(file.device_major, file.device_minor);
+      return check_call(mknod(path.c_str(), get_mode_type(file.type) | 0600, device), "create",
+                        path);
+    }
+    const UniqueFd output{open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)};
+    RANGEFS_RETURN_IF_ERROR(check_call(output.get(), "create", path));
+    const auto copied = visit_file_data(
+        store_, file.file_id, buffer_, [&](uint64_t offset, std::string_view data) -> IoResult<> {
+          const auto written = write_fully(output.get(), offset, data);
+          if (!written) return make_system_error(written.error(), "write", path.native());
+          report_.add_bytes(data.size());
+          return {};
+        });
+    if (!copied) {
+      return make_io_error(copied.error().kind, "{} is incomplete: {}", path.native(),
+                           copied.error().message);
+    }
+    return check_call(ftruncate(output.get(), file.size), "set the size of", path);
+  }
+
+  LogStore& store_;
+  TransferReport& report_;
+  std::string buffer_ = std::string(kCopyBufferSize, '\0');
+  absl::flat_hash_map<FileId, std::string> linked_paths_;
+};
+
+IoResult<FileId> resolve_directory(const Store& store, std::string_view path) {
+  const auto names = split_store_path(path);
+  RANGEFS_RETURN_IF_ERROR(names);
+  FileId file_id = kRootFileId;
+  for (const std::string& name : *names) file_id = store.lookup_name(file_id, name).value_or(0);
+  if (store.list_directory(file_id, 0, 0)) return file_id;
+  return make_io_error(IoErrorKind::kInvalid, "the store has no directory {}", path);
+}
+
+}  // namespace
+
+IoResult<> export_tree(const ExportOptions& options, TransferReport& report) {
+  const auto offline = open_offline_store(options.data_directory, options.ignores_log_corruption);
+  RANGEFS_RETURN_IF_ERROR(offline);
+  const auto directory_id = resolve_directory(*offline->store, options.source_path);
+  RANGEFS_RETURN_IF_ERROR(directory_id);
+  const fs::path& path = options.output_directory;
+  RANGEFS_RETURN_IF_ERROR(create_empty_directory(path));
+  const UniqueFd directory{open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+  RANGEFS_RETURN_IF_ERROR(check_call(directory.get(), "open", path));
+  RANGEFS_RETURN_IF_ERROR(check_call(fchmod(directory.get(), 0700), "set the mode of", path));
+  RANGEFS_RETURN_IF_ERROR(
+      TreeExporter(*offline->store, report).export_tree(*directory_id, fs::canonical(path)));
+  return check_call(syncfs(directory.get()), "sync", path);
+}
+
+}  // namespace rangefs
