@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "client/file_state.h"
+#include "client/namespace_requests.h"
 #include "wire/status.h"
 
 namespace rangefs::simulation {
@@ -24,13 +26,14 @@ std::string describe_lock(RecordRange range, Mode mode) {
 }  // namespace
 
 Application::Application(ProcessContext& process, Holder& holder, uint64_t owner_id,
-                         bool is_auditor)
+                         RecordRange records, bool is_auditor)
     : process_(process),
       world_(process.world),
       scheduler_(world_.scheduler),
       oracle_(world_.oracle),
       holder_(holder),
       owner_{.id = owner_id},
+      records_(records),
       is_auditor_(is_auditor) {
   schedule_step();
 }
@@ -80,6 +83,9 @@ void Application::run_step() {
   if (world_.is_stopping || is_lost_ || scheduler_.draw_percent(world_.parameters.close_percent)) {
     return has_locks && owner_.id != 0 ? unlock_all() : close_file();
   }
+  if (minimum_size_ != 0 && scheduler_.draw_percent(20)) return check_size();
+  if (holder_.modes.back() == Mode::kExclusive && scheduler_.draw_percent(5))
+    return truncate_file();
   const auto writable_index = draw_locked_record(Mode::kExclusive);
   if (writable_index && scheduler_.draw_percent(world_.parameters.extra_write_percent)) {
     return write_record(*writable_index);
@@ -125,6 +131,7 @@ client::Callback<T> Application::begin_call(std::string description, bool has_bo
                                             ResultHandler<T> handler) {
   scheduler_.trace("{} calls {}", holder_.name, description);
   pending_call_ = std::move(description);
+  minimum_size_ = 0;
   const bool must_fail = file_ && (is_lost_ || !holder_.successor.empty());
   return [=, this, start_time = scheduler_.get_time()](const Result<T>& result) {
     if (scheduler_.is_tracing()) {
@@ -239,6 +246,7 @@ void Application::unlock_range(RecordRange range) {
 }
 
 void Application::unlock_all() {
+  if (records_.last - records_.first + 1 < kRecordCount) return unlock_range(records_);
   oracle_.record_release(holder_, {}, Mode::kUnlocked);
   process_.core.unlock_all(file_, owner_, read_clock(),
                            begin_call<void>("unlock all", true, [](auto&) {}));
@@ -268,6 +276,7 @@ void Application::read_record(size_t record_index) {
     if (!result) return;
     std::memcpy(&value, buffer_.data(), *result);
     oracle_.record_read(holder_, record_index, value);
+    if (value != 0) minimum_size_ = record_index * world_.parameters.record_size + sizeof value;
   };
   process_.core.read(file_, record_index * world_.parameters.record_size, buffer_, read_clock(),
                      begin_call<size_t>(fmt::format("read {}", record_index), true, handle_result));
@@ -285,9 +294,41 @@ void Application::write_record(size_t record_index) {
                       begin_call<void>(fmt::format("write {}, value {}, {}", record_index,
                                                    write.value, is_stable ? "stable" : "unstable"),
                                        true, [=, this](const Result<void>& result) {
-                                         if (result)
-                                           oracle_.record_write_success(holder_, write, is_stable);
+                                         if (!result) return;
+                                         oracle_.record_write_success(holder_, write, is_stable);
+                                         minimum_size_ = (record_index + 1) * buffer_.size();
                                        }));
+}
+
+void Application::truncate_file() {
+  std::vector<PendingWrite> writes;
+  for (size_t index = kRecordCount; index > 0 && holder_.modes[index - 1] == Mode::kExclusive;
+       --index) {
+    writes.push_back(oracle_.begin_write(holder_, index - 1, true));
+  }
+  const size_t record_count = writes.back().record_index;
+  const auto handle_result = [=, this](const Result<client::Attributes>& result) {
+    if (!result) return;
+    for (const PendingWrite& write : writes) oracle_.record_write_success(holder_, write, true);
+  };
+  process_.core.execute(read_clock(), [&](client::CoreState& core) {
+    client::set_attributes(
+        core, file_, {.size = record_count * world_.parameters.record_size},
+        begin_call<client::Attributes>(fmt::format("truncate to {} records", record_count), true,
+                                       handle_result));
+  });
+}
+
+void Application::check_size() {
+  const auto handle_result = [this, minimum_size = minimum_size_](const auto& result) {
+    if (!result || !oracle_.is_valid(holder_) || result->size >= minimum_size) return;
+    scheduler_.report_violation("data: {} sees size {} of file {}; expected at least {}",
+                                holder_.name, result->size, holder_.file_index, minimum_size);
+  };
+  process_.core.execute(read_clock(), [&](client::CoreState& core) {
+    client::get_attributes(core, file_,
+                           begin_call<client::Attributes>("get size", true, handle_result));
+  });
 }
 
 void Application::commit_writes() {
@@ -299,9 +340,9 @@ void Application::commit_writes() {
 }
 
 RecordRange Application::draw_range() {
-  const size_t first = scheduler_.draw_index(kRecordCount);
+  const size_t first = records_.first + scheduler_.draw_index(records_.last - records_.first + 1);
   if (scheduler_.draw_percent(60)) return {first, first};
-  return {first, first + scheduler_.draw_index(kRecordCount - first)};
+  return {first, first + scheduler_.draw_index(records_.last - first + 1)};
 }
 
 client::Timeout Application::draw_timeout() {

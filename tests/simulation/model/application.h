@@ -21,7 +21,9 @@ struct ProcessContext {
 /// An auditor instead locks and reads each whole file, and waits for its delegation.
 class Application {
  public:
-  Application(ProcessContext& process, Holder& holder, uint64_t owner_id, bool is_auditor);
+  /// Threads that share `owner_id` must have disjoint `records`.
+  Application(ProcessContext& process, Holder& holder, uint64_t owner_id, RecordRange records,
+              bool is_auditor);
   /// The process has been killed.
   ~Application();
   Application(const Application&) = delete;
@@ -53,6 +55,8 @@ class Application {
   void test_lock();
   void read_record(size_t record_index);
   void write_record(size_t record_index);
+  void truncate_file();
+  void check_size();
   void commit_writes();
 
   [[nodiscard]] RecordRange draw_range();
@@ -71,12 +75,15 @@ class Application {
   Oracle& oracle_;
   Holder& holder_;
   client::LockOwner owner_;
+  RecordRange records_;
   bool is_auditor_;
   client::OpenReference file_;
   bool is_lost_ = false;
   bool is_finished_ = false;
   std::string pending_call_;
   std::vector<size_t> unread_records_;
+  /// Implied by the latest call, if that was a read or write.
+  uint64_t minimum_size_ = 0;
   size_t audited_file_count_ = 0;
   client::Grantor last_grantor_ = client::Grantor::kServer;
   std::vector<std::byte> buffer_;

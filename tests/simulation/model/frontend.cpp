@@ -110,8 +110,8 @@ Frontend::~Frontend() {
 
 RecordHandler Frontend::accept_connection(const std::shared_ptr<Link>& link, Host& client_host,
                                           size_t client_index, RecordHandler deliver_to_client) {
-  const auto connection = connections_.emplace_back(
-      std::make_shared<SimulatedConnection>(*this, link, client_index, deliver_to_client));
+  const auto connection = connections_.emplace_back(std::make_shared<SimulatedConnection>(
+      *this, link, client_index, std::move(deliver_to_client)));
   link->set_close_handler(host_, connection->make_disconnect_handler());
   return
       [link, &client_host, weak_connection = std::weak_ptr{connection}](std::string_view record) {

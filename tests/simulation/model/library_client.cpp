@@ -41,9 +41,14 @@ class LibraryClient final : public ClientHost, private client::CoreEffects {
     context_.emplace(
         ProcessContext{world_, host_, fault_end_, *core_, [this] { finish_core_call(); }});
     timer_time_ = Time::max();
-    for (Holder* holder : holders_) {
-      const uint64_t owner_id = scheduler_.draw_percent(50) ? 0 : applications_.size() + 1;
-      applications_.emplace_back(*context_, *holder, owner_id, is_auditor_);
+    // Two threads of one owner, as in a program that uses the mount.
+    if (holders_.size() >= 2 && scheduler_.draw_percent(30)) {
+      applications_.emplace_back(*context_, *holders_[0], 1, RecordRange{.last = 1}, false);
+      applications_.emplace_back(*context_, *holders_[1], 1, RecordRange{.first = 2}, false);
+    }
+    for (size_t index = applications_.size(); index < holders_.size(); ++index) {
+      const uint64_t owner_id = scheduler_.draw_percent(50) ? 0 : index + 1;
+      applications_.emplace_back(*context_, *holders_[index], owner_id, RecordRange{}, is_auditor_);
     }
   }
 

@@ -89,9 +89,11 @@ void Oracle::record_loss(Holder& holder) {
   holder.deadline = {};
 }
 
-PendingWrite Oracle::begin_write(const Holder& holder, size_t record_index) {
+PendingWrite Oracle::begin_write(const Holder& holder, size_t record_index, bool is_truncation) {
+  ++last_write_id_;
   const PendingWrite write{.record_index = record_index,
-                           .value = ++last_value_,
+                           .id = last_write_id_,
+                           .value = is_truncation ? 0 : last_write_id_,
                            .start_time = scheduler_.get_time(),
                            .must_fail = !holder.successor.empty()};
   if (write.must_fail) {
@@ -102,19 +104,19 @@ PendingWrite Oracle::begin_write(const Holder& holder, size_t record_index) {
   record.possible_values.insert(write.value);
   if (record.unstable_write) record.unstable_write->previous_values.insert(write.value);
   // An owner past its deadline may already have been revoked, unknown to the oracle.
-  record.pending_value = is_valid(holder) ? write.value : 0;
+  record.pending_write = is_valid(holder) ? std::optional{write} : std::nullopt;
   return write;
 }
 
 void Oracle::record_write_success(const Holder& holder, const PendingWrite& write, bool is_stable) {
-  if (write.must_fail || (is_stable && unapplied_values_.contains(write.value))) {
+  if (write.must_fail || (is_stable && unapplied_write_ids_.contains(write.id))) {
     scheduler_.report_violation(
         "fencing: {} wrote value {} to record {} of file {} after another owner held it",
         holder.name, write.value, write.record_index, holder.file_index);
   }
   Record& record = files_[holder.file_index][write.record_index];
-  if (record.pending_value != write.value) return;
-  record.pending_value = 0;
+  if (!record.pending_write || record.pending_write->id != write.id) return;
+  record.pending_write.reset();
   std::set<uint64_t> previous_values = std::exchange(record.possible_values, {write.value});
   if (is_stable) {
     record.unstable_write.reset();
@@ -155,8 +157,9 @@ void Oracle::record_read(const Holder& holder, size_t record_index, uint64_t val
                                 holder.name, value, record_index, holder.file_index,
                                 fmt::join(record.possible_values, ", "));
   }
-  if (record.pending_value != value) unapplied_values_.insert(record.pending_value);
-  record.pending_value = 0;
+  const auto pending_write = std::exchange(record.pending_write, std::nullopt);
+  if (pending_write && pending_write->value != value)
+    unapplied_write_ids_.insert(pending_write->id);
   record.possible_values = {value};
   // Another client has locked the record, so no later crash may undo the write.
   if (write && write->client_index != holder.client_index) record.unstable_write.reset();

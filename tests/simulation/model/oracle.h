@@ -37,7 +37,8 @@ struct Holder {
 
 struct PendingWrite {
   size_t record_index = 0;
-  uint64_t value = 0;
+  uint64_t id = 0;
+  uint64_t value = 0;  ///< Equal to `id`, or 0 for a truncation.
   Time start_time{};
   bool must_fail = false;
 };
@@ -64,7 +65,7 @@ class Oracle {
                                             Mode mode) const;
 
   /// Precondition: `holder` has an exclusive lock on the record.
-  PendingWrite begin_write(const Holder& holder, size_t record_index);
+  PendingWrite begin_write(const Holder& holder, size_t record_index, bool is_truncation = false);
   void record_write_success(const Holder& holder, const PendingWrite& write, bool is_stable);
   /// The client's writes to the file that completed before `start_time` are stable.
   void record_commit(const Holder& holder, Time start_time);
@@ -87,8 +88,8 @@ class Oracle {
 
   struct Record {
     std::set<uint64_t> possible_values = {0};
-    /// The value of the latest write, until that is acknowledged or another owner has read.
-    uint64_t pending_value = 0;
+    /// The latest write, until it is acknowledged or the record is read.
+    std::optional<PendingWrite> pending_write;
     std::optional<UnstableWrite> unstable_write;
   };
 
@@ -99,9 +100,9 @@ class Oracle {
   std::deque<Holder> holders_;
   std::vector<std::array<Record, kRecordCount>> files_;
   std::vector<Time> revocation_times_;
-  /// Values that the next holder did not see, so that their writes must not succeed.
-  std::set<uint64_t> unapplied_values_;
-  uint64_t last_value_ = 0;
+  /// Writes that the next holder did not see, and that therefore must not succeed.
+  std::set<uint64_t> unapplied_write_ids_;
+  uint64_t last_write_id_ = 0;
   Time server_start_time_{};
 };
 
