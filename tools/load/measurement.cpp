@@ -11,7 +11,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Series, histograms, completed_counts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handoff, holder, interface, scheduled_at, started_at, locked_at)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Restart, killed_at, started_at)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Usage, time, server_cores, mount_cores, machine_cores,
-                                   server_mib)
+                                   stolen_cores, server_mib)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurement, workload, parameters, interval, series, counters,
                                    handoffs, activity, last_clerk_close, last_desktop_server_lock,
                                    restarts, usage)

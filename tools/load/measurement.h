@@ -38,6 +38,8 @@ struct Usage {
   double server_cores = 0;
   double mount_cores = 0;
   double machine_cores = 0;
+  /// Time for which the hypervisor ran something else. Figures are unreliable if it is large.
+  double stolen_cores = 0;
   double server_mib = 0;
 };
 

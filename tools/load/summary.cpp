@@ -204,6 +204,7 @@ std::string format_figures(const Json& summary) {
   }
   add_line("/longest_gap/server_grants/seconds", "Longest time without a server grant: {:.3f} s");
   add_line("/longest_gap/writes/seconds", "Longest time without a durable write: {:.3f} s");
+  add_line("/peak/stolen_cores", "Peak CPU time taken by the hypervisor: {:.1f} cores");
   add_line("/peak/server_mib", "Peak server memory, without page cache: {:.0f} MiB");
   return text;
 }
@@ -241,6 +242,7 @@ Json summarize_run(const Measurement& measurement, const history::CheckResult& c
   for (const auto& [name, member] : {std::pair{"server_cores", &Usage::server_cores},
                                      {"mount_cores", &Usage::mount_cores},
                                      {"machine_cores", &Usage::machine_cores},
+                                     {"stolen_cores", &Usage::stolen_cores},
                                      {"server_mib", &Usage::server_mib}}) {
     double peak = 0;
     for (const Usage& usage : measurement.usage) peak = std::max(peak, usage.*member);

@@ -16,11 +16,17 @@ double read_process_cpu_seconds(pid_t pid) {
   return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
 }
 
-double read_machine_idle_seconds() {
+/// Idle and stolen time, summed over all CPUs.
+std::pair<double, double> read_machine_seconds() {
+  std::ifstream stat("/proc/stat");
   std::string label;
-  std::array<double, 5> ticks{};  // user, nice, system, idle, iowait
-  std::ifstream("/proc/stat") >> label >> ticks[0] >> ticks[1] >> ticks[2] >> ticks[3] >> ticks[4];
-  return (ticks[3] + ticks[4]) / static_cast<double>(sysconf(_SC_CLK_TCK));
+  stat >> label;
+  std::array<double, 8> seconds{};  // user, nice, system, idle, iowait, irq, softirq, steal
+  for (double& value : seconds) {
+    stat >> value;
+    value /= static_cast<double>(sysconf(_SC_CLK_TCK));
+  }
+  return {seconds[3] + seconds[4], seconds[7]};
 }
 
 double read_anonymous_mib(pid_t pid) {
@@ -36,11 +42,16 @@ double read_anonymous_mib(pid_t pid) {
 
 Usage UsageMonitor::measure_usage(double time, pid_t server_pid, pid_t mount_pid) {
   const auto core_count = static_cast<double>(sysconf(_SC_NPROCESSORS_ONLN));
-  const Usage total{time, read_process_cpu_seconds(server_pid), read_process_cpu_seconds(mount_pid),
-                    core_count * time - read_machine_idle_seconds(),
+  const auto [idle_seconds, stolen_seconds] = read_machine_seconds();
+  const Usage total{time,
+                    read_process_cpu_seconds(server_pid),
+                    read_process_cpu_seconds(mount_pid),
+                    core_count * time - idle_seconds,
+                    stolen_seconds,
                     read_anonymous_mib(server_pid)};
   Usage usage = total;
-  for (const auto member : {&Usage::server_cores, &Usage::mount_cores, &Usage::machine_cores}) {
+  for (const auto member :
+       {&Usage::server_cores, &Usage::mount_cores, &Usage::machine_cores, &Usage::stolen_cores}) {
     // A restarted server has less CPU time than its predecessor.
     usage.*member = std::max(total.*member - previous_.*member, 0.0) / (time - previous_.time);
   }
