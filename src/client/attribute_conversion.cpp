@@ -30,9 +30,9 @@ nfs::SetTime convert_set_time(timespec time) {
 
 const nfs::Bitmap& get_attribute_mask() {
   static const nfs::Bitmap mask{
-      Attr::kType,       Attr::kChange,    Attr::kSize,       Attr::kFsid,         Attr::kFileid,
-      Attr::kMode,       Attr::kNumLinks,  Attr::kOwner,      Attr::kOwnerGroup,   Attr::kRawDev,
-      Attr::kSpaceUsed,  Attr::kTimeAccess, Attr::kTimeMetadata, Attr::kTimeModify};
+      Attr::kType,      Attr::kChange,     Attr::kSize,         Attr::kFsid,       Attr::kFileid,
+      Attr::kMode,      Attr::kNumLinks,   Attr::kOwner,        Attr::kOwnerGroup, Attr::kRawDev,
+      Attr::kSpaceUsed, Attr::kTimeAccess, Attr::kTimeMetadata, Attr::kTimeModify};
   return mask;
 }
 
@@ -67,8 +67,10 @@ AttributeValues::AttributeValues(const AttributeChanges& changes) {
             [](uint32_t mode) { return mode & kPermissionMask; });
   set_field(Attr::kOwner, changes.uid, attributes.owner, format_id);
   set_field(Attr::kOwnerGroup, changes.gid, attributes.owner_group, format_id);
-  set_field(Attr::kTimeAccessSet, changes.access_time, attributes.time_access_set, convert_set_time);
-  set_field(Attr::kTimeModifySet, changes.modify_time, attributes.time_modify_set, convert_set_time);
+  set_field(Attr::kTimeAccessSet, changes.access_time, attributes.time_access_set,
+            convert_set_time);
+  set_field(Attr::kTimeModifySet, changes.modify_time, attributes.time_modify_set,
+            convert_set_time);
   mask = attributes.mask;
   values = nfs::encode_attribute_values(attributes);
 }

@@ -66,8 +66,8 @@ bool ClientCore::try_local_lock(OpenInstance& file, const LockRequest& request, 
   const HeldLock lock{file.resolve_owner(request.owner), *range,
                       request.type == LockType::kShared ? LockKind::kShared : LockKind::kExclusive};
   return state.locks.try_fast_path([&](LocalLocks::Contents& contents) {
-    if (now >= state.lease.get_deadline() ||
-        file.is_closed.load(std::memory_order_relaxed) || !contents.table.acquire_lock(lock)) {
+    if (now >= state.lease.get_deadline() || file.is_closed.load(std::memory_order_relaxed) ||
+        !contents.table.acquire_lock(lock)) {
       return false;
     }
     if (request.owner.process_id != 0) {
@@ -90,7 +90,8 @@ bool ClientCore::try_local_unlock(OpenInstance& file, Range range, LockOwner own
 void ClientCore::lock(RequestId id, const OpenReference& file, const LockRequest& request,
                       TimePoint now, Callback<Grantor> callback) {
   if (try_local_lock(*file, request, now)) return callback(Grantor::kLocal);
-  execute(now, [&](CoreState& core) { acquire_lock(core, id, file, request, std::move(callback)); });
+  execute(now,
+          [&](CoreState& core) { acquire_lock(core, id, file, request, std::move(callback)); });
 }
 
 void ClientCore::cancel(RequestId id, TimePoint now) {
@@ -121,12 +122,14 @@ void ClientCore::unlock_all(const OpenReference& file, LockOwner owner, TimePoin
 
 void ClientCore::test_lock(const OpenReference& file, const LockRequest& request, TimePoint now,
                            Callback<std::optional<ConflictingLock>> callback) {
-  execute(now, [&](CoreState& core) { client::test_lock(core, file, request, std::move(callback)); });
+  execute(now,
+          [&](CoreState& core) { client::test_lock(core, file, request, std::move(callback)); });
 }
 
 void ClientCore::read(const OpenReference& file, uint64_t offset, std::span<std::byte> buffer,
                       TimePoint now, Callback<size_t> callback) {
-  execute(now, [&](CoreState& core) { read_file(core, file, offset, buffer, std::move(callback)); });
+  execute(now,
+          [&](CoreState& core) { read_file(core, file, offset, buffer, std::move(callback)); });
 }
 
 void ClientCore::write(const OpenReference& file, uint64_t offset, std::span<const std::byte> data,
@@ -160,6 +163,10 @@ void ClientCore::shut_down(TimePoint now, Callback<void> callback) {
 void ClientCore::abort(const Error& error) {
   execute(state_->now, [&](CoreState& core) { core.handle_fatal_error(error); });
 }
+
+void ClientCore::set_idle_timeout(Duration timeout) { state_->session.set_idle_timeout(timeout); }
+
+bool ClientCore::needs_connection() const { return state_->session.needs_connection(); }
 
 bool ClientCore::is_ready() const { return state_->session.is_ready(); }
 

@@ -26,8 +26,8 @@ class CoreEffects {
   virtual ~CoreEffects() = default;
   /// Sends one RPC record, which starts with its 4-byte record mark, on the current connection.
   virtual void send_record(std::span<const std::byte> record) = 0;
-  /// Closes the current connection because the server is silent or sent an invalid record. The
-  /// core is then disconnected, as after `handle_disconnect`.
+  /// Closes the current connection because the server is silent, sent an invalid record or is not
+  /// needed. The core is then disconnected, as after `handle_disconnect`.
   virtual void drop_connection() = 0;
   virtual void report_event(const Event& event) = 0;
 };
@@ -55,11 +55,11 @@ struct Location {
 /// delegations and recovery. It performs no I/O, reads no clock, starts no thread and is
 /// deterministic. Not thread-safe.
 ///
-/// The caller connects whenever there is no connection, reports what happens to it, and calls
-/// `handle_timer` at `get_next_deadline()`, which any call may change. Each callback runs exactly
-/// once, inside some call of the core (possibly the initiating one), and must not call the core.
-/// Destroying the core runs no callback. Operations may start at any time; they wait for the
-/// session. Their semantics are those of rangefs/client.h.
+/// The caller connects whenever there is no connection and `needs_connection()`, reports what
+/// happens to it, and calls `handle_timer` at `get_next_deadline()`, which any call may change.
+/// Each callback runs exactly once, inside some call of the core (possibly the initiating one), and
+/// must not call the core. Destroying the core runs no callback. Operations may start at any time;
+/// they wait for the session. Their semantics are those of rangefs/client.h.
 class ClientCore {
  public:
   /// `effects` must outlive the core.
@@ -98,6 +98,12 @@ class ClientCore {
   void shut_down(TimePoint now, Callback<void> callback);
   /// Fails every pending and later operation with `error`, and sends nothing more.
   void abort(const Error& error);
+
+  /// From now on, after `timeout` with no open file and no request, the core destroys its client
+  /// ID and drops the connection. Handles stay valid, and the next operation starts over.
+  void set_idle_timeout(Duration timeout);
+  /// False after an abort, and between such a drop and the next operation.
+  [[nodiscard]] bool needs_connection() const;
 
   /// True once a session exists and reclaim is complete.
   [[nodiscard]] bool is_ready() const;

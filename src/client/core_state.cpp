@@ -7,13 +7,13 @@ FileState::FileState(CoreState& core)
     : cache(core.cached_byte_count), lease(core.session.get_lease()) {}
 
 void Interruption::arm(CoreState& core, RequestId id, Timeout timeout,
-                       std::function<void(Error)> interrupt) {
+                       const std::function<void(Error)>& interrupt) {
   if (timeout > kNoWait && timeout < TimePoint::max() - core.now) {
     timer_ = core.timers.add_timer(core.now + timeout,
                                    [interrupt] { interrupt({.code = ErrorCode::kTimedOut}); });
   }
   id_ = id;
-  if (id != RequestId{}) core.cancellable_requests.emplace(id, std::move(interrupt));
+  if (id != RequestId{}) core.cancellable_requests.emplace(id, interrupt);
 }
 
 void Interruption::disarm(CoreState& core) {

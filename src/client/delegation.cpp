@@ -42,7 +42,8 @@ class ReturnRequest final : public Request {
 /// A request on behalf of a file's delegation. One is pending at a time, and a restart cancels it.
 class DelegationRequest : public Request {
  public:
-  DelegationRequest(CoreState& core, FileState& file) : core_(core), file_(file.shared_from_this()) {
+  DelegationRequest(CoreState& core, FileState& file)
+      : core_(core), file_(file.shared_from_this()) {
     credentials = file.credentials;
     priority = Priority::kUrgent;
     file.is_delegation_busy = true;
@@ -175,11 +176,11 @@ void start_handoff(CoreState& core, FileState& file) {
 /// Unlocking under a delegation does not commit, so the handoff must.
 void commit_then_start_handoff(CoreState& core, FileState& file) {
   file.is_delegation_busy = true;
-  call_when_committed(core, file,
-                      [&core, reference = file.shared_from_this(), epoch = core.session.get_epoch()] {
-                        if (reference->final_error || epoch != core.session.get_epoch()) return;
-                        start_handoff(core, *reference);
-                      });
+  call_when_committed(
+      core, file, [&core, reference = file.shared_from_this(), epoch = core.session.get_epoch()] {
+        if (reference->final_error || epoch != core.session.get_epoch()) return;
+        start_handoff(core, *reference);
+      });
 }
 
 void mark_recalled(CoreState& core, FileState& file) {
@@ -245,19 +246,19 @@ void recall_delegation(CoreState& core, std::string_view handle, const nfs::Stat
       file->delegation_stateid == recalled) {
     return mark_recalled(core, *file);
   }
-    // The recall overtook the reply with the grant (RFC 8881 section 2.10.6.3).
-    const auto recall_again = [&core, name = std::string{handle}, recalled] {
-      recall_delegation(core, name, recalled, {});
-    };
-    if (core.session.defer_until_reply(referring_calls, recall_again)) {
-      ++core.statistics.recall_race_count;
-      return;
-    }
-    // Some servers send no referring calls.
-    if (core.unknown_delegations.size() == kMaxUnknownDelegationCount) {
-      core.unknown_delegations.pop_front();
-    }
-    core.unknown_delegations.push_back(recalled);
+  // The recall overtook the reply with the grant (RFC 8881 section 2.10.6.3).
+  const auto recall_again = [&core, name = std::string{handle}, recalled] {
+    recall_delegation(core, name, recalled, {});
+  };
+  if (core.session.defer_until_reply(referring_calls, recall_again)) {
+    ++core.statistics.recall_race_count;
+    return;
+  }
+  // Some servers send no referring calls.
+  if (core.unknown_delegations.size() == kMaxUnknownDelegationCount) {
+    core.unknown_delegations.pop_front();
+  }
+  core.unknown_delegations.push_back(recalled);
   return_delegation(core, std::string{handle}, recalled);
 }
 

@@ -22,6 +22,10 @@ using namespace std::chrono_literals;
 /// With several addresses: how long the server may be silent before the others are tried.
 constexpr Duration kFailoverTimeout = 1400ms;
 constexpr Duration kShutdownTimeout = 2s;
+/// With several groups: how long an unused one stays connected. Every client starts at the first
+/// group, which could not hold all their connections.
+constexpr Duration kFirstGroupIdleTimeout = 1s;
+constexpr Duration kOtherGroupIdleTimeout = 60s;
 constexpr size_t kReceiveBufferSize = 256 << 10;
 constexpr size_t kMaxNameSize = 256;
 
@@ -146,6 +150,7 @@ struct Driver::Channel final : CoreEffects {
   uint32_t index;
   Connector connector;
   std::thread connector_thread;
+  bool is_connecting = false;
   std::shared_ptr<Connection> connection;
   ClientCore core;
 };
@@ -225,6 +230,7 @@ void Driver::shut_down() {
   std::call_once(shutdown_flag_, [this] {
     Lock lock{mutex_};
     const TimePoint start_time = BootClock::now();
+    is_shutting_down_ = true;
     size_t pending_count = channels_.size();
     if (background_thread_.joinable()) {
       for (const auto& channel : channels_) {
@@ -284,11 +290,10 @@ Result<uint32_t> Driver::find_or_add_group(const std::vector<std::string>& serve
       return channel->index;
     }
   }
-  if (const auto error = channels_.front()->core.get_final_error()) {
-    return tl::make_unexpected(*error);
-  }
+  if (is_shutting_down_) return tl::make_unexpected(Error{.code = ErrorCode::kShutDown});
   Channel& channel = add_channel(std::move(*endpoints));
-  start_reconnect(channel);
+  channel.core.set_idle_timeout(kOtherGroupIdleTimeout);
+  channels_.front()->core.set_idle_timeout(kFirstGroupIdleTimeout);
   return channel.index;
 }
 
@@ -332,17 +337,17 @@ void Driver::detach_connection(Channel& channel) {
     unwatch_descriptor(background_epoll_, connection->blocked_socket.get());
   }
   connection->stream.shut_down();
-  start_reconnect(channel);
 }
 
 void Driver::start_reconnect(Channel& channel) {
-  if (is_stopping_) return;
+  channel.is_connecting = true;
   // Connecting blocks, so it has a thread of its own, which also outlives its predecessor.
   auto previous = std::make_shared<std::thread>(std::move(channel.connector_thread));
   channel.connector_thread = start_thread([this, &channel, previous] {
     if (previous->joinable()) previous->join();
     Result<Stream> stream = channel.connector.connect(TimePoint::max());
     Lock lock{mutex_};
+    channel.is_connecting = false;
     if (!stream || is_stopping_) return;
     attach_connection(channel, std::move(*stream));
     apply_effects(lock);
@@ -485,6 +490,9 @@ void Driver::apply_effects(Lock& lock) {
   if (is_stopping_) return;
   TimePoint deadline = TimePoint::max();
   for (const auto& channel : channels_) {
+    if (!channel->connection && !channel->is_connecting && channel->core.needs_connection()) {
+      start_reconnect(*channel);
+    }
     deadline = std::min(deadline, channel->core.get_next_deadline());
   }
   // A timer that is too early only causes a spurious wakeup, and saves a system call per request.

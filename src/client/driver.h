@@ -144,6 +144,7 @@ class Driver {
   TimePoint timer_deadline_ = TimePoint::max();
   TimePoint last_receive_time_;
   std::condition_variable progress_;
+  bool is_shutting_down_ = false;
   bool is_stopping_ = false;
 };
 

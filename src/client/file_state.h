@@ -143,7 +143,8 @@ class FilePin {
 class Interruption {
  public:
   /// Calls `interrupt` when `id` is cancelled or a positive `timeout` elapses, until `disarm`.
-  void arm(CoreState& core, RequestId id, Timeout timeout, std::function<void(Error)> interrupt);
+  void arm(CoreState& core, RequestId id, Timeout timeout,
+           const std::function<void(Error)>& interrupt);
   void disarm(CoreState& core);
   [[nodiscard]] static bool is_needed(RequestId id, Timeout timeout) {
     return id != RequestId{} || (timeout > kNoWait && timeout != kWaitForever);
@@ -172,6 +173,7 @@ struct CoreState final : CoreContext, SessionListener {
 
   void start_reclaim() override;
   void handle_revocation() override;
+  [[nodiscard]] bool has_open_files() const override { return !files.empty(); }
   void handle_fatal_error(const Error& error) override;
 
   Session session;

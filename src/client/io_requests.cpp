@@ -39,6 +39,7 @@ class TransferStream final : public Request {
       : core_(core), transfer_(std::move(transfer)), file_(*transfer_->open->file) {
     credentials = transfer_->open->credentials;
     is_idempotent = transfer_->destination != nullptr;
+    if (!is_idempotent) priority = Priority::kStorage;
     ++transfer_->stream_count;
   }
 

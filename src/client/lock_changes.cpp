@@ -46,7 +46,8 @@ void LockChangeList::add_locks(const LockTable& table) {
     return std::tie(left.owner, left.range.first) < std::tie(right.owner, right.range.first);
   });
   changes_.reserve(changes_.size() + locks.size());
-  for (const HeldLock& lock : locks) add_change({lock.owner, lock.range, get_lock_action(lock.kind)});
+  for (const HeldLock& lock : locks)
+    add_change({lock.owner, lock.range, get_lock_action(lock.kind)});
 }
 
 void LockChangeList::clear() {
@@ -76,7 +77,8 @@ bool LockChangeList::encode(CoreState& core, FileState& file, nfs::CompoundBuild
       const nfs::Locker locker{.is_new_owner = !stateid,
                                .stateid = stateid.value_or(file.open_stateid),
                                .owner = {core.session.get_client_id(), state.name}};
-      builder.add_operations(nfs::LockArgs{type, is_reclaim, range.first, range.get_length(), locker});
+      builder.add_operations(
+          nfs::LockArgs{type, is_reclaim, range.first, range.get_length(), locker});
     } else if (!stateid) {
       continue;  // The server has nothing to release.
     } else if (action == LockAction::kUnlock) {

@@ -32,15 +32,16 @@ Node take_node(const CoreState& core, Reply& reply) {
   return node;
 }
 
-void submit_getattr(CoreState& core, const std::string& handle, EncodedCredentials credentials,
-                    bool requires_open, Callback<Attributes> callback) {
+void submit_getattr(CoreState& core, const std::string& handle,
+                    const EncodedCredentials& credentials, bool requires_open,
+                    Callback<Attributes> callback) {
   FileState* file = core.find_file(handle);
   if (file != nullptr && core.may_cache(*file) && file->cache.attributes &&
       file->cache.attributes->namespace_version == core.namespace_version) {
     return callback(file->cache.attributes->attributes);
   }
   auto& request = submit_request<Attributes>(
-      core, std::move(credentials), Effect::kReadOnly,
+      core, credentials, Effect::kReadOnly,
       [handle](CompoundBuilder& builder) {
         builder.add_operations(PutFhArgs{handle}, make_getattr());
       },

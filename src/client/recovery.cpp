@@ -35,7 +35,8 @@ class ReclaimBatch final : public Request {
 
   bool encode(nfs::CompoundBuilder& builder) override {
     std::erase_if(files_to_open_, [](const auto& file) { return file->final_error.has_value(); });
-    std::erase_if(files_to_lock_, [](const auto& entry) { return entry.file->final_error.has_value(); });
+    std::erase_if(files_to_lock_,
+                  [](const auto& entry) { return entry.file->final_error.has_value(); });
     encoded_count_ = 0;
     if (!files_to_open_.empty()) {
       encode_opens(builder);
@@ -75,11 +76,12 @@ class ReclaimBatch final : public Request {
       const std::string owner_name = format_open_owner(file.serial);
       builder.add_operations(
           nfs::PutFhArgs{file.handle},
-          nfs::OpenArgs{.share_access = file.share_access | (is_delegated ? 0 : nfs::kWantNoDelegation),
-                        .owner = {core_.session.get_client_id(), owner_name},
-                        .claim = {.type = nfs::ClaimType::kPrevious,
-                                  .previous_delegation = is_delegated ? nfs::DelegationType::kWrite
-                                                                      : nfs::DelegationType::kNone}});
+          nfs::OpenArgs{
+              .share_access = file.share_access | (is_delegated ? 0 : nfs::kWantNoDelegation),
+              .owner = {core_.session.get_client_id(), owner_name},
+              .claim = {.type = nfs::ClaimType::kPrevious,
+                        .previous_delegation = is_delegated ? nfs::DelegationType::kWrite
+                                                            : nfs::DelegationType::kNone}});
     }
   }
 
@@ -175,7 +177,8 @@ void CoreState::start_reclaim() {
   const auto pending_batch_count = std::make_shared<size_t>(0);
   for (const auto& [credentials, group] : files_by_credentials) {
     for (size_t first = 0; first < group.size(); first += kFilesPerBatch) {
-      const auto batch = std::span{group}.subspan(first, std::min(kFilesPerBatch, group.size() - first));
+      const auto batch =
+          std::span{group}.subspan(first, std::min(kFilesPerBatch, group.size() - first));
       session.submit(std::make_shared<ReclaimBatch>(*this, batch, pending_batch_count));
     }
   }

@@ -34,7 +34,8 @@ void apply_known_referrals(Driver& driver, Location& location) {
 Result<void> add_referral(Driver& driver, const Location& location, const Referral& referral) {
   return driver.find_or_add_group(referral.servers).map([&](uint32_t group_index) {
     const auto prefix = std::span{location.components}.first(referral.component_count);
-    driver.referrals[{location.base.group_index, location.base.bytes, {prefix.begin(), prefix.end()}}] =
+    driver.referrals[{
+        location.base.group_index, location.base.bytes, {prefix.begin(), prefix.end()}}] =
         Location{{.group_index = group_index}, referral.root_path};
   });
 }

@@ -60,8 +60,9 @@ class RoutedCall : public std::enable_shared_from_this<RoutedCall<T>> {
     if (result || !is_referral(result.error()) || ++referral_count_ > kMaxReferralCount) {
       return parameters_.callback(std::move(result));
     }
-    find_referral(core, parameters_.id, get_remaining_timeout(BootClock::now()), parameters_.location,
-                  parameters_.caller, [self = this->shared_from_this()](const Result<Referral>& referral) {
+    find_referral(core, parameters_.id, get_remaining_timeout(BootClock::now()),
+                  parameters_.location, parameters_.caller,
+                  [self = this->shared_from_this()](const Result<Referral>& referral) {
                     self->follow_referral(referral);
                   });
   }

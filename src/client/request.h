@@ -45,6 +45,9 @@ using EncodedCredentials = std::shared_ptr<const std::string>;
 enum class Priority : uint8_t {
   kRecovery,  ///< Sent before the session is ready, and dropped with the session.
   kUrgent,    ///< Releases state, so another client may be waiting for it.
+  /// WRITE and COMMIT. They get at most half the slots, so that a stalled disk cannot delay the
+  /// rest, and precede kNormal, so that lock waiters cannot starve a holder's writes.
+  kStorage,
   kNormal,
 };
 

@@ -1,6 +1,5 @@
 #include "client/session.h"
 
-#include <bit>
 #include <cerrno>
 
 #include "client/errors.h"
@@ -69,8 +68,9 @@ size_t Session::get_operation_budget(size_t argument_size, size_t result_size) c
 }
 
 void Session::handle_connect() {
-  if (phase_ == Phase::kAborted || is_destroying_) return;
-  last_receive_time_ = context_.now;
+  if (phase_ == Phase::kAborted) return;
+  is_dormant_ = false;
+  last_receive_time_ = last_activity_time_ = context_.now;
   if (was_ever_ready_) ++context_.statistics.reconnect_count;
   start_setup();
 }
@@ -82,7 +82,7 @@ void Session::handle_disconnect() {
   probe_start_time_.reset();
   context_.timers.cancel_timer(setup_timer_);
   for (Slot& slot : slots_) context_.timers.cancel_timer(slot.resend_timer);
-  if (is_destroying_ && on_destroyed_) return std::exchange(on_destroyed_, nullptr)();
+  if (is_destroying_) return finish_destruction();
   if (was_ever_ready_ && !std::exchange(is_outage_reported_, true)) {
     context_.report_event(EventType::kDisconnected);
   }
@@ -109,19 +109,22 @@ void Session::retry_later(std::shared_ptr<Request> request) {
   });
 }
 
-bool Session::has_free_slot(uint32_t reserved_count) const {
-  const auto busy_count = static_cast<uint32_t>(std::popcount(busy_slot_mask_));
+bool Session::may_send(Priority priority) const {
+  if (is_destroying_ || !(priority == Priority::kRecovery ? phase_ == Phase::kBound : is_ready())) {
+    return false;
+  }
+  if (priority == Priority::kStorage && 2 * storage_request_count_ >= limits_.max_requests)
+    return false;
+  // One slot is kept for lease renewal and one for returns, which parked requests must not block.
+  const size_t reserved_count = std::min<size_t>(static_cast<size_t>(priority), 2);
+  const size_t busy_count = get_busy_slot_count();
   return busy_count == 0 || busy_count + reserved_count < limits_.max_requests;
 }
 
 void Session::dispatch_requests() {
-  // Each priority leaves one more slot free than the one above it, so that parked requests
-  // cannot block a delegation return or a lease renewal.
   for (uint32_t priority = 0; priority < queues_.size();) {
     auto& queue = queues_[priority];
-    const bool may_send = (priority == 0 ? phase_ == Phase::kBound : is_ready()) &&
-                          !is_destroying_ && has_free_slot(priority);
-    if (queue.empty() || !(may_send || abort_error_)) {
+    if (queue.empty() || !(abort_error_ || may_send(static_cast<Priority>(priority)))) {
       ++priority;
       continue;
     }
@@ -142,24 +145,27 @@ void Session::begin_call(nfs::CompoundBuilder& builder, uint32_t xid,
 }
 
 void Session::send_request(std::shared_ptr<Request> request) {
-  const auto slot_index = static_cast<uint32_t>(std::countr_one(busy_slot_mask_));
-  if (slot_index == slots_.size()) slots_.emplace_back();
+  if (free_slot_indexes_.empty()) {
+    free_slot_indexes_.push(slots_.size());
+    slots_.emplace_back();
+  }
+  const uint32_t slot_index = free_slot_indexes_.top();
   Slot& slot = slots_[slot_index];
-  const uint64_t busy_mask = busy_slot_mask_ | uint64_t{1} << slot_index;
+  highest_busy_index_ = std::max(highest_busy_index_, slot_index);
   slot.xid = allocate_xid(slot_index);
   begin_call(slot.call, slot.xid, request->credentials);
-  slot.call.add_operations(
-      nfs::SequenceArgs{.session_id = *session_id_,
-                        .sequence_id = slot.sequence_id,
-                        .slot_id = slot_index,
-                        .highest_slot_id = static_cast<uint32_t>(std::bit_width(busy_mask) - 1),
-                        .cache_this = !request->is_idempotent});
+  slot.call.add_operations(nfs::SequenceArgs{.session_id = *session_id_,
+                                             .sequence_id = slot.sequence_id,
+                                             .slot_id = slot_index,
+                                             .highest_slot_id = highest_busy_index_,
+                                             .cache_this = !request->is_idempotent});
   if (!request->encode(slot.call)) return;
   // A server may close the connection instead of answering, and the call would be resent forever.
   if (slot.call.get_size() - kRecordMarkerSize > limits_.max_request_size) {
     return request->handle_failure(convert_status(Status::kReqTooBig));
   }
-  busy_slot_mask_ = busy_mask;
+  free_slot_indexes_.pop();
+  if (request->priority == Priority::kStorage) ++storage_request_count_;
   request->send_time = context_.now;
   slot.request = std::move(request);
   slot.is_retransmitted = false;
@@ -176,12 +182,15 @@ void Session::retransmit_call(Slot& slot) {
 
 std::shared_ptr<Request> Session::release_slot(uint32_t slot_index) {
   Slot& slot = slots_[slot_index];
-  busy_slot_mask_ &= ~(uint64_t{1} << slot_index);
+  free_slot_indexes_.push(slot_index);
+  if (slot.request->priority == Priority::kStorage) --storage_request_count_;
   context_.timers.cancel_timer(slot.resend_timer);
   if (slot_index >= kFirstColdSlotIndex && slot.call.get_size() > kLargeCallSize) {
     std::exchange(slot.call, {});
   }
-  return std::move(slot.request);
+  std::shared_ptr<Request> request = std::move(slot.request);
+  while (highest_busy_index_ > 0 && !slots_[highest_busy_index_].request) --highest_busy_index_;
+  return request;
 }
 
 void Session::handle_reply(uint32_t xid, XdrReader& reader) {
@@ -221,6 +230,7 @@ void Session::handle_slot_reply(uint32_t slot_index, Status status, Reply& reply
   reply.is_retransmitted = slot.is_retransmitted;
   const auto deferred_actions = std::move(slot.deferred_actions);
   const std::shared_ptr<Request> request = release_slot(slot_index);
+  if (request->priority != Priority::kRecovery) last_activity_time_ = context_.now;
   // A restarted server can still refuse a reclaim, so its replies do not extend the old locks.
   if (!needs_reclaim_) lease_.renew(request->send_time);
   if (status == Status::kRetryUncachedRep) {
@@ -266,7 +276,7 @@ void Session::handle_sequence_error(uint32_t slot_index, Status status) {
 void Session::discard_session() {
   std::vector<std::shared_ptr<Request>> requests;
   for (uint32_t index = 0; index < slots_.size(); ++index) {
-    if (auto request = release_slot(index)) requests.push_back(std::move(request));
+    if (slots_[index].request) requests.push_back(release_slot(index));
   }
   std::stable_sort(requests.begin(), requests.end(), [](const auto& left, const auto& right) {
     return left->send_time > right->send_time;
@@ -280,6 +290,8 @@ void Session::discard_session() {
   absl::erase_if(delayed_requests_,
                  [](const auto& entry) { return entry.second->priority == Priority::kRecovery; });
   slots_.clear();
+  free_slot_indexes_ = {};
+  highest_busy_index_ = 0;
   session_id_.reset();
   probe_start_time_.reset();
 }
@@ -331,7 +343,7 @@ TimePoint Session::get_probe_time() const {
 
 TimePoint Session::get_silence_deadline() const {
   if (phase_ == Phase::kDisconnected || phase_ == Phase::kAborted) return TimePoint::max();
-  if (is_ready() && !probe_start_time_) return TimePoint::max();
+  if (is_ready() && !probe_start_time_ && !is_destroying_) return TimePoint::max();
   Duration timeout = context_.options.failover_timeout / (probe_start_time_ ? 2 : 1);
   if (timeout <= Duration::zero()) timeout = lease_.get_renewal_interval();
   return std::max(last_receive_time_, probe_start_time_.value_or(TimePoint{})) +
@@ -340,7 +352,7 @@ TimePoint Session::get_silence_deadline() const {
 
 TimePoint Session::get_next_deadline() const {
   const bool awaits_expiry = was_ever_ready_ && !is_expiry_reported_ && !abort_error_;
-  return std::min({get_probe_time(), get_silence_deadline(),
+  return std::min({get_probe_time(), get_silence_deadline(), get_idle_deadline(),
                    awaits_expiry ? lease_.get_deadline() : TimePoint::max()});
 }
 
@@ -349,6 +361,8 @@ void Session::handle_timer() {
   if (context_.now >= get_silence_deadline()) {
     silence_factor_ = std::min(2 * silence_factor_, kMaxSilenceFactor);
     drop_connection();
+  } else if (context_.now >= get_idle_deadline()) {
+    start_destruction();
   } else if (context_.now >= get_probe_time()) {
     probe_start_time_ = context_.now;
     submit(std::make_shared<Probe>(*this));

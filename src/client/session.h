@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 #include <optional>
+#include <queue>
 
 #include "client/client_core.h"
 #include "client/lease.h"
@@ -32,6 +33,7 @@ class SessionListener {
   virtual void start_reclaim() = 0;
   /// The client's state is revoked and cannot be reclaimed.
   virtual void handle_revocation() = 0;
+  [[nodiscard]] virtual bool has_open_files() const = 0;
   /// No session can be established with this server.
   virtual void handle_fatal_error(const Error& error) = 0;
 };
@@ -76,6 +78,9 @@ class Session {
   /// Starts that destruction if it is due. Call it when no other work is left to do.
   void destroy_if_idle();
   void abort(const Error& error);
+  /// See ClientCore.
+  void set_idle_timeout(Duration timeout) { idle_timeout_ = timeout; }
+  [[nodiscard]] bool needs_connection() const;
 
   [[nodiscard]] bool is_ready() const { return phase_ == Phase::kBound && !needs_reclaim_; }
   /// Changes when the server loses the client's state. Stateids of other epochs are invalid.
@@ -107,13 +112,16 @@ class Session {
     std::vector<std::function<void()>> deferred_actions;
   };
 
-  static constexpr uint32_t kMaxSlotCount = 64;
+  static constexpr uint32_t kMaxSlotCount = 1024;
   /// The low bits of an XID are its slot index, or kMaxSlotCount for a call outside the session.
-  static constexpr uint32_t kXidIndexCount = 128;
+  static constexpr uint32_t kXidIndexCount = 2 * kMaxSlotCount;
 
   uint32_t allocate_xid(uint32_t index) { return ++xid_serial_ * kXidIndexCount + index; }
   void begin_call(nfs::CompoundBuilder& builder, uint32_t xid, const EncodedCredentials& caller);
-  [[nodiscard]] bool has_free_slot(uint32_t reserved_count) const;
+  [[nodiscard]] size_t get_busy_slot_count() const {
+    return slots_.size() - free_slot_indexes_.size();
+  }
+  [[nodiscard]] bool may_send(Priority priority) const;
   void send_request(std::shared_ptr<Request> request);
   void retransmit_call(Slot& slot);
   void handle_slot_reply(uint32_t slot_index, nfs::Status status, Reply& reply);
@@ -136,6 +144,10 @@ class Session {
   void handle_destroy_session_reply(Reply& reply);
   void handle_destroy_client_reply(Reply& reply);
   void enter_ready_state();
+  [[nodiscard]] bool has_requests() const;
+  [[nodiscard]] TimePoint get_idle_deadline() const;
+  void start_destruction();
+  void finish_destruction();
 
   CoreContext& context_;
   SessionListener& listener_;
@@ -161,10 +173,16 @@ class Session {
   TimePoint last_bind_time_;
   std::function<void()> on_destroyed_;
   bool is_destroying_ = false;
+  std::optional<Duration> idle_timeout_;
+  TimePoint last_activity_time_;
+  bool is_dormant_ = false;  // The client ID was destroyed, and no connection has been made since.
 
   std::deque<Slot> slots_;  // Grows on demand.
-  uint64_t busy_slot_mask_ = 0;
-  std::array<std::deque<std::shared_ptr<Request>>, 3> queues_;  // Indexed by Priority.
+  /// The lowest free slot is used first, which keeps `slots_` and the server's reply cache small.
+  std::priority_queue<uint32_t, std::vector<uint32_t>, std::greater<>> free_slot_indexes_;
+  uint32_t highest_busy_index_ = 0;
+  uint32_t storage_request_count_ = 0;                          // In flight.
+  std::array<std::deque<std::shared_ptr<Request>>, 4> queues_;  // Indexed by Priority.
   /// Requests in `retry_later`, in the order of that call.
   absl::btree_map<uint64_t, std::shared_ptr<Request>> delayed_requests_;
   uint64_t delay_serial_ = 0;

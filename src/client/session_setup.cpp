@@ -97,8 +97,8 @@ void Session::start_setup() {
 }
 
 void Session::retry_setup(Status status) {
-  const bool may_succeed_later = is_transient(status) || status == Status::kStaleClientid ||
-                                 status == Status::kSeqMisordered;
+  const bool may_succeed_later =
+      is_transient(status) || status == Status::kStaleClientid || status == Status::kSeqMisordered;
   // A client that holds state outlasts any error: the server may be repaired within the lease.
   if (!may_succeed_later && !was_ever_ready_) {
     return listener_.handle_fatal_error(convert_status(status));
@@ -184,24 +184,48 @@ void Session::destroy_when_idle(std::function<void()> on_done) {
   on_destroyed_ = std::move(on_done);
 }
 
-void Session::destroy_if_idle() {
-  const auto is_empty = [](const auto& queue) { return queue.empty(); };
-  if (!on_destroyed_ || is_destroying_ || busy_slot_mask_ != 0 || !delayed_requests_.empty() ||
-      !std::all_of(queues_.begin(), queues_.end(), is_empty)) {
-    return;
+bool Session::has_requests() const {
+  const auto has_entries = [](const auto& queue) { return !queue.empty(); };
+  return get_busy_slot_count() > 0 || !delayed_requests_.empty() ||
+         std::any_of(queues_.begin(), queues_.end(), has_entries);
+}
+
+bool Session::needs_connection() const {
+  return phase_ != Phase::kAborted && (!is_dormant_ || has_requests());
+}
+
+TimePoint Session::get_idle_deadline() const {
+  if (!idle_timeout_ || !is_ready() || is_destroying_ || listener_.has_open_files() ||
+      has_requests()) {
+    return TimePoint::max();
   }
-  is_destroying_ = true;
+  return last_activity_time_ + *idle_timeout_;
+}
+
+void Session::destroy_if_idle() {
+  if (!on_destroyed_ || is_destroying_ || has_requests()) return;
   // Without a connection, the client ID is left to expire: it holds no state.
   if (!is_ready()) return std::exchange(on_destroyed_, nullptr)();
+  start_destruction();
+}
+
+void Session::start_destruction() {
+  is_destroying_ = true;
+  last_receive_time_ = context_.now;
   send_setup_call(nfs::DestroySessionArgs{*session_id_}, &Session::handle_destroy_session_reply);
+}
+
+void Session::finish_destruction() {
+  discard_session();
+  ++verifier_;
+  is_dormant_ = needs_reclaim_ = true;
+  is_destroying_ = was_ever_ready_ = false;
 }
 
 void Session::handle_destroy_session_reply(Reply& /*reply*/) {
   send_setup_call(nfs::DestroyClientidArgs{client_id_}, &Session::handle_destroy_client_reply);
 }
 
-void Session::handle_destroy_client_reply(Reply& /*reply*/) {
-  if (on_destroyed_) std::exchange(on_destroyed_, nullptr)();
-}
+void Session::handle_destroy_client_reply(Reply& /*reply*/) { drop_connection(); }
 
 }  // namespace rangefs::client

@@ -76,12 +76,12 @@ enum class Effect : bool { kReadOnly, kModifies };
 
 /// Submits a SimpleRequest and returns it, so that the caller can configure it further.
 template <typename T>
-SimpleRequest<T>& submit_request(CoreState& core, EncodedCredentials credentials, Effect effect,
-                                 typename SimpleRequest<T>::Encoder encoder,
+SimpleRequest<T>& submit_request(CoreState& core, const EncodedCredentials& credentials,
+                                 Effect effect, typename SimpleRequest<T>::Encoder encoder,
                                  typename SimpleRequest<T>::Decoder decoder, Callback<T> callback) {
   const auto request = std::make_shared<SimpleRequest<T>>(core, std::move(encoder),
                                                           std::move(decoder), std::move(callback));
-  request->credentials = std::move(credentials);
+  request->credentials = credentials;
   request->is_idempotent = effect == Effect::kReadOnly;
   core.session.submit(request);
   return *request;

@@ -102,7 +102,7 @@ class CommitRequest final : public Request {
   CommitRequest(CoreState& core, FileState& file)
       : core_(core), file_(file.shared_from_this()), state_(file.uncommitted) {
     credentials = file.credentials;
-    priority = Priority::kUrgent;
+    priority = Priority::kStorage;
   }
 
   bool encode(nfs::CompoundBuilder& builder) override {

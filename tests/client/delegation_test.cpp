@@ -95,7 +95,8 @@ TEST_F(DelegationTest, CachesOnlyUntilTheRecall) {
   get_value(file_.set_size(2));
   EXPECT_EQ(read_text(file_, 0, 5), "fi");
   EXPECT_EQ(get_value(file_.get_attributes()).link_count, 1);
-  get_value(holder_.create_link(file_.get_node().handle, get_value(holder_.resolve_path("/")).handle, "alias"));
+  get_value(holder_.create_link(file_.get_node().handle,
+                                get_value(holder_.resolve_path("/")).handle, "alias"));
   EXPECT_EQ(get_value(file_.get_attributes()).link_count, 2);
 
   const File other = open_undelegated();

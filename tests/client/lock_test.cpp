@@ -23,7 +23,8 @@ INSTANTIATE_TEST_SUITE_P(Arbiters, LockTest, testing::Bool(),
                          [](const auto& info) { return info.param ? "Local" : "Server"; });
 
 TEST_P(LockTest, ReportsTheGrantor) {
-  EXPECT_EQ(get_value(file_.lock({get_record(0)})), GetParam() ? Grantor::kLocal : Grantor::kServer);
+  EXPECT_EQ(get_value(file_.lock({get_record(0)})),
+            GetParam() ? Grantor::kLocal : Grantor::kServer);
   EXPECT_EQ(file_.is_delegated(), GetParam());
   const Statistics statistics = client_.get_statistics();
   EXPECT_EQ(statistics.local_lock_count, GetParam() ? 1 : 0);
@@ -104,14 +105,15 @@ TEST_P(LockTest, GrantsWaitersInArrivalOrder) {
 }
 
 TEST_P(LockTest, ServesMoreWaitersThanTheSessionHasSlots) {
-  constexpr uint64_t kWaiterCount = 300;
+  constexpr uint64_t kWaiterCount = 1200;
   get_value(file_.lock({get_record(0)}));
   std::atomic<uint64_t> grant_count = 0;
   for (uint64_t owner = 1; owner <= kWaiterCount; ++owner) {
-    file_.lock_async({get_record(0), kExclusive, {owner}}, [&, owner](const Result<Grantor>& result) {
-      file_.unlock_async(get_record(0), {owner}, nullptr);
-      grant_count += result ? 1 : 0;
-    });
+    file_.lock_async({get_record(0), kExclusive, {owner}},
+                     [&, owner](const Result<Grantor>& result) {
+                       file_.unlock_async(get_record(0), {owner}, nullptr);
+                       grant_count += result ? 1 : 0;
+                     });
   }
   get_value(write_text(file_, 0, "the holder still gets a slot"));
   get_value(file_.unlock(get_record(0)));

@@ -69,7 +69,8 @@ TEST_P(RecoveryTest, RetransmitsACallWhoseReplyWasLost) {
   EXPECT_GE(holder_.get_statistics().retransmission_count, 1);
   EXPECT_EQ(holder_.get_statistics().recovery_count, 0);
   // With a delegation, this also needs the backchannel on the new connection.
-  EXPECT_EQ(get_error_code(open_undelegated("new").lock(make_try_lock({}))), ErrorCode::kWouldBlock);
+  EXPECT_EQ(get_error_code(open_undelegated("new").lock(make_try_lock({}))),
+            ErrorCode::kWouldBlock);
 }
 
 TEST_P(RecoveryTest, RepeatsAnExclusiveCreationAcrossARestart) {
@@ -121,7 +122,9 @@ TEST_P(ExpiryTest, ReportsLostLocksAndRefusesLaterWrites) {
   EXPECT_EQ(holder_.get_statistics().lost_lock_count, 1);
   ASSERT_TRUE(events_.wait_for_event(EventType::kLeaseRestored));
   const std::vector<EventType> types = events_.get_types();
-  const auto find_event = [&](EventType type) { return std::find(types.begin(), types.end(), type); };
+  const auto find_event = [&](EventType type) {
+    return std::find(types.begin(), types.end(), type);
+  };
   EXPECT_LT(find_event(EventType::kLeaseExpired), find_event(EventType::kLocksLost));
   EXPECT_NE(find_event(EventType::kLocksLost), types.end());
 }

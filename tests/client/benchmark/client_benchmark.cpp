@@ -52,7 +52,11 @@ void measure_lock_pair(benchmark::State& state, bool is_delegated) {
 }
 BENCHMARK_CAPTURE(measure_lock_pair, local, true)->Arg(0)->Arg(4)->Arg(100)->Arg(10000);
 BENCHMARK_CAPTURE(measure_lock_pair, local, true)->Arg(4)->Threads(4);
-BENCHMARK_CAPTURE(measure_lock_pair, server, false)->Arg(4)->Arg(10000)->MeasureProcessCPUTime()->UseRealTime();
+BENCHMARK_CAPTURE(measure_lock_pair, server, false)
+    ->Arg(4)
+    ->Arg(10000)
+    ->MeasureProcessCPUTime()
+    ->UseRealTime();
 
 /// From another client's open to its first lock. The argument is the number of locks transferred.
 void measure_handoff(benchmark::State& state) {
@@ -69,7 +73,12 @@ void measure_handoff(benchmark::State& state) {
     get_value(file.close());
   }
 }
-BENCHMARK(measure_handoff)->Arg(4)->Arg(10000)->Arg(100000)->UseManualTime()->Unit(benchmark::kMicrosecond);
+BENCHMARK(measure_handoff)
+    ->Arg(4)
+    ->Arg(10000)
+    ->Arg(100000)
+    ->UseManualTime()
+    ->Unit(benchmark::kMicrosecond);
 
 void measure_open_close(benchmark::State& state) {
   Environment& environment = get_environment();
@@ -91,7 +100,12 @@ void measure_read(benchmark::State& state, bool is_delegated) {
   state.SetBytesProcessed(state.iterations() * state.range(0));
 }
 BENCHMARK_CAPTURE(measure_read, cached, true)->Arg(kRecordSize);
-BENCHMARK_CAPTURE(measure_read, server, false)->Arg(kRecordSize)->Arg(1 << 20)->Arg(64 << 20)->MeasureProcessCPUTime()->UseRealTime();
+BENCHMARK_CAPTURE(measure_read, server, false)
+    ->Arg(kRecordSize)
+    ->Arg(1 << 20)
+    ->Arg(64 << 20)
+    ->MeasureProcessCPUTime()
+    ->UseRealTime();
 
 void measure_write(benchmark::State& state, Stability stability) {
   Environment& environment = get_environment();
@@ -100,8 +114,16 @@ void measure_write(benchmark::State& state, Stability stability) {
   for ([[maybe_unused]] auto iteration : state) get_value(file.write(0, buffer, stability));
   state.SetBytesProcessed(state.iterations() * state.range(0));
 }
-BENCHMARK_CAPTURE(measure_write, stable, Stability::kStable)->Arg(kRecordSize)->Arg(64 << 20)->MeasureProcessCPUTime()->UseRealTime();
-BENCHMARK_CAPTURE(measure_write, unstable, Stability::kUnstable)->Arg(kRecordSize)->Arg(1 << 20)->MeasureProcessCPUTime()->UseRealTime();
+BENCHMARK_CAPTURE(measure_write, stable, Stability::kStable)
+    ->Arg(kRecordSize)
+    ->Arg(64 << 20)
+    ->MeasureProcessCPUTime()
+    ->UseRealTime();
+BENCHMARK_CAPTURE(measure_write, unstable, Stability::kUnstable)
+    ->Arg(kRecordSize)
+    ->Arg(1 << 20)
+    ->MeasureProcessCPUTime()
+    ->UseRealTime();
 
 }  // namespace
 }  // namespace rangefs::client

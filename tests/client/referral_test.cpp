@@ -1,0 +1,49 @@
+#include <csignal>
+#include <regex>
+
+#include "client/client_fixture.h"
+
+namespace rangefs::client {
+namespace {
+
+TEST(ReferralTest, ReleasesAnUnusedFirstGroupAndReconnectsOnDemand) {
+  const TemporaryDirectory directory;
+  ChildProcess cluster{{get_program_path(), "local-cluster", "--dir", directory.get_path(),
+                        "--groups=2", "--members=2", "--port=0", "--", "--threads=1",
+                        "--log-size-mib=16"}};
+  std::smatch addresses;
+  std::string output;
+  ASSERT_TRUE(wait_until([&] {
+    output = cluster.get_output();
+    return std::regex_search(output, addresses, std::regex{"listening on (.*),(.*)\n"});
+  })) << output;
+  const auto count_descriptors = [] {
+    return std::distance(std::filesystem::directory_iterator{"/proc/self/fd"}, {});
+  };
+  auto client = get_value(Client::connect(
+      {.addresses = {addresses[1], addresses[2]}, .connect_timeout = kTestTimeout}));
+  const auto descriptor_count = count_descriptors();
+  const Handle root = get_value(client->resolve_path("/")).handle;
+  const File file = get_value(client->open("volume1/ledger", {.creation = Creation::kCreateNew}));
+  EXPECT_EQ(file.get_node().handle.group_index, 1);
+
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_TRUE(wait_until([&] { return count_descriptors() == descriptor_count; }));
+    EXPECT_EQ(get_value(client->resolve_path("volume1/ledger")).handle, file.get_node().handle);
+    const Handle volume = get_value(client->lookup(root, "volume1")).handle;
+    EXPECT_EQ(get_result_errno(client->rename(volume, "ledger", root, "moved")), EXDEV);
+    std::map<std::string, DirectoryEntry> entries;
+    for (const DirectoryEntry& entry : get_value(client->read_directory(root, 0)).entries) {
+      entries[entry.name] = entry;
+    }
+    EXPECT_EQ(entries.at("volume1").node.attributes.type, FileType::kDirectory);
+    EXPECT_EQ(entries.at("volume1").node.handle.bytes, "");
+  }
+  EXPECT_EQ(client->get_statistics().lost_lock_count, 0);
+  client.reset();
+  cluster.send_signal(SIGTERM);
+  EXPECT_EQ(cluster.wait_for_exit(), 0);
+}
+
+}  // namespace
+}  // namespace rangefs::client
