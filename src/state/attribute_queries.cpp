@@ -40,8 +40,8 @@ void send_query(Compound& compound, const FileState& file) {
   callback->op = nfs::CallbackOp::kGetAttr;
   callback->file_id = file.id;
   callback->query = query;
-  callback->arguments = encode_xdr(nfs::CallbackGetAttrArgs{
-      encode_filehandle(server, file.id, file.delegation->generation), kQueried});
+  callback->arguments = encode_xdr(
+      nfs::CallbackGetAttrArgs{encode_filehandle(server, file.id, file.generation), kQueried});
   ++query->unanswered_count;
   if (!send_callback(server, *file.delegation->holder->client, std::move(callback)))
     --query->unanswered_count;

@@ -45,9 +45,9 @@ void send_recall(ServerState& server, FileState& file, Recall& recall) {
   auto callback = std::make_shared<Callback>();
   callback->file_id = file.id;
   callback->granting_call = delegation.granting_call;
-  callback->arguments = encode_xdr(nfs::CallbackRecallArgs{
-      .stateid = encode_stateid(file.id, {delegation.version.serial, 0}),
-      .filehandle = encode_filehandle(server, file.id, delegation.generation)});
+  callback->arguments = encode_xdr(
+      nfs::CallbackRecallArgs{.stateid = encode_stateid(file.id, {delegation.version.serial, 0}),
+                              .filehandle = encode_filehandle(server, file.id, file.generation)});
   recall.callback = callback;
   send_callback(server, *delegation.holder->client, std::move(callback));
 }
@@ -108,7 +108,7 @@ void grant_delegation(Compound& compound, FileState& file, Holder& holder,
                  .version = allocate_stateid(*holder.client),
                  .granting_call = {compound.session->id, compound.call},
                  .grant_time = compound.get_server().get_lease_time(),
-                 .generation = metadata.generation,
+
                  .granted_change = metadata.change});
   ++holder.client->delegation_count;
   remove_lock_waiters(*compound.context, file, *holder.client);
@@ -344,7 +344,7 @@ Status execute_operation(Compound& compound, const nfs::WantDelegationArgs& args
       return Status::kOk;
     }
   }
-  RANGEFS_ASSIGN_OR_RETURN(holder, acquire_holder(compound, *file));
+  RANGEFS_ASSIGN_OR_RETURN(holder, acquire_holder(compound, *file, metadata));
   if (!is_reclaim) grant_delegation(compound, *file, *holder, metadata);
   compound.reply(is_reclaim ? reclaim_delegation(compound, *file, *holder, metadata)
                             : encode_delegation(*file));

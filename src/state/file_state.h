@@ -2,7 +2,10 @@
 
 #include <absl/container/btree_map.h>
 
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 #include <list>
+#include <map>
 #include <memory>
 #include <mutex>
 
@@ -13,6 +16,11 @@
 namespace rangefs {
 
 struct Compound;
+
+/// A sorted array by serial, stored inside its owner up to `kInlineCount` entries, which saves a
+/// cache miss on each request. Serials increase, so insertion usually appends.
+template <typename Value, size_t kInlineCount>
+using SerialMap = boost::container::small_flat_map<uint64_t, Value, kInlineCount>;
 
 /// The changing part of a stateid. The `other` field is the file ID followed by `serial`.
 struct StateVersion {
@@ -36,16 +44,17 @@ struct LockState {
   StateVersion version;
   uint64_t open_serial = 0;
   OwnerId owner_id{};
+  std::string_view owner_name;  ///< Of the LockOwner.
 };
 
 /// One client's state on one file. The client's recovery record names the file while it exists.
 struct Holder {
   std::shared_ptr<Client> client;
-  LogPosition record_position = 0;
-  absl::btree_map<uint64_t, OpenState> opens;  ///< By serial.
+  SerialMap<LockState, 1> lock_states;
+  SerialMap<OpenState, 1> opens;
   absl::btree_map<std::string, uint64_t> open_serials;
-  absl::btree_map<uint64_t, LockState> lock_states;  ///< By serial.
   absl::btree_map<std::string, OwnerId> lock_owner_ids;
+  LogPosition record_position = 0;
 };
 
 /// One byte-range map, shared by all the owner's lock stateids (RFC 8881 section 9.5).
@@ -70,7 +79,7 @@ struct Delegation {
   StateVersion version;
   GrantingCall granting_call;
   LeaseTime grant_time{};
-  uint64_t generation = 0;  ///< Of the file, for its filehandle.
+
   uint64_t granted_change = 0;
   bool is_reclaimed = false;
   std::optional<uint64_t> reported_size;  ///< From CB_GETATTR, if the holder has unsent changes.
@@ -95,17 +104,18 @@ struct LockWaiter {
 /// `mutex`.
 struct FileState {
   FileId id = 0;
+  uint64_t generation = 0;  ///< Set while there are holders, for the filehandle.
   std::mutex mutex;
   bool is_removed = false;  ///< From the file table: look the file up again.
   bool is_orphan = false;
 
-  absl::btree_map<uint64_t, std::unique_ptr<Holder>> holders;  ///< By client serial.
+  SerialMap<std::unique_ptr<Holder>, 2> holders;  ///< By client serial.
   LogPosition release_position = 0;  ///< Of the last recovery record that a holder released.
   size_t denying_open_count = 0;
   size_t grace_count = 0;  ///< Unresolved Recovery objects that name this file.
 
   LockTable locks;
-  absl::btree_map<OwnerId, LockOwner> lock_owners;
+  std::map<OwnerId, LockOwner> lock_owners;
   uint64_t last_owner_id = 0;
   std::list<LockWaiter> lock_waiters;
   uint64_t lock_request_count = 0;

@@ -127,6 +127,13 @@ Status execute_operation(Compound& compound, const nfs::PutFhArgs& args) {
     return Status::kBadHandle;
   }
   if (handle.store_tag != get_store_tag(compound.get_server())) return Status::kStale;
+  // A file with holders is a regular file that exists, and the next operation needs its state in
+  // the processor's cache anyway.
+  if (const LockedFile state = compound.get_server().files.lock_file_if_present(handle.file_id);
+      state && !state->holders.empty() && state->generation == handle.generation) {
+    compound.current = {.file_id = handle.file_id, .generation = handle.generation};
+    return Status::kOk;
+  }
   RANGEFS_ASSIGN_OR_RETURN(file, compound.get_store().get_metadata(handle.file_id));
   if (file.generation != handle.generation) return Status::kStale;
   set_current_file(compound, file);

@@ -23,13 +23,15 @@ Holder* find_share_conflict(const FileState& file, const Client& client, uint32_
 
 }  // namespace
 
-NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file) {
+NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file,
+                                  const FileMetadata& metadata) {
   Client& client = compound.get_client();
   Holder* holder = file.find_holder(client);
   if (holder == nullptr) {
     const std::scoped_lock lock{client.mutex};
     if (client.is_revoked) return Failure{Status::kExpired};
     client.file_ids.insert(file.id);
+    file.generation = metadata.generation;
     holder = (file.holders[client.serial] = std::make_unique<Holder>()).get();
     holder->client = compound.session->client;
     holder->record_position = record_client_file(compound.get_server(), client, file.id);
@@ -53,7 +55,8 @@ void release_holder_if_unused(EventContext& context, FileState& file, Holder& ho
 }
 
 void drop_holder(EventContext& context, FileState& file, Holder& holder) {
-  while (!holder.opens.empty()) drop_open_state(context, file, holder, holder.opens.begin()->first);
+  while (!holder.opens.empty())
+    drop_open_state(context, file, holder, holder.opens.rbegin()->first);
   if (file.is_delegated_to(*holder.client)) end_delegation(context, file);
   release_holder_if_unused(context, file, holder);
 }
@@ -66,8 +69,10 @@ bool drop_holder_if_expired(EventContext& context, FileState& file, Holder& hold
 
 void drop_open_state(EventContext& context, FileState& file, Holder& holder, uint64_t serial) {
   OpenState& open = holder.opens.at(serial);
-  for (const auto& [owner_id, lock_serial] : open.lock_serials)
-    drop_lock_state(context, file, holder, lock_serial);
+  // From the back, so that the array of lock states is not shifted each time.
+  for (auto entry = open.lock_serials.rbegin(); entry != open.lock_serials.rend(); ++entry) {
+    drop_lock_state(context, file, holder, entry->second);
+  }
   set_share_mode(file, open, 0, 0);
   holder.open_serials.erase(open.owner);
   holder.opens.erase(serial);

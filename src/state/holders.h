@@ -8,7 +8,8 @@ namespace rangefs {
 
 /// Returns the holder for the compound's client, creating it if needed, and makes the reply wait
 /// for its recovery record. The caller must add state to it.
-NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file);
+NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file,
+                                  const FileMetadata& metadata);
 
 /// Destroys `holder` if it has no open and no delegation.
 void release_holder_if_unused(EventContext& context, FileState& file, Holder& holder);

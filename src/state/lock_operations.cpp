@@ -1,7 +1,5 @@
 // LOCK, LOCKT and LOCKU (RFC 8881 sections 18.10 to 18.12).
 
-#include <boost/container/small_vector.hpp>
-
 #include "base/check.h"
 #include "state/delegations.h"
 #include "state/filehandles.h"
@@ -100,8 +98,9 @@ LockState& update_lock_state(FileState& file, Holder& holder, OpenState& open,
   }
   const StateVersion version = allocate_stateid(*holder.client);
   open.lock_serials[owner_id] = version.serial;
-  ++file.lock_owners.at(owner_id).stateid_count;
-  return holder.lock_states[version.serial] = {version, open.version.serial, owner_id};
+  LockOwner& owner = file.lock_owners.at(owner_id);
+  ++owner.stateid_count;
+  return holder.lock_states[version.serial] = {version, open.version.serial, owner_id, owner.name};
 }
 
 Status check_lock_limits(const Compound& compound, const FileState& file,
@@ -141,17 +140,15 @@ Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
   }
   RANGEFS_RETURN_IF_ERROR(check_lock_limits(compound, *file, args));
 
-  // Copied, because dropping an expired holder moves the entries of `lock_owners`.
-  boost::container::small_vector<char, 64> owner_bytes;
-  const std::string_view owner = state.lock != nullptr
-                                     ? file->lock_owners.at(state.lock->owner_id).name
-                                     : args.locker.owner.name;
-  owner_bytes.assign(owner.begin(), owner.end());
-  lock.owner = state.lock != nullptr ? state.lock->owner_id : find_owner_id(*file, client, owner);
-  const LockRequest request{{owner_bytes.data(), owner_bytes.size()}, lock};
+  const bool is_new_owner = state.lock == nullptr;
+  const std::string_view owner = is_new_owner ? args.locker.owner.name : state.lock->owner_name;
+  lock.owner = is_new_owner ? find_owner_id(*file, client, owner) : state.lock->owner_id;
+  const LockRequest request{owner, lock};
   RANGEFS_RETURN_IF_ERROR(arbitrate_lock(compound, *file, args, request));
 
-  const LockState& lock_state = update_lock_state(*file, *state.holder, *state.open, request);
+  if (!is_new_owner) state.lock->version.increment_seqid();
+  const LockState& lock_state =
+      is_new_owner ? update_lock_state(*file, *state.holder, *state.open, request) : *state.lock;
   lock.owner = lock_state.owner_id;
   change_locks(server, *file, client,
                [&](LockTable& locks) { RANGEFS_CHECK(locks.acquire_lock(lock).has_value()); });

@@ -27,13 +27,12 @@ LockRequest get_request(const FileState& file, const LockWaiter& waiter) {
 void notify_waiter(ServerState& server, FileState& file, LockWaiter& waiter) {
   waiter.is_notified = true;
   waiter.expiry = waiter.priority_end = server.get_lease_time() + kPriorityDuration;
-  const auto metadata = server.store.get_metadata(file.id);
-  if (!metadata) return;
+
   auto callback = std::make_shared<Callback>();
   callback->op = nfs::CallbackOp::kNotifyLock;
-  callback->arguments = encode_xdr(
-      nfs::CallbackNotifyLockArgs{encode_filehandle(server, file.id, metadata->generation),
-                                  {waiter.client->name.client_id, waiter.owner}});
+  callback->arguments =
+      encode_xdr(nfs::CallbackNotifyLockArgs{encode_filehandle(server, file.id, file.generation),
+                                             {waiter.client->name.client_id, waiter.owner}});
   send_callback(server, *waiter.client, std::move(callback));
 }
 

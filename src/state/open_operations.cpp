@@ -171,7 +171,7 @@ Status open_file(Compound& compound, FileState& file, const FileMetadata& metada
     result.attributes_set = args.create->attributes.mask;
   }
 
-  RANGEFS_ASSIGN_OR_RETURN(holder, acquire_holder(compound, file));
+  RANGEFS_ASSIGN_OR_RETURN(holder, acquire_holder(compound, file, opened));
   result.stateid =
       encode_stateid(file.id, update_open_state(compound, file, *holder, args, serial));
   if (!is_transfer) {

@@ -40,8 +40,7 @@ class XdrWriter {
 
   /// Appends `size` unspecified bytes. The pointer is valid until the next append.
   char* extend(size_t size) {
-    if (buffer_.size() - size_ < size)
-      buffer_.resize(std::max(2 * buffer_.size(), size_ + size + 256));
+    if (buffer_.size() - size_ < size) grow_buffer(size);
     size_ += size;
     return buffer_.data() + size_ - size;
   }
@@ -68,6 +67,11 @@ class XdrWriter {
   void fail() {}
 
  private:
+  // Not inlined, so that `extend` is.
+  [[gnu::noinline]] void grow_buffer(size_t size) {
+    buffer_.resize(std::max(2 * buffer_.size(), size_ + size + 256));
+  }
+
   void write(std::string_view value) {
     write(static_cast<uint32_t>(value.size()));
     append_bytes(value);
