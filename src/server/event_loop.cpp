@@ -155,6 +155,13 @@ void EventLoop::run_tasks(TimePoint now) {
           finish_event(found->second, task.connection->resume_input(found->second.handle, now));
         }
         break;
+      case TaskKind::kRecord: {
+        std::unique_lock lock(task.connection->handler_mutex);
+        context_.handler.handle_record(task.connection, task.record, now);
+        lock.unlock();
+        write_pending_output();
+        break;
+      }
       case TaskKind::kStop:
         is_stopping_ = true;
         break;

@@ -31,14 +31,18 @@ class EventLoop {
   static bool is_reading_from(const SocketConnection& connection);
   /// Queues a write behind the other deferred ones. Precondition: `is_reading_from(*connection)`.
   void defer_write(std::shared_ptr<SocketConnection> connection);
+  void forward_record(std::shared_ptr<SocketConnection> connection, std::string_view record) {
+    post_task({TaskKind::kRecord, std::move(connection), std::string(record)});
+  }
   void schedule_resume(std::shared_ptr<SocketConnection> connection);
   [[nodiscard]] size_t get_connection_count() const { return connection_count_; }
 
  private:
-  enum class TaskKind : uint8_t { kAdd, kWrite, kResume, kStop };
+  enum class TaskKind : uint8_t { kAdd, kWrite, kResume, kRecord, kStop };
   struct Task {
     TaskKind kind;
     std::shared_ptr<SocketConnection> connection;
+    std::string record;
   };
   struct Entry {
     std::shared_ptr<Connection> handle;

@@ -1,12 +1,35 @@
 #include "server/socket_connection.h"
 
 #include "server/event_loop.h"
+#include "wire/session_types.h"
 
 namespace rangefs {
 namespace {
 
 /// An idle connection keeps output buffers up to this capacity.
 constexpr size_t kRetainedCapacity = 1024;
+
+const int kStreak = std::atoi(std::getenv("RANGEFS_STREAK") ?: "0");
+const bool kCallsReset = std::getenv("RANGEFS_CALL_RESET") != nullptr;
+const bool kIsSharded = std::getenv("RANGEFS_SHARD") != nullptr;
+
+/// The file of a compound that starts with SEQUENCE and PUTFH.
+std::optional<size_t> hash_filehandle(std::string_view record) {
+  XdrReader reader(record);
+  MessagePrefix prefix;
+  CallHeader call;
+  nfs::CompoundHeader header;
+  nfs::Op first{};
+  nfs::Op second{};
+  nfs::SequenceArgs sequence;
+  std::string_view filehandle;
+  if (!reader(prefix, call, header, first, sequence, second, filehandle) ||
+      prefix.type != MessageType::kCall || first != nfs::Op::kSequence ||
+      second != nfs::Op::kPutFh) {
+    return std::nullopt;
+  }
+  return std::hash<std::string_view>{}(filehandle);
+}
 
 void free_buffer(std::string& buffer) { std::string{}.swap(buffer); }
 
@@ -47,13 +70,19 @@ void SocketConnection::send_record(std::string_view record) {
     return;
   }
   (tls_ ? tls_->plaintext_output : output_).append(record);
+  if (EventLoop::is_reading_from(*this)) {
+    immediate_reply_count_ = std::min(immediate_reply_count_ + 1, kStreak);
+  } else if (kCallsReset || (record.size() > 11 && record[11] == 1)) {
+    immediate_reply_count_ = 0;
+  }
   schedule_write(lock);
 }
 
 void SocketConnection::schedule_write(std::unique_lock<std::mutex>& lock) {
   const size_t size = get_output_size_locked();
   output_size_.store(size, std::memory_order_relaxed);
-  const bool may_defer = size <= kUnchargedSize && EventLoop::is_reading_from(*this);
+  const bool may_defer = size <= kUnchargedSize && immediate_reply_count_ >= kStreak &&
+                         EventLoop::is_reading_from(*this);
   const WriteToken token = may_defer ? WriteToken::kDeferred : WriteToken::kHeld;
   if (write_token_ >= token) return;
   write_token_ = token;
@@ -163,7 +192,15 @@ bool SocketConnection::deliver_records(const std::shared_ptr<Connection>& handle
       is_admitted_ = true;
     }
     progress_time_ = now;
-    context_.handler.handle_record(handle, record, now);
+    if (!kIsSharded) {
+      context_.handler.handle_record(handle, record, now);
+    } else if (const auto hash = hash_filehandle(record);
+               hash && context_.loops[*hash % context_.loops.size()] != &owner_) {
+      context_.loops[*hash % context_.loops.size()]->forward_record(shared_from_this(), record);
+    } else {
+      const std::lock_guard lock(handler_mutex);
+      context_.handler.handle_record(handle, record, now);
+    }
   }
 }
 

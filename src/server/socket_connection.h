@@ -42,6 +42,8 @@ class SocketConnection final : public Connection,
   /// Takes the write token, unless a more urgent write has taken it since it was deferred.
   bool claim_deferred_write();
 
+  std::mutex handler_mutex;
+
   // For the holder of the write token.
 
   /// The bytes to write next. If there are none, the caller no longer holds the token.
@@ -89,6 +91,7 @@ class SocketConnection final : public Connection,
   // Guarded by `mutex_`. Only the owner assigns `tls_`, so it may test the pointer without.
   std::mutex mutex_;
   WriteToken write_token_ = WriteToken::kNone;
+  int immediate_reply_count_ = 0;
   bool is_closing_ = false;
   bool is_disconnected_ = false;
   bool needs_resume_ = false;
