@@ -100,6 +100,7 @@ tl::expected<void, std::string> ServerDaemon::start_admin() {
                                     .monitor_port = monitor.port});
   if (!admin) return tl::make_unexpected(admin.error());
   admin_ = std::move(*admin);
+  backups_ = std::make_unique<BackupService>(*admin_, config_.data_directory);
   admin_->add_metrics([this] { return collect_metrics(); });
   admin_->add_health_check([this] { return check_health(); });
   if (config_.monitor) {
@@ -141,6 +142,7 @@ tl::expected<void, std::string> ServerDaemon::start_service(LogStore& store,
   auto service = NfsService::start(store, std::move(options), config_.transport);
   if (!service) return tl::make_unexpected(service.error());
   admin_->attach_server((*service)->get_server(), store);
+  backups_->attach_store(store);
   if (volumes_) volumes_->attach_server((*service)->get_server(), store);
   announce_endpoints((*service)->get_transport(), config_.transport);
   const std::lock_guard lock(service_mutex_);
@@ -149,6 +151,7 @@ tl::expected<void, std::string> ServerDaemon::start_service(LogStore& store,
 }
 
 void ServerDaemon::stop_service() {
+  if (backups_) backups_->detach_store();
   if (admin_) admin_->detach_server();
   if (volumes_) volumes_->detach_server();
   const std::lock_guard lock(service_mutex_);

@@ -13,6 +13,7 @@
 #include "cli/serve_config.h"
 #include "cluster/volume_service.h"
 #include "replication/replica_node.h"
+#include "transfer/backup_service.h"
 
 namespace rangefs {
 
@@ -43,6 +44,7 @@ class ServerDaemon {
   ServeConfig config_;
   std::unique_ptr<LogStore> store_;  ///< Null in a group, where `node_` owns the store.
   std::unique_ptr<ReplicaNode> node_;
+  std::unique_ptr<BackupService> backups_;
   std::unique_ptr<AdminService> admin_;
   std::mutex service_mutex_;  ///< Guards `service_` against the threads of `admin_`.
   std::unique_ptr<NfsService> service_;

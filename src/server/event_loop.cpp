@@ -23,7 +23,8 @@ int read_experiment(const char* name) {
   return value != nullptr ? std::atoi(value) : 0;
 }
 
-const int kDeferredBatchSize = read_experiment("RANGEFS_DEFER");
+const size_t kWriteBatchSize = read_experiment("RANGEFS_BATCH") ?: 4;
+const bool kYields = read_experiment("RANGEFS_NO_YIELD") == 0;
 const std::chrono::microseconds kSpinDuration{read_experiment("RANGEFS_SPIN_US")};
 
 void apply_scheduling_experiments() {
@@ -70,20 +71,19 @@ void EventLoop::add_connection(AcceptedSocket accepted) {
       {TaskKind::kAdd, std::make_shared<SocketConnection>(std::move(accepted), context_, *this)});
 }
 
-void EventLoop::schedule_write(std::shared_ptr<SocketConnection> connection) {
-  if (current_loop != nullptr) {
-    current_loop->pending_writes_.push_back(std::move(connection));
+bool EventLoop::is_reading_from(const SocketConnection& connection) {
+  static const bool is_fifo = read_experiment("RANGEFS_FIFO") != 0;
+  return !is_fifo && current_connection == &connection;
+}
+
+void EventLoop::schedule_write(std::shared_ptr<SocketConnection> connection, WritePriority priority) {
+  if (priority != WritePriority::kUrgent) {
+    (priority == WritePriority::kBulk ? bulk_writes_ : interactive_writes_).push_back(std::move(connection));
+  } else if (current_loop != nullptr) {
+    current_loop->urgent_writes_.push_back(std::move(connection));
   } else {
     post_task({TaskKind::kWrite, std::move(connection)});
   }
-}
-
-bool EventLoop::is_reading_from(const SocketConnection& connection) {
-  return kDeferredBatchSize > 0 && current_connection == &connection;
-}
-
-void EventLoop::defer_write(std::shared_ptr<SocketConnection> connection) {
-  deferred_writes_.push_back(std::move(connection));
 }
 
 void EventLoop::schedule_resume(std::shared_ptr<SocketConnection> connection) {
@@ -108,7 +108,7 @@ void EventLoop::run_loop() {
   TimePoint next_check_time;
   while (!is_stopping_) {
     const int timeout_ms =
-        deferred_writes_.empty() && BootClock::now() >= spin_end_time && prepare_to_sleep()
+        interactive_writes_.empty() && bulk_writes_.empty() && BootClock::now() >= spin_end_time && prepare_to_sleep()
             ? kTimeoutCheckInterval.count()
             : 0;
     const int event_count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
@@ -126,7 +126,7 @@ void EventLoop::run_loop() {
     const TimePoint now = BootClock::now();
     if (event_count > 0) spin_end_time = now + kSpinDuration;
     run_tasks(now);
-    write_deferred_output();
+    write_queued_output();
     if (now >= next_check_time) {
       check_timeouts(now);
       next_check_time = now + kTimeoutCheckInterval;
@@ -155,13 +155,6 @@ void EventLoop::run_tasks(TimePoint now) {
           finish_event(found->second, task.connection->resume_input(found->second.handle, now));
         }
         break;
-      case TaskKind::kRecord: {
-        std::unique_lock lock(task.connection->handler_mutex);
-        context_.handler.handle_record(task.connection, task.record, now);
-        lock.unlock();
-        write_pending_output();
-        break;
-      }
       case TaskKind::kStop:
         is_stopping_ = true;
         break;
@@ -181,7 +174,7 @@ void EventLoop::register_connection(const std::shared_ptr<SocketConnection>& con
 
 void EventLoop::handle_events(Entry& entry, uint32_t events) {
   if ((events & EPOLLOUT) != 0 && std::exchange(entry.is_write_blocked, false)) {
-    pending_writes_.push_back(entry.connection->shared_from_this());
+    urgent_writes_.push_back(entry.connection->shared_from_this());
   }
   const bool is_open =
       (events & EPOLLIN) != 0 ? read_input(entry) : (events & (EPOLLHUP | EPOLLERR)) == 0;
@@ -201,7 +194,7 @@ bool EventLoop::read_input(Entry& entry) {
 }
 
 void EventLoop::finish_event(Entry& entry, bool is_open) {
-  write_pending_output();
+  write_urgent_output();
   if (is_open && entry.connection->charge_buffers()) {
     update_events(entry);
   } else {
@@ -209,17 +202,25 @@ void EventLoop::finish_event(Entry& entry, bool is_open) {
   }
 }
 
-void EventLoop::write_pending_output() {
-  for (auto& connection : pending_writes_) write_output(std::move(connection));
-  pending_writes_.clear();
+void EventLoop::write_urgent_output() {
+  for (auto& connection : urgent_writes_) write_output(std::move(connection));
+  urgent_writes_.clear();
 }
 
-void EventLoop::write_deferred_output() {
-  for (int count = 0; count < kDeferredBatchSize && !deferred_writes_.empty(); ++count) {
-    auto connection = std::move(deferred_writes_.front());
-    deferred_writes_.pop_front();
-    if (connection->claim_deferred_write()) write_output(std::move(connection));
+void EventLoop::write_queued_output() {
+  const size_t interactive_count = write_from_queue(interactive_writes_, kWriteBatchSize - 1);
+  if (kYields && interactive_count == 0 && bulk_writes_.size() > kWriteBatchSize) sched_yield();
+  write_from_queue(bulk_writes_, interactive_count > 0 ? 1 : kWriteBatchSize);
+}
+
+size_t EventLoop::write_from_queue(WriteQueue& queue, size_t max_count) {
+  size_t write_count = 0;
+  for (; write_count < max_count && !queue.empty(); queue.pop_front()) {
+    if (!queue.front()->claim_queued_write()) continue;
+    write_output(std::move(queue.front()));
+    ++write_count;
   }
+  return write_count;
 }
 
 void EventLoop::write_output(std::shared_ptr<SocketConnection> connection) {
@@ -262,14 +263,14 @@ void EventLoop::check_timeouts(TimePoint now) {
 
 void EventLoop::disconnect_entry(Entry& entry) {
   SocketConnection* connection = entry.connection;
-  if (connection->claim_deferred_write()) write_output(connection->shared_from_this());
+  if (connection->claim_queued_write()) write_output(connection->shared_from_this());
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, connection->get_descriptor(), nullptr);
   connection->disconnect();
   if (entry.is_write_blocked) connection->take_output();
   context_.handler.handle_disconnect(entry.handle);
   entries_.erase(connection);
   --connection_count_;
-  write_pending_output();
+  write_urgent_output();
 }
 
 }  // namespace rangefs

@@ -24,26 +24,21 @@ class EventLoop {
   void stop();
 
   void add_connection(AcceptedSocket accepted);
-  /// Passes the write token of one of this loop's connections to the calling thread if that is an
-  /// event loop, and otherwise to this loop.
-  void schedule_write(std::shared_ptr<SocketConnection> connection);
   /// Whether the calling thread is an event loop that is delivering the input of `connection`.
   static bool is_reading_from(const SocketConnection& connection);
-  /// Queues a write behind the other deferred ones. Precondition: `is_reading_from(*connection)`.
-  void defer_write(std::shared_ptr<SocketConnection> connection);
-  void forward_record(std::shared_ptr<SocketConnection> connection, std::string_view record) {
-    post_task({TaskKind::kRecord, std::move(connection), std::string(record)});
-  }
+  /// For one of this loop's connections. kUrgent passes its write token to the calling thread if
+  /// that is an event loop, and otherwise to this loop. Other priorities require `is_reading_from`.
+  void schedule_write(std::shared_ptr<SocketConnection> connection, WritePriority priority);
   void schedule_resume(std::shared_ptr<SocketConnection> connection);
   [[nodiscard]] size_t get_connection_count() const { return connection_count_; }
 
  private:
-  enum class TaskKind : uint8_t { kAdd, kWrite, kResume, kRecord, kStop };
+  enum class TaskKind : uint8_t { kAdd, kWrite, kResume, kStop };
   struct Task {
     TaskKind kind;
     std::shared_ptr<SocketConnection> connection;
-    std::string record;
   };
+  using WriteQueue = std::deque<std::shared_ptr<SocketConnection>>;
   struct Entry {
     std::shared_ptr<Connection> handle;
     SocketConnection* connection = nullptr;
@@ -61,8 +56,9 @@ class EventLoop {
   void handle_events(Entry& entry, uint32_t events);
   bool read_input(Entry& entry);
   void finish_event(Entry& entry, bool is_open);
-  void write_pending_output();
-  void write_deferred_output();
+  void write_urgent_output();
+  void write_queued_output();
+  size_t write_from_queue(WriteQueue& queue, size_t max_count);
   void write_output(std::shared_ptr<SocketConnection> connection);
   void update_events(Entry& entry);
   void check_timeouts(TimePoint now);
@@ -75,8 +71,9 @@ class EventLoop {
 
   // Used only by the loop's thread.
   absl::node_hash_map<SocketConnection*, Entry> entries_;
-  std::vector<std::shared_ptr<SocketConnection>> pending_writes_;
-  std::deque<std::shared_ptr<SocketConnection>> deferred_writes_;
+  std::vector<std::shared_ptr<SocketConnection>> urgent_writes_;
+  WriteQueue interactive_writes_;
+  WriteQueue bulk_writes_;
   std::vector<Task> running_tasks_;
   std::vector<char> input_buffer_;
   bool is_stopping_ = false;

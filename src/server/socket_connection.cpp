@@ -1,35 +1,12 @@
 #include "server/socket_connection.h"
 
 #include "server/event_loop.h"
-#include "wire/session_types.h"
 
 namespace rangefs {
 namespace {
 
 /// An idle connection keeps output buffers up to this capacity.
 constexpr size_t kRetainedCapacity = 1024;
-
-const int kStreak = std::atoi(std::getenv("RANGEFS_STREAK") ?: "0");
-const bool kCallsReset = std::getenv("RANGEFS_CALL_RESET") != nullptr;
-const bool kIsSharded = std::getenv("RANGEFS_SHARD") != nullptr;
-
-/// The file of a compound that starts with SEQUENCE and PUTFH.
-std::optional<size_t> hash_filehandle(std::string_view record) {
-  XdrReader reader(record);
-  MessagePrefix prefix;
-  CallHeader call;
-  nfs::CompoundHeader header;
-  nfs::Op first{};
-  nfs::Op second{};
-  nfs::SequenceArgs sequence;
-  std::string_view filehandle;
-  if (!reader(prefix, call, header, first, sequence, second, filehandle) ||
-      prefix.type != MessageType::kCall || first != nfs::Op::kSequence ||
-      second != nfs::Op::kPutFh) {
-    return std::nullopt;
-  }
-  return std::hash<std::string_view>{}(filehandle);
-}
 
 void free_buffer(std::string& buffer) { std::string{}.swap(buffer); }
 
@@ -70,35 +47,34 @@ void SocketConnection::send_record(std::string_view record) {
     return;
   }
   (tls_ ? tls_->plaintext_output : output_).append(record);
-  if (EventLoop::is_reading_from(*this)) {
-    immediate_reply_count_ = std::min(immediate_reply_count_ + 1, kStreak);
-  } else if (kCallsReset || (record.size() > 11 && record[11] == 1)) {
-    immediate_reply_count_ = 0;
-  }
-  schedule_write(lock);
+  schedule_write(lock, classify_record(record));
 }
 
-void SocketConnection::schedule_write(std::unique_lock<std::mutex>& lock) {
-  const size_t size = get_output_size_locked();
-  output_size_.store(size, std::memory_order_relaxed);
-  const bool may_defer = size <= kUnchargedSize && immediate_reply_count_ >= kStreak &&
-                         EventLoop::is_reading_from(*this);
-  const WriteToken token = may_defer ? WriteToken::kDeferred : WriteToken::kHeld;
-  if (write_token_ >= token) return;
-  write_token_ = token;
+WritePriority SocketConnection::classify_record(std::string_view record) {
+  if (!EventLoop::is_reading_from(*this)) {
+    const auto prefix = XdrReader(record.substr(kRecordMarkerSize)).read_value<MessagePrefix>();
+    if (prefix.type == MessageType::kReply) immediate_reply_count_ = 0;
+    return WritePriority::kUrgent;
+  }
+  // Queued output must not count against `max_buffered_bytes`.
+  if (get_output_size_locked() > kUnchargedSize) return WritePriority::kUrgent;
+  if (immediate_reply_count_ == kBulkReplyCount) return WritePriority::kBulk;
+  ++immediate_reply_count_;
+  return WritePriority::kInteractive;
+}
+
+void SocketConnection::schedule_write(std::unique_lock<std::mutex>& lock, WritePriority priority) {
+  output_size_.store(get_output_size_locked(), std::memory_order_relaxed);
+  if (write_priority_ >= priority) return;
+  write_priority_ = priority;
   lock.unlock();
-  if (may_defer) {
-    owner_.defer_write(shared_from_this());
-  } else {
-    owner_.schedule_write(shared_from_this());
-  }
+  owner_.schedule_write(shared_from_this(), priority);
 }
 
-bool SocketConnection::claim_deferred_write() {
+bool SocketConnection::claim_queued_write() {
   const std::lock_guard lock(mutex_);
-  if (write_token_ != WriteToken::kDeferred) return false;
-  write_token_ = WriteToken::kHeld;
-  return true;
+  return write_priority_ != WritePriority::kNone &&
+         std::exchange(write_priority_, WritePriority::kUrgent) != WritePriority::kUrgent;
 }
 
 size_t SocketConnection::get_output_size_locked() const {
@@ -129,7 +105,7 @@ std::string_view SocketConnection::take_output() {
   output_size_.store(sending_.size(), std::memory_order_relaxed);
   if (!sending_.empty()) return sending_;
 
-  write_token_ = WriteToken::kNone;
+  write_priority_ = WritePriority::kNone;
   if (is_disconnected_) socket_.reset();
   if (std::exchange(needs_resume_, false)) {
     lock.unlock();
@@ -161,7 +137,7 @@ bool SocketConnection::decrypt_input(std::string_view ciphertext, std::string& p
   if (result && peer_identity.empty() && !is_admitted_ && tls_->session.is_established()) {
     peer_identity = tls_->session.get_peer_subject();
   }
-  if (!output_.empty()) schedule_write(lock);
+  if (!output_.empty()) schedule_write(lock, WritePriority::kUrgent);
   if (result) return true;
   return result.error().error_number != ECONNRESET && report_drop(result.error().message);
 }
@@ -192,22 +168,14 @@ bool SocketConnection::deliver_records(const std::shared_ptr<Connection>& handle
       is_admitted_ = true;
     }
     progress_time_ = now;
-    if (!kIsSharded) {
-      context_.handler.handle_record(handle, record, now);
-    } else if (const auto hash = hash_filehandle(record);
-               hash && context_.loops[*hash % context_.loops.size()] != &owner_) {
-      context_.loops[*hash % context_.loops.size()]->forward_record(shared_from_this(), record);
-    } else {
-      const std::lock_guard lock(handler_mutex);
-      context_.handler.handle_record(handle, record, now);
-    }
+    context_.handler.handle_record(handle, record, now);
   }
 }
 
 /// Returns false if the output has drained meanwhile.
 bool SocketConnection::pause_input() {
   const std::lock_guard lock(mutex_);
-  is_input_paused_ = write_token_ != WriteToken::kNone;
+  is_input_paused_ = write_priority_ != WritePriority::kNone;
   needs_resume_ = is_input_paused_;
   return is_input_paused_;
 }
@@ -288,7 +256,7 @@ void SocketConnection::disconnect() {
   is_disconnected_ = true;
   free_buffer(output_);
   tls_.reset();
-  if (write_token_ != WriteToken::kHeld) socket_.reset();
+  if (write_priority_ != WritePriority::kUrgent) socket_.reset();
 }
 
 /// Returns false.

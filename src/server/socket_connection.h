@@ -13,12 +13,25 @@ namespace rangefs {
 
 class EventLoop;
 
+/// The order in which an overloaded event loop writes. A write costs several times as much as
+/// reading and executing a request, so this decides who waits. See journal/write-priority.md.
+enum class WritePriority : uint8_t {
+  kNone,
+  /// A reply to a client that has had `kBulkReplyCount` immediate replies in a row, so that only
+  /// the server's speed limits its rate.
+  kBulk,
+  /// Any other immediate reply.
+  kInteractive,
+  /// Written at once: callbacks, replies that have already waited, and large replies.
+  kUrgent,
+};
+
 /// The buffers, record framing and TLS state of one client connection.
 ///
 /// Input is handled only by the owning event loop. Output is written by whichever loop holds the
-/// connection's write token: the first `send_record` on an idle connection creates the token and
-/// gives it to a loop, and `take_output` destroys it when nothing is left. A loop can therefore
-/// write to another loop's connection without waking that loop.
+/// connection's write token. An urgent record gives the token to the sender's loop, which therefore
+/// writes to another loop's connection without waking that loop. Other records wait in a queue of
+/// the owner, which claims the token later. `take_output` releases it when nothing is left.
 class SocketConnection final : public Connection,
                                public std::enable_shared_from_this<SocketConnection> {
  public:
@@ -28,6 +41,7 @@ class SocketConnection final : public Connection,
   static constexpr size_t kMaxOutputSize = 80 << 20;
   /// Buffers up to this size do not count against `max_buffered_bytes`.
   static constexpr size_t kUnchargedSize = 16 << 10;
+  static constexpr uint8_t kBulkReplyCount = 8;
 
   /// Precondition: `context.admit_peer` accepted the peer.
   SocketConnection(AcceptedSocket accepted, TransportContext& context, EventLoop& owner);
@@ -39,10 +53,8 @@ class SocketConnection final : public Connection,
   /// Valid for the owner until `disconnect`, and for the holder of the write token.
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
 
-  /// Takes the write token, unless a more urgent write has taken it since it was deferred.
-  bool claim_deferred_write();
-
-  std::mutex handler_mutex;
+  /// Takes the write token, unless a more urgent write has taken it since this one was queued.
+  bool claim_queued_write();
 
   // For the holder of the write token.
 
@@ -68,7 +80,6 @@ class SocketConnection final : public Connection,
   void disconnect();
 
  private:
-  enum class WriteToken : uint8_t { kNone, kDeferred, kHeld };
   struct TlsState {
     TlsSession session;
     std::string plaintext_output;
@@ -80,7 +91,8 @@ class SocketConnection final : public Connection,
   bool answer_before_admission(std::string_view record);
   void send_reply(uint32_t xid, const ReplyHeader& header);
   bool pause_input();
-  void schedule_write(std::unique_lock<std::mutex>& lock);
+  WritePriority classify_record(std::string_view record);
+  void schedule_write(std::unique_lock<std::mutex>& lock, WritePriority priority);
   [[nodiscard]] size_t get_output_size_locked() const;
   bool report_drop(std::string_view reason);
 
@@ -90,8 +102,8 @@ class SocketConnection final : public Connection,
 
   // Guarded by `mutex_`. Only the owner assigns `tls_`, so it may test the pointer without.
   std::mutex mutex_;
-  WriteToken write_token_ = WriteToken::kNone;
-  int immediate_reply_count_ = 0;
+  WritePriority write_priority_ = WritePriority::kNone;  ///< kUrgent while the token is held.
+  uint8_t immediate_reply_count_ = 0;
   bool is_closing_ = false;
   bool is_disconnected_ = false;
   bool needs_resume_ = false;

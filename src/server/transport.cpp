@@ -40,7 +40,6 @@ NetResult<std::unique_ptr<Transport>> Transport::start(TransportOptions options,
   while (transport->loops_.size() < transport->context_.options.thread_count) {
     auto loop = EventLoop::start(transport->context_);
     if (!loop) return tl::make_unexpected(loop.error());
-    transport->context_.loops.push_back(loop->get());
     transport->loops_.push_back(std::move(*loop));
   }
   transport->acceptor_ = std::jthread(

@@ -10,8 +10,6 @@
 
 namespace rangefs {
 
-class EventLoop;
-
 /// What the threads and connections of one transport share. Thread-safe.
 class TransportContext {
  public:
@@ -27,7 +25,6 @@ class TransportContext {
   RecordHandler& handler;
   TransportStatistics statistics;
   ThrottledLog drop_log;
-  std::vector<EventLoop*> loops;
 
  private:
   bool refuse_peer(const SocketAddress& peer, std::string_view reason);
