@@ -115,7 +115,9 @@ void Oracle::record_write_success(const Holder& holder, const PendingWrite& writ
         holder.name, write.value, write.record_index, holder.file_index);
   }
   Record& record = files_[holder.file_index][write.record_index];
-  if (!record.pending_write || record.pending_write->id != write.id) return;
+  // After a late acknowledgement, a successor may already have overwritten the value.
+  const bool is_latest = record.pending_write && record.pending_write->id == write.id;
+  if (!is_latest && !holder.successor.empty()) return;
   record.pending_write.reset();
   std::set<uint64_t> previous_values = std::exchange(record.possible_values, {write.value});
   if (is_stable) {
