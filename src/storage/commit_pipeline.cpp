@@ -226,7 +226,6 @@ void CommitPipeline::report_failure(Guard& guard, const IoError& error) {
   // After a failed sync the kernel may have discarded the data, and a retry would report success.
   // Only a restart, which replays the log, is safe.
   failure_ = error;
-  statistics_.has_failed = true;
   progress_condition_.notify_all();
   commit_condition_.notify_all();
   guard.unlock();
@@ -236,6 +235,8 @@ void CommitPipeline::report_failure(Guard& guard, const IoError& error) {
     spdlog::error("the store has stopped: {}", error.message);
   }
   guard.lock();
+  // Not earlier: if `on_failure` exits, clients retry after the restart instead of seeing EIO.
+  statistics_.has_failed = true;
 }
 
 bool CommitPipeline::can_write_frame() const {

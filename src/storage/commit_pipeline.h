@@ -80,7 +80,9 @@ class CommitPipeline {
   using Callback = std::function<void()>;
 
   // commit_pipeline.cpp: from memory to the log.
-  [[nodiscard]] bool accepts_mutations() const { return is_primary_ && !is_halted(); }
+  [[nodiscard]] bool accepts_mutations() const {
+    return is_primary_ && !is_stopping_ && !statistics_.has_failed;
+  }
   [[nodiscard]] bool is_halted() const { return failure_ || is_stopping_; }
   [[nodiscard]] tl::unexpected<IoError> make_halt_error() const;
   [[nodiscard]] bool is_writable() const;

@@ -1,3 +1,4 @@
 add_subdirectory(benchmark)
 add_subdirectory(support)
-rangefs_add_test(storage rangefs_memory_disk)
+rangefs_add_test(storage rangefs_memory_disk rangefs_test_support)
+add_subdirectory(server)

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "storage/random_workload.h"
+#include "support/files.h"
 
 namespace rangefs {
 namespace {
@@ -28,8 +29,8 @@ class DataDirectoryTest : public testing::Test {
     file.seekp(offset).put(static_cast<char>(~pattern[0]));
   }
 
-  ScratchDirectory scratch_;
-  fs::path path_ = scratch_ / "store";
+  TemporaryDirectory directory_;
+  fs::path path_ = directory_.get_path("store");
 };
 
 TEST_F(DataDirectoryTest, KeepsRandomMutationsAcrossRestarts) {

@@ -71,24 +71,6 @@ inline std::string read_all(Store& store, FileId file_id) {
   return read_range(store, file_id, 0, store.get_metadata(file_id).value().size);
 }
 
-/// A directory that is deleted with its contents on destruction.
-class ScratchDirectory {
- public:
-  ScratchDirectory() {
-    std::string pattern = std::filesystem::temp_directory_path() / "rangefs-storage-XXXXXX";
-    if (mkdtemp(pattern.data()) == nullptr) throw std::runtime_error{"mkdtemp failed"};
-    path_ = pattern;
-  }
-  ~ScratchDirectory() {
-    std::error_code error;
-    std::filesystem::remove_all(path_, error);
-  }
-  std::filesystem::path operator/(std::string_view name) const { return path_ / name; }
-
- private:
-  std::filesystem::path path_;
-};
-
 /// A store without threads on a MemoryDisk.
 class SteppedStoreTest : public testing::Test {
  protected:

@@ -1,0 +1,2 @@
+rangefs_add_test(transfer rangefs_client rangefs_memory_disk rangefs_test_support)
+add_dependencies(transfer_test rangefs)

@@ -1,0 +1,160 @@
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "rangefs/client.h"
+#include "storage/random_workload.h"
+#include "support/server_process.h"
+#include "transfer/transfer_fixture.h"
+
+namespace rangefs {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+class BackupTest : public TransferTest {
+ protected:
+  static client::File create_ledger(client::Client& client, std::string_view path, size_t size) {
+    auto file = client.open(path, {.creation = client::Creation::kCreateNew}).value();
+    const std::vector<std::byte> data(size);
+    EXPECT_TRUE(file.write(0, data));
+    return file;
+  }
+
+  const fs::path backup_ = directory_.get_path("ledgers.backup");
+  const fs::path restored_ = directory_.get_path("restored");
+};
+
+TEST_F(BackupTest, ARestoredStoreHasTheSameFilesButNoClientsAndNewChangeAttributes) {
+  std::string expected;
+  LogPosition later_position = 0;
+  {
+    const auto store = open_store();
+    RandomWorkload workload{3};
+    for (int count = 0; count < 2000; ++count) workload.mutate(*store);
+    for (const ClientRecord& client : store->get_recovery_records().clients) {
+      store->erase_client_record(client.record_id);
+    }
+    expected = describe_store(*store);
+    store->put_client_record(1, "client");
+    store->add_client_file(1, 2);
+  }
+  const std::string pipeline = R"("$0" backup - --data-dir "$1" | "$0" restore - --data-dir "$2")";
+  const auto result = run_command({"sh", "-c", pipeline, get_program_path(), data_, restored_});
+  ASSERT_EQ(result.exit_code, 0) << result.output;
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    later_position = open_store()->get_last_position();
+  }
+  run_rangefs(0, {"check", "--data-dir", restored_});
+  const auto restored = unwrap(LogStore::open(restored_));
+  EXPECT_EQ(describe_store(*restored), expected);
+  EXPECT_GT(restored->get_last_position(), later_position);
+}
+
+// A writer stores n in the first file and then in the last one, with a large file between them in
+// the backup. At any one instant the two differ by at most 1.
+TEST_F(BackupTest, AnOnlineBackupHoldsOneInstantOfAChangingStore) {
+  ServerProcess server{{.log_size_mib = 128}};
+  const auto client = client::Client::connect({.addresses = {server.get_address()}}).value();
+  const client::File first = create_ledger(*client, "first", 8);
+  create_ledger(*client, "large", 24 << 20);
+  const client::File last = create_ledger(*client, "last", 8);
+  ASSERT_EQ(mkfifo(backup_.c_str(), 0600), 0);
+  ChildProcess backup{
+      {get_program_path(), "backup", backup_, "--data-dir", server.get_data_directory()}};
+
+  // The backup advances only as this loop reads it, so writes certainly fall within it.
+  const UniqueFd pipe{open(backup_.c_str(), O_RDONLY)};
+  std::string contents;
+  std::string buffer(1 << 16, '\0');
+  uint64_t counter = 0;
+  for (ssize_t count = 0; (count = read(pipe.get(), buffer.data(), buffer.size())) > 0;) {
+    contents.append(buffer, 0, count);
+    if (contents.size() >> 18 <= counter) continue;
+    ++counter;
+    for (const client::File& file : {first, last}) {
+      ASSERT_TRUE(file.write(0, std::as_bytes(std::span{&counter, 1})));
+    }
+  }
+  ASSERT_EQ(backup.wait_for_exit(), 0) << backup.get_output();
+  fs::remove(backup_);
+  write_text_file(backup_, contents);
+  run_rangefs(0, {"restore", backup_, "--data-dir", restored_});
+  run_rangefs(0, {"export", output_, "--data-dir", restored_});
+  const auto read_counter = [&](const char* name) {
+    uint64_t value = 0;
+    read_text_file(output_ / name).copy(reinterpret_cast<char*>(&value), sizeof(value));
+    return value;
+  };
+  EXPECT_GT(read_counter("last"), 10);
+  EXPECT_LE(read_counter("first") - read_counter("last"), 1);
+  EXPECT_EQ(fs::file_size(output_ / "large"), 24 << 20);
+}
+
+TEST_F(BackupTest, AStalledBackupDoesNotDelayShutdownAndFails) {
+  ServerProcess server;
+  const auto client = client::Client::connect({.addresses = {server.get_address()}}).value();
+  ASSERT_TRUE(create_ledger(*client, "large", 8 << 20).close());
+  client->shut_down();
+  ASSERT_EQ(mkfifo(backup_.c_str(), 0600), 0);
+  ChildProcess backup{
+      {get_program_path(), "backup", backup_, "--data-dir", server.get_data_directory()}};
+  const UniqueFd pipe{open(backup_.c_str(), O_RDONLY)};
+  std::string buffer(1 << 16, '\0');
+  ASSERT_GT(read(pipe.get(), buffer.data(), 1), 0);
+  EXPECT_EQ(server.terminate(), 0);
+  while (read(pipe.get(), buffer.data(), buffer.size()) > 0) {
+  }
+  EXPECT_EQ(backup.wait_for_exit(), 1) << backup.get_output();
+}
+
+TEST_F(BackupTest, ADamagedOrTruncatedBackupGivesNoUsableStore) {
+  {
+    const auto store = open_store();
+    const FileId file_id = create_file(*store, "ledger");
+    for (uint64_t index = 0; index < 48; ++index) {
+      write_blocking(*store, file_id, index << 16, std::string(1 << 16, 'l'));
+    }
+  }
+  run_rangefs(0, {"backup", backup_, "--data-dir", data_});
+  run_rangefs(0, {"check", "--backup", backup_});
+  const std::string contents = read_text_file(backup_);
+  std::string damaged_contents = contents;
+  damaged_contents[contents.size() * 3 / 4] ^= 1;
+  const std::pair<std::string, const char*> test_cases[] = {
+      {damaged_contents, "is damaged"},
+      {contents.substr(0, contents.size() - 1), "is incomplete"},
+      {"\x1f\x8b gzip", "is not a rangefs backup"},
+  };
+  for (const auto& [bad_contents, expected_message] : test_cases) {
+    write_text_file(backup_, bad_contents);
+    EXPECT_THAT(run_rangefs(1, {"check", "--backup", backup_}), HasSubstr(expected_message));
+    EXPECT_THAT(run_rangefs(1, {"restore", backup_, "--data-dir", restored_}),
+                HasSubstr(expected_message));
+    EXPECT_EQ(get_error_kind(LogStore::open(restored_)), IoErrorKind::kIncompleteSnapshot);
+  }
+  write_text_file(backup_, contents);
+  run_rangefs(0, {"restore", backup_, "--data-dir", restored_});
+  run_rangefs(0, {"check", "--data-dir", restored_});
+}
+
+TEST_F(BackupTest, OverwritesNeitherAStoreNorAFileThatIsNoBackup) {
+  create_file(*open_store(), "old");
+  write_text_file(backup_, "a ledger");
+  EXPECT_THAT(run_rangefs(1, {"backup", backup_, "--data-dir", data_}),
+              HasSubstr("is not a rangefs backup"));
+  EXPECT_EQ(read_text_file(backup_), "a ledger");
+  fs::remove(backup_);
+  for (int count = 0; count < 2; ++count) run_rangefs(0, {"backup", backup_, "--data-dir", data_});
+  EXPECT_EQ(fs::status(backup_).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+
+  create_file(*open_store(), "new");
+  EXPECT_THAT(run_rangefs(1, {"restore", backup_, "--data-dir", data_}),
+              HasSubstr("already holds a store"));
+  EXPECT_TRUE(open_store()->lookup_name(kRootFileId, "new"));
+  EXPECT_THAT(run_rangefs(1, {"backup", "/dev/full", "--data-dir", data_}),
+              HasSubstr("No space left"));
+}
+
+}  // namespace
+}  // namespace rangefs
