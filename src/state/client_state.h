@@ -58,7 +58,7 @@ struct Session {
   bool is_destroyed = false;
   std::vector<Slot> slots;  ///< Grows to the highest slot used.
   size_t parked_count = 0;
-  size_t parked_bytes = 0;
+
   std::shared_ptr<Connection> backchannel;
   bool has_backchannel_fault = false;
   uint32_t callback_program = 0;
@@ -110,10 +110,11 @@ struct Client {
   absl::btree_set<FileId> file_ids;  ///< Files with a Holder for this client.
   uint64_t record_id = 0;            ///< 0 until the client has a recovery record.
   std::unique_ptr<Recovery> recovery;
-  std::shared_ptr<Client> fenced_predecessor;
+
   Duration longest_recall{};
 
   std::atomic<uint64_t> next_stateid_serial = 0;
+  std::atomic<size_t> reserved_bytes = 0;
   std::atomic<int64_t> stateid_count = 0;
   std::atomic<int64_t> lock_count = 0;
   std::atomic<int64_t> delegation_count = 0;

@@ -11,7 +11,7 @@ using nfs::Op;
 using RunState = Compound::RunState;
 
 constexpr size_t kMaxTagSize = 1024;
-constexpr size_t kMaxParkedBytesPerSession = 16 << 20;
+constexpr size_t kUnreservedSize = 8192;
 
 template <typename Args>
 Status decode_and_execute(Compound& compound, XdrReader& reader, bool needs_file) {
@@ -129,6 +129,10 @@ void send_reply(ServerState& server, Connection& connection, XdrWriter& reply) {
 void complete_compound(EventContext& context, Compound& compound) {
   compound.context = &context;
   if (compound.session) release_slot(compound);
+  if (compound.reserved_bytes > 0) {
+    compound.get_client().reserved_bytes -= compound.reserved_bytes;
+    context.server.reserved_bytes -= compound.reserved_bytes;
+  }
   if (compound.has_waited_for_recall) {
     context.server.observer.record_wait(WaitKind::kHandoff,
                                         std::max(context.now - compound.arrival_time, Duration{}));
@@ -250,17 +254,13 @@ bool try_park(Compound& compound) {
   const LeaseTime now = server.get_lease_time();
   if (compound.is_wait_cancelled) return false;
   if (compound.park_deadline != kNever) return now < compound.park_deadline;
-  if (server.options.park_timeout <= Duration{}) return false;
+  if (server.options.park_timeout <= Duration{} || !try_reserve_memory(compound)) return false;
   {
     Session& session = *compound.session;
     const std::scoped_lock lock{session.client->mutex};
     const size_t slot_count = session.fore_channel.max_requests;
-    if (session.parked_count + 1 + slot_count / 16 >= slot_count ||
-        session.parked_bytes + compound.request_size > kMaxParkedBytesPerSession) {
-      return false;
-    }
+    if (session.parked_count + 1 + slot_count / 16 >= slot_count) return false;
     ++session.parked_count;
-    session.parked_bytes += compound.request_size;
   }
   compound.add_statistic(&ServerStatistics::parked_requests);
   compound.add_statistic(&ServerStatistics::waiting_requests);
@@ -270,6 +270,22 @@ bool try_park(Compound& compound) {
                             if (auto parked = weak.lock())
                               wake_compound(context, std::move(parked));
                           });
+  return true;
+}
+
+bool try_reserve_memory(Compound& compound, size_t reply_growth) {
+  const size_t size = compound.request_size + compound.reply.get_size() + reply_growth;
+  if (size <= std::max(kUnreservedSize, compound.reserved_bytes)) return true;
+  ServerState& server = compound.get_server();
+  Client& client = compound.get_client();
+  const size_t growth = size - compound.reserved_bytes;
+  if (client.reserved_bytes + growth > server.options.limits.max_waiting_bytes_per_client ||
+      server.reserved_bytes + growth > server.options.limits.max_waiting_bytes) {
+    return false;
+  }
+  client.reserved_bytes += growth;
+  server.reserved_bytes += growth;
+  compound.reserved_bytes = size;
   return true;
 }
 

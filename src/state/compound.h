@@ -53,6 +53,7 @@ struct Compound : std::enable_shared_from_this<Compound> {
   std::atomic<bool> is_wait_cancelled = false;
   LeaseTime park_deadline = kNever;  ///< kNever until the compound is first parked.
   bool has_waited_for_recall = false;
+  size_t reserved_bytes = 0;
   /// What the current operation did before it was suspended.
   struct Progress {
     FileId created_file_id = 0;
@@ -87,6 +88,11 @@ void wake_compound(EventContext& context, std::shared_ptr<Compound> compound);
 /// at the park timeout. Parking never uses a session's last slots, which its own delegation returns
 /// need (RFC 8881 section 15.1.1.3). The caller must keep the compound alive until it is woken.
 bool try_park(Compound& compound);
+
+/// Counts a large request and its reply, grown by `reply_growth`, against the limits on waiting
+/// bytes until the compound finishes. Returns false if it does not fit. Small ones are bounded by
+/// their slots, and always fit.
+bool try_reserve_memory(Compound& compound, size_t reply_growth = 0);
 
 /// A store callback that wakes `compound`.
 std::function<void()> make_wake_callback(Compound& compound);

@@ -176,6 +176,7 @@ Status execute_operation(Compound& compound, const nfs::ReadDirArgs& args) {
                                                          nfs::Attr::kMountedOnFileid};
 
   const size_t max_size = std::min<size_t>(args.max_size, compound.get_reply_space());
+  if (!try_reserve_memory(compound, max_size)) return Status::kDelay;
   const size_t max_count =
       std::min(max_size / (kMinEntrySize + 4 * mask.bits.count()) + 1, kMaxEntryCount);
   RANGEFS_ASSIGN_OR_RETURN(entries,

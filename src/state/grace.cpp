@@ -4,6 +4,7 @@
 #include "state/leases.h"
 #include "state/nfs_server.h"
 #include "state/operations.h"
+#include "state/sessions.h"
 
 namespace rangefs {
 namespace {
@@ -152,16 +153,14 @@ Status execute_operation(Compound& compound, const nfs::ReclaimCompleteArgs& arg
     return compound.current.file_id == 0 ? Status::kNoFileHandle : Status::kOk;
   Client& client = compound.get_client();
   std::unique_ptr<Recovery> recovery;
-  std::shared_ptr<Client> predecessor;
+  // First, so that the owner never has two recovery records.
+  revoke_predecessor(*compound.context, client);
   {
     const std::scoped_lock lock{client.mutex};
     if (client.is_revoked) return Status::kDeadSession;
     if (client.is_reclaim_complete.exchange(true)) return Status::kCompleteAlready;
     recovery = std::move(client.recovery);
-    predecessor = std::move(client.fenced_predecessor);
   }
-  // The client has now learned that it cannot reclaim its predecessor's state.
-  if (predecessor) revoke_client(*compound.context, predecessor, RevocationReason::kAdministrator);
   if (recovery) resolve_recovery(*compound.context, *recovery, &client);
   return Status::kOk;
 }

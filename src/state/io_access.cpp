@@ -46,6 +46,7 @@ Status execute_operation(Compound& compound, const nfs::ReadArgs& args) {
   const size_t count = std::min<uint64_t>(
       {args.count, kMaxIoSize, metadata.size - std::min(args.offset, metadata.size)});
   if (count > compound.get_reply_space()) return Status::kRepTooBig;
+  if (!try_reserve_memory(compound, count)) return Status::kDelay;
   ReadOutcome outcome{.is_end_of_file = args.offset >= metadata.size};
   if (count > 0) {
     const auto result = store.read_file(file->id, args.offset, {reply.extend(count), count});
@@ -86,6 +87,7 @@ Status execute_operation(Compound& compound, const nfs::WriteArgs& args) {
         store.write_file(file->id, args.offset,
                          guard ? guard->merge_write(serial, args.offset, data, buffer) : data);
     if (!position && position.error() == StoreError::kWouldBlock) {
+      if (!try_reserve_memory(compound)) return Status::kDelay;
       store.call_when_writable(make_wake_callback(compound));
       return kSuspended;
     }

@@ -159,7 +159,8 @@ void check_lock_waiters(EventContext& context, FileState& file) {
   std::vector<std::pair<std::shared_ptr<Client>, HeldLock>> requests;
   for (LockWaiter& waiter : file.lock_waiters) {
     // A request that failed after it was woken has left its compound here.
-    if (now >= waiter.priority_end) waiter.parked_compound = nullptr;
+    if (now >= waiter.priority_end && waiter.parked_compound)
+      wake_compound(context, std::exchange(waiter.parked_compound, nullptr));
     requests.emplace_back(waiter.client, get_request(file, waiter).lock);
   }
   for (const auto& [client, lock] : requests) find_live_conflict(context, file, *client, lock);

@@ -22,6 +22,9 @@ struct StateLimits {
   size_t max_sessions_per_client = 16;
   size_t max_stateids_per_client = 1'000'000;
   size_t max_locks_per_client = 1'000'000;
+  /// For large requests that wait inside the server, and their replies. Past these, NFS4ERR_DELAY.
+  size_t max_waiting_bytes_per_client = size_t{64} << 20;
+  size_t max_waiting_bytes = size_t{512} << 20;
 };
 
 struct NfsServerOptions {

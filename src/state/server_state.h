@@ -23,6 +23,9 @@ struct ServerLifetime {
 struct OwnerRecord {
   std::shared_ptr<Client> confirmed;
   std::shared_ptr<Client> unconfirmed;
+  /// An earlier client ID of the same client instance, which may be granting local locks until its
+  /// successor's RECLAIM_COMPLETE shows that it knows of the loss.
+  std::shared_ptr<Client> fenced;
 };
 
 /// Everything that one server instance knows.
@@ -57,6 +60,7 @@ struct ServerState {
 
   alignas(64) std::atomic<uint32_t> next_callback_xid = 1;
   std::atomic<uint64_t> next_record_id = 1;
+  std::atomic<size_t> reserved_bytes = 0;
   TimerQueue timers;
   ShardedStatistics statistics;
   FileTable files;

@@ -84,6 +84,10 @@ NfsResult<std::shared_ptr<Client>> select_client(Compound& compound,
     if (has_state(*confirmed)) return Failure{Status::kClidInUse};
     revoke_client(*compound.context, confirmed, RevocationReason::kClientRestarted);
   }
+  const Client* fenced = iterator == server.owners.end() ? nullptr : iterator->second.fenced.get();
+  if (fenced != nullptr && !fenced->is_revoked && fenced->principal != get_principal(compound)) {
+    return Failure{Status::kClidInUse};
+  }
   if (server.clients.size() >= server.options.limits.max_clients) return Failure{Status::kDelay};
   OwnerRecord& record = server.owners[std::string{args.owner}];
   if (record.unconfirmed)
@@ -94,14 +98,11 @@ NfsResult<std::shared_ptr<Client>> select_client(Compound& compound,
 
 void confirm_client(EventContext& context, const std::shared_ptr<Client>& client) {
   OwnerRecord& record = context.server.owners.at(client->name.owner);
-  if (const auto& previous = record.confirmed) {
-    if (previous->verifier == client->verifier) {
-      // The same client instance, fenced: it may be granting local locks until it learns of that.
-      const std::scoped_lock lock{client->mutex};
-      client->fenced_predecessor = previous;
-    } else {
-      revoke_client(context, previous, RevocationReason::kClientRestarted);
-    }
+  // A successor cannot get state while its predecessor exists, so only the oldest one matters.
+  if (!record.fenced || record.fenced->is_revoked) record.fenced = std::move(record.confirmed);
+  if (record.confirmed) revoke_client(context, record.confirmed, RevocationReason::kAdministrator);
+  if (record.fenced && record.fenced->verifier != client->verifier) {
+    revoke_client(context, record.fenced, RevocationReason::kClientRestarted);
   }
   record.confirmed = std::move(record.unconfirmed);
   client->is_confirmed = true;
@@ -145,6 +146,15 @@ std::shared_ptr<Session> find_session(ServerState& server, const nfs::SessionId&
   return is_same_peer ? iterator->second : nullptr;
 }
 
+void revoke_predecessor(EventContext& context, const Client& client) {
+  const std::scoped_lock lock{context.server.registry_mutex};
+  const auto record = context.server.owners.find(client.name.owner);
+  if (record != context.server.owners.end() && record->second.confirmed.get() == &client &&
+      record->second.fenced) {
+    revoke_client(context, record->second.fenced, RevocationReason::kAdministrator);
+  }
+}
+
 void unregister_client(ServerState& server, const std::shared_ptr<Client>& client) {
   const std::scoped_lock registry_lock{server.registry_mutex};
   server.clients.erase(client->name.client_id);
@@ -154,7 +164,8 @@ void unregister_client(ServerState& server, const std::shared_ptr<Client>& clien
     OwnerRecord& record = iterator->second;
     if (record.confirmed == client) record.confirmed = nullptr;
     if (record.unconfirmed == client) record.unconfirmed = nullptr;
-    if (!record.confirmed && !record.unconfirmed) server.owners.erase(iterator);
+    if (record.fenced == client) record.fenced = nullptr;
+    if (!record.confirmed && !record.unconfirmed && !record.fenced) server.owners.erase(iterator);
   }
   const std::scoped_lock client_lock{client->mutex};
   for (const auto& session : std::exchange(client->sessions, {})) destroy_session(server, session);

@@ -115,6 +115,22 @@ TEST_F(GraceTest, ClientThatNeverCompletesIsFencedAndThenRevoked) {
   EXPECT_FALSE(server->get_grace_report().is_active);
 }
 
+TEST_F(GraceTest, ClientThatWasRevokedTwiceReclaimsOnlyItsNewState) {
+  TestClient& holder = add_client("holder");
+  const OpenFile revoked = holder.open_file("revoked");
+  for (int revocation_count = 0; revocation_count < 2; ++revocation_count) {
+    server->revoke_client(holder.client_id);
+    holder.establish_session();
+  }
+  EXPECT_EQ(server->get_statistics().delegations, 1);
+  holder.complete_reclaims();
+  const OpenFile held = holder.open_file("held");
+  restart_server();
+  holder.establish_session();
+  EXPECT_EQ(holder.get_reply(holder.send_reclaim(held)).status, Status::kOk);
+  EXPECT_EQ(holder.get_reply(holder.send_reclaim(revoked)).status, Status::kNoGrace);
+}
+
 TEST_F(GraceTest, AnotherPrincipalCannotReclaim) {
   TestClient& holder = add_client("holder");
   const OpenFile held = holder.open_file("ledger");

@@ -69,6 +69,23 @@ TEST_F(SessionTest, StableWriteIsAnsweredOnlyWhenDurable) {
   EXPECT_EQ(client.get_reply(xid).status, Status::kOk);
 }
 
+TEST_F(SessionTest, BoundsTheBytesOfWaitingRequests) {
+  options.limits.max_waiting_bytes_per_client = 50'000;
+  restart_server();
+  TestClient& holder = add_client("holder");
+  TestClient& writer = add_client("writer");
+  const OpenFile file = holder.open_file("ledger");
+  const std::string data(30'000, 'x');
+  const auto send_write = [&] {
+    return writer.send_request(PutFhArgs{file.filehandle}, WriteArgs{.data = data});
+  };
+  const uint32_t parked_xid = send_write();
+  EXPECT_EQ(writer.get_reply(send_write()).status, Status::kDelay);
+  advance_time(2s);
+  EXPECT_EQ(writer.get_reply(parked_xid).status, Status::kDelay);
+  EXPECT_FALSE(writer.has_reply(send_write()));
+}
+
 TEST_F(SessionTest, RestartedClientReleasesItsPreviousState) {
   TestClient& client = add_client("client");
   client.open_file("ledger");
