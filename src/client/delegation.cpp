@@ -219,15 +219,15 @@ void accept_delegation(CoreState& core, std::string_view handle,
   core.schedule_advance(*file);
 }
 
-bool request_delegation_if_due(CoreState& core, FileState& file, nfs::CompoundBuilder& builder) {
-  if (!file.wants_delegation || core.now < file.next_delegation_request_time ||
-      file.delegation != DelegationState::kNone || !core.server_supports_want_delegation ||
-      file.open_count == 0) {
-    return false;
-  }
+bool is_delegation_request_due(const CoreState& core, const FileState& file) {
+  return file.wants_delegation && core.now >= file.next_delegation_request_time &&
+         file.delegation == DelegationState::kNone && core.server_supports_want_delegation &&
+         file.open_count > 0;
+}
+
+void request_delegation(CoreState& core, FileState& file, nfs::CompoundBuilder& builder) {
   file.next_delegation_request_time = core.now + kDelegationRequestInterval;
   builder.add_operations(nfs::WantDelegationArgs{});
-  return true;
 }
 
 void handle_delegation_result(CoreState& core, FileState& file, Reply& reply) {

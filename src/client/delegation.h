@@ -9,8 +9,9 @@ namespace rangefs::client {
 void accept_delegation(CoreState& core, std::string_view handle,
                        const nfs::OpenDelegation& delegation, const Reply& reply);
 
-/// Appends WANT_DELEGATION and returns true if it is time to ask for `file` again.
-bool request_delegation_if_due(CoreState& core, FileState& file, nfs::CompoundBuilder& builder);
+[[nodiscard]] bool is_delegation_request_due(const CoreState& core, const FileState& file);
+/// Appends WANT_DELEGATION.
+void request_delegation(CoreState& core, FileState& file, nfs::CompoundBuilder& builder);
 void handle_delegation_result(CoreState& core, FileState& file, Reply& reply);
 
 /// Handles CB_RECALL. Idempotent.

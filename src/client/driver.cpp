@@ -11,8 +11,9 @@
 #include <random>
 
 #include "base/check.h"
+#include "client/addresses.h"
 #include "client/errors.h"
-#include "client/file_state.h"
+#include "wire/rpc.h"
 
 namespace rangefs::client {
 namespace {
@@ -73,41 +74,6 @@ CoreOptions make_core_options(const ClientOptions& options) {
           .process_id = static_cast<uint32_t>(getpid()),
           .credentials = options.credentials.value_or(get_process_credentials()),
           .use_delegations = options.use_delegations};
-}
-
-Result<std::vector<Endpoint>> parse_endpoints(const std::vector<std::string>& addresses,
-                                              NetResult<Endpoint> (*parse)(std::string_view)) {
-  if (addresses.empty()) return tl::make_unexpected(make_errno_error(EINVAL, "addresses is empty"));
-  std::vector<Endpoint> endpoints;
-  for (const std::string& address : addresses) {
-    NetResult<Endpoint> endpoint = parse(address);
-    if (!endpoint) return tl::make_unexpected(make_errno_error(EINVAL, endpoint.error().message));
-    endpoints.push_back(std::move(*endpoint));
-  }
-  return endpoints;
-}
-
-NetResult<Endpoint> parse_address(std::string_view address) { return parse_endpoint(address); }
-
-/// Parses a server of fs_locations. An IP address may be followed by the two bytes of a port, as in
-/// "10.0.0.1.8.1" (RFC 8881 section 11.16).
-NetResult<Endpoint> parse_location_server(std::string_view server) {
-  const bool is_ipv6 = std::count(server.begin(), server.end(), ':') > 1 && server.front() != '[';
-  const bool is_numeric =
-      is_ipv6 || server.find_first_not_of("0123456789.") == std::string_view::npos;
-  if (!is_numeric) return parse_endpoint(server);
-  Endpoint endpoint{.host = std::string{server}, .port = kNfsPort};
-  const auto dot_count = std::count(server.begin(), server.end(), '.');
-  if (dot_count != 2 && dot_count != 5) return endpoint;
-  const size_t port_start = server.rfind('.', server.rfind('.') - 1);
-  unsigned char high_byte = 0;
-  unsigned char low_byte = 0;
-  if (std::sscanf(endpoint.host.c_str() + port_start, ".%hhu.%hhu", &high_byte, &low_byte) != 2) {
-    return make_net_error(EINVAL, fmt::format("invalid port in location \"{}\"", server));
-  }
-  endpoint.host.resize(port_start);
-  endpoint.port = high_byte << 8 | low_byte;
-  return endpoint;
 }
 
 }  // namespace
@@ -182,7 +148,7 @@ Result<std::shared_ptr<Driver>> Driver::create(ClientOptions options) {
 }
 
 Result<void> Driver::start() {
-  auto endpoints = parse_endpoints(options_.addresses, parse_address);
+  auto endpoints = parse_addresses(options_.addresses);
   if (!endpoints) return tl::make_unexpected(endpoints.error());
   if (const auto& tls = options_.tls) {
     auto context =
@@ -281,7 +247,7 @@ ClientCore& Driver::get_core(uint32_t group_index) {
 }
 
 Result<uint32_t> Driver::find_or_add_group(const std::vector<std::string>& servers) {
-  auto endpoints = parse_endpoints(servers, parse_location_server);
+  auto endpoints = parse_location_servers(servers);
   if (!endpoints) return tl::make_unexpected(endpoints.error());
   for (const auto& channel : channels_) {
     const std::vector<Endpoint>& known = channel->connector.get_endpoints();

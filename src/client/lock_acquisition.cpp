@@ -1,5 +1,6 @@
 // The state machine of one lock call.
 
+#include "client/delegation.h"
 #include "client/errors.h"
 #include "client/file_lifecycle.h"
 #include "client/lock_operation.h"
@@ -58,6 +59,13 @@ class AcquireOperation final : public LockOperation {
   bool prepare_for_server() override {
     if (!callback_ && !is_queued_at_server_) {
       set_state(State::kDone);
+      return false;
+    }
+    // A server grants no delegation while a request is parked, so owners that contend only with
+    // each other would never get one. Until it has been asked for, they wait for each other here.
+    if (is_blocking_ && callback_ && !is_queued_at_server_ &&
+        is_delegation_request_due(core_, file_) &&
+        (get_table().find_conflict(lock_) || overlaps_submitted_operation())) {
       return false;
     }
     return !is_downgrade() || require_commit();

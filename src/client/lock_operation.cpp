@@ -109,8 +109,18 @@ void LockOperation::handle_failure(const Error& error) {
 bool LockOperation::encode_changes(nfs::CompoundBuilder& builder) {
   const bool is_last_compound = changes_.encode(core_, file_, builder);
   if (changes_.get_encoded_count() == 0) return false;
-  is_delegation_requested_ = is_last_compound && request_delegation_if_due(core_, file_, builder);
+  is_delegation_requested_ = is_last_compound && is_delegation_request_due(core_, file_) &&
+                             !overlaps_submitted_operation();
+  if (is_delegation_requested_) request_delegation(core_, file_, builder);
   return true;
+}
+
+bool LockOperation::overlaps_submitted_operation() const {
+  return std::any_of(file_.lock_operations.begin(), file_.lock_operations.end(),
+                     [&](const auto& other) {
+                       return other.get() != this && other->state_ == State::kSubmitted &&
+                              other->lock_.range.overlaps(lock_.range);
+                     });
 }
 
 bool LockOperation::decode_changes(Reply& reply) {

@@ -54,6 +54,7 @@ class LockOperation : public Request {
   /// Returns true if the writes completed before this call are committed. Otherwise sleeps until
   /// they are: resending them after a crash would overwrite the next holder's data.
   bool require_commit();
+  [[nodiscard]] bool overlaps_submitted_operation() const;
   /// Encodes `changes_`, and a request for a delegation if one is due.
   bool encode_changes(nfs::CompoundBuilder& builder);
   bool decode_changes(Reply& reply);

@@ -1,10 +1,26 @@
 #include <csignal>
 #include <regex>
 
+#include "client/addresses.h"
 #include "client/client_fixture.h"
 
 namespace rangefs::client {
 namespace {
+
+TEST(ReferralTest, ParsesLocationServers) {
+  const std::pair<const char*, Endpoint> test_cases[] = {
+      {"10.0.0.1", {"10.0.0.1", 2049}},
+      {"10.0.0.1.8.2", {"10.0.0.1", 2050}},
+      {"fd00::1", {"fd00::1", 2049}},
+      {"fd00::1.1.0", {"fd00::1", 256}},
+      {"::ffff:10.0.0.1.0.9", {"::ffff:10.0.0.1", 9}},
+      {"a.b.example", {"a.b.example", 2049}}};
+  for (const auto& [server, expected] : test_cases) {
+    EXPECT_EQ(get_value(parse_location_servers({server})).at(0), expected) << server;
+  }
+  EXPECT_FALSE(parse_location_servers({"unix:/run/socket"}));
+  EXPECT_FALSE(parse_location_servers({}));
+}
 
 TEST(ReferralTest, ReleasesAnUnusedFirstGroupAndReconnectsOnDemand) {
   const TemporaryDirectory directory;
