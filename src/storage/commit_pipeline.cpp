@@ -1,6 +1,8 @@
 #include "storage/commit_pipeline.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
 
 #include "base/check.h"
 #include "base/time.h"
@@ -10,6 +12,32 @@ namespace {
 
 /// After this long without a mutation, an empty frame confirms that the last one is durable.
 constexpr std::chrono::milliseconds kTailConfirmationDelay{200};
+
+/// A commit sleeps twice, for the write and for the flush. With a short slice, Linux 6.12 and later
+/// let it preempt a busy event loop each time; earlier kernels ignore the value.
+void request_short_time_slice() {
+  // The first version of struct sched_attr, which glibc 2.36 does not declare.
+  struct {
+    uint32_t size = sizeof(*this);
+    uint32_t policy = SCHED_OTHER;
+    uint64_t flags = 0;
+    int32_t nice = getpriority(PRIO_PROCESS, 0);
+    uint32_t priority = 0;
+    uint64_t runtime_nanoseconds = 100'000;
+    uint64_t deadline = 0;
+    uint64_t period = 0;
+  } attributes;
+  const char* e = getenv("RANGEFS_COMMIT_SCHEDULING");
+  const std::string_view mode = e ? e : "slice";
+  if (mode == "none") return;
+  if (mode == "nice") attributes.nice = -15;
+  if (mode == "fifo") {
+    attributes.policy = SCHED_FIFO;
+    attributes.priority = 1;
+    attributes.runtime_nanoseconds = 0;
+  }
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
 
 LogBatch make_batch(const Frame& frame) {
   return {frame.previous, frame.last, frame.get_payload(), frame.data};
@@ -321,6 +349,7 @@ bool CommitPipeline::run_callbacks(Guard& guard) {
 // Two threads run this loop. The one that completes a sync runs the callbacks itself, without a
 // thread handoff, while the other one starts the next sync.
 void CommitPipeline::run_commit_thread() {
+  request_short_time_slice();
   Guard guard{mutex_};
   const auto confirm_tail = [&] {
     if (is_tail_confirmed_ || unsynced_frame_ || !unwritten_frames_.empty()) return false;

@@ -128,9 +128,9 @@ IoResult<> DataFiles::truncate_data(FileId file_id, uint64_t size) {
     descriptor = shard.take_entry(file_id);
     return {};
   }
-  const auto file = open_file(file_id, OpenMode::kExisting);
+  const auto file = open_file(file_id, OpenMode::kCreate);
   RANGEFS_RETURN_IF_ERROR(file);
-  if (*file && ftruncate((*file)->get(), size) != 0) {
+  if (ftruncate((*file)->get(), size) != 0) {
     return make_file_error(errno, "truncate", file_id);
   }
   return {};

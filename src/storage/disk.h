@@ -74,7 +74,7 @@ class Disk {
                                ReadMode mode) = 0;
   /// Creates the data file if it is absent.
   virtual IoResult<> write_data(FileId file_id, uint64_t offset, std::string_view data) = 0;
-  /// Discards the bytes from `size` on. Size 0 deletes the data file, which need not exist.
+  /// Discards the bytes from `size` on. Size 0 deletes the data file; any other size creates it.
   virtual IoResult<> truncate_data(FileId file_id, uint64_t size) = 0;
   /// The first range at or after `offset` that is not a hole. Its length is 0 if there is none.
   virtual IoResult<DataExtent> find_data_extent(FileId file_id, uint64_t offset) = 0;

@@ -102,6 +102,8 @@ StoreResult<CreatedFile> LogStoreImpl::create_file(FileId directory_id, std::str
   // directory's new change attribute.
   operations_.put_value(kNextFileIdKey, metadata.file_id + 1);
   operations_.put_metadata(metadata);
+  // Creating the data file now keeps that cost away from a later burst of first writes.
+  if (file.metadata.size > 0) operations_.truncate_data(metadata.file_id, metadata.size);
   if (file.type == FileType::kSymlink) {
     operations_.put_row(make_file_key(metadata.file_id, kSymlinkChildId), file.symlink_target);
   }
@@ -220,7 +222,7 @@ void LogStoreImpl::delete_orphan(FileId file_id) {
   const auto file = get_metadata(file_id);
   if (!file || file->link_count != 0) return;
   operations_.erase_row(make_file_key(file_id));
-  if (file->space_used > 0) operations_.truncate_data(file_id, 0);
+  if (file->size > 0) operations_.truncate_data(file_id, 0);
   commit_operations(lock);
 }
 
@@ -235,11 +237,10 @@ StoreResult<LogPosition> LogStoreImpl::update_metadata(FileId file_id,
   const Timestamp now = get_current_time();
   mark_changed(lock, now, *file);
   if (update.size) file->modify_time = now;
-  // A data file is never longer than its file, so growth needs no operation on it.
-  const bool discards_data = update.size && *update.size < file->size && file->space_used > 0;
+  const bool is_resized = update.size && *update.size != file->size;
   apply_update(update, *file);
   operations_.put_metadata(*file);
-  if (discards_data) operations_.truncate_data(file_id, file->size);
+  if (is_resized) operations_.truncate_data(file_id, file->size);
   return commit_operations(lock);
 }
 

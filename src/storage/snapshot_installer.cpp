@@ -72,7 +72,8 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
     RANGEFS_RETURN_IF_ERROR((*store)->write_checkpoint());
     return disk_->scan_metadata([&](const MetadataKey& key, std::string_view value) {
       FileMetadata file;
-      if (key == make_file_key(key.id) && decode_value(value, file) && file.space_used > 0) {
+      if (key == make_file_key(key.id) && decode_value(value, file) &&
+          file.type == FileType::kRegular && file.size > 0) {
         manifest_ += encode_value(ManifestEntry{key.id, compute_checksum(value)});
         manifest_file_ids_.insert(key.id);
       }

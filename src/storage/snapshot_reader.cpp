@@ -123,14 +123,14 @@ class SnapshotReaderImpl final : public SnapshotReader {
       }
       return !entries->empty();
     }
-    if (file->space_used == 0 || current_file_ids_.contains(file_id)) return false;
-    const auto extent = disk_.find_data_extent(file_id, file_offset_);
-    RANGEFS_RETURN_IF_ERROR(extent);
-    if (extent->length == 0) {
-      // A file with `space_used` above 0 has a data file, even if a truncation left only holes.
-      if (file_offset_ == 0) operations_.write_data(file_id, 0, {"\0", 1});
+    if (file->type != FileType::kRegular || file->size == 0 ||
+        current_file_ids_.contains(file_id)) {
       return false;
     }
+    if (file_offset_ == 0) operations_.truncate_data(file_id, file->size);
+    const auto extent = disk_.find_data_extent(file_id, file_offset_);
+    RANGEFS_RETURN_IF_ERROR(extent);
+    if (extent->length == 0) return false;
     buffer_.resize(std::min<uint64_t>(extent->length, kFileBytesPerChunk));
     RANGEFS_RETURN_IF_ERROR(disk_.read_data(file_id, extent->offset, buffer_, ReadMode::kBlocking));
     operations_.write_data(file_id, extent->offset, buffer_);

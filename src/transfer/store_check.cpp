@@ -83,7 +83,7 @@ class StoreChecker {
   }
 
   IoResult<> check_data(const FileMetadata& file) {
-    if (file.space_used == 0) return {};
+    if (file.type != FileType::kRegular || file.size == 0) return {};
     if (unclaimed_data_file_ids_.erase(file.file_id) == 0) {
       return make_io_error(IoErrorKind::kCorrupt, "data/{} is missing", file.file_id);
     }
