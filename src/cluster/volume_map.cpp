@@ -68,7 +68,10 @@ ClusterResult<> VolumeMap::add_volume(VolumeEntry volume) {
         fmt::format("the namespace already has the maximum of {} volumes", kMaxVolumeCount));
   }
   volume.id = ++last_volume_id;
-  volumes.push_back(std::move(volume));
+  const auto position =
+      std::partition_point(volumes.begin(), volumes.end(),
+                           [&](const VolumeEntry& other) { return other.path < volume.path; });
+  volumes.insert(position, std::move(volume));
   return {};
 }
 

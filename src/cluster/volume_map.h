@@ -49,7 +49,7 @@ struct VolumeMap {
 
   uint32_t last_volume_id = 0;
   std::map<std::string, GroupEntry> groups;
-  std::vector<VolumeEntry> volumes;
+  std::vector<VolumeEntry> volumes;  ///< In the order of their paths.
   bool operator==(const VolumeMap&) const = default;
 
   /// Null if there is none.
