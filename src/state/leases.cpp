@@ -35,9 +35,9 @@ void check_lease(EventContext& context, const std::shared_ptr<Client>& client) {
   ServerState& server = context.server;
   LeaseTime removal_time{};
   {
-    const std::scoped_lock lock{server.registry_mutex, client->mutex};
+    const std::scoped_lock lock{client->mutex};
     removal_time = client->lease_expiry;
-    if (client->is_confirmed && !client->is_fenced && !client->recovery) {
+    if (!client->file_ids.empty() && !client->is_fenced && !client->recovery) {
       removal_time += kRetainedLeaseCount * server.options.lease;
     }
   }

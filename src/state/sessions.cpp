@@ -88,7 +88,11 @@ NfsResult<std::shared_ptr<Client>> select_client(Compound& compound,
   if (fenced != nullptr && !fenced->is_revoked && fenced->principal != get_principal(compound)) {
     return Failure{Status::kClidInUse};
   }
-  if (server.clients.size() >= server.options.limits.max_clients) return Failure{Status::kDelay};
+  // The limit never keeps a client from reclaiming.
+  if (server.clients.size() >= server.options.limits.max_clients &&
+      !server.absent_clients.contains({std::string{args.owner}, get_principal(compound)})) {
+    return Failure{Status::kDelay};
+  }
   OwnerRecord& record = server.owners[std::string{args.owner}];
   if (record.unconfirmed)
     revoke_client(*compound.context, record.unconfirmed, RevocationReason::kClientRestarted);

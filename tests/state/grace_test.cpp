@@ -131,6 +131,18 @@ TEST_F(GraceTest, ClientThatWasRevokedTwiceReclaimsOnlyItsNewState) {
   EXPECT_EQ(holder.get_reply(holder.send_reclaim(revoked)).status, Status::kNoGrace);
 }
 
+TEST_F(GraceTest, ClientLimitDoesNotPreventAReclaim) {
+  TestClient& holder = add_client("holder");
+  const OpenFile held = holder.open_file("ledger");
+  options.limits.max_clients = 1;
+  restart_server();
+  TestClient& other = add_client("other");
+  EXPECT_EQ(other.get_reply(other.send_without_sequence(ExchangeIdArgs{.owner = "new"})).status,
+            Status::kDelay);
+  holder.establish_session();
+  EXPECT_EQ(holder.get_reply(holder.send_reclaim(held)).status, Status::kOk);
+}
+
 TEST_F(GraceTest, AnotherPrincipalCannotReclaim) {
   TestClient& holder = add_client("holder");
   const OpenFile held = holder.open_file("ledger");
