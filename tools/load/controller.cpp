@@ -215,7 +215,8 @@ class Controller {
                                         {Metric::kWrite, "updates"},
                                         {Metric::kOperation, "operations"}}) {
       uint64_t total = 0;
-      for (const IntervalSamples& samples : shared_.get_samples(metric)) {
+      const std::span<const IntervalSamples> intervals = shared_.get_samples(metric);
+      for (const IntervalSamples& samples : intervals.first(intervals.size() - 1)) {
         total += samples.completed_count;
       }
       const uint64_t count = total - std::exchange(reported_counts_[metric], total);

@@ -22,6 +22,10 @@ class Desktop {
       WorkFile& file = files_.emplace_back(worker_.create_file(number, true));
       const auto result = file.handle->set_size(uint64_t{workload_.files.size_mib} << 20);
       if (!result) throw std::runtime_error(result.error().message);
+      // A ledger is never empty.
+      if (const auto hold = worker_.acquire_lock(file, {.record = 0})) {
+        worker_.complete_hold(file, *hold, Access::kUpdate);
+      }
       for (uint32_t index = 0; index < plan.get_held_lock_count(number); ++index) {
         const auto hold = worker_.acquire_lock(file, {.record = plan.get_held_record(index)});
         if (hold) held_locks_.emplace_back(files_.size() - 1, *hold);

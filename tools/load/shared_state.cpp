@@ -43,7 +43,7 @@ std::span<T> SharedState::map_array(size_t count) {
 
 SharedState::SharedState(Duration duration, size_t arrival_count)
     : interval_(kMinInterval * (duration / kMinInterval / kMaxIntervalCount + 1)),
-      // The last interval takes everything after the end of the run.
+      // The last interval takes everything before and after the timed work.
       interval_count_((duration - Duration{1}) / interval_ + 2),
       totals_(map_array<Totals>(1)),
       samples_(map_array<IntervalSamples>(kMetricNames.size() * interval_count_)),
