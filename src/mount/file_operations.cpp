@@ -32,26 +32,25 @@ void log_close_failure(const client::Result<void>& result) {
 }  // namespace
 
 client::Callback<client::File> FileSystem::make_open_callback(InterruptMonitor::Ticket ticket,
-                                                              const fuse_file_info& info,
-                                                              std::optional<fuse_ino_t> parent) {
-  return [this, ticket, flags = info.flags, parent](client::Result<client::File> file) {
+                                                              int flags, fuse_ino_t node_id,
+                                                              bool is_create) {
+  return [=, this](client::Result<client::File> file) {
     interrupts_.finish_request(ticket);
-    if (parent || (flags & O_TRUNC)) listings_.invalidate_entries();
+    if (is_create || (flags & O_TRUNC)) listings_.invalidate_entries();
     if (!file) return reply_error(ticket.request, file.error());
-    fuse_file_info reply{};
-    OpenHandle& handle = files_.create_handle(reply);
+    fuse_file_info info{};
+    OpenHandle& handle = files_.create_handle(info);
     handle.file = std::move(*file);
     handle.access = get_access(flags);
-    if (!parent) return reply_open(ticket.request, reply.fh, nullptr);
-    const fuse_entry_param entry = make_entry(*parent, handle.file.get_node());
-    reply_open(ticket.request, reply.fh, &entry);
+    const auto entry =
+        is_create ? make_entry(node_id, handle.file.get_node()) : fuse_entry_param{.ino = node_id};
+    ++inodes_.get_inode(entry.ino).open_count;
+    reply_open(ticket.request, info.fh, is_create ? &entry : nullptr);
   };
 }
 
 void FileSystem::open_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
   const client::Handle handle = get_handle(node_id);
-  // An fstat of the new descriptor must not be answered from a listing.
-  listings_.take_attributes(*fuse_req_ctx(request), handle);
   const auto options = make_open_options(info->flags, credentials_.get_credentials(request));
   if (info->flags & kExecuteFlag) {
     loop_.release_leadership();
@@ -60,7 +59,9 @@ void FileSystem::open_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_inf
   }
   const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kCancelOnKill);
   interrupts_.set_request_id(
-      ticket, client_.open_handle_async(handle, options, make_open_callback(ticket, *info, {})));
+      ticket,
+      client_.open_handle_async(
+          handle, options, make_open_callback(ticket, info->flags, node_id, /*is_create=*/false)));
 }
 
 void FileSystem::create_file(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
@@ -73,7 +74,8 @@ void FileSystem::create_file(fuse_req_t request, fuse_ino_t parent, const char* 
   const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kCancelOnKill);
   interrupts_.set_request_id(
       ticket,
-      client_.open_at_async(directory, name, options, make_open_callback(ticket, *info, parent)));
+      client_.open_at_async(directory, name, options,
+                            make_open_callback(ticket, info->flags, parent, /*is_create=*/true)));
 }
 
 void FileSystem::read_file(fuse_req_t request, fuse_ino_t /*node_id*/, size_t size, off_t offset,
@@ -121,7 +123,9 @@ void FileSystem::sync_file(fuse_req_t request, fuse_ino_t /*node_id*/, int /*is_
 
 void FileSystem::release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
   const auto handle = files_.remove_handle(info);
-  release_description_locks(inodes_.get_inode(node_id), *handle);
+  Inode& inode = inodes_.get_inode(node_id);
+  --inode.open_count;
+  release_description_locks(inode, *handle);
   if (handle->flock_file) handle->flock_file->close_async(log_close_failure);
   handle->file.close_async(log_close_failure);
   fuse_reply_err(request, 0);

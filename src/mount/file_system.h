@@ -85,10 +85,9 @@ class FileSystem {
   void sync_file(fuse_req_t request, fuse_ino_t node_id, int is_data_only, fuse_file_info* info);
   void release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
 
-  /// `parent` is set if the reply is to a CREATE.
-  client::Callback<client::File> make_open_callback(InterruptMonitor::Ticket ticket,
-                                                    const fuse_file_info& info,
-                                                    std::optional<fuse_ino_t> parent);
+  /// For a CREATE, `node_id` is the parent directory.
+  client::Callback<client::File> make_open_callback(InterruptMonitor::Ticket ticket, int flags,
+                                                    fuse_ino_t node_id, bool is_create);
 
   // lock_operations.cpp
   void test_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info, struct flock* lock);

@@ -13,6 +13,8 @@ constexpr std::array<mode_t, 8> kTypeBits{0,       S_IFREG, S_IFDIR,  S_IFBLK,
                                           S_IFCHR, S_IFLNK, S_IFSOCK, S_IFIFO};
 constexpr mode_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
 constexpr int kVolumeIndexShift = 48;
+/// Bounds the age of attributes for an O_PATH descriptor, whose open the kernel does not report.
+constexpr std::chrono::milliseconds kLookupLifetime{10};
 /// Programs size their I/O by st_blksize, and each call is a round trip.
 constexpr blksize_t kPreferredIoSize = 128 * 1024;
 
@@ -47,6 +49,27 @@ void InodeTable::remove_references(fuse_ino_t node_id, uint64_t reference_count)
   inode.lookup_count -= reference_count;
   if (inode.lookup_count == 0)
     inodes_.erase(std::pair{inode.handle.group_index, inode.handle.bytes});
+}
+
+void InodeTable::record_lookup(fuse_ino_t node_id, pid_t thread_id,
+                               const client::Attributes& attributes) {
+  if (attributes.type == client::FileType::kDirectory) return;
+  const std::lock_guard lock(mutex_);
+  Inode& inode = get_inode(node_id);
+  inode.lookup_attributes = attributes;
+  inode.lookup_thread_id = thread_id;
+  inode.lookup_time = BootClock::now();
+}
+
+std::optional<client::Attributes> InodeTable::take_lookup_attributes(fuse_ino_t node_id,
+                                                                     pid_t thread_id) {
+  const std::lock_guard lock(mutex_);
+  Inode& inode = get_inode(node_id);
+  if (std::exchange(inode.lookup_thread_id, 0) != thread_id || thread_id == 0 ||
+      inode.open_count > 0 || BootClock::now() > inode.lookup_time + kLookupLifetime) {
+    return std::nullopt;
+  }
+  return inode.lookup_attributes;
 }
 
 ino_t InodeTable::get_inode_number(const client::Attributes& attributes) {

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "base/time.h"
 #include "rangefs/types.h"
 
 namespace rangefs::mount {
@@ -20,8 +21,13 @@ struct Inode {
   std::atomic<bool> is_searchable_by_all = false;
   /// The handle through which each lock owner last requested a lock. Leader only.
   absl::flat_hash_map<uint64_t, OpenHandle*> handle_by_lock_owner;
-  /// Guarded by the table's mutex.
+  std::atomic<size_t> open_count = 0;
+
+  // Guarded by the table's mutex.
   uint64_t lookup_count = 0;
+  client::Attributes lookup_attributes;
+  pid_t lookup_thread_id = 0;  ///< 0 if `lookup_attributes` must not be used.
+  TimePoint lookup_time;
 };
 
 /// Maps the kernel's node IDs to filehandles, and counts the kernel's references. Thread-safe.
@@ -35,6 +41,12 @@ class InodeTable {
   /// Returns the node ID of `handle`, which stays valid until its references are removed.
   fuse_ino_t add_reference(const client::Handle& handle);
   void remove_references(fuse_ino_t node_id, uint64_t reference_count);
+
+  /// stat(2) by name is a LOOKUP and then a GETATTR, and the first reply can answer both. That is
+  /// exact for a file that is neither open nor a directory, because it is reachable only by a
+  /// LOOKUP.
+  void record_lookup(fuse_ino_t node_id, pid_t thread_id, const client::Attributes& attributes);
+  std::optional<client::Attributes> take_lookup_attributes(fuse_ino_t node_id, pid_t thread_id);
 
   /// An `st_ino` that is unique across the volumes of this mount.
   [[nodiscard]] ino_t get_inode_number(const client::Attributes& attributes);

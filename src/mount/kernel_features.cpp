@@ -44,7 +44,7 @@ void enable_parallel_lookups(fuse_session* session) {
 
 void reply_open(fuse_req_t request, uint64_t file_handle, const fuse_entry_param* entry) {
   const fuse_file_info info{.direct_io = 1, .fh = file_handle};
-  additional_open_flags = getenv("NOPDW") ? 0 : FOPEN_PARALLEL_DIRECT_WRITES;
+  additional_open_flags = FOPEN_PARALLEL_DIRECT_WRITES;
   entry != nullptr ? fuse_reply_create(request, entry, &info) : fuse_reply_open(request, &info);
   additional_open_flags = 0;
 }

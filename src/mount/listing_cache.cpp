@@ -36,21 +36,10 @@ std::optional<client::Node> ListingCache::take_entry(const fuse_ctx& caller,
   const auto item = listings_.find(make_key(caller));
   if (item == listings_.end()) return std::nullopt;
   Listing& listing = item->second;
-  listing.last_entry.reset();
   if (listing.directory != directory) return std::nullopt;
   auto entry = listing.entries.extract(absl::string_view{name.data(), name.size()});
   if (!entry || !is_current(entry.mapped().version)) return std::nullopt;
-  return listing.last_entry.emplace(std::move(entry.mapped())).node;
-}
-
-std::optional<client::Attributes> ListingCache::take_attributes(const fuse_ctx& caller,
-                                                                const client::Handle& handle) {
-  const std::lock_guard lock(mutex_);
-  const auto item = listings_.find(make_key(caller));
-  if (item == listings_.end()) return std::nullopt;
-  const auto entry = std::exchange(item->second.last_entry, std::nullopt);
-  if (!entry || entry->node.handle != handle || !is_current(entry->version)) return std::nullopt;
-  return entry->node.attributes;
+  return std::move(entry.mapped().node);
 }
 
 }  // namespace rangefs::mount

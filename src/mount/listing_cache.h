@@ -31,9 +31,6 @@ class ListingCache {
   /// Removes and returns the entry for a LOOKUP.
   std::optional<client::Node> take_entry(const fuse_ctx& caller, const client::Handle& directory,
                                          std::string_view name);
-  /// Returns the attributes for the GETATTR that follows the caller's last `take_entry`, once.
-  std::optional<client::Attributes> take_attributes(const fuse_ctx& caller,
-                                                    const client::Handle& handle);
 
  private:
   struct Entry {
@@ -43,7 +40,6 @@ class ListingCache {
   struct Listing {
     client::Handle directory;
     absl::flat_hash_map<std::string, Entry> entries;
-    std::optional<Entry> last_entry;
     Version newest_version;
   };
   using Key = std::tuple<pid_t, uid_t, gid_t>;

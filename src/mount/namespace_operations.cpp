@@ -70,6 +70,7 @@ fuse_entry_param FileSystem::make_entry(fuse_ino_t parent, const client::Node& n
 
 void FileSystem::reply_entry(fuse_req_t request, fuse_ino_t parent, const client::Node& node) {
   const fuse_entry_param entry = make_entry(parent, node);
+  inodes_.record_lookup(entry.ino, fuse_req_ctx(request)->pid, node.attributes);
   fuse_reply_entry(request, &entry);
 }
 
@@ -98,7 +99,7 @@ void FileSystem::forget_inode(fuse_req_t request, fuse_ino_t node_id, uint64_t r
 }
 
 void FileSystem::get_attributes(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* /*info*/) {
-  if (const auto cached = listings_.take_attributes(*fuse_req_ctx(request), get_handle(node_id))) {
+  if (const auto cached = inodes_.take_lookup_attributes(node_id, fuse_req_ctx(request)->pid)) {
     return reply_attributes(request, node_id, *cached);
   }
   const Caller caller = credentials_.get_credentials(request);
@@ -113,6 +114,7 @@ void FileSystem::get_attributes(fuse_req_t request, fuse_ino_t node_id, fuse_fil
 
 void FileSystem::set_attributes(fuse_req_t request, fuse_ino_t node_id, struct stat* values,
                                 int mask, fuse_file_info* info) {
+  inodes_.record_lookup(node_id, /*thread_id=*/0, {});
   run_modification(
       request,
       [&](const Caller& caller) {

@@ -18,8 +18,7 @@ namespace {
 constexpr size_t kMaximumThreadCount = 1024;
 
 /// How long the leader polls for the next request before it sleeps. See journal/mount-dispatch.md.
-const Duration kPollDuration =
-    std::chrono::microseconds{getenv("POLL") ? atoi(getenv("POLL")) : 100};
+constexpr std::chrono::microseconds kPollDuration{200};
 
 thread_local bool is_leader = false;
 

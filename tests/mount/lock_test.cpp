@@ -179,6 +179,17 @@ TEST_P(LockTest, FlockWorksWithAnyAccessMode) {
   EXPECT_EQ(call_flock(writer, LOCK_EX), 0);
 }
 
+TEST_P(LockTest, CloseAfterAWriteReleasesFlockAtOnce) {
+  open_file(other_path_);
+  Agent& agent = start_agent();
+  for (int iteration = 0; iteration < 100; ++iteration) {
+    const auto file = open_file(agent, holder_path_);
+    ASSERT_EQ(call_flock(file, LOCK_EX | LOCK_NB), 0) << "iteration=" << iteration;
+    ASSERT_EQ(agent.write_text(file.descriptor, 0, std::string(1 << 18, 'x')), 1 << 18);
+    ASSERT_EQ(agent.close_file(file.descriptor), 0);
+  }
+}
+
 TEST_P(LockTest, SimultaneousFlockUpgradesDoNotDeadlock) {
   const auto first = open_file(holder_path_);
   const auto second = open_file(other_path_);
