@@ -25,13 +25,13 @@ def build_simulator(tree: pathlib.Path, job_count: int) -> None:
         sys.exit(result.stdout + result.stderr)
 
 
-def find_violation(tree: pathlib.Path, is_group: bool, seed_count: int, job_count: int) -> str:
+def find_violation(tree: pathlib.Path, mode: list[str], seed_count: int, job_count: int) -> str:
     """Returns the report for the lowest failing seed, or an empty string."""
 
     def run_seeds(first_seed: int) -> str:
         command = [str(tree / "build/rangefs-simulator"), f"--seed={first_seed}",
                    f"--count={SEEDS_PER_PROCESS}", "--max-failures=1"]
-        result = subprocess.run(command + ["--group"] * is_group, capture_output=True, text=True)
+        result = subprocess.run(command + mode, capture_output=True, text=True)
         return result.stdout.splitlines()[0] if result.returncode != 0 else ""
 
     with concurrent.futures.ThreadPoolExecutor(job_count) as executor:
@@ -71,17 +71,19 @@ def main() -> int:
         subprocess.run(["cmake", "-S", tree, "-B", tree / "build", "-G", "Ninja"], check=True,
                        stdout=subprocess.DEVNULL)
         build_simulator(tree, arguments.jobs)
-        for is_group in (False, True):
-            if report := find_violation(tree, is_group, 1000, arguments.jobs):
-                sys.exit(f"the unmodified code fails: {report}")
+        unmodified = pathlib.Path(shutil.copy(tree / "build/rangefs-simulator", directory))
 
         for name, mutation in mutations.items():
             path = tree / mutation["file"]
             source = path.read_text()
             path.write_text(apply_mutation(source, mutation))
             build_simulator(tree, arguments.jobs)
-            report = find_violation(tree, mutation.get("group", False), arguments.seeds,
-                                    arguments.jobs)
+            mode = ["--group"] if mutation.get("group") else []
+            report = find_violation(tree, mode, arguments.seeds, arguments.jobs)
+            if seed := re.search(r"seed (\d+):", report):
+                command = [str(unmodified), f"--seed={seed[1]}", *mode]
+                if subprocess.run(command, stdout=subprocess.DEVNULL).returncode != 0:
+                    sys.exit(f"the unmodified code fails too: {report}")
             print(f"{name}: {report or 'NOT DETECTED'}", flush=True)
             missed_count += not report
             path.write_text(source)

@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "simulation/model/replica.h"
 #include "simulation/model/service.h"
 
@@ -69,7 +71,8 @@ class Group final : public Service {
       default:
         lose_disk(replica, duration);
     }
-    if (scheduler_.draw_percent(30)) draw_replica().save_disk_image();
+    if (scheduler_.draw_percent(50))
+      replicas_[scheduler_.draw_index(replicas_.size())].save_disk_image();
   }
 
   void cut_all_power(Duration duration) override {
@@ -100,9 +103,23 @@ class Group final : public Service {
     replica.get_host().block_output(nullptr, duration);
   }
 
+  [[nodiscard]] bool has_three_equal_copies() {
+    if (environment_.etcd_value->in_sync.size() < replicas_.size()) return false;
+    const DiskState first = replicas_.front().get_disk_state();
+    return std::all_of(replicas_.begin(), replicas_.end(), [&](const ReplicaHost& replica) {
+      const DiskState disk = replica.get_disk_state();
+      const auto& in_sync = environment_.etcd_value->in_sync;
+      return !disk.is_empty() && disk.durable_position == first.tail.position &&
+             std::any_of(in_sync.begin(), in_sync.end(),
+                         [&](const Replica& entry) { return entry.disk_id == disk.disk_id; });
+    });
+  }
+
   /// The group tolerates one lost disk at a time, once it has formed.
   void lose_disk(ReplicaHost& replica, Duration duration) {
-    if (environment_.last_serving_epoch == 0 || std::exchange(has_lost_disk_, true)) return;
+    if (environment_.last_serving_epoch == 0 || (has_lost_disk_ && !has_three_equal_copies()))
+      return;
+    has_lost_disk_ = true;
     cut_power(replica, duration);
     const bool is_old = replica.restore_disk_image();
     if (!is_old) replica.replace_disk();

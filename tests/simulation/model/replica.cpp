@@ -85,6 +85,7 @@ DiskState ReplicaHost::get_disk_state() const {
 }
 
 void ReplicaHost::run_timer() {
+  if (scheduler_.draw_percent(15)) acknowledged_position_ = 0;  // The answer to a keepalive.
   advance_member();
   if (role_.kind == Role::Kind::kStandby && !primary_link_) connect_to_primary();
   host_.schedule(scheduler_.draw_duration(20ms, 50ms), [this] { run_timer(); });
@@ -142,12 +143,16 @@ void ReplicaHost::request_etcd(const EtcdRequest& request) {
     advance_member();
   };
   host_.schedule(1s, [deliver_reply] { deliver_reply({}); });
+  if (request.desired && !world_.is_stopping && scheduler_.draw_percent(10)) {
+    group_.etcd_host.block_output(&host_, scheduler_.draw_skewed_duration(2s));
+  }
   const Duration block = host_.get_block_end(group_.etcd_host) - scheduler_.get_time();
   if (block > Duration{} && scheduler_.draw_percent(50)) return;
   scheduler_.schedule(std::max(block, Duration{}) + host_.draw_latency(), [=, this] {
     std::optional<GroupState>& value = group_.etcd_value;
     if (request.desired && request.expected == value) {
       value = request.desired;
+      world_.invite_fault(200);
       std::string names;
       for (const Replica& replica : value->in_sync) names += " " + replica.name;
       scheduler_.trace("etcd: epoch {}, primary {}, in sync:{}", value->epoch, value->primary,

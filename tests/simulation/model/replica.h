@@ -36,6 +36,7 @@ class ReplicaHost {
 
   [[nodiscard]] bool is_running() const { return member_.has_value(); }
   [[nodiscard]] bool is_primary() const { return role_.kind == Role::Kind::kPrimary; }
+  [[nodiscard]] DiskState get_disk_state() const;
   Host& get_host() { return host_; }
   SteppedStore& get_stepped_store() { return store_; }
 
@@ -53,7 +54,7 @@ class ReplicaHost {
   void request_etcd(const EtcdRequest& request);
   void change_role(const Role& role);
   void reopen_store();
-  [[nodiscard]] DiskState get_disk_state() const;
+
   [[nodiscard]] bool check_may_reply();
 
   // The primary's side of a stream.
