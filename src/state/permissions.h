@@ -12,8 +12,7 @@ inline constexpr uint32_t kMayWrite = 2;
 inline constexpr uint32_t kMayRead = 4;
 
 /// The caller, after root squashing. The default is the anonymous user.
-// NOLINTNEXTLINE(bugprone-exception-escape): assigning a static_vector of equal capacity cannot
-// throw.
+// NOLINTNEXTLINE(bugprone-exception-escape): a static_vector fits one of equal capacity.
 struct Credentials {
   static constexpr uint32_t kNobody = 65534;
 
