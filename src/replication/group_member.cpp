@@ -31,7 +31,10 @@ GroupEffects GroupMember::advance(const DiskState& disk, TimePoint now) {
   if (primary_ && disk.durable_position > disk_.durable_position) {
     primary_->disk_progress_time = now;
   }
+  const bool was_ready = disk_.is_ready;
   disk_ = disk;
+  if (disk_.is_promoted && !primary_) disk_.is_ready = false;
+  if (disk_.is_ready != was_ready) next_heartbeat_time_ = now;
   if (verification_target_ && disk_.is_ready && disk_.tail.epoch == verification_target_->epoch &&
       disk_.durable_position >= verification_target_->position) {
     is_disk_verified_ = true;
@@ -234,6 +237,17 @@ std::string GroupMember::describe_obstacle(TimePoint now) const {
                        disk_.tail.epoch);
   }
   if (primary_ ? now < get_lease_deadline() : now < promise_expiry_) return {};
+  for (const std::string& name : options_.members) {
+    const Heartbeat* peer = find_reachable_peer(name, now);
+    if (primary_ && peer != nullptr && is_in_sync(name, peer->disk) &&
+        find_standby({name, peer->disk.disk_id}) != nullptr &&
+        find_standby({name, peer->disk.disk_id})->has_stream_failed && !is_established()) {
+      return fmt::format(
+          "{0} cannot continue this log, and may hold the only other copy; start another member, "
+          "or restart {0} with an empty data directory",
+          name);
+    }
+  }
   if (!is_etcd_available_) return "the in-sync set or primary must change, but etcd is unavailable";
   return fmt::format("{}; unreachable members: [{}]",
                      primary_ ? "waiting for an in-sync standby" : "waiting for a primary",

@@ -79,8 +79,8 @@ class GroupMember {
   void record_stream_failure(Epoch epoch, const std::string& name);
 
   /// Whether this primary may overwrite `replica` with a snapshot now. An in-sync replica can be
-  /// the only other copy, so it first leaves the set, unless no other member could take its place.
-  [[nodiscard]] bool may_overwrite(const Replica& replica, TimePoint now) const;
+  /// the only other copy of committed entries, so it must first leave the set.
+  [[nodiscard]] bool may_overwrite(const Replica& replica) const;
 
   /// The healthy in-sync standby called `name` (if that is empty, the one with the longest log),
   /// or the reason why a switchover is impossible.
@@ -140,6 +140,7 @@ class GroupMember {
   [[nodiscard]] std::optional<GroupState> plan_bootstrap(TimePoint now) const;
   [[nodiscard]] std::optional<GroupState> plan_claim(TimePoint now) const;
   [[nodiscard]] bool has_witness(TimePoint now) const;
+  [[nodiscard]] bool is_elected() const;
   [[nodiscard]] bool may_promote(TimePoint now) const;
 
   // group_member_primary.cpp

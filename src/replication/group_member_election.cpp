@@ -40,29 +40,31 @@ std::optional<GroupState> GroupMember::plan_claim(TimePoint now) const {
   std::vector<Replica> in_sync = {{options_.name, disk_.disk_id}};
   bool has_reachable_peer = false;
   bool is_preferred = true;
+  const Heartbeat* longest = nullptr;  // Among the logs that are longer than this one.
   for (const std::string& name : options_.members) {
     const Heartbeat* peer = find_reachable_peer(name, now);
     if (peer == nullptr) continue;
     has_reachable_peer = true;
-    // The previous primary has to reopen its store first, and commits should not wait for that.
-    if (!is_in_sync(name, peer->disk) || peer->is_primary ||
-        peer->released_epoch == state_->epoch) {
-      continue;
-    }
+    if (!is_in_sync(name, peer->disk) || peer->is_primary) continue;
     in_sync.push_back({name, peer->disk.disk_id});
-    // Any in-sync replica is safe, but a replica that is ahead of the primary needs a snapshot.
-    if (peer->disk.tail > disk_.tail) return std::nullopt;
+    if (peer->disk.tail > (longest != nullptr ? longest->disk : disk_).tail) longest = peer;
     if (peer->disk.tail == disk_.tail && name < options_.name) is_preferred = false;
   }
   if (released_epoch_ == state_->epoch) is_preferred = successor_ == options_.name;
-  const Duration delay = is_preferred ? Duration{} : options_.timing.lease / 4;
-  if (!has_reachable_peer || now < promise_expiry_ + delay) return std::nullopt;
+  const Duration delay =
+      is_preferred && longest == nullptr ? Duration{} : options_.timing.lease / 4;
+  if (!has_reachable_peer || now < promise_expiry_ + delay ||
+      (is_elected() && longest == nullptr)) {
+    return std::nullopt;
+  }
 
+  // Any in-sync replica is safe, but a replica that is ahead of the primary needs a snapshot. The
+  // claim is made on its behalf, because it may be unable to reach etcd.
   GroupState state = *state_;
   ++state.version;
   ++state.epoch;
-  state.primary = options_.name;
-  state.primary_process_id = options_.process_id;
+  state.primary = longest != nullptr ? longest->sender : options_.name;
+  state.primary_process_id = longest != nullptr ? longest->process_id : options_.process_id;
   // A set of one would make this disk the only one that can recover the group.
   if (in_sync.size() >= 2) state.in_sync = std::move(in_sync);
   return state;
@@ -86,11 +88,24 @@ bool GroupMember::has_witness(TimePoint now) const {
   return has_intact_witness || have_all_reported;
 }
 
-// A claim can take effect long after it was sent, and a lease may have been granted in between.
+bool GroupMember::is_elected() const {
+  return state_ && state_->primary_process_id == options_.process_id &&
+         released_epoch_ < state_->epoch && is_in_sync(options_.name, disk_);
+}
+
 bool GroupMember::may_promote(TimePoint now) const {
-  return !primary_ && state_ && state_->primary_process_id == options_.process_id &&
-         released_epoch_ < state_->epoch && now >= promise_expiry_ &&
-         is_in_sync(options_.name, disk_);
+  // A claim can take effect long after it was sent, and a lease may have been granted in between.
+  if (primary_ || !is_elected() || now < promise_expiry_) return false;
+  // The epoch record makes every longer log diverge, and an in-sync replica cannot be overwritten.
+  // So it is written only once a member that has left the previous epoch is able to follow.
+  return std::any_of(options_.members.begin(), options_.members.end(), [&](const auto& name) {
+    const Heartbeat* peer = find_reachable_peer(name, now);
+    if (peer == nullptr || !peer->state || peer->state->epoch != state_->epoch) return false;
+    const DiskState& disk = peer->disk;
+    if (is_in_sync(name, disk)) return disk.tail <= disk_.tail;
+    return disk.is_ready && !disk.is_standalone &&
+           (disk.is_empty() || disk.store_id == state_->store_id);
+  });
 }
 
 }  // namespace rangefs

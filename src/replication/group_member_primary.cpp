@@ -17,17 +17,11 @@ void GroupMember::promote(TimePoint now) {
   next_heartbeat_time_ = now;
 }
 
-bool GroupMember::may_overwrite(const Replica& replica, TimePoint now) const {
-  if (!primary_) return false;
-  const std::vector<Replica>& in_sync = state_->in_sync;
-  if (std::count(in_sync.begin(), in_sync.end(), replica) == 0) return true;
-  return std::none_of(options_.members.begin(), options_.members.end(), [&](const auto& name) {
-    const Heartbeat* peer = find_reachable_peer(name, now);
-    if (name == replica.name || peer == nullptr) return false;
-    if (is_in_sync(name, peer->disk)) return is_healthy({name, peer->disk.disk_id}, now);
-    return !peer->disk.is_standalone &&
-           (peer->disk.is_empty() || peer->disk.store_id == state_->store_id);
-  });
+bool GroupMember::may_overwrite(const Replica& replica) const {
+  // An in-sync replica that has acknowledged this epoch and then needs a snapshot has lost entries.
+  // In a group of two, no third member can ever take its place.
+  return primary_ && (is_established() || options_.members.size() == 2 ||
+                      std::count(state_->in_sync.begin(), state_->in_sync.end(), replica) == 0);
 }
 
 tl::expected<std::string, std::string> GroupMember::find_successor(const std::string& name,

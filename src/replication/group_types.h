@@ -46,6 +46,7 @@ struct DiskState {
   uint64_t disk_id = 0;
   LogTail tail;
   uint64_t durable_position = 0;  ///< On this disk, whether committed or not.
+  bool is_promoted = false;       ///< The store accepts mutations, so its tail can still grow.
 
   [[nodiscard]] bool is_empty() const { return tail.position == 0; }
 };

@@ -86,7 +86,7 @@ NetResult<void> LogSender::answer_requests(Subscriber& subscriber) {
       member.record_stream_failure(epoch_, subscriber.replica.name);
     });
     if (!coordinator_.wait_until({}, timing_.standby_timeout, [&](const GroupMember& member) {
-          return member.may_overwrite(subscriber.replica, BootClock::now());
+          return member.may_overwrite(subscriber.replica);
         })) {
       return make_net_error(EAGAIN, "it needs a snapshot, but must first leave the in-sync set");
     }

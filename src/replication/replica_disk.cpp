@@ -82,6 +82,7 @@ DiskState ReplicaDisk::get_state() const {
     state.durable_position = store_->get_local_durable_position();
     const LogPosition position = store_->get_last_position();
     state.tail = {get_epoch(position), position};
+    state.is_promoted = is_promoted_;
     state.is_standalone = !has_joined_ && !state.is_empty();
   }
   return state;
@@ -94,6 +95,7 @@ void ReplicaDisk::close_store() {
   const std::lock_guard lock(mutex_);
   state_ = std::move(state);
   store = std::move(store_);
+  is_promoted_ = false;
 }
 
 IoResult<> ReplicaDisk::reopen_store() {
@@ -116,8 +118,11 @@ IoResult<> ReplicaDisk::reopen_store() {
   return {};
 }
 
-IoResult<> ReplicaDisk::join_group() {
-  return has_joined_ ? IoResult<>{} : write_identity(state_.disk_id, true);
+IoResult<> ReplicaDisk::promote_store(Epoch epoch) {
+  if (!has_joined_) RANGEFS_RETURN_IF_ERROR(write_identity(state_.disk_id, true));
+  const std::lock_guard lock(mutex_);
+  is_promoted_ = true;
+  return store_->promote(epoch);
 }
 
 IoResult<std::unique_ptr<SnapshotInstaller>> ReplicaDisk::create_installer() {

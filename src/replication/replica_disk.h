@@ -27,8 +27,8 @@ class ReplicaDisk {
 
   /// Opens the store as a standby, closing it first if necessary.
   IoResult<> reopen_store();
-  /// Records that the store belongs to the group from now on.
-  IoResult<> join_group();
+  /// Records that the store belongs to the group from now on, and makes it the primary.
+  IoResult<> promote_store(Epoch epoch);
   /// Closes the store. Call `discard_identity` before the first chunk, and `reopen_store` after
   /// destroying the installer.
   IoResult<std::unique_ptr<SnapshotInstaller>> create_installer();
@@ -48,6 +48,7 @@ class ReplicaDisk {
   std::unique_ptr<LogStore> store_;
   DiskState state_;  ///< Without the positions while `store_` is open.
   bool has_joined_ = false;
+  bool is_promoted_ = false;
 };
 
 /// Fails if `data_directory` belongs to a group: serving it alone would fork the group's history.

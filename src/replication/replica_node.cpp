@@ -97,7 +97,7 @@ void ReplicaNode::run_roles(const std::stop_token& stop_token) {
 IoResult<> ReplicaNode::run_primary(Epoch epoch, const std::stop_token& stop_token) {
   LogStore& store = *disk_->get_store();
   const auto sender = std::make_shared<LogSender>(epoch, store, *coordinator_, config_.timing);
-  IoResult<> result = disk_->join_group().and_then([&] { return store.promote(epoch); });
+  IoResult<> result = disk_->promote_store(epoch);
   bool is_serving = false;
   if (result) {
     coordinator_->set_primary_store(epoch, &store);

@@ -87,7 +87,8 @@ TEST_F(MembershipTest, AnOldImageOfAnInSyncDiskCatchesUpInsteadOfServing) {
   std::filesystem::rename(directory + ".old", directory);
   group_.start_member(standby);
   group_.start_member((standby + 1) % 3);
-  EXPECT_NE(group_.wait_for_primary(), standby);
+  EXPECT_TRUE(wait_for_output((standby + 1) % 3, "may hold the only other copy"));
+  EXPECT_EQ(group_.get_status(standby)["primary"], TestGroup::get_name((standby + 1) % 3));
   group_.start_all();
   expect_files_on_member(standby, 2);
 }

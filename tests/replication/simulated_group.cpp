@@ -55,7 +55,7 @@ void SimulatedGroup::crash_node(Node& node) {
   disk.log.resize(disk.durable_count);
   node.member.reset();
   node.process_id = node.promoted_epoch = 0;
-  node.is_paused = false;
+  node.is_promoted = node.is_paused = false;
 }
 
 void SimulatedGroup::step_down(Node& node, const std::string& successor) {
@@ -79,7 +79,7 @@ void SimulatedGroup::schedule_event(Duration delay, std::function<void()> event)
 }
 
 void SimulatedGroup::deliver_when_running(Node& node, uint64_t process_id,
-                                          std::function<void()> deliver) {
+                                          const std::function<void()>& deliver) {
   if (!node.member || node.process_id != process_id) return;
   if (node.is_paused) {
     return schedule_event(draw_below(200) * 1ms,
@@ -90,7 +90,7 @@ void SimulatedGroup::deliver_when_running(Node& node, uint64_t process_id,
 }
 
 void SimulatedGroup::send_message(const std::string& sender, Node& recipient,
-                                  std::function<void()> deliver) {
+                                  const std::function<void()>& deliver) {
   if (cut_links.contains({sender, recipient.name}) || draw_below(100) < disorder_percent) return;
   for (int copy_count = draw_below(100) < disorder_percent ? 2 : 1; copy_count > 0; --copy_count) {
     schedule_event(draw_delay(), [=, this, &recipient] {
@@ -109,7 +109,8 @@ void SimulatedGroup::tick_node(Node& node) {
     write_times_[log.back()] = now_;
   }
   advance_node(node);
-  if (const Role role = node.member->get_role(); role.kind == Role::Kind::kStandby) {
+  if (const Role role = node.member->get_role();
+      role.kind == Role::Kind::kStandby && !node.is_promoted) {
     pull_log(node, role);
   }
 }
@@ -122,17 +123,20 @@ void SimulatedGroup::advance_node(Node& node) {
                             .store_id = disk.store_id,
                             .disk_id = disk.disk_id,
                             .tail = {get_epoch(position), position},
-                            .durable_position = get_position(disk.log, disk.durable_count)},
+                            .durable_position = get_position(disk.log, disk.durable_count),
+                            .is_promoted = node.is_promoted},
                            get_local_time(node));
   const Role role = node.member->get_role();
   if (role.kind != Role::Kind::kPrimary) {
     node.promoted_epoch = 0;
+    if (disk.durable_count == disk.log.size()) node.is_promoted = false;
   } else if (node.promoted_epoch != role.epoch) {
     const uint64_t epoch_start = (role.epoch << kEpochShift) + 1;
     if (epoch_start <= position || !write_times_.emplace(epoch_start, now_).second) {
       report_violation(fmt::format("{} reuses epoch {}", node.name, role.epoch));
     }
     node.promoted_epoch = role.epoch;
+    node.is_promoted = true;
     disk.log.push_back(epoch_start);
     node.member->set_epoch_start(role.epoch, epoch_start);
   }
@@ -179,8 +183,7 @@ void SimulatedGroup::pull_log(Node& standby, const Role& role) {
     const std::vector<uint64_t>& log = primary.disk.log;
     if (count == 0 || !has_prefix(log, count, position)) {
       primary.member->record_stream_failure(role.epoch, replica.name);
-      if (count != 0 && !primary.member->may_overwrite(replica, get_local_time(primary))) return;
-      is_overwriting_in_sync_replica |= is_intact(standby);
+      if (count != 0 && !primary.member->may_overwrite(replica)) return;
       return send_message(primary.name, standby, [=, this, &standby, source = primary.disk] {
         if (is_unchanged()) install_snapshot(standby, source);
       });

@@ -28,6 +28,7 @@ class SimulatedGroup {
     std::unique_ptr<GroupMember> member;  ///< Null while the process is down.
     uint64_t process_id = 0;
     Epoch promoted_epoch = 0;
+    bool is_promoted = false;  ///< Stays true after a demotion, until the log is durable.
     bool is_paused = false;
     bool is_disk_stalled = false;
     double clock_rate = 1;
@@ -61,15 +62,13 @@ class SimulatedGroup {
   /// The percentage of messages that are lost, duplicated, or delayed by up to three leases.
   uint64_t disorder_percent = 0;
   Duration etcd_request_delay{};
-  /// A primary that reaches no third member has begun to overwrite an in-sync replica. Until that
-  /// is repaired, the loss of a disk is a second failure.
-  bool is_overwriting_in_sync_replica = false;
   std::string violation;  ///< The first one.
 
  private:
   void schedule_event(Duration delay, std::function<void()> event);
-  void send_message(const std::string& sender, Node& recipient, std::function<void()> deliver);
-  void deliver_when_running(Node& node, uint64_t process_id, std::function<void()> deliver);
+  void send_message(const std::string& sender, Node& recipient,
+                    const std::function<void()>& deliver);
+  void deliver_when_running(Node& node, uint64_t process_id, const std::function<void()>& deliver);
   [[nodiscard]] Duration draw_delay();
   [[nodiscard]] TimePoint get_local_time(const Node& node) const;
   Node& get_node(const std::string& name) { return nodes.at(name.at(0) - 'a'); }

@@ -79,6 +79,7 @@ void TestGroup::kill_member(size_t index) {
   if (!member.process) return;
   const std::string output = member.process->get_output();
   EXPECT_TRUE(member.process->is_running() || member.process->wait_for_exit() == 0) << output;
+  EXPECT_EQ(output.find("Sanitizer"), std::string::npos);
   member.earlier_output += output;
   member.process.reset();
 }

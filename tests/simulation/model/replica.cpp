@@ -80,6 +80,7 @@ DiskState ReplicaHost::get_disk_state() const {
     state.store_id = view_bytes(store->get_store_id());
     state.tail = {get_epoch(store->get_last_position()), store->get_last_position()};
     state.durable_position = store->get_local_durable_position();
+    state.is_promoted = is_primary();
   }
   return state;
 }
@@ -213,7 +214,7 @@ void ReplicaHost::accept_stream(const std::shared_ptr<Link>& link, ReplicaHost& 
     link->send(host_, [&standby] { standby.receive_batch({}); });
   } else {
     member_->record_stream_failure(epoch, name);
-    if (!is_empty && !member_->may_overwrite({name, standby.disk_id_}, host_.read_clock())) {
+    if (!is_empty && !member_->may_overwrite({name, standby.disk_id_})) {
       return close_stream(name);
     }
     link->send(host_, [&standby] { standby.request_snapshot(); });
