@@ -133,10 +133,14 @@ void FileSystem::flush_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_in
 }
 
 void FileSystem::release_description_locks(Inode& inode, const OpenHandle& handle) {
+  // A failure means that the state is lost, so the locks are gone anyway.
+  const auto ignore_result = [](const client::Result<void>& /*result*/) {};
+  // Closing the File would release the flock lock too, but only after a commit, and a later lock
+  // request could overtake that.
+  handle.flock_file.value_or(handle.file).unlock_all_async({}, ignore_result);
   absl::erase_if(inode.handle_by_lock_owner, [&](const auto& entry) {
     if (entry.second != &handle) return false;
-    // A failure means that the state is lost, so the locks are gone anyway.
-    handle.file.unlock_all_async({entry.first}, [](const client::Result<void>& /*result*/) {});
+    handle.file.unlock_all_async({entry.first}, ignore_result);
     return true;
   });
 }
