@@ -256,8 +256,9 @@ void CommitPipeline::report_failure(Guard& guard, const IoError& error) {
   failure_ = error;
   progress_condition_.notify_all();
   commit_condition_.notify_all();
+  const bool has_handler = options_.on_failure && !is_stopped_;
   guard.unlock();
-  if (options_.on_failure) {
+  if (has_handler) {
     options_.on_failure(error);
   } else {
     spdlog::error("the store has stopped: {}", error.message);
@@ -265,6 +266,7 @@ void CommitPipeline::report_failure(Guard& guard, const IoError& error) {
   guard.lock();
   // Not earlier: if `on_failure` exits, clients retry after the restart instead of seeing EIO.
   statistics_.has_failed = true;
+  progress_condition_.notify_all();
 }
 
 bool CommitPipeline::can_write_frame() const {

@@ -42,7 +42,7 @@ class CommitPipeline {
 
   /// `disk` and `state` must outlive the pipeline. `state` holds the checkpoint `control`.
   CommitPipeline(Disk& disk, StoreState& state, const ControlRow& control, StoreOptions options);
-  ~CommitPipeline() { stop(); }
+  ~CommitPipeline();
 
   /// Replays the log into the state, starts an epoch unless this is a standby, and starts threads.
   IoResult<> start();
@@ -128,6 +128,7 @@ class CommitPipeline {
   alignas(64) std::mutex mutex_;
   bool is_primary_ = false;
   bool is_stopping_ = false;
+  bool is_stopped_ = false;
   std::optional<IoError> failure_;
   StoreStatistics statistics_;
   SpaceUsage space_;
@@ -172,7 +173,9 @@ class CommitPipeline {
   std::condition_variable prefetch_condition_;
   std::condition_variable progress_condition_;
   std::mutex stop_mutex_;
-  std::vector<std::thread> threads_;
+  std::vector<std::jthread> callback_threads_;
+  /// These may be inside a long sync, for which `stop`, and with it a switchover, does not wait.
+  std::vector<std::jthread> disk_threads_;
 };
 
 }  // namespace rangefs

@@ -56,16 +56,26 @@ IoResult<> CommitPipeline::start() {
         run_tasks_until(lock.guard_, [&] { return synced_position_ == last_cursor_.position; }));
   }
   if (!options_.has_threads) return {};
-  const auto start_threads = [&](const char* name, size_t count, void (CommitPipeline::*loop)()) {
-    for (size_t index = 0; index < count; ++index) {
-      pthread_setname_np(threads_.emplace_back(loop, this).native_handle(), name);
-    }
+  const auto start_thread = [this](const char* name, void (CommitPipeline::*loop)()) {
+    std::jthread thread{[this, loop] { (this->*loop)(); }};
+    pthread_setname_np(thread.native_handle(), name);
+    return thread;
   };
-  start_threads("store-commit", 2, &CommitPipeline::run_commit_thread);
-  start_threads("store-apply", 1, &CommitPipeline::run_apply_thread);
-  start_threads("store-checkpt", 1, &CommitPipeline::run_checkpoint_thread);
-  start_threads("store-prefetch", kPrefetchThreadCount, &CommitPipeline::run_prefetch_thread);
+  for (size_t index = 0; index < 2; ++index) {
+    callback_threads_.push_back(start_thread("store-commit", &CommitPipeline::run_commit_thread));
+  }
+  for (size_t index = 0; index < kPrefetchThreadCount; ++index) {
+    callback_threads_.push_back(
+        start_thread("store-prefetch", &CommitPipeline::run_prefetch_thread));
+  }
+  disk_threads_.push_back(start_thread("store-apply", &CommitPipeline::run_apply_thread));
+  disk_threads_.push_back(start_thread("store-checkpt", &CommitPipeline::run_checkpoint_thread));
   return {};
+}
+
+CommitPipeline::~CommitPipeline() {
+  stop();
+  disk_threads_.clear();
 }
 
 void CommitPipeline::stop() {
@@ -77,15 +87,20 @@ void CommitPipeline::stop() {
                           &prefetch_condition_, &progress_condition_}) {
     condition->notify_all();
   }
-  const bool had_threads = !threads_.empty();
-  for (std::thread& thread : std::exchange(threads_, {})) thread.join();
+  const bool had_threads = !callback_threads_.empty();
+  callback_threads_.clear();
   guard.lock();
-  if (had_threads && !failure_) {
-    // Frames remain only if the log was full.
+  if (had_threads && !failure_ && !unwritten_frames_.empty()) {
+    // The log is full.
+    guard.unlock();
+    disk_threads_.clear();
+    guard.lock();
     const auto flushed = run_tasks_until(
         guard, [&] { return unwritten_frames_.empty() && !unsynced_frame_.has_value(); });
     if (!flushed) report_failure(guard, flushed.error());
   }
+  progress_condition_.wait(guard, [&] { return !failure_ || statistics_.has_failed; });
+  is_stopped_ = true;
   const auto durability_callbacks = std::exchange(durability_callbacks_, {});
   const auto writability_callbacks = std::exchange(writability_callbacks_, {});
   const auto prefetch_tasks = std::exchange(prefetch_tasks_, {});

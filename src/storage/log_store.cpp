@@ -172,7 +172,7 @@ void LogStoreImpl::prefetch_range(FileId file_id, uint64_t offset, size_t length
       const std::lock_guard lock{unreadable_mutex_};
       if (read) {
         unreadable_file_ids_.erase(file_id);
-      } else {
+      } else if (read.error().kind != IoErrorKind::kWouldBlock) {
         unreadable_file_ids_.insert(file_id);
       }
     }

@@ -110,8 +110,9 @@ class LogStore : public Store {
   static IoResult<std::unique_ptr<LogStore>> open(const std::filesystem::path& data_directory,
                                                   StoreOptions options = {});
 
-  /// Stops the threads as the destructor does; no callback runs after it returns. Call it before
-  /// destroying what callbacks refer to. Not from a callback.
+  /// Refuses further mutations and makes the earlier ones locally durable, without waiting for a
+  /// checkpoint. No callback runs after it returns, so call it before destroying what callbacks
+  /// refer to. Not from a callback.
   virtual void stop() = 0;
   /// Blocks until every earlier mutation is in the data files and the metadata table.
   /// Without threads, runs the necessary tasks.

@@ -1,5 +1,8 @@
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <sched.h>
+#include <sys/mount.h>
 
 #include "storage/server/append_load.h"
 #include "support/server_process.h"
@@ -73,6 +76,44 @@ TEST_F(ServerFaultTest, AFailedCheckpointSyncStopsTheServerAndLosesNothing) {
   server.restart();
   wait_for_progress(load, 100);
   EXPECT_THAT(load.stop_and_verify(), IsEmpty());
+}
+
+TEST_F(ServerFaultTest, AFullDiskRefusesWritesButKeepsServingLocksAndDeletions) {
+  const std::string path = directory_.get_path();
+  if (unshare(CLONE_NEWNS) != 0 ||
+      mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
+      mount("tmpfs", path.c_str(), "tmpfs", 0, "size=96m") != 0) {
+    GTEST_SKIP() << "cannot mount a small file system";
+  }
+  const absl::Cleanup unmount = [&] { umount2(path.c_str(), MNT_DETACH); };
+  const std::string default_directory = std::filesystem::temp_directory_path();
+  setenv("TMPDIR", path.c_str(), 1);
+  ServerProcess server{{.log_size_mib = 16}};
+  setenv("TMPDIR", default_directory.c_str(), 1);
+  const auto client = client::Client::connect({.addresses = {server.get_address()}}).value();
+  const client::OpenOptions create{.creation = client::Creation::kCreateNew,
+                                   .want_delegation = false};
+  const auto ledger = client->open("ledger", create).value();
+  const std::vector<std::byte> block(1 << 18, std::byte{7});
+  uint64_t size = 0;
+  client::Result<void> written;
+  while ((written = ledger.write(size, block))) size += block.size();
+  EXPECT_EQ(get_errno(written.error()), ENOSPC);
+  EXPECT_THAT(server.get_process().get_output(), HasSubstr("is out of space"));
+
+  // Another program takes the remaining space, and the server restarts.
+  EXPECT_NE(
+      run_command({"dd", "if=/dev/zero", "of=" + path + "/filler", "bs=1M", "count=96"}).exit_code,
+      0);
+  server.restart();
+  EXPECT_TRUE(ledger.lock({}));
+  std::vector<std::byte> contents(size + 1);
+  contents.resize(ledger.read(0, contents).value());
+  EXPECT_TRUE(contents == std::vector<std::byte>(size, std::byte{7}));
+
+  std::filesystem::remove(path + "/filler");
+  ASSERT_TRUE(ledger.set_size(0));
+  EXPECT_TRUE(wait_until([&] { return ledger.write(0, block).has_value(); }));
 }
 
 }  // namespace
