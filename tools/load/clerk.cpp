@@ -1,6 +1,8 @@
 // A clerk or batch job: makes the first conflicting request on its share of the contended files,
 // and updates records of any contended file until the close ends.
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <map>
 #include <thread>
@@ -97,6 +99,10 @@ void run_clerk(Worker& worker) {
   for (const Task& task : tasks) {
     files[task.arrival_index].file.number =
         worker.get_plan().get_arrivals()[task.arrival_index].file;
+  }
+  // Growing the descriptor table blocks a process that has threads for an RCU grace period.
+  if (worker.get_process().interface == Interface::kMount) {
+    ::close(fcntl(STDERR_FILENO, F_DUPFD, files.size() + 64));
   }
   worker.wait_for_start();
 

@@ -236,7 +236,7 @@ void run_process(RunContext& context, const Process& process) {
   context.start_gate.enter_child();
   context.exit_gate.enter_child();
   const char* role_name = kRoleNames[static_cast<int>(process.role)];
-  prctl(PR_SET_NAME, role_name);
+  prctl(PR_SET_NAME, process.interface == Interface::kMount ? "batch-job" : role_name);
   context.client_options.name = fmt::format("{}-{}", role_name, process.index);
   context.client_options.on_event = [&shared = context.shared](const client::Event& event) {
     if (event.type != client::EventType::kRecovered) return;
