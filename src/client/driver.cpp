@@ -27,7 +27,9 @@ constexpr Duration kShutdownTimeout = 2s;
 /// group, which could not hold all their connections.
 constexpr Duration kFirstGroupIdleTimeout = 1s;
 constexpr Duration kOtherGroupIdleTimeout = 60s;
-constexpr size_t kReceiveBufferSize = 256 << 10;
+/// Room for the largest record behind the start of another. Only the pages in use are resident.
+constexpr size_t kReceiveBufferSize = 2 * (kRecordMarkerSize + kMaxRecordSize);
+constexpr size_t kMaxReceiveSize = kReceiveBufferSize / 2;
 constexpr size_t kMaxNameSize = 256;
 
 /// An epoll event's data is a group index, or one of these.
@@ -41,6 +43,20 @@ bool watch_descriptor(const UniqueFd& epoll, int descriptor, uint32_t events, ui
 
 void unwatch_descriptor(const UniqueFd& epoll, int descriptor) {
   epoll_ctl(epoll.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+}
+
+/// Returns the size of the complete fragments at the start of `input`. An oversized one counts as
+/// complete, so that the assembler rejects it.
+size_t get_complete_size(std::string_view input) {
+  constexpr uint32_t kSizeMask = 0x7fffffff;
+  size_t size = 0;
+  for (uint32_t marker = 0; XdrReader{input.substr(size)}(marker);) {
+    if ((marker & kSizeMask) > kMaxRecordSize) return input.size();
+    const size_t end = size + kRecordMarkerSize + (marker & kSizeMask);
+    if (end > input.size()) break;
+    size = end;
+  }
+  return size;
 }
 
 /// Starts a thread on which none of the application's signals is delivered.
@@ -83,9 +99,11 @@ struct Driver::Connection {
 
   Stream stream;
 
-  std::mutex receive_mutex;  // Guards the next two members. Taken before the driver's mutex.
+  std::mutex receive_mutex;  // Guards the next three members. Taken before the driver's mutex.
   RecordAssembler assembler;
   std::unique_ptr<char[]> input = std::make_unique_for_overwrite<char[]>(kReceiveBufferSize);
+
+  size_t input_size = 0;  // Of an incomplete fragment, which is completed in place without a copy.
 
   std::string output;
   bool is_sending = false;  // A thread owns the next two members, without the mutex.
@@ -387,8 +405,12 @@ void Driver::receive_records(Lock& lock, Channel& channel) {
   for (bool has_more = connection != nullptr; has_more;) {
     lock.unlock();
     const std::lock_guard receive_lock{connection->receive_mutex};
-    const auto size = connection->stream.read_some({connection->input.get(), kReceiveBufferSize});
-    std::string_view input{connection->input.get(), size.value_or(0)};
+    char* const buffer = connection->input.get();
+    const auto size =
+        connection->stream.read_some({buffer + connection->input_size, kMaxReceiveSize});
+    const size_t input_size = connection->input_size + size.value_or(0);
+    const size_t complete_size = get_complete_size({buffer, input_size});
+    std::string_view input{buffer, complete_size};
     std::string_view record;
     auto outcome = connection->assembler.take_record(input, record);
     lock.lock();
@@ -403,7 +425,9 @@ void Driver::receive_records(Lock& lock, Channel& channel) {
       detach_connection(channel);
       return channel.core.handle_disconnect(now);
     }
-    has_more = *size == kReceiveBufferSize;
+    connection->input_size = input_size - complete_size;
+    if (complete_size > 0) std::memmove(buffer, buffer + complete_size, connection->input_size);
+    has_more = *size == kMaxReceiveSize;
   }
 }
 
