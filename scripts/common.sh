@@ -4,9 +4,23 @@
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
+run_as_root() {
+  if ((EUID == 0)); then
+    "$@"
+  elif command -v sudo >/dev/null; then
+    sudo "$@"
+  else
+    echo "sudo is not installed. Run as root: $*" >&2
+    return 1
+  fi
+}
+
+# One unreachable repository fails the update; what follows reports whether that matters.
+update_package_lists() { run_as_root apt-get update -qq || true; }
+
 # install_packages LIST...: installs the missing packages of each packaging/packages/LIST.txt.
 install_packages() {
-  local list package missing=() command_prefix=()
+  local list package missing=()
   if ! command -v dpkg-query >/dev/null; then
     echo "This is not a Debian system: expecting the equivalents of packaging/packages/*.txt." >&2
     return
@@ -18,17 +32,9 @@ install_packages() {
     done < <(grep -v '^#' "packaging/packages/$list.txt")
   done
   ((${#missing[@]})) || return 0
-  if ((EUID != 0)); then
-    if ! command -v sudo >/dev/null; then
-      echo "sudo is not installed. Run as root: apt-get install ${missing[*]}" >&2
-      return 1
-    fi
-    command_prefix=(sudo)
-  fi
   echo "Installing ${missing[*]}"
-  # One unreachable repository fails the update; the installation reports whether that matters.
-  "${command_prefix[@]}" apt-get update -qq || true
-  "${command_prefix[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq \
+  update_package_lists
+  run_as_root env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq \
     -o DPkg::Lock::Timeout=300 --no-install-recommends "${missing[@]}"
 }
 
