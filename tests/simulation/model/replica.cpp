@@ -166,8 +166,8 @@ void ReplicaHost::request_etcd(const EtcdRequest& request) {
 }
 
 void ReplicaHost::change_role(const Role& role) {
-  scheduler_.trace("{} has role {} in epoch {}", host_.get_name(), fmt::underlying(role.kind),
-                   role.epoch);
+  scheduler_.trace("{} has role {} in epoch {}, at position {}", host_.get_name(),
+                   fmt::underlying(role.kind), role.epoch, get_disk_state().tail.position);
   if (is_primary()) {
     frontend_.reset();
     while (!streams_.empty()) close_stream(streams_.begin()->first);
@@ -208,7 +208,13 @@ void ReplicaHost::accept_stream(const std::shared_ptr<Link>& link, ReplicaHost& 
   close_stream(name);
   link->set_close_handler(host_, [this, name] { close_stream(name); });
   const bool is_empty = !cursor;
-  if (cursor && !store_.get_store()->read_batch(*cursor)) cursor.reset();
+  if (cursor) {
+    if (const auto batch = store_.get_store()->read_batch(*cursor); !batch) {
+      scheduler_.trace("{} cannot follow from position {}: {}", name, cursor->position,
+                       batch.error().message);
+      cursor.reset();
+    }
+  }
   streams_[name] = {.link = link, .standby = &standby, .cursor = cursor};
   if (cursor) {
     link->send(host_, [&standby] { standby.receive_batch({}); });
