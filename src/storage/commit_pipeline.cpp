@@ -79,7 +79,7 @@ tl::unexpected<IoError> CommitPipeline::make_halt_error() const {
 bool CommitPipeline::is_writable() const {
   // The last quarter of the log is left to namespace changes and recovery records, so that an OPEN
   // does not wait for a checkpoint.
-  return end_offset_ - applied_control_.log_offset < options_.write_buffer_bytes &&
+  return get_buffered_size() < options_.write_buffer_bytes &&
          end_offset_ - checkpoint_control_.log_offset < log_.get_capacity() / 4 * 3;
 }
 
@@ -164,7 +164,7 @@ IoResult<LogPosition> CommitPipeline::append_batch(std::string_view bytes) {
   }
   // A standby may use most of the log's last quarter: the batch may be a recovery record that the
   // primary accepted while it refused writes.
-  if (end_offset_ - applied_control_.log_offset >= 2 * options_.write_buffer_bytes ||
+  if (get_buffered_size() >= 2 * options_.write_buffer_bytes ||
       end_offset_ - checkpoint_control_.log_offset >= log_.get_capacity() / 8 * 7) {
     return make_io_error(IoErrorKind::kWouldBlock, "the write buffer is full");
   }
@@ -187,7 +187,26 @@ IoResult<LogPosition> CommitPipeline::append_batch(std::string_view bytes) {
   return last_cursor_.position;
 }
 
+// Start-up reads only the frames after the checkpoint. A standby may need older ones.
+IoResult<> CommitPipeline::index_earlier_frames(LogPosition position) {
+  const auto is_needed = [&] {
+    const LogCursor& oldest =
+        retained_frames_.empty() ? sealed_cursor_ : retained_frames_.front().previous;
+    return position < oldest.position && end_offset_ - indexed_offset_ < log_.get_capacity();
+  };
+  if (const Guard guard{mutex_}; !is_needed()) return {};
+  return log_.visit_earlier_frames(indexed_offset_, [&](Frame frame) {
+    const Guard guard{mutex_};
+    if (is_needed() && frame.get_end_offset() == indexed_offset_) {
+      indexed_offset_ = frame.log_offset;
+      if (frame.payload_size > 0) retained_frames_.push_front(std::move(frame));
+    }
+    return is_needed();
+  });
+}
+
 IoResult<LogBatch> CommitPipeline::read_batch(const LogCursor& cursor) {
+  RANGEFS_RETURN_IF_ERROR(index_earlier_frames(cursor.position));
   Guard guard{mutex_};
   if (cursor == sealed_cursor_) return LogBatch{cursor, cursor};
   const auto find_frame = [&](const std::deque<Frame>& frames) -> std::optional<Frame> {

@@ -85,12 +85,17 @@ class CommitPipeline {
   }
   [[nodiscard]] bool is_halted() const { return failure_ || is_stopping_; }
   [[nodiscard]] tl::unexpected<IoError> make_halt_error() const;
+  /// Replayed frames do not count, so that writes resume before those have been applied.
+  [[nodiscard]] uint64_t get_buffered_size() const {
+    return end_offset_ - std::max(applied_control_.log_offset, replay_end_offset_);
+  }
   [[nodiscard]] bool is_writable() const;
   char* extend_open_frame(Lock& lock, size_t size);
   void open_frame(size_t payload_size);
   IoResult<> publish_mutation(const Mutation& mutation);
   LogPosition append_mutation(Lock& lock, LogPosition position, std::string_view operations);
   IoResult<> begin_epoch(Lock& lock, uint64_t epoch);
+  IoResult<> index_earlier_frames(LogPosition position);
   void advance_durable_position();
   void report_failure(Guard& guard, const IoError& error);
   [[nodiscard]] bool can_write_frame() const;
@@ -135,13 +140,16 @@ class CommitPipeline {
   uint64_t space_error_count_ = 0;  ///< Consecutive. The first one releases the reserve.
 
   LogCursor last_cursor_;
-  uint64_t end_offset_ = 0;       ///< The log offset after the newest frame.
+  uint64_t end_offset_ = 0;  ///< The log offset after the newest frame.
+  uint64_t replay_end_offset_ = 0;
   std::shared_ptr<char> buffer_;  ///< New frames are consecutive parts of it.
   size_t buffer_used_size_ = 0;
   std::deque<Frame> unwritten_frames_;  ///< The last one is open: it takes new mutations.
   std::optional<Frame> unsynced_frame_;
   std::deque<Frame> unapplied_frames_;
   std::deque<Frame> retained_frames_;  ///< The nonempty frames on the disk, without their data.
+  /// Where replay began, or as far back as `index_earlier_frames` has come since.
+  std::atomic<uint64_t> indexed_offset_ = 0;
   LogCursor sealed_cursor_;
   LogPosition replicated_position_ = UINT64_MAX;
   bool is_tail_confirmed_ = true;  ///< Whether the newest frame on the disk is empty.

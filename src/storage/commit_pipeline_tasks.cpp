@@ -16,16 +16,30 @@ constexpr size_t kPrefetchThreadCount = 8;
 constexpr auto kApplyInterval = 2ms;
 constexpr auto kRetryInterval = 100ms;
 constexpr auto kMaxCheckpointInterval = 30s;
+/// Keeps a restart short. The rest of a larger log absorbs bursts that outrun the data files.
+constexpr uint64_t kMaxCheckpointIntervalBytes = uint64_t{64} << 20;
 constexpr uint64_t kMinAvailableFileCount = 1024;
 
 }  // namespace
 
 IoResult<> CommitPipeline::replay_log() {
+  const std::shared_ptr<char> mapping = disk_.map_log();
   const auto replayed = log_.replay_frames(checkpoint_control_, [&](Frame frame) -> IoResult<> {
-    RANGEFS_RETURN_IF_ERROR(
-        visit_mutations(frame.get_payload(), [&](const Operation& operation, LogPosition position) {
-          return state_.apply_operation(operation, position);
-        }));
+    // Beyond one write buffer, frames refer to the mapping, which bounds the memory of a restart.
+    const Frame loaded_frame = frame;
+    const uint64_t file_offset = frame.log_offset % log_.get_capacity();
+    if (mapping && file_offset + frame.get_size() <= log_.get_capacity() &&
+        frame.log_offset - checkpoint_control_.log_offset >= options_.write_buffer_bytes) {
+      frame.data = {mapping, mapping.get() + file_offset};
+    }
+    RANGEFS_RETURN_IF_ERROR(visit_mutations(loaded_frame.get_payload(), [&](Operation operation,
+                                                                            LogPosition position) {
+      if (operation.kind == OperationKind::kWrite) {
+        operation.bytes = {frame.data.get() + (operation.bytes.data() - loaded_frame.data.get()),
+                           operation.bytes.size()};
+      }
+      return state_.apply_operation(operation, position);
+    }));
     last_cursor_ = frame.last;
     end_offset_ = frame.get_end_offset();
     is_tail_confirmed_ = frame.payload_size == 0;
@@ -41,6 +55,8 @@ IoResult<> CommitPipeline::replay_log() {
   // A killed process may have written its last frame without syncing it.
   RANGEFS_RETURN_IF_ERROR(disk_.sync_log());
   sealed_cursor_ = last_cursor_;
+  replay_end_offset_ = end_offset_;
+  indexed_offset_ = checkpoint_control_.log_offset;
   last_position_ = durable_position_ = synced_position_ = last_cursor_.position;
   return {};
 }
@@ -281,7 +297,8 @@ bool CommitPipeline::apply_frame(Guard& guard) {
 
 bool CommitPipeline::is_checkpoint_due() const {
   const uint64_t checkpoint_offset = checkpoint_control_.log_offset;
-  return applied_control_.log_offset - checkpoint_offset >= log_.get_capacity() / 4 ||
+  return applied_control_.log_offset - checkpoint_offset >=
+             std::min(kMaxCheckpointIntervalBytes, log_.get_capacity() / 4) ||
          (checkpoint_offset < requested_checkpoint_offset_ &&
           requested_checkpoint_offset_ <= applied_control_.log_offset);
 }

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
@@ -105,6 +106,18 @@ class DataDirectory final : public Disk {
   IoResult<> sync_log() override {
     if (fdatasync(log_.get()) != 0) return make_system_error(errno, "sync", log_path_.native());
     return {};
+  }
+
+  std::shared_ptr<char> map_log() override {
+    const size_t size = lseek(log_.get(), 0, SEEK_END);
+    void* address = mmap(nullptr, size, PROT_READ, MAP_SHARED, log_.get(), 0);
+    if (address == MAP_FAILED) return nullptr;
+    const auto file = std::make_shared<UniqueFd>(fcntl(log_.get(), F_DUPFD_CLOEXEC, 0));
+    return {static_cast<char*>(address), [file, size](char* data) {
+              munmap(data, size);
+              // Direct writes would otherwise have to invalidate these pages.
+              posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
+            }};
   }
 
   IoResult<> read_data(FileId file_id, uint64_t offset, std::span<char> output,

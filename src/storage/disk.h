@@ -67,6 +67,8 @@ class Disk {
   virtual IoResult<> read_log(uint64_t offset, std::span<char> output) = 0;
   virtual IoResult<> write_log(uint64_t offset, std::string_view data) = 0;
   virtual IoResult<> sync_log() = 0;
+  /// A read-only view of the whole log that occupies only page cache, or null if there is none.
+  virtual std::shared_ptr<char> map_log() { return nullptr; }
 
   /// Holes, bytes past the end and absent files read as zeros. With kCachedOnly, fails with
   /// kWouldBlock instead of waiting for the device.

@@ -116,6 +116,29 @@ IoResult<Frame> LogFile::reload_frame(Frame frame) const {
   return frame;
 }
 
+IoResult<> LogFile::visit_earlier_frames(uint64_t end_offset,
+                                         absl::FunctionRef<bool(Frame)> visitor) const {
+  std::optional<Frame> later_frame;
+  while (end_offset > 0) {
+    const uint64_t window_size = std::min<uint64_t>(end_offset, get_max_frame_size());
+    const uint64_t window_offset = end_offset - window_size;
+    const auto window = read_blocks(window_offset, window_size);
+    RANGEFS_RETURN_IF_ERROR(window);
+    const uint64_t window_end_offset = end_offset;
+    for (uint64_t offset = end_offset; offset > window_offset;) {
+      offset -= kLogBlockSize;
+      const auto frame = decode_header(window->get() + (offset - window_offset), offset);
+      if (!frame || frame->get_end_offset() != end_offset) continue;
+      if (later_frame) later_frame->previous = frame->last;
+      if (later_frame && !visitor(*later_frame)) return {};
+      later_frame = frame;
+      end_offset = offset;
+    }
+    if (end_offset == window_end_offset) break;
+  }
+  return {};
+}
+
 IoResult<> LogFile::replay_frames(const ControlRow& control,
                                   absl::FunctionRef<IoResult<>(Frame)> visitor) const {
   Window window{*this};

@@ -68,6 +68,12 @@ class LogFile {
   IoResult<> replay_frames(const ControlRow& control,
                            absl::FunctionRef<IoResult<>(Frame)> visitor) const;
 
+  /// Visits, newest first and without their data, the frames that precede `end_offset` and have not
+  /// been overwritten, until `visitor` returns false. The oldest one is left out, because only its
+  /// predecessor could supply its `previous`.
+  IoResult<> visit_earlier_frames(uint64_t end_offset,
+                                  absl::FunctionRef<bool(Frame)> visitor) const;
+
  private:
   class Window;
 

@@ -40,8 +40,8 @@ struct StoreOptions {
   /// such a store writes nothing, like a crash.
   bool has_threads = true;
   /// The size of the circular log of a new store: a multiple of 4096, at least 64 KiB. A write is
-  /// limited to a sixteenth of it, and to 1 MiB. A checkpoint starts when a quarter is in use.
-  uint64_t log_bytes = uint64_t{256} << 20;
+  /// limited to a sixteenth of it, and to 1 MiB.
+  uint64_t log_bytes = uint64_t{512} << 20;
   /// Writes get kWouldBlock while this many logged bytes have not reached the data files.
   uint64_t write_buffer_bytes = uint64_t{32} << 20;
   /// For salvage: recovery stops at a corrupt frame instead of failing. Only for a standby without

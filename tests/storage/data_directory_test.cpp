@@ -86,6 +86,30 @@ TEST_F(DataDirectoryTest, ServesConcurrentWritersOnMoreFilesThanDescriptors) {
   }
 }
 
+TEST_F(DataDirectoryTest, ServesAReplayThatExceedsTheWriteBufferAndWrapsAroundTheLog) {
+  StoreOptions options{.has_threads = false, .log_bytes = 4 << 20};
+  auto store = unwrap(LogStore::open(path_, options));
+  const FileId file_id = create_file(*store, "ledger");
+  std::string expected;
+  for (char fill = 'a'; fill < 'y'; ++fill) {
+    const std::string data(200'001, fill);
+    store->write_file(file_id, expected.size(), data).value();
+    expected += data;
+    while (store->run_task(StoreTask::kWriteLog)) store->run_task(StoreTask::kSyncLog);
+    if (fill == 'k') unwrap(store->write_checkpoint());
+  }
+  store.reset();
+  options.write_buffer_bytes = 256 << 10;
+  store = unwrap(LogStore::open(path_, options));
+  ASSERT_TRUE(store->write_file(file_id, expected.size(), "record"));
+  expected += "record";
+  std::string contents(expected.size(), '?');
+  unwrap(store->read_file_blocking(file_id, 0, contents));
+  EXPECT_TRUE(contents == expected);
+  unwrap(store->write_checkpoint());
+  EXPECT_TRUE(read_text_file(path_ / "data" / std::to_string(file_id)) == expected);
+}
+
 TEST_F(DataDirectoryTest, IsPrivate) {
   fs::create_directory(path_);
   fs::permissions(path_, fs::perms::all);

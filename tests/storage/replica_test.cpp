@@ -135,6 +135,22 @@ TEST_F(ReplicaTest, CatchesUpFromTheLogUntilItIsOverwritten) {
             IoErrorKind::kNotInLog);
 }
 
+TEST_F(ReplicaTest, CatchesUpFromBeforeTheCheckpointOfAReopenedStore) {
+  const FileId file_id = create_file(*primary_.store, "ledger");
+  for (uint64_t epoch = 2; epoch < 6; ++epoch) {
+    fill_file(*primary_.store, file_id, 640 << 10, static_cast<char>('a' + epoch));
+    unwrap(primary_.store->write_checkpoint());
+    primary_.open_store();
+    unwrap(primary_.store->promote(epoch));
+    catch_up(primary_, standby_);
+    ASSERT_EQ(describe_store(*standby_.store), describe_store(*primary_.store));
+  }
+  fill_file(*primary_.store, file_id, 1 << 20, 'z');
+  primary_.open_store();
+  EXPECT_EQ(get_error_kind(primary_.store->read_batch(standby_.store->get_last_cursor())),
+            IoErrorKind::kNotInLog);
+}
+
 TEST_F(ReplicaTest, ADivergedNodeReceivesOnlyTheFilesThatDiffer) {
   const FileId ledger_id = create_file(*primary_.store, "ledger");
   fill_file(*primary_.store, create_file(*primary_.store, "archive"), 512 << 10, 'a');
