@@ -32,13 +32,6 @@ constexpr size_t kReceiveBufferSize = 2 * (kRecordMarkerSize + kMaxRecordSize);
 constexpr size_t kMaxReceiveSize = kReceiveBufferSize / 2;
 constexpr size_t kMaxNameSize = 256;
 
-/// For an experiment. "thread": the background thread reads every reply. "recv": the caller blocks
-/// in recv and nothing else reads the socket, which is a lower bound and serves no idle recall.
-std::string_view get_wait_strategy() {
-  static const char* const value = std::getenv("RANGEFS_WAIT_STRATEGY");
-  return value != nullptr ? value : "";
-}
-
 /// An epoll event's data is a group index, or one of these.
 constexpr uint32_t kTimerEvent = 0xffffffff;
 constexpr uint32_t kWakeupEvent = 0xfffffffe;
@@ -209,12 +202,6 @@ Result<void> Driver::start() {
         return error || channel.core.is_ready();
       },
       [&] { return deadline; });
-  if (channel.core.is_ready() && get_wait_strategy() == "recv") {
-    const int socket = channel.connection->stream.get_descriptor();
-    unwatch_descriptor(caller_epoll_, socket);
-    unwatch_descriptor(background_epoll_, socket);
-    fcntl(socket, F_SETFL, 0);
-  }
   if (channel.core.is_ready()) return {};
   Error result = error.value_or(Error{.code = ErrorCode::kConnectionFailed});
   result.detail = fmt::format("{}: creating a session", fmt::join(options_.addresses, ","));
@@ -356,11 +343,7 @@ void Driver::wait_for_completion(Lock& lock, Waiter& waiter) {
                 "a callback must not make a blocking call");
   apply_effects(lock);
   if (waiter.is_done) return;
-  while (get_wait_strategy() == "recv" && !waiter.is_done) {
-    receive_records(lock, *channels_.front());
-    apply_effects(lock);
-  }
-  if (polling_waiter_ != nullptr || get_wait_strategy() == "thread") {
+  if (polling_waiter_ != nullptr) {
     std::condition_variable condition;
     waiter.condition = &condition;
     condition.wait(lock, [&] { return waiter.is_done; });
@@ -424,12 +407,7 @@ void Driver::receive_records(Lock& lock, Channel& channel) {
     const std::lock_guard receive_lock{connection->receive_mutex};
     char* const buffer = connection->input.get();
     const auto size =
-        get_wait_strategy() == "recv"
-            ? NetResult<size_t>{std::max<ssize_t>(
-                  recv(connection->stream.get_descriptor(), buffer + connection->input_size,
-                       kMaxReceiveSize, 0),
-                  0)}
-            : connection->stream.read_some({buffer + connection->input_size, kMaxReceiveSize});
+        connection->stream.read_some({buffer + connection->input_size, kMaxReceiveSize});
     const size_t input_size = connection->input_size + size.value_or(0);
     const size_t complete_size = get_complete_size({buffer, input_size});
     std::string_view input{buffer, complete_size};
