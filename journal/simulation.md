@@ -1,0 +1,57 @@
+# Deterministic simulation
+
+## Problem
+
+The failures that matter need three or four events within milliseconds of each other, and then a
+lease of waiting. Real-process tests reach one such order in several seconds. The simulator runs
+the production `NfsServer`, `LogStore`, `ClientCore` and `GroupMember` in one thread in virtual
+time: about 40 simulated seconds and 40 or more faults in 5 to 10 ms.
+
+## The oracle
+
+The oracle sees what applications see, plus the times of replies on the wire. It has an array of
+modes for each owner and a set of possible values for each record, and no range or lease code.
+
+- **A hold ends at the client's own deadline.** Counting a hold until the application is told of
+  the loss would report every long partition as an overlap. But the deadline comes from the
+  product, so by itself it would let a client excuse anything by expiring early or returning later.
+  Two more checks close that: a holder whose range another owner has held may never be valid
+  again, and a loss is legal only if the wire shows a full lease of silence that lasted until the
+  deadline.
+- **Silence is measured in serving time**: without pauses and downtime, and without the time in
+  which a primary refuses to reply. Choosing the strict reading found defect 2 below.
+- **Fencing is checked through data.** Applications never look at the deadline and keep writing.
+  Each write has a unique value, so a late write shows in the next holder's read.
+- **The library alone cannot test the server's fencing**, because it stops at its deadline and
+  sends seqid 0. A second, minimal client has no deadline and writes with old seqids.
+
+Two false alarms were the oracle's: an empty `commit` succeeds without a message after a
+revocation, and an unstable write that began past the deadline was taken for stable. One was the
+simulated driver's, which lacked the keepalive acknowledgements of the real one.
+
+## Where to put the faults
+
+The first version injected faults at uniformly random times, with one mix of operations. It passed
+nearly everything, which was suspicious: 300 schedules had only 101 revocations that mattered. The
+one defect that it had found, in 1 of 39,000 schedules, served as a benchmark.
+
+| Version | Schedules that show defect 1 |
+|---|---|
+| Faults at random times | 1 of 39,000 |
+| Also just after requests and revocations; write, close and stability mix drawn for each seed | 17 of 24,000 |
+
+Aiming faults at etcd changes in the same way produced defects 5 and 6 within 20,000 schedules.
+
+## Defects found
+
+| # | Component | Defect | Rate |
+|---|---|---|---|
+| 1 | Client | After a restart it resent its whole list of writes in order. If it died halfway, an old unstable write had overwritten a newer **acknowledged stable** one. Now only the newest bytes are kept. | above |
+| 2 | Server | A primary without its group lease closed every connection, but still consumed client leases and grace. | 9 of 3,000 group schedules |
+| 3 | Server | Two administrative revocations of one client left two recovery records with one owner. A restart then adopted the wrong one, and refused valid reclaims. | 1 of 10,500 |
+| 4 | Replication | A diverged standby was overwritten with a snapshot while it was the only other in-sync copy. Losing the primary's disk then lost everything. | 1 of 9,000 |
+| 5 | Replication | The same, with the primary returning on an old disk image: the group served without an acknowledged write. | 1 of 14,000 |
+| 6 | Replication and store | After the fix for 4, and a power loss of all members: the new primary had checkpointed past both standbys, which could be neither removed nor overwritten. The group never served again. | 2 of 17,500 |
+
+Reading the server and the client line by line before the first run had found none of these. Each
+lies between two mechanisms that are correct alone.
