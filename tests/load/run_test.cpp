@@ -96,6 +96,14 @@ TEST_F(RunTest, InterfacesShareOneArbiter) {
   EXPECT_GT(summary["counters"]["audited_records"], 0);
 }
 
+TEST_F(RunTest, RacingOpensLoseNoUpdate) {
+  json summary = run_workload("grant-recall-race",
+                              {"--set=duration_seconds=2", "--set=throughput.library_processes=4",
+                               "--set=throughput.operations_per_second=400"});
+  EXPECT_GT(summary["counters"]["delegations"], 0);
+  EXPECT_GT(summary["history"]["updates"], 0);
+}
+
 // A misconfigured deployment: the "mount" is a plain directory, so its users and the server's
 // clients have different arbiters and different data.
 TEST_F(RunTest, CheckerRejectsRunWithTwoArbiters) {

@@ -66,9 +66,7 @@ class LibraryLedger final : public Ledger {
     if (request.first_lock) options.first_lock = convert_lock(*request.first_lock);
     auto file = client_->open(path, options);
     if (!file) return tl::make_unexpected(convert_error(file.error()));
-    const auto grantor =
-        file->is_delegated() ? history::Grantor::kClient : history::Grantor::kServer;
-    return OpenedFile{std::make_unique<LibraryFile>(std::move(*file)), grantor};
+    return OpenedFile{std::make_unique<LibraryFile>(std::move(*file))};
   }
 
   Outcome<void> create_directory(const std::string& path) override {

@@ -86,7 +86,8 @@ class ThroughputProcess {
   /// Opens the next file with a request for a delegation, takes a lock, and closes it.
   void reopen_file(Duration scheduled_at) {
     WorkFile& file = files_[operation_count_++ % files_.size()];
-    const auto hold = worker_.acquire_lock(file, {.record = 0}, true);
+    if (!worker_.open_file(file, true)) return;
+    const auto hold = worker_.acquire_lock(file, {.record = 0});
     if (!hold) return;
     const bool is_race = load_.operation == Operation::kRace;
     worker_.complete_hold(file, *hold, is_race ? Access::kUpdate : Access::kNone);

@@ -70,9 +70,8 @@ class Worker {
   bool open_file(WorkFile& file, bool want_delegation);
   void close_file(WorkFile& file);
 
-  /// Opens `file` if it is closed. Empty if the lock was denied or the call failed.
-  std::optional<history::Hold> acquire_lock(WorkFile& file, const RecordLock& lock,
-                                            bool want_delegation = false);
+  /// Opens a closed `file`, without a delegation. Empty if the lock was denied or the call failed.
+  std::optional<history::Hold> acquire_lock(WorkFile& file, const RecordLock& lock);
   /// Performs `access` on the locked record, unlocks it and records the hold.
   void complete_hold(WorkFile& file, history::Hold hold, Access access);
   /// Requests a record that its desktop holds. A grant appears in the history as an overlap.
