@@ -21,7 +21,9 @@ class Frontend::SimulatedConnection final
 
   void send_record(std::string_view record) override {
     record.remove_prefix(kRecordMarkerSize);
-    if (summarize_message(record, true).renews_lease) {
+    // A late request on an earlier connection may come from an earlier process of the client.
+    if (frontend_.latest_links_[client_index_] == link_ &&
+        summarize_message(record, true).renews_lease) {
       frontend_.renewal_times_[client_index_] = frontend_.get_running_time();
     }
     trace_record(record, true);
@@ -112,6 +114,7 @@ RecordHandler Frontend::accept_connection(const std::shared_ptr<Link>& link, Hos
                                           size_t client_index, RecordHandler deliver_to_client) {
   const auto connection = connections_.emplace_back(std::make_shared<SimulatedConnection>(
       *this, link, client_index, std::move(deliver_to_client)));
+  latest_links_[client_index] = link;
   link->set_close_handler(host_, connection->make_disconnect_handler());
   return
       [link, &client_host, weak_connection = std::weak_ptr{connection}](std::string_view record) {
