@@ -64,6 +64,7 @@ std::vector<FileReference> CoreState::list_files() const {
 
 void CoreState::handle_fatal_error(const Error& error) {
   final_error = error;
+  if (error.code != ErrorCode::kShutDown) handle_revocation();
   for (const FileReference& file : list_files()) retire_file(*this, *file, error);
   session.abort(error);
 }

@@ -201,9 +201,9 @@ void accept_delegation(CoreState& core, std::string_view handle,
   const nfs::Stateid stateid = make_unversioned(delegation.stateid);
   FileState* file = core.find_file(handle);
   const bool has_delegation = file != nullptr && file->delegation != DelegationState::kNone;
-  const auto& returned = core.unknown_delegations;
+
   if ((has_delegation && file->delegation_stateid == stateid) ||
-      std::find(returned.begin(), returned.end(), stateid) != returned.end()) {
+      was_returned_early(core, stateid)) {
     return;
   }
   // RFC 8881 section 10.4.2: a read delegation does not allow local locks.
@@ -260,6 +260,11 @@ void recall_delegation(CoreState& core, std::string_view handle, const nfs::Stat
   }
   core.unknown_delegations.push_back(recalled);
   return_delegation(core, std::string{handle}, recalled);
+}
+
+bool was_returned_early(const CoreState& core, const nfs::Stateid& stateid) {
+  const auto& returned = core.unknown_delegations;
+  return std::find(returned.begin(), returned.end(), make_unversioned(stateid)) != returned.end();
 }
 
 void return_delegation(CoreState& core, std::string handle, const nfs::Stateid& stateid,

@@ -18,6 +18,9 @@ void handle_delegation_result(CoreState& core, FileState& file, Reply& reply);
 void recall_delegation(CoreState& core, std::string_view handle, const nfs::Stateid& stateid,
                        const std::vector<nfs::ReferringCallList>& referring_calls);
 
+/// True if `stateid` was recalled and returned before the reply with its grant arrived.
+[[nodiscard]] bool was_returned_early(const CoreState& core, const nfs::Stateid& stateid);
+
 /// Sends DELEGRETURN for a delegation under which no lock is held.
 void return_delegation(CoreState& core, std::string handle, const nfs::Stateid& stateid,
                        EncodedCredentials credentials = nullptr);

@@ -31,6 +31,8 @@ constexpr Duration kOtherGroupIdleTimeout = 60s;
 constexpr size_t kReceiveBufferSize = 2 * (kRecordMarkerSize + kMaxRecordSize);
 constexpr size_t kMaxReceiveSize = kReceiveBufferSize / 2;
 constexpr size_t kMaxNameSize = 256;
+/// Keeps a steady stream of callbacks from capturing an application's thread.
+constexpr int kMaxCallerBatchCount = 4;
 
 /// An epoll event's data is a group index, or one of these.
 constexpr uint32_t kTimerEvent = 0xffffffff;
@@ -467,9 +469,14 @@ void Driver::send_output(Lock& lock, Channel& channel) {
 void Driver::apply_effects(Lock& lock) {
   // Calls made from callbacks are sent together, after the last callback.
   if (dispatching_thread_ == std::this_thread::get_id()) return;
-  while (true) {
+  for (int batch_count = 0;; ++batch_count) {
     for (size_t index = 0; index < channels_.size(); ++index) send_output(lock, *channels_[index]);
     if (deferred_actions_.empty() || dispatching_thread_ != std::thread::id{}) break;
+    if (batch_count >= kMaxCallerBatchCount && !is_stopping_ &&
+        std::this_thread::get_id() != background_thread_.get_id()) {
+      arm_timer(TimePoint{});  // The background thread takes over.
+      break;
+    }
     dispatching_thread_ = std::this_thread::get_id();
     auto actions = std::exchange(deferred_actions_, {});
     lock.unlock();

@@ -104,7 +104,8 @@ class ReclaimBatch final : public Request {
     const LockTable& table = file->locks.take_contents().table;
     core_.schedule_advance(*file);
     if (file->delegation == DelegationState::kActive &&
-        delegation.type == nfs::DelegationType::kWrite) {
+        delegation.type == nfs::DelegationType::kWrite &&
+        !was_returned_early(core_, delegation.stateid)) {
       file->delegation_stateid = make_unversioned(delegation.stateid);
       file->is_recalled = file->is_recalled || delegation.is_recalled;
       core_.statistics.reclaimed_lock_count += table.get_lock_count();

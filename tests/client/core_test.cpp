@@ -5,7 +5,7 @@
 #include "client/client_fixture.h"
 #include "net/socket.h"
 #include "net/stream.h"
-#include "wire/rpc.h"
+#include "wire/session_types.h"
 
 namespace rangefs::client {
 namespace {
@@ -81,6 +81,31 @@ TEST_F(CoreTest, ReturnsADelegationWhoseRecallOvertookTheGrant) {
   EXPECT_FALSE(ClientCore::try_local_lock(*file, {}, now_));
   flush_output();
   EXPECT_TRUE(rival.wait_for_result());
+}
+
+TEST_F(CoreTest, NeverUsesADelegationThatItReturnedUnseen) {
+  PendingResult<OpenReference> open;
+  core_.open({}, {.components = {"ledger"}}, {.creation = Creation::kCreateNew}, now_,
+             open.make_callback());
+  const std::string grant = receive_record();
+  PendingResult<File> rival;
+  connect_client().open_async("ledger", {.first_lock = LockRequest{}}, rival.make_callback());
+  // Changes the session ID of the referring call, as if the server had named no call.
+  std::string recall = receive_record();
+  XdrReader reader{recall};
+  MessagePrefix prefix;
+  CallHeader call;
+  nfs::CallbackHeader header;
+  nfs::CallbackOp op{};
+  nfs::CallbackSequenceArgs sequence;
+  ASSERT_TRUE(reader(prefix, call, header, op, sequence));
+  recall[recall.rfind(view_bytes(sequence.session_id))] ^= 1;
+  deliver_record(recall);
+  flush_output();
+  const File rival_file = get_value(rival.wait_for_result());
+
+  deliver_record(grant);
+  EXPECT_FALSE(ClientCore::try_local_lock(*get_value(open.wait_for_result()), {}, now_));
 }
 
 TEST_F(CoreTest, GrantsNothingLocallyAfterTheDeadlineUntilARenewal) {

@@ -112,9 +112,9 @@ TEST_F(NamespaceTest, TransfersMoreThanOneMessage) {
 
 TEST_F(NamespaceTest, OpensAndClosesOneFileFromManyThreads) {
   open_file(client_);
-  std::vector<std::jthread> threads;
-  for (int index = 0; index < 4; ++index) {
-    threads.emplace_back([&] {
+  std::vector<std::jthread> threads(4);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
       for (int round = 0; round < 100; ++round) {
         const File file = get_value(client_.open("ledger", {.first_lock = LockRequest{}}));
         const uint64_t size = get_value(file.get_attributes()).size;
