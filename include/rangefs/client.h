@@ -109,6 +109,11 @@ class Client {
   /// nothing if the request has completed; its callback then reports the real result.
   void cancel(RequestId request);
 
+  /// Lets the asynchronous calls of this thread share one socket write: they and their callbacks
+  /// may be delayed until it calls `end_batch`. A later `begin_batch` of another thread takes over.
+  void begin_batch();
+  void end_batch();
+
   [[nodiscard]] Result<Node> resolve_path(std::string_view path, const Caller& caller = {});
   /// `name` may be "..", except in the root of a volume.
   [[nodiscard]] Result<Node> lookup(const Handle& directory, std::string_view name,

@@ -178,6 +178,10 @@ RequestId Client::open_handle_async(const Handle& file, const OpenOptions& optio
 
 void Client::cancel(RequestId request) { driver_->cancel(request); }
 
+void Client::begin_batch() { driver_->begin_batch(); }
+
+void Client::end_batch() { driver_->end_batch(); }
+
 Result<Node> Client::resolve_path(std::string_view path, const Caller& caller) {
   return lookup_target(*driver_, parse_path(path), caller);
 }

@@ -49,7 +49,15 @@ class Driver {
     if (is_inherited()) return;
     Lock lock{mutex_};
     start(BootClock::now());
-    apply_effects(lock);
+    if (batching_thread_ != std::this_thread::get_id()) apply_effects(lock);
+  }
+
+  /// See `Client::begin_batch`.
+  void begin_batch() { batching_thread_ = std::this_thread::get_id(); }
+  void end_batch() {
+    auto thread_id = std::this_thread::get_id();
+    batching_thread_.compare_exchange_strong(thread_id, {});
+    call_async([](TimePoint /*now*/) {});
   }
 
   /// Calls `start(now, done)` under the mutex. `done` must be moved, not copied: it arranges for
@@ -126,6 +134,7 @@ class Driver {
   CoreOptions core_options_;
   std::optional<TlsSettings> tls_;
   std::atomic<uint64_t> request_serial_{0};
+  std::atomic<std::thread::id> batching_thread_;
 
   UniqueFd caller_epoll_;
   UniqueFd background_epoll_;

@@ -68,6 +68,18 @@ TEST_F(ConnectionTest, AForkedChildCannotUseOrDisturbTheClient) {
   EXPECT_FALSE(open_undelegated().lock(make_try_lock(get_record(0))));
 }
 
+TEST_F(ConnectionTest, CompletesEveryCallOfABatch) {
+  Client& client = connect_client({.use_delegations = false});
+  const File file = open_file(client);
+  std::array<PendingResult<Grantor>, 8> locks;
+  client.begin_batch();
+  for (uint64_t index = 0; index < locks.size(); ++index) {
+    file.lock_async({get_record(index)}, locks[index].make_callback());
+  }
+  client.end_batch();
+  for (auto& lock : locks) EXPECT_TRUE(lock.wait_for_result());
+}
+
 TEST(TlsTest, RequiresCertificatesOfTheAuthority) {
   TestCertificateAuthority authority;
   const TlsFiles server_files = authority.issue_certificate("server");
