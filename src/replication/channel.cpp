@@ -3,7 +3,6 @@
 namespace rangefs {
 namespace {
 
-constexpr size_t kHeaderSize = 8;
 constexpr size_t kMinInputSize = size_t{64} << 10;
 /// A manifest takes 16 bytes per file.
 constexpr uint32_t kMaxPayloadSize = uint32_t{1} << 30;
@@ -17,9 +16,13 @@ NetResult<void> Channel::start_tls(const TlsContext& context, Duration timeout) 
 NetResult<void> Channel::send_message(MessageType type, std::string_view payload,
                                       Duration timeout) {
   const std::lock_guard lock(send_mutex_);
-  output_.truncate(0);
   output_(type, payload);
+  return flush_output(timeout);
+}
+
+NetResult<void> Channel::flush_output(Duration timeout) {
   auto result = stream_.write_all(output_.get_bytes(), BootClock::now() + timeout);
+  output_.truncate(0);
   if (!result) shut_down();
   return result;
 }

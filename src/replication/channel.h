@@ -24,6 +24,15 @@ class Channel {
 
   NetResult<void> start_tls(const TlsContext& context, Duration timeout);
   NetResult<void> send_message(MessageType type, std::string_view payload, Duration timeout);
+  template <typename Value>
+  NetResult<void> send_value(MessageType type, const Value& value, Duration timeout) {
+    const std::lock_guard lock(send_mutex_);
+    output_(type);
+    const size_t size_offset = output_.reserve_word();
+    output_(value);
+    output_.set_word(size_offset, output_.get_size() - kHeaderSize);
+    return flush_output(timeout);
+  }
   /// `timeout` limits each wait for more bytes, so a large message may take longer.
   NetResult<Message> receive_message(Duration timeout);
 
@@ -41,6 +50,9 @@ class Channel {
   void shut_down() { stream_.shut_down(); }
 
  private:
+  static constexpr size_t kHeaderSize = 8;
+
+  NetResult<void> flush_output(Duration timeout);
   NetResult<void> fill_input(size_t size, Duration timeout);
 
   Stream stream_;

@@ -156,6 +156,7 @@ void Coordinator::set_primary_store(Epoch epoch, LogStore* store) {
   lease_deadline_ = TimePoint::min();
   primary_epoch_ = epoch;
   primary_store_ = store;
+  published_position_ = 0;
   publish_commit();
 }
 

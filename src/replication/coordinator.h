@@ -57,6 +57,8 @@ class Coordinator {
   std::pair<Role, std::stop_source> get_role();
   /// Until the next call, `store` (which may be null) receives the commit positions of `epoch`.
   void set_primary_store(Epoch epoch, LogStore* store);
+  /// The last position passed to that store, or 0.
+  [[nodiscard]] LogPosition get_commit_position() const { return published_position_; }
   /// Whether the primary of `epoch` holds its lease. Takes no mutex.
   [[nodiscard]] bool may_reply(Epoch epoch) const {
     // The deadline is loaded first: a later epoch is published before its deadline.
@@ -78,6 +80,7 @@ class Coordinator {
   const ReplicaDisk& disk_;
   std::atomic<TimePoint> lease_deadline_ = TimePoint::min();
   std::atomic<Epoch> primary_epoch_ = 0;
+  alignas(64) std::atomic<LogPosition> published_position_ = 0;
 
   std::mutex mutex_;
   std::condition_variable_any member_condition_;
@@ -85,7 +88,6 @@ class Coordinator {
   GroupMember member_;
   PeerNetwork* network_ = nullptr;
   LogStore* primary_store_ = nullptr;
-  LogPosition published_position_ = 0;
   Role role_;
   std::stop_source role_source_;
   std::optional<EtcdRequest> etcd_request_;

@@ -34,7 +34,8 @@ struct GroupMemberOptions {
 /// stream the log to the standbys that connect for `epoch`. Start the NFS server when
 /// `is_established`. On leaving this role, destroy the NFS server and reopen the store.
 ///
-/// kStandby: if the log of `primary` does not continue this one, install a snapshot (once the
+/// kStandby: if the log of `primary` does not continue this one, discard the end of this one
+/// (`rewind_store`), or else install a snapshot (once the
 /// primary `may_overwrite` it) under a new disk ID. Then append its stream and acknowledge durable
 /// positions.
 struct Role {

@@ -111,6 +111,15 @@ std::optional<GroupState> GroupMember::plan_in_sync_change(TimePoint now) {
           std::max(primary_->commit_position, *primary_->epoch_start)) {
     in_sync.push_back(*joining);
   }
+  if (in_sync.size() < 2 && !is_established()) {
+    // If no in-sync standby can follow, one keeps its copy so that the others may be overwritten.
+    const auto kept = std::find_if(current.begin(), current.end(), [&](const Replica& replica) {
+      const Heartbeat* peer = find_reachable_peer(replica.name, now);
+      return peer != nullptr && is_in_sync(replica.name, peer->disk) &&
+             find_standby(replica) != nullptr && find_standby(replica)->has_stream_failed;
+    });
+    if (kept != current.end()) in_sync.push_back(*kept);
+  }
   if (in_sync.size() < 2) in_sync = current;
   // Only a newer version settles a proposal whose outcome is unknown.
   if (in_sync == current && !primary_->is_join_proposed) return std::nullopt;

@@ -19,32 +19,35 @@ IoResult<LogPosition> append_batch(LogStore& store, std::string_view bytes) {
   }
 }
 
-/// Returns without an error if a snapshot is required.
-NetResult<void> receive_log(const std::shared_ptr<Channel>& channel, LogStore& store,
-                            Duration timeout) {
-  const LogCursor cursor = store.get_last_cursor();
-  RANGEFS_RETURN_IF_ERROR(
-      channel->send_message(MessageType::kLogRequest, encode_xdr(cursor), timeout));
+/// Returns the position to rewind to, or nothing if a snapshot is required.
+NetResult<std::optional<LogPosition>> receive_log(const std::shared_ptr<Channel>& channel,
+                                                  LogStore& store, bool can_rewind,
+                                                  Duration timeout) {
+  const LogRequest request{store.get_last_cursor(), can_rewind};
+  RANGEFS_RETURN_IF_ERROR(channel->send_value(MessageType::kLogRequest, request, timeout));
   // One sync can cover several batches, and then needs only one acknowledgement.
   const auto acknowledged_position = std::make_shared<std::atomic<LogPosition>>(0);
-  LogPosition position = cursor.position;
+  LogPosition position = request.cursor.position;
   while (true) {
     const auto message = channel->receive_message(timeout);
     RANGEFS_RETURN_IF_ERROR(message);
-    if (message->type == MessageType::kSnapshotRequired) return {};
-    if (message->type != MessageType::kBatch) return Channel::reject(*message);
-    const bool is_keepalive = message->payload.empty();
+    XdrReader reader(message->payload);
+    if (message->type == MessageType::kSnapshotRequired) return std::nullopt;
+    if (message->type == MessageType::kRewind && reader(position)) return position;
+    StreamBatch batch;
+    if (message->type != MessageType::kBatch || !reader(batch)) return Channel::reject(*message);
+    const bool is_keepalive = batch.bytes.empty();
     if (!is_keepalive) {
-      const IoResult<LogPosition> appended = append_batch(store, message->payload);
+      const IoResult<LogPosition> appended = append_batch(store, batch.bytes);
       if (!appended) return make_net_error(EIO, appended.error().message);
       position = *appended;
     }
+    store.set_replicated_position(batch.commit_position);
     store.call_when_durable(position, [=, &store] {
       const LogPosition durable = store.get_local_durable_position();
       if (acknowledged_position->exchange(durable) == durable && !is_keepalive) return;
       // A failure shuts the channel down, which the receiving thread notices.
-      static_cast<void>(
-          channel->send_message(MessageType::kAcknowledgement, encode_xdr(durable), timeout));
+      static_cast<void>(channel->send_value(MessageType::kAcknowledgement, durable, timeout));
     });
   }
 }
@@ -87,8 +90,13 @@ IoResult<> LogReceiver::follow_primary(const Role& role, const std::stop_token& 
     if (channel) {
       const std::stop_callback on_stop(stop_token, [&] { (*channel)->shut_down(); });
       // An empty store has its own store ID, so the log alone cannot make it a copy.
-      if (!disk.get_state().is_empty()) {
-        result = receive_log(*channel, *disk.get_store(), 2 * timing.lease);
+      for (bool can_rewind = true; !disk.get_state().is_empty();) {
+        const auto fork = receive_log(*channel, *disk.get_store(), can_rewind, 2 * timing.lease);
+        if (!fork) result = tl::make_unexpected(fork.error());
+        if (!fork || !*fork) break;
+        const IoResult<bool> is_rewound = disk.rewind_log(**fork);
+        RANGEFS_RETURN_IF_ERROR(is_rewound);
+        can_rewind = *is_rewound;
       }
       if (result) {
         result = receive_snapshot(*this, **channel);

@@ -75,13 +75,18 @@ NetResult<void> LogSender::answer_requests(Subscriber& subscriber) {
     if (request->type == MessageType::kSnapshotRequest) {
       return send_snapshot(subscriber, request->payload);
     }
-    LogCursor cursor;
-    if (request->type != MessageType::kLogRequest || !XdrReader(request->payload)(cursor)) {
+    LogRequest log_request;
+    if (request->type != MessageType::kLogRequest || !XdrReader(request->payload)(log_request)) {
       return Channel::reject(*request);
     }
-    IoResult<LogBatch> batch = store_.read_batch(cursor);
+    IoResult<LogBatch> batch = store_.read_batch(log_request.cursor);
     if (batch) return send_log(subscriber, std::move(*batch));
     if (batch.error().kind != IoErrorKind::kNotInLog) return convert_error(batch.error());
+    const std::optional<LogPosition> fork = store_.find_fork_position(log_request.cursor.position);
+    if (fork && log_request.can_rewind) {
+      RANGEFS_RETURN_IF_ERROR(channel.send_value(MessageType::kRewind, *fork, timing_.lease));
+      continue;
+    }
     coordinator_.update_member([&](GroupMember& member, TimePoint) {
       member.record_stream_failure(epoch_, subscriber.replica.name);
     });
@@ -104,9 +109,8 @@ NetResult<void> LogSender::send_snapshot(Subscriber& subscriber, std::string_vie
     if (chunk->empty()) return {};
     const SnapshotProgress progress = (*reader)->get_progress();
     coordinator_.report_catch_up(subscriber.replica.name, &progress);
-    RANGEFS_RETURN_IF_ERROR(subscriber.channel->send_message(
-        MessageType::kSnapshotChunk, encode_xdr(SnapshotChunk{progress, *chunk}),
-        kTransferTimeout));
+    RANGEFS_RETURN_IF_ERROR(subscriber.channel->send_value(
+        MessageType::kSnapshotChunk, SnapshotChunk{progress, *chunk}, kTransferTimeout));
   }
 }
 
@@ -114,7 +118,10 @@ NetResult<void> LogSender::send_log(Subscriber& subscriber, LogBatch batch) {
   const std::jthread receiver([&] { receive_acknowledgements(subscriber); });
   NetResult<void> result;
   while (result) {
-    result = subscriber.channel->send_message(MessageType::kBatch, batch.bytes, kTransferTimeout);
+    const LogPosition commit_position =
+        std::min(coordinator_.get_commit_position(), store_.get_local_durable_position());
+    result = subscriber.channel->send_value(
+        MessageType::kBatch, StreamBatch{commit_position, batch.bytes}, kTransferTimeout);
     if (!result) break;
     IoResult<LogBatch> next = wait_for_batch(subscriber, batch.last);
     if (next) {

@@ -21,9 +21,10 @@ inline constexpr std::chrono::seconds kTransferTimeout{120};
 enum class MessageType : uint32_t {
   kHello = 1,        ///< Hello: the first message of every connection.
   kHeartbeat,        ///< Heartbeat: only on a connection whose Hello has epoch 0.
-  kLogRequest,       ///< LogCursor. Answered with kBatch or kSnapshotRequired.
-  kBatch,            ///< LogBatch::bytes, or nothing as a keepalive.
+  kLogRequest,       ///< LogRequest. Answered with kBatch, kRewind or kSnapshotRequired.
+  kBatch,            ///< StreamBatch.
   kAcknowledgement,  ///< The standby's durable position.
+  kRewind,           ///< The position after which the standby must discard its log.
   kSnapshotRequired,
   kSnapshotRequest,  ///< The manifest.
   kSnapshotChunk,    ///< SnapshotChunk.
@@ -35,6 +36,16 @@ struct Hello {
   Replica sender;
   std::string recipient;
   Epoch epoch = 0;  ///< If not 0, the sender is a standby that follows the primary of this epoch.
+};
+
+struct LogRequest {
+  LogCursor cursor;
+  bool can_rewind = true;
+};
+
+struct StreamBatch {
+  LogPosition commit_position = 0;
+  std::string_view bytes;  ///< Empty in a keepalive.
 };
 
 struct SnapshotChunk {

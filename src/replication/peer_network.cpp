@@ -64,8 +64,7 @@ NetResult<std::shared_ptr<Channel>> PeerNetwork::open_channel(const std::string&
   const Hello hello{
       .group = config_.name, .sender = {name_, disk_id}, .recipient = recipient, .epoch = epoch};
   return channel->start_tls(client_context_, timeout)
-      .and_then(
-          [&] { return channel->send_message(MessageType::kHello, encode_xdr(hello), timeout); })
+      .and_then([&] { return channel->send_value(MessageType::kHello, hello, timeout); })
       .map([&] { return channel; });
 }
 

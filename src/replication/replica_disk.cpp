@@ -125,6 +125,17 @@ IoResult<> ReplicaDisk::promote_store(Epoch epoch) {
   return store_->promote(epoch);
 }
 
+IoResult<bool> ReplicaDisk::rewind_log(LogPosition position) {
+  close_store();
+  const IoResult<> rewound = rewind_store(*disk_, position, options_);
+  if (rewound) {
+    spdlog::info("discarded the uncommitted end of the log");
+  } else {
+    spdlog::warn("cannot discard the uncommitted end of the log: {}", rewound.error().message);
+  }
+  return reopen_store().map([&] { return rewound.has_value(); });
+}
+
 IoResult<std::unique_ptr<SnapshotInstaller>> ReplicaDisk::create_installer() {
   close_store();
   return SnapshotInstaller::create(disk_, options_);

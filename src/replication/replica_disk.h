@@ -29,6 +29,8 @@ class ReplicaDisk {
   IoResult<> reopen_store();
   /// Records that the store belongs to the group from now on, and makes it the primary.
   IoResult<> promote_store(Epoch epoch);
+  /// Discards the log after `position`, and reopens the store. Returns false if that is impossible.
+  IoResult<bool> rewind_log(LogPosition position);
   /// Closes the store. Call `discard_identity` before the first chunk, and `reopen_store` after
   /// destroying the installer.
   IoResult<std::unique_ptr<SnapshotInstaller>> create_installer();

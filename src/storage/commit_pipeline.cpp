@@ -116,8 +116,23 @@ char* CommitPipeline::extend_open_frame(Lock& lock, size_t size) {
   return output;
 }
 
+void CommitPipeline::advance_last_cursor(const LogCursor& cursor) {
+  if (get_epoch(cursor.position) != get_epoch(last_cursor_.position)) {
+    fork_positions_.emplace(get_epoch(cursor.position), last_cursor_.position);
+  }
+  last_cursor_ = cursor;
+}
+
+std::optional<LogPosition> CommitPipeline::find_fork_position(LogPosition position) {
+  const Guard guard{mutex_};
+  const auto fork = fork_positions_.upper_bound(get_epoch(position));
+  if (fork == fork_positions_.end() || fork->second >= position) return std::nullopt;
+  return fork->second;
+}
+
 IoResult<> CommitPipeline::publish_mutation(const Mutation& mutation) {
-  unwritten_frames_.back().last = last_cursor_ = mutation.cursor;
+  advance_last_cursor(mutation.cursor);
+  unwritten_frames_.back().last = last_cursor_;
   // Before the state changes: whoever sees the change must get a position that includes it.
   last_position_ = mutation.cursor.position;
   return visit_operations(mutation.operations, [&](const Operation& operation) {
@@ -209,22 +224,33 @@ IoResult<LogBatch> CommitPipeline::read_batch(const LogCursor& cursor) {
   RANGEFS_RETURN_IF_ERROR(index_earlier_frames(cursor.position));
   Guard guard{mutex_};
   if (cursor == sealed_cursor_) return LogBatch{cursor, cursor};
-  const auto find_frame = [&](const std::deque<Frame>& frames) -> std::optional<Frame> {
+  const auto find_frame = [&](const std::deque<Frame>& frames) {
     const auto frame = std::partition_point(frames.begin(), frames.end(), [&](const Frame& other) {
       return other.last.position <= cursor.position;
     });
-    if (frame == frames.end() || frame->previous.position > cursor.position) return std::nullopt;
-    return *frame;
+    const bool is_found = frame != frames.end() && frame->previous.position <= cursor.position;
+    return is_found ? frame : frames.end();
   };
-  std::optional<Frame> frame = find_frame(unapplied_frames_);
-  if (!frame) frame = find_frame(retained_frames_);
-  if (!frame) frame = unsynced_frame_;
+  std::optional<Frame> frame = unsynced_frame_;
+  std::vector<Frame> applied_frames;
+  if (const auto unapplied = find_frame(unapplied_frames_); unapplied != unapplied_frames_.end()) {
+    frame = *unapplied;
+  } else {
+    // One read per frame would be no faster than the writer, and a standby would never catch up.
+    const auto first = find_frame(retained_frames_);
+    for (auto next = first;
+         next != retained_frames_.end() && next->log_offset < applied_control_.log_offset &&
+         next->get_end_offset() - first->log_offset <= log_.get_max_frame_size();
+         ++next) {
+      applied_frames.push_back(*next);
+    }
+  }
   guard.unlock();
 
-  if (frame && !frame->data) {
-    auto reloaded_frame = log_.reload_frame(*frame);
-    RANGEFS_RETURN_IF_ERROR(reloaded_frame);
-    frame = std::move(*reloaded_frame);
+  if (!applied_frames.empty()) {
+    auto merged_frame = log_.reload_frames(applied_frames);
+    RANGEFS_RETURN_IF_ERROR(merged_frame);
+    frame = std::move(*merged_frame);
   }
   LogBatch batch = frame ? make_batch(*frame) : LogBatch{};
   while (!batch.bytes.empty()) {
@@ -250,6 +276,8 @@ void CommitPipeline::advance_durable_position() {
 void CommitPipeline::set_replicated_position(LogPosition position) {
   Lock lock{*this};
   replicated_position_ = std::max(replicated_position_, position);
+  committed_position_ = std::max(committed_position_, position);
+  if (is_apply_thread_idle_ && can_apply_frame()) apply_condition_.notify_one();
   advance_durable_position();
   lock.wakes_commit_thread_ = can_run_callbacks();
 }

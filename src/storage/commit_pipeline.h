@@ -71,6 +71,7 @@ class CommitPipeline {
 
   IoResult<> promote(uint64_t epoch);
   void set_replicated_position(LogPosition position);
+  std::optional<LogPosition> find_fork_position(LogPosition position);
   void set_batch_listener(std::function<void(const LogBatch&)> listener);
   IoResult<LogBatch> read_batch(const LogCursor& cursor);
   IoResult<LogPosition> append_batch(std::string_view bytes);
@@ -92,6 +93,7 @@ class CommitPipeline {
   [[nodiscard]] bool is_writable() const;
   char* extend_open_frame(Lock& lock, size_t size);
   void open_frame(size_t payload_size);
+  void advance_last_cursor(const LogCursor& cursor);
   IoResult<> publish_mutation(const Mutation& mutation);
   LogPosition append_mutation(Lock& lock, LogPosition position, std::string_view operations);
   IoResult<> begin_epoch(Lock& lock, uint64_t epoch);
@@ -110,6 +112,8 @@ class CommitPipeline {
   IoResult<> run_tasks_until(Guard& guard, absl::FunctionRef<bool()> is_done);
   bool run_task(Guard& guard, StoreTask task);
   bool run_prefetch(Guard& guard);
+  [[nodiscard]] LogPosition get_apply_limit() const;
+  [[nodiscard]] bool can_apply_frame() const;
   bool apply_frame(Guard& guard);
   [[nodiscard]] bool is_checkpoint_due() const;
   [[nodiscard]] bool is_write_back_due() const;
@@ -153,6 +157,12 @@ class CommitPipeline {
   LogCursor sealed_cursor_;
   LogPosition replicated_position_ = UINT64_MAX;
   bool is_tail_confirmed_ = true;  ///< Whether the newest frame on the disk is empty.
+
+  /// For each epoch that began since the store was opened, the position before it.
+  absl::btree_map<uint64_t, LogPosition> fork_positions_;
+  LogPosition committed_position_ = 0;
+  LogPosition rewind_limit_ = 0;  ///< See kRewindLimitKey.
+  LogPosition requested_apply_position_ = 0;
 
   bool is_apply_thread_idle_ = false;
   ControlRow applied_control_;  ///< The checkpoint that `delta_` would complete.

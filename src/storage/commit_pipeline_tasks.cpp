@@ -40,7 +40,10 @@ IoResult<> CommitPipeline::replay_log() {
       }
       return state_.apply_operation(operation, position);
     }));
-    last_cursor_ = frame.last;
+    for (std::string_view rest = loaded_frame.get_payload();
+         const auto mutation = take_mutation(rest);) {
+      advance_last_cursor(mutation->cursor);
+    }
     end_offset_ = frame.get_end_offset();
     is_tail_confirmed_ = frame.payload_size == 0;
     if (frame.payload_size > 0) retained_frames_.emplace_back(frame).data.reset();
@@ -63,6 +66,11 @@ IoResult<> CommitPipeline::replay_log() {
 
 IoResult<> CommitPipeline::start() {
   RANGEFS_RETURN_IF_ERROR(replay_log());
+  const auto rewind_limit = read_rewind_limit(disk_);
+  RANGEFS_RETURN_IF_ERROR(rewind_limit);
+  rewind_limit_ = *rewind_limit;
+  committed_position_ =
+      options_.role == StoreRole::kStandalone ? UINT64_MAX : checkpoint_control_.cursor.position;
   Lock lock{*this};
   refresh_space(lock.guard_);
   if (options_.role == StoreRole::kStandalone) {
@@ -165,6 +173,8 @@ IoResult<> CommitPipeline::write_checkpoint() {
   Guard guard{mutex_};
   const uint64_t offset = end_offset_;
   requested_checkpoint_offset_ = offset;
+  requested_apply_position_ = last_cursor_.position;
+  apply_condition_.notify_one();
   const auto is_done = [&] { return checkpoint_control_.log_offset >= offset; };
   if (!options_.has_threads) return run_tasks_until(guard, is_done);
   checkpoint_condition_.notify_one();
@@ -177,6 +187,8 @@ IoResult<> CommitPipeline::write_checkpoint() {
 
 IoResult<> CommitPipeline::wait_until_applied(LogPosition position) {
   Guard guard{mutex_};
+  requested_apply_position_ = std::max(requested_apply_position_, position);
+  apply_condition_.notify_one();
   while (applied_control_.cursor.position < position) {
     if (is_halted()) return make_halt_error();
     if (is_stalled_for_space()) return make_system_error(ENOSPC, "write to", disk_.get_name());
@@ -253,9 +265,37 @@ bool CommitPipeline::handle_write_error(Guard& guard, const IoError& error) {
   return is_first_error;
 }
 
+// In a group, uncommitted frames stay in memory, unless a caller or a writer would wait for them.
+LogPosition CommitPipeline::get_apply_limit() const {
+  const LogPosition limit =
+      std::max({committed_position_, rewind_limit_, requested_apply_position_});
+  const uint64_t max_held_bytes = std::min(options_.write_buffer_bytes, log_.get_capacity() / 4);
+  if (end_offset_ - applied_control_.log_offset < max_held_bytes) return limit;
+  const auto last_released = std::partition_point(
+      unapplied_frames_.begin(), unapplied_frames_.end() - 1, [&](const Frame& frame) {
+        return end_offset_ - frame.get_end_offset() > max_held_bytes / 2;
+      });
+  return std::max(limit, last_released->last.position);
+}
+
+bool CommitPipeline::can_apply_frame() const {
+  // The frame that contains a requested position may end after it.
+  return !failure_ && !unapplied_frames_.empty() &&
+         (unapplied_frames_.front().last.position <= get_apply_limit() ||
+          unapplied_frames_.front().previous.position < requested_apply_position_);
+}
+
 bool CommitPipeline::apply_frame(Guard& guard) {
-  if (failure_ || unapplied_frames_.empty()) return false;
+  if (!can_apply_frame()) return false;
   Frame frame = unapplied_frames_.front();
+  if (frame.last.position > std::max(committed_position_, rewind_limit_)) {
+    const LogPosition limit = std::max(frame.last.position, get_apply_limit());
+    guard.unlock();
+    const auto written = write_rewind_limit(disk_, limit);
+    guard.lock();
+    if (!written) return handle_write_error(guard, written.error());
+    rewind_limit_ = limit;
+  }
   guard.unlock();
   bool has_changed_data = false;
   const auto applied =
@@ -341,11 +381,11 @@ void CommitPipeline::run_apply_thread() {
   Guard guard{mutex_};
   while (!is_stopping_) {
     if (apply_frame(guard)) continue;
-    const bool is_retry = !unapplied_frames_.empty();
+    const bool is_retry = can_apply_frame();
     if (is_stopping_) return;
     apply_condition_.wait_for(guard, is_retry ? kRetryInterval : kApplyInterval);
     is_apply_thread_idle_ = true;
-    apply_condition_.wait(guard, [&] { return is_stopping_ || !unapplied_frames_.empty(); });
+    apply_condition_.wait(guard, [&] { return is_stopping_ || can_apply_frame(); });
     is_apply_thread_idle_ = false;
   }
 }

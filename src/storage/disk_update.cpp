@@ -38,6 +38,22 @@ IoResult<std::optional<ControlRow>> read_control_row(Disk& disk) {
   return std::nullopt;
 }
 
+IoResult<LogPosition> read_rewind_limit(Disk& disk) {
+  std::optional<LogPosition> limit;
+  const auto scan = disk.scan_metadata([&](const MetadataKey& key, std::string_view value) {
+    if (key < kRewindLimitKey) return IoResult<>{};
+    limit = 0;
+    if (key == kRewindLimitKey && !decode_value(value, *limit)) limit = UINT64_MAX;
+    return IoResult<>{tl::make_unexpected(IoError{})};
+  });
+  if (!limit) RANGEFS_RETURN_IF_ERROR(scan);
+  return limit.value_or(0);
+}
+
+IoResult<> write_rewind_limit(Disk& disk, LogPosition position) {
+  return disk.commit_metadata({.rows = {{kRewindLimitKey, encode_value(position)}}});
+}
+
 IoResult<ControlRow> create_log(Disk& disk, uint64_t log_bytes, uint64_t log_salt) {
   if (!is_valid_log_size(log_bytes)) {
     return make_io_error(IoErrorKind::kInvalid,

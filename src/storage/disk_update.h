@@ -19,6 +19,10 @@ void merge_row_operation(MetadataDelta& delta, const Operation& operation);
 /// The disk's checkpoint, or nothing if the disk was never initialized.
 IoResult<std::optional<ControlRow>> read_control_row(Disk& disk);
 
+/// The value of kRewindLimitKey, or 0.
+IoResult<LogPosition> read_rewind_limit(Disk& disk);
+IoResult<> write_rewind_limit(Disk& disk, LogPosition position);
+
 /// Creates an empty log, and returns the control row for it.
 IoResult<ControlRow> create_log(Disk& disk, uint64_t log_bytes, uint64_t log_salt);
 

@@ -27,7 +27,9 @@ template <typename T>
 
 // Metadata rows.
 
-inline constexpr MetadataKey kControlKey{MetadataTable::kControl, 1};        ///< ControlRow
+inline constexpr MetadataKey kControlKey{MetadataTable::kControl, 1};  ///< ControlRow
+/// LogPosition: the data files may contain mutations up to here that are not committed.
+inline constexpr MetadataKey kRewindLimitKey{MetadataTable::kControl, 2};
 inline constexpr MetadataKey kStoreIdKey{MetadataTable::kSettings, 1};       ///< 16 bytes
 inline constexpr MetadataKey kNextFileIdKey{MetadataTable::kSettings, 2};    ///< uint64_t
 inline constexpr MetadataKey kLeaseSecondsKey{MetadataTable::kSettings, 3};  ///< uint32_t
@@ -51,7 +53,7 @@ struct EntryRow {
   std::string_view name;
 };
 
-/// The checkpoint. The only row that differs between replicas.
+/// The checkpoint. Only the rows of its table differ between replicas.
 struct ControlRow {
   uint32_t format_version = kFormatVersion;
   bool is_installing_snapshot = false;

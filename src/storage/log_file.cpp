@@ -105,10 +105,18 @@ std::optional<Frame> LogFile::decode_header(const char* data, uint64_t log_offse
   return frame;
 }
 
-IoResult<Frame> LogFile::reload_frame(Frame frame) const {
-  auto buffer = read_blocks(frame.log_offset, frame.get_size());
+IoResult<Frame> LogFile::reload_frames(std::span<const Frame> frames) const {
+  Frame frame = frames.front();
+  auto buffer = read_blocks(frame.log_offset, frames.back().get_end_offset() - frame.log_offset);
   RANGEFS_RETURN_IF_ERROR(buffer);
   frame.data = std::move(*buffer);
+  char* payload = frame.data.get() + Frame::kHeaderSize;
+  for (const Frame& next : frames.subspan(1)) {
+    std::memmove(payload + frame.payload_size, payload + (next.log_offset - frame.log_offset),
+                 next.payload_size);
+    frame.payload_size += next.payload_size;
+    frame.last = next.last;
+  }
   if (verify_mutations(frame.get_payload(), frame.previous) != frame.last) {
     return make_io_error(IoErrorKind::kNotInLog, "the log no longer holds position {}",
                          frame.last.position);

@@ -61,8 +61,9 @@ class LogFile {
   /// Fills in the header and the padding, and writes the frame without syncing it. The previous
   /// frame must be durable: recovery relies on that to tell a torn tail from corruption.
   IoResult<> write_frame(const Frame& frame) const;
-  /// Reads a frame again, given all its fields but `data`. kNotInLog if it was overwritten.
-  IoResult<Frame> reload_frame(Frame frame) const;
+  /// Reads consecutive frames again, given all their fields but `data`, and joins their payloads in
+  /// one frame. kNotInLog if they were overwritten.
+  IoResult<Frame> reload_frames(std::span<const Frame> frames) const;
   /// Visits the intact frames that follow the checkpoint. Fails with kCorrupt if a later frame
   /// proves that the first damaged one was once durable.
   IoResult<> replay_frames(const ControlRow& control,

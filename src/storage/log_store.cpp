@@ -88,7 +88,7 @@ IoResult<> LogStoreImpl::recover() {
                          "it holds an incomplete copy; repeat the restore or resynchronization");
   }
   RANGEFS_RETURN_IF_ERROR(disk_->scan_metadata([&](const MetadataKey& key, std::string_view value) {
-    if (key == kControlKey) return IoResult<>{};
+    if (key.table == MetadataTable::kControl) return IoResult<>{};
     return state_.apply_operation({OperationKind::kPutRow, key, 0, value}, 0);
   }));
   pipeline_ = std::make_unique<CommitPipeline>(*disk_, state_, *control, options_);

@@ -144,7 +144,12 @@ class LogStore : public Store {
   /// `set_replicated_position` has reached it. To demote, destroy the store and open it again.
   virtual IoResult<> promote(uint64_t epoch) = 0;
   /// Reports that enough standbys have `position` on disk. Lower values than before are ignored.
+  /// On a standby, reports that `position` is committed. Later mutations stay out of the data
+  /// files, and so within reach of `rewind_store`, while they fit the write buffer.
   virtual void set_replicated_position(LogPosition position) = 0;
+  /// If this log left the epoch of `position`, or skipped it, before reaching `position`: the last
+  /// position before that. Another log's mutations after it can never be committed.
+  [[nodiscard]] virtual std::optional<LogPosition> find_fork_position(LogPosition position) = 0;
   /// `listener` gets each batch in order, on a store thread, just before the local write starts.
   /// It must not block or call `set_batch_listener`. After this call the previous one never runs.
   virtual void set_batch_listener(std::function<void(const LogBatch&)> listener) = 0;
@@ -167,6 +172,11 @@ enum class SnapshotUse : uint8_t {
   /// granted their locks to others since.
   kRestore,
 };
+
+/// Atomically discards the mutations after `position`, which must not be committed. No LogStore may
+/// be open on the disk. Fails with kNotInLog, and changes nothing, if one of them may have reached
+/// the data files.
+IoResult<> rewind_store(Disk& disk, LogPosition position, const StoreOptions& options = {});
 
 /// Replaces the contents of a disk with a snapshot. No LogStore may be open on the disk meanwhile.
 /// Calls block. Not thread-safe.

@@ -91,6 +91,9 @@ class LogStoreImpl final : public LogStore {
   void set_replicated_position(LogPosition position) override {
     pipeline_->set_replicated_position(position);
   }
+  [[nodiscard]] std::optional<LogPosition> find_fork_position(LogPosition position) override {
+    return pipeline_->find_fork_position(position);
+  }
   void set_batch_listener(std::function<void(const LogBatch&)> listener) override {
     pipeline_->set_batch_listener(std::move(listener));
   }

@@ -145,6 +145,31 @@ TEST_P(FailoverTest, KeepsLocksAndWritesAndFencesThePreviousPrimary) {
   workload.stop_and_verify();
 }
 
+TEST(DivergenceTest, APreviousPrimaryDropsItsUnreplicatedWriteWithoutASnapshot) {
+  TestGroup group;
+  const size_t primary = group.start_all();
+  const auto client = connect_client({group.get_nfs_address(primary)});
+  const client::File file = open_ledger(*client, "ledger");
+  write_counter(file, 1);
+  const AdminJson position = group.get_status(primary)["members"][primary]["log_position"];
+  for (const size_t peer : {(primary + 1) % 3, (primary + 2) % 3})
+    group.hold_traffic(primary, peer);
+  static constexpr uint64_t kUnreplicatedValue = 2;
+  file.write_async(0, std::as_bytes(std::span(&kUnreplicatedValue, 1)), client::Stability::kStable,
+                   [](const client::Result<void>& result) { EXPECT_FALSE(result); });
+  ASSERT_TRUE(wait_until(
+      [&] { return group.get_status(primary)["members"][primary]["log_position"] != position; }));
+  group.wait_for_primary(primary);
+  client->shut_down();
+
+  const size_t output_size = group.get_process(primary).get_output().size();
+  group.release_traffic();
+  group.wait_until_in_sync();
+  const std::string output = group.get_process(primary).get_output().substr(output_size);
+  EXPECT_THAT(output, HasSubstr("discarded the uncommitted end of the log"));
+  EXPECT_THAT(output, testing::Not(HasSubstr("installed a snapshot")));
+}
+
 CommandResult switch_over(TestGroup& group, size_t primary, const std::string& successor) {
   return run_command({get_program_path(), "admin", "switchover", "--data-dir",
                       group.get_data_directory(primary), "--to", successor});

@@ -107,6 +107,62 @@ TEST_F(ReplicaTest, AStandbyThatFollowsTheListenerCanTakeOver) {
   EXPECT_EQ(describe_store(*standby_.store), describe_store(*primary_.store));
 }
 
+/// The primary logs `uncommitted_count` mutations that the standby misses, and the standby takes
+/// over. Returns the position at which their logs fork.
+LogPosition fork_logs(Node& primary, Node& standby, uint64_t seed, int uncommitted_count) {
+  RandomWorkload workload{seed};
+  for (int count = 0; count < 200; ++count) {
+    workload.mutate(*primary.store);
+    catch_up(primary, standby);
+    primary.store->set_replicated_position(standby.store->get_local_durable_position());
+  }
+  const LogPosition fork_position = standby.store->get_last_position();
+  primary.store->put_lease_seconds(7);
+  for (int count = 0; count < uncommitted_count; ++count) {
+    workload.mutate(*primary.store);
+    workload.run_random_tasks(*primary.store);
+  }
+  primary.store->run_pending_tasks();
+  unwrap(standby.store->promote(2));
+  standby.store->put_lease_seconds(8);
+  EXPECT_EQ(standby.store->find_fork_position(primary.store->get_last_position()), fork_position);
+  EXPECT_EQ(standby.store->find_fork_position(fork_position), std::nullopt);
+  primary.store.reset();
+  primary.disk->crash(seed);
+  return fork_position;
+}
+
+TEST(RewindTest, EitherRestoresTheForkExactlyOrChangesNothing) {
+  int rewound_count = 0;
+  constexpr int kSeedCount = 60;
+  for (int seed = 0; seed < kSeedCount; ++seed) {
+    SCOPED_TRACE(seed);
+    Node primary{1};
+    Node standby{2};
+    unwrap(primary.store->promote(1));
+    copy_snapshot(primary, standby);
+    const LogPosition fork_position = fork_logs(primary, standby, seed, seed * seed / 8);
+    primary.open_store();
+    primary.store->run_pending_tasks();
+    const auto diverged_contents = describe_store(*primary.store);
+    primary.store.reset();
+
+    const IoResult<> result = rewind_store(*primary.disk, fork_position, primary.options);
+    primary.disk->crash(seed);
+    primary.open_store();
+    if (result) {
+      ++rewound_count;
+      catch_up(standby, primary);
+      EXPECT_EQ(describe_store(*primary.store), describe_store(*standby.store));
+    } else {
+      EXPECT_EQ(result.error().kind, IoErrorKind::kNotInLog);
+      EXPECT_EQ(describe_store(*primary.store), diverged_contents);
+    }
+  }
+  EXPECT_GE(rewound_count, 5);
+  EXPECT_LE(rewound_count, kSeedCount - 5);
+}
+
 TEST_F(ReplicaTest, RejectsDamagedRepeatedAndSkippedBatches) {
   std::vector<std::string> batches;
   primary_.store->set_batch_listener(
@@ -166,6 +222,7 @@ TEST_F(ReplicaTest, ADivergedNodeReceivesOnlyTheFilesThatDiffer) {
   ASSERT_EQ(create_file(*successor.store, "new"), lost_id);
   successor.store->write_file(lost_id, 50, "record").value();
   successor.store->write_file(ledger_id, 200, "record").value();
+  successor.store->set_replicated_position(successor.store->get_last_position());
   successor.store->run_pending_tasks();
   EXPECT_EQ(get_error_kind(successor.store->read_batch(primary_.store->get_last_cursor())),
             IoErrorKind::kNotInLog);
