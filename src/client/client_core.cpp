@@ -168,6 +168,8 @@ void ClientCore::set_idle_timeout(Duration timeout) { state_->session.set_idle_t
 
 bool ClientCore::needs_connection() const { return state_->session.needs_connection(); }
 
+bool ClientCore::has_open_files() const { return state_->has_open_files(); }
+
 bool ClientCore::is_ready() const { return state_->session.is_ready(); }
 
 std::optional<Error> ClientCore::get_final_error() const { return state_->final_error; }

@@ -104,6 +104,7 @@ class ClientCore {
   void set_idle_timeout(Duration timeout);
   /// False after an abort, and between such a drop and the next operation.
   [[nodiscard]] bool needs_connection() const;
+  [[nodiscard]] bool has_open_files() const;
 
   /// True once a session exists and reclaim is complete.
   [[nodiscard]] bool is_ready() const;

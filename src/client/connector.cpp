@@ -18,6 +18,11 @@ constexpr Duration kMaxAttemptTimeout = 3200ms;
 constexpr int kOutageDivisor = 10;
 constexpr Duration kMinPause = 10ms;
 constexpr Duration kMaxPause = 250ms;
+/// Without state: the attempt outlasts one SYN retransmission, and the pause after a round in which
+/// a server was silent or closed the connection doubles between these bounds.
+constexpr Duration kMinStatelessAttemptTimeout = 1200ms;
+constexpr Duration kMinOverloadPause = 200ms;
+constexpr Duration kMaxOverloadPause = 3s;
 /// Limits the rate of connections to a server that closes each one at once.
 constexpr Duration kMinConnectInterval = 20ms;
 
@@ -62,10 +67,16 @@ NetResult<Stream> Connector::connect_once(const Endpoint& endpoint, TimePoint de
                         fmt::format("{}: {}", format_endpoint(endpoint), result.error().message));
 }
 
-Result<Stream> Connector::connect(TimePoint deadline) {
+Result<Stream> Connector::connect(TimePoint deadline, bool has_state) {
   const TimePoint start_time = BootClock::now();
   std::minstd_rand random{static_cast<uint32_t>(start_time.time_since_epoch().count())};
-  Duration attempt_timeout = endpoints_.size() > 1 ? kMinAttemptTimeout : kMaxAttemptTimeout;
+  Duration attempt_timeout = has_state ? kMinAttemptTimeout : kMinStatelessAttemptTimeout;
+  if (endpoints_.size() == 1) attempt_timeout = kMaxAttemptTimeout;
+  Duration overload_pause = kMinOverloadPause;
+  bool is_overloaded = false;
+  const auto draw_duration = [&](Duration low, Duration high) {
+    return Duration{std::uniform_int_distribution{low.count(), high.count()}(random)};
+  };
   Duration pause = last_connect_time_ + kMinConnectInterval - start_time;
   Error error{.code = ErrorCode::kConnectionFailed};
   for (size_t attempt_count = 1; sleep_for(pause); ++attempt_count) {
@@ -84,10 +95,17 @@ Result<Stream> Connector::connect(TimePoint deadline) {
     if (error_number == ETIMEDOUT) {
       attempt_timeout = std::min(2 * attempt_timeout, kMaxAttemptTimeout);
     }
+    is_overloaded = is_overloaded || error_number == ETIMEDOUT || error_number == ECONNRESET ||
+                    error_number == EPIPE;
     pause = {};
     if (attempt_count % endpoints_.size() != 0) continue;
     const Duration limit = std::clamp((now - start_time) / kOutageDivisor, kMinPause, kMaxPause);
-    pause = Duration{std::uniform_int_distribution{limit.count() / 2, limit.count()}(random)};
+    pause = draw_duration(limit / 2, limit);
+    if (std::exchange(is_overloaded, false) && !has_state) {
+      pause = draw_duration({}, overload_pause);
+      overload_pause = std::min(2 * overload_pause, kMaxOverloadPause);
+    }
+    pause = std::min(pause, deadline - now);
   }
   return tl::make_unexpected(std::move(error));
 }

@@ -190,7 +190,7 @@ Result<void> Driver::start() {
   const TimePoint now = BootClock::now();
   const TimePoint deadline = now + std::min<Duration>(options_.connect_timeout, 24h * 365);
   Channel& channel = add_channel(std::move(*endpoints));
-  Result<Stream> stream = channel.connector.connect(deadline);
+  Result<Stream> stream = channel.connector.connect(deadline, /*has_state=*/false);
   if (!stream) return tl::make_unexpected(stream.error());
 
   Lock lock{mutex_};
@@ -329,15 +329,16 @@ void Driver::start_reconnect(Channel& channel) {
   channel.is_connecting = true;
   // Connecting blocks, so it has a thread of its own, which also outlives its predecessor.
   auto previous = std::make_shared<std::thread>(std::move(channel.connector_thread));
-  channel.connector_thread = start_thread([this, &channel, previous] {
-    if (previous->joinable()) previous->join();
-    Result<Stream> stream = channel.connector.connect(TimePoint::max());
-    Lock lock{mutex_};
-    channel.is_connecting = false;
-    if (!stream || is_stopping_) return;
-    attach_connection(channel, std::move(*stream));
-    apply_effects(lock);
-  });
+  channel.connector_thread =
+      start_thread([this, &channel, previous, has_state = channel.core.has_open_files()] {
+        if (previous->joinable()) previous->join();
+        Result<Stream> stream = channel.connector.connect(TimePoint::max(), has_state);
+        Lock lock{mutex_};
+        channel.is_connecting = false;
+        if (!stream || is_stopping_) return;
+        attach_connection(channel, std::move(*stream));
+        apply_effects(lock);
+      });
 }
 
 void Driver::wait_for_completion(Lock& lock, Waiter& waiter) {

@@ -1,6 +1,7 @@
 #include <sys/wait.h>
 
 #include "client/client_fixture.h"
+#include "net/socket.h"
 #include "support/certificates.h"
 #include "support/tcp_proxy.h"
 
@@ -39,6 +40,22 @@ TEST_F(ConnectionTest, LeavesASilentAddressWhileIdle) {
   EXPECT_GE(second.get_accepted_connection_count(), 1);
   EXPECT_FALSE(file.is_lost());
   clients_.clear();
+}
+
+TEST(ConnectTest, BacksOffFromAServerThatClosesConnections) {
+  const UniqueFd listener = listen_on({"127.0.0.1", 0}).value();
+  std::atomic<int> attempt_count = 0;
+  const std::jthread acceptor{[&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      if (accept_connection(listener.get())) ++attempt_count;
+      std::this_thread::sleep_for(1ms);
+    }
+  }};
+  EXPECT_FALSE(Client::connect(
+      {.addresses = {format_endpoint(get_local_endpoint(listener.get()))}, .connect_timeout = 1s}));
+  EXPECT_TRUE(wait_until([&] { return attempt_count > 0; }));
+  // Without the backoff there are about 40 attempts.
+  EXPECT_LE(attempt_count, 12);
 }
 
 TEST_F(ConnectionTest, ShutsDownWhileTheServerIsPaused) {

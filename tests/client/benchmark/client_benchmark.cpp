@@ -58,6 +58,12 @@ BENCHMARK_CAPTURE(measure_lock_pair, server, false)
     ->MeasureProcessCPUTime()
     ->UseRealTime();
 
+BENCHMARK_CAPTURE(measure_lock_pair, server, false)
+    ->Arg(4)
+    ->Threads(16)
+    ->MeasureProcessCPUTime()
+    ->UseRealTime();
+
 /// From another client's open to its first lock. The argument is the number of locks transferred.
 void measure_handoff(benchmark::State& state) {
   Environment& environment = get_environment();
