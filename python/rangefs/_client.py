@@ -120,17 +120,22 @@ class Client:
             raise ValueError(f"mode={mode!r} must be one of {', '.join(_OPEN_FLAGS)}")
         file = File(self)
         request = ctypes.c_void_p()
-        status = library.rangefs_begin_open(
-            self._handle,
-            encode_text(path),
-            _OPEN_FLAGS[mode] | (0 if delegation else _native.OPEN_NO_DELEGATION),
-            check_unsigned("permissions", permissions, _MAX_PERMISSIONS),
-            _native.convert_timeout(timeout),
-            file._handle,
-            request,
-        )
-        if status == _native.PENDING:
-            status = _native.finish_request(request, lambda: False)
+        try:
+            status = library.rangefs_begin_open(
+                self._handle,
+                encode_text(path),
+                _OPEN_FLAGS[mode] | (0 if delegation else _native.OPEN_NO_DELEGATION),
+                check_unsigned("permissions", permissions, _MAX_PERMISSIONS),
+                _native.convert_timeout(timeout),
+                file._handle,
+                request,
+            )
+            if status == _native.PENDING:
+                status = _native.wait_for_request(request, lambda: False)
+        except BaseException:
+            _native.abandon_request(request)
+            file.close()
+            raise
         check_status(status)
         return file
 

@@ -3,8 +3,11 @@
 import contextlib
 import ctypes
 import dataclasses
+import errno
 import itertools
 import operator
+import threading
+import time
 from typing import Self
 
 from rangefs import _native
@@ -76,6 +79,7 @@ class File:
         self._handle = ctypes.c_void_p()
         self._owners: list[int] = []
         self._idle_owners: list[int] = []  # Reused, because each owner has state at the server.
+        self._locking_threads: list[int] = []
         self.closed = False
 
     def lock(
@@ -100,15 +104,22 @@ class File:
             owner = next(_owner_ids)
             self._owners.append(owner)
         request = ctypes.c_void_p()
+        thread_id = threading.get_ident()
+        self._locking_threads.append(thread_id)
         try:
+            if self.closed:
+                raise BadFileError(errno.EBADF, "the file is closed")
             status = library.rangefs_begin_lock(
                 self._handle, owner, *byte_range, lock_type, timeout_ns, request
             )
             if status == _native.PENDING:
-                status = _native.finish_request(request, lambda: self.closed)
+                status = _native.wait_for_request(request, lambda: self.closed)
         except BaseException:
+            _native.abandon_request(request)
             library.rangefs_unlock_all(self._handle, owner)
             raise
+        finally:
+            self._locking_threads.remove(thread_id)
         if status != _native.OK:
             self._idle_owners.append(owner)
             check_status(status)
@@ -177,9 +188,13 @@ class File:
 
     def close(self) -> None:
         """Commits, releases this file's locks and ends its waits. Idempotent."""
-        if self.closed:
+        if self.closed or not self._handle:
             return
         self.closed = True
+        # A lock that is granted after its owner is released would stay held. The other threads
+        # cancel their requests; after fork they do not exist, and the file is lost.
+        while set(self._locking_threads) - {threading.get_ident()} and not self.is_lost:
+            time.sleep(0.005)
         # A failure here is also the result of rangefs_close.
         for owner in self._owners:
             library.rangefs_unlock_all(self._handle, owner)

@@ -151,22 +151,24 @@ def check_status(status: int) -> None:
         raise _EXCEPTION_TYPES.get(status, OSError)(library.rangefs_get_errno(), message)
 
 
-def finish_request(request: c_void_p, is_abandoned: Callable[[], bool]) -> int:
-    """Waits for a pending request and returns its status. Signal handlers run meanwhile.
+def wait_for_request(request: c_void_p, is_abandoned: Callable[[], bool]) -> int:
+    """Finishes a pending request and returns its status. Signal handlers run meanwhile.
 
-    The request is cancelled when a handler raises or `is_abandoned` returns true. It may have
-    succeeded just before, so after an exception the caller must release what it asked for.
+    The request is cancelled when `is_abandoned` returns true.
     """
-    try:
-        while library.rangefs_wait_for_request(request, _SIGNAL_CHECK_INTERVAL_NS) == PENDING:
-            if is_abandoned():
-                library.rangefs_cancel_request(request)
-    except BaseException:
-        library.rangefs_cancel_request(request)
-        library.rangefs_finish_request(request)
-        raise
-    status: int = library.rangefs_finish_request(request)
+    while library.rangefs_wait_for_request(request, _SIGNAL_CHECK_INTERVAL_NS) == PENDING:
+        if is_abandoned():
+            library.rangefs_cancel_request(request)
+    address, request.value = request.value, None
+    status: int = library.rangefs_finish_request(address)
     return status
+
+
+def abandon_request(request: c_void_p) -> None:
+    """Ends `request`, if it is pending, after an exception. It may have succeeded just before."""
+    if request:
+        library.rangefs_cancel_request(request)
+        wait_for_request(request, lambda: False)
 
 
 def check_unsigned(name: str, value: int, limit: int = TO_END) -> int:

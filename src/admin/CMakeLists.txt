@@ -1,6 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(prometheus-cpp REQUIRED)
+find_package(tomlplusplus REQUIRED)
 pkg_check_modules(HTTPLIB REQUIRED IMPORTED_TARGET cpp-httplib)
 
 # Embedded while configuring, so that the header exists for tools that do not build.
@@ -14,4 +15,4 @@ rangefs_add_library(admin rangefs_state nlohmann_json::nlohmann_json)
 target_include_directories(rangefs_admin PRIVATE ${PROJECT_BINARY_DIR}/generated)
 target_link_libraries(rangefs_admin PRIVATE rangefs_net CLI11::CLI11 PkgConfig::HTTPLIB
                                             prometheus-cpp::core absl::flat_hash_map absl::strings
-                                            absl::time spdlog::spdlog)
+                                            absl::time spdlog::spdlog tomlplusplus::tomlplusplus)

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <pwd.h>
+#include <toml++/toml.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -14,7 +15,7 @@
 namespace rangefs {
 namespace {
 
-constexpr const char* kDefaultDataDirectory = "/var/lib/rangefs";
+constexpr const char* kDefaultConfigFile = "/etc/rangefs/rangefs.toml";
 
 struct AdminApp : CLI::App {
   AdminApp() : App("Inspect and control running servers", "admin") {}
@@ -28,6 +29,21 @@ AdminApp& get_admin_app(CLI::App& app) {
 
 NamedTargets select_data_directory(const std::string& path) {
   return {{path, std::filesystem::path{path}}};
+}
+
+NamedTargets select_configured_server(const std::string& path) {
+  if (std::error_code error; !std::filesystem::is_regular_file(path, error)) {
+    throw std::runtime_error(
+        fmt::format("cannot read {}: select a server with --data-dir, --config or --server", path));
+  }
+  try {
+    const auto data_directory = toml::parse_file(path)["data_dir"].value<std::string>();
+    if (!data_directory) throw std::runtime_error(path + " does not set data_dir to a string");
+    return select_data_directory(std::filesystem::path{path}.parent_path() / *data_directory);
+  } catch (const toml::parse_error& error) {
+    throw std::runtime_error(
+        fmt::format("{}:{}: {}", path, error.source().begin.line, error.description()));
+  }
 }
 
 struct ServerCall {
@@ -78,7 +94,7 @@ void run_subcommand(const AdminApp& admin, const std::string& name, AdminJson ar
   arguments["operator"] = get_operator_name();
   std::vector<ServerCall> calls;
   const NamedTargets targets =
-      admin.targets.empty() ? select_data_directory(kDefaultDataDirectory) : admin.targets;
+      admin.targets.empty() ? select_configured_server(kDefaultConfigFile) : admin.targets;
   for (const auto& [server_name, target] : targets) {
     const auto show_progress = [](const std::string& text) {
       fmt::print(stderr, "{}\n", make_printable(text));
@@ -185,8 +201,11 @@ void add_admin_command(CLI::App& app) {
   admin->formatter(app.get_formatter())->require_subcommand(1);
   add_admin_target_option(app, "--data-dir", "Data directory of a server on this host; repeatable",
                           select_data_directory)
-      ->default_str(kDefaultDataDirectory)
       ->type_name("DIR");
+  add_admin_target_option(app, "--config", "Settings file that names the data directory",
+                          select_configured_server)
+      ->default_str(kDefaultConfigFile)
+      ->type_name("FILE");
   add_admin_target_option(app, "--server", "Read-only monitoring listener of a server; repeatable",
                           [](const std::string& address) -> NamedTargets {
                             return {{address, MonitorAddress{address}}};
@@ -219,7 +238,7 @@ CLI::App* add_admin_subcommand(CLI::App& app, const std::string& name,
   auto* admin = &get_admin_app(app);
   auto* subcommand = admin->add_subcommand(name, description);
   subcommand->fallthrough();
-  subcommand->footer("The options of `rangefs admin` (--data-dir, --server, --json) also apply.");
+  subcommand->footer("The options of `rangefs admin` (such as --data-dir and --json) also apply.");
   subcommand->callback([admin, name, build_arguments = std::move(build_arguments)] {
     run_subcommand(*admin, name, build_arguments ? build_arguments() : AdminJson::object());
   });

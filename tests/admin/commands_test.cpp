@@ -225,6 +225,17 @@ TEST_F(AdminCommandTest, ErrorsNameTheArgument) {
   }
 }
 
+TEST_F(AdminCommandTest, FindsTheServerThroughItsSettingsFile) {
+  const auto path = std::filesystem::path{server_.get_data_directory()}.replace_filename("a.toml");
+  const auto run_with_settings = [&](std::string_view settings) {
+    write_text_file(path, settings);
+    return run_command({get_program_path(), "admin", "--config", path, "status"}).output;
+  };
+  EXPECT_THAT(run_with_settings("\uFEFFdata_dir = 'data'\r\n"), HasSubstr("serving"));
+  EXPECT_THAT(run_with_settings("threads = 2"), HasSubstr("does not set data_dir"));
+  EXPECT_THAT(run_with_settings("\ndata_dir = data"), HasSubstr("a.toml:2"));
+}
+
 TEST_F(AdminCommandTest, QueriesSeveralServersAndReportsTheUnreachableOne) {
   const ReservedPort monitor_port;
   const ReservedPort unused_port;

@@ -64,11 +64,14 @@ def test_threads_and_clients_lose_no_update(client, other_client):
 def test_waiting_releases_the_gil_and_ends_when_the_file_closes(server, client, other_client):
     held = client.open("ledger", "x+").lock()
     waiting = other_client.open("ledger")
-    with ThreadPoolExecutor(1) as executor, held:
-        result = executor.submit(waiting.lock)
-        wait_until(lambda: server.run_admin("locks")["waiters"])
-        waiting.close()
+    remaining = other_client.open("ledger")  # Closing the last File would release every owner.
+    with ThreadPoolExecutor(1) as executor:
+        with held:
+            result = executor.submit(waiting.lock)
+            wait_until(lambda: server.run_admin("locks")["waiters"])
+            waiting.close()
         assert isinstance(result.exception(TIMEOUT_SECONDS), rangefs.BadFileError)
+    remaining.lock(timeout=TIMEOUT_SECONDS).release()
 
 
 def test_signal_interrupts_a_wait_and_leaves_no_lock(server, client, other_client):
