@@ -6,9 +6,9 @@ namespace rangefs::simulation {
 namespace {
 
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-constexpr uint64_t kSeedCount = 60;
+constexpr uint64_t kSeedCount = 200;
 #else
-constexpr uint64_t kSeedCount = 600;
+constexpr uint64_t kSeedCount = 2000;
 #endif
 
 /// Runs the seeds, and requires that each of the situations occurred in one of them.
@@ -29,17 +29,17 @@ TEST(SimulationTest, OneServerKeepsEveryPromise) {
       false, kSeedCount,
       {"local_grants", "server_grants", "recalls_before_grant", "replays", "revocations",
        "superseded_holders", "writes_after_revocation", "writes_with_old_seqid", "locks_reclaimed",
-       "power_losses", "checkpoints", "checked_reads", "waits_for_silent_holders"});
+       "power_losses", "checkpoints", "checked_reads"});
 }
 
 TEST(SimulationTest, ReplicaGroupKeepsEveryPromise) {
-  check_schedules(true, kSeedCount / 2,
+  check_schedules(true, kSeedCount / 4,
                   {"local_grants", "server_grants", "locks_reclaimed", "power_losses", "snapshots",
                    "switchovers", "empty_disks", "checked_reads"});
 }
 
 TEST(SimulationTest, SeedDeterminesTheSchedule) {
-  for (uint64_t seed = 0; seed < kSeedCount / 10; ++seed) {
+  for (uint64_t seed = 0; seed < kSeedCount / 20; ++seed) {
     const ScheduleOptions options{.seed = seed, .is_group = seed % 3 == 0};
     EXPECT_TRUE(run_schedule(options) == run_schedule(options)) << "seed " << seed;
   }

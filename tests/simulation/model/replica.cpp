@@ -202,7 +202,7 @@ void ReplicaHost::switch_over() {
 }
 
 void ReplicaHost::accept_stream(const std::shared_ptr<Link>& link, ReplicaHost& standby,
-                                Epoch epoch, std::optional<LogCursor> cursor) {
+                                Epoch epoch, std::optional<LogCursor> cursor, bool can_rewind) {
   if (!is_primary() || epoch != role_.epoch) return link->close(host_);
   const std::string& name = standby.host_.get_name();
   close_stream(name);
@@ -212,12 +212,17 @@ void ReplicaHost::accept_stream(const std::shared_ptr<Link>& link, ReplicaHost& 
     if (const auto batch = store_.get_store()->read_batch(*cursor); !batch) {
       scheduler_.trace("{} cannot follow from position {}: {}", name, cursor->position,
                        batch.error().message);
+      const auto fork = store_.get_store()->find_fork_position(cursor->position);
+      if (fork && can_rewind) {
+        link->send(host_, [&standby, fork] { standby.rewind_log(*fork); });
+        return link->close(host_);
+      }
       cursor.reset();
     }
   }
   streams_[name] = {.link = link, .standby = &standby, .cursor = cursor};
   if (cursor) {
-    link->send(host_, [&standby] { standby.receive_batch({}); });
+    link->send(host_, [&standby] { standby.receive_batch({}, 0); });
   } else {
     member_->record_stream_failure(epoch, name);
     if (!is_empty && !member_->may_overwrite({name, standby.disk_id_})) {
@@ -246,10 +251,16 @@ bool ReplicaHost::send_stream_data(Stream& stream) {
   }
   while (stream.cursor) {
     const auto batch = store_.get_store()->read_batch(*stream.cursor);
-    if (!batch || batch->bytes.empty()) return batch.has_value();
+    const LogPosition commit_position =
+        std::min(member_->get_commit_position(), store_.get_store()->get_local_durable_position());
+    if (!batch) return false;
+    // An empty batch stands for the next keepalive.
+    if (batch->bytes.empty() && commit_position == stream.sent_commit_position) break;
     stream.cursor = batch->last;
-    stream.link->send(
-        host_, [standby, bytes = std::string{batch->bytes}] { standby->receive_batch(bytes); });
+    stream.sent_commit_position = commit_position;
+    stream.link->send(host_, [standby, bytes = std::string{batch->bytes}, commit_position] {
+      standby->receive_batch(bytes, commit_position);
+    });
   }
   return true;
 }
@@ -269,8 +280,9 @@ void ReplicaHost::connect_to_primary() {
   link->set_close_handler(host_, [this] { close_primary_link(); });
   std::optional<LogCursor> cursor;
   if (!get_disk_state().is_empty()) cursor = store_.get_store()->get_last_cursor();
-  link->send(host_, [this, &primary, weak_link = std::weak_ptr{link}, epoch = role_.epoch, cursor] {
-    primary.accept_stream(weak_link.lock(), *this, epoch, cursor);
+  link->send(host_, [this, &primary, weak_link = std::weak_ptr{link}, epoch = role_.epoch, cursor,
+                     can_rewind = !std::exchange(has_rewind_failed_, false)] {
+    primary.accept_stream(weak_link.lock(), *this, epoch, cursor, can_rewind);
   });
 }
 
@@ -309,9 +321,21 @@ void ReplicaHost::receive_snapshot_chunk(const std::string& chunk) {
   }
 }
 
-void ReplicaHost::receive_batch(const std::string& bytes) {
+void ReplicaHost::rewind_log(LogPosition position) {
+  store_.close_store();
+  has_rewind_failed_ =
+      !rewind_store(*store_.get_disk(), position, store_.make_options(StoreRole::kStandby));
+  scheduler_.trace("{} rewinds to position {}{}", host_.get_name(), position,
+                   has_rewind_failed_ ? " and fails" : "");
+  scheduler_.count_event(has_rewind_failed_ ? "failed_rewinds" : "rewinds");
+  reopen_store();
+  world_.invite_fault(200);
+}
+
+void ReplicaHost::receive_batch(const std::string& bytes, LogPosition commit_position) {
   is_following_log_ = true;
-  if (!bytes.empty() && !store_.get_store()->append_batch(bytes)) close_primary_link();
+  if (!bytes.empty() && !store_.get_store()->append_batch(bytes)) return close_primary_link();
+  store_.get_store()->set_replicated_position(commit_position);
   store_.wake_tasks();
   acknowledge_durable_position();
 }

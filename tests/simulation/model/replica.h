@@ -47,6 +47,7 @@ class ReplicaHost {
     ReplicaHost* standby = nullptr;
     std::optional<LogCursor> cursor;
     std::unique_ptr<SnapshotReader> snapshot;
+    LogPosition sent_commit_position = 0;
   };
 
   void run_timer();
@@ -59,7 +60,7 @@ class ReplicaHost {
 
   // The primary's side of a stream.
   void accept_stream(const std::shared_ptr<Link>& link, ReplicaHost& standby, Epoch epoch,
-                     std::optional<LogCursor> cursor);
+                     std::optional<LogCursor> cursor, bool can_rewind);
   void start_snapshot(const std::string& name, const std::string& manifest);
   /// Returns false if the stream cannot continue.
   bool send_stream_data(Stream& stream);
@@ -70,7 +71,8 @@ class ReplicaHost {
   void close_primary_link();
   void request_snapshot();
   void receive_snapshot_chunk(const std::string& chunk);
-  void receive_batch(const std::string& bytes);
+  void rewind_log(LogPosition position);
+  void receive_batch(const std::string& bytes, LogPosition commit_position);
   void acknowledge_durable_position();
 
   World& world_;
@@ -92,6 +94,7 @@ class ReplicaHost {
 
   std::shared_ptr<Link> primary_link_;
   bool is_following_log_ = false;
+  bool has_rewind_failed_ = false;
   LogPosition acknowledged_position_ = 0;
   std::unique_ptr<SnapshotInstaller> installer_;
   DiskState state_before_snapshot_;
