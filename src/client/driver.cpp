@@ -7,7 +7,6 @@
 #include <sys/timerfd.h>
 
 #include <boost/pfr/core.hpp>
-#include <boost/smart_ptr/detail/sp_thread_pause.hpp>
 #include <csignal>
 #include <random>
 
@@ -31,8 +30,6 @@ constexpr Duration kOtherGroupIdleTimeout = 60s;
 /// Room for the largest record behind the start of another. Only the pages in use are resident.
 constexpr size_t kReceiveBufferSize = 2 * (kRecordMarkerSize + kMaxRecordSize);
 constexpr size_t kMaxReceiveSize = kReceiveBufferSize / 2;
-// For an experiment.
-const int kMaxSpinCount = std::getenv("RANGEFS_SPIN") != nullptr ? 100 : 0;
 constexpr size_t kMaxNameSize = 256;
 /// Keeps a steady stream of callbacks from capturing an application's thread.
 constexpr int kMaxCallerBatchCount = 4;
@@ -344,15 +341,6 @@ void Driver::start_reconnect(Channel& channel) {
       });
 }
 
-void Driver::acquire_mutex(Lock& lock) {
-  // The mutex is held for about a microsecond, and sleeping on it costs ten.
-  for (int spin_count = 0; spin_count < kMaxSpinCount; ++spin_count) {
-    if (lock.try_lock()) return;
-    boost::detail::sp_thread_pause();
-  }
-  lock.lock();
-}
-
 void Driver::wait_for_completion(Lock& lock, Waiter& waiter) {
   RANGEFS_CHECK(dispatching_thread_ != std::this_thread::get_id() &&
                 "a callback must not make a blocking call");
@@ -389,7 +377,7 @@ void Driver::poll_events(Lock& lock, int epoll) {
   std::array<epoll_event, 32> events;
   lock.unlock();
   const int event_count = epoll_wait(epoll, events.data(), events.size(), -1);
-  acquire_mutex(lock);
+  lock.lock();
   bool is_timer_due = false;
   for (const epoll_event& event : std::span{events}.first(std::max(event_count, 0))) {
     const uint32_t index = event.data.u32;
@@ -428,7 +416,7 @@ void Driver::receive_records(Lock& lock, Channel& channel) {
     std::string_view input{buffer, complete_size};
     std::string_view record;
     auto outcome = connection->assembler.take_record(input, record);
-    acquire_mutex(lock);
+    lock.lock();
     const TimePoint now = BootClock::now();
     if (size.value_or(0) > 0) last_receive_time_ = now;
     while (outcome == RecordAssembler::Outcome::kRecord && channel.connection == connection) {
@@ -461,7 +449,7 @@ void Driver::send_output(Lock& lock, Channel& channel) {
     connection.is_sending = true;
     lock.unlock();
     const NetResult<size_t> size = connection.stream.write_some(bytes);
-    acquire_mutex(lock);
+    lock.lock();
     connection.is_sending = false;
     if (channel.connection != reference) return;
     bool is_usable = size.has_value();
@@ -494,7 +482,7 @@ void Driver::apply_effects(Lock& lock) {
     auto actions = std::exchange(deferred_actions_, {});
     lock.unlock();
     for (auto& action : actions) std::exchange(action, nullptr)();
-    acquire_mutex(lock);
+    lock.lock();
     dispatching_thread_ = {};
   }
   if (is_stopping_) return;

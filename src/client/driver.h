@@ -34,8 +34,7 @@ class Driver {
       std::optional<Result<T>> result;
     } call;
     if (is_inherited()) return make_inherited_error();
-    Lock lock{mutex_, std::defer_lock};
-    acquire_mutex(lock);
+    Lock lock{mutex_};
     start(BootClock::now(), Callback<T>{[this, &call](Result<T> result) {
             call.result.emplace(std::move(result));
             wake_waiter(call.waiter);
@@ -48,8 +47,7 @@ class Driver {
   template <typename Start>
   void call_async(const Start& start) {
     if (is_inherited()) return;
-    Lock lock{mutex_, std::defer_lock};
-    acquire_mutex(lock);
+    Lock lock{mutex_};
     start(BootClock::now());
     if (batching_thread_ != std::this_thread::get_id()) apply_effects(lock);
   }
@@ -109,7 +107,6 @@ class Driver {
   };
 
   static tl::unexpected<Error> make_inherited_error();
-  static void acquire_mutex(Lock& lock);
   Result<void> start();
   Channel& add_channel(std::vector<Endpoint> endpoints);
   void attach_connection(Channel& channel, Stream stream);
