@@ -37,6 +37,11 @@ std::string make_directory_name(const RunOptions& options) {
   return fmt::format("load-{}-{}", std::time(nullptr), getpid());
 }
 
+/// Throws if the run is interrupted.
+void sleep_for(Duration duration) {
+  wait_until([] { return false; }, duration, milliseconds{100});
+}
+
 class Controller {
  public:
   Controller(const Workload& workload, const RunOptions& options)
@@ -103,7 +108,10 @@ class Controller {
       if (uses_interface(Interface::kMount)) create_directories(Interface::kMount);
     });
     wait_for_exits("creating directories", creators);
-    for (const Process& process : processes_) start_process(process, workers_);
+    for (const Process& process : processes_) {
+      start_process(process, workers_);
+      sleep_for(convert_from_seconds(options_.ramp_seconds) / processes_.size());
+    }
     wait_for_workers("setting up", shared_.get_totals().ready_count);
   }
 
@@ -159,7 +167,7 @@ class Controller {
     }
     schedule_stops(events);
     for (const auto& [time, handle_event] : events) {
-      wait_until([] { return false; }, start_time_ + time - BootClock::now(), milliseconds{100});
+      sleep_for(start_time_ + time - BootClock::now());
       handle_event();
     }
   }

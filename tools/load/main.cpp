@@ -133,6 +133,8 @@ void add_run_options(CLI::App& command, RunArguments& arguments) {
       ->check(CLI::Range(1, 1000))
       ->needs(output, server, start_at);
   command.add_option("--part", options.part, "Index of this machine, from 0");
+  command.add_option("--ramp-seconds", options.ramp_seconds, "Spreads the starts of the processes")
+      ->check(CLI::Range(0.0, 3600.0));
   command.add_option("--timeout-seconds", arguments.timeout_seconds,
                      "Limit for each stage before and after the timed work");
   command.add_flag("--allow-lock-loss", options.allows_lock_loss,

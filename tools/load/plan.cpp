@@ -89,7 +89,7 @@ std::vector<std::string> Plan::get_directories() const {
   std::vector<std::string> directories;
   for (const std::string& volume : workload_.files.volumes) {
     directories.push_back(fmt::format("{}/{}", volume, directory_name_));
-    for (uint32_t index = 0; index * kFilesPerDirectory < get_total_file_count(); ++index) {
+    for (uint32_t index = 0; index <= get_directory_index(get_total_file_count()); ++index) {
       directories.push_back(fmt::format("{}/{}/{}", volume, directory_name_, index));
     }
   }
@@ -101,7 +101,7 @@ std::string Plan::get_path(uint32_t file) const {
   const uint32_t key = file < workload_.files.count ? file % workload_.desktops.count : file;
   const uint32_t volume = volumes_.get_quantile(std::fmod(key * 0.6180339887498949, 1.0));
   return fmt::format("{}/{}/{}/{}.ledger", workload_.files.volumes[volume], directory_name_,
-                     file / kFilesPerDirectory, file);
+                     get_directory_index(file), file);
 }
 
 std::vector<uint32_t> Plan::get_desktop_files(uint32_t desktop) const {
@@ -118,6 +118,10 @@ uint32_t Plan::get_bystander_file(uint32_t bystander) const {
 
 uint32_t Plan::get_throughput_file(uint32_t index) const {
   return get_bystander_file(workload_.bystanders.count) + index;
+}
+
+uint32_t Plan::get_directory_index(uint32_t file) const {
+  return file / (kFilesPerDirectory * workload_.files.volumes.size());
 }
 
 uint32_t Plan::get_total_file_count() const {

@@ -105,6 +105,7 @@ class Plan {
   [[nodiscard]] const std::vector<Arrival>& get_arrivals() const { return arrivals_; }
 
  private:
+  [[nodiscard]] uint32_t get_directory_index(uint32_t file) const;
   [[nodiscard]] uint32_t get_total_file_count() const;
 
   Workload workload_;
