@@ -6,7 +6,6 @@
 #include <fmt/format.h>
 #include <sched.h>
 #include <sys/prctl.h>
-#include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -123,12 +122,21 @@ std::vector<int> parse_cpu_list(const std::string& text) {
   return cpus;
 }
 
-ssize_t receive_bytes(int socket, std::span<char> buffer, bool polls) {
-  while (true) {
-    if (polls) sched_yield();
-    const ssize_t size = recv(socket, buffer.data(), buffer.size(), polls ? MSG_DONTWAIT : 0);
-    if (size >= 0 || errno != EAGAIN) return size;
+std::deque<Child> start_spinners(const std::vector<int>& cpus) {
+  std::deque<Child> spinners;
+  for (const int cpu : cpus) {
+    spinners.emplace_back(std::vector{cpu}, [] {
+      close_range(STDERR_FILENO + 1, ~0U, 0);  // Includes the write ends of gates.
+      prctl(PR_SET_NAME, "spinner");
+      while (true) sched_yield();
+    });
   }
+  return spinners;
+}
+
+void disable_preemption() {
+  const sched_param parameters{};
+  if (sched_setscheduler(0, SCHED_BATCH, &parameters) != 0) throw_errno("sched_setscheduler");
 }
 
 void sleep_until(TimePoint time) {

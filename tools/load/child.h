@@ -2,10 +2,10 @@
 
 #include <sys/types.h>
 
+#include <deque>
 #include <filesystem>
 #include <functional>
 #include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -59,9 +59,14 @@ class Gate {
 /// Parses a list such as "0-7,16".
 std::vector<int> parse_cpu_list(const std::string& text);
 
-/// As recv on a blocking socket. With `polls`, it yields the CPU between attempts and never sleeps,
-/// so the sender does not pay for waking this process, as if it ran on another machine.
-ssize_t receive_bytes(int socket, std::span<char> buffer, bool polls);
+/// Keeps `cpus` out of the idle state, as idle=poll would, with processes that only yield.
+///
+/// On loopback the sender of a message wakes its receiver. On a virtual machine, the interrupt for
+/// that costs more than the rest of a request, and a server with remote clients never pays it. It
+/// is not sent if the receiver's CPU is busy and the receiver has called `disable_preemption`.
+std::deque<Child> start_spinners(const std::vector<int>& cpus);
+/// Selects SCHED_BATCH: this thread and its future threads do not preempt others when they wake.
+void disable_preemption();
 
 void sleep_until(TimePoint time);
 

@@ -125,7 +125,10 @@ class Controller {
   }
 
   void start_process(const Process& process, std::deque<Child>& children) {
-    children.emplace_back(options_.client_cpus, [&] { run_process(*context_, process); });
+    children.emplace_back(options_.client_cpus, [&] {
+      if (options_.spins_client_cpus) disable_preemption();
+      run_process(*context_, process);
+    });
   }
 
   [[nodiscard]] TimePoint choose_start_time() const {
@@ -143,6 +146,8 @@ class Controller {
   }
 
   void run_schedule() {
+    const auto spinners =
+        start_spinners(options_.spins_client_cpus ? options_.client_cpus : std::vector<int>{});
     start_time_ = choose_start_time();
     shared_.get_totals().start_time = start_time_;
     context_->start_gate.open();
@@ -166,6 +171,7 @@ class Controller {
       });
     }
     schedule_stops(events);
+    events.emplace(workload_.duration, [] {});
     for (const auto& [time, handle_event] : events) {
       sleep_for(start_time_ + time - BootClock::now());
       handle_event();

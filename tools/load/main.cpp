@@ -71,6 +71,11 @@ int run_and_report(RunArguments& arguments, const ReportOptions& report_options)
   options.server_cpus = parse_cpu_list(arguments.server_cpus);
   options.client_cpus = parse_cpu_list(arguments.client_cpus);
   options.timeout = std::chrono::seconds{arguments.timeout_seconds};
+  if (options.spins_client_cpus &&
+      (options.client_cpus.empty() ||
+       (options.server_cpus.empty() && options.server_addresses.empty()))) {
+    throw std::runtime_error("--spin needs --client-cpus, and either --server-cpus or --server");
+  }
   if (options.part >= options.part_count) {
     throw std::runtime_error(
         fmt::format("--part={} must be below --parts={}", options.part, options.part_count));
@@ -139,6 +144,8 @@ void add_run_options(CLI::App& command, RunArguments& arguments) {
                      "Limit for each stage before and after the timed work");
   command.add_flag("--allow-lock-loss", options.allows_lock_loss,
                    "For runs that cut clients off for longer than the lease");
+  command.add_flag("--spin", options.spins_client_cpus,
+                   "Keeps --client-cpus busy, so that the server does not pay for waking them");
   command.add_flag("--quiet", options.is_quiet, "Prints no progress");
 }
 

@@ -29,6 +29,7 @@ struct RunOptions {
   double ramp_seconds = 0;
   Duration timeout = std::chrono::seconds{300};
   bool allows_lock_loss = false;
+  bool spins_client_cpus = false;
   bool is_quiet = false;
 };
 

@@ -7,7 +7,6 @@
 
 #include <thread>
 
-#include "load/child.h"
 #include "load/ledger.h"
 #include "net/socket.h"
 #include "wire/compound_builder.h"
@@ -30,9 +29,8 @@ Outcome<void> convert_status(Status status) {
 /// Transport and session failures are thrown.
 class Session {
  public:
-  Session(const std::string& address, bool polls)
-      : polls_(polls),
-        credential_(
+  explicit Session(const std::string& address)
+      : credential_(
             encode_xdr(AuthSys{.machine_name = "load", .uid = geteuid(), .gid = getegid()})) {
     auto socket = parse_endpoint(address).and_then(
         [](const Endpoint& endpoint) { return connect_to(endpoint, std::chrono::seconds{30}); });
@@ -105,7 +103,7 @@ class Session {
     std::string_view input;
     std::string_view record;
     while (assembler_.take_record(input, record) != RecordAssembler::Outcome::kRecord) {
-      const ssize_t size = receive_bytes(socket_.get(), buffer_, polls_);
+      const ssize_t size = recv(socket_.get(), buffer_.data(), buffer_.size(), 0);
       if (size <= 0) throw std::runtime_error("the server closed the connection");
       input = {buffer_.data(), static_cast<size_t>(size)};
     }
@@ -119,7 +117,6 @@ class Session {
     return compound.status;
   }
 
-  bool polls_;
   std::string credential_;
   UniqueFd socket_;
   uint32_t xid_ = 0;
@@ -203,7 +200,7 @@ class WireFile final : public LedgerFile {
 
 class WireLedger final : public Ledger {
  public:
-  WireLedger(const std::string& address, bool polls) : session_(address, polls) {}
+  explicit WireLedger(const std::string& address) : session_(address) {}
 
   Outcome<OpenedFile> open_file(const std::string& path, const OpenRequest& request) override {
     const std::vector<std::string> names = absl::StrSplit(path, '/', absl::SkipEmpty());
@@ -244,8 +241,8 @@ class WireLedger final : public Ledger {
 
 }  // namespace
 
-std::unique_ptr<Ledger> connect_wire_ledger(const std::string& address, bool polls) {
-  return std::make_unique<WireLedger>(address, polls);
+std::unique_ptr<Ledger> connect_wire_ledger(const std::string& address) {
+  return std::make_unique<WireLedger>(address);
 }
 
 }  // namespace rangefs::load

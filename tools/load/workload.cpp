@@ -197,7 +197,6 @@ void read_section(Settings& settings, Workload::Throughput& load) {
   settings.read_scaled("throughput.library_processes", load.library_processes, kMaxProcessCount);
   settings.read_scaled("throughput.mount_processes", load.mount_processes, kMaxProcessCount);
   settings.read_scaled("throughput.wire_processes", load.wire_processes, kMaxProcessCount);
-  settings.read_flag("throughput.wire_polls", load.wire_polls);
   settings.read_choice("throughput.operation", load.operation,
                        {"lock", "local_lock", "update", "open", "race"});
   settings.read_number("throughput.operations_per_second", load.operations_per_second, 0, 1e8);
