@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 
 #include <array>
 
@@ -24,7 +25,6 @@ int read_experiment(const char* name) {
 }
 
 const size_t kWriteBatchSize = read_experiment("RANGEFS_BATCH") ?: 4;
-const bool kYields = read_experiment("RANGEFS_NO_YIELD") == 0;
 const std::chrono::microseconds kSpinDuration{read_experiment("RANGEFS_SPIN_US")};
 
 void apply_scheduling_experiments() {
@@ -33,6 +33,16 @@ void apply_scheduling_experiments() {
     cpu_set_t cores{};
     CPU_SET(next_index++, &cores);
     sched_setaffinity(0, sizeof(cores), &cores);
+  }
+  if (const uint64_t slice = read_experiment("RANGEFS_SLICE")) {
+    struct {
+      uint32_t size = 48, policy = 0;
+      uint64_t flags = 0;
+      int32_t nice = 0;
+      uint32_t prio = 0;
+      uint64_t runtime, deadline = 0, period = 0;
+    } attributes{.runtime = slice * 1000};
+    syscall(SYS_sched_setattr, 0, &attributes, 0);
   }
   if (const int nice_value = read_experiment("RANGEFS_NICE"))
     setpriority(PRIO_PROCESS, 0, nice_value);
@@ -76,9 +86,11 @@ bool EventLoop::is_reading_from(const SocketConnection& connection) {
   return !is_fifo && current_connection == &connection;
 }
 
-void EventLoop::schedule_write(std::shared_ptr<SocketConnection> connection, WritePriority priority) {
+void EventLoop::schedule_write(std::shared_ptr<SocketConnection> connection,
+                               WritePriority priority) {
   if (priority != WritePriority::kUrgent) {
-    (priority == WritePriority::kBulk ? bulk_writes_ : interactive_writes_).push_back(std::move(connection));
+    (priority == WritePriority::kBulk ? bulk_writes_ : interactive_writes_)
+        .push_back(std::move(connection));
   } else if (current_loop != nullptr) {
     current_loop->urgent_writes_.push_back(std::move(connection));
   } else {
@@ -107,10 +119,10 @@ void EventLoop::run_loop() {
   std::array<epoll_event, kMaxEventCount> events{};
   TimePoint next_check_time;
   while (!is_stopping_) {
-    const int timeout_ms =
-        interactive_writes_.empty() && bulk_writes_.empty() && BootClock::now() >= spin_end_time && prepare_to_sleep()
-            ? kTimeoutCheckInterval.count()
-            : 0;
+    const int timeout_ms = interactive_writes_.empty() && bulk_writes_.empty() &&
+                                   BootClock::now() >= spin_end_time && prepare_to_sleep()
+                               ? kTimeoutCheckInterval.count()
+                               : 0;
     const int event_count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
     {
       const std::lock_guard lock(task_mutex_);
@@ -208,8 +220,8 @@ void EventLoop::write_urgent_output() {
 }
 
 void EventLoop::write_queued_output() {
-  const size_t interactive_count = write_from_queue(interactive_writes_, kWriteBatchSize - 1);
-  if (kYields && interactive_count == 0 && bulk_writes_.size() > kWriteBatchSize) sched_yield();
+  static const size_t interactive_size = read_experiment("RANGEFS_INTERACTIVE") ?: 32;
+  const size_t interactive_count = write_from_queue(interactive_writes_, interactive_size);
   write_from_queue(bulk_writes_, interactive_count > 0 ? 1 : kWriteBatchSize);
 }
 
