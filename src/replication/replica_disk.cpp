@@ -107,8 +107,11 @@ IoResult<> ReplicaDisk::reopen_store() {
         (kind != IoErrorKind::kIncompleteSnapshot && kind != IoErrorKind::kCorrupt)) {
       return tl::make_unexpected(store.error());
     }
-    spdlog::warn("{}; this member needs a snapshot from the primary", store.error().message);
+    if (!is_store_unusable_) {
+      spdlog::warn("{}; this member needs a snapshot from the primary", store.error().message);
+    }
   }
+  is_store_unusable_ = !store;
   const std::lock_guard lock(mutex_);
   state_ = {.is_ready = true, .disk_id = state_.disk_id};
   if (store) {

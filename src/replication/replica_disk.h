@@ -51,6 +51,7 @@ class ReplicaDisk {
   DiskState state_;  ///< Without the positions while `store_` is open.
   bool has_joined_ = false;
   bool is_promoted_ = false;
+  bool is_store_unusable_ = false;
 };
 
 /// Fails if `data_directory` belongs to a group: serving it alone would fork the group's history.

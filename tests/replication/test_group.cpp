@@ -45,7 +45,7 @@ void TestGroup::write_config(size_t index) {
     config += fmt::format("[[member]]\nname = '{}'\naddress = '{}'\nnfs_address = '{}'\n",
                           get_name(peer), address, get_nfs_address(peer));
   }
-  write_text_file(directory_.get_path(get_name(index) + ".toml"), config);
+  write_text_file(get_config_path(index), config);
   write_text_file(get_secret_path(index), std::string(32, 's'));
   permissions(get_secret_path(index), std::filesystem::perms::owner_all);
 }
@@ -62,7 +62,7 @@ std::vector<std::string> TestGroup::make_standalone_command(size_t index) const 
 
 void TestGroup::start_member(size_t index) {
   std::vector<std::string> command = make_standalone_command(index);
-  command.push_back("--group-config=" + directory_.get_path(get_name(index) + ".toml"));
+  command.push_back("--group-config=" + get_config_path(index));
   command.push_back("--node=" + get_name(index));
   members_[index].process.emplace(command);
 }

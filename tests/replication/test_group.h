@@ -66,6 +66,9 @@ class TestGroup {
   [[nodiscard]] std::filesystem::path get_data_directory(size_t index) const {
     return directory_.get_path(get_name(index));
   }
+  [[nodiscard]] std::string get_config_path(size_t index) const {
+    return directory_.get_path(get_name(index) + ".toml");
+  }
   [[nodiscard]] std::filesystem::path get_secret_path(size_t index) const {
     return directory_.get_path(get_name(index) + ".key");
   }
