@@ -32,24 +32,18 @@ These were compared on paper only.
   same reason, a primary that has lost both etcd and its lease hands over.
 - **An older image of a disk has the right disk ID.** A restarted process therefore needs a witness:
   another in-sync member that reports, after the last possible commit, a log that is not longer.
-- **The longest log claims.** Any in-sync replica would be safe. But the store cannot truncate its
-  log, so a standby that is ahead of the new primary needs a snapshot just when writes wait for it.
-  A switchover drains the streams first for the same reason.
+- **The longest log becomes primary.** Any in-sync replica would be safe, but a standby that is ahead
+  of the new primary has to rewind just when writes wait for it. A switchover drains the streams
+  first for the same reason.
 - **The commit position ignores the primary's own disk.** The store already takes that minimum.
   Tracking it twice would have added a thread handoff to each commit.
 
 ## What the seeded schedules found
 
 `GroupScheduleTest` runs 40 random faults per seed on groups of 2, 3 and 5 members. It passed its
-first 1,000 seeds at once, which was misleading: seed 207,197 of a longer run lost data. An in-sync
-standby had diverged, the first snapshot chunk destroyed its copy, and the primary's disk was lost
-at that moment. That is the loss of one disk, so it had to be survived. `may_overwrite` now holds the
-snapshot back until another member has replaced that standby in the set.
-
-Seed 103,583 then showed the remainder: with every other member unreachable, one of the two diverged
-copies must be overwritten or the group stays down. The fault injector now counts a disk loss in that
-window as a second failure, and the documentation states it. Truncating an uncommitted tail would
-close the window, but needs checkpoints that wait for the commit position on every member.
+first 1,000 seeds at once, which was misleading: seed 207,197 of a longer run lost data while a
+diverged standby was being overwritten. [replication-divergence.md](replication-divergence.md)
+continues that story.
 
 Each safeguard was removed in turn to measure the tests' power:
 
