@@ -28,6 +28,7 @@ CoreState::~CoreState() {
   // Pending work refers back to its file.
   for (const auto& [handle, file] : files) {
     file->lock_operations.clear();
+    file->submitted_lock_operations.clear();
     file->close_callbacks.clear();
     file->uncommitted = {};
   }

@@ -285,7 +285,7 @@ void advance_delegation(CoreState& core, FileState& file) {
     file.is_recalled = false;
     ++core.statistics.handoff_count;
     return_delegation(core, file.handle, file.delegation_stateid, file.credentials);
-  } else if (file.submitted_lock_count == 0) {
+  } else if (file.submitted_lock_operations.empty()) {
     file.delegation = DelegationState::kActive;
     absl::erase_if(file.owners, [](const auto& entry) { return !entry.second.stateid; });
     if (!file.owners.empty()) core.session.submit(std::make_shared<CleanupRequest>(core, file));

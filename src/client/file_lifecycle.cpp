@@ -77,7 +77,7 @@ void complete_closes(FileState& file, const Result<void>& result) {
 
 bool is_unused(const FileState& file) {
   return file.open_count == 0 && file.pending_request_count == 0 && !file.is_delegation_busy &&
-         file.lock_operations.empty();
+         !file.has_lock_operations();
 }
 
 void close_unused_file(CoreState& core, FileState& file) {
@@ -121,7 +121,7 @@ void advance_file(CoreState& core, FileState& file) {
     file.cache.clear();
   }
   if (is_unused(file)) return close_unused_file(core, file);
-  if (is_delegated && file.lock_operations.empty() && !core.final_error) {
+  if (is_delegated && !file.has_lock_operations() && !core.final_error) {
     file.locks.enable_fast_path();
   }
 }
@@ -144,7 +144,7 @@ void close_open(CoreState& core, const OpenReference& open, Callback<void> callb
   if (open->is_closed.exchange(true) || !usable) return callback(usable);
   cancel_lock_waits(core, file, open.get(), {.code = ErrorCode::kCancelled});
   core.schedule_advance(file);
-  if (--file.open_count == 0 && file.pending_request_count == 0 && file.lock_operations.empty()) {
+  if (--file.open_count == 0 && file.pending_request_count == 0 && !file.has_lock_operations()) {
     // No later open may keep the locks alive, so the state ends in this call or after its commit.
     if (!file.is_delegation_busy && file.uncommitted.is_clean()) {
       file.close_callbacks.push_back(std::move(callback));

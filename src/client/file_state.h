@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/inlined_vector.h>
 
 #include <list>
 
@@ -12,6 +11,7 @@
 namespace rangefs::client {
 
 class LockOperation;
+using LockOperationList = std::list<std::shared_ptr<LockOperation>>;
 
 enum class DelegationState : uint8_t {
   kNone,       ///< The server arbitrates.
@@ -26,7 +26,7 @@ struct OwnerState {
   std::optional<nfs::Stateid> stateid;
   /// Of the owner's operations that are with the session. Overlapping ones are never in flight
   /// together, so replies cannot be applied in a different order than the server's.
-  absl::InlinedVector<LockRange, 2> busy_ranges;
+  absl::btree_map<uint64_t, uint64_t> busy_ranges;  ///< First offset by last offset.
 };
 
 /// Writes that the server acknowledged but could lose in a crash (RFC 8881 section 18.32.3).
@@ -65,6 +65,10 @@ struct UncommittedWrites {
 struct FileState : std::enable_shared_from_this<FileState> {
   explicit FileState(CoreState& core);
 
+  [[nodiscard]] bool has_lock_operations() const {
+    return !lock_operations.empty() || !submitted_lock_operations.empty();
+  }
+
   std::string handle;
   /// Names the open-owner and is part of each lock owner's name, so that state that is being
   /// closed never merges with the state of a later open of the same file.
@@ -91,8 +95,11 @@ struct FileState : std::enable_shared_from_this<FileState> {
 
   LocalLocks locks;
   absl::btree_map<OwnerId, OwnerState> owners;
-  std::list<std::shared_ptr<LockOperation>> lock_operations;  ///< In order of arrival.
-  size_t submitted_lock_count = 0;
+  /// Operations that are not with the session, in order of arrival.
+  LockOperationList lock_operations;
+  /// The others. They are kept apart so that scheduling does not visit them.
+  LockOperationList submitted_lock_operations;
+  size_t submitted_release_count = 0;
   bool is_waiting_for_lease = false;
 
   UncommittedWrites uncommitted;

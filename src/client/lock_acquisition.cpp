@@ -273,10 +273,7 @@ class AcquireOperation final : public LockOperation {
   void wait_for_next_poll() {
     phase_ = Phase::kAcquire;
     changes_.clear();
-    // Moving to the back lets the owner's other operations on this range take their turn.
-    auto& operations = file_.lock_operations;
-    operations.splice(operations.end(), operations,
-                      std::find(operations.begin(), operations.end(), share(this)));
+
     const Duration interval =
         (is_notification_expected_ ? kMinNotifiedPollInterval : kMinPollInterval) *
         (1 << std::min(retry_count++, 16U));

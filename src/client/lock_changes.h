@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "client/file_state.h"
 
 namespace rangefs::client {

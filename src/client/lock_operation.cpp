@@ -17,8 +17,8 @@ bool is_owner_busy(const FileState& file, const HeldLock& lock) {
   const auto entry = file.owners.find(lock.owner);
   if (entry == file.owners.end() || entry->second.busy_ranges.empty()) return false;
   const OwnerState& owner = entry->second;
-  return !owner.stateid || std::any_of(owner.busy_ranges.begin(), owner.busy_ranges.end(),
-                                       [&](LockRange range) { return range.overlaps(lock.range); });
+  const auto next = owner.busy_ranges.lower_bound(lock.range.first);
+  return !owner.stateid || (next != owner.busy_ranges.end() && next->second <= lock.range.last);
 }
 
 void advance_local_operations(CoreState& core, FileState& file) {
@@ -33,24 +33,48 @@ void advance_local_operations(CoreState& core, FileState& file) {
   });
 }
 
+/// A call that does not wait must not overtake an unlock that could change its answer.
+bool depends_on_other_unlocks(const LockOperation& operation) {
+  return !operation.is_release() && !operation.is_blocking();
+}
+
+bool overlaps_submitted_unlock(const FileState& file, LockRange range) {
+  const LockOperationList& submitted = file.submitted_lock_operations;
+  return file.submitted_release_count > 0 &&
+         std::any_of(submitted.begin(), submitted.end(), [&](const auto& other) {
+           return other->is_unlocking() && other->get_lock().range.overlaps(range);
+         });
+}
+
 void advance_server_operations(FileState& file) {
-  absl::InlinedVector<HeldLock, 4> earlier_unlocks;
-  for (const auto& operation : file.lock_operations) {
-    const HeldLock& lock = operation->get_lock();
-    // An operation overtakes neither its owner's unlock nor one that could change its answer.
+  std::vector<HeldLock> delayed_unlocks;
+  for (auto next = file.lock_operations.begin(); next != file.lock_operations.end();) {
+    const auto position = next++;
+    LockOperation& operation = **position;
+    const HeldLock& lock = operation.get_lock();
     const auto must_follow = [&](const HeldLock& unlock) {
       return unlock.range.overlaps(lock.range) &&
-             (unlock.owner == lock.owner || !(operation->is_release() || operation->is_blocking()));
+             (unlock.owner == lock.owner || depends_on_other_unlocks(operation));
     };
     // Releases go on while a new delegation waits for the calls in flight, which may wait for them.
-    if (operation->get_state() == State::kQueued &&
-        (file.delegation == DelegationState::kNone || operation->is_release()) &&
-        std::none_of(earlier_unlocks.begin(), earlier_unlocks.end(), must_follow) &&
-        operation->prepare_for_server() && !is_owner_busy(file, lock)) {
-      operation->submit_to_session();
+    if (operation.get_state() == State::kQueued &&
+        (file.delegation == DelegationState::kNone || operation.is_release()) &&
+        std::none_of(delayed_unlocks.begin(), delayed_unlocks.end(), must_follow) &&
+        !(depends_on_other_unlocks(operation) && overlaps_submitted_unlock(file, lock.range)) &&
+        operation.prepare_for_server() && !is_owner_busy(file, lock)) {
+      operation.submit_to_session(position);
+    } else if (operation.is_unlocking()) {
+      delayed_unlocks.push_back(lock);
     }
-    if (operation->is_unlocking()) earlier_unlocks.push_back(lock);
   }
+}
+
+/// A copy, because acting on an operation can move it between the lists.
+std::vector<std::shared_ptr<LockOperation>> list_operations(const FileState& file) {
+  std::vector operations(file.submitted_lock_operations.begin(),
+                         file.submitted_lock_operations.end());
+  operations.insert(operations.end(), file.lock_operations.begin(), file.lock_operations.end());
+  return operations;
 }
 
 }  // namespace
@@ -60,19 +84,25 @@ LockOperation::LockOperation(CoreState& core, OpenReference open, const HeldLock
   credentials = open_->credentials;
 }
 
-void LockOperation::submit_to_session() {
+void LockOperation::submit_to_session(LockOperationList::iterator position) {
   state_ = State::kSubmitted;
-  ++file_.submitted_lock_count;
-  get_or_add_owner(core_, file_, lock_.owner).busy_ranges.push_back(lock_.range);
+  position_ = position;
+  file_.submitted_lock_operations.splice(file_.submitted_lock_operations.end(),
+                                         file_.lock_operations, position_);
+  if (is_release()) ++file_.submitted_release_count;
+  get_or_add_owner(core_, file_, lock_.owner)
+      .busy_ranges.emplace(lock_.range.last, lock_.range.first);
   core_.session.submit(shared_from_this());
 }
 
 void LockOperation::set_state(State state) {
-  if (std::exchange(state_, state) == State::kSubmitted) {
-    --file_.submitted_lock_count;
+  if (std::exchange(state_, state) == State::kSubmitted && !file_.final_error) {
+    file_.lock_operations.splice(file_.lock_operations.end(), file_.submitted_lock_operations,
+                                 position_);
+    if (is_release()) --file_.submitted_release_count;
     const auto owner = file_.owners.find(lock_.owner);
     auto& ranges = owner->second.busy_ranges;
-    ranges.erase(std::find(ranges.begin(), ranges.end(), lock_.range));
+    ranges.erase(lock_.range.last);
     if (ranges.empty() && !owner->second.stateid && state == State::kDone &&
         !get_table().has_locks(lock_.owner)) {
       file_.owners.erase(owner);
@@ -116,10 +146,9 @@ bool LockOperation::encode_changes(nfs::CompoundBuilder& builder) {
 }
 
 bool LockOperation::overlaps_submitted_operation() const {
-  return std::any_of(file_.lock_operations.begin(), file_.lock_operations.end(),
+  return std::any_of(file_.submitted_lock_operations.begin(), file_.submitted_lock_operations.end(),
                      [&](const auto& other) {
-                       return other.get() != this && other->state_ == State::kSubmitted &&
-                              other->lock_.range.overlaps(lock_.range);
+                       return other.get() != this && other->lock_.range.overlaps(lock_.range);
                      });
 }
 
@@ -148,18 +177,21 @@ void advance_lock_operations(CoreState& core, FileState& file) {
 
 void cancel_lock_waits(CoreState& core, FileState& file, const OpenInstance* open,
                        const Error& error) {
-  for (const auto& operation : file.lock_operations) {
+  for (const auto& operation : list_operations(file)) {
     if (open == nullptr || operation->get_open() == open) operation->interrupt(error);
   }
   core.schedule_advance(file);
 }
 
 void fail_lock_operations(FileState& file, const Error& error) {
-  for (const auto& operation : std::exchange(file.lock_operations, {})) operation->fail_call(error);
+  const auto operations = list_operations(file);
+  file.lock_operations.clear();
+  file.submitted_lock_operations.clear();
+  for (const auto& operation : operations) operation->fail_call(error);
 }
 
 void notify_lock_waiters(CoreState& core, FileState& file, std::string_view owner_name) {
-  for (const auto& operation : file.lock_operations) {
+  for (const auto& operation : list_operations(file)) {
     const auto owner = file.owners.find(operation->get_lock().owner);
     if (owner != file.owners.end() && owner->second.name == owner_name) operation->poll_now();
   }

@@ -4,7 +4,7 @@
 
 namespace rangefs::client {
 
-/// One lock, unlock or test call. It stays in `FileState::lock_operations` until it is done, and
+/// One lock, unlock or test call. It stays in one of the file's two lists until it is done, and
 /// moves between local and server arbitration as the delegation comes and goes.
 ///
 /// The file's lock table never holds more than the server does: a lock enters it after the reply,
@@ -36,7 +36,8 @@ class LockOperation : public Request {
   /// True if a conflict makes the operation wait instead of ending it.
   [[nodiscard]] virtual bool is_blocking() const { return false; }
 
-  void submit_to_session();
+  /// `position` is this operation's in `FileState::lock_operations`.
+  void submit_to_session(LockOperationList::iterator position);
   void handle_failure(const Error& error) final;
   bool encode(nfs::CompoundBuilder& builder) final;
   void handle_reply(Reply& reply) final;
@@ -50,6 +51,8 @@ class LockOperation : public Request {
   virtual bool encode_operations(nfs::CompoundBuilder& builder) = 0;
   virtual void handle_results(Reply& reply) = 0;
 
+  /// Leaving kSubmitted puts the operation behind the waiting ones, so that its owner's other
+  /// operations on the range take their turn.
   void set_state(State state);
   /// Returns true if the writes completed before this call are committed. Otherwise sleeps until
   /// they are: resending them after a crash would overwrite the next holder's data.
@@ -68,6 +71,7 @@ class LockOperation : public Request {
 
  private:
   State state_ = State::kQueued;
+  LockOperationList::iterator position_;  // Valid in kSubmitted.
   bool is_commit_requested_ = false;
   bool is_delegation_requested_ = false;
 };

@@ -61,7 +61,9 @@ class CoreTest : public ClientFixture, public CoreEffects {
   TimePoint now_{1h};
   std::string output_;
   std::optional<Stream> stream_;
-  ClientCore core_{{.client_owner = "core test", .machine_name = "test"}, *this};
+  ClientCore core_{
+      {.client_owner = "core test", .machine_name = "test", .credentials = {geteuid(), getegid()}},
+      *this};
 };
 
 TEST_F(CoreTest, ReturnsADelegationWhoseRecallOvertookTheGrant) {

@@ -2,6 +2,9 @@
 
 #include <benchmark/benchmark.h>
 
+#include <latch>
+
+#include "base/check.h"
 #include "rangefs/client.h"
 #include "support/server_process.h"
 
@@ -63,6 +66,28 @@ BENCHMARK_CAPTURE(measure_lock_pair, server, false)
     ->Threads(16)
     ->MeasureProcessCPUTime()
     ->UseRealTime();
+
+/// The argument is the number of asynchronous locks, and then unlocks, pending on one file.
+void measure_pipelined_locks(benchmark::State& state) {
+  Environment& environment = get_environment();
+  const File file = environment.create_file(environment.make_name(), false);
+  const auto run_calls = [&](const auto& start_call) {
+    const auto pending = std::make_shared<std::latch>(state.range(0));
+    for (uint64_t index = 0; index < static_cast<uint64_t>(state.range(0)); ++index) {
+      start_call(Range{2 * index, 1}, [pending](const auto& result) {
+        RANGEFS_CHECK(result);
+        pending->count_down();
+      });
+    }
+    pending->wait();
+  };
+  for ([[maybe_unused]] auto iteration : state) {
+    run_calls([&](Range range, const auto& callback) { file.lock_async({range}, callback); });
+    run_calls([&](Range range, const auto& callback) { file.unlock_async(range, {}, callback); });
+  }
+  state.SetItemsProcessed(state.iterations() * state.range(0));
+}
+BENCHMARK(measure_pipelined_locks)->Arg(100)->Arg(10000)->MeasureProcessCPUTime()->UseRealTime();
 
 /// From another client's open to its first lock. The argument is the number of locks transferred.
 void measure_handoff(benchmark::State& state) {
