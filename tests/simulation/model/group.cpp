@@ -6,6 +6,12 @@
 namespace rangefs::simulation {
 namespace {
 
+/// Returns nothing if the data is not cached.
+std::optional<std::string> read_contents(Store& store, FileId file_id) {
+  std::string data(store.get_metadata(file_id).value().size, '\0');
+  return store.read_file(file_id, 0, data) ? std::optional{data} : std::nullopt;
+}
+
 class Group final : public Service {
  public:
   explicit Group(World& world)
@@ -22,6 +28,7 @@ class Group final : public Service {
       scheduler_.trace("fault: {}: {} for {}", host.get_name(), fault, duration);
     };
     if (!replica.is_running()) return;
+    check_equal_contents();
     switch (scheduler_.draw_index(13)) {
       case 0:
         trace_fault("killed");
@@ -76,6 +83,7 @@ class Group final : public Service {
   }
 
   void cut_all_power(Duration duration) override {
+    check_equal_contents();
     scheduler_.trace("fault: all servers lose power for up to {}", duration);
     for (ReplicaHost& replica : replicas_) {
       if (replica.is_running()) cut_power(replica, scheduler_.draw_duration({}, duration));
@@ -83,6 +91,25 @@ class Group final : public Service {
   }
 
  private:
+  /// A difference would stay hidden from clients until that replica became the primary.
+  void check_equal_contents() {
+    for (size_t index = 0; index < replicas_.size(); ++index) {
+      LogStore* first = replicas_[index].get_stepped_store().get_store();
+      LogStore* second = replicas_[(index + 1) % replicas_.size()].get_stepped_store().get_store();
+      if (first == nullptr || second == nullptr ||
+          first->get_last_cursor() != second->get_last_cursor())
+        continue;
+      for (FileId file_id = kRootFileId + 1; first->get_metadata(file_id); ++file_id) {
+        const auto first_data = read_contents(*first, file_id);
+        const auto second_data = read_contents(*second, file_id);
+        if (!first_data || !second_data) continue;
+        scheduler_.count_event("compared_files");
+        if (*first_data == *second_data) continue;
+        scheduler_.report_violation("data: replicas with equal logs differ in file ID {}", file_id);
+      }
+    }
+  }
+
   /// Prefers the primary.
   ReplicaHost& draw_replica() {
     for (ReplicaHost& replica : replicas_) {

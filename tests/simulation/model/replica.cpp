@@ -62,7 +62,7 @@ void ReplicaHost::save_disk_image() {
 bool ReplicaHost::restore_disk_image() {
   if (!disk_image_) return false;
   store_.replace_disk(std::exchange(disk_image_, nullptr));
-  disk_id_ = disk_image_id_;
+  disk_id_ = restored_disk_id_ = disk_image_id_;
   return true;
 }
 
@@ -119,10 +119,28 @@ void ReplicaHost::advance_member() {
   const LogPosition durable_position = store.get_durable_position();
   store.set_replicated_position(member_->get_commit_position());
   if (store.get_durable_position() != durable_position) store_.wake_tasks();
+  check_in_sync_replicas();
   if (frontend_) return;
   frontend_ = std::make_unique<Frontend>(
       world_, address_, store, [this] { return check_may_reply(); },
       [this] { store_.wake_tasks(); });
+}
+
+// Any replica that etcd lists may become primary, whether or not this one knows of the listing.
+void ReplicaHost::check_in_sync_replicas() {
+  const LogPosition commit_position = store_.get_store()->get_durable_position();
+  if (group_.etcd_value->epoch != role_.epoch || get_epoch(commit_position) != role_.epoch) return;
+  for (const Replica& replica : group_.etcd_value->in_sync) {
+    const ReplicaHost& peer = *group_.replicas.at(replica.name);
+    const LogStore* store = peer.store_.get_store();
+    if (store == nullptr || peer.disk_id_ != replica.disk_id ||
+        peer.disk_id_ == peer.restored_disk_id_ ||
+        store->get_local_durable_position() >= commit_position) {
+      continue;
+    }
+    scheduler_.report_violation("data: {} is in sync, but lacks committed position {}",
+                                replica.name, commit_position);
+  }
 }
 
 bool ReplicaHost::check_may_reply() {

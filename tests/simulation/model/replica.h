@@ -56,6 +56,7 @@ class ReplicaHost {
   void change_role(const Role& role);
   void reopen_store();
 
+  void check_in_sync_replicas();
   [[nodiscard]] bool check_may_reply();
 
   // The primary's side of a stream.
@@ -84,6 +85,7 @@ class ReplicaHost {
   uint64_t disk_id_;
   std::shared_ptr<MemoryDisk> disk_image_;
   uint64_t disk_image_id_ = 0;
+  uint64_t restored_disk_id_ = 0;
 
   std::optional<GroupMember> member_;
   Role role_;
