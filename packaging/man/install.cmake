@@ -2,6 +2,8 @@
 # COMMAND --help, and "@help COMMAND *@" that of each subcommand.
 # Inputs: binary_directory, manual_directory, version.
 
+cmake_policy(VERSION 3.25)
+
 function(read_help output program)
   execute_process(COMMAND ${binary_directory}/${program} ${ARGN} --help
                   OUTPUT_VARIABLE help OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)

@@ -75,3 +75,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot reach etcd, so its group cannot fail over."
+
+      # With several replica groups, give each scrape target the label "group".
+      - alert: RangefsNoPrimary
+        expr: sum by (group) (rangefs_replication_serving) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No member of the replica group {{ $labels.group }} serves files."

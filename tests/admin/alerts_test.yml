@@ -19,6 +19,8 @@ tests:
       - {series: 'rangefs_audit_events_lost_total{instance="a"}', values: 0x20 1x20}
       - {series: 'rangefs_replication_in_sync{instance="a"}', values: 1x20 0x20}
       - {series: 'rangefs_replication_etcd_available{instance="a"}', values: 1x20 0x20}
+      - {series: 'rangefs_replication_serving{instance="a"}', values: 1x20 0x20}
+      - {series: 'rangefs_replication_serving{instance="b"}', values: 0x41}
     promql_expr_test:
       - expr: ALERTS
         eval_time: 19m
@@ -37,3 +39,4 @@ tests:
           - {labels: '{alertname="RangefsAuditEventsLost"}', value: 1}
           - {labels: '{alertname="RangefsReplicaOutOfSync"}', value: 1}
           - {labels: '{alertname="RangefsEtcdUnreachable"}', value: 1}
+          - {labels: '{alertname="RangefsNoPrimary"}', value: 1}

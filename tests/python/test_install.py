@@ -72,7 +72,7 @@ def test_installed_programs_run_the_close(prefix, tmp_path):
 
 def test_manual_pages_cover_every_command(prefix):
     text = "".join(page.read_text() for page in prefix.glob("share/man/man*/*"))
-    assert "@help" not in text
+    assert not re.search("@help|@version", text)
     for parent in ([], ["admin"]):
         help_text = run_program(prefix / "bin/rangefs", *parent, "--help")
         for name in re.findall(r"^  ([a-z-]+) ", help_text.split("Subcommands:")[1], re.MULTILINE):
