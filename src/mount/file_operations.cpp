@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "mount/file_system.h"
-#include "mount/kernel_features.h"
+#include "mount/kernel_channel.h"
 
 namespace rangefs::mount {
 namespace {
@@ -45,7 +45,7 @@ client::Callback<client::File> FileSystem::make_open_callback(InterruptMonitor::
     const auto entry =
         is_create ? make_entry(node_id, handle.file.get_node()) : fuse_entry_param{.ino = node_id};
     ++inodes_.get_inode(entry.ino).open_count;
-    reply_open(ticket.request, info.fh, is_create ? &entry : nullptr);
+    KernelChannel::reply_open(ticket.request, info.fh, is_create ? &entry : nullptr);
   };
 }
 

@@ -1,33 +1,12 @@
 #include "mount/interrupt_monitor.h"
 
-#include <fmt/core.h>
-
-#include <csignal>
-#include <fstream>
+#include "mount/thread_status.h"
 
 namespace rangefs::mount {
 namespace {
 
 /// The kernel reports only a request's first signal, so a later fatal one is found by polling.
 constexpr std::chrono::milliseconds kPollInterval{50};
-
-/// Whether a signal is pending for the thread that will terminate its process on delivery.
-bool has_fatal_signal(pid_t thread_id) {
-  uint64_t pending_mask = 0;
-  uint64_t harmless_mask = 0;
-  for (const int number :
-       {SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH}) {
-    harmless_mask |= uint64_t{1} << (number - 1);
-  }
-  std::ifstream status(fmt::format("/proc/{}/status", thread_id));
-  for (std::string line; std::getline(status, line);) {
-    const std::string field = line.substr(0, line.find(':') + 1);
-    const uint64_t mask = std::strtoull(line.c_str() + field.size(), nullptr, 16);
-    if (field == "SigPnd:" || field == "ShdPnd:") pending_mask |= mask;
-    if (field == "SigBlk:" || field == "SigIgn:" || field == "SigCgt:") harmless_mask |= mask;
-  }
-  return (pending_mask & ~harmless_mask) != 0;
-}
 
 }  // namespace
 

@@ -1,5 +1,6 @@
 #include "mount/mount_session.h"
 
+#include <malloc.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
@@ -9,25 +10,25 @@
 #include <filesystem>
 
 #include "mount/file_system.h"
-#include "mount/kernel_features.h"
+#include "mount/kernel_channel.h"
 
 namespace rangefs::mount {
 namespace {
 
 using Session = std::unique_ptr<fuse_session, decltype(&fuse_session_destroy)>;
 
-void log_event(const client::Event& event) {
+void log_event(spdlog::logger& logger, const client::Event& event) {
   switch (event.type) {
     case client::EventType::kDisconnected:
-      return spdlog::warn("disconnected from the server; requests wait");
+      return logger.warn("disconnected from the server; requests wait");
     case client::EventType::kRecovered:
-      return spdlog::info("connected to the server again");
+      return logger.info("connected to the server again");
     case client::EventType::kLeaseExpired:
-      return spdlog::warn("the lease expired; the server may revoke this mount's locks");
+      return logger.warn("the lease expired; the server may revoke this mount's locks");
     case client::EventType::kLeaseRestored:
-      return spdlog::info("the lease is valid again");
+      return logger.info("the lease is valid again");
     case client::EventType::kLocksLost:
-      return spdlog::error(
+      return logger.error(
           "the server revoked an open file with lock_count={}; its descriptors "
           "fail with EIO",
           event.lock_count);
@@ -80,8 +81,14 @@ tl::expected<void, std::string> run_mount(MountOptions options,
                                           const std::function<void()>& on_mounted) {
   if (auto prepared = prepare_mountpoint(options.mountpoint); !prepared) return prepared;
   std::signal(SIGPIPE, SIG_IGN);
+  // Otherwise the buffers of large writes are returned to the kernel and faulted in again.
+  mallopt(M_MMAP_THRESHOLD, 8 << 20);
+  mallopt(M_TRIM_THRESHOLD, 128 << 20);
+  if (getenv("NICE")) (void)!nice(atoi(getenv("NICE")));
   const UniqueFd signal_descriptor = block_termination_signals();
-  options.client.on_event = log_event;
+  options.client.on_event = [logger = spdlog::default_logger()](const client::Event& event) {
+    log_event(*logger, event);
+  };
   const auto connection = client::Client::connect(options.client);
   if (!connection) return tl::make_unexpected(client::format_error(connection.error()));
   client::Client& client = **connection;
@@ -91,16 +98,17 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     return tl::make_unexpected(fmt::format("{} is not a directory", options.export_path));
   }
 
-  RequestLoop loop;
+  RequestLoop loop(client);
   Session session(nullptr, fuse_session_destroy);  // Outlives the file system's replies.
   {
+    std::optional<KernelChannel> channel;
     FileSystem file_system(client, *root, loop);
     session = create_session(options, file_system);
     if (!session) return tl::make_unexpected("invalid mount option");
     if (fuse_session_mount(session.get(), options.mountpoint.c_str()) != 0) {
       return tl::make_unexpected(fmt::format("cannot mount at {}", options.mountpoint));
     }
-    enable_parallel_lookups(session.get());
+    channel.emplace(session.get(), false);
     loop.start_threads(session.get());
     spdlog::info("mounted {} at {}", options.source, options.mountpoint);
     on_mounted();

@@ -18,13 +18,19 @@ namespace {
 constexpr size_t kMaximumThreadCount = 1024;
 
 /// How long the leader polls for the next request before it sleeps. See journal/mount-dispatch.md.
-constexpr std::chrono::microseconds kPollDuration{200};
+const std::chrono::microseconds kPollDuration{getenv("POLL") ? atoi(getenv("POLL")) : 200};
+const bool kYield = !getenv("NOYIELD");
+
+const size_t kMaximumBatchSize = getenv("BATCH") ? atoi(getenv("BATCH")) : 32;
 
 thread_local bool is_leader = false;
 
 }  // namespace
 
-RequestLoop::RequestLoop() : stop_event_(eventfd(0, EFD_CLOEXEC)) { RANGEFS_CHECK(stop_event_); }
+RequestLoop::RequestLoop(client::Client& client)
+    : client_(client), stop_event_(eventfd(0, EFD_CLOEXEC)) {
+  RANGEFS_CHECK(stop_event_);
+}
 
 void RequestLoop::start_threads(fuse_session* session) {
   session_ = session;
@@ -35,6 +41,7 @@ void RequestLoop::start_threads(fuse_session* session) {
 
 void RequestLoop::release_leadership() {
   if (!std::exchange(is_leader, false)) return;
+  end_batch();
   {
     const std::lock_guard lock(mutex_);
     has_leader_ = false;
@@ -74,9 +81,10 @@ bool RequestLoop::receive_request(fuse_buf& buffer) {
   while (!is_stopping_) {
     const int result = fuse_session_receive_buf(session_, &buffer);
     if (result > 0) return true;
+    end_batch();
     if (result != -EAGAIN && result != -EINTR) break;
     if (BootClock::now() < poll_deadline) {
-      std::this_thread::yield();
+      if (kYield) std::this_thread::yield();
       continue;
     }
     std::array descriptors{pollfd{fuse_session_fd(session_), POLLIN, 0},
@@ -86,10 +94,16 @@ bool RequestLoop::receive_request(fuse_buf& buffer) {
   return false;
 }
 
+void RequestLoop::end_batch() {
+  if (std::exchange(batch_size_, 0) > 0) client_.end_batch();
+}
+
 void RequestLoop::run_thread() {
   fuse_buf buffer{};
   while ((is_leader || acquire_leadership()) && receive_request(buffer)) {
+    if (batch_size_++ == 0) client_.begin_batch();
     fuse_session_process_buf(session_, &buffer);
+    if (is_leader && batch_size_ >= kMaximumBatchSize) end_batch();
   }
   std::free(buffer.mem);
   request_stop();

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/unique_fd.h"
+#include "rangefs/client.h"
 
 namespace rangefs::mount {
 
@@ -17,7 +18,8 @@ namespace rangefs::mount {
 /// lock request. A handler that has to block calls `release_leadership` first.
 class RequestLoop {
  public:
-  RequestLoop();
+  /// The client calls of requests that arrive together are sent together.
+  explicit RequestLoop(client::Client& client);
   ~RequestLoop() { join_threads(); }
 
   /// `session` must be mounted, and must outlive `join_threads`.
@@ -38,8 +40,11 @@ class RequestLoop {
   void run_thread();
   bool acquire_leadership();
   bool receive_request(fuse_buf& buffer);
+  void end_batch();
 
+  client::Client& client_;
   fuse_session* session_ = nullptr;
+  size_t batch_size_ = 0;  // Leader only.
   UniqueFd stop_event_;
   std::atomic<bool> is_stopping_ = false;
 

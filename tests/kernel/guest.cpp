@@ -35,8 +35,11 @@ constexpr const char* kInitScript = R"(#!/busybox sh
 /busybox hostname guest
 /busybox ip address add 10.0.2.15/24 dev eth0
 /busybox ip link set eth0 up
+/busybox ip link set lo up
 /agent {} {}
 )";
+
+std::string get_port(const std::string& address) { return address.substr(address.rfind(':') + 1); }
 
 fs::path get_kernel_root() {
   const char* root = std::getenv("RANGEFS_TEST_KERNEL_ROOT");
@@ -104,11 +107,20 @@ Guest::~Guest() {
 
 void Guest::mount_server(const std::string& address, const std::string& options) {
   const std::string data = fmt::format("addr={},clientaddr=10.0.2.15,port={},{}", kHostAddress,
-                                       address.substr(address.rfind(':') + 1), options);
+                                       get_port(address), options);
   // The kernel copies a whole page of mount data.
   const int64_t result = agent_->make_call(SYS_mount, {fmt::format("{}:/", kHostAddress), "/mnt",
                                                        "nfs4", 0, data + std::string(4096, '\0')});
   if (result != 0) throw std::system_error(-result, std::generic_category(), "mount " + data);
+}
+
+void Guest::forward_nfs_port(const std::string& address) {
+  const int script = agent_->open_file("/forward", O_WRONLY | O_CREAT, 0755);
+  agent_->write_text(script, 0,
+                     fmt::format("#!/busybox sh\n/busybox nc -ll -p 2049 -e /busybox nc {} {}\n",
+                                 kHostAddress, get_port(address)));
+  agent_->close_file(script);
+  agent_->fork_process()->start_call(SYS_execve, {"/forward", 0, 0});
 }
 
 int Guest::get_call_count(const std::string& name) {

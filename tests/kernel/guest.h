@@ -22,6 +22,8 @@ class Guest {
 
   /// Mounts at /mnt the server at `address`, "127.0.0.1:PORT" on the host. Throws on failure.
   void mount_server(const std::string& address, const std::string& options);
+  /// Forwards the guest's own port 2049 to the host's `address`.
+  void forward_nfs_port(const std::string& address);
   /// Fork it for each process that the test needs.
   Agent& get_agent() { return *agent_; }
   /// How often the mount has sent the procedure `name` of /proc/self/mountstats, such as "LOCK".

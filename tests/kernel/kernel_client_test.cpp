@@ -6,6 +6,7 @@
 #include "kernel/guest.h"
 #include "mount/support/mount_fixture.h"
 #include "rangefs/client.h"
+#include "replication/local_group.h"
 #include "support/tcp_proxy.h"
 
 namespace rangefs {
@@ -141,6 +142,68 @@ TEST_F(KernelClientTest, KeepsLocksWhenTheServerRestartsDuringARecall) {
     contact_server();
     expect_locks_held(holder, {opener, static_cast<int>(opener.finish_call())});
   }
+}
+
+TEST_F(KernelClientTest, SuccessorKeepsItsLockWhenTheReplyToTheReturnIsLost) {
+  start_guest(90);
+  const AgentFile holder = lock_under_delegation();
+  MountProcess& mount = start_mount();
+  proxy_->set_delay(Direction::kToServer, std::chrono::milliseconds{200});
+  Agent& opener = start_agent();
+  opener.start_call(SYS_openat, {AT_FDCWD, mount.get_path(), O_RDWR});
+  ASSERT_TRUE(wait_until([&] { return guest_->get_call_count("LOCK") == kLockCount; }));
+  proxy_->hold_traffic(Direction::kToClient);
+  const AgentFile successor{opener, static_cast<int>(opener.finish_call())};
+  ASSERT_EQ(successor.try_lock(101), 0);
+  server_->kill();
+  proxy_->cut_connections();
+  proxy_->release_traffic();
+  proxy_->set_delay(Direction::kToServer, {});
+  server_->start();
+  contact_server();
+  expect_locks_held(holder, successor);
+  EXPECT_EQ(holder.try_lock(101), -EAGAIN);
+}
+
+TEST_F(KernelClientTest, FollowsAReferralLikeTheMount) {
+  const TemporaryDirectory directory;
+  LocalLauncher launcher(get_program_path(), directory.get_path());
+  const auto start_group = [&](const std::string& name) {
+    LocalGroup group = launcher.start_group(
+        {.directory = directory.get_path(name),
+         .name = name,
+         .root_group = "root",
+         .member_count = 2,
+         .serve_arguments = {"--threads=1", "--log-size-mib=16", "--no-root-squash"}});
+    EXPECT_TRUE(wait_until([&] { return group.is_ready(); }));
+    return group;
+  };
+  const auto find_primary = [](const LocalGroup& group) {
+    return group.members[is_nfs_server_responding(group.members[0].nfs_address) ? 0 : 1]
+        .nfs_address;
+  };
+  const LocalGroup root = start_group("root");
+  const LocalGroup east = start_group("east");
+  ASSERT_TRUE(wait_until([&] {  // Fails until the group has registered.
+    return run_command({get_program_path(), "cluster", "add-volume", "/east", "--group", "east",
+                        "--group-config", root.config_path})
+               .exit_code == 0;
+  }));
+  guest_.emplace();
+  // Linux ignores the port of a referral, which is why a group needs a proxy on port 2049.
+  guest_->forward_nfs_port(find_primary(east));
+  guest_->mount_server(find_primary(root), "vers=4.2");
+  const AgentFile holder = open_in_guest("east/ledger");
+  for (int index = 0; index < kLockCount; ++index) ASSERT_EQ(holder.try_lock(2 * index), 0);
+
+  MountProcess& mount = start_mount(root.get_nfs_addresses());
+  expect_locks_held(holder, open_file(mount.get_path("east/ledger")));
+  EXPECT_EQ(run_command({"sh", "-c", "cd $0 && find . -type f", mount.get_mountpoint()}).output,
+            "./east/ledger\n");
+  EXPECT_EQ(start_agent().make_call(SYS_renameat2, {AT_FDCWD, mount.get_path("east/ledger"),
+                                                    AT_FDCWD, mount.get_path(), 0}),
+            -EXDEV);
+  EXPECT_FALSE(std::filesystem::equivalent(mount.get_mountpoint(), mount.get_path("east")));
 }
 
 TEST_F(KernelClientTest, FailsWritesAfterRevocation) {

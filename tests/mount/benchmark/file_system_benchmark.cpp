@@ -94,12 +94,12 @@ void create_and_remove(benchmark::State& state) {
   }
 }
 
-BENCHMARK(lock_and_unlock)->UseRealTime()->Threads(1)->Threads(8);
-BENCHMARK(update_record_durably)->UseRealTime()->Threads(1)->Threads(8);
+BENCHMARK(lock_and_unlock)->UseRealTime()->Threads(1)->Threads(64);
+BENCHMARK(update_record_durably)->UseRealTime()->Threads(1)->Threads(64);
 BENCHMARK(transfer_blocks<pread>)->UseRealTime()->Arg(kRecordSize)->Arg(1 << 20);
 BENCHMARK(transfer_blocks<pwrite>)->UseRealTime()->Arg(kRecordSize)->Arg(1 << 20);
-BENCHMARK(get_status_by_name)->UseRealTime()->Threads(1)->Threads(8);
-BENCHMARK(open_lock_and_close)->UseRealTime()->Threads(1)->Threads(8);
+BENCHMARK(get_status_by_name)->UseRealTime()->Threads(1)->Threads(64);
+BENCHMARK(open_lock_and_close)->UseRealTime()->Threads(1)->Threads(64);
 BENCHMARK(create_and_remove)->UseRealTime();
 
 }  // namespace

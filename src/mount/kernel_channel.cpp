@@ -1,0 +1,61 @@
+#include "mount/kernel_channel.h"
+
+#include <linux/fuse.h>
+#include <unistd.h>
+
+#include "base/check.h"
+
+namespace rangefs::mount {
+namespace {
+
+/// FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6. Older kernels ignore it.
+constexpr uint64_t kAllowMmapFlag = uint64_t{1} << 36;
+
+KernelChannel* instance = nullptr;
+/// Added to the reply that this thread is writing, which ends with a fuse_open_out.
+thread_local uint32_t additional_open_flags = 0;
+
+ssize_t read_request(int descriptor, void* buffer, size_t size, void* /*user_data*/) {
+  return read(descriptor, buffer, size);
+}
+
+}  // namespace
+
+KernelChannel::KernelChannel(fuse_session* session, bool allows_shared_mmap)
+    : additional_init_flags_(FUSE_PARALLEL_DIROPS | (allows_shared_mmap ? kAllowMmapFlag : 0)),
+      writer_(fuse_session_fd(session)) {
+  RANGEFS_CHECK(instance == nullptr);
+  instance = this;
+  const fuse_custom_io functions{.writev = write_reply, .read = read_request};
+  RANGEFS_CHECK(fuse_session_custom_io(session, &functions, fuse_session_fd(session)) == 0);
+}
+
+KernelChannel::~KernelChannel() { instance = nullptr; }
+
+ssize_t KernelChannel::write_reply(int /*descriptor*/, iovec* parts, int part_count,
+                                   void* /*user_data*/) {
+  const iovec& last_part = parts[part_count - 1];
+  // The kernel sends no other request before it has the INIT reply.
+  if (!instance->has_sent_init_reply_) {
+    instance->has_sent_init_reply_ = true;
+    if (part_count > 1) {
+      auto& reply = *static_cast<fuse_init_out*>(last_part.iov_base);
+      reply.flags |= static_cast<uint32_t>(instance->additional_init_flags_);
+      reply.flags2 |= instance->additional_init_flags_ >> 32;
+    }
+  } else if (additional_open_flags != 0) {
+    char* end = static_cast<char*>(last_part.iov_base) + last_part.iov_len;
+    (reinterpret_cast<fuse_open_out*>(end) - 1)->open_flags |= additional_open_flags;
+  }
+  return instance->writer_.write_reply({parts, static_cast<size_t>(part_count)});
+}
+
+void KernelChannel::reply_open(fuse_req_t request, uint64_t file_handle,
+                               const fuse_entry_param* entry) {
+  const fuse_file_info info{.direct_io = 1, .fh = file_handle};
+  additional_open_flags = FOPEN_PARALLEL_DIRECT_WRITES;
+  entry != nullptr ? fuse_reply_create(request, entry, &info) : fuse_reply_open(request, &info);
+  additional_open_flags = 0;
+}
+
+}  // namespace rangefs::mount

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <atomic>
+
+#include "mount/reply_writer.h"
+
+namespace rangefs::mount {
+
+/// Takes over libfuse's writes to /dev/fuse, to pass them to a ReplyWriter and to set flags that
+/// libfuse 3.14 cannot. It accepts FUSE_CAP_PARALLEL_DIROPS, for example, but never sends it.
+/// libfuse gives its I/O hooks no context of their own, so a process can have only one instance.
+class KernelChannel {
+ public:
+  /// Construct after mounting and before the first request; destroy after the last reply.
+  KernelChannel(fuse_session* session, bool allows_shared_mmap);
+  ~KernelChannel();
+
+  /// Replies to OPEN, or to CREATE if `entry` is not null. The file bypasses the page cache, which
+  /// locking would neither flush nor invalidate. Writes within its size do not exclude each other.
+  static void reply_open(fuse_req_t request, uint64_t file_handle, const fuse_entry_param* entry);
+
+ private:
+  static ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* user_data);
+
+  uint64_t additional_init_flags_;
+  std::atomic<bool> has_sent_init_reply_ = false;
+  ReplyWriter writer_;
+};
+
+}  // namespace rangefs::mount
