@@ -13,7 +13,10 @@ endfunction()
 
 # Each option and its description become a tagged paragraph.
 function(convert_to_roff variable)
-  string(REPLACE "\\" "\\e" text "${${variable}}")
+  # Descriptions start in column 41, so one space follows an option that ends in column 39.
+  string(REPEAT "[^\n]" 37 longest_option)
+  string(REGEX REPLACE "(\n  ${longest_option}) ([A-Z])" "\\1  \\2" text "${${variable}}")
+  string(REPLACE "\\" "\\e" text "${text}")
   string(REPLACE "-" "\\-" text "${text}")
   string(REGEX REPLACE "\n  .-h,.-.-help[^\n]*|\n+The options of [^\n]*" "" text "${text}")
   string(REGEX REPLACE "\n+(Options|Positionals|Subcommands):" "" text "${text}")
