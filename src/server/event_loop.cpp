@@ -12,7 +12,8 @@ namespace {
 
 /// One read per connection and iteration, so that a busy connection cannot starve the others.
 constexpr size_t kReadSize = 32 << 10;
-constexpr size_t kLargeRecordReadSize = 256 << 10;
+/// After a read of at least `kReadSize`: large records, or a mount that carries many programs.
+constexpr size_t kLargeReadSize = 256 << 10;
 constexpr size_t kMaxEventCount = 64;
 constexpr std::chrono::milliseconds kTimeoutCheckInterval{250};
 
@@ -27,11 +28,10 @@ int read_experiment(const char* name) {
 const size_t kWriteBatchSize = read_experiment("RANGEFS_BATCH") ?: 4;
 const std::chrono::microseconds kSpinDuration{read_experiment("RANGEFS_SPIN_US")};
 
-void apply_scheduling_experiments() {
-  if (read_experiment("RANGEFS_PIN") != 0) {
-    static std::atomic<int> next_index;
+void apply_scheduling_experiments(size_t index, size_t count) {
+  if (read_experiment("RANGEFS_PIN") != 0 && index < count) {
     cpu_set_t cores{};
-    CPU_SET(next_index++, &cores);
+    CPU_SET(index, &cores);
     sched_setaffinity(0, sizeof(cores), &cores);
   }
   if (const uint64_t slice = read_experiment("RANGEFS_SLICE")) {
@@ -113,9 +113,9 @@ void EventLoop::post_task(Task task) {
 void EventLoop::run_loop() {
   pthread_setname_np(pthread_self(), "rangefs-loop");
   current_loop = this;
-  apply_scheduling_experiments();
+  apply_scheduling_experiments(index_, context_.options.thread_count);
   TimePoint spin_end_time;
-  input_buffer_.resize(kLargeRecordReadSize);
+  input_buffer_.resize(kLargeReadSize);
   std::array<epoll_event, kMaxEventCount> events{};
   TimePoint next_check_time;
   while (!is_stopping_) {
@@ -195,9 +195,10 @@ void EventLoop::handle_events(Entry& entry, uint32_t events) {
 
 bool EventLoop::read_input(Entry& entry) {
   SocketConnection& connection = *entry.connection;
-  const size_t size = connection.is_receiving_large_record() ? kLargeRecordReadSize : kReadSize;
+  const size_t size = entry.has_large_input ? kLargeReadSize : kReadSize;
   const ssize_t byte_count = recv(connection.get_descriptor(), input_buffer_.data(), size, 0);
   if (byte_count <= 0) return byte_count < 0 && (errno == EAGAIN || errno == EINTR);
+  entry.has_large_input = static_cast<size_t>(byte_count) >= kReadSize;
   current_connection = &connection;
   const bool is_open = connection.handle_input(
       entry.handle, {input_buffer_.data(), static_cast<size_t>(byte_count)}, BootClock::now());

@@ -43,6 +43,7 @@ class EventLoop {
     std::shared_ptr<Connection> handle;
     SocketConnection* connection = nullptr;
     uint32_t events = 0;
+    bool has_large_input = false;
     bool is_write_blocked = false;  ///< This entry holds the write token.
   };
 
@@ -65,6 +66,8 @@ class EventLoop {
   void disconnect_entry(Entry& entry);
 
   TransportContext& context_;
+  static inline size_t next_index_ = 0;
+  size_t index_ = next_index_++;
   UniqueFd epoll_;
   UniqueFd wakeup_;
   std::atomic<size_t> connection_count_ = 0;

@@ -70,9 +70,6 @@ class SocketConnection final : public Connection,
                     TimePoint now);
   bool resume_input(const std::shared_ptr<Connection>& handle, TimePoint now);
   [[nodiscard]] bool is_input_paused() const { return is_input_paused_; }
-  [[nodiscard]] bool is_receiving_large_record() const {
-    return assembler_.get_buffered_size() > kUnchargedSize;
-  }
   /// Updates this connection's share of `max_buffered_bytes`.
   bool charge_buffers();
   bool check_timeouts(TimePoint now);

@@ -15,6 +15,7 @@ namespace {
 
 /// Bounds the delay that a burst of connections adds to a tick.
 constexpr int kMaxAcceptBatchSize = 256;
+constexpr size_t kReservedLoopConnectionCount = 2;
 
 /// Frees the connections of vanished hosts after about five minutes. Accepted sockets inherit it.
 void enable_keepalive(int listener) {
@@ -37,7 +38,8 @@ NetResult<std::unique_ptr<Transport>> Transport::start(TransportOptions options,
       return tl::make_unexpected(added.error());
     }
   }
-  while (transport->loops_.size() < transport->context_.options.thread_count) {
+  // The last loop is the one that `select_loop` reserves.
+  while (transport->loops_.size() <= transport->context_.options.thread_count) {
     auto loop = EventLoop::start(transport->context_);
     if (!loop) return tl::make_unexpected(loop.error());
     transport->loops_.push_back(std::move(*loop));
@@ -98,6 +100,20 @@ void Transport::run_acceptor(const std::stop_token& stop_token) {
   }
 }
 
+/// The server host's mount carries the requests of all batch jobs on one Unix socket connection.
+/// A fair share of a loop that also serves hundreds of desktops would starve it.
+EventLoop& Transport::select_loop(const AcceptedSocket& accepted) {
+  EventLoop& reserved = *loops_.back();
+  if (accepted.peer_address.storage.ss_family == AF_UNIX &&
+      reserved.get_connection_count() < kReservedLoopConnectionCount) {
+    return reserved;
+  }
+  return **std::min_element(loops_.begin(), loops_.end() - 1,
+                            [](const auto& left, const auto& right) {
+                              return left->get_connection_count() < right->get_connection_count();
+                            });
+}
+
 /// Returns false if the process lacks descriptors or memory.
 bool Transport::accept_connections(int listener) {
   for (int count = 0; count < kMaxAcceptBatchSize; ++count) {
@@ -109,11 +125,8 @@ bool Transport::accept_connections(int listener) {
       return false;
     }
     if (!context_.admit_peer(accepted->peer_address)) continue;
-    const auto least_loaded =
-        std::min_element(loops_.begin(), loops_.end(), [](const auto& left, const auto& right) {
-          return left->get_connection_count() < right->get_connection_count();
-        });
-    (*least_loaded)->add_connection(std::move(*accepted));
+    EventLoop& loop = select_loop(*accepted);
+    loop.add_connection(std::move(*accepted));
   }
   return true;
 }
