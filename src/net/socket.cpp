@@ -46,7 +46,10 @@ NetResult<UniqueFd> connect_to_address(const SocketAddress& address, TimePoint d
 NetResult<UniqueFd> listen_on(const Endpoint& endpoint) {
   const auto addresses = resolve_endpoint(endpoint);
   if (!addresses) return tl::make_unexpected(addresses.error());
-  const SocketAddress& address = addresses->front();
+  const SocketAddress& address = *std::min_element(
+      addresses->begin(), addresses->end(), [](const auto& left, const auto& right) {
+        return left.storage.ss_family == AF_INET && right.storage.ss_family != AF_INET;
+      });
   auto socket = create_socket(address);
   if (!socket) return socket;
   if (endpoint.is_unix()) remove_stale_socket_file(endpoint.unix_path, address);

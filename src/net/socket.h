@@ -9,7 +9,8 @@
 
 namespace rangefs {
 
-/// Port 0 selects a free port. Replaces a Unix socket file on which no process listens.
+/// Port 0 selects a free port. Of a name's addresses, prefers IPv4. Replaces a Unix socket file on
+/// which no process listens.
 NetResult<UniqueFd> listen_on(const Endpoint& endpoint);
 
 struct AcceptedSocket {

@@ -40,6 +40,10 @@ TEST(SocketTest, ReplacesOnlyAStaleUnixSocket) {
   EXPECT_EQ(read_text_file(directory.get_path("file")), "content");
 }
 
+TEST(SocketTest, ListensOnTheIpv4AddressOfAName) {
+  EXPECT_EQ(get_local_endpoint(listen_on({.host = "localhost"}).value().get()).host, "127.0.0.1");
+}
+
 TEST(SocketTest, NamesTheAddressOfARefusedConnection) {
   const ReservedPort port;
   const auto socket = connect_to(parse_endpoint(port.get_address()).value(), kTestTimeout);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <mutex>
+#include <semaphore>
 #include <set>
 
 #include "net/socket.h"
@@ -50,7 +51,8 @@ inline bool wait_for_close(Stream& stream) {
 
 /// Runs a transport whose handler echoes each record, apart from these commands:
 /// "large" is answered with 1 MiB, "identity" with the peer identity, "subscribe" selects the
-/// connection to which "publish..." records are forwarded, and "close" closes the connection.
+/// connection to which "publish..." records are forwarded, "close" closes the connection, and
+/// "block" stops the event loop until `unblocked_` is released.
 class TransportFixture : public testing::Test, public RecordHandler {
  protected:
   static constexpr size_t kLargeReplySize = 1 << 20;
@@ -85,6 +87,7 @@ class TransportFixture : public testing::Test, public RecordHandler {
       connections_.insert(connection);
       if (record == "subscribe") subscriber_ = connection;
     }
+    if (record == "block") unblocked_.acquire();
     if (record == "close") connection->close_connection();
     if (record.starts_with("publish")) get_subscriber()->send_record(make_record(record));
     connection->send_record(record == "large"      ? make_record(std::string(kLargeReplySize, 'x'))
@@ -102,6 +105,7 @@ class TransportFixture : public testing::Test, public RecordHandler {
   std::unique_ptr<Transport> transport_;
   std::atomic<size_t> record_count_ = 0;
   std::atomic<size_t> tick_count_ = 0;
+  std::binary_semaphore unblocked_{0};
 
  private:
   std::mutex mutex_;
