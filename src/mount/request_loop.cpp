@@ -1,6 +1,7 @@
 #include "mount/request_loop.h"
 
 #include <fcntl.h>
+#include <linux/fuse.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 
@@ -17,7 +18,10 @@ namespace {
 /// Limits concurrent blocking calls. Lock waits, opens, reads and writes occupy no thread.
 constexpr size_t kMaximumThreadCount = 1024;
 
-/// How long the leader polls for the next request before it sleeps. See journal/mount-dispatch.md.
+/// The leader polls for the next request of a lone caller, which saves that caller a wakeup. With
+/// several callers, it would lose the scheduler's preference for a thread that wakes. See
+/// journal/mount-dispatch.md.
+const size_t kPollRequestCount = getenv("ALWAYS_POLL") ? 0 : 8;
 const std::chrono::microseconds kPollDuration{getenv("POLL") ? atoi(getenv("POLL")) : 200};
 const bool kYield = !getenv("NOYIELD");
 
@@ -77,7 +81,8 @@ void RequestLoop::join_threads() {
 }
 
 bool RequestLoop::receive_request(fuse_buf& buffer) {
-  const TimePoint poll_deadline = BootClock::now() + kPollDuration;
+  const bool should_poll = same_caller_count_ >= kPollRequestCount;
+  const TimePoint poll_deadline = should_poll ? BootClock::now() + kPollDuration : TimePoint{};
   while (!is_stopping_) {
     const int result = fuse_session_receive_buf(session_, &buffer);
     if (result > 0) return true;
@@ -94,6 +99,12 @@ bool RequestLoop::receive_request(fuse_buf& buffer) {
   return false;
 }
 
+void RequestLoop::record_caller(uint32_t thread_id) {
+  if (thread_id == 0) return;  // RELEASE and FORGET have no caller.
+  same_caller_count_ =
+      std::exchange(last_thread_id_, thread_id) == thread_id ? same_caller_count_ + 1 : 0;
+}
+
 void RequestLoop::end_batch() {
   if (std::exchange(batch_size_, 0) > 0) client_.end_batch();
 }
@@ -101,6 +112,7 @@ void RequestLoop::end_batch() {
 void RequestLoop::run_thread() {
   fuse_buf buffer{};
   while ((is_leader || acquire_leadership()) && receive_request(buffer)) {
+    record_caller(static_cast<const fuse_in_header*>(buffer.mem)->pid);
     if (batch_size_++ == 0) client_.begin_batch();
     fuse_session_process_buf(session_, &buffer);
     if (is_leader && batch_size_ >= kMaximumBatchSize) end_batch();

@@ -40,13 +40,18 @@ class RequestLoop {
   void run_thread();
   bool acquire_leadership();
   bool receive_request(fuse_buf& buffer);
+  void record_caller(uint32_t thread_id);
   void end_batch();
 
   client::Client& client_;
   fuse_session* session_ = nullptr;
-  size_t batch_size_ = 0;  // Leader only.
   UniqueFd stop_event_;
   std::atomic<bool> is_stopping_ = false;
+
+  // Leader only.
+  size_t batch_size_ = 0;
+  uint32_t last_thread_id_ = 0;
+  size_t same_caller_count_ = 0;
 
   std::mutex mutex_;
   std::condition_variable leadership_released_;
