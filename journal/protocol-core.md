@@ -52,3 +52,25 @@ It also settles a Linux hazard: Linux treats a surviving lock stateid as coverin
 
 Expiry is lazy. An expired client keeps its state until someone conflicts with it, so a laptop that
 slept through lunch keeps its locks, and no timer scans clients.
+
+## Cost of a lock request
+
+In a profile of the close, the core's top symbols were cache misses: the store's inode for PUTFH,
+then four B-tree nodes. `core_benchmark` reproduces that without sockets, with 3,000 clients and
+39,000 files. CPU time for a LOCK and a LOCKU, including the benchmark's own encoding, in three
+alternating rounds on a busy machine (the third was disturbed throughout):
+
+| Change, cumulative | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| Start | 5.25 us | 4.35 us | 3.76 us |
+| PUTFH validates against the file's lock state instead of the inode | 4.03 us | 3.79 us | 5.52 us |
+| Holders, opens and lock states in inline sorted arrays | 2.67 us | 2.81 us | 4.34 us |
+| The XDR writer's growth path is not inlined | 2.26 us | 2.36 us | 3.56 us |
+
+A request costs over 10 us in the kernel, so we stopped there.
+
+## Faults that the simulator found in the core
+
+A client revoked twice by the administrator before its RECLAIM_COMPLETE left two recovery records
+for one owner, and after a restart adopted the wrong one (seed 8029). The predecessor was a pointer
+in the successor, which formed a chain. It is now one slot in the owner's record.
