@@ -66,3 +66,12 @@ state is refused" that needs no reasoning about the application.
 - **Fast reconnection is harmful without state.** Retrying every 10 to 250 ms is right for a reclaim. When
   36,000 new clients did it to one server, their set-up never finished. Without open files, the pause
   after a timeout or a closed connection is now random, and its bound doubles up to 3 s.
+- **An unlock could release its owner's next lock.** The unlock was waiting for a commit when a
+  delegation arrived. Local arbitration skipped it, granted the owner's next lock on the range, and ran
+  the unlock afterwards. It needs an asynchronous unlock with the next lock already queued, which the
+  simulator's applications did not do. A test with real threads, disconnects and restarts lost one
+  update in 2,441, in one run of about fifty. Under a delegation every waiting operation now runs, in
+  order.
+- **A handoff could start in the middle of a reclaim,** with the previous server's delegation stateid,
+  and then lose the file. The simulator found it once in a million schedules. A file's delegation now
+  takes no step until its open is reclaimed.

@@ -275,7 +275,8 @@ void return_delegation(CoreState& core, std::string handle, const nfs::Stateid& 
 }
 
 void advance_delegation(CoreState& core, FileState& file) {
-  if (file.is_delegation_busy) return;
+  // Until the file is reclaimed, its delegation stateid is that of the previous server instance.
+  if (file.is_delegation_busy || file.open_epoch != core.session.get_epoch()) return;
   if (file.delegation == DelegationState::kActive && file.is_recalled) {
     return commit_then_start_handoff(core, file);
   }

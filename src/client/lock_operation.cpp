@@ -24,7 +24,9 @@ bool is_owner_busy(const FileState& file, const HeldLock& lock) {
 void advance_local_operations(CoreState& core, FileState& file) {
   for (const auto& operation : file.lock_operations) {
     operation->poll_now();
-    if (operation->get_state() == State::kQueued) operation->run_locally();
+    // A sleeping operation awaits a commit, which local arbitration does not need. If it were
+    // skipped, an unlock would run after its owner's next lock, and release it.
+    if (operation->get_state() != State::kDone) operation->run_locally();
   }
   if (core.session.is_lease_valid() || std::exchange(file.is_waiting_for_lease, true)) return;
   core.session.call_when_lease_valid([&core, reference = file.shared_from_this()] {

@@ -20,7 +20,7 @@ class LockOperation : public Request {
 
   LockOperation(CoreState& core, OpenReference open, const HeldLock& lock);
 
-  /// Makes whatever progress needs no server. Called in kQueued under a delegation.
+  /// Makes whatever progress needs no server. Called under a delegation.
   virtual void run_locally() = 0;
   /// Called in kQueued without a delegation. Returns true if the operation needs the server next.
   virtual bool prepare_for_server() = 0;

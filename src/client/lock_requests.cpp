@@ -11,6 +11,8 @@ namespace {
 
 using nfs::Status;
 
+/// An unlock. If it only has to free the owner's stateid, the call completes first; it must then
+/// not release a lock that the owner is granted afterwards.
 class ReleaseOperation final : public LockOperation {
  public:
   ReleaseOperation(CoreState& core, const OpenReference& open, OwnerId owner,
@@ -22,7 +24,7 @@ class ReleaseOperation final : public LockOperation {
   }
 
   void run_locally() override {
-    get_table().release_lock(lock_.owner, lock_.range);
+    if (callback_) get_table().release_lock(lock_.owner, lock_.range);
     finish();
   }
 
@@ -54,7 +56,6 @@ class ReleaseOperation final : public LockOperation {
 
   bool encode_operations(nfs::CompoundBuilder& builder) override {
     if (!std::exchange(is_planned_, true)) {
-      // A call that is already complete must not release a lock that was granted since.
       if (!callback_ && holds_locks()) {
         set_state(State::kDone);
         return false;

@@ -23,11 +23,14 @@ class CoreTest : public ClientFixture, public CoreEffects {
   void report_event(const Event& /*event*/) override {}
 
   void connect_core() {
+    start_connection();
+    while (!core_.is_ready()) deliver_record(receive_record());
+  }
+  void start_connection() {
     output_.clear();
     stream_.emplace(
         connect_to(parse_endpoint(server_.get_address()).value(), kTestTimeout).value());
     core_.handle_connect(now_);
-    while (!core_.is_ready()) deliver_record(receive_record());
   }
   /// Sends the core's output, and returns the server's next record without delivering it.
   std::string receive_record() {
@@ -56,6 +59,12 @@ class CoreTest : public ClientFixture, public CoreEffects {
     options.creation = Creation::kCreateIfMissing;
     core_.open({}, {.components = {"ledger"}}, options, now_, open.make_callback());
     return get_value(run_until_done(open));
+  }
+
+  void lock_record(const OpenReference& file, uint64_t index) {
+    PendingResult<Grantor> lock;
+    core_.lock({}, file, {get_record(index)}, now_, lock.make_callback());
+    get_value(run_until_done(lock));
   }
 
   TimePoint now_{1h};
@@ -158,6 +167,32 @@ TEST_F(CoreTest, KeepsLocksWhenTheServerRestartsDuringAHandoff) {
   }
 }
 
+TEST_F(CoreTest, ResumesARecallOnlyAfterTheDelegationIsReclaimed) {
+  const OpenReference file = open_ledger({.want_delegation = false});
+  lock_record(file, 0);
+  lock_record(open_ledger(), 5);
+  ASSERT_TRUE(ClientCore::is_delegated(*file));
+  receive_record();  // The reply to the release of the server's locks is lost.
+  PendingResult<File> rival;
+  connect_client().open_async("ledger", {}, rival.make_callback());
+
+  deliver_record(receive_record());
+  server_.restart();
+  core_.handle_disconnect(now_);
+  start_connection();
+  while (output_.find(ClientCore::get_node(*file).handle.bytes) == std::string::npos) {
+    deliver_record(receive_record());
+  }
+  PendingResult<Grantor> lock;
+  core_.lock({}, file, {get_record(1)}, now_, lock.make_callback());
+  EXPECT_TRUE(run_until_done(lock));
+  while (core_.get_statistics().handoff_count == 0 && !ClientCore::is_lost(*file)) {
+    deliver_record(receive_record());
+  }
+  flush_output();
+  EXPECT_FALSE(ClientCore::is_lost(*file));
+}
+
 TEST_F(CoreTest, NeverResendsBytesThatALaterWriteReplaced) {
   const OpenReference file = open_ledger();
   const auto write_bytes = [&](uint64_t offset, std::string_view data, Stability stability) {
@@ -181,6 +216,30 @@ TEST_F(CoreTest, NeverResendsBytesThatALaterWriteReplaced) {
   EXPECT_THAT(resent_bytes, testing::HasSubstr("head-"));
   EXPECT_THAT(resent_bytes, testing::HasSubstr("-tail"));
   EXPECT_THAT(resent_bytes, testing::Not(testing::HasSubstr("superseded")));
+}
+
+TEST_F(CoreTest, AnUnlockThatAwaitsACommitNeverReleasesALaterLock) {
+  const OpenReference file = open_ledger({.want_delegation = false});
+  lock_record(file, 0);
+  PendingResult<void> write;
+  core_.write(file, 0, std::as_bytes(std::span{"data"}), Stability::kUnstable, now_,
+              write.make_callback());
+  get_value(run_until_done(write));
+  PendingResult<void> unlock;
+  PendingResult<Grantor> second_lock;
+  core_.unlock(file, get_record(0), {}, now_, unlock.make_callback());
+  core_.lock({}, file, {get_record(0)}, now_, second_lock.make_callback());
+  const std::string commit_reply = receive_record();
+
+  const OpenReference other = open_ledger();
+  lock_record(other, 5);
+  ASSERT_TRUE(ClientCore::is_delegated(*file));
+  deliver_record(commit_reply);
+  get_value(run_until_done(unlock));
+  get_value(run_until_done(second_lock));
+  PendingResult<Grantor> conflicting_lock;
+  core_.lock({}, other, make_try_lock(get_record(0)), now_, conflicting_lock.make_callback());
+  EXPECT_EQ(get_error_code(run_until_done(conflicting_lock)), ErrorCode::kWouldBlock);
 }
 
 TEST_F(CoreTest, FailsACallWhoseReplyIsTruncated) {
