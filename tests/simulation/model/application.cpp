@@ -41,7 +41,7 @@ Application::Application(ProcessContext& process, Holder& holder, uint64_t owner
 Application::~Application() { oracle_.record_open(holder_, 0); }
 
 std::string Application::describe_pending_work() const {
-  if (is_finished_) return {};
+  if (is_finished_ && pending_unlock_count_ == 0) return {};
   return fmt::format("{} in file {}: {}", holder_.name, holder_.file_index,
                      pending_call_.empty() ? "still running" : pending_call_);
 }
@@ -238,18 +238,30 @@ void Application::lock_range(RecordRange range, Mode mode, client::Timeout timeo
                           timeout == client::kNoWait, handle_result));
 }
 
+client::Callback<void> Application::begin_unlock(std::string description) {
+  if (is_auditor_ || scheduler_.draw_percent(70)) {
+    return begin_call<void>(std::move(description), true, [](auto&) {});
+  }
+  scheduler_.trace("{} calls {}, without waiting", holder_.name, description);
+  minimum_size_ = 0;
+  ++pending_unlock_count_;
+  schedule_step();
+  return [this](const Result<void>& result) {
+    --pending_unlock_count_;
+    if (!result) check_error(result.error());
+  };
+}
+
 void Application::unlock_range(RecordRange range) {
   oracle_.record_release(holder_, range, Mode::kUnlocked);
-  process_.core.unlock(
-      file_, convert_range(range), owner_, read_clock(),
-      begin_call<void>(fmt::format("unlock {}-{}", range.first, range.last), true, [](auto&) {}));
+  process_.core.unlock(file_, convert_range(range), owner_, read_clock(),
+                       begin_unlock(fmt::format("unlock {}-{}", range.first, range.last)));
 }
 
 void Application::unlock_all() {
   if (records_.last - records_.first + 1 < kRecordCount) return unlock_range(records_);
   oracle_.record_release(holder_, {}, Mode::kUnlocked);
-  process_.core.unlock_all(file_, owner_, read_clock(),
-                           begin_call<void>("unlock all", true, [](auto&) {}));
+  process_.core.unlock_all(file_, owner_, read_clock(), begin_unlock("unlock all"));
 }
 
 void Application::test_lock() {

@@ -15,7 +15,7 @@ struct ProcessContext {
   Action finish_core_call;
 };
 
-/// One thread with one lock owner. It makes one random call at a time, on one open file at a time,
+/// One thread with one lock owner. It makes random calls on one open file at a time,
 /// and reports each result to the oracle. Like most programs, it never checks the lease deadline.
 ///
 /// An auditor instead locks and reads each whole file, and waits for its delegation.
@@ -44,6 +44,8 @@ class Application {
   template <typename T>
   client::Callback<T> begin_call(std::string description, bool has_bounded_wait,
                                  ResultHandler<T> handler);
+  /// Sometimes lets the next call start before this one completes, as the mount does.
+  client::Callback<void> begin_unlock(std::string description);
   void check_error(const client::Error& error);
   void check_wait(Time start_time);
 
@@ -81,6 +83,7 @@ class Application {
   bool is_lost_ = false;
   bool is_finished_ = false;
   std::string pending_call_;
+  size_t pending_unlock_count_ = 0;
   std::vector<size_t> unread_records_;
   /// Implied by the latest call, if that was a read or write.
   uint64_t minimum_size_ = 0;
