@@ -22,6 +22,7 @@ bool increment_counter(const File& file, std::minstd_rand& random) {
   const uint64_t index = random() % kCounterCount;
   const auto lock = file.lock({.range = get_record(index), .timeout = kTimeouts[random() % 3]});
   if (!lock) {
+    if (random() % 2 == 0) file.unlock_all_async({}, nullptr);
     EXPECT_THAT(lock.error().code, testing::AnyOf(ErrorCode::kWouldBlock, ErrorCode::kTimedOut,
                                                   ErrorCode::kRetryLater));
     return false;
@@ -29,8 +30,11 @@ bool increment_counter(const File& file, std::minstd_rand& random) {
   const uint64_t value = read_counter(file, index) + 1;
   get_value(file.write(get_record(index).offset, std::as_bytes(std::span{&value, 1}),
                        random() % 2 == 0 ? Stability::kStable : Stability::kUnstable));
-  if (random() % 2 == 0) {
+  const auto unlock_kind = random() % 3;
+  if (unlock_kind == 0) {
     file.unlock_async(get_record(index), {}, nullptr);
+  } else if (unlock_kind == 1) {
+    file.unlock_all_async({}, nullptr);
   } else {
     get_value(file.unlock(get_record(index)));
   }
