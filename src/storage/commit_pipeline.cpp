@@ -4,12 +4,16 @@
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
+#include <boost/smart_ptr/detail/sp_thread_pause.hpp>
+
 #include "base/check.h"
 #include "base/time.h"
 
 namespace rangefs {
 namespace {
 
+/// The mutex is held for about a microsecond, and a sleep with its wake-up costs ten or more.
+constexpr std::chrono::microseconds kMaxSpinDuration{10};
 /// After this long without a mutation, an empty frame confirms that the last one is durable.
 constexpr std::chrono::milliseconds kTailConfirmationDelay{200};
 
@@ -27,15 +31,6 @@ void request_short_time_slice() {
     uint64_t deadline = 0;
     uint64_t period = 0;
   } attributes;
-  const char* e = getenv("RANGEFS_COMMIT_SCHEDULING");
-  const std::string_view mode = e ? e : "slice";
-  if (mode == "none") return;
-  if (mode == "nice") attributes.nice = -15;
-  if (mode == "fifo") {
-    attributes.policy = SCHED_FIFO;
-    attributes.priority = 1;
-    attributes.runtime_nanoseconds = 0;
-  }
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
@@ -44,6 +39,18 @@ LogBatch make_batch(const Frame& frame) {
 }
 
 }  // namespace
+
+CommitPipeline::Lock::Lock(CommitPipeline& pipeline)
+    : pipeline_(pipeline), guard_(pipeline.mutex_, std::try_to_lock) {
+  if (guard_) return;
+  static const bool is_disabled = getenv("RANGEFS_NO_STORE_SPIN") != nullptr;
+  const TimePoint deadline = BootClock::now() + kMaxSpinDuration;
+  while (!is_disabled && BootClock::now() < deadline) {
+    for (int count = 0; count < 8; ++count) boost::detail::sp_thread_pause();
+    if (guard_.try_lock()) return;
+  }
+  guard_.lock();
+}
 
 CommitPipeline::Lock::~Lock() {
   guard_.unlock();

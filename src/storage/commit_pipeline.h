@@ -4,6 +4,7 @@
 #include <deque>
 #include <thread>
 
+#include "base/time.h"
 #include "storage/log_file.h"
 #include "storage/store_state.h"
 
@@ -20,7 +21,7 @@ class CommitPipeline {
   /// Holds the pipeline's mutex, and so excludes every other mutation.
   class Lock {
    public:
-    explicit Lock(CommitPipeline& pipeline) : pipeline_(pipeline), guard_(pipeline.mutex_) {}
+    explicit Lock(CommitPipeline& pipeline);
     ~Lock();
 
     [[nodiscard]] bool is_primary() const { return pipeline_.accepts_mutations(); }
@@ -30,6 +31,8 @@ class CommitPipeline {
     [[nodiscard]] bool is_out_of_space() const { return pipeline_.statistics_.is_out_of_space; }
     /// Whether a write fits the write buffer and the log. Counts a refusal.
     [[nodiscard]] bool admit_write();
+    /// Counts a recovery record for which an OPEN waits.
+    void count_open();
     /// Logs a mutation and applies it to the state. Precondition: `is_primary()`.
     LogPosition append_mutation(std::string_view operations);
 
@@ -117,6 +120,7 @@ class CommitPipeline {
   bool apply_frame(Guard& guard);
   [[nodiscard]] bool is_checkpoint_due() const;
   [[nodiscard]] bool is_write_back_due() const;
+  void wait_for_open_burst();
   bool run_checkpoint(Guard& guard);
   bool handle_write_error(Guard& guard, const IoError& error);
   [[nodiscard]] bool is_stalled_for_space() const { return space_error_count_ > 1; }
@@ -169,6 +173,9 @@ class CommitPipeline {
   ControlRow checkpoint_control_;
   uint64_t requested_checkpoint_offset_ = 0;
   uint64_t write_back_offset_ = 0;
+  uint64_t open_count_ = 0;
+  TimePoint open_sample_time_;
+  std::atomic<TimePoint> open_burst_end_time_ = TimePoint{};
   /// Taken before `mutex_`. Keeps `delta_` and `applied_control_` in step.
   std::mutex delta_mutex_;
   MetadataDelta delta_;

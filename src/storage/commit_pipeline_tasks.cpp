@@ -18,13 +18,18 @@ constexpr auto kRetryInterval = 100ms;
 constexpr auto kMaxCheckpointInterval = 30s;
 /// Keeps a restart short. The rest of a larger log absorbs bursts that outrun the data files.
 constexpr uint64_t kMaxCheckpointIntervalBytes = uint64_t{64} << 20;
+constexpr uint64_t kWriteBackIntervalBytes = uint64_t{4} << 20;
+/// A burst is 64 OPENs within 16 ms (4,000 a second), and lasts 100 ms beyond the last such sample.
+constexpr uint64_t kOpenSampleSize = 64;
+constexpr auto kMaxOpenSampleDuration = 16ms;
+constexpr auto kOpenBurstExtension = 100ms;
 constexpr uint64_t kMinAvailableFileCount = 1024;
 
 }  // namespace
 
 IoResult<> CommitPipeline::replay_log() {
   const std::shared_ptr<char> mapping = disk_.map_log();
-  const auto replayed = log_.replay_frames(checkpoint_control_, [&](Frame frame) -> IoResult<> {
+  auto replayed = log_.replay_frames(checkpoint_control_, [&](Frame frame) -> IoResult<> {
     // Beyond one write buffer, frames refer to the mapping, which bounds the memory of a restart.
     const Frame loaded_frame = frame;
     const uint64_t file_offset = frame.log_offset % log_.get_capacity();
@@ -344,9 +349,31 @@ bool CommitPipeline::is_checkpoint_due() const {
 }
 
 bool CommitPipeline::is_write_back_due() const {
-  static const char* const interval_kib = getenv("RANGEFS_WRITE_BACK_KIB");
-  static const uint64_t kWriteBackInterval = (interval_kib ? atoi(interval_kib) : 4096) << 10;
-  return applied_control_.log_offset - write_back_offset_ >= kWriteBackInterval;
+  return applied_control_.log_offset - write_back_offset_ >= kWriteBackIntervalBytes;
+}
+
+void CommitPipeline::Lock::count_open() {
+  if (!pipeline_.options_.has_threads || ++pipeline_.open_count_ % kOpenSampleSize != 0) return;
+  static const bool is_disabled = getenv("RANGEFS_NO_OPEN_PRIORITY") != nullptr;
+  if (is_disabled) return;
+  const TimePoint now = BootClock::now();
+  if (now - std::exchange(pipeline_.open_sample_time_, now) < kMaxOpenSampleDuration) {
+    pipeline_.open_burst_end_time_ = now + kOpenBurstExtension;
+  }
+}
+
+// Each log sync also flushes the data blocks written since the previous one. During a recall storm
+// every handoff waits for such a sync, so writeback pauses for as long as the log has ample room.
+void CommitPipeline::wait_for_open_burst() {
+  while (BootClock::now() < open_burst_end_time_.load()) {
+    Guard guard{mutex_};
+    if (is_stopping_ ||
+        end_offset_ - checkpoint_control_.log_offset >= log_.get_capacity() / 8 * 3) {
+      return;
+    }
+    guard.unlock();
+    std::this_thread::sleep_for(kOpenBurstExtension / 10);
+  }
 }
 
 bool CommitPipeline::run_checkpoint(Guard& guard) {
@@ -358,6 +385,8 @@ bool CommitPipeline::run_checkpoint(Guard& guard) {
       pending_checkpoint_.emplace(applied_control_, std::exchange(delta_, {}));
     }
     pending_checkpoint_->second.rows[kControlKey] = encode_value(pending_checkpoint_->first);
+    disk_.write_back_data([this] { wait_for_open_burst(); });
+    wait_for_open_burst();
     if (const auto synced = disk_.sync_data(); !synced) {
       guard.lock();
       report_failure(guard, synced.error());
@@ -401,7 +430,7 @@ void CommitPipeline::run_checkpoint_thread() {
     if (is_write_back_due()) {
       write_back_offset_ = applied_control_.log_offset;
       guard.unlock();
-      disk_.write_back_data();
+      disk_.write_back_data([this] { wait_for_open_burst(); });
       guard.lock();
       continue;
     }

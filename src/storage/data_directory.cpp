@@ -124,6 +124,9 @@ class DataDirectory final : public Disk {
                        ReadMode mode) override {
     return data_files_.read_data(file_id, offset, output, mode);
   }
+  void read_ahead(FileId file_id, DataExtent extent) override {
+    data_files_.read_ahead(file_id, extent);
+  }
   IoResult<> write_data(FileId file_id, uint64_t offset, std::string_view data) override {
     return data_files_.write_data(file_id, offset, data);
   }
@@ -134,7 +137,9 @@ class DataDirectory final : public Disk {
     return data_files_.find_data_extent(file_id, offset);
   }
   IoResult<std::vector<FileId>> list_data_files() override { return data_files_.list_files(); }
-  void write_back_data() override { data_files_.write_back_files(); }
+  void write_back_data(absl::FunctionRef<void()> wait_for_turn) override {
+    data_files_.write_back_files(wait_for_turn);
+  }
   IoResult<> sync_data() override { return data_files_.sync_files(); }
   IoResult<> scan_metadata(RowVisitor visitor) override { return metadata_->scan_rows(visitor); }
   IoResult<> commit_metadata(const MetadataDelta& delta) override {

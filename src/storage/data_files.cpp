@@ -106,6 +106,12 @@ IoResult<> DataFiles::read_data(FileId file_id, uint64_t offset, std::span<char>
   return {};
 }
 
+void DataFiles::read_ahead(FileId file_id, DataExtent extent) {
+  if (const Descriptor file = open_file(file_id, OpenMode::kExisting).value_or(nullptr)) {
+    posix_fadvise(file->get(), extent.offset, extent.length, POSIX_FADV_WILLNEED);
+  }
+}
+
 IoResult<> DataFiles::write_data(FileId file_id, uint64_t offset, std::string_view data) {
   const auto file = open_file(file_id, OpenMode::kCreate);
   RANGEFS_RETURN_IF_ERROR(file);
@@ -175,12 +181,10 @@ std::vector<DataFiles::DirtyRange> DataFiles::take_dirty_ranges() {
   return merged_ranges;
 }
 
-void DataFiles::write_back_files() {
+void DataFiles::write_back_files(absl::FunctionRef<void()> wait_for_turn) {
   const auto ranges = take_dirty_ranges();
   // The queue deepens with the backlog, until writeback keeps up with the writers.
-  const char* fixed_depth = getenv("RANGEFS_WRITE_BACK_DEPTH");
-  const size_t queue_depth =
-      fixed_depth ? atoi(fixed_depth) : std::clamp<size_t>(ranges.size() / 256, 2, 128);
+  const size_t queue_depth = std::clamp<size_t>(ranges.size() / 256, 2, 128);
   constexpr uint64_t kMaxRequestSize = 256 << 10;
   std::deque<std::pair<Descriptor, DataExtent>> requests;
   const auto wait_for_requests = [&](size_t remaining_count) {
@@ -190,12 +194,12 @@ void DataFiles::write_back_files() {
     }
   };
   for (const DirtyRange& range : ranges) {
-    if (queue_depth == 0) return;
     const Descriptor file = open_file(range.file_id, OpenMode::kExisting).value_or(nullptr);
     for (uint64_t offset = range.start_offset; file && offset < range.end_offset;
          offset += kMaxRequestSize) {
       const uint64_t length = std::min(kMaxRequestSize, range.end_offset - offset);
       wait_for_requests(queue_depth - 1);
+      wait_for_turn();
       sync_file_range(file->get(), offset, length, SYNC_FILE_RANGE_WRITE);
       requests.emplace_back(file, DataExtent{offset, length});
     }
@@ -204,7 +208,7 @@ void DataFiles::write_back_files() {
 }
 
 IoResult<> DataFiles::sync_files() {
-  write_back_files();
+  write_back_files([] {});
   // Since Linux 5.8 this reports every writeback error of the file system since `directory_` was
   // opened, even for files that are no longer open.
   if (syncfs(directory_.get()) != 0) return make_system_error(errno, "sync", path_.native());

@@ -17,11 +17,12 @@ class DataFiles {
   DataFiles(std::filesystem::path path, UniqueFd directory, size_t max_open_files);
 
   IoResult<> read_data(FileId file_id, uint64_t offset, std::span<char> output, ReadMode mode);
+  void read_ahead(FileId file_id, DataExtent extent);
   IoResult<> write_data(FileId file_id, uint64_t offset, std::string_view data);
   IoResult<> truncate_data(FileId file_id, uint64_t size);
   IoResult<DataExtent> find_data_extent(FileId file_id, uint64_t offset);
   IoResult<std::vector<FileId>> list_files();
-  void write_back_files();
+  void write_back_files(absl::FunctionRef<void()> wait_for_turn);
   IoResult<> sync_files();
 
  private:

@@ -74,6 +74,8 @@ class Disk {
   /// kWouldBlock instead of waiting for the device.
   virtual IoResult<> read_data(FileId file_id, uint64_t offset, std::span<char> output,
                                ReadMode mode) = 0;
+  /// Starts to load a range into the page cache, without waiting for it. Guarantees nothing.
+  virtual void read_ahead(FileId /*file_id*/, DataExtent /*extent*/) {}
   /// Creates the data file if it is absent.
   virtual IoResult<> write_data(FileId file_id, uint64_t offset, std::string_view data) = 0;
   /// Discards the bytes from `size` on. Size 0 deletes the data file; any other size creates it.
@@ -83,7 +85,8 @@ class Disk {
   virtual IoResult<std::vector<FileId>> list_data_files() = 0;
   /// Writes recently changed data to the device, a few blocks at a time, so that `sync_data` has
   /// little left to queue in front of log writes. Guarantees nothing; `sync_data` reports errors.
-  virtual void write_back_data() {}
+  /// `wait_for_turn` runs before each request, and may block to postpone it.
+  virtual void write_back_data(absl::FunctionRef<void()> /*wait_for_turn*/) {}
   /// Makes every completed `write_data` and `truncate_data` durable.
   virtual IoResult<> sync_data() = 0;
 

@@ -4,7 +4,6 @@
 #include <absl/container/node_hash_map.h>
 
 #include <atomic>
-#include <boost/container/small_vector.hpp>
 #include <map>
 #include <mutex>
 
@@ -20,7 +19,7 @@ struct DirectoryLink {
 /// What remains of a read after the buffered writes have been copied to its output.
 struct ReadPlan {
   ReadOutcome outcome;
-  boost::container::small_vector<DataExtent, 2> disk_extents;
+  std::vector<DataExtent> disk_extents;
 };
 
 /// The current metadata of every file, and the writes that have not reached the data files.

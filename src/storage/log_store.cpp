@@ -240,6 +240,7 @@ LogPosition LogStoreImpl::erase_client_record(uint64_t record_id) {
 LogPosition LogStoreImpl::add_client_file(uint64_t record_id, FileId file_id) {
   Lock lock{*pipeline_};
   if (!state_.clients.contains(record_id) || file_id == UINT64_MAX) return get_last_position();
+  lock.count_open();
   operations_.put_row(make_client_file_key(record_id, file_id), {});
   return commit_operations(lock);
 }

@@ -19,7 +19,7 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
 
   /// Leaves the manifest empty if the disk holds no usable store.
   IoResult<> build_manifest() {
-    const auto loaded = load_manifest();
+    auto loaded = load_manifest();
     if (loaded) return {};
     manifest_.clear();
     manifest_file_ids_.clear();
@@ -42,7 +42,7 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
       }
       return IoResult<>{};
     }));
-    disk_->write_back_data();
+    disk_->write_back_data([] {});
     if (chunk.is_last) {
       RANGEFS_RETURN_IF_ERROR(disk_->sync_data());
       control_.cursor = chunk.cursor;

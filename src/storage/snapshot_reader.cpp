@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kLogBytesPerChunk = size_t{3} << 20;
 constexpr size_t kFileBytesPerChunk = size_t{1} << 20;
 constexpr size_t kEntriesPerStep = 256;
+constexpr size_t kReadAheadExtentCount = 32;
 
 class SnapshotReaderImpl final : public SnapshotReader {
  public:
@@ -97,6 +98,7 @@ class SnapshotReaderImpl final : public SnapshotReader {
         copy_client_rows(size_limit);
         continue;
       }
+      read_ahead();
       const auto has_more = copy_file_part(file_ids_[file_index_]);
       RANGEFS_RETURN_IF_ERROR(has_more);
       if (!*has_more) {
@@ -105,6 +107,32 @@ class SnapshotReaderImpl final : public SnapshotReader {
       }
     }
     return {};
+  }
+
+  /// Keeps reads of the next extents in flight. Scattered records would otherwise cost one round
+  /// trip to the device each.
+  void read_ahead() {
+    const std::pair copy_position{file_index_, file_offset_};
+    while (!read_ahead_positions_.empty() && read_ahead_positions_.front() < copy_position) {
+      read_ahead_positions_.pop_front();
+    }
+    auto& [index, offset] = read_ahead_position_ = std::max(read_ahead_position_, copy_position);
+    while (read_ahead_positions_.size() < kReadAheadExtentCount && index < file_ids_.size()) {
+      const FileId file_id = file_ids_[index];
+      const auto file = state_.files.get_metadata(file_id);
+      DataExtent extent;
+      if (file && file->space_used > 0 && !current_file_ids_.contains(file_id)) {
+        extent = disk_.find_data_extent(file_id, offset).value_or(DataExtent{});
+      }
+      if (extent.length == 0) {
+        read_ahead_position_ = {index + 1, 0};
+        continue;
+      }
+      extent.length = std::min<uint64_t>(extent.length, kFileBytesPerChunk);
+      disk_.read_ahead(file_id, extent);
+      read_ahead_positions_.emplace_back(index, extent.offset);
+      offset = extent.offset + extent.length;
+    }
   }
 
   /// Returns whether more of the file remains.
@@ -172,7 +200,9 @@ class SnapshotReaderImpl final : public SnapshotReader {
   std::vector<FileId> outdated_file_ids_;
 
   size_t file_index_ = 0;
-  uint64_t file_offset_ = 0;  ///< A byte offset, or in a directory a cookie.
+  uint64_t file_offset_ = 0;                         ///< A byte offset, or in a directory a cookie.
+  std::pair<size_t, uint64_t> read_ahead_position_;  ///< A file index and an offset.
+  std::deque<std::pair<size_t, uint64_t>> read_ahead_positions_;
   uint64_t next_record_id_ = 0;
   FileId next_client_file_id_ = 0;
   bool has_copied_clients_ = false;

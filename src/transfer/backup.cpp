@@ -169,7 +169,7 @@ IoResult<> create_backup(const fs::path& data_directory, const fs::path& backup_
   BackupOutput output{backup_path, report};
   RANGEFS_RETURN_IF_ERROR(output.open_output());
   if (offline) {
-    offline->store->run_pending_tasks();
+    RANGEFS_RETURN_IF_ERROR(offline->store->write_checkpoint());
     RANGEFS_RETURN_IF_ERROR(
         produce_backup(*offline->store, [&](std::string_view bytes, const SnapshotProgress&) {
           return output.write_bytes(bytes);

@@ -106,7 +106,7 @@ class TreeImporter {
       RANGEFS_RETURN_IF_ERROR(child_id);
       directory_id = *child_id;
     }
-    const auto imported = import_directory(source, directory_id, 0);
+    auto imported = import_directory(source, directory_id, 0);
     RANGEFS_RETURN_IF_ERROR(store_->write_checkpoint());
     return imported;
   }
@@ -190,7 +190,7 @@ class TreeImporter {
     remove_partial_file(directory_id);
     for (const std::string& name : *names) {
       if (++entry_count_ % 1024 == 0) wait_until_writable();
-      const auto imported =
+      auto imported =
           import_entry({directory.get(), name, fs::path{source.path} / name}, directory_id, depth);
       if (imported) continue;
       remove_partial_file(directory_id);

@@ -27,7 +27,9 @@ std::optional<IoErrorKind> get_error_kind(const IoResult<T>& result) {
 
 inline FileId create_file(Store& store, std::string_view name, FileType type = FileType::kRegular,
                           FileId directory_id = kRootFileId) {
-  return store.create_file(directory_id, name, {.type = type}).value().metadata.file_id;
+  return store.create_file(directory_id, name, {.type = type, .metadata = {.mode = 0700}})
+      .value()
+      .metadata.file_id;
 }
 
 /// Blocks until a store with threads calls the callback that `start` passes to it.
