@@ -4,3 +4,6 @@ find_package(benchmark REQUIRED)
 add_executable(core_benchmark benchmark/core_benchmark.cpp)
 target_include_directories(core_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(core_benchmark PRIVATE rangefs_state rangefs_memory_disk benchmark::benchmark_main)
+
+add_executable(redelegation_benchmark benchmark/redelegation_benchmark.cpp)
+target_link_libraries(redelegation_benchmark PRIVATE rangefs_client rangefs_test_support)
