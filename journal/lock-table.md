@@ -40,3 +40,17 @@ that, and becomes an array again below 32. The split and merge logic exists once
 The first column includes the benchmark's random number. At the limit of 128 the array is still twice
 as fast as the index for updates and half as fast for tests, so the exact limit matters little. The
 index allocates a node per lock; the array allocates nothing in steady state.
+
+## Short-lived locks in a large table
+
+Most locks are released before the next is taken, so inserting them into three trees is wasted. An
+indexed table now keeps its newest 8 locks in the array and only searches the index. Lock and unlock
+of a random free record, three alternating runs on a loaded machine, in ns:
+
+| Locks held | Always indexed | Newest 8 in the array |
+|---|---|---|
+| 130 | 272, 281, 179 | 65, 66, 66 |
+| 10,000 | 825, 817, 562 | 248, 226, 221 |
+| 100,000 | 2,022, 1,914, 1,078 | 1,324, 1,668, 919 |
+
+At 100,000 locks the cost is the cache misses of the search.

@@ -10,6 +10,8 @@ namespace {
 // The gap between the limits amortizes conversions. See journal/lock-table.md.
 constexpr size_t kMaximumArraySize = 128;
 constexpr size_t kMinimumIndexSize = 32;
+/// Most locks are released soon, so the newest ones of an indexed table wait in the array.
+constexpr size_t kMaximumUnindexedCount = 8;
 
 /// `range` and the byte on each side of it.
 LockRange include_adjacent_bytes(LockRange range) {
@@ -43,16 +45,21 @@ tl::expected<void, HeldLock> LockTable::acquire_lock(const HeldLock& lock) {
     return {};
   }
   if (const auto conflict = find_conflict(lock)) return tl::make_unexpected(*conflict);
+  if (index_ && std::none_of(array_.begin(), array_.end(), is_touching) &&
+      !index_->find_first_lock(lock.owner, include_adjacent_bytes(lock.range))) {
+    if (array_.size() == kMaximumUnindexedCount) move_array_to_index();
+    array_.push_back(lock);
+    return {};
+  }
   replace_range(lock, /*is_release=*/false);
   return {};
 }
 
 std::optional<HeldLock> LockTable::find_conflict(const HeldLock& lock) const {
-  if (index_) return index_->find_conflict(lock);
   for (const HeldLock& held : array_) {
     if (held.conflicts_with(lock)) return held;
   }
-  return std::nullopt;
+  return index_ ? index_->find_conflict(lock) : std::nullopt;
 }
 
 void LockTable::release_lock(OwnerId owner, LockRange range) {
@@ -87,14 +94,13 @@ void LockTable::replace_range(const HeldLock& lock, bool is_release) {
       record_removal(*held);
       index_->erase_lock(*held);
     }
-  } else {
-    for (size_t index = array_.size(); index-- > 0;) {
-      HeldLock& held = array_[index];
-      if (held.owner != lock.owner || !held.range.overlaps(affected)) continue;
-      record_removal(held);
-      held = array_.back();
-      array_.pop_back();
-    }
+  }
+  for (size_t index = array_.size(); index-- > 0;) {
+    HeldLock& held = array_[index];
+    if (held.owner != lock.owner || !held.range.overlaps(affected)) continue;
+    record_removal(held);
+    held = array_.back();
+    array_.pop_back();
   }
 
   const auto insert_lock = [this](const HeldLock& inserted) {
@@ -109,41 +115,48 @@ void LockTable::replace_range(const HeldLock& lock, bool is_release) {
 void LockTable::select_representation() {
   if (array_.size() > kMaximumArraySize) {
     index_ = std::make_unique<LockIndex>();
-    for (const HeldLock& held : array_) index_->insert_lock(held);
-    array_ = std::vector<HeldLock>();
+    move_array_to_index();
+    array_.shrink_to_fit();
   } else if (index_ && index_->get_lock_count() < kMinimumIndexSize) {
-    array_ = index_->list_locks();
+    array_ = list_locks();
     index_.reset();
   }
 }
 
+void LockTable::move_array_to_index() {
+  for (const HeldLock& held : array_) index_->insert_lock(held);
+  array_.clear();
+}
+
 bool LockTable::has_locks(OwnerId owner) const {
-  if (index_) return index_->find_first_lock(owner, LockRange{}).has_value();
+  if (index_ && index_->find_first_lock(owner, LockRange{})) return true;
   return std::any_of(array_.begin(), array_.end(),
                      [owner](const HeldLock& held) { return held.owner == owner; });
 }
 
 size_t LockTable::get_lock_count() const {
-  return index_ ? index_->get_lock_count() : array_.size();
+  return array_.size() + (index_ ? index_->get_lock_count() : 0);
 }
 
 std::vector<HeldLock> LockTable::list_locks() const {
-  return index_ ? index_->list_locks() : array_;
+  if (!index_) return array_;
+  std::vector<HeldLock> locks = index_->list_locks();
+  locks.insert(locks.end(), array_.begin(), array_.end());
+  return locks;
 }
 
 std::vector<HeldLock> LockTable::list_locks(OwnerId owner, LockRange range) const {
   std::vector<HeldLock> locks;
+  std::copy_if(array_.begin(), array_.end(), std::back_inserter(locks), [&](const HeldLock& held) {
+    return held.owner == owner && held.range.overlaps(range);
+  });
   if (index_) {
     while (const auto held = index_->find_first_lock(owner, range)) {
       locks.push_back(*held);
       if (held->range.last >= range.last) break;
       range.first = held->range.last + 1;
     }
-    return locks;
   }
-  std::copy_if(array_.begin(), array_.end(), std::back_inserter(locks), [&](const HeldLock& held) {
-    return held.owner == owner && held.range.overlaps(range);
-  });
   std::sort(locks.begin(), locks.end(), [](const HeldLock& left, const HeldLock& right) {
     return left.range.first < right.range.first;
   });

@@ -90,8 +90,9 @@ class LockTable {
  private:
   void replace_range(const HeldLock& lock, bool is_release);
   void select_representation();
+  void move_array_to_index();
 
-  std::vector<HeldLock> array_;       // Unordered. Empty while `index_` exists.
+  std::vector<HeldLock> array_;       // Unordered. With `index_`, only the newest few locks.
   std::unique_ptr<LockIndex> index_;  // Null while the table is small.
 };
 
