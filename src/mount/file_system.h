@@ -68,6 +68,8 @@ class FileSystem {
 
   void create_node(fuse_req_t request, fuse_ino_t parent, const char* name,
                    const client::NodeSpecification& specification);
+  /// Also starts refreshing the mode of `parent` if it is out of date.
+  bool may_cache_names(fuse_ino_t parent);
   /// Adds a kernel reference to `node`.
   fuse_entry_param make_entry(fuse_ino_t parent, const client::Node& node);
   void reply_entry(fuse_req_t request, fuse_ino_t parent, const client::Node& node);

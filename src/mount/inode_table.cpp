@@ -81,7 +81,9 @@ ino_t InodeTable::get_inode_number(const client::Attributes& attributes) {
 }
 
 struct stat InodeTable::make_stat(fuse_ino_t node_id, const client::Attributes& attributes) {
-  get_inode(node_id).is_searchable_by_all = (attributes.mode & kSearchBits) == kSearchBits;
+  Inode& inode = get_inode(node_id);
+  inode.is_searchable_by_all = (attributes.mode & kSearchBits) == kSearchBits;
+  inode.mode_time = BootClock::now();
   struct stat status {};
   status.st_ino = get_inode_number(attributes);
   status.st_mode = get_type_bits(attributes.type) | attributes.mode;

@@ -19,6 +19,7 @@ struct Inode {
   client::Handle handle;
   /// True for a directory whose last seen mode lets every user search it.
   std::atomic<bool> is_searchable_by_all = false;
+  std::atomic<TimePoint> mode_time;  ///< When the mode was last seen.
   /// The handle through which each lock owner last requested a lock. Leader only.
   absl::flat_hash_map<uint64_t, OpenHandle*> handle_by_lock_owner;
   std::atomic<size_t> open_count = 0;

@@ -8,9 +8,6 @@
 namespace rangefs::mount {
 namespace {
 
-/// FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6. Older kernels ignore it.
-constexpr uint64_t kAllowMmapFlag = uint64_t{1} << 36;
-
 KernelChannel* instance = nullptr;
 /// Added to the reply that this thread is writing, which ends with a fuse_open_out.
 thread_local uint32_t additional_open_flags = 0;
@@ -21,9 +18,7 @@ ssize_t read_request(int descriptor, void* buffer, size_t size, void* /*user_dat
 
 }  // namespace
 
-KernelChannel::KernelChannel(fuse_session* session, bool allows_shared_mmap)
-    : additional_init_flags_(FUSE_PARALLEL_DIROPS | (allows_shared_mmap ? kAllowMmapFlag : 0)),
-      writer_(fuse_session_fd(session)) {
+KernelChannel::KernelChannel(fuse_session* session) : writer_(fuse_session_fd(session)) {
   RANGEFS_CHECK(instance == nullptr);
   instance = this;
   const fuse_custom_io functions{.writev = write_reply, .read = read_request};
@@ -38,11 +33,8 @@ ssize_t KernelChannel::write_reply(int /*descriptor*/, iovec* parts, int part_co
   // The kernel sends no other request before it has the INIT reply.
   if (!instance->has_sent_init_reply_) {
     instance->has_sent_init_reply_ = true;
-    if (part_count > 1) {
-      auto& reply = *static_cast<fuse_init_out*>(last_part.iov_base);
-      reply.flags |= static_cast<uint32_t>(instance->additional_init_flags_);
-      reply.flags2 |= instance->additional_init_flags_ >> 32;
-    }
+    if (part_count > 1)
+      static_cast<fuse_init_out*>(last_part.iov_base)->flags |= FUSE_PARALLEL_DIROPS;
   } else if (additional_open_flags != 0) {
     char* end = static_cast<char*>(last_part.iov_base) + last_part.iov_len;
     (reinterpret_cast<fuse_open_out*>(end) - 1)->open_flags |= additional_open_flags;

@@ -14,7 +14,7 @@ namespace rangefs::mount {
 class KernelChannel {
  public:
   /// Construct after mounting and before the first request; destroy after the last reply.
-  KernelChannel(fuse_session* session, bool allows_shared_mmap);
+  explicit KernelChannel(fuse_session* session);
   ~KernelChannel();
 
   /// Replies to OPEN, or to CREATE if `entry` is not null. The file bypasses the page cache, which
@@ -24,7 +24,6 @@ class KernelChannel {
  private:
   static ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* user_data);
 
-  uint64_t additional_init_flags_;
   std::atomic<bool> has_sent_init_reply_ = false;
   ReplyWriter writer_;
 };

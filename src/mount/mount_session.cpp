@@ -85,7 +85,6 @@ tl::expected<void, std::string> run_mount(MountOptions options,
   mallopt(M_MMAP_THRESHOLD, 8 << 20);
   mallopt(M_TRIM_THRESHOLD, 128 << 20);
   if (getenv("NICE")) (void)!nice(atoi(getenv("NICE")));
-  const UniqueFd signal_descriptor = block_termination_signals();
   options.client.on_event = [logger = spdlog::default_logger()](const client::Event& event) {
     log_event(*logger, event);
   };
@@ -98,6 +97,8 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     return tl::make_unexpected(fmt::format("{} is not a directory", options.export_path));
   }
 
+  // The library's threads already block all signals.
+  const UniqueFd signal_descriptor = block_termination_signals();
   RequestLoop loop(client);
   Session session(nullptr, fuse_session_destroy);  // Outlives the file system's replies.
   {
@@ -108,7 +109,7 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     if (fuse_session_mount(session.get(), options.mountpoint.c_str()) != 0) {
       return tl::make_unexpected(fmt::format("cannot mount at {}", options.mountpoint));
     }
-    channel.emplace(session.get(), false);
+    channel.emplace(session.get());
     loop.start_threads(session.get());
     spdlog::info("mounted {} at {}", options.source, options.mountpoint);
     on_mounted();

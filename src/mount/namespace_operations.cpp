@@ -9,7 +9,7 @@ namespace {
 
 using client::Caller;
 
-constexpr double kDirectoryEntryTimeoutSeconds = 1;
+constexpr std::chrono::seconds kNameLifetime{1};
 constexpr uint32_t kDirectoryPageBytes = 256 * 1024;
 constexpr unsigned long kUsageBlockSize = 4096;
 /// The offset after "." and "..". The server's cookies are larger.
@@ -56,14 +56,29 @@ class DirectoryBuffer {
 
 }  // namespace
 
+// All users share the kernel's name cache, and a cached name skips the server's check of search
+// permission on the parent.
+bool FileSystem::may_cache_names(fuse_ino_t parent) {
+  Inode& inode = inodes_.get_inode(parent);
+  if (BootClock::now() < inode.mode_time.load() + kNameLifetime) return inode.is_searchable_by_all;
+  // Nothing else looks up the root or a working directory again.
+  inode.is_searchable_by_all = false;
+  inode.mode_time = BootClock::now();
+  const client::Handle handle = inode.handle;
+  inodes_.add_reference(handle);
+  client_.get_attributes_async(handle, {},
+                               [this, parent](const client::Result<client::Attributes>& result) {
+                                 if (result) (void)inodes_.make_stat(parent, *result);
+                                 inodes_.remove_references(parent, 1);
+                               });
+  return false;
+}
+
 fuse_entry_param FileSystem::make_entry(fuse_ino_t parent, const client::Node& node) {
   fuse_entry_param entry{.ino = inodes_.add_reference(node.handle)};
   entry.attr = inodes_.make_stat(entry.ino, node.attributes);
-  // All users share the kernel's name cache, and a cached name skips the server's check of search
-  // permission on the parent.
-  if (node.attributes.type == client::FileType::kDirectory &&
-      inodes_.get_inode(parent).is_searchable_by_all) {
-    entry.entry_timeout = kDirectoryEntryTimeoutSeconds;
+  if (node.attributes.type == client::FileType::kDirectory && may_cache_names(parent)) {
+    entry.entry_timeout = kNameLifetime.count();
   }
   return entry;
 }

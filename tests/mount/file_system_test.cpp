@@ -185,6 +185,17 @@ TEST_F(FileSystemTest, UsesEachCallersCredentials) {
   EXPECT_EQ(member.open_file(directory / "own", O_RDWR), -EACCES);
 }
 
+TEST_F(FileSystemTest, CachedNameStopsBypassingARestrictedRoot) {
+  fs::create_directory(first_ / "public");
+  write_text_file(first_ / "public/file", "data");
+  Agent& outsider = start_user(1001);
+  ASSERT_GE(outsider.open_file(first_ / "public/file", O_RDONLY), 0);
+  ASSERT_EQ(chmod(second_.c_str(), 0700), 0);
+  std::this_thread::sleep_for(std::chrono::milliseconds{2100});
+  ASSERT_EQ(read_text_file(first_ / "public/file"), "data");
+  EXPECT_EQ(outsider.open_file(first_ / "public/file", O_RDONLY), -EACCES);
+}
+
 TEST_F(FileSystemTest, DelegationGrantsOtherUsersNoAccess) {
   const auto owner = open_file(first_ / "private");
   ASSERT_EQ(owner.agent.make_call(SYS_fchmod, {owner.descriptor, 0600}), 0);
