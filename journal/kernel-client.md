@@ -6,7 +6,7 @@ then run, with Debian's 6.1.197 and 6.12.124 kernels in QEMU. `tests/kernel` kee
 | Expectation | Result |
 |---|---|
 | Under a delegation, `fcntl` sends no LOCK or LOCKU. | Confirmed: 0 calls for 110 locks. A recall sends one LOCK for each held lock. |
-| After a restart, Linux reclaims the delegation and none of the locks under it, so the delegation must always be restored. | Confirmed, see below. |
+| After a restart, Linux reclaims the delegation and none of the locks under it, so the delegation must always be restored. | Confirmed. A server that restored only the open lost all 10 locks, with no error on the client. The first version of the test restarted twice and missed that, because the second recovery reclaims the locks. |
 | A restart between two transferred locks loses none. | Confirmed after 0, 1 and 5 of 10 locks. |
 | If the DELEGRETURN reply is lost in a crash, Linux reclaims a delegation that conflicts with its successor's locks. | Confirmed. Both reclaims are admitted, and both clients keep their locks. |
 | After revocation, writes by a lock's owner fail with `EIO`, including dirty pages. | Confirmed for delegated and server locks. |

@@ -84,7 +84,6 @@ tl::expected<void, std::string> run_mount(MountOptions options,
   // Otherwise the buffers of large writes are returned to the kernel and faulted in again.
   mallopt(M_MMAP_THRESHOLD, 8 << 20);
   mallopt(M_TRIM_THRESHOLD, 128 << 20);
-  if (getenv("NICE")) (void)!nice(atoi(getenv("NICE")));
   options.client.on_event = [logger = spdlog::default_logger()](const client::Event& event) {
     log_event(*logger, event);
   };

@@ -9,14 +9,14 @@
 namespace rangefs::mount {
 namespace {
 
-int get_env(const char* n, int d) { return getenv(n) ? atoi(getenv(n)) : d; }
-const size_t kMaximumHelperCount = get_env("HELPERS", 4);
-const size_t kRepliesPerHelper = get_env("PER", 4);
+constexpr size_t kMaximumHelperCount = 4;
+/// Another helper starts when the queue exceeds this length for each active one.
+constexpr size_t kRepliesPerHelper = 4;
 /// Copying a larger reply costs more than the wakeup.
 constexpr size_t kMaximumQueuedSize = 16 << 10;
 /// A thread has a backlog once this many of its replies have each followed the last so closely.
-const int kBacklogReplyCount = get_env("STREAK", 4);
-const std::chrono::microseconds kBacklogInterval{get_env("GAP", 10)};
+constexpr int kBacklogReplyCount = 4;
+constexpr std::chrono::microseconds kBacklogInterval{10};
 
 }  // namespace
 

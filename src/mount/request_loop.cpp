@@ -21,11 +21,10 @@ constexpr size_t kMaximumThreadCount = 1024;
 /// The leader polls for the next request of a lone caller, which saves that caller a wakeup. With
 /// several callers, it would lose the scheduler's preference for a thread that wakes. See
 /// journal/mount-dispatch.md.
-const size_t kPollRequestCount = getenv("ALWAYS_POLL") ? 0 : 8;
-const std::chrono::microseconds kPollDuration{getenv("POLL") ? atoi(getenv("POLL")) : 200};
-const bool kYield = !getenv("NOYIELD");
+constexpr size_t kPollRequestCount = 8;
+constexpr std::chrono::microseconds kPollDuration{200};
 
-const size_t kMaximumBatchSize = getenv("BATCH") ? atoi(getenv("BATCH")) : 32;
+constexpr size_t kMaximumBatchSize = 32;
 
 thread_local bool is_leader = false;
 
@@ -89,7 +88,7 @@ bool RequestLoop::receive_request(fuse_buf& buffer) {
     end_batch();
     if (result != -EAGAIN && result != -EINTR) break;
     if (BootClock::now() < poll_deadline) {
-      if (kYield) std::this_thread::yield();
+      std::this_thread::yield();
       continue;
     }
     std::array descriptors{pollfd{fuse_session_fd(session_), POLLIN, 0},

@@ -111,10 +111,11 @@ TEST_F(KernelClientTest, ReclaimsDelegatedAndServerLocks) {
   const AgentFile delegated = lock_under_delegation("delegated");
   const AgentFile shared = lock_under_delegation("shared");
   const AgentFile other = open_file(mount.get_path("shared"));
-  for (int restart_count = 0; restart_count < 2; ++restart_count) {
-    server_->restart();
-    contact_server();
-  }
+  const int previous_count = guest_->get_call_count("LOCK");
+  server_->restart();
+  contact_server();
+  // Linux reclaims only the shared file's locks. The others depend on the restored delegation.
+  EXPECT_EQ(guest_->get_call_count("LOCK") - previous_count, kLockCount);
   expect_locks_held(shared, other);
   expect_locks_held(delegated, open_file(mount.get_path("delegated")));
 }
