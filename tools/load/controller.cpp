@@ -125,8 +125,10 @@ class Controller {
   }
 
   void start_process(const Process& process, std::deque<Child>& children) {
-    children.emplace_back(options_.client_cpus, [&] {
-      if (options_.spins_client_cpus) disable_preemption();
+    const bool uses_mount_cpus =
+        process.interface == Interface::kMount && !options_.mount_cpus.empty();
+    children.emplace_back(uses_mount_cpus ? options_.mount_cpus : options_.client_cpus, [&] {
+      if (options_.spins_client_cpus && !uses_mount_cpus) disable_preemption();
       run_process(*context_, process);
     });
   }

@@ -106,7 +106,8 @@ void Deployment::start_mount(const std::string& address) {
                                         get_mount_directory()};
   arguments.insert(arguments.end(), options_.mount_arguments.begin(),
                    options_.mount_arguments.end());
-  mount_.emplace(options_.server_cpus, arguments, options_.output_directory / "mount.log");
+  mount_.emplace(options_.mount_cpus.empty() ? options_.server_cpus : options_.mount_cpus,
+                 arguments, options_.output_directory / "mount.log");
   const auto is_mounted = [&] {
     check_processes();
     return is_mount_point(get_mount_directory());

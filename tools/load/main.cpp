@@ -24,6 +24,7 @@ struct RunArguments {
   std::vector<std::string> overrides;
   double scale = 1;
   std::string server_cpus;
+  std::string mount_cpus;
   std::string client_cpus;
   unsigned timeout_seconds = 300;
   RunOptions options;
@@ -69,6 +70,7 @@ int run_and_report(RunArguments& arguments, const ReportOptions& report_options)
       read_workload(arguments.workload_path, arguments.overrides, arguments.scale);
   RunOptions& options = arguments.options;
   options.server_cpus = parse_cpu_list(arguments.server_cpus);
+  options.mount_cpus = parse_cpu_list(arguments.mount_cpus);
   options.client_cpus = parse_cpu_list(arguments.client_cpus);
   options.timeout = std::chrono::seconds{arguments.timeout_seconds};
   if (options.spins_client_cpus &&
@@ -129,6 +131,8 @@ void add_run_options(CLI::App& command, RunArguments& arguments) {
   command.add_option("--program", options.server_program, "The rangefs program to start");
   add_list("--server-argument", options.server_arguments, "Passed to `rangefs serve`");
   add_list("--mount-argument", options.mount_arguments, "Passed to `rangefs mount`");
+  command.add_option("--mount-cpus", arguments.mount_cpus,
+                     "For the mount and its users; default: those of the server and clients");
   command.add_option("--tls-ca", options.tls.ca_file, "Connects with TLS, and verifies the server");
   command.add_option("--tls-certificate", options.tls.certificate_file, "The clients' certificate");
   command.add_option("--tls-key", options.tls.key_file, "The key of --tls-certificate");

@@ -21,6 +21,7 @@ struct RunOptions {
   pid_t server_pid = 0;
   std::string mount_directory;
   std::vector<int> server_cpus;
+  std::vector<int> mount_cpus;
   std::vector<int> client_cpus;
   client::TlsOptions tls;
   uint32_t part = 0;
