@@ -5,7 +5,7 @@
 The failures that matter need three or four events within milliseconds of each other, and then a
 lease of waiting. Real-process tests reach one such order in several seconds. The simulator runs
 the production `NfsServer`, `LogStore`, `ClientCore` and `GroupMember` in one thread in virtual
-time: about 40 simulated seconds and 40 or more faults in 5 to 10 ms.
+time: about 40 simulated seconds and 36 faults in 5 ms, or 21 ms for a group.
 
 ## The oracle
 
@@ -25,9 +25,10 @@ modes for each owner and a set of possible values for each record, and no range 
 - **The library alone cannot test the server's fencing**, because it stops at its deadline and
   sends seqid 0. A second, minimal client has no deadline and writes with old seqids.
 
-Two false alarms were the oracle's: an empty `commit` succeeds without a message after a
-revocation, and an unstable write that began past the deadline was taken for stable. One was the
-simulated driver's, which lacked the keepalive acknowledgements of the real one.
+Three false alarms were the oracle's: an empty `commit` succeeds without a message after a
+revocation; an unstable write that began past the deadline was taken for stable; and a late request
+of a killed process counted as a renewal by its successor. One was the simulated driver's, which
+lacked the keepalive acknowledgements of the real one.
 
 ## Where to put the faults
 
@@ -52,6 +53,19 @@ Aiming faults at etcd changes in the same way produced defects 5 and 6 within 20
 | 4 | Replication | A diverged standby was overwritten with a snapshot while it was the only other in-sync copy. Losing the primary's disk then lost everything. | 1 of 9,000 |
 | 5 | Replication | The same, with the primary returning on an old disk image: the group served without an acknowledged write. | 1 of 14,000 |
 | 6 | Replication and store | After the fix for 4, and a power loss of all members: the new primary had checkpointed past both standbys, which could be neither removed nor overwritten. The group never served again. | 2 of 17,500 |
+| 7 | Client | A recall that was pending at a restart started its handoff before the file was reclaimed, with the old delegation stateid. The error lost the file's locks. | 1 of 1,000,000 |
 
 Reading the server and the client line by line before the first run had found none of these. Each
 lies between two mechanisms that are correct alone.
+
+The simulator missed one overlap, which a threaded stress test of the client found: an owner's lock
+could overtake its own unlock. Simulated applications had always waited for each call. They now
+sometimes continue, and the defect is the mutation `client_owner_call_order`.
+
+## Long runs
+
+| Commit | Schedules | CPU time | Faults | Recalls before their grant | Checked reads | Failed |
+|---|---|---|---|---|---|---|
+| 1af9807 | 1,000,000, one server | 83 min | 36.1 million | 288,006 | 89.8 million | 3: defect 7, and the third false alarm twice |
+| c0df887 | 150,000, group | 53 min | 5.7 million | 44,269 | 14.1 million | 0 |
+| e4ba6cc | 72,000, one server, after the last fix | | | | | 0 |
