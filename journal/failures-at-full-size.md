@@ -22,6 +22,7 @@ Their latencies are not performance figures; `docs/performance.md` has those.
 | Stopped for longer than the lease | `close`, 2 locks/s, 1% stopped for 93 s | cad42c7 | 19,590 responsive files waited at most 0.84 s; the 205 files of stopped holders at most 89.2 s; those 30 holders lost their 1,500 locks and were told |
 | SIGKILL | `restart` | cdc741c | 153,012 locks reclaimed, the last 2.1 s after the start |
 | SIGKILL in mid-handoff and during grace | `restart`, `server.kill_at_seconds=[1.5,4,4.3,8]`, 0.5% stopped for 5 s | cdc741c | 390,742 locks reclaimed in 7,708 recoveries |
+| The same | | e4ba6cc | 455,680 locks reclaimed in 10,185 recoveries |
 
 ## What was not as expected
 
