@@ -43,9 +43,8 @@ LogBatch make_batch(const Frame& frame) {
 CommitPipeline::Lock::Lock(CommitPipeline& pipeline)
     : pipeline_(pipeline), guard_(pipeline.mutex_, std::try_to_lock) {
   if (guard_) return;
-  static const bool is_disabled = getenv("RANGEFS_NO_STORE_SPIN") != nullptr;
   const TimePoint deadline = BootClock::now() + kMaxSpinDuration;
-  while (!is_disabled && BootClock::now() < deadline) {
+  while (BootClock::now() < deadline) {
     for (int count = 0; count < 8; ++count) boost::detail::sp_thread_pause();
     if (guard_.try_lock()) return;
   }

@@ -354,8 +354,6 @@ bool CommitPipeline::is_write_back_due() const {
 
 void CommitPipeline::Lock::count_open() {
   if (!pipeline_.options_.has_threads || ++pipeline_.open_count_ % kOpenSampleSize != 0) return;
-  static const bool is_disabled = getenv("RANGEFS_NO_OPEN_PRIORITY") != nullptr;
-  if (is_disabled) return;
   const TimePoint now = BootClock::now();
   if (now - std::exchange(pipeline_.open_sample_time_, now) < kMaxOpenSampleDuration) {
     pipeline_.open_burst_end_time_ = now + kOpenBurstExtension;

@@ -7,7 +7,6 @@ namespace {
 
 constexpr uint32_t kFrameMagic = 0x52464c00 + kFormatVersion;  // "RFL" and the version.
 constexpr size_t kChecksumOffset = Frame::kHeaderSize - sizeof(uint64_t);
-constexpr size_t kReplayWindowSize = size_t{4} << 20;
 /// How far past a damaged frame recovery looks for a later one: several frames of the largest size.
 constexpr uint64_t kCorruptionScanBytes = 4 * kMaxBatchBytes;
 
@@ -43,22 +42,25 @@ std::shared_ptr<char> LogBufferPool::take_buffer() {
 /// Serves ascending reads from large sequential ones.
 class LogFile::Window {
  public:
-  explicit Window(const LogFile& log) : log_(log) {}
+  explicit Window(const LogFile& log)
+      : log_(log),
+        window_size_(2 * log.get_max_frame_size()),
+        pool_(std::make_shared<LogBufferPool>(window_size_)) {}
 
   IoResult<std::shared_ptr<char>> read_range(uint64_t log_offset, size_t size) {
     if (log_offset < start_offset_ || log_offset + size > end_offset_) {
-      const size_t window_size = std::min(kReplayWindowSize, 2 * log_.get_max_frame_size());
-      auto buffer = log_.read_blocks(log_offset, window_size);
-      RANGEFS_RETURN_IF_ERROR(buffer);
-      buffer_ = std::move(*buffer);
+      buffer_ = pool_->take_buffer();
+      RANGEFS_RETURN_IF_ERROR(log_.read_blocks(log_offset, {buffer_.get(), window_size_}));
       start_offset_ = log_offset;
-      end_offset_ = log_offset + window_size;
+      end_offset_ = log_offset + window_size_;
     }
     return std::shared_ptr<char>{buffer_, buffer_.get() + (log_offset - start_offset_)};
   }
 
  private:
   const LogFile& log_;
+  const size_t window_size_;
+  const std::shared_ptr<LogBufferPool> pool_;
   std::shared_ptr<char> buffer_;
   uint64_t start_offset_ = 0;
   uint64_t end_offset_ = 0;
@@ -81,15 +83,12 @@ IoResult<> LogFile::write_frame(const Frame& frame) const {
   return disk_.write_log(0, bytes.substr(first_part.size()));
 }
 
-IoResult<std::shared_ptr<char>> LogFile::read_blocks(uint64_t log_offset, size_t size) const {
-  auto buffer = allocate_log_buffer(size);
+IoResult<> LogFile::read_blocks(uint64_t log_offset, std::span<char> output) const {
   const uint64_t file_offset = log_offset % log_bytes_;
-  const size_t first_size = std::min<uint64_t>(size, log_bytes_ - file_offset);
-  RANGEFS_RETURN_IF_ERROR(disk_.read_log(file_offset, {buffer.get(), first_size}));
-  if (first_size < size) {
-    RANGEFS_RETURN_IF_ERROR(disk_.read_log(0, {buffer.get() + first_size, size - first_size}));
-  }
-  return buffer;
+  const size_t first_size = std::min<uint64_t>(output.size(), log_bytes_ - file_offset);
+  RANGEFS_RETURN_IF_ERROR(disk_.read_log(file_offset, output.first(first_size)));
+  if (first_size == output.size()) return {};
+  return disk_.read_log(0, output.subspan(first_size));
 }
 
 std::optional<Frame> LogFile::decode_header(const char* data, uint64_t log_offset) const {
@@ -107,9 +106,9 @@ std::optional<Frame> LogFile::decode_header(const char* data, uint64_t log_offse
 
 IoResult<Frame> LogFile::reload_frames(std::span<const Frame> frames) const {
   Frame frame = frames.front();
-  auto buffer = read_blocks(frame.log_offset, frames.back().get_end_offset() - frame.log_offset);
-  RANGEFS_RETURN_IF_ERROR(buffer);
-  frame.data = std::move(*buffer);
+  const size_t size = frames.back().get_end_offset() - frame.log_offset;
+  frame.data = allocate_log_buffer(size);
+  RANGEFS_RETURN_IF_ERROR(read_blocks(frame.log_offset, {frame.data.get(), size}));
   char* payload = frame.data.get() + Frame::kHeaderSize;
   for (const Frame& next : frames.subspan(1)) {
     std::memmove(payload + frame.payload_size, payload + (next.log_offset - frame.log_offset),
@@ -126,16 +125,16 @@ IoResult<Frame> LogFile::reload_frames(std::span<const Frame> frames) const {
 
 IoResult<> LogFile::visit_earlier_frames(uint64_t end_offset,
                                          absl::FunctionRef<bool(Frame)> visitor) const {
+  const auto window = allocate_log_buffer(get_max_frame_size());
   std::optional<Frame> later_frame;
   while (end_offset > 0) {
     const uint64_t window_size = std::min<uint64_t>(end_offset, get_max_frame_size());
     const uint64_t window_offset = end_offset - window_size;
-    const auto window = read_blocks(window_offset, window_size);
-    RANGEFS_RETURN_IF_ERROR(window);
+    RANGEFS_RETURN_IF_ERROR(read_blocks(window_offset, {window.get(), window_size}));
     const uint64_t window_end_offset = end_offset;
     for (uint64_t offset = end_offset; offset > window_offset;) {
       offset -= kLogBlockSize;
-      const auto frame = decode_header(window->get() + (offset - window_offset), offset);
+      const auto frame = decode_header(window.get() + (offset - window_offset), offset);
       if (!frame || frame->get_end_offset() != end_offset) continue;
       if (later_frame) later_frame->previous = frame->last;
       if (later_frame && !visitor(*later_frame)) return {};

@@ -78,7 +78,7 @@ class LogFile {
  private:
   class Window;
 
-  IoResult<std::shared_ptr<char>> read_blocks(uint64_t log_offset, size_t size) const;
+  IoResult<> read_blocks(uint64_t log_offset, std::span<char> output) const;
   /// The frame that the header at `data` describes, if it was written for `log_offset`.
   [[nodiscard]] std::optional<Frame> decode_header(const char* data, uint64_t log_offset) const;
 
