@@ -3,7 +3,7 @@
 **Set-up.** 61 virtual machines: ten groups of three members (8 cores for each primary, 4 for each
 standby), 30 client machines of 8 cores, and one for etcd. Their network is a user-space tunnel with
 a 2 ms round trip. Machines differ in speed by up to a factor of two. Before that, the same
-namespace ran as 30 processes on one machine, at 0.3 of the brief's size, with a clean history.
+namespace ran as 30 processes on one machine, with 900 desktops, with a clean history.
 
 ## Attempt 1: the root group collapsed during set-up
 

@@ -205,6 +205,9 @@ struct Event {
   EventType type = EventType::kDisconnected;
   Handle file;            ///< For kLocksLost; otherwise only `group_index` is set.
   size_t lock_count = 0;  ///< For kLocksLost: the number of locked ranges lost; may be 0.
+  /// For kDisconnected, which then repeats: why a server that answers cannot be used, such as an
+  /// expired certificate.
+  std::string detail;
 };
 
 struct ClientOptions {

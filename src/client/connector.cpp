@@ -1,6 +1,7 @@
 #include "client/connector.h"
 
 #include <random>
+#include <set>
 
 #include "net/socket.h"
 #include "wire/rpc.h"
@@ -67,7 +68,9 @@ NetResult<Stream> Connector::connect_once(const Endpoint& endpoint, TimePoint de
                         fmt::format("{}: {}", format_endpoint(endpoint), result.error().message));
 }
 
-Result<Stream> Connector::connect(TimePoint deadline, bool has_state) {
+Result<Stream> Connector::connect(
+    TimePoint deadline, bool has_state,
+    const std::function<void(const std::string&)>& on_protocol_error) {
   const TimePoint start_time = BootClock::now();
   std::minstd_rand random{static_cast<uint32_t>(start_time.time_since_epoch().count())};
   Duration attempt_timeout = has_state ? kMinAttemptTimeout : kMinStatelessAttemptTimeout;
@@ -79,6 +82,7 @@ Result<Stream> Connector::connect(TimePoint deadline, bool has_state) {
   };
   Duration pause = last_connect_time_ + kMinConnectInterval - start_time;
   Error error{.code = ErrorCode::kConnectionFailed};
+  std::set<std::string> reported_messages;
   for (size_t attempt_count = 1; sleep_for(pause); ++attempt_count) {
     const Endpoint& endpoint = endpoints_[next_index_];
     next_index_ = (next_index_ + 1) % endpoints_.size();
@@ -92,6 +96,10 @@ Result<Stream> Connector::connect(TimePoint deadline, bool has_state) {
     const int error_number = stream.error().error_number;
     if (error.detail.empty() || now < deadline) error.detail = stream.error().message;
     if (now >= deadline || (error_number == EPROTO && deadline != TimePoint::max())) break;
+    if (error_number == EPROTO && on_protocol_error &&
+        reported_messages.insert(error.detail).second) {
+      on_protocol_error(error.detail);
+    }
     if (error_number == ETIMEDOUT) {
       attempt_timeout = std::min(2 * attempt_timeout, kMaxAttemptTimeout);
     }

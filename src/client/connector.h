@@ -24,8 +24,10 @@ class Connector {
   /// Tries the endpoints in turn, with backoff, until one answers. With several endpoints it starts
   /// after the one last connected. Fails at `deadline`, after `cancel`, or, if there is a
   /// deadline, at a TLS error. A client with no state to reclaim backs off further from a server
-  /// that seems overloaded.
-  [[nodiscard]] Result<Stream> connect(TimePoint deadline, bool has_state);
+  /// that seems overloaded. `on_protocol_error` gets each distinct TLS error that is retried.
+  [[nodiscard]] Result<Stream> connect(
+      TimePoint deadline, bool has_state,
+      const std::function<void(const std::string&)>& on_protocol_error = {});
   /// Thread-safe and final.
   void cancel();
 

@@ -332,7 +332,15 @@ void Driver::start_reconnect(Channel& channel) {
   channel.connector_thread =
       start_thread([this, &channel, previous, has_state = channel.core.has_open_files()] {
         if (previous->joinable()) previous->join();
-        Result<Stream> stream = channel.connector.connect(TimePoint::max(), has_state);
+        const auto report_error = [&](const std::string& message) {
+          Lock lock{mutex_};
+          if (is_stopping_) return;
+          channel.report_event({.file = {.group_index = channel.index}, .detail = message});
+          // The background thread runs the event, so that this one keeps trying.
+          arm_timer(TimePoint{});
+        };
+        Result<Stream> stream =
+            channel.connector.connect(TimePoint::max(), has_state, report_error);
         Lock lock{mutex_};
         channel.is_connecting = false;
         if (!stream || is_stopping_) return;

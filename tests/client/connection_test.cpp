@@ -128,5 +128,26 @@ TEST(TlsTest, RequiresCertificatesOfTheAuthority) {
   EXPECT_THAT(format_error(plain.error()), HasSubstr("requires TLS"));
 }
 
+TEST(TlsTest, ReportsWhyAReconnectFails) {
+  TestCertificateAuthority authority;
+  const TlsFiles files = authority.issue_certificate("server");
+  ServerProcess server{
+      {.extra_arguments = {"--tls-certificate", files.certificate_file, "--tls-key", files.key_file,
+                           "--tls-ca", files.ca_file}}};
+  std::atomic<bool> has_cause = false;
+  const auto client = get_value(
+      Client::connect({.addresses = {server.get_address()},
+                       .tls = TlsOptions{files.ca_file, files.certificate_file, files.key_file},
+                       .on_event = [&](const Event& event) {
+                         if (event.detail.find("certificate") != std::string::npos)
+                           has_cause = true;
+                       }}));
+  const TlsFiles other_files = authority.issue_certificate("other", "DNS:another-name");
+  server.get_options().extra_arguments[1] = other_files.certificate_file;
+  server.get_options().extra_arguments[3] = other_files.key_file;
+  server.restart();
+  EXPECT_TRUE(wait_until([&] { return has_cause.load(); }));
+}
+
 }  // namespace
 }  // namespace rangefs::client
