@@ -66,3 +66,16 @@ paused, which weakens the memory bound.
 - Store threads do not write. They pass the token to the owning loop, and wake it only if it sleeps,
   so that a group commit does not serialize hundreds of writes on one thread.
 - Under overload the loop chooses which write goes first: see [write-priority.md](write-priority.md).
+
+## The cost of TLS
+
+`rangefs-roofline --tls`, alternately with cleartext, on a machine that had other load. Server CPU
+per round trip, three runs each:
+
+| Message | Cleartext | TLS 1.3 |
+|---|---|---|
+| 160 bytes, 460 connections, 4 cores | 7.7, 12.4, 11.2 us | 16.4, 16.3, 12.2 us |
+| 1 MiB, 16 connections, 2 cores | 1.44, 1.12, 1.15 ms | 2.02, 1.95, 1.90 ms |
+
+OpenSSL reads and writes the caller's buffers through a custom BIO, so a batch of replies is
+encrypted once and still leaves in one write.

@@ -72,3 +72,14 @@ benchmark lost 1 to 5% (140, 151 and 152 against 144, 160 and 154 thousand pairs
 - **A fair share starves the mount.** Its one connection carries all batch jobs, and got one 32 KiB
   read per iteration of a loop that it shared with 290 desktops: a LOOKUP took 30 ms. Unix socket
   peers now have a loop of their own, and a connection that fills a read gets 256 KiB next.
+- **Pinning each loop to a core** looked promising in three runs with 12 server cores (p99 of 448,
+  666 and 458 ms), but did not hold up. With 16 server cores it doubled the p99 (574 against
+  289 ms), and on shared cores it improved the median and worsened the p99 (1,370 against 953 ms;
+  one run each). A 100 us time slice on top of it was worse in every figure. Commit `df6298b` has
+  these switches.
+
+## What remains
+
+At commit `df6298b`, with 12 server cores, the p99 handoff wait was 30 ms for library clients and
+606 ms through the mount, and the bystanders' p99 was 120 ms against 6 ms when quiet (one run). The
+targets are 10 ms and twice the quiet figure.

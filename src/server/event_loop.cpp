@@ -2,8 +2,6 @@
 
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
-#include <sys/resource.h>
-#include <sys/syscall.h>
 
 #include <array>
 
@@ -15,38 +13,13 @@ constexpr size_t kReadSize = 32 << 10;
 /// After a read of at least `kReadSize`: large records, or a mount that carries many programs.
 constexpr size_t kLargeReadSize = 256 << 10;
 constexpr size_t kMaxEventCount = 64;
+/// Writes per iteration. They bound how long a new request stays unread.
+constexpr size_t kInteractiveBatchSize = 32;
+constexpr size_t kBulkBatchSize = 4;
 constexpr std::chrono::milliseconds kTimeoutCheckInterval{250};
 
 thread_local EventLoop* current_loop = nullptr;
 thread_local const SocketConnection* current_connection = nullptr;
-
-int read_experiment(const char* name) {
-  const char* value = std::getenv(name);
-  return value != nullptr ? std::atoi(value) : 0;
-}
-
-const size_t kWriteBatchSize = read_experiment("RANGEFS_BATCH") ?: 4;
-const std::chrono::microseconds kSpinDuration{read_experiment("RANGEFS_SPIN_US")};
-
-void apply_scheduling_experiments(size_t index, size_t count) {
-  if (read_experiment("RANGEFS_PIN") != 0 && index < count) {
-    cpu_set_t cores{};
-    CPU_SET(index, &cores);
-    sched_setaffinity(0, sizeof(cores), &cores);
-  }
-  if (const uint64_t slice = read_experiment("RANGEFS_SLICE")) {
-    struct {
-      uint32_t size = 48, policy = 0;
-      uint64_t flags = 0;
-      int32_t nice = 0;
-      uint32_t prio = 0;
-      uint64_t runtime, deadline = 0, period = 0;
-    } attributes{.runtime = slice * 1000};
-    syscall(SYS_sched_setattr, 0, &attributes, 0);
-  }
-  if (const int nice_value = read_experiment("RANGEFS_NICE"))
-    setpriority(PRIO_PROCESS, 0, nice_value);
-}
 
 }  // namespace
 
@@ -82,8 +55,7 @@ void EventLoop::add_connection(AcceptedSocket accepted) {
 }
 
 bool EventLoop::is_reading_from(const SocketConnection& connection) {
-  static const bool is_fifo = read_experiment("RANGEFS_FIFO") != 0;
-  return !is_fifo && current_connection == &connection;
+  return current_connection == &connection;
 }
 
 void EventLoop::schedule_write(std::shared_ptr<SocketConnection> connection,
@@ -113,16 +85,11 @@ void EventLoop::post_task(Task task) {
 void EventLoop::run_loop() {
   pthread_setname_np(pthread_self(), "rangefs-loop");
   current_loop = this;
-  apply_scheduling_experiments(index_, context_.options.thread_count);
-  TimePoint spin_end_time;
   input_buffer_.resize(kLargeReadSize);
   std::array<epoll_event, kMaxEventCount> events{};
   TimePoint next_check_time;
   while (!is_stopping_) {
-    const int timeout_ms = interactive_writes_.empty() && bulk_writes_.empty() &&
-                                   BootClock::now() >= spin_end_time && prepare_to_sleep()
-                               ? kTimeoutCheckInterval.count()
-                               : 0;
+    const int timeout_ms = prepare_to_sleep() ? kTimeoutCheckInterval.count() : 0;
     const int event_count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
     {
       const std::lock_guard lock(task_mutex_);
@@ -136,7 +103,6 @@ void EventLoop::run_loop() {
       }
     }
     const TimePoint now = BootClock::now();
-    if (event_count > 0) spin_end_time = now + kSpinDuration;
     run_tasks(now);
     write_queued_output();
     if (now >= next_check_time) {
@@ -148,6 +114,7 @@ void EventLoop::run_loop() {
 }
 
 bool EventLoop::prepare_to_sleep() {
+  if (!interactive_writes_.empty() || !bulk_writes_.empty()) return false;
   const std::lock_guard lock(task_mutex_);
   is_sleeping_ = tasks_.empty();
   return is_sleeping_;
@@ -221,9 +188,8 @@ void EventLoop::write_urgent_output() {
 }
 
 void EventLoop::write_queued_output() {
-  static const size_t interactive_size = read_experiment("RANGEFS_INTERACTIVE") ?: 32;
-  const size_t interactive_count = write_from_queue(interactive_writes_, interactive_size);
-  write_from_queue(bulk_writes_, interactive_count > 0 ? 1 : kWriteBatchSize);
+  const size_t interactive_count = write_from_queue(interactive_writes_, kInteractiveBatchSize);
+  write_from_queue(bulk_writes_, interactive_count > 0 ? 1 : kBulkBatchSize);
 }
 
 size_t EventLoop::write_from_queue(WriteQueue& queue, size_t max_count) {

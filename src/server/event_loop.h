@@ -66,8 +66,6 @@ class EventLoop {
   void disconnect_entry(Entry& entry);
 
   TransportContext& context_;
-  static inline size_t next_index_ = 0;
-  size_t index_ = next_index_++;
   UniqueFd epoll_;
   UniqueFd wakeup_;
   std::atomic<size_t> connection_count_ = 0;
