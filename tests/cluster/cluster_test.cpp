@@ -1,5 +1,7 @@
 // One namespace on real processes: etcd and groups of two members.
 
+#include <fcntl.h>
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <rangefs/client.h>
 
@@ -10,6 +12,7 @@
 #include "replication/local_group.h"
 #include "support/child_process.h"
 #include "support/files.h"
+#include "support/server_process.h"
 
 namespace rangefs {
 namespace {
@@ -118,6 +121,48 @@ TEST_F(ClusterTest, LocksAndReferralsSurviveAChangeOfEachPrimary) {
   EXPECT_EQ(clerk->open("/east/ledger").value().lock(kTryLock).error().code,
             client::ErrorCode::kWouldBlock);
   EXPECT_FALSE(file.is_lost());
+}
+
+TEST_F(ClusterTest, HostMountOfAnotherGroupShowsTheWholeNamespace) {
+  if (!UniqueFd{open("/dev/fuse", O_RDWR | O_CLOEXEC)}) GTEST_SKIP() << "FUSE is unavailable";
+  start_group("east");
+  add_volume("/east", "east");
+  const auto desktop = connect_to_root();
+  std::vector<client::File> files;
+  for (const char* path : {"/ledger", "/east/ledger"}) {
+    ASSERT_TRUE(files.emplace_back(desktop->open(path, kCreate).value()).lock(kTryLock));
+  }
+
+  const std::array<ReservedPort, 2> ports;
+  const std::string config_path = directory_.get_path("west.toml");
+  write_text_file(config_path, fmt::format(R"(name = "west"
+      root_group = "root"
+      secret_file = "root/group.key"
+      etcd.endpoints = ["{}"]
+      member = [{{name = "a", address = "{}"}}, {{name = "b", address = "{}"}}])",
+                                           launcher_.get_etcd_endpoint(), ports[0].get_address(),
+                                           ports[1].get_address()));
+  const std::string mountpoint = directory_.get_path("mount");
+  std::filesystem::create_directory(mountpoint);
+  ChildProcess member{{get_program_path(), "serve", "--data-dir", directory_.get_path("west"),
+                       "--listen=127.0.0.1:0", "--log-size-mib=16", "--threads=1", "--group-config",
+                       config_path, "--node=a", "--mount", mountpoint}};
+  EXPECT_TRUE(wait_until([&] { return access((mountpoint + "/east").c_str(), F_OK) == 0; }))
+      << member.get_output();
+  for (const char* path : {"/ledger", "/east/ledger"}) {
+    const UniqueFd file{open((mountpoint + path).c_str(), O_RDWR | O_CLOEXEC)};
+    struct flock lock {
+      .l_type = F_WRLCK, .l_len = 1
+    };
+    EXPECT_EQ(fcntl(file.get(), F_SETLK, &lock) == 0 ? 0 : errno, EAGAIN) << path;
+  }
+  EXPECT_EQ(rename((mountpoint + "/ledger").c_str(), (mountpoint + "/east/moved").c_str()) == 0
+                ? 0
+                : errno,
+            EXDEV);
+  member.send_signal(SIGINT);
+  EXPECT_EQ(member.wait_for_exit(), 0);
+  run_command({"fusermount3", "-uz", mountpoint});
 }
 
 TEST(LocalClusterTest, OneCommandStartsAWorkingNamespace) {
