@@ -39,7 +39,10 @@ Coordinator::Coordinator(const GroupConfig& config, std::string name, const Repl
 
 void Coordinator::start(PeerNetwork& network) {
   update_member([&](GroupMember&, TimePoint) { network_ = &network; });
-  etcd_thread_ = std::jthread([this](const std::stop_token& token) { run_etcd_requests(token); });
+  for (const std::string& endpoint : config_.etcd.endpoints) {
+    etcd_threads_.emplace_back(
+        [this, &endpoint](const std::stop_token& token) { run_etcd_requests(token, endpoint); });
+  }
   timer_thread_ = std::jthread([this](const std::stop_token& stop_token) {
     while (!stop_token.stop_requested()) {
       std::this_thread::sleep_for(config_.timing.get_heartbeat_interval() / 4);
@@ -50,7 +53,8 @@ void Coordinator::start(PeerNetwork& network) {
 
 void Coordinator::stop() {
   update_member([&](GroupMember&, TimePoint) { network_ = nullptr; });
-  etcd_thread_ = {};
+  for (std::jthread& thread : etcd_threads_) thread.request_stop();
+  etcd_threads_.clear();
   timer_thread_ = {};
 }
 
@@ -65,8 +69,9 @@ void Coordinator::update_member(Action action) {
     std::exchange(role_source_, {}).request_stop();
   }
   if (effects.etcd_request) {
-    etcd_request_ = std::move(effects.etcd_request);
-    etcd_condition_.notify_one();
+    etcd_request_ = std::make_shared<PendingRequest>(
+        PendingRequest{std::move(*effects.etcd_request), now + config_.timing.standby_timeout});
+    etcd_condition_.notify_all();
   }
   for (Heartbeat& heartbeat : effects.heartbeats) {
     if (network_ != nullptr) network_->post_heartbeat(std::move(heartbeat));
@@ -115,24 +120,32 @@ void Coordinator::log_changes(TimePoint now) {
   sampled_obstacle_ = std::move(obstacle);
 }
 
-void Coordinator::run_etcd_requests(const std::stop_token& stop_token) {
-  // If etcd runs on the members' machines in the same order, each prefers its local one.
-  const size_t member_index = config_.find_member(name_) - config_.members.data();
-  EtcdClient etcd(config_.etcd, config_.timing.standby_timeout, member_index);
-  size_t failure_count = 0;
+// Each request goes to every endpoint, and the first answer counts: a request often follows the
+// loss of a machine that also ran etcd. A repeated compare-and-swap only reads the new value.
+void Coordinator::run_etcd_requests(const std::stop_token& stop_token,
+                                    const std::string& endpoint) {
+  EtcdOptions options = config_.etcd;
+  options.endpoints = {endpoint};
+  EtcdClient etcd(std::move(options), config_.timing.standby_timeout);
+  std::shared_ptr<PendingRequest> pending;
+  bool was_available = true;
   while (true) {
     std::unique_lock lock(mutex_);
-    etcd_condition_.wait(lock, stop_token, [&] { return etcd_request_.has_value(); });
+    etcd_condition_.wait(lock, stop_token,
+                         [&] { return etcd_request_ && etcd_request_ != pending; });
     if (stop_token.stop_requested()) return;
-    const EtcdRequest request = *std::exchange(etcd_request_, std::nullopt);
+    pending = etcd_request_;
     lock.unlock();
-    const auto reply = execute_request(etcd, config_.get_state_key(), request);
-    if (reply) {
-      if (std::exchange(failure_count, 0) > 0) spdlog::info("etcd is available");
-    } else if (failure_count++ < config_.etcd.endpoints.size()) {
-      spdlog::warn("{}", reply.error());
+    const auto reply = execute_request(etcd, config_.get_state_key(), pending->request);
+    if (std::exchange(was_available, reply.has_value()) != reply.has_value()) {
+      reply ? spdlog::info("etcd at {} is available", endpoint) : spdlog::warn("{}", reply.error());
     }
     update_member([&](GroupMember& member, TimePoint now) {
+      const bool may_still_succeed = !reply &&
+                                     ++pending->failure_count < config_.etcd.endpoints.size() &&
+                                     now < pending->deadline;
+      if (etcd_request_ != pending || may_still_succeed) return;
+      etcd_request_.reset();
       member.receive_etcd_reply(reply.value_or(EtcdReply{}), now);
     });
   }

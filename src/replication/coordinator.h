@@ -71,9 +71,15 @@ class Coordinator {
   [[nodiscard]] GroupStatus get_status();
 
  private:
+  struct PendingRequest {
+    EtcdRequest request;
+    TimePoint deadline;
+    size_t failure_count = 0;
+  };
+
   void publish_commit();
   void log_changes(TimePoint now);
-  void run_etcd_requests(const std::stop_token& stop_token);
+  void run_etcd_requests(const std::stop_token& stop_token, const std::string& endpoint);
 
   const GroupConfig& config_;
   const std::string name_;
@@ -90,7 +96,7 @@ class Coordinator {
   LogStore* primary_store_ = nullptr;
   Role role_;
   std::stop_source role_source_;
-  std::optional<EtcdRequest> etcd_request_;
+  std::shared_ptr<PendingRequest> etcd_request_;  ///< Null once it is answered.
   std::map<std::string, std::string> catch_up_;
   TimePoint next_catch_up_log_time_;
   uint64_t logged_version_ = 0;
@@ -99,7 +105,7 @@ class Coordinator {
   TimePoint obstacle_log_time_;
 
   std::jthread timer_thread_;
-  std::jthread etcd_thread_;
+  std::vector<std::jthread> etcd_threads_;
 };
 
 }  // namespace rangefs

@@ -19,6 +19,7 @@ void TestEtcd::start() {
 }
 
 TestGroup::TestGroup() {
+  silent_etcd_.hold_traffic();
   for (size_t index = 0; index < kMemberCount; ++index) write_config(index);
 }
 
@@ -34,9 +35,9 @@ TestGroup::~TestGroup() {
 void TestGroup::write_config(size_t index) {
   Member& member = members_[index];
   member.etcd_proxy.emplace(etcd_.get_address());
-  std::string config =
-      fmt::format("name = 'test'\nsecret_file = '{}.key'\netcd.endpoints = ['http://{}']\n",
-                  get_name(index), member.etcd_proxy->get_address());
+  std::string config = fmt::format(
+      "name = 'test'\nsecret_file = '{}.key'\netcd.endpoints = ['http://{}', 'http://{}']\n",
+      get_name(index), silent_etcd_.get_address(), member.etcd_proxy->get_address());
   for (size_t peer = 0; peer < kMemberCount; ++peer) {
     std::string address = members_[peer].replication_port.get_address();
     if (peer != index) {

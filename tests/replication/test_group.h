@@ -91,6 +91,7 @@ class TestGroup {
 
   TemporaryDirectory directory_;
   TestEtcd etcd_;
+  TcpProxy silent_etcd_{etcd_.get_address()};  ///< The first endpoint never answers.
   std::array<Member, kMemberCount> members_;
   ReservedPort haproxy_port_;
   std::optional<ChildProcess> haproxy_;
