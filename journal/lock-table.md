@@ -20,8 +20,8 @@ by an owner that holds nearly all locks itself, and the release of one owner amo
   owner finds the ranges to split and merge. libstdc++'s `pb_ds` tree does the balancing.
 - **An unordered array** with linear scans.
 
-Neither of the last two wins everywhere, so the table is an array up to 128 locks and an index above
-that, and becomes an array again below 32. The split and merge logic exists once, above both.
+Neither of the last two wins everywhere, so the table began as an array up to 128 locks and an index
+above that, and an array again below 32. The split and merge logic exists once, above both.
 
 ## Measurements
 
@@ -54,3 +54,5 @@ of a random free record, three alternating runs on a loaded machine, in ns:
 | 100,000 | 2,022, 1,914, 1,078 | 1,324, 1,668, 919 |
 
 At 100,000 locks the cost is the cache misses of the search.
+
+This made the index faster than a full array (66 ns against 109), so the limits are now 64 and 16.

@@ -8,8 +8,8 @@ namespace rangefs {
 namespace {
 
 // The gap between the limits amortizes conversions. See journal/lock-table.md.
-constexpr size_t kMaximumArraySize = 128;
-constexpr size_t kMinimumIndexSize = 32;
+constexpr size_t kMaximumArraySize = 64;
+constexpr size_t kMinimumIndexSize = 16;
 /// Most locks are released soon, so the newest ones of an indexed table wait in the array.
 constexpr size_t kMaximumUnindexedCount = 8;
 

@@ -20,7 +20,8 @@ using Session = std::unique_ptr<fuse_session, decltype(&fuse_session_destroy)>;
 void log_event(spdlog::logger& logger, const client::Event& event) {
   switch (event.type) {
     case client::EventType::kDisconnected:
-      return logger.warn("disconnected from the server; requests wait");
+      return logger.warn("disconnected from the server{}{}; requests wait",
+                         event.detail.empty() ? "" : ": ", event.detail);
     case client::EventType::kRecovered:
       return logger.info("connected to the server again");
     case client::EventType::kLeaseExpired:

@@ -52,7 +52,7 @@ void test_range_of_own_locks(benchmark::State& state) {
 }
 
 void add_lock_counts(benchmark::internal::Benchmark* benchmark) {
-  for (const int lock_count : {0, 4, 50, 127, 130, 10'000, 100'000}) benchmark->Arg(lock_count);
+  for (const int lock_count : {0, 4, 50, 63, 66, 130, 10'000, 100'000}) benchmark->Arg(lock_count);
 }
 
 BENCHMARK(lock_and_unlock_record)->Apply(add_lock_counts);
