@@ -44,6 +44,11 @@ is refused and the snapshot remains the fallback.
 Not built: a snapshot that starts at the fork and copies only the files that the forked entries
 touched. It needs no commit position, but it still destroys the copy, and still copies whole files.
 
+With rewind, the same kind of schedule on the same kind of machines (five faults of the primary, five
+switchovers, three faults of standbys and a power loss of all three in 110 s) needed no snapshot. Each
+deposed primary was in sync again 1 to 5 s after it returned. A rewind took 0.2 to 3 s, because it
+applies and syncs the log since the last checkpoint.
+
 ## Catch-up from the log
 
 A member that returned after 3 s of the full close needed 5 s to catch up, and finished only when

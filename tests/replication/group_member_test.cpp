@@ -64,6 +64,13 @@ TEST_P(GroupMemberTest, RecoversWhenThePrimaryLosesEtcdAndAStandby) {
   group_.cut_links = {{"a", "etcd"}};
   group_.crash_node(other_standby_);
   EXPECT_LT(group_.measure_write_stall(), 4s);
+  // The standby makes the claim, for the previous primary if that has the longer log.
+  EXPECT_GT(group_.etcd_state->epoch, 1);
+  ASSERT_NE(group_.find_serving_node(), nullptr);
+  EXPECT_EQ(group_.find_serving_node()->name, group_.etcd_state->primary);
+  EXPECT_THAT(group_.etcd_state->in_sync,
+              testing::UnorderedElementsAre(Replica{"a", primary_.disk.disk_id},
+                                            Replica{"b", standby_.disk.disk_id}));
 }
 
 TEST_P(GroupMemberTest, KeepsTheLeaseWhileRemovingASilentStandby) {
