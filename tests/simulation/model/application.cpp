@@ -141,14 +141,16 @@ client::Callback<T> Application::begin_call(std::string description, bool has_bo
     if (pending_call_.empty())
       scheduler_.report_violation("{}: a callback ran twice", holder_.name);
     if (!result) check_error(result.error());
-    // These two succeed without a message if they have nothing to do.
-    const bool may_be_empty = pending_call_.starts_with("unlock") || pending_call_ == "commit";
-    if (result && must_fail && !may_be_empty) {
+    if (has_bounded_wait) check_wait(start_time);
+    observe_file();
+    // Until the client knows of the loss, these two succeed without a message if they have nothing
+    // to do. A commit that was waiting for the server must report the loss.
+    const bool is_commit = pending_call_ == "commit";
+    const bool may_be_empty = !is_lost_ && (is_commit || pending_call_.starts_with("unlock"));
+    if (result && ((must_fail && !may_be_empty) || (is_commit && is_lost_))) {
       scheduler_.report_violation("fencing: {} succeeded in {} with revoked state", holder_.name,
                                   pending_call_);
     }
-    if (has_bounded_wait) check_wait(start_time);
-    observe_file();
     handler(result);
     pending_call_.clear();
     schedule_step();

@@ -10,10 +10,11 @@ class Frontend::SimulatedConnection final
     : public Connection,
       public std::enable_shared_from_this<SimulatedConnection> {
  public:
-  SimulatedConnection(Frontend& frontend, std::shared_ptr<Link> link, size_t client_index,
-                      RecordHandler deliver_to_client)
+  SimulatedConnection(Frontend& frontend, std::shared_ptr<Link> link, const Host& client_host,
+                      size_t client_index, RecordHandler deliver_to_client)
       : frontend_(frontend),
         link_(std::move(link)),
+        client_host_(client_host),
         client_index_(client_index),
         deliver_to_client_(std::move(deliver_to_client)) {
     peer_address = std::to_string(client_index);
@@ -21,8 +22,8 @@ class Frontend::SimulatedConnection final
 
   void send_record(std::string_view record) override {
     record.remove_prefix(kRecordMarkerSize);
-    // A late request on an earlier connection may come from an earlier process of the client.
-    if (frontend_.latest_links_[client_index_] == link_ &&
+    // A late request of an earlier process renews nothing for its successor.
+    if (client_host_.get_process_number() == client_process_number_ &&
         summarize_message(record, true).renews_lease) {
       frontend_.renewal_times_[client_index_] = frontend_.get_running_time();
     }
@@ -66,6 +67,8 @@ class Frontend::SimulatedConnection final
 
   Frontend& frontend_;
   std::shared_ptr<Link> link_;
+  const Host& client_host_;
+  uint64_t client_process_number_ = client_host_.get_process_number();
   size_t client_index_;
   RecordHandler deliver_to_client_;
   bool is_disconnected_ = false;
@@ -113,8 +116,7 @@ Frontend::~Frontend() {
 RecordHandler Frontend::accept_connection(const std::shared_ptr<Link>& link, Host& client_host,
                                           size_t client_index, RecordHandler deliver_to_client) {
   const auto connection = connections_.emplace_back(std::make_shared<SimulatedConnection>(
-      *this, link, client_index, std::move(deliver_to_client)));
-  latest_links_[client_index] = link;
+      *this, link, client_host, client_index, std::move(deliver_to_client)));
   link->set_close_handler(host_, connection->make_disconnect_handler());
   return
       [link, &client_host, weak_connection = std::weak_ptr{connection}](std::string_view record) {

@@ -38,7 +38,6 @@ class Frontend final : private ServerObserver {
   /// Events hold a weak reference, because they can outlive this object.
   std::shared_ptr<NfsServer> server_;
   std::vector<std::shared_ptr<SimulatedConnection>> connections_;
-  std::map<size_t, std::shared_ptr<Link>> latest_links_;
   std::vector<Time> renewal_times_;
   Time tick_time_ = get_running_time();
 };

@@ -28,6 +28,8 @@ class Host {
   void pause_process(Duration duration);
   /// Discards the process's events and closes its links.
   void end_process();
+  /// Increases with each `end_process`.
+  [[nodiscard]] uint64_t get_process_number() const { return process_number_; }
   /// The total duration of the pauses so far.
   [[nodiscard]] Duration get_paused_duration() const;
 

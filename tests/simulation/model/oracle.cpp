@@ -22,6 +22,7 @@ Holder& Oracle::add_holder(std::string name, size_t client_index) {
 void Oracle::record_open(Holder& holder, size_t file_index) {
   record_release(holder, {}, Mode::kUnlocked);
   holder.file_index = file_index;
+  holder.open_id = ++last_open_id_;
   holder.deadline = {};
   holder.successor.clear();
 }
@@ -129,7 +130,7 @@ void Oracle::record_write_success(const Holder& holder, const PendingWrite& writ
     previous_values.merge(record.unstable_write->previous_values);
     start_time = record.unstable_write->start_time;
   }
-  record.unstable_write = {holder.client_index, start_time, scheduler_.get_time(),
+  record.unstable_write = {holder.client_index, holder.open_id, start_time, scheduler_.get_time(),
                            std::move(previous_values)};
 }
 
@@ -137,7 +138,7 @@ void Oracle::record_commit(const Holder& holder, Time start_time) {
   for (Record& record : files_[holder.file_index]) {
     const auto& write = record.unstable_write;
     if (write && write->client_index == holder.client_index && write->end_time < start_time &&
-        !may_be_lost(*write)) {
+        (write->open_id == holder.open_id || !may_be_lost(*write))) {
       record.unstable_write.reset();
     }
   }

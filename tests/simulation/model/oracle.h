@@ -26,6 +26,8 @@ struct Holder {
   std::string name;
   size_t client_index = 0;
   size_t file_index = 0;
+  /// Differs for each open, among all holders.
+  uint64_t open_id = 0;
   std::array<Mode, kRecordCount> modes{};
   /// The locks count as held only before this time.
   Time deadline{};
@@ -67,7 +69,8 @@ class Oracle {
   /// Precondition: `holder` has an exclusive lock on the record.
   PendingWrite begin_write(const Holder& holder, size_t record_index, bool is_truncation = false);
   void record_write_success(const Holder& holder, const PendingWrite& write, bool is_stable);
-  /// The client's writes to the file that completed before `start_time` are stable.
+  /// The client's writes to the file that completed before `start_time` are stable. Those of
+  /// another open are excepted if they may have been lost, because only that open is told.
   void record_commit(const Holder& holder, Time start_time);
   /// Precondition: `holder` held a lock on the record throughout the read.
   void record_read(const Holder& holder, size_t record_index, uint64_t value);
@@ -81,6 +84,7 @@ class Oracle {
   /// An acknowledged write that the client must send again if the server loses it.
   struct UnstableWrite {
     size_t client_index = 0;
+    uint64_t open_id = 0;
     Time start_time{};
     Time end_time{};
     std::set<uint64_t> previous_values;
@@ -103,6 +107,7 @@ class Oracle {
   /// Writes that the next holder did not see, and that therefore must not succeed.
   std::set<uint64_t> unapplied_write_ids_;
   uint64_t last_write_id_ = 0;
+  uint64_t last_open_id_ = 0;
   Time server_start_time_{};
 };
 

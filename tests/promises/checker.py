@@ -1,0 +1,301 @@
+"""Checks recorded calls against docs/guarantees.md. It uses no deadline that the product reports.
+
+All times are CLOCK_MONOTONIC seconds. A call without a result has the status "UNFINISHED".
+"""
+
+import collections
+import dataclasses
+import functools
+import json
+import math
+
+# Scheduling and disk delays that are accepted on top of a promised time limit.
+TOLERANCE_SECONDS = 2.5
+# The library commits an unstable write after 1 s.
+COMMIT_SECONDS = 1 + TOLERANCE_SECONDS
+ASYNCHRONOUS_CLOSE_SECONDS = 0.5
+
+
+@dataclasses.dataclass(eq=False)
+class Fault:
+    name: str
+    start: float
+    end: float = math.inf
+    client: str = ""
+    """The client that was stopped or killed."""
+    process: str = ""
+    """The worker that was killed."""
+    may_revoke: bool = False
+    """Whether `client` was silent for longer than the lease."""
+    volume: str | None = None
+    """The volume whose servers were affected."""
+    max_outage_seconds: float = math.inf
+    """Limit for the time without an acknowledged write on `volume`."""
+
+
+def read_calls(output_directory):
+    """Returns the calls by ID."""
+    calls = {}
+    for path in output_directory.glob("*.calls"):
+        for line in path.read_text().split("\n")[:-1]:
+            event = json.loads(line)
+            calls.setdefault(event["id"], {"end": math.inf, "status": "UNFINISHED"}).update(event)
+    return calls
+
+
+def get_volume(call):
+    return call["path"].rpartition("/")[0]
+
+
+def get_process(call):
+    return call["id"].partition(".")[0]
+
+
+def group_calls(calls, get_key):
+    groups = collections.defaultdict(list)
+    for call in calls:
+        groups[get_key(call)].append(call)
+    return groups
+
+
+def is_conflicting(first, second):
+    is_shared = first["is_shared"] and second["is_shared"]
+    return not is_shared and not set(first["records"]).isdisjoint(second["records"])
+
+
+def list_overlaps(intervals):
+    """Yields each pair of conflicting locks whose (start, end, lock) tuples overlap, in order."""
+    active = []
+    for interval in sorted(intervals, key=lambda interval: interval[0]):
+        active = [earlier for earlier in active if earlier[1] > interval[0]]
+        for earlier in active:
+            if is_conflicting(earlier[2], interval[2]):
+                yield earlier[2], interval[2]
+        active.append(interval)
+
+
+class Checker:
+    def __init__(self, calls, faults, lease_seconds):
+        self.calls = calls
+        self.faults = faults
+        self.lease_seconds = lease_seconds
+        self.violations = collections.defaultdict(list)
+        self.revoked_lock_ids = set()
+        self.counts = collections.Counter()
+        ordered_calls = sorted(calls.values(), key=lambda call: call["start"])
+        self.by_operation = group_calls(ordered_calls, lambda call: call["operation"])
+        self.by_lock = group_calls(ordered_calls, lambda call: call.get("lock_id"))
+        self.acknowledged_writes = group_calls(
+            (call for call in self.by_operation["write"] if call["status"] == "OK"), get_volume
+        )
+        self.server_faults = [fault for fault in faults if fault.volume is not None]
+        self.revoking_faults = [fault for fault in faults if fault.may_revoke]
+        self.kills = {fault.process: fault for fault in faults if fault.process}
+
+    def report_violation(self, promise, message, *calls):
+        self.violations[promise].append("\n    ".join([message, *map(json.dumps, calls)]))
+
+    def run_checks(self):
+        for locks in group_calls(self.by_operation["lock"], lambda call: call["path"]).values():
+            self.check_exclusion(locks)
+            self.check_refusals(locks)
+        self.check_errors()
+        accesses = self.by_operation["read"] + self.by_operation["write"]
+        for calls in group_calls(accesses, lambda call: (call["path"], call["record"])).values():
+            self.check_record(calls)
+        self.check_waits()
+        self.check_availability()
+        return self.violations
+
+    def find_revoking_faults(self, call):
+        """Returns the faults that may have revoked the open file of `call` before it ended."""
+        open_call = self.calls[call.get("open_id", call["id"])]
+        return [
+            fault
+            for fault in self.revoking_faults
+            if fault.client == call["client"]
+            and open_call["start"] < fault.end
+            and fault.start < call["end"]
+        ]
+
+    @functools.cache
+    def get_lease_deadline(self, fault, volume):
+        """One lease after the client sent its last acknowledged write before `fault`."""
+        send_times = (
+            write["start"]
+            for write in reversed(self.acknowledged_writes[volume])
+            if write["client"] == fault.client and write["end"] < fault.start
+        )
+        return next(send_times, 0) + self.lease_seconds
+
+    def get_unlock(self, lock):
+        calls = self.by_lock[lock["id"]]
+        if calls and calls[-1]["operation"] == "unlock":
+            return calls[-1]
+        kill = self.kills.get(get_process(lock))
+        # The kernel releases the locks of a process that is killed on a mount.
+        release_time = kill.start if kill and not kill.may_revoke else math.inf
+        return {**lock, "start": release_time, "end": math.inf, "status": "UNFINISHED"}
+
+    def check_exclusion(self, locks):
+        granted = [lock for lock in locks if lock["status"] == "OK"]
+        self.counts["granted locks"] += len(granted)
+        self.counts["locks under a delegation"] += sum(bool(k["is_delegated"]) for k in granted)
+        holds = [(lock["end"], self.get_unlock(lock)["start"], lock) for lock in granted]
+        for first, second in list_overlaps(hold for hold in holds if hold[0] < hold[1]):
+            # A stopped process can record a grant after its successor has recorded its own.
+            if not (self.check_revocation(first, second) or self.check_revocation(second, first)):
+                self.report_violation("exclusion", "conflicting locks overlap", first, second)
+
+    def check_revocation(self, lock, successor):
+        """Returns whether `lock` may have been revoked for `successor`, and checks its fencing."""
+        if not any(
+            lock["start"] < fault.end
+            and self.get_lease_deadline(fault, get_volume(lock)) <= successor["end"]
+            for fault in self.find_revoking_faults({**lock, "end": successor["end"]})
+        ):
+            return False
+        if lock["id"] in self.revoked_lock_ids:
+            return True
+        self.revoked_lock_ids.add(lock["id"])
+        self.counts["revoked locks with a successor"] += 1
+        for call in self.by_lock[lock["id"]]:
+            if call["operation"] != "unlock" and call["start"] > successor["end"]:
+                self.counts["accesses under a revoked lock"] += 1
+                if call["status"] == "OK":
+                    self.report_violation("fencing", "access after revocation", call, successor)
+        return True
+
+    def may_be_in_grace(self, call):
+        return any(
+            fault.volume == get_volume(call)
+            and fault.start < call["end"]
+            and call["start"] < fault.end + self.lease_seconds + TOLERANCE_SECONDS
+            for fault in self.server_faults
+        )
+
+    def get_latest_release_time(self, lock):
+        """The time after which the request `lock` cannot be the reason for a refusal."""
+        call = self.get_unlock(lock) if lock["status"] == "OK" else lock
+        faults = self.find_revoking_faults(call) or [self.kills.get(get_process(lock))]
+        if call["status"] in ("OK", "EAGAIN", "GRACE") or not faults[0]:
+            # The kernel reports a last close asynchronously.
+            return call["end"] + (ASYNCHRONOUS_CLOSE_SECONDS if lock["is_flock"] else 0)
+        return faults[0].end + self.lease_seconds + TOLERANCE_SECONDS
+
+    def check_refusals(self, locks):
+        intervals = [(lock["start"], self.get_latest_release_time(lock), lock) for lock in locks]
+        contended_ids = {lock["id"] for pair in list_overlaps(intervals) for lock in pair}
+        for lock in locks:
+            if lock["status"] not in ("EAGAIN", "GRACE"):
+                continue
+            self.counts[f"refusals with {lock['status']}"] += 1
+            is_mount = lock["client"].startswith("mount")
+            is_conflict = lock["status"] == "EAGAIN" and lock["id"] in contended_ids
+            is_grace = (lock["status"] == "GRACE" or is_mount) and self.may_be_in_grace(lock)
+            if lock["is_blocking"] or not (is_conflict or is_grace):
+                self.report_violation("refusal", "no conflict or grace explains the refusal", lock)
+
+    def check_errors(self):
+        for call in self.calls.values():
+            status = call["status"]
+            if status == "OK" or (call["operation"] == "lock" and status in ("EAGAIN", "GRACE")):
+                continue
+            if status == "UNFINISHED":
+                if get_process(call) not in self.kills:
+                    self.report_violation("wait", "the call never returned", call)
+                continue
+            self.counts[f"errors with {status}"] += 1
+            faults = self.find_revoking_faults(call)
+            is_mount_killed = any(fault.name == "kill_mount" for fault in faults)
+            if not (is_mount_killed or (faults and status == "EIO")):
+                self.report_violation("retention", "error without a lease of silence", call)
+
+    def is_durable(self, write):
+        """An unstable write may be lost only if both its client and its server fail."""
+        if write["status"] != "OK":
+            return False
+
+        def is_before_commit(fault):
+            return write["start"] < fault.end and fault.start < write["end"] + COMMIT_SECONDS
+
+        return write["is_stable"] or not (
+            any(is_before_commit(f) for f in self.revoking_faults if f.client == write["client"])
+            and any(
+                is_before_commit(f) for f in self.server_faults if f.volume == get_volume(write)
+            )
+        )
+
+    def check_record(self, calls):
+        """Every durable write must be an ancestor of the final value, and no read may be stale."""
+        writes = {call["value"]: call for call in calls if call["operation"] == "write"}
+        reads = [call for call in calls if call["operation"] == "read" and call["status"] == "OK"]
+        if not reads or reads[-1]["client"] != "reader":
+            return self.report_violation("durability", "the record has no final read", calls[0])
+        chain = {"0 initial"}
+        value = reads[-1]["value"]
+        while value in writes:
+            chain.add(value)
+            value = writes[value]["previous_value"]
+        durable_writes = sorted(filter(self.is_durable, writes.values()), key=lambda w: -w["end"])
+        self.counts["checked writes"] += len(durable_writes)
+        self.counts["checked reads"] += len(reads)
+        for write in durable_writes:
+            if write["value"] not in chain:
+                self.report_violation("durability", "an acknowledged write is lost", write)
+        latest_write = None
+        for read in reads:
+            while durable_writes and durable_writes[-1]["end"] < read["start"]:
+                latest_write = durable_writes.pop()
+            source = writes.get(read["value"])
+            if read["value"] not in chain and not (source and source["client"] == read["client"]):
+                self.report_violation("read", "the value is not in the version chain", read)
+            elif latest_write and get_version(read) < get_version(latest_write):
+                self.report_violation("read", "the value is stale", read, latest_write)
+
+    def check_waits(self):
+        """A call may wait one lease for a silent client, and for outages of its own servers."""
+        for call in self.calls.values():
+            if not TOLERANCE_SECONDS < call["end"] - call["start"] < math.inf:
+                continue
+            limit = call["start"]
+            for fault in self.faults:
+                # A path is resolved through the root group, which also holds /volume0.
+                is_lookup = call["operation"] == "open" and fault.volume == "/volume0"
+                if fault.start > limit + TOLERANCE_SECONDS:
+                    break
+                if fault.volume == get_volume(call) or is_lookup:
+                    has_absent_client = any(
+                        other.start < fault.end and fault.start < other.end + self.lease_seconds
+                        for other in self.revoking_faults
+                    )
+                    limit = max(limit, fault.end + has_absent_client * self.lease_seconds)
+                if fault.may_revoke:
+                    limit = max(limit, fault.start + self.lease_seconds)
+                if fault.client == call["client"] or (fault.client and not fault.may_revoke):
+                    limit = max(limit, fault.end)
+            self.counts["long waits"] += 1
+            if call["end"] > limit + TOLERANCE_SECONDS:
+                self.report_violation("wait", f"ended {call['end'] - limit:.1f} s late", call)
+
+    def measure_outage(self, fault, volume):
+        """Returns the longest time during `fault` without a write acknowledgement on `volume`."""
+        times = sorted(
+            write["end"]
+            for write in self.acknowledged_writes[volume]
+            if write["is_stable"] and fault.start < write["end"] < fault.end
+        )
+        return max(b - a for a, b in zip([fault.start, *times], [*times, fault.end]))
+
+    def check_availability(self):
+        for fault in self.server_faults:
+            for volume in self.acknowledged_writes:
+                limit = fault.max_outage_seconds if volume == fault.volume else TOLERANCE_SECONDS
+                outage = self.measure_outage(fault, volume)
+                if outage > limit:
+                    message = f"no write on {volume or '/'} for {outage:.1f} s during {fault}"
+                    self.report_violation("availability", message)
+
+
+def get_version(call):
+    return int(call["value"].split()[0])

@@ -1,0 +1,59 @@
+"""Changes to a correct record of calls, one for each check that the checker must then fail."""
+
+import dataclasses
+
+from checker import Checker
+
+
+def list_corruptions(checker):
+    """Yields (check, changed calls, faults)."""
+    faults = checker.faults
+    first_fault_time = faults[0].start
+
+    def find_call(operation, **members):
+        return next(
+            call
+            for call in checker.by_operation[operation]
+            if call["status"] == "OK" and members.items() <= call.items()
+        )
+
+    write = find_call("write", is_stable=True)
+    lock = checker.calls[write["lock_id"]]
+    final_read = [
+        read
+        for read in checker.by_operation["read"]
+        if (read["path"], read["record"]) == (write["path"], write["record"])
+    ][-1]
+    yield "exclusion", [{**lock, "id": "extra.0", "client": "extra"}], faults
+    yield "retention", [{**write, "status": "EIO"}], faults
+    yield "refusal", [{**lock, "id": "extra.0", "status": "GRACE"}], faults
+    yield "durability", [{**write, "id": "extra.0", "value": "1 extra.0"}], faults
+    stale_read = {**final_read, "id": "extra.0", "start": first_fault_time, "value": "0 initial"}
+    yield "read", [stale_read], faults
+    yield "wait", [{**find_call("open"), "start": write["start"] - 10}], faults
+    outage = dataclasses.replace(checker.server_faults[0], start=0, max_outage_seconds=10)
+    yield "availability", [], [outage, *faults]
+
+    # The holder is stopped, and a successor gets its lock just after or just before the deadline.
+    stop = dataclasses.replace(
+        faults[0], start=write["end"] + 1e-6, client=lock["client"], may_revoke=True, volume=None
+    )
+    volume = write["path"].rpartition("/")[0]
+    deadline = checker.get_lease_deadline(stop, volume)
+    for check, grant_time in ("fencing", deadline + 0.01), ("exclusion", deadline - 0.01):
+        late_times = {"start": deadline + 1, "end": deadline + 1}
+        path = {"path": f"{volume}/extra"}
+        late_lock = {**lock, **path, "id": "late.0"}
+        successor = {**late_lock, "id": "extra.0", "client": "extra", "end": grant_time}
+        late_write = {**write, **path, **late_times, "id": "late.1", "lock_id": "late.0"}
+        yield check, [late_lock, successor, late_write], [stop, *faults]
+
+
+def list_undetected_corruptions(checker):
+    """Returns the checks that accept their corruption. `checker` must have found no violation."""
+    undetected_checks = []
+    for check, changed_calls, faults in list_corruptions(checker):
+        calls = checker.calls | {call["id"]: call for call in changed_calls}
+        if check not in Checker(calls, faults, checker.lease_seconds).run_checks():
+            undetected_checks.append(check)
+    return undetected_checks

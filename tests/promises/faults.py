@@ -1,0 +1,263 @@
+"""The faults of a run. Each method returns after the affected processes have recovered."""
+
+import contextlib
+import os
+import random
+import shutil
+import signal
+import time
+
+from checker import TOLERANCE_SECONDS, Fault
+from deployment import MOUNT_COUNT, WORKERS_PER_MOUNT, wait_until
+
+# The default primary lease is 1 s.
+FAILOVER_SECONDS = 1 + TOLERANCE_SECONDS
+
+
+@contextlib.contextmanager
+def stop_processes(*pids):
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+class FaultInjector:
+    def __init__(self, deployment):
+        self.deployment = deployment
+        self.generator = random.Random(deployment.options.seed)
+        self.short_seconds = deployment.options.lease_seconds * 0.3
+        self.long_seconds = deployment.options.lease_seconds * 1.4
+        self.faults = []
+        self.volume = deployment.volumes[0]
+
+    def list_actions(self):
+        """Returns the names of the methods that apply to the topology, in random order."""
+        names = """stop_clients_briefly stop_clients_past_lease kill_clients kill_mount
+            crash_server crash_server_during_grace crash_server_and_clients
+            crash_server_while_clients_are_stopped stop_server_briefly stop_server_past_lease
+            terminate_server crash_all_servers stop_all_servers""".split()
+        if self.is_single():
+            names.remove("stop_all_servers")
+        else:
+            names += """switch_over stop_standby empty_standby_disk empty_primary_disk stop_etcd
+                kill_etcd crash_primary_without_etcd""".split()
+        return self.generator.sample(names, len(names))
+
+    def run_action(self, name):
+        self.volume = self.generator.choice(self.deployment.volumes)
+        getattr(self, name)()
+
+    @contextlib.contextmanager
+    def record_fault(self, name, **members):
+        fault = Fault(name, time.monotonic(), **members)
+        self.faults.append(fault)
+        yield
+        fault.end = time.monotonic()
+
+    @contextlib.contextmanager
+    def record_server_fault(self, name, max_outage_seconds=float("inf")):
+        """Yields the process ID of the server or primary, and afterwards waits for recovery."""
+        if self.is_single():
+            pid, max_outage_seconds = self.deployment.server.pid, float("inf")
+        else:
+            self.primary = self.deployment.wait_for_primary(self.volume)
+            self.members = self.deployment.list_members(self.volume)
+            self.standby = self.generator.choice([m for m in self.members if m != self.primary])
+            pid = self.find_pid(self.primary)
+        with self.record_fault(name, volume=self.volume, max_outage_seconds=max_outage_seconds):
+            yield pid
+            if not self.is_single():
+                self.deployment.wait_for_primary(self.volume)
+
+    def find_pid(self, data_directory):
+        return wait_until(lambda: self.deployment.find_pid(data_directory))
+
+    def find_etcd_pid(self):
+        return self.find_pid(self.deployment.directory / "data" / "etcd")
+
+    def kill_process(self, data_directory):
+        pid = self.find_pid(data_directory)
+        os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: not os.path.exists(f"/proc/{pid}"))
+
+    def restart_server(self, signal_number=signal.SIGKILL, down_seconds=0):
+        """Ends the server or primary, and waits until the volume is served again."""
+        if self.is_single():
+            self.deployment.server.send_signal(signal_number)
+            self.deployment.server.wait()
+            time.sleep(down_seconds)
+            self.deployment.start_server()
+        else:
+            pid = self.find_pid(self.deployment.wait_for_primary(self.volume, 2))
+            os.kill(pid, signal_number)
+            wait_until(lambda: not os.path.exists(f"/proc/{pid}"))
+            self.deployment.wait_for_primary(self.volume, 2)
+
+    def select_library_workers(self, count):
+        indexes = range(MOUNT_COUNT * WORKERS_PER_MOUNT, self.deployment.options.worker_count)
+        return self.generator.sample(indexes, count)
+
+    @contextlib.contextmanager
+    def stop_clients(self, may_revoke):
+        """Stops one mount and six library clients."""
+        clients = dict([self.generator.choice(list(self.deployment.mounts.items()))])
+        for index in self.select_library_workers(6):
+            name = self.deployment.worker_settings[index]["client"]
+            clients[name] = self.deployment.workers[index]
+        with contextlib.ExitStack() as stack:
+            for name in clients:
+                fault = self.record_fault("stop_client", client=name, may_revoke=may_revoke)
+                stack.enter_context(fault)
+            with stop_processes(*(process.pid for process in clients.values())):
+                yield
+
+    def stop_clients_briefly(self):
+        with self.stop_clients(may_revoke=False):
+            time.sleep(self.short_seconds)
+
+    def stop_clients_past_lease(self):
+        with self.stop_clients(may_revoke=True):
+            time.sleep(self.long_seconds)
+
+    def kill_workers(self):
+        mount_index = self.generator.randrange(MOUNT_COUNT * WORKERS_PER_MOUNT)
+        for index in [mount_index, *self.select_library_workers(3)]:
+            settings = self.deployment.worker_settings[index]
+            with self.record_fault(
+                "kill_worker",
+                client=settings["client"],
+                process=settings["process"],
+                may_revoke=not settings["mount"],
+            ):
+                self.deployment.workers[index].kill()
+                self.deployment.workers[index].wait()
+            self.deployment.start_worker(index)
+
+    def kill_clients(self):
+        self.kill_workers()
+        time.sleep(self.deployment.options.lease_seconds)
+
+    def kill_mount(self):
+        name, process = self.generator.choice(list(self.deployment.mounts.items()))
+        with self.record_fault("kill_mount", client=name, may_revoke=True):
+            process.kill()
+            process.wait()
+            self.deployment.start_mount(name)
+        time.sleep(self.deployment.options.lease_seconds)
+
+    def crash_server(self):
+        with self.record_server_fault("crash_server", FAILOVER_SECONDS):
+            self.restart_server()
+
+    def terminate_server(self):
+        with self.record_server_fault("terminate_server", FAILOVER_SECONDS):
+            self.restart_server(signal.SIGTERM)
+
+    def crash_server_during_grace(self):
+        with self.record_server_fault("crash_server_during_grace"):
+            with self.stop_clients(may_revoke=False):
+                self.restart_server()
+                if not self.is_single():
+                    self.kill_process(self.deployment.wait_for_primary(self.volume, 2))
+            for _ in range(4 * self.is_single()):
+                time.sleep(self.generator.random() * 0.2)
+                self.restart_server()
+
+    def is_single(self):
+        return self.deployment.options.topology == "single"
+
+    def crash_server_and_clients(self):
+        with self.record_server_fault("crash_server_and_clients"):
+            self.kill_workers()
+            self.restart_server()
+        time.sleep(self.deployment.options.lease_seconds)
+
+    def crash_server_while_clients_are_stopped(self):
+        """The clients miss one grace period, and return in the next."""
+        with self.record_server_fault("crash_server_while_clients_are_stopped"):
+            with self.stop_clients(may_revoke=True):
+                self.restart_server()
+                time.sleep(self.long_seconds)
+                self.restart_server()
+
+    def stop_server_briefly(self):
+        with self.record_server_fault("stop_server_briefly") as pid, stop_processes(pid):
+            time.sleep(self.generator.uniform(0.5, 1.5))
+
+    def stop_server_past_lease(self):
+        with self.record_server_fault("stop_server_past_lease", FAILOVER_SECONDS) as pid:
+            with stop_processes(pid):
+                time.sleep(self.long_seconds)
+
+    def stop_all_servers(self):
+        with self.record_server_fault("stop_all_servers"):
+            with stop_processes(*map(self.find_pid, self.members)):
+                time.sleep(self.long_seconds)
+
+    def crash_all_servers(self):
+        with self.record_server_fault("crash_all_servers"):
+            if self.is_single():
+                return self.restart_server(down_seconds=self.long_seconds)
+            for pid in list(map(self.find_pid, self.members)):
+                os.kill(pid, signal.SIGKILL)
+            time.sleep(1)
+
+    def switch_over(self):
+        for _ in range(3):
+            with self.record_server_fault("switch_over", FAILOVER_SECONDS):
+                if not self.deployment.run_admin(self.primary, "switchover"):
+                    raise RuntimeError(f"switchover failed on {self.primary}")
+
+    def stop_standby(self):
+        with self.record_server_fault("stop_standby", FAILOVER_SECONDS):
+            with stop_processes(self.find_pid(self.standby)):
+                time.sleep(2 * FAILOVER_SECONDS)
+
+    def empty_disk(self, member):
+        self.kill_process(member)
+        shutil.rmtree(member)
+        self.find_pid(member)
+
+    def empty_standby_disk(self):
+        with self.record_server_fault("empty_standby_disk", FAILOVER_SECONDS):
+            self.empty_disk(self.standby)
+
+    def empty_primary_disk(self):
+        with self.record_server_fault("empty_primary_disk", FAILOVER_SECONDS):
+            self.empty_disk(self.primary)
+
+    def stop_etcd(self):
+        with self.record_server_fault("stop_etcd", TOLERANCE_SECONDS):
+            with stop_processes(self.find_etcd_pid()):
+                time.sleep(self.long_seconds)
+
+    def kill_etcd(self):
+        with self.record_server_fault("kill_etcd", TOLERANCE_SECONDS):
+            self.kill_process(self.deployment.directory / "data" / "etcd")
+            self.find_etcd_pid()
+            time.sleep(1)
+
+    def crash_primary_without_etcd(self):
+        with self.record_server_fault("crash_primary_without_etcd"):
+            with stop_processes(self.find_etcd_pid()):
+                self.kill_process(self.primary)
+                time.sleep(self.long_seconds)
+
+    def roll_back_disk(self):
+        """Violates the durability assumption: a single server restarts on an old disk image."""
+        data_directory = self.deployment.directory / "data"
+        image_directory = self.deployment.directory / "image"
+        with self.record_server_fault("roll_back_disk") as pid:
+            with stop_processes(pid):
+                ignore = shutil.ignore_patterns("*.sock")
+                shutil.copytree(data_directory, image_directory, ignore=ignore)
+            time.sleep(2)
+            self.deployment.server.kill()
+            self.deployment.server.wait()
+            shutil.rmtree(data_directory)
+            image_directory.rename(data_directory)
+            self.deployment.start_server()
