@@ -163,6 +163,9 @@ rangefs_status rangefs_set_size(rangefs_file* file, uint64_t size);
 int rangefs_is_delegated(const rangefs_file* file);
 /* 1 once the server has revoked the locks of this file, otherwise 0. */
 int rangefs_is_lost(const rangefs_file* file);
+/* The CLOCK_BOOTTIME value, in nanoseconds, until which this file's locks are certain to be held,
+ * unless an administrator revokes them. It advances with each renewal. 0 once they are lost. */
+int64_t rangefs_get_lease_deadline(const rangefs_file* file);
 
 /* Locks
  *

@@ -186,6 +186,17 @@ class File:
         """True once the server has revoked this file's locks."""
         return bool(library.rangefs_is_lost(self._handle))
 
+    @property
+    def lease_remaining(self) -> float:
+        """Seconds for which this file's locks are certain to be held; 0 if they may be lost.
+
+        The server fences reads and writes by itself. Check this before other work that a lock
+        guards. Only an administrator's revocation ends a lock earlier.
+        """
+        deadline_ns: int = library.rangefs_get_lease_deadline(self._handle)
+        remaining_ns = deadline_ns - time.clock_gettime_ns(time.CLOCK_BOOTTIME)
+        return 0.0 if self.closed else max(remaining_ns, 0) / 1e9
+
     def close(self) -> None:
         """Commits, releases this file's locks and ends its waits. Idempotent."""
         if self.closed or not self._handle:

@@ -126,6 +126,7 @@ def _load_library() -> ctypes.CDLL:
         "set_size": (c_int, [handle, c_uint64]),
         "is_delegated": (c_int, [handle]),
         "is_lost": (c_int, [handle]),
+        "get_lease_deadline": (c_int64, [handle]),
         "begin_lock": (c_int, [*owner_range, c_int, c_int64, output]),
         "unlock": (c_int, owner_range),
         "unlock_all": (c_int, [handle, c_uint64]),

@@ -126,6 +126,10 @@ int rangefs_is_delegated(const rangefs_file* file) {
 
 int rangefs_is_lost(const rangefs_file* file) { return !is_usable(file) || file->file.is_lost(); }
 
+int64_t rangefs_get_lease_deadline(const rangefs_file* file) {
+  return rangefs_is_lost(file) != 0 ? 0 : file->file.get_lease_deadline().count();
+}
+
 rangefs_status rangefs_lock(rangefs_file* file, uint64_t owner, uint64_t offset, uint64_t length,
                             rangefs_lock_type type, int64_t timeout_ns) {
   return run_call(file, [&] {

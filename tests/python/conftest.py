@@ -7,8 +7,13 @@ import rangefs
 
 
 @pytest.fixture
-def server(tmp_path):
-    started = Server(tmp_path / "data")
+def lease_seconds():
+    return 90
+
+
+@pytest.fixture
+def server(tmp_path, lease_seconds):
+    started = Server(tmp_path / "data", lease_seconds)
     yield started
     started.kill()
     shutil.rmtree(started.data_directory)

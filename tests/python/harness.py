@@ -30,11 +30,12 @@ def run_program(*arguments, **options):
 class Server:
     """`rangefs serve` on free loopback ports."""
 
-    def __init__(self, data_directory):
+    def __init__(self, data_directory, lease_seconds=90):
         self.data_directory = data_directory
         self.process = subprocess.Popen(
             [BUILD_DIRECTORY / "rangefs", "serve", "--data-dir", data_directory, "--threads", "2"]
-            + ["--listen", "127.0.0.1:0", "--monitor", "127.0.0.1:0", "--no-root-squash"],
+            + ["--listen", "127.0.0.1:0", "--monitor", "127.0.0.1:0", "--no-root-squash"]
+            + ["--lease-seconds", str(lease_seconds)],
             stdout=subprocess.PIPE,
             text=True,
         )

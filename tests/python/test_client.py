@@ -97,7 +97,22 @@ def test_revocation_raises_lock_lost(server, client):
         with pytest.raises(rangefs.LockLostError):
             ledger.write(0, b"stale")
     assert ledger.is_lost
+    assert ledger.lease_remaining == 0
     assert client.open("ledger").read(0, 8) == b""
+
+
+@pytest.mark.parametrize("lease_seconds", [4])
+def test_lease_runs_out_while_the_server_is_silent(server, client):
+    ledger = client.open("ledger", "x+")
+    with ledger.lock():
+        wait_until(lambda: ledger.lease_remaining > 0)
+        assert ledger.lease_remaining <= 4
+        server.process.send_signal(signal.SIGSTOP)
+        try:
+            wait_until(lambda: ledger.lease_remaining == 0)
+        finally:
+            server.process.send_signal(signal.SIGCONT)
+        wait_until(lambda: ledger.lease_remaining > 0)
 
 
 def test_child_process_cannot_use_the_inherited_delegation(client):
