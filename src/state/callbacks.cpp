@@ -64,7 +64,9 @@ void fill_callback_slots(ServerState& server, Client& client) {
 }
 
 /// RFC 8881 section 2.10.6.2: an unanswered callback is sent again with its slot and sequence ID.
-void resume_backchannel(ServerState& server, Session& session) {
+void resume_backchannel(EventContext& context, const std::shared_ptr<Session>& bound_session) {
+  ServerState& server = context.server;
+  Session& session = *bound_session;
   const std::scoped_lock lock{session.client->mutex};
   if (!session.backchannel) return;
   for (uint32_t slot_id = 0; slot_id < session.callback_slots.size(); ++slot_id) {
@@ -191,11 +193,7 @@ void bind_backchannel(Compound& compound, const std::shared_ptr<Session>& sessio
   }
   session->backchannel = compound.connection;
   for (CallbackSlot& slot : session->callback_slots) slot.xid = 0;
-  compound.get_server().timers.add_timer({},
-                                         [weak = std::weak_ptr{session}](EventContext& context) {
-                                           if (const auto bound = weak.lock())
-                                             resume_backchannel(context.server, *bound);
-                                         });
+  compound.get_server().timers.add_timer({}, session, resume_backchannel);
 }
 
 void close_backchannel(ServerState& server, Session& session) {

@@ -115,6 +115,7 @@ struct Client {
 
   std::atomic<uint64_t> next_stateid_serial = 0;
   std::atomic<size_t> reserved_bytes = 0;
+  std::atomic<size_t> lock_waiter_count = 0;
   std::atomic<int64_t> stateid_count = 0;
   std::atomic<int64_t> lock_count = 0;
   std::atomic<int64_t> delegation_count = 0;

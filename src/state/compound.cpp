@@ -265,11 +265,7 @@ bool try_park(Compound& compound) {
   compound.add_statistic(&ServerStatistics::parked_requests);
   compound.add_statistic(&ServerStatistics::waiting_requests);
   compound.park_deadline = now + server.options.park_timeout;
-  server.timers.add_timer(compound.park_deadline,
-                          [weak = compound.weak_from_this()](EventContext& context) {
-                            if (auto parked = weak.lock())
-                              wake_compound(context, std::move(parked));
-                          });
+  server.timers.add_timer(compound.park_deadline, compound.shared_from_this(), wake_compound);
   return true;
 }
 

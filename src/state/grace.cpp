@@ -42,6 +42,10 @@ void expire_absent_clients(EventContext& context) {
   }
 }
 
+void fence_if_reclaiming(EventContext& context, const std::shared_ptr<Client>& client) {
+  if (!client->is_reclaim_complete) fence_client(context.server, client);
+}
+
 bool is_recovering_file(const Client& client, FileId file_id) {
   return client.recovery && client.recovery->file_ids.contains(file_id);
 }
@@ -97,12 +101,7 @@ void adopt_recovery(ServerState& server, const std::shared_ptr<Client>& client) 
   client->record_id = client->recovery->record_id;
   client->min_lease_expiry = server.grace_end;
   renew_lease(server, *client);
-  server.timers.add_timer(kMaxGracePeriodCount * server.grace_end,
-                          [weak = std::weak_ptr{client}](EventContext& context) {
-                            const auto late_client = weak.lock();
-                            if (late_client && !late_client->is_reclaim_complete)
-                              fence_client(context.server, late_client);
-                          });
+  server.timers.add_timer(kMaxGracePeriodCount * server.grace_end, client, fence_if_reclaiming);
 }
 
 bool may_reclaim(Client& client, FileId file_id) {

@@ -21,6 +21,35 @@ Holder* find_share_conflict(const FileState& file, const Client& client, uint32_
   return nullptr;
 }
 
+/// Undoes one lock stateid's use of its owner. Returns whether that released locks.
+bool release_lock_owner(ServerState& server, FileState& file, Holder& holder, OwnerId owner_id) {
+  --holder.client->stateid_count;
+  LockOwner& owner = file.lock_owners.at(owner_id);
+  if (--owner.stateid_count > 0) return false;
+  holder.lock_owner_ids.erase(owner.name);
+  file.lock_owners.erase(owner_id);
+  if (!file.locks.has_locks(owner_id)) return false;
+  change_locks(server, file, *holder.client,
+               [&](LockTable& locks) { locks.release_owner(owner_id); });
+  return true;
+}
+
+/// Destroys the lock stateids from `first_serial` on that satisfy `matches`. Shifts the array and
+/// scans the waiters once, however many there are.
+void drop_lock_states(EventContext& context, FileState& file, Holder& holder, uint64_t first_serial,
+                      auto matches) {
+  auto& states = holder.lock_states;
+  const auto first = states.lower_bound(first_serial);
+  const auto is_dropped = [&](const auto& entry) { return matches(entry.second); };
+  bool has_released_locks = false;
+  for (auto entry = first; entry != states.end(); ++entry) {
+    if (!is_dropped(*entry)) continue;
+    has_released_locks |= release_lock_owner(context.server, file, holder, entry->second.owner_id);
+  }
+  states.erase(std::remove_if(first, states.end(), is_dropped), states.end());
+  if (has_released_locks) wake_lock_waiters(context, file, LockRange{});
+}
+
 }  // namespace
 
 NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file,
@@ -55,6 +84,8 @@ void release_holder_if_unused(EventContext& context, FileState& file, Holder& ho
 }
 
 void drop_holder(EventContext& context, FileState& file, Holder& holder) {
+  drop_lock_states(context, file, holder, 0, [](const LockState&) { return true; });
+  // From the back, so that the array of opens is not shifted each time.
   while (!holder.opens.empty())
     drop_open_state(context, file, holder, holder.opens.rbegin()->first);
   if (file.is_delegated_to(*holder.client)) end_delegation(context, file);
@@ -69,10 +100,8 @@ bool drop_holder_if_expired(EventContext& context, FileState& file, Holder& hold
 
 void drop_open_state(EventContext& context, FileState& file, Holder& holder, uint64_t serial) {
   OpenState& open = holder.opens.at(serial);
-  // From the back, so that the array of lock states is not shifted each time.
-  for (auto entry = open.lock_serials.rbegin(); entry != open.lock_serials.rend(); ++entry) {
-    drop_lock_state(context, file, holder, entry->second);
-  }
+  drop_lock_states(context, file, holder, serial,
+                   [&](const LockState& state) { return state.open_serial == serial; });
   set_share_mode(file, open, 0, 0);
   holder.open_serials.erase(open.owner);
   holder.opens.erase(serial);
@@ -81,17 +110,10 @@ void drop_open_state(EventContext& context, FileState& file, Holder& holder, uin
 }
 
 void drop_lock_state(EventContext& context, FileState& file, Holder& holder, uint64_t serial) {
-  const OwnerId owner_id = holder.lock_states.at(serial).owner_id;
-  holder.lock_states.erase(serial);
-  --holder.client->stateid_count;
-  LockOwner& owner = file.lock_owners.at(owner_id);
-  if (--owner.stateid_count > 0) return;
-  holder.lock_owner_ids.erase(owner.name);
-  file.lock_owners.erase(owner_id);
-  if (!file.locks.has_locks(owner_id)) return;
-  change_locks(context.server, file, *holder.client,
-               [&](LockTable& locks) { locks.release_owner(owner_id); });
-  wake_lock_waiters(context, file, LockRange{});
+  const LockState& dropped = holder.lock_states.at(serial);
+  holder.opens.at(dropped.open_serial).lock_serials.erase(dropped.owner_id);
+  drop_lock_states(context, file, holder, serial,
+                   [&](const LockState& state) { return state.version.serial == serial; });
 }
 
 void set_share_mode(FileState& file, OpenState& open, uint32_t access, uint32_t deny) {

@@ -87,9 +87,7 @@ void fence_client(ServerState& server, const std::shared_ptr<Client>& client) {
 
 void start_lease_timer(ServerState& server, const std::shared_ptr<Client>& client,
                        LeaseTime deadline) {
-  server.timers.add_timer(deadline, [weak = std::weak_ptr{client}](EventContext& context) {
-    if (const auto checked = weak.lock()) check_lease(context, checked);
-  });
+  server.timers.add_timer(deadline, client, check_lease);
 }
 
 void release_revoked_client(EventContext& context, const RevokedClient& revoked) {

@@ -115,6 +115,20 @@ Status check_lock_limits(const Compound& compound, const FileState& file,
   return check_client_limit(client.lock_count, limits.max_locks_per_client, is_transfer);
 }
 
+/// An unlock inside a range adds a lock. It has the limit of a transfer, so that a client at the
+/// ordinary limit can still unlock.
+Status check_unlock_limit(const Compound& compound, const FileState& file, OwnerId owner_id,
+                          LockRange range) {
+  const size_t limit = compound.get_server().options.limits.max_locks_per_client;
+  if (check_client_limit(compound.get_client().lock_count, limit, true) == Status::kOk) {
+    return Status::kOk;
+  }
+  const auto held = file.locks.list_locks(owner_id, {range.first, range.first});
+  const bool splits_range = !held.empty() && held.front().range.first < range.first &&
+                            held.front().range.last > range.last;
+  return splits_range ? Status::kLockRange : Status::kOk;
+}
+
 }  // namespace
 
 Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
@@ -182,6 +196,7 @@ Status execute_operation(Compound& compound, const nfs::LockUArgs& args) {
   RANGEFS_ASSIGN_OR_RETURN(
       state, find_state(compound, *file, resolve_current_stateid(compound, args.stateid)));
   if (state.lock == nullptr) return Status::kBadStateid;
+  RANGEFS_RETURN_IF_ERROR(check_unlock_limit(compound, *file, state.lock->owner_id, lock.range));
   change_locks(server, *file, compound.get_client(),
                [&](LockTable& locks) { locks.release_lock(state.lock->owner_id, lock.range); });
   state.lock->version.increment_seqid();

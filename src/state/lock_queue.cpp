@@ -88,7 +88,12 @@ bool wait_for_lock(Compound& compound, FileState& file, WaiterPosition position,
   ServerState& server = compound.get_server();
   const LeaseTime now = server.get_lease_time();
   if (position == file.lock_waiters.end()) {
-    if (compound.is_wait_cancelled || file.lock_waiters.size() >= kMaxWaiterCount) return false;
+    Client& client = compound.get_client();
+    if (compound.is_wait_cancelled || file.lock_waiters.size() >= kMaxWaiterCount ||
+        client.lock_waiter_count >= server.options.limits.max_lock_waiters_per_client) {
+      return false;
+    }
+    ++client.lock_waiter_count;
     position =
         file.lock_waiters.insert(position, {.client = compound.session->client,
                                             .owner = std::string{request.owner},
@@ -113,6 +118,7 @@ void erase_lock_waiter(EventContext& context, FileState& file, WaiterPosition po
     position->parked_compound->is_wait_cancelled = true;
     wake_compound(context, std::move(position->parked_compound));
   }
+  --position->client->lock_waiter_count;
   file.lock_waiters.erase(position);
 }
 

@@ -13,8 +13,8 @@
 
 namespace rangefs {
 
-/// A request past a limit gets NFS4ERR_NOSPC, or NFS4ERR_DELAY for `max_clients`. Reclaims and
-/// delegation returns may use `kTransferFactor` times the per-client limits.
+/// A request past a limit gets NFS4ERR_NOSPC, or NFS4ERR_DELAY for `max_clients`. Reclaims,
+/// delegation returns and unlocks may use `kTransferFactor` times the stateid and lock limits.
 struct StateLimits {
   static constexpr size_t kTransferFactor = 4;
 
@@ -22,6 +22,8 @@ struct StateLimits {
   size_t max_sessions_per_client = 16;
   size_t max_stateids_per_client = 1'000'000;
   size_t max_locks_per_client = 1'000'000;
+  /// Past this, a blocking lock request is denied without a position in the queue.
+  size_t max_lock_waiters_per_client = 65'536;
   /// For large requests that wait inside the server, and their replies. Past these, NFS4ERR_DELAY.
   size_t max_waiting_bytes_per_client = size_t{64} << 20;
   size_t max_waiting_bytes = size_t{512} << 20;

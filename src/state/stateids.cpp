@@ -89,9 +89,7 @@ Status execute_operation(Compound& compound, const nfs::FreeStateidArgs& args) {
   RANGEFS_ASSIGN_OR_RETURN(state, find_state(compound, *file, stateid));
   if (state.lock == nullptr || file->locks.has_locks(state.lock->owner_id))
     return Status::kLocksHeld;
-  const LockState lock = *state.lock;
-  state.open->lock_serials.erase(lock.owner_id);
-  drop_lock_state(*compound.context, *file, *state.holder, lock.version.serial);
+  drop_lock_state(*compound.context, *file, *state.holder, state.lock->version.serial);
   return Status::kOk;
 }
 

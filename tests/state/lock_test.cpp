@@ -113,5 +113,74 @@ TEST_F(LockTest, LimitRefusesNewLocksButNotAHandoff) {
   EXPECT_EQ(client.lock_record(delegated, 0), Status::kOk);
 }
 
+TEST_F(LockTest, LimitAppliesToUnlocksThatSplitARange) {
+  options.limits.max_locks_per_client = 2;
+  restart_server();
+  TestClient& client = add_client("client");
+  const OpenFile file = client.open_file("ledger", kUndelegated);
+  auto stateid = client.get_reply(client.send_lock(file, 0)).get_result<Stateid>(Op::kLock);
+  stateid.seqid = 0;
+  const auto unlock_byte = [&](uint64_t offset) {
+    const LockUArgs unlock{.stateid = stateid, .offset = offset, .length = 1};
+    return client.call_server(PutFhArgs{file.filehandle}, unlock).status;
+  };
+  const int64_t max_lock_count = 2 * StateLimits::kTransferFactor;
+  for (int64_t index = 1; index < max_lock_count; ++index) {
+    ASSERT_EQ(unlock_byte(10 * index), Status::kOk);
+  }
+  EXPECT_EQ(unlock_byte(1000), Status::kLockRange);
+  EXPECT_EQ(server->get_statistics().locks, max_lock_count);
+  for (const uint64_t offset : {0, 9, 10, 11})
+    EXPECT_EQ(unlock_byte(offset), Status::kOk) << offset;
+}
+
+TEST_F(LockTest, LimitBoundsTheWaitersOfOneClient) {
+  options.limits.max_lock_waiters_per_client = 1;
+  restart_server();
+  TestClient& holder = add_client("holder");
+  TestClient& waiter = add_client("waiter");
+  const OpenFile held = holder.open_file("ledger", kUndelegated);
+  const OpenFile file = waiter.open_file("ledger");
+  ASSERT_EQ(holder.lock_record(held, 0), Status::kOk);
+  ASSERT_EQ(holder.lock_record(held, 2), Status::kOk);
+  const uint32_t first_xid = waiter.send_lock(file, 0, LockType::kBlockingWrite);
+  EXPECT_EQ(waiter.lock_record(file, 2, LockType::kBlockingWrite), Status::kDenied);
+
+  holder.unlock_record(held, 0);
+  EXPECT_EQ(waiter.get_reply(first_xid).status, Status::kOk);
+  EXPECT_FALSE(waiter.has_reply(waiter.send_lock(file, 2, LockType::kBlockingWrite)));
+}
+
+TEST_F(LockTest, CloseReleasesOnlyTheLockOwnersOfItsOpen) {
+  constexpr int64_t kOwnerCount = 100;
+  TestClient& client = add_client("client");
+  const OpenFile file = client.open_file("ledger", kUndelegated);
+  const PutFhArgs put_file{file.filehandle};
+  const OpenArgs open{.share_access = kUndelegated,
+                      .owner = {.name = "second opener"},
+                      .claim = {.type = ClaimType::kFilehandle}};
+  const std::array open_stateids = {
+      file.stateid, client.call_server(put_file, open).get_result<OpenResult>(Op::kOpen).stateid};
+  std::vector<Stateid> lock_stateids;
+  for (uint64_t index = 0; index < 2 * kOwnerCount; ++index) {
+    const std::string owner = std::to_string(index);
+    const LockArgs lock{
+        LockType::kWrite,
+        false,
+        index,
+        1,
+        {.is_new_owner = true, .stateid = open_stateids[index % 2], .owner = {.name = owner}}};
+    lock_stateids.push_back(client.call_server(put_file, lock).get_result<Stateid>(Op::kLock));
+  }
+  ASSERT_EQ(client.call_server(put_file, CloseArgs{.stateid = file.stateid}).status, Status::kOk);
+  EXPECT_EQ(server->get_statistics().locks, kOwnerCount);
+  const auto statuses = client.call_server(TestStateidArgs{lock_stateids})
+                            .get_result<std::vector<Status>>(Op::kTestStateid);
+  ASSERT_EQ(statuses.size(), lock_stateids.size());
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    EXPECT_EQ(statuses[index], index % 2 == 0 ? Status::kBadStateid : Status::kOk) << index;
+  }
+}
+
 }  // namespace
 }  // namespace rangefs::nfs

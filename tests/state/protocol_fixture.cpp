@@ -1,5 +1,7 @@
 #include "state/protocol_fixture.h"
 
+#include <condition_variable>
+
 namespace rangefs::nfs {
 namespace {
 
@@ -44,8 +46,10 @@ struct TestClient::RecordingConnection : Connection {
     record.remove_prefix(kRecordMarkerSize);
     XdrReader reader{record};
     const auto prefix = reader.read_value<MessagePrefix>();
+    const std::scoped_lock lock{mutex};
     if (prefix.type == MessageType::kReply) {
       replies[prefix.xid] = record;
+      reply_added.notify_all();
       return;
     }
     ReceivedCallback& callback = callbacks.emplace_back(ReceivedCallback{.xid = prefix.xid});
@@ -56,6 +60,14 @@ struct TestClient::RecordingConnection : Connection {
   }
   void close_connection() override {}
 
+  bool wait_for_reply(uint32_t xid, Duration timeout = {}) {
+    std::unique_lock lock{mutex};
+    const auto has_reply = [&] { return replies.contains(xid); };
+    return timeout == Duration{} ? has_reply() : reply_added.wait_for(lock, timeout, has_reply);
+  }
+
+  std::mutex mutex;
+  std::condition_variable reply_added;
   std::map<uint32_t, std::string> replies;
   std::vector<ReceivedCallback> callbacks;
 };
@@ -104,7 +116,10 @@ uint32_t TestClient::finish_call() {
 }
 
 uint32_t TestClient::retransmit_request() {
-  connection_->replies.erase(last_xid_);
+  {
+    const std::scoped_lock lock{connection_->mutex};
+    connection_->replies.erase(last_xid_);
+  }
   return finish_call();
 }
 
@@ -115,19 +130,21 @@ void TestClient::deliver_record(std::string_view record) {
 
 uint32_t TestClient::find_free_slot() {
   uint32_t slot_id = 0;
-  while (slots_.at(slot_id).xid != 0 && !connection_->replies.contains(slots_[slot_id].xid))
+  while (slots_.at(slot_id).xid != 0 && !connection_->wait_for_reply(slots_[slot_id].xid))
     ++slot_id;
   return slot_id;
 }
 
 bool TestClient::has_reply(uint32_t xid) {
+  if (test_.has_store_threads) return connection_->wait_for_reply(xid, std::chrono::seconds{120});
   if (!test_.is_disk_stalled) test_.store->run_pending_tasks();
-  return connection_->replies.contains(xid);
+  return connection_->wait_for_reply(xid);
 }
 
 Reply TestClient::get_reply(uint32_t xid) {
   if (!has_reply(xid))
     throw std::runtime_error{"no reply to xid " + std::to_string(xid) + " of " + owner_};
+  const std::scoped_lock lock{connection_->mutex};
   return decode_reply(connection_->replies.at(xid));
 }
 
@@ -188,6 +205,7 @@ Status TestClient::return_delegation(const OpenFile& file) {
 }
 
 std::vector<ReceivedCallback> TestClient::take_callbacks() {
+  const std::scoped_lock lock{connection_->mutex};
   return std::exchange(connection_->callbacks, {});
 }
 
@@ -203,7 +221,10 @@ void ProtocolTest::restart_server() {
   store.reset();
   disk_->crash(random_());
   is_disk_stalled = false;
-  store = LogStore::open(disk_, make_stepped_options(random_())).value();
+  StoreOptions store_options = make_stepped_options(random_());
+  store_options.has_threads = has_store_threads;
+  if (has_store_threads) store_options.wall_clock = nullptr;
+  store = LogStore::open(disk_, store_options).value();
   server = std::make_unique<NfsServer>(*store, options, now);
 }
 

@@ -146,6 +146,9 @@ class ProtocolTest : public testing::Test {
   TimePoint now;
   /// While true, the store makes nothing durable.
   bool is_disk_stalled = false;
+  /// Set before `restart_server`. Replies are then awaited, and each client may have its own
+  /// thread.
+  bool has_store_threads = false;
   std::unique_ptr<LogStore> store;
   std::unique_ptr<NfsServer> server;
 
