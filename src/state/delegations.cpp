@@ -6,6 +6,7 @@
 #include "state/grace.h"
 #include "state/holders.h"
 #include "state/lock_queue.h"
+#include "state/nfs_server.h"
 #include "state/operations.h"
 #include "state/stateids.h"
 
@@ -26,6 +27,11 @@ constexpr int kThrashingHoldoffCount = 4;
 
 Duration get_resend_interval(const ServerState& server) {
   return std::min(kRecallResendInterval, Duration{server.options.lease} / 3);
+}
+
+/// A holder that was last heard from this soon after a recall began has failed during its return.
+Duration get_silence_margin(const ServerState& server) {
+  return std::max(NfsServer::kMaxTickGap, Duration{server.options.lease} / 100);
 }
 
 Status park_on_file(Compound& compound, FileState& file, Status retry_status) {
@@ -108,7 +114,6 @@ void grant_delegation(Compound& compound, FileState& file, Holder& holder,
                  .version = allocate_stateid(*holder.client),
                  .granting_call = {compound.session->id, compound.call},
                  .grant_time = compound.get_server().get_lease_time(),
-
                  .granted_change = metadata.change});
   ++holder.client->delegation_count;
   remove_lock_waiters(*compound.context, file, *holder.client);
@@ -250,9 +255,9 @@ void check_recall(EventContext& context, FileState& file) {
   Recall& recall = *file.delegation->recall;
   const LeaseTime now = server.get_lease_time();
   const LeaseTime overdue_time = recall.start_lease_time + server.options.lease;
-  // A holder that has been silent since the recall is about to expire, so its waiters keep waiting.
+  // A silent holder is about to expire, so its waiters keep waiting.
   if (!recall.is_overdue && now >= overdue_time &&
-      has_renewed_since(client, recall.start_lease_time)) {
+      has_renewed_since(client, recall.start_lease_time + get_silence_margin(server))) {
     recall.is_overdue = true;
     ++client.overdue_recall_count;
     server.statistics.add(&ServerStatistics::overdue_recalls);

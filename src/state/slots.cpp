@@ -93,7 +93,6 @@ void release_slot(Compound& compound) {
   slot.cached_results = compound.cache_this || results.size() <= kAlwaysCachedSize ? results : "";
   if (compound.park_deadline != kNever) {
     --session.parked_count;
-
     compound.add_statistic(&ServerStatistics::waiting_requests, -1);
   }
   --client.executing_count;

@@ -84,6 +84,21 @@ TEST_F(DelegationTest, SilentHolderIsRevokedOnlyAfterAFullLease) {
   EXPECT_EQ(holder.lock_record(held, 0), Status::kBadSession);
 }
 
+TEST_F(DelegationTest, HolderThatFailsDuringItsReturnIsRevokedAndWaitersContinue) {
+  TestClient& holder = add_client("holder");
+  TestClient& clerk = add_client("clerk");
+  holder.open_file("ledger");
+  clerk.send_open("ledger");
+  advance_time(50ms);
+  holder.answer_callback(holder.take_callbacks().at(0), Status::kOk);
+  advance_time(kLease - 100ms, {&clerk});
+  const uint32_t open_xid = clerk.send_open("ledger");
+  advance_time(150ms);
+  EXPECT_FALSE(clerk.has_reply(open_xid));
+  advance_time(150ms);
+  EXPECT_EQ(clerk.get_reply(open_xid).status, Status::kOk);
+}
+
 TEST_F(DelegationTest, RenewingHolderKeepsItsDelegationAndWaitersGetAnError) {
   TestClient& holder = add_client("holder");
   TestClient& clerk = add_client("clerk");
