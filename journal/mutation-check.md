@@ -56,6 +56,9 @@ not part of the test suite. It stops with an error when a replacement no longer 
 | `group_keeps_in_sync_copy` | 2034 | liveness |
 | `client_owner_call_order` | 14463 | exclusion |
 
+`client_commit_reports_loss` was added later, with the check that detects it (seed 670, fencing); see
+[promise-check.md](promise-check.md).
+
 ## What was missed, and why
 
 - **Reclaiming a delegation after DELEGRETURN was sent** passed 60,000 seeds, and 30,000 more when

@@ -28,7 +28,11 @@ modes for each owner and a set of possible values for each record, and no range 
 Three false alarms were the oracle's: an empty `commit` succeeds without a message after a
 revocation; an unstable write that began past the deadline was taken for stable; and a late request
 of a killed process counted as a renewal by its successor. One was the simulated driver's, which
-lacked the keepalive acknowledgements of the real one.
+lacked the keepalive acknowledgements of the real one. A later review found two of the three
+corrections too lenient, and replaced them; see [promise-check.md](promise-check.md).
+
+One mutation, reclaiming a delegation after DELEGRETURN was sent, was **not** detected in 90,000
+schedules and was dropped from the list; see [mutation-check.md](mutation-check.md).
 
 ## Where to put the faults
 

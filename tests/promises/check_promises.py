@@ -12,6 +12,7 @@ import pathlib
 import shutil
 import sys
 import tempfile
+import threading
 import time
 
 from checker import Checker, Fault, read_calls
@@ -54,6 +55,18 @@ def wait_for_workers(deployment):
             raise RuntimeError(f"worker {index} exited with status {process.returncode}")
 
 
+def print_disk_stalls(directory):
+    """Helps to tell a stalled disk from a stalled server. The checker excuses neither."""
+    with tempfile.TemporaryFile(dir=directory) as file:
+        while not (directory / "stop").exists():
+            start = time.monotonic()
+            os.pwrite(file.fileno(), b"1", 0)
+            os.fdatasync(file.fileno())
+            if (duration := time.monotonic() - start) > 0.5:
+                print(f"an unrelated fdatasync at {start:.1f} took {duration:.1f} s", flush=True)
+            time.sleep(0.05)
+
+
 def record_run(options):
     deployment = Deployment(options)
     injector = FaultInjector(deployment)
@@ -64,6 +77,7 @@ def record_run(options):
             deployment.start_mount(f"mount{index}")
         for index in range(options.worker_count):
             deployment.start_worker(index)
+        threading.Thread(target=print_disk_stalls, args=[deployment.directory], daemon=True).start()
         time.sleep(4)
         for name in options.faults or injector.list_actions():
             print(f"{time.strftime('%T')} {time.monotonic():.1f} {name}", flush=True)

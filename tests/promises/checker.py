@@ -88,6 +88,12 @@ class Checker:
         self.acknowledged_writes = group_calls(
             (call for call in self.by_operation["write"] if call["status"] == "OK"), get_volume
         )
+        # An open that writes successfully after a fault was not revoked by it.
+        self.last_write_times = {
+            write["open_id"]: write["start"]
+            for writes in self.acknowledged_writes.values()
+            for write in writes
+        }
         self.server_faults = [fault for fault in faults if fault.volume is not None]
         self.revoking_faults = [fault for fault in faults if fault.may_revoke]
         self.kills = {fault.process: fault for fault in faults if fault.process}
@@ -114,7 +120,7 @@ class Checker:
             fault
             for fault in self.revoking_faults
             if fault.client == call["client"]
-            and open_call["start"] < fault.end
+            and self.last_write_times.get(open_call["id"], open_call["start"]) < fault.end
             and fault.start < call["end"]
         ]
 
@@ -178,10 +184,10 @@ class Checker:
         """The time after which the request `lock` cannot be the reason for a refusal."""
         call = self.get_unlock(lock) if lock["status"] == "OK" else lock
         faults = self.find_revoking_faults(call) or [self.kills.get(get_process(lock))]
-        if call["status"] in ("OK", "EAGAIN", "GRACE") or not faults[0]:
+        if call["status"] in ("OK", "EAGAIN", "GRACE") or not faults[-1]:
             # The kernel reports a last close asynchronously.
             return call["end"] + (ASYNCHRONOUS_CLOSE_SECONDS if lock["is_flock"] else 0)
-        return faults[0].end + self.lease_seconds + TOLERANCE_SECONDS
+        return faults[-1].end + self.lease_seconds + TOLERANCE_SECONDS
 
     def check_refusals(self, locks):
         intervals = [(lock["start"], self.get_latest_release_time(lock), lock) for lock in locks]

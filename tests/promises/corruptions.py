@@ -2,7 +2,7 @@
 
 import dataclasses
 
-from checker import Checker
+from checker import Checker, Fault
 
 
 def list_corruptions(checker):
@@ -35,9 +35,7 @@ def list_corruptions(checker):
     yield "availability", [], [outage, *faults]
 
     # The holder is stopped, and a successor gets its lock just after or just before the deadline.
-    stop = dataclasses.replace(
-        faults[0], start=write["end"] + 1e-6, client=lock["client"], may_revoke=True, volume=None
-    )
+    stop = Fault("stop_client", write["end"] + 1e-6, client=lock["client"], may_revoke=True)
     volume = write["path"].rpartition("/")[0]
     deadline = checker.get_lease_deadline(stop, volume)
     for check, grant_time in ("fencing", deadline + 0.01), ("exclusion", deadline - 0.01):

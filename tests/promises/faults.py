@@ -37,7 +37,7 @@ class FaultInjector:
     def list_actions(self):
         """Returns the names of the methods that apply to the topology, in random order."""
         names = """stop_clients_briefly stop_clients_past_lease kill_clients kill_mount
-            crash_server crash_server_during_grace crash_server_and_clients
+            stop_clients_near_lease crash_server crash_server_during_grace crash_server_and_clients
             crash_server_while_clients_are_stopped stop_server_briefly stop_server_past_lease
             terminate_server crash_all_servers stop_all_servers""".split()
         if self.is_single():
@@ -122,6 +122,13 @@ class FaultInjector:
     def stop_clients_past_lease(self):
         with self.stop_clients(may_revoke=True):
             time.sleep(self.long_seconds)
+
+    def stop_clients_near_lease(self):
+        """The clients resume between their own deadline and their revocation, or just after."""
+        for fraction in 0.92, 1, 1.05:
+            with self.stop_clients(may_revoke=True):
+                time.sleep(self.deployment.options.lease_seconds * fraction)
+            time.sleep(1)
 
     def kill_workers(self):
         mount_index = self.generator.randrange(MOUNT_COUNT * WORKERS_PER_MOUNT)
