@@ -91,12 +91,14 @@ void ClusterAdmin::add_volume(const VolumeEntry& volume, Duration timeout) {
       client_.update_map([&](VolumeMap& changed) { return changed.add_volume(volume); }));
   while (true) {
     const VolumeEntry* entry = map.find_volume(path);
-    if (entry == nullptr)
+    if (entry == nullptr) {
       throw std::runtime_error(
           fmt::format("volume \"{}\" was replaced by a concurrent change", path));
+    }
     if (entry->state == VolumeState::kActive) return;
-    if (entry->state == VolumeState::kFailed)
+    if (entry->state == VolumeState::kFailed) {
       throw std::runtime_error(fmt::format("volume \"{}\" was not created {}", path, entry->error));
+    }
     if (BootClock::now() >= deadline) {
       throw std::runtime_error(fmt::format(
           "volume \"{}\" waits for the primary of {}, and will be completed when that serves", path,
@@ -118,8 +120,9 @@ AdminJson ClusterAdmin::describe_cluster() {
     AdminJson row = describe_group(name, members);
     if (!row["problems"].get<std::string>().empty()) result["ok"] = false;
     for (const char* gauge : kSummedGauges) {
-      if (row[gauge].is_number())
+      if (row[gauge].is_number()) {
         result[gauge] = result[gauge].get<int64_t>() + row[gauge].get<int64_t>();
+      }
     }
     result["groups"].push_back(std::move(row));
   }
@@ -135,9 +138,10 @@ AdminJson ClusterAdmin::describe_cluster() {
 NamedTargets ClusterAdmin::list_primaries() {
   NamedTargets targets;
   for (const auto& [name, members] : probe_members(read_map())) {
-    if (members.empty())
+    if (members.empty()) {
       throw std::runtime_error(
           fmt::format("no member of group \"{}\" has a monitoring listener (--monitor)", name));
+    }
     const MemberProbe* primary = find_primary(members);
     const MemberProbe& member = primary != nullptr ? *primary : members.front();
     targets.emplace_back(name + "/" + member.name, MonitorAddress{member.monitor_address});

@@ -20,15 +20,17 @@ StoreResult<FileId> find_or_create_directory(Store& store, FileId parent_id,
     return store.get_metadata(file_id);
   });
   if (existing) {
-    if (existing->type != FileType::kDirectory)
+    if (existing->type != FileType::kDirectory) {
       return tl::make_unexpected(StoreError::kNotDirectory);
+    }
     if (existing->volume_id == directory.volume_id.value_or(0)) return existing->file_id;
     const auto removed = store.remove_entry(parent_id, name);
     // The root of a volume with data is adopted, so that a lost map can be entered again.
     const bool is_volume_root = existing->volume_id != 0 && directory.volume_id &&
                                 (*directory.volume_id & kReferralVolumeFlag) == 0;
-    if (!removed && removed.error() == StoreError::kNotEmpty && is_volume_root)
+    if (!removed && removed.error() == StoreError::kNotEmpty && is_volume_root) {
       return existing->file_id;
+    }
     if (!removed) return tl::make_unexpected(removed.error());
   }
   return store.create_file(parent_id, name, directory).map([](const CreatedFile& file) {
@@ -68,14 +70,16 @@ std::vector<RemoteVolume> list_remote_volumes(const VolumeMap& map, const std::s
   for (const VolumeEntry& volume : map.volumes) {
     const auto group = map.groups.find(volume.group);
     if (volume.group == root_group || volume.state < VolumeState::kLinking ||
-        group == map.groups.end())
+        group == map.groups.end()) {
       continue;
+    }
     const std::vector<std::string> path = split_volume_path(volume.path);
     RemoteVolume& remote =
         remote_volumes.emplace_back(RemoteVolume{volume.id | kReferralVolumeFlag, path, path});
     for (const std::string& address : group->second.nfs_addresses) {
-      if (const auto endpoint = parse_endpoint(address))
+      if (const auto endpoint = parse_endpoint(address)) {
         remote.servers.push_back(format_server(*endpoint));
+      }
     }
   }
   return remote_volumes;

@@ -81,9 +81,10 @@ std::vector<std::string> split_volume_path(std::string_view path) {
 
 ClusterResult<std::string> normalize_volume_path(std::string_view path) {
   const std::vector<std::string> names = split_volume_path(path);
-  if (names.empty())
+  if (names.empty()) {
     return tl::make_unexpected(
         "the path of a volume must be below the root, such as /clients/east");
+  }
   if (path.size() > kMaxPathSize || !is_valid_utf8(path)) {
     return tl::make_unexpected(
         fmt::format("the path of a volume must be UTF-8 of at most {} bytes", kMaxPathSize));
@@ -118,8 +119,9 @@ ClusterResult<VolumeMap> VolumeMapClient::decode_map(const EtcdClient::Value& va
 
 ClusterResult<EtcdClient::Value> VolumeMapClient::read_value() {
   auto value = etcd_.get_value(key_);
-  for (size_t attempt = 1; !value && attempt < endpoint_count_; ++attempt)
+  for (size_t attempt = 1; !value && attempt < endpoint_count_; ++attempt) {
     value = etcd_.get_value(key_);
+  }
   return value;
 }
 

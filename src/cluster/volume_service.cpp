@@ -45,8 +45,9 @@ void VolumeService::attach_server(NfsServer& server, Store& store) {
   server_ = &server;
   store_ = &store;
   creation_positions_.clear();
-  if (options_.group.name == options_.group.root_group)
+  if (options_.group.name == options_.group.root_group) {
     server.set_remote_volumes(list_remote_volumes(map_, options_.group.name));
+  }
 }
 
 void VolumeService::detach_server() {
@@ -62,8 +63,9 @@ void VolumeService::run_updates(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     auto map = client.update_map(std::bind_front(&VolumeService::update_entries, this));
     const std::string error = map ? "" : map.error();
-    if (std::exchange(logged_error, error) != error && !map)
+    if (std::exchange(logged_error, error) != error && !map) {
       spdlog::warn("the volume map was not updated: {}", error);
+    }
     const bool is_pending = map && has_pending_volume(*map);
     if (map) publish_map(std::move(*map));
     std::unique_lock lock{mutex_};

@@ -43,8 +43,9 @@ void send_query(Compound& compound, const FileState& file) {
   callback->arguments = encode_xdr(
       nfs::CallbackGetAttrArgs{encode_filehandle(server, file.id, file.generation), kQueried});
   ++query->unanswered_count;
-  if (!send_callback(server, *file.delegation->holder->client, std::move(callback)))
+  if (!send_callback(server, *file.delegation->holder->client, std::move(callback))) {
     --query->unanswered_count;
+  }
 }
 
 void apply_report(ServerState& server, FileState& file, const nfs::Attributes& report) {

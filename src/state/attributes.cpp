@@ -99,8 +99,9 @@ nfs::Attributes get_attributes(ServerState& server, const FileMetadata& file, co
       .time_modify = convert_time(file.modify_time),
       .mounted_on_fileid = file.file_id,
       .suppattr_exclcreat = kWritable};
-  if (mask.has(Attr::kFilehandle))
+  if (mask.has(Attr::kFilehandle)) {
     attributes.filehandle = encode_filehandle(server, file.file_id, file.generation);
+  }
   if ((mask & kSpace).has_any()) {
     const SpaceUsage usage = server.store.get_space_usage();
     attributes.files_avail = attributes.files_free = usage.available_file_count;
@@ -124,8 +125,9 @@ Status check_readable(const Bitmap& mask) {
 bool is_referral_request(const Bitmap& mask) { return mask.has(Attr::kFsLocations); }
 
 NfsResult<RequestedUpdate> decode_update(Store& store, const nfs::EncodedAttributes& encoded) {
-  if (((encoded.mask & nfs::get_known_attributes()) - kWritable).has_any())
+  if (((encoded.mask & nfs::get_known_attributes()) - kWritable).has_any()) {
     return Failure{Status::kInval};
+  }
   RANGEFS_ASSIGN_OR_RETURN(attributes, nfs::decode_attributes(encoded));
   RequestedUpdate requested;
   MetadataUpdate& update = requested.update;

@@ -207,8 +207,9 @@ void close_backchannel(ServerState& server, Session& session) {
 uint32_t get_backchannel_flags(const Session& session) {
   if (session.has_backchannel_fault) return nfs::kSequenceBackchannelFault;
   if (session.backchannel) return 0;
-  if (!has_usable_backchannel(*session.client))
+  if (!has_usable_backchannel(*session.client)) {
     return nfs::kSequenceCbPathDown | nfs::kSequenceCbPathDownSession;
+  }
   const bool has_unanswered =
       std::any_of(session.callback_slots.begin(), session.callback_slots.end(),
                   [](const CallbackSlot& slot) { return slot.callback != nullptr; });
@@ -220,12 +221,14 @@ Status execute_operation(Compound& compound, const nfs::BindConnToSessionArgs& a
   const auto session = find_session(compound.get_server(), args.session_id, *compound.connection);
   if (!session) return Status::kBadSession;
   const std::scoped_lock lock{session->client->mutex};
-  if (session->is_destroyed || session->client->is_revoked || session->client->is_fenced)
+  if (session->is_destroyed || session->client->is_revoked || session->client->is_fenced) {
     return Status::kBadSession;
+  }
   const ChannelDirection direction =
       args.direction == ChannelDirection::kBackOrBoth ? ChannelDirection::kBoth : args.direction;
-  if (direction < ChannelDirection::kFore || direction > ChannelDirection::kBoth)
+  if (direction < ChannelDirection::kFore || direction > ChannelDirection::kBoth) {
     return Status::kInval;
+  }
   if (direction != ChannelDirection::kFore) bind_backchannel(compound, session);
   compound.reply(nfs::BindConnToSessionResult{.session_id = session->id, .direction = direction});
   return Status::kOk;

@@ -75,8 +75,9 @@ Status check_reply_size(const Compound& compound) {
   const nfs::ChannelAttributes& channel = compound.session->fore_channel;
   const size_t size = compound.reply.get_size() - kRecordMarkerSize;
   if (size > channel.max_response_size) return Status::kRepTooBig;
-  if (compound.cache_this && size > channel.max_cached_response_size)
+  if (compound.cache_this && size > channel.max_cached_response_size) {
     return Status::kRepTooBigToCache;
+  }
   return Status::kOk;
 }
 
@@ -177,8 +178,9 @@ ReplyHeader authenticate_call(const CallHeader& call, Compound& compound, bool s
             .lowest_version = kNfsVersion,
             .highest_version = kNfsVersion};
   }
-  if (call.procedure > kCompoundProcedure)
+  if (call.procedure > kCompoundProcedure) {
     return {.accept_status = AcceptStatus::kProcedureUnavailable};
+  }
   return {};
 }
 

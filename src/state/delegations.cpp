@@ -143,8 +143,9 @@ void drop_expired_holders(Compound& compound, FileState& file) {
         file.holders.begin(), file.holders.end(),
         [&](const auto& entry) { return entry.first != compound.get_client().serial; });
     if (other == file.holders.end() ||
-        !drop_holder_if_expired(*compound.context, file, *other->second))
+        !drop_holder_if_expired(*compound.context, file, *other->second)) {
       return;
+    }
   }
 }
 
@@ -190,8 +191,9 @@ void leave_parked_file(Compound& compound) {
 void wake_parked_compounds(EventContext& context, FileState& file) {
   if (file.parked_compounds.empty()) return;
   file.contention_time = context.server.get_lease_time();
-  for (auto& compound : std::exchange(file.parked_compounds, {}))
+  for (auto& compound : std::exchange(file.parked_compounds, {})) {
     wake_compound(context, std::move(compound));
+  }
 }
 
 nfs::OpenDelegation offer_delegation(Compound& compound, FileState& file, Holder& holder,
@@ -328,8 +330,9 @@ Status execute_operation(Compound& compound, const nfs::WantDelegationArgs& args
   const uint32_t want = args.want & nfs::kWantMask;
   const bool is_reclaim = args.claim.type == nfs::ClaimType::kPrevious;
   if (compound.current.type != FileType::kRegular) return Status::kWrongType;
-  if (want > nfs::kWantCancel || (!is_reclaim && args.claim.type != nfs::ClaimType::kFilehandle))
+  if (want > nfs::kWantCancel || (!is_reclaim && args.claim.type != nfs::ClaimType::kFilehandle)) {
     return Status::kInval;
+  }
   Client& client = compound.get_client();
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
   RANGEFS_ASSIGN_OR_RETURN(metadata, compound.get_store().get_metadata(file->id));

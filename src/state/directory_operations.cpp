@@ -63,11 +63,13 @@ NfsResult<FileMetadata> get_modified_directory(Compound& compound, const Current
 }  // namespace
 
 Status execute_operation(Compound& compound, const nfs::CreateArgs& args) {
-  if (args.type <= nfs::FileKind::kRegular || args.type > nfs::FileKind::kFifo)
+  if (args.type <= nfs::FileKind::kRegular || args.type > nfs::FileKind::kFifo) {
     return Status::kBadType;
+  }
   if (args.type == nfs::FileKind::kSymlink) {
-    if (args.symlink_target.empty() || args.symlink_target.find('\0') != std::string_view::npos)
+    if (args.symlink_target.empty() || args.symlink_target.find('\0') != std::string_view::npos) {
       return Status::kInval;
+    }
     if (args.symlink_target.size() > kMaxSymlinkSize) return Status::kNameTooLong;
   }
   Store& store = compound.get_store();
@@ -147,8 +149,9 @@ Status execute_operation(Compound& compound, const nfs::RenameArgs& args) {
     RANGEFS_ASSIGN_OR_RETURN(
         target_file, target ? lock_for_unlink(compound, target_directory, *target) : LockedFile{});
     for (const LockedFile* file : {&source_file, &target_file}) {
-      if (*file && has_share_conflict(compound, **file, nfs::kShareWrite, 0))
+      if (*file && has_share_conflict(compound, **file, nfs::kShareWrite, 0)) {
         return Status::kFileOpen;
+      }
     }
     RANGEFS_ASSIGN_OR_RETURN(position,
                              store.rename_entry(source_directory.file_id, args.source_name,

@@ -12,8 +12,9 @@ void check_file(EventContext& context, FileState& file) {
   const LeaseTime now = context.server.get_lease_time();
   absl::erase_if(file.reservations,
                  [&](const auto& reservation) { return reservation.second <= now; });
-  for (const auto& [client_serial, end] : file.reservations)
+  for (const auto& [client_serial, end] : file.reservations) {
     schedule_file_check(context.server, file, end);
+  }
   check_recall(context, file);
   check_lock_waiters(context, file);
 }

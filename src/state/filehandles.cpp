@@ -77,8 +77,9 @@ bool is_valid_utf8(std::string_view text) {
 Status check_name(std::string_view name) {
   if (name.empty()) return Status::kInval;
   if (name.size() > kMaxNameSize) return Status::kNameTooLong;
-  if (name == "." || name == ".." || name.find('/') != std::string_view::npos)
+  if (name == "." || name == ".." || name.find('/') != std::string_view::npos) {
     return Status::kBadName;
+  }
   return name.find('\0') == std::string_view::npos ? Status::kOk : Status::kBadChar;
 }
 
@@ -96,8 +97,9 @@ NfsResult<FileMetadata> lookup_child(Compound& compound, FileId directory_id,
     const auto metadata = compound.get_store().get_metadata(file_id);
     if (metadata) return *metadata;
     // Look again only if the name was removed or replaced between the two calls.
-    if (compound.get_store().lookup_name(directory_id, name) == file_id)
+    if (compound.get_store().lookup_name(directory_id, name) == file_id) {
       return Failure{convert_error(metadata.error())};
+    }
   }
 }
 

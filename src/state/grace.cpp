@@ -62,8 +62,9 @@ void start_grace(ServerState& server) {
     }
     // No client matches an unreadable identity, so its files wait for the whole grace period.
     StoredIdentity identity;
-    if (!XdrReader{record.identity}(identity) || identity.version != StoredIdentity::kVersion)
+    if (!XdrReader{record.identity}(identity) || identity.version != StoredIdentity::kVersion) {
       identity = {};
+    }
     for (const FileId file_id : record.file_ids) {
       if (server.files.lock_file(file_id)->grace_count++ == 0) {
         server.statistics.add(&ServerStatistics::files_in_grace);
@@ -76,8 +77,9 @@ void start_grace(ServerState& server) {
                      {.owner = identity.owner, .host = identity.host, .address = identity.address},
                      {record.file_ids.begin(), record.file_ids.end()}}));
   }
-  for (const FileId file_id : server.store.list_orphans())
+  for (const FileId file_id : server.store.list_orphans()) {
     server.files.lock_file(file_id)->is_orphan = true;
+  }
   server.recorded_client_count = server.unresolved_recovery_count = server.absent_clients.size();
 
   // The stored lease is the longest that any recorded client can be relying on.
@@ -148,8 +150,9 @@ LogPosition erase_client_file(ServerState& server, Client& client, FileId file_i
 
 Status execute_operation(Compound& compound, const nfs::ReclaimCompleteArgs& args) {
   // The per-file-system form only follows a migration (RFC 8881 section 18.51.3).
-  if (args.is_one_file_system)
+  if (args.is_one_file_system) {
     return compound.current.file_id == 0 ? Status::kNoFileHandle : Status::kOk;
+  }
   Client& client = compound.get_client();
   std::unique_ptr<Recovery> recovery;
   // First, so that the owner never has two recovery records.

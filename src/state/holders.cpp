@@ -14,8 +14,9 @@ Holder* find_share_conflict(const FileState& file, const Client& client, uint32_
   for (const auto& [client_serial, holder] : file.holders) {
     for (const auto& [serial, open] : holder->opens) {
       const bool is_ignored = client_serial == client.serial && serial == ignored_serial;
-      if (!is_ignored && ((open.deny & access) != 0 || (open.access & deny) != 0))
+      if (!is_ignored && ((open.deny & access) != 0 || (open.access & deny) != 0)) {
         return holder.get();
+      }
     }
   }
   return nullptr;
@@ -86,8 +87,9 @@ void release_holder_if_unused(EventContext& context, FileState& file, Holder& ho
 void drop_holder(EventContext& context, FileState& file, Holder& holder) {
   drop_lock_states(context, file, holder, 0, [](const LockState&) { return true; });
   // From the back, so that the array of opens is not shifted each time.
-  while (!holder.opens.empty())
+  while (!holder.opens.empty()) {
     drop_open_state(context, file, holder, holder.opens.rbegin()->first);
+  }
   if (file.is_delegated_to(*holder.client)) end_delegation(context, file);
   release_holder_if_unused(context, file, holder);
 }
@@ -128,8 +130,9 @@ bool has_share_conflict(Compound& compound, FileState& file, uint32_t access, ui
   const Client& client = compound.get_client();
   while (Holder* holder = find_share_conflict(file, client, access, deny, ignored_serial)) {
     if (holder->client.get() == &client ||
-        !drop_holder_if_expired(*compound.context, file, *holder))
+        !drop_holder_if_expired(*compound.context, file, *holder)) {
       return true;
+    }
   }
   return false;
 }

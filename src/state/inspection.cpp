@@ -30,8 +30,9 @@ ClientReport describe_client(Client& client, LeaseTime now) {
                       .longest_recall = client.longest_recall};
   for (const auto& session : client.sessions) {
     report.has_backchannel = report.has_backchannel || session->backchannel;
-    for (const CallbackSlot& slot : session->callback_slots)
+    for (const CallbackSlot& slot : session->callback_slots) {
       report.busy_callback_slot_count += slot.callback ? 1 : 0;
+    }
   }
   return report;
 }
@@ -48,8 +49,9 @@ GraceReport NfsServer::get_grace_report() const {
     report.is_active = state_->unresolved_recovery_count > 0;
     if (!report.is_active) return report;
     report.remaining = std::max(state_->grace_end - state_->get_lease_time(), Duration{});
-    for (const auto& [key, recovery] : state_->absent_clients)
+    for (const auto& [key, recovery] : state_->absent_clients) {
       report.missing_clients.push_back(recovery->name);
+    }
   }
   for (const auto& client : list_confirmed_clients(*state_)) {
     const std::scoped_lock lock{client->mutex};
@@ -76,23 +78,26 @@ FileReport NfsServer::describe_file(FileId file_id) const {
     report.lock_waiters.push_back({waiter.client->name, waiter.owner, waiter.range, waiter.kind,
                                    state_->get_lease_time() - start_time});
   }
-  for (const auto& compound : file->parked_compounds)
+  for (const auto& compound : file->parked_compounds) {
     report.parked_clients.push_back(compound->get_client().name);
+  }
   return report;
 }
 
 std::vector<ClientReport> NfsServer::list_clients() const {
   std::vector<ClientReport> reports;
-  for (const auto& client : list_confirmed_clients(*state_))
+  for (const auto& client : list_confirmed_clients(*state_)) {
     reports.push_back(describe_client(*client, state_->get_lease_time()));
+  }
   return reports;
 }
 
 std::vector<DelegationReport> NfsServer::list_delegations(bool only_recalled) const {
   std::vector<DelegationReport> reports;
   state_->files.visit_files([&](const FileState& file) {
-    if (file.delegation && (!only_recalled || file.delegation->recall))
+    if (file.delegation && (!only_recalled || file.delegation->recall)) {
       reports.push_back(describe_delegation(*state_, file));
+    }
   });
   return reports;
 }

@@ -22,8 +22,9 @@ Status authorize_io(Compound& compound, FileState& file, const FileMetadata& met
                            find_state(compound, file, resolve_current_stateid(compound, stateid)));
   const OpenState* open = state.open;
   // A write-only open may read, because clients read whole pages to modify them.
-  if (open != nullptr && access == nfs::kShareWrite && (open->access & access) == 0)
+  if (open != nullptr && access == nfs::kShareWrite && (open->access & access) == 0) {
     return Status::kOpenMode;
+  }
   if (open == nullptr || open->uid != compound.caller.uid || (open->access & access) == 0) {
     RANGEFS_RETURN_IF_ERROR(check_io_permissions(compound.caller, metadata, access));
   }
@@ -77,8 +78,9 @@ Status execute_operation(Compound& compound, const nfs::WriteArgs& args) {
   const bool is_stable = args.stability != nfs::Stability::kUnstable;
   if (!data.empty()) {
     if (const auto mode = get_mode_after_write(compound.caller, metadata)) {
-      if (const auto result = store.update_metadata(file->id, {.mode = mode}); !result)
+      if (const auto result = store.update_metadata(file->id, {.mode = mode}); !result) {
         return convert_error(result.error());
+      }
     }
     StalePageGuard* guard = file->stale_pages.get();
     const uint64_t serial = compound.get_client().serial;

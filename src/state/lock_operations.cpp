@@ -18,8 +18,9 @@ using nfs::LockType;
 NfsResult<HeldLock> decode_lock(const Compound& compound, const auto& args) {
   compound.add_statistic(&ServerStatistics::lock_requests);
   RANGEFS_RETURN_IF_ERROR(check_regular_file(compound.current.type));
-  if (args.type < LockType::kRead || args.type > LockType::kBlockingWrite)
+  if (args.type < LockType::kRead || args.type > LockType::kBlockingWrite) {
     return Failure{Status::kBadXdr};
+  }
   const auto range = LockRange::from_length(args.offset, args.length);
   if (!range) return Failure{Status::kInval};
   const bool is_shared = args.type == LockType::kRead || args.type == LockType::kBlockingRead;
@@ -140,8 +141,9 @@ Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
   ++file->lock_request_count;
   RANGEFS_ASSIGN_OR_RETURN(
       state, find_state(compound, *file, resolve_current_stateid(compound, args.locker.stateid)));
-  if (state.open == nullptr || (state.lock == nullptr) != args.locker.is_new_owner)
+  if (state.open == nullptr || (state.lock == nullptr) != args.locker.is_new_owner) {
     return Status::kBadStateid;
+  }
   const uint32_t required_access =
       lock.kind == LockKind::kShared ? nfs::kShareRead : nfs::kShareWrite;
   if ((state.open->access & required_access) == 0) return Status::kOpenMode;
@@ -169,8 +171,9 @@ Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
   reply_stateid(compound, lock_state.version);
   compound.add_statistic(&ServerStatistics::locks_granted);
   if (args.is_reclaim) compound.add_statistic(&ServerStatistics::locks_reclaimed);
-  if (lock.kind == LockKind::kShared)
+  if (lock.kind == LockKind::kShared) {
     wake_lock_waiters(*compound.context, *file, lock.range);  // A downgrade.
+  }
   return Status::kOk;
 }
 

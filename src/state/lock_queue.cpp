@@ -77,8 +77,9 @@ const LockWaiter* find_earlier_waiter(const ServerState& server, const FileState
         (earlier->client.get() == &client && earlier->owner == request.owner)) {
       continue;
     }
-    if (yields_to_blocked || !file.locks.find_conflict(get_request(file, *earlier).lock))
+    if (yields_to_blocked || !file.locks.find_conflict(get_request(file, *earlier).lock)) {
       return &*earlier;
+    }
   }
   return nullptr;
 }
@@ -153,8 +154,9 @@ void wake_lock_waiters(EventContext& context, FileState& file, LockRange range) 
     }
     // Everyone else who wants part of the range must now yield to this waiter.
     if (waiter.kind == LockKind::kExclusive && waiter.range.first <= range.first &&
-        waiter.range.last >= range.last)
+        waiter.range.last >= range.last) {
       return;
+    }
   }
 }
 
@@ -165,8 +167,9 @@ void check_lock_waiters(EventContext& context, FileState& file) {
   std::vector<std::pair<std::shared_ptr<Client>, HeldLock>> requests;
   for (LockWaiter& waiter : file.lock_waiters) {
     // A request that failed after it was woken has left its compound here.
-    if (now >= waiter.priority_end && waiter.parked_compound)
+    if (now >= waiter.priority_end && waiter.parked_compound) {
       wake_compound(context, std::exchange(waiter.parked_compound, nullptr));
+    }
     requests.emplace_back(waiter.client, get_request(file, waiter).lock);
   }
   for (const auto& [client, lock] : requests) find_live_conflict(context, file, *client, lock);
@@ -178,8 +181,9 @@ std::optional<HeldLock> find_live_conflict(EventContext& context, FileState& fil
                                            const Client& client, const HeldLock& lock) {
   while (const auto conflict = file.locks.find_conflict(lock)) {
     Holder& holder = *file.lock_owners.at(conflict->owner).holder;
-    if (holder.client.get() == &client || !drop_holder_if_expired(context, file, holder))
+    if (holder.client.get() == &client || !drop_holder_if_expired(context, file, holder)) {
       return conflict;
+    }
   }
   return std::nullopt;
 }

@@ -47,8 +47,9 @@ void NfsServer::advance_time(TimePoint now) {
   const Duration gap = std::max(now - state_->last_tick_time, Duration{});
   state_->last_tick_time += gap;
   // A client that the server refuses to answer is not silent.
-  if (state_->may_reply())
+  if (state_->may_reply()) {
     state_->lease_time = state_->get_lease_time() + std::min(gap, kMaxTickGap);
+  }
   EventContext context{*state_, now};
   for (const auto& action : state_->timers.take_due_actions(state_->get_lease_time())) {
     action(context);

@@ -78,8 +78,9 @@ Status check_open_arguments(const Client& client, const nfs::OpenArgs& args) {
       (args.create && claim != ClaimType::kName)) {
     return Status::kInval;
   }
-  if (claim == ClaimType::kDelegatePrevious || claim == ClaimType::kDelegatePreviousFilehandle)
+  if (claim == ClaimType::kDelegatePrevious || claim == ClaimType::kDelegatePreviousFilehandle) {
     return Status::kNotSupp;
+  }
   if (claim == ClaimType::kPrevious || args.claim.has_delegation_stateid()) return Status::kOk;
   return client.is_reclaim_complete ? Status::kOk : Status::kGrace;  // RFC 8881 section 18.51.3.
 }
@@ -99,14 +100,16 @@ Status admit_claim(Compound& compound, FileState& file, const FileMetadata& meta
     if (!may_reclaim(client, file.id)) return Status::kNoGrace;
     RANGEFS_RETURN_IF_ERROR(check_io_permissions(compound.caller, metadata, access));
     if (!file.delegation || file.is_delegated_to(client)) return Status::kOk;
-    if (args.claim.previous_delegation == nfs::DelegationType::kWrite)
+    if (args.claim.previous_delegation == nfs::DelegationType::kWrite) {
       return Status::kReclaimConflict;
+    }
     // This client's record proves that the other one had returned the delegation that it reclaimed.
     begin_recall(*compound.context, file);
     return Status::kOk;
   }
-  if (!target.is_created)
+  if (!target.is_created) {
     RANGEFS_RETURN_IF_ERROR(check_open_permissions(compound.caller, metadata, access));
+  }
   return wait_for_grace_and_recall(compound, file);
 }
 
@@ -207,8 +210,9 @@ Status execute_operation(Compound& compound, const nfs::OpenArgs& args) {
     // The name may have been removed or replaced before the file was locked.
     const bool is_unlinked = !metadata || metadata->link_count == 0;
     if (is_unlinked && args.claim.has_name() &&
-        std::exchange(unlinked_file_id, target.file_id) != target.file_id)
+        std::exchange(unlinked_file_id, target.file_id) != target.file_id) {
       continue;
+    }
     return metadata ? open_file(compound, *file, *metadata, args, target)
                     : convert_error(metadata.error());
   }
@@ -219,8 +223,9 @@ Status execute_operation(Compound& compound, const nfs::OpenDowngradeArgs& args)
   RANGEFS_ASSIGN_OR_RETURN(state, find_open_state(compound, *file, args.stateid));
   OpenState& open = *state.open;
   const uint32_t access = args.share_access & ~(nfs::kWantMask | nfs::kWantSignalMask);
-  if (access == 0 || (access & ~open.access) != 0 || (args.share_deny & ~open.deny) != 0)
+  if (access == 0 || (access & ~open.access) != 0 || (args.share_deny & ~open.deny) != 0) {
     return Status::kInval;
+  }
   set_share_mode(*file, open, access, args.share_deny);
   open.version.increment_seqid();
   reply_stateid(compound, open.version);

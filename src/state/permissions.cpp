@@ -76,8 +76,9 @@ Status authorize_update(const Credentials& caller, const FileMetadata& file,
     const bool requires_owner = changes_ownership || (update.mode && !is_set_id_clearing);
     if (requires_owner && !caller.is_owner_of(file)) return Status::kPerm;
     if (update.uid && *update.uid != file.uid) return Status::kPerm;
-    if (update.gid && *update.gid != file.gid && !caller.is_in_group(*update.gid))
+    if (update.gid && *update.gid != file.gid && !caller.is_in_group(*update.gid)) {
       return Status::kPerm;
+    }
     if (update.mode && !caller.is_in_group(update.gid.value_or(file.gid))) *update.mode &= ~S_ISGID;
   }
   if (!update.mode && file.type == FileType::kRegular) {

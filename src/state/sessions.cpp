@@ -94,8 +94,9 @@ NfsResult<std::shared_ptr<Client>> select_client(Compound& compound,
     return Failure{Status::kDelay};
   }
   OwnerRecord& record = server.owners[std::string{args.owner}];
-  if (record.unconfirmed)
+  if (record.unconfirmed) {
     revoke_client(*compound.context, record.unconfirmed, RevocationReason::kClientRestarted);
+  }
   record.unconfirmed = create_client(compound, args);
   return record.unconfirmed;
 }
@@ -203,8 +204,9 @@ Status execute_operation(Compound& compound, const nfs::CreateSessionArgs& args)
   const std::scoped_lock registry_lock{server.registry_mutex};
   const auto client = find_client(compound, args.client_id);
   if (!client) return Status::kStaleClientid;
-  if (!client->is_confirmed && client->principal != get_principal(compound))
+  if (!client->is_confirmed && client->principal != get_principal(compound)) {
     return Status::kClidInUse;
+  }
   if (args.sequence_id == client->create_sequence_id && client->cached_create_result) {
     compound.reply(*client->cached_create_result);
     return Status::kOk;
@@ -219,8 +221,9 @@ Status execute_operation(Compound& compound, const nfs::CreateSessionArgs& args)
 
   const std::scoped_lock client_lock{client->mutex};
   if (client->is_revoked) return Status::kStaleClientid;
-  if (client->sessions.size() >= server.options.limits.max_sessions_per_client)
+  if (client->sessions.size() >= server.options.limits.max_sessions_per_client) {
     return Status::kNoSpc;
+  }
   const auto session =
       std::make_shared<Session>(Session{.id = server.generate_random<nfs::SessionId>(),
                                         .client = client,

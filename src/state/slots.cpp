@@ -20,8 +20,9 @@ Status check_channel_limits(const Compound& compound, const Session& session,
   if (compound.operation_count > channel.max_operations) return Status::kTooManyOps;
   if (compound.request_size > channel.max_request_size) return Status::kReqTooBig;
   if (reply_size > channel.max_response_size) return Status::kRepTooBig;
-  if (args.cache_this && reply_size > channel.max_cached_response_size)
+  if (args.cache_this && reply_size > channel.max_cached_response_size) {
     return Status::kRepTooBigToCache;
+  }
   return Status::kOk;
 }
 
@@ -67,8 +68,9 @@ Status execute_operation(Compound& compound, const nfs::SequenceArgs& args) {
   if (is_replay) {
     compound.is_replay = true;
     compound.add_statistic(&ServerStatistics::replays);
-    if (!slot.cached_results.empty())
+    if (!slot.cached_results.empty()) {
       copy_cached_reply(compound, slot.cached_results, status_flags);
+    }
     return Status::kOk;
   }
   slot.sequence_id = args.sequence_id;
@@ -88,8 +90,9 @@ void release_slot(Compound& compound) {
   const std::scoped_lock lock{client.mutex};
   Slot& slot = session.slots[compound.call.slot_id];
   slot.is_executing = false;
-  if (slot.cached_results.capacity() > 2 * kAlwaysCachedSize)
+  if (slot.cached_results.capacity() > 2 * kAlwaysCachedSize) {
     std::string{}.swap(slot.cached_results);
+  }
   slot.cached_results = compound.cache_this || results.size() <= kAlwaysCachedSize ? results : "";
   if (compound.park_deadline != kNever) {
     --session.parked_count;

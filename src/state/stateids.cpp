@@ -87,8 +87,9 @@ Status execute_operation(Compound& compound, const nfs::FreeStateidArgs& args) {
   const LockedFile file = compound.get_server().files.lock_file_if_present(get_file_id(stateid));
   if (!file) return Status::kBadStateid;
   RANGEFS_ASSIGN_OR_RETURN(state, find_state(compound, *file, stateid));
-  if (state.lock == nullptr || file->locks.has_locks(state.lock->owner_id))
+  if (state.lock == nullptr || file->locks.has_locks(state.lock->owner_id)) {
     return Status::kLocksHeld;
+  }
   drop_lock_state(*compound.context, *file, *state.holder, state.lock->version.serial);
   return Status::kOk;
 }

@@ -130,8 +130,9 @@ TEST_F(LockTest, LimitAppliesToUnlocksThatSplitARange) {
   }
   EXPECT_EQ(unlock_byte(1000), Status::kLockRange);
   EXPECT_EQ(server->get_statistics().locks, max_lock_count);
-  for (const uint64_t offset : {0, 9, 10, 11})
+  for (const uint64_t offset : {0, 9, 10, 11}) {
     EXPECT_EQ(unlock_byte(offset), Status::kOk) << offset;
+  }
 }
 
 TEST_F(LockTest, LimitBoundsTheWaitersOfOneClient) {

@@ -130,8 +130,9 @@ void TestClient::deliver_record(std::string_view record) {
 
 uint32_t TestClient::find_free_slot() {
   uint32_t slot_id = 0;
-  while (slots_.at(slot_id).xid != 0 && !connection_->wait_for_reply(slots_[slot_id].xid))
+  while (slots_.at(slot_id).xid != 0 && !connection_->wait_for_reply(slots_[slot_id].xid)) {
     ++slot_id;
+  }
   return slot_id;
 }
 
@@ -142,8 +143,9 @@ bool TestClient::has_reply(uint32_t xid) {
 }
 
 Reply TestClient::get_reply(uint32_t xid) {
-  if (!has_reply(xid))
+  if (!has_reply(xid)) {
     throw std::runtime_error{"no reply to xid " + std::to_string(xid) + " of " + owner_};
+  }
   const std::scoped_lock lock{connection_->mutex};
   return decode_reply(connection_->replies.at(xid));
 }
