@@ -256,18 +256,26 @@ class AcquireOperation final : public LockOperation {
         needs_restore_ = true;
         return end_failed_attempt();
       }
+      if (!core_.session.is_lease_valid()) return withhold_grant();
       const bool needs_downgrade = is_downgrade();
       if (!get_table().acquire_lock(lock_)) return lose_file(core_, file_, Status::kServerFault);
       if (needs_downgrade) return submit_phase(Phase::kDowngrade);
     }
     ++core_.statistics.server_lock_count;
     if (core_.session.is_lease_valid()) return finish(Grantor::kServer);
-    // The reply is so late that the lock may have been revoked since.
+    // A downgrade cannot be undone, so this wait is not interruptible.
     set_state(State::kDone);
     core_.session.call_when_lease_valid([self = share(this)] {
       if (self->file_.final_error) return self->fail_call(*self->file_.final_error);
       self->complete_call(Grantor::kServer);
     });
+  }
+
+  /// The reply is so late that the lock may have been revoked since. It stays out of the table, so
+  /// the call can still fail. After a renewal, `encode_operations` ends the phase again, or repeats
+  /// the request if the server has restarted.
+  void withhold_grant() {
+    core_.session.call_when_lease_valid([self = share(this)] { self->core_.session.submit(self); });
   }
 
   void wait_for_next_poll() {

@@ -34,7 +34,8 @@ class OpenRequest final : public Request {
         location_(std::move(location)),
         options_(options),
         callback_(std::move(callback)),
-        open_(std::make_shared<OpenInstance>()) {
+        open_(std::make_shared<OpenInstance>()),
+        has_explicit_lock_owner_(options.first_lock && options.first_lock->owner.id != 0) {
     credentials = core.session.encode_credentials(options.caller);
     open_->credentials = credentials;
     open_->share_access = static_cast<uint32_t>(options.access);
@@ -257,9 +258,10 @@ class OpenRequest final : public Request {
     if (const auto request = std::exchange(options_.first_lock, std::nullopt)) {
       return acquire_lock(core_, RequestId{}, open_, *request, continue_after);
     }
-    // The caller may hold a lock now, so it can no longer be told that the call failed.
-    interruption_.disarm(core_);
+    // A failure closes the open, which would not release the lock of an explicit owner.
+    if (has_explicit_lock_owner_) interruption_.disarm(core_);
     core_.session.call_when_lease_valid([self = share(this)] {
+      self->interruption_.disarm(self->core_);
       const auto& error = self->open_->file->final_error;
       if (error) return self->handle_failure(*error);
       complete_once(self->callback_, self->open_);
@@ -271,6 +273,7 @@ class OpenRequest final : public Request {
   OpenOptions options_;               // The steps that are done are removed from it.
   Callback<OpenReference> callback_;  // Empty once the call is complete or abandoned.
   OpenReference open_;
+  bool has_explicit_lock_owner_;
   Interruption interruption_;
   FileReference file_;                  // Whose open-owner the latest attempt used.
   FilePin pin_;                         // Set if `file_` was open before that attempt.

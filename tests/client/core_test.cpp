@@ -144,6 +144,57 @@ TEST_F(CoreTest, WithholdsAServerGrantThatArrivesAfterTheDeadline) {
   EXPECT_EQ(get_value(run_until_done(lock)), Grantor::kServer);
 }
 
+TEST_F(CoreTest, AWithheldGrantTimesOutAndIsReleasedAfterTheRenewal) {
+  const OpenReference file = open_ledger({.want_delegation = false});
+  PendingResult<Grantor> lock;
+  core_.lock({}, file, {.timeout = 101s}, now_, lock.make_callback());
+  const std::string grant = receive_record();
+  now_ += 100s;
+  deliver_record(grant);
+  now_ += 2s;
+  core_.handle_timer(now_);
+  ASSERT_TRUE(lock.is_ready());
+  EXPECT_EQ(get_error_code(lock.wait_for_result()), ErrorCode::kTimedOut);
+
+  lock_record(file, 1);
+  const File rival = get_value(connect_client().open("ledger"));
+  EXPECT_TRUE(rival.lock(make_try_lock(get_record(0))));
+  EXPECT_FALSE(rival.lock(make_try_lock(get_record(1))));
+}
+
+TEST_F(CoreTest, AWithheldGrantIsRequestedAgainAfterAServerRestart) {
+  const OpenReference file = open_ledger({.want_delegation = false});
+  PendingResult<Grantor> lock;
+  core_.lock({}, file, {}, now_, lock.make_callback());
+  const std::string grant = receive_record();
+  now_ += 100s;
+  deliver_record(grant);
+  server_.restart();
+  core_.handle_disconnect(now_);
+  connect_core();
+  EXPECT_EQ(get_value(run_until_done(lock)), Grantor::kServer);
+  EXPECT_EQ(get_error_code(get_value(connect_client().open("ledger")).lock(make_try_lock({}))),
+            ErrorCode::kWouldBlock);
+}
+
+TEST_F(CoreTest, AWithheldOpenTimesOutAndIsClosed) {
+  PendingResult<OpenReference> open;
+  core_.open({}, {.components = {"ledger"}},
+             {.creation = Creation::kCreateNew,
+              .want_delegation = false,
+              .first_lock = LockRequest{.timeout = 101s}},
+             now_, open.make_callback());
+  const std::string grant = receive_record();
+  now_ += 100s;
+  deliver_record(grant);
+  now_ += 2s;
+  core_.handle_timer(now_);
+  ASSERT_TRUE(open.is_ready());
+  EXPECT_EQ(get_error_code(open.wait_for_result()), ErrorCode::kTimedOut);
+  flush_output();
+  EXPECT_TRUE(get_value(connect_client().open("ledger")).lock({.timeout = kTestTimeout}));
+}
+
 TEST_F(CoreTest, KeepsLocksWhenTheServerRestartsDuringAHandoff) {
   Client& rival = connect_client();
   for (const bool is_handoff_executed : {false, true}) {
