@@ -41,6 +41,7 @@ class BackupOutput {
     } else if (fs::exists(path_, error) && !fs::is_regular_file(path_, error)) {
       file_.reset(std::fopen(path_.c_str(), "we"));
     } else {
+      RANGEFS_RETURN_IF_ERROR(resolve_symlink());
       RANGEFS_RETURN_IF_ERROR(check_is_replaceable());
       std::string pattern = path_.native() + ".partial-XXXXXX";
       const int descriptor = mkostemp(pattern.data(), O_CLOEXEC);
@@ -79,8 +80,19 @@ class BackupOutput {
   }
 
  private:
+  /// The final rename would otherwise replace the link itself, such as /dev/stdout.
+  IoResult<> resolve_symlink() {
+    std::error_code error;
+    if (!fs::is_symlink(path_, error)) return {};
+    fs::path target = fs::canonical(path_, error);
+    if (error) return make_system_error(error.value(), "follow the link", path_.native());
+    path_ = std::move(target);
+    return {};
+  }
+
   [[nodiscard]] IoResult<> check_is_replaceable() const {
     const StdioFile file{std::fopen(path_.c_str(), "re"), std::fclose};
+    if (!file && errno != ENOENT) return make_system_error(errno, "open", path_.native());
     std::error_code error;
     if (!file || fs::is_empty(path_, error) || read_backup_header(file.get(), path_.native())) {
       return {};

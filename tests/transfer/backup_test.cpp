@@ -156,5 +156,16 @@ TEST_F(BackupTest, OverwritesNeitherAStoreNorAFileThatIsNoBackup) {
               HasSubstr("No space left"));
 }
 
+TEST_F(BackupTest, WritesThroughASymbolicLinkAndNeverReplacesIt) {
+  create_file(*open_store(), "ledger");
+  const fs::path link = directory_.get_path("latest");
+  fs::create_symlink(backup_, link);
+  EXPECT_THAT(run_rangefs(1, {"backup", link, "--data-dir", data_}), HasSubstr("No such file"));
+  write_text_file(backup_, "");
+  run_rangefs(0, {"backup", link, "--data-dir", data_});
+  EXPECT_TRUE(fs::is_symlink(link));
+  run_rangefs(0, {"check", "--backup", backup_});
+}
+
 }  // namespace
 }  // namespace rangefs
