@@ -100,6 +100,11 @@ IoResult<> DataFiles::read_data(FileId file_id, uint64_t offset, std::span<char>
     if (!byte_count && byte_count.error() == EOPNOTSUPP) {
       byte_count = read_fully((*file)->get(), offset, output);
     }
+    // preadv2(2), BUGS: on Linux 5.9 and 5.10, RWF_NOWAIT may return 0 before the end of the file.
+    if (!may_block && byte_count && *byte_count < output.size() &&
+        lseek((*file)->get(), 0, SEEK_END) > static_cast<off_t>(offset + *byte_count)) {
+      byte_count = tl::make_unexpected(EAGAIN);
+    }
   }
   if (!byte_count) return make_file_error(byte_count.error(), "read", file_id);
   std::fill(output.begin() + *byte_count, output.end(), '\0');

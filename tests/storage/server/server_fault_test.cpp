@@ -4,6 +4,8 @@
 #include <sched.h>
 #include <sys/mount.h>
 
+#include <fstream>
+
 #include "storage/server/append_load.h"
 #include "support/server_process.h"
 
@@ -16,6 +18,38 @@ using testing::IsEmpty;
 void wait_for_progress(const AppendLoad& load, uint64_t change_count) {
   const uint64_t expected_count = load.get_acknowledged_count() + change_count;
   ASSERT_TRUE(wait_until([&] { return load.get_acknowledged_count() >= expected_count; }));
+}
+
+std::unique_ptr<client::Client> connect_client(const ServerProcess& server) {
+  return client::Client::connect({.addresses = {server.get_address()}}).value();
+}
+
+/// Creates the file "ledger" with one stable write, and so one log frame, for each record.
+void write_ledger(const ServerProcess& server, std::initializer_list<std::string_view> records) {
+  const auto client = connect_client(server);
+  const auto file = client->open("ledger", {.creation = client::Creation::kCreateNew}).value();
+  uint64_t offset = 0;
+  for (const std::string_view record : records) {
+    ASSERT_TRUE(file.write(offset, std::as_bytes(std::span{record})));
+    offset += record.size();
+  }
+}
+
+std::string read_ledger(const ServerProcess& server) {
+  const auto client = connect_client(server);
+  const auto file = client->open("ledger").value();
+  std::string contents(100, '?');
+  contents.resize(file.read(0, std::as_writable_bytes(std::span{contents})).value());
+  return contents;
+}
+
+/// Overwrites `byte_count` bytes of the log with zeros, from the first occurrence of `pattern` on.
+void zero_log_range(const ServerProcess& server, std::string_view pattern, size_t byte_count) {
+  const std::string path = server.get_data_directory() + "/log";
+  const size_t offset = read_text_file(path).find(pattern);
+  ASSERT_NE(offset, std::string::npos);
+  std::fstream log{path, std::ios::in | std::ios::out | std::ios::binary};
+  ASSERT_TRUE(log.seekp(offset) << std::string(byte_count, '\0') << std::flush);
 }
 
 class ServerFaultTest : public testing::Test {
@@ -42,9 +76,43 @@ TEST_F(ServerFaultTest, KillsUnderLoadLoseNoAcknowledgedChange) {
   EXPECT_THAT(load.stop_and_verify(), IsEmpty());
 }
 
+TEST_F(ServerFaultTest, StartsWithoutATornLastFrame) {
+  ServerProcess server{{.lease_seconds = 3, .log_size_mib = 16}};
+  write_ledger(server, {"opening balance", "closing balance"});
+  server.kill();
+  zero_log_range(server, "closing balance", 1 << 20);
+  server.start();
+  EXPECT_EQ(read_ledger(server), "opening balance");
+}
+
+TEST_F(ServerFaultTest, RefusesToStartOnACorruptLogAndLeavesItUnchanged) {
+  ServerProcess server{{.log_size_mib = 16}};
+  write_ledger(server, {"opening balance", "closing balance"});
+  server.kill();
+  zero_log_range(server, "opening balance", 1);
+  const std::string log_path = server.get_data_directory() + "/log";
+  const std::string log = read_text_file(log_path);
+  const CommandResult result = run_command({get_program_path(), "serve", "--listen", "127.0.0.1:0",
+                                            "--data-dir", server.get_data_directory()});
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_THAT(result.output, HasSubstr("the log is corrupt at byte"));
+  EXPECT_TRUE(read_text_file(log_path) == log);
+}
+
+TEST_F(ServerFaultTest, AFalseEndOfFileFromANonblockingReadIsNotServedAsZeros) {
+  const ServerProcess server{make_faulty_options("preadv2")};
+  write_ledger(server, {"balance"});
+  write_text_file(trigger_path_, "");
+  // Reads reach the data file once the write has been applied.
+  EXPECT_TRUE(wait_until([&] {
+    EXPECT_EQ(read_ledger(server), "balance");
+    return !std::filesystem::exists(trigger_path_);
+  }));
+}
+
 TEST_F(ServerFaultTest, AFailedLogSyncStopsTheServerWithoutAReply) {
   ServerProcess server{make_faulty_options("fdatasync")};
-  const auto client = client::Client::connect({.addresses = {server.get_address()}}).value();
+  const auto client = connect_client(server);
   const auto file = client->open("ledger", {.creation = client::Creation::kCreateNew}).value();
   write_text_file(trigger_path_, "");
   static const std::array<std::byte, 4096> record{};
@@ -90,7 +158,7 @@ TEST_F(ServerFaultTest, AFullDiskRefusesWritesButKeepsServingLocksAndDeletions) 
   setenv("TMPDIR", path.c_str(), 1);
   ServerProcess server{{.log_size_mib = 16}};
   setenv("TMPDIR", default_directory.c_str(), 1);
-  const auto client = client::Client::connect({.addresses = {server.get_address()}}).value();
+  const auto client = connect_client(server);
   const client::OpenOptions create{.creation = client::Creation::kCreateNew,
                                    .want_delegation = false};
   const auto ledger = client->open("ledger", create).value();
