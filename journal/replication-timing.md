@@ -11,6 +11,11 @@ to remove a silent standby before it must stop replying. A failover costs the le
 and 20 to 200 ms until the epoch record commits and the server listens. A shorter lease was not tried:
 the target leaves room, and a false failover makes 3,000 clients reclaim.
 
+On one busy 32-core machine at the close's full lock rate, killing the primary stopped grants for
+0.98 to 1.13 s in four runs. Writes stopped for 1.09 to 1.16 s in three of them, and for 7.6 s in one.
+That run kept no logs and did not repeat. All three members and other work shared one disk, so a
+stall of that disk is the likely cause, but it is unconfirmed.
+
 ## etcd on the members' machines
 
 A machine that dies takes an etcd member with it, at the moment when etcd is needed. The first client

@@ -4,7 +4,9 @@
 
 #include <csignal>
 
+#include "replication/etcd_client.h"
 #include "replication/ledger_clients.h"
+#include "replication/messages.h"
 #include "replication/test_group.h"
 
 namespace rangefs {
@@ -81,8 +83,15 @@ TEST_F(MembershipTest, AnOldImageOfAnInSyncDiskCatchesUpInsteadOfServing) {
   group_.start_all();
   write_files(2);
 
-  for (size_t index = 0; index < 3; ++index) group_.get_process(index).pause();
-  for (size_t index = 0; index < 3; ++index) group_.kill_member(index);
+  // On a loaded machine a standby can leave the in-sync set at any moment, so check the set.
+  EtcdClient etcd({.endpoints = {"http://" + group_.get_etcd().get_address()}}, kTestTimeout);
+  ASSERT_TRUE(wait_until([&] {
+    group_.start_all();
+    for (size_t index = 0; index < 3; ++index) group_.get_process(index).pause();
+    for (size_t index = 0; index < 3; ++index) group_.kill_member(index);
+    const std::string state = etcd.get_value("/groups/test").value().value();
+    return decode_group_state(state).value().in_sync.size() == 3;
+  }));
   std::filesystem::remove_all(directory);
   std::filesystem::rename(directory + ".old", directory);
   group_.start_member(standby);
