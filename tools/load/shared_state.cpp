@@ -43,7 +43,7 @@ std::span<T> SharedState::map_array(size_t count) {
 
 SharedState::SharedState(Duration duration, size_t arrival_count)
     : interval_(kMinInterval * (duration / kMinInterval / kMaxIntervalCount + 1)),
-      // The last interval takes everything before and after the timed work.
+      // The last interval takes everything after the timed work.
       interval_count_((duration - Duration{1}) / interval_ + 2),
       totals_(map_array<Totals>(1)),
       samples_(map_array<IntervalSamples>(kMetricNames.size() * interval_count_)),
@@ -57,6 +57,7 @@ void SharedState::prefault_samples() const {
 
 void SharedState::add_samples(Metric metric, Duration scheduled_at, Duration completed_at,
                               Duration latency, uint32_t count) const {
+  if (scheduled_at < Duration{}) return;
   const auto get_samples_at = [&](Duration time) -> IntervalSamples& {
     return get_samples(metric)[std::min<size_t>(time / interval_, interval_count_ - 1)];
   };

@@ -86,7 +86,8 @@ class Worker {
   uint32_t owner_;
   bool may_lose_locks_;
   std::unique_ptr<Ledger> ledger_;
-  TimePoint start_time_;
+  /// Far in the future during set-up, whose samples have negative times and are ignored.
+  TimePoint start_time_ = TimePoint::max();
   std::mutex history_mutex_;
   history::HistoryWriter history_;
 };
