@@ -42,7 +42,8 @@ struct LockRequest {
   LockType type = LockType::kExclusive;
   LockOwner owner;
   /// kNoWait fails with kWouldBlock on conflict; it still waits for a delegation recall, so the
-  /// answer is exact. A positive timeout bounds the whole call and fails with kTimedOut.
+  /// answer is exact. A positive timeout bounds the whole call and fails with kTimedOut, except
+  /// once the server has been asked to downgrade an exclusive lock, which cannot be undone.
   Timeout timeout = kWaitForever;
 };
 
