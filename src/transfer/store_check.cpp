@@ -10,8 +10,13 @@ namespace {
 
 class StoreChecker {
  public:
-  StoreChecker(const OfflineStore& offline, bool reads_data, TransferReport& report)
-      : store_(*offline.store), disk_(*offline.disk), reads_data_(reads_data), report_(report) {}
+  StoreChecker(std::filesystem::path data_directory, const OfflineStore& offline, bool reads_data,
+               TransferReport& report)
+      : data_directory_(std::move(data_directory)),
+        store_(*offline.store),
+        disk_(*offline.disk),
+        reads_data_(reads_data),
+        report_(report) {}
 
   IoResult<> check_store() {
     RANGEFS_RETURN_IF_ERROR(store_.write_checkpoint());
@@ -84,14 +89,22 @@ class StoreChecker {
 
   IoResult<> check_data(const FileMetadata& file) {
     if (file.type != FileType::kRegular || file.size == 0) return {};
+    const std::string name = fmt::format("data/{}", file.file_id);
     if (unclaimed_data_file_ids_.erase(file.file_id) == 0) {
-      return make_io_error(IoErrorKind::kCorrupt, "data/{} is missing", file.file_id);
+      return make_io_error(IoErrorKind::kCorrupt, "{} is missing", name);
+    }
+    std::error_code error;
+    const uint64_t length = std::filesystem::file_size(data_directory_ / name, error);
+    if (error) return make_system_error(error.value(), "read the size of", name);
+    if (length < file.size) {
+      return make_io_error(IoErrorKind::kCorrupt, "{} ends at byte {}, before size={}", name,
+                           length, file.size);
     }
     const auto excess = disk_.find_data_extent(file.file_id, file.size);
     RANGEFS_RETURN_IF_ERROR(excess);
     if (excess->length > 0) {
-      return make_io_error(IoErrorKind::kCorrupt, "data/{} has data at byte {}, beyond size={}",
-                           file.file_id, excess->offset, file.size);
+      return make_io_error(IoErrorKind::kCorrupt, "{} has data at byte {}, beyond size={}", name,
+                           excess->offset, file.size);
     }
     if (!reads_data_) return {};
     return visit_file_data(store_, file.file_id, buffer_, [&](uint64_t, std::string_view data) {
@@ -100,6 +113,7 @@ class StoreChecker {
     });
   }
 
+  std::filesystem::path data_directory_;
   LogStore& store_;
   Disk& disk_;
   bool reads_data_;
@@ -115,7 +129,7 @@ IoResult<> check_store(const std::filesystem::path& data_directory, bool reads_d
                        TransferReport& report) {
   const auto offline = open_offline_store(data_directory);
   RANGEFS_RETURN_IF_ERROR(offline);
-  return StoreChecker{*offline, reads_data, report}.check_store();
+  return StoreChecker{data_directory, *offline, reads_data, report}.check_store();
 }
 
 }  // namespace rangefs

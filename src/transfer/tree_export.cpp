@@ -138,6 +138,11 @@ IoResult<> export_tree(const ExportOptions& options, TransferReport& report) {
   const UniqueFd directory{open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
   RANGEFS_RETURN_IF_ERROR(check_call(directory.get(), "open", path));
   RANGEFS_RETURN_IF_ERROR(check_call(fchmod(directory.get(), 0700), "set the mode of", path));
+  // A tree imported from the root of a file system has its own lost+found. If the existing one is
+  // not empty, it stays and the export reports the conflict.
+  if (offline->store->lookup_name(*directory_id, "lost+found")) {
+    unlinkat(directory.get(), "lost+found", AT_REMOVEDIR);
+  }
   RANGEFS_RETURN_IF_ERROR(
       TreeExporter(*offline->store, report).export_tree(*directory_id, fs::canonical(path)));
   return check_call(syncfs(directory.get()), "sync", path);

@@ -122,6 +122,23 @@ TEST_F(TreeTest, AKilledImportLeavesNoPartialFileUnderItsNameAndResumes) {
   EXPECT_EQ(describe_tree(output_), describe_tree(source_));
 }
 
+TEST_F(TreeTest, ExportsTheRootOfOneFileSystemToTheRootOfAnother) {
+  fs::create_directory(source_ / "lost+found");
+  write_text_file(source_ / "lost+found/#12", "recovered");
+  fs::create_directories(output_ / "lost+found");
+  run_import(0);
+  run_export(0);
+  EXPECT_EQ(describe_tree(output_), describe_tree(source_));
+}
+
+TEST_F(TreeTest, CheckReportsAShortenedDataFile) {
+  write_text_file(source_ / "ledger.dat", "balance");
+  run_import(0);
+  fs::resize_file(data_ / "data/2", 3);
+  EXPECT_THAT(run_rangefs(1, {"check", "--data-dir", data_}),
+              HasSubstr("data/2 ends at byte 3, before size=7"));
+}
+
 TEST_F(TreeTest, ImportReplacesADifferentFileOnlyOnRequest) {
   write_text_file(source_ / "ledger\x1b.dat", "January");
   run_import(0);
