@@ -45,6 +45,8 @@ tl::expected<std::unique_ptr<ReplicaNode>, std::string> ReplicaNode::start(
 }
 
 void ReplicaNode::run() {
+  spdlog::info("starting as member {} of group {}, replicating on {}", name_, config_.name,
+               format_endpoint(get_local_endpoint(listener_.get())));
   PeerNetwork::Handlers handlers;
   handlers.receive_heartbeat = [this](const Heartbeat& heartbeat) {
     coordinator_->update_member(
