@@ -39,6 +39,15 @@ TEST_F(AccessTest, ChecksPermissionsOnEveryOperation) {
   }
 }
 
+TEST_F(AccessTest, EmptySetAttrRecallsNoDelegation) {
+  TestClient& owner = add_client("owner");
+  const OpenFile file = owner.open_file("ledger");
+  ASSERT_TRUE(file.delegation);
+  ASSERT_EQ(set_attributes(owner, file, {.mask = {Attr::kMode}, .mode = 0600}), Status::kOk);
+  EXPECT_EQ(set_attributes(add_client("other", 2000), file, {}), Status::kOk);
+  EXPECT_EQ(server->get_statistics().recalls, 0);
+}
+
 TEST_F(AccessTest, ClientCannotUseAnothersState) {
   TestClient& holder = add_client("holder");
   TestClient& other = add_client("other");

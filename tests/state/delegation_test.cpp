@@ -170,7 +170,11 @@ TEST_F(DelegationTest, EveryConflictingOperationRecalls) {
   const PutRootFhArgs root;
   expect_recall([&](auto&, auto file) { return clerk.send_request(file, ReadArgs{.count = 1}); });
   expect_recall([&](auto&, auto file) { return clerk.send_request(file, WriteArgs{.data = "x"}); });
-  expect_recall([&](auto&, auto file) { return clerk.send_request(file, SetAttrArgs{}); });
+  expect_recall([&](auto&, auto file) {
+    const Attributes attributes{.mask = {Attr::kMode}, .mode = 0664};
+    return clerk.send_request(
+        file, SetAttrArgs{.attributes = {attributes.mask, encode_attribute_values(attributes)}});
+  });
   expect_recall([&](auto&, auto file) { return clerk.send_request(file, LockTArgs{.length = 1}); });
   expect_recall([&](auto&, auto file) {
     return clerk.send_request(file, SaveFhArgs{}, root, LinkArgs{"link"});
