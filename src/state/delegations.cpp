@@ -135,8 +135,7 @@ std::optional<NoDelegationReason> find_unwanted_reason(uint32_t want) {
   return std::nullopt;
 }
 
-/// Lets a switched-off client's opens end with its lease when they keep a file from being
-/// delegated.
+/// Drops the other clients' holders, which prevent a delegation, up to the first unexpired one.
 void drop_expired_holders(Compound& compound, FileState& file) {
   while (true) {
     const auto other = std::find_if(

@@ -152,7 +152,7 @@ void wake_lock_waiters(EventContext& context, FileState& file, LockRange range) 
     } else if (!waiter.is_notified) {
       notify_waiter(server, file, waiter);
     }
-    // Everyone else who wants part of the range must now yield to this waiter.
+    // Every other waiter for part of the range must now yield to this waiter.
     if (waiter.kind == LockKind::kExclusive && waiter.range.first <= range.first &&
         waiter.range.last >= range.last) {
       return;

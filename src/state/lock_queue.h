@@ -27,7 +27,7 @@ OwnerId find_owner_id(const FileState& file, const Client& client, std::string_v
 /// The waiter for the same owner, range and kind, or the end of the queue.
 WaiterPosition find_lock_waiter(FileState& file, const Client& client, const LockRequest& request);
 
-/// A waiter before `position` that a blocking request for `lock` must yield to, or null.
+/// A waiter before `position` that the blocking `request` must yield to, or null.
 const LockWaiter* find_earlier_waiter(const ServerState& server, const FileState& file,
                                       WaiterPosition position, const Client& client,
                                       const LockRequest& request);

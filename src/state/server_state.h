@@ -1,7 +1,8 @@
 #pragma once
 
 // Mutex order: namespace, file, client; and registry, client. Only a holder of the namespace mutex
-// locks two files. Work that would break the order goes through EventContext.
+// locks two files. The volume, timer, file table and connection mutexes come last. Work that would
+// break the order goes through EventContext.
 
 #include <map>
 #include <shared_mutex>

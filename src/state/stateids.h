@@ -20,7 +20,7 @@ FileId get_file_id(const nfs::Stateid& stateid);
 StateVersion allocate_stateid(Client& client);
 
 /// Fails with kNoSpc if the client may not have one more of what `count` counts. `is_transfer` is
-/// true for a reclaim or a delegation return.
+/// true for a reclaim, a delegation return or an unlock.
 Status check_client_limit(int64_t count, size_t limit, bool is_transfer);
 
 /// Replaces the special current stateid with its value, with seqid 0 unless `keep_seqid`.

@@ -18,7 +18,7 @@ struct EventContext;
 using LeaseTime = Duration;
 inline constexpr LeaseTime kNever = LeaseTime::max();
 
-/// One-shot timers. They cannot be cancelled: an action checks whether it is still needed.
+/// One-shot timers. There is no call to cancel one: an action checks whether it is still needed.
 /// Thread-safe.
 class TimerQueue {
  public:
