@@ -154,6 +154,7 @@ void add_close(const Measurement& measurement, Json& summary) {
       {"close", describe_phase(measurement, {storm_end, close_end})},
       {"after", describe_phase(measurement, {close_end, parameters.at("duration")})}};
   summary["handoff"] = describe_handoffs(measurement);
+  summary["last_close_seconds"] = measurement.last_clerk_close;
   // If a desktop locked at the server in the last half second, the resumption was not observed.
   if (measurement.last_desktop_server_lock < parameters.at("duration") - 0.5) {
     summary["local_locking_resumed_seconds"] =
@@ -193,6 +194,7 @@ std::string format_figures(const Json& summary) {
   };
   add_line("/handoff/waits/responsive/p99_ms", "p99 handoff wait: {:.2f} ms");
   add_line("/handoff/responsive_done_seconds", "Responsive holders' files handed over in {:.3f} s");
+  add_line("/last_close_seconds", "The last clerk or batch job closed its files at {:.1f} s");
   add_line("/local_locking_resumed_seconds", "Local locking resumed {:.2f} s after the last close");
   add_line("/phases/measured/metrics/operation/per_second", "Operations per second: {:.0f}");
   for (size_t index = 0; summary.contains("restarts") && index < summary["restarts"].size();
