@@ -102,7 +102,8 @@ struct Client {
   std::atomic<bool> is_reclaim_complete = false;
   // Guarded by `mutex`.
   bool is_fenced = false;
-  LeaseTime renewal_time{};
+  LeaseTime contact_time{};      ///< When the last message that renewed the lease arrived.
+  LeaseTime renewal_time{};      ///< `contact_time`, or the time of a later reply.
   LeaseTime min_lease_expiry{};  ///< The lease from before a restart may be the longer one.
   size_t executing_count = 0;
   std::vector<std::shared_ptr<Session>> sessions;

@@ -69,7 +69,7 @@ bool is_call_executing(Client& client, const GrantingCall& granting_call) {
 
 bool has_renewed_since(Client& client, LeaseTime time) {
   const std::scoped_lock lock{client.mutex};
-  return client.renewal_time > time || client.executing_count > 0;
+  return client.contact_time > time || client.executing_count > 0;
 }
 
 bool is_contended(const ServerState& server, const FileState& file, const Client& client) {

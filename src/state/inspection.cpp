@@ -18,7 +18,7 @@ std::vector<std::shared_ptr<Client>> list_confirmed_clients(ServerState& server)
 ClientReport describe_client(Client& client, LeaseTime now) {
   const std::scoped_lock lock{client.mutex};
   ClientReport report{.name = client.name,
-                      .silence = std::max(now - client.renewal_time, Duration{}),
+                      .silence = std::max(now - client.contact_time, Duration{}),
                       .is_lease_expired = now >= client.lease_expiry.load(),
                       .is_reclaiming = !client.is_reclaim_complete,
                       .is_fenced = client.is_fenced,

@@ -23,7 +23,7 @@ struct ClientName {
 
 struct ClientReport {
   ClientName name;
-  Duration silence{};  ///< Time since the last lease renewal.
+  Duration silence{};  ///< Time since the last message that renewed the lease.
   bool is_lease_expired = false;
   bool is_reclaiming = false;
   bool is_fenced = false;  ///< Revocation was requested and waits for the lease to expire.

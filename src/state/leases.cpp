@@ -49,6 +49,11 @@ void check_lease(EventContext& context, const std::shared_ptr<Client>& client) {
 }  // namespace
 
 void renew_lease(ServerState& server, Client& client) {
+  extend_lease(server, client);
+  client.contact_time = client.renewal_time;
+}
+
+void extend_lease(ServerState& server, Client& client) {
   // Lease time lags real time, but the next tick advances it by at most kMaxTickGap.
   client.renewal_time = server.get_lease_time();
   const LeaseTime expiry = client.renewal_time + server.options.lease + NfsServer::kMaxTickGap;

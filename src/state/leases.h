@@ -9,8 +9,10 @@
 
 namespace rangefs {
 
-/// `client.mutex` must be held.
+/// For a message from the client. `client.mutex` must be held.
 void renew_lease(ServerState& server, Client& client);
+/// For a reply to the client, which does not show that it is alive. `client.mutex` must be held.
+void extend_lease(ServerState& server, Client& client);
 
 /// Revokes the client if its lease has expired. Returns whether it is revoked, now or earlier; its
 /// state may then be dropped. A file mutex or the registry mutex may be held.

@@ -60,7 +60,7 @@ RANGEFS_OPERATIONS_WITHOUT_FILE(RANGEFS_DECLARE_OPERATION)
 RANGEFS_OPERATIONS_ON_FILE(RANGEFS_DECLARE_OPERATION)
 #undef RANGEFS_DECLARE_OPERATION
 
-/// Frees the slot that SEQUENCE took, caches the reply and renews the lease.
+/// Frees the slot that SEQUENCE took, caches the reply and extends the lease.
 void release_slot(Compound& compound);
 
 }  // namespace rangefs

@@ -99,6 +99,28 @@ TEST_F(DelegationTest, HolderThatFailsDuringItsReturnIsRevokedAndWaitersContinue
   EXPECT_EQ(clerk.get_reply(open_xid).status, Status::kOk);
 }
 
+TEST_F(DelegationTest, ParkedRequestOfAFailedHolderDoesNotMakeItsRecallOverdue) {
+  for (const bool is_disconnected : {false, true}) {
+    const std::string name = is_disconnected ? "killed" : "paused";
+    SCOPED_TRACE(name);
+    TestClient& holder = add_client(name);
+    TestClient& clerk = add_client("clerk of " + name);
+    ASSERT_TRUE(holder.open_file(name).delegation);
+    const OpenFile locked = clerk.open_file(name + ".shared", kShareBoth | kWantNoDelegation);
+    ASSERT_EQ(clerk.lock_record(locked, 0), Status::kOk);
+    holder.send_lock(holder.open_file(name + ".shared"), 0, LockType::kBlockingWrite);
+    if (is_disconnected) holder.replace_connection();
+    clerk.send_open(name);
+
+    // A reply that the holder may have received starts a new lease.
+    advance_time(kLease + (is_disconnected ? Duration{} : options.park_timeout), {&clerk});
+    const uint32_t open_xid = clerk.send_open(name);
+    EXPECT_FALSE(clerk.has_reply(open_xid));
+    advance_time(200ms);
+    EXPECT_EQ(clerk.get_reply(open_xid).status, Status::kOk);
+  }
+}
+
 TEST_F(DelegationTest, RenewingHolderKeepsItsDelegationAndWaitersGetAnError) {
   TestClient& holder = add_client("holder");
   TestClient& clerk = add_client("clerk");
