@@ -39,11 +39,6 @@ void copy_cached_reply(Compound& compound, std::string_view cached_results, uint
   compound.operation_count = 0;
 }
 
-bool is_disconnected(Connection& connection) {
-  const std::scoped_lock lock{connection.core_state.mutex};
-  return connection.core_state.is_disconnected;
-}
-
 }  // namespace
 
 Status execute_operation(Compound& compound, const nfs::SequenceArgs& args) {
@@ -99,16 +94,12 @@ void release_slot(Compound& compound) {
     std::string{}.swap(slot.cached_results);
   }
   slot.cached_results = compound.cache_this || results.size() <= kAlwaysCachedSize ? results : "";
-  const bool was_parked = compound.park_deadline != kNever;
-  if (was_parked) {
+  if (compound.park_deadline != kNever) {
     --session.parked_count;
     compound.add_statistic(&ServerStatistics::waiting_requests, -1);
   }
   --client.executing_count;
-  // RFC 8881 section 8.3: a full lease follows the reply, unless the client left while it waited.
-  if (!was_parked || !is_disconnected(*compound.connection)) {
-    extend_lease(compound.get_server(), client);
-  }
+  extend_lease(compound.get_server(), client);  // RFC 8881 section 8.3.
 }
 
 }  // namespace rangefs

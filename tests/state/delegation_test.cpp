@@ -112,8 +112,8 @@ TEST_F(DelegationTest, ParkedRequestOfAFailedHolderDoesNotMakeItsRecallOverdue) 
     if (is_disconnected) holder.replace_connection();
     clerk.send_open(name);
 
-    // A reply that the holder may have received starts a new lease.
-    advance_time(kLease + (is_disconnected ? Duration{} : options.park_timeout), {&clerk});
+    // The reply to the parked request starts a new lease.
+    advance_time(kLease + options.park_timeout, {&clerk});
     const uint32_t open_xid = clerk.send_open(name);
     EXPECT_FALSE(clerk.has_reply(open_xid));
     advance_time(200ms);
