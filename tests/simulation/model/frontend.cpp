@@ -22,10 +22,8 @@ class Frontend::SimulatedConnection final
 
   void send_record(std::string_view record) override {
     record.remove_prefix(kRecordMarkerSize);
-    // A late request of an earlier process renews nothing for its successor.
-    if (client_host_.get_process_number() == client_process_number_ &&
-        summarize_message(record, true).renews_lease) {
-      frontend_.renewal_times_[client_index_] = frontend_.get_running_time();
+    if (const MessageSummary message = summarize_message(record, true); !message.is_call) {
+      record_reply(message);
     }
     trace_record(record, true);
     link_->send(frontend_.host_,
@@ -39,6 +37,12 @@ class Frontend::SimulatedConnection final
 
   void receive_record(std::string_view record) {
     trace_record(record, false);
+    ClientActivity& activity = frontend_.activities_[client_index_];
+    activity.arrival_time = frontend_.get_serving_time();
+    if (const MessageSummary message = summarize_message(record, false); message.is_call) {
+      call_arrival_times_.emplace(message.xid, activity.arrival_time);
+      ++activity.unanswered_call_count;
+    }
     frontend_.server_->handle_record(shared_from_this(), record, frontend_.host_.read_clock());
     frontend_.on_activity_();
     frontend_.world_.invite_fault(frontend_.world_.parameters.request_fault_permille);
@@ -58,6 +62,18 @@ class Frontend::SimulatedConnection final
   void close_link() { link_->close(frontend_.host_); }
 
  private:
+  void record_reply(const MessageSummary& reply) {
+    ClientActivity& activity = frontend_.activities_[client_index_];
+    const auto call = call_arrival_times_.extract(reply.xid);
+    if (!call) return frontend_.world_.scheduler.report_violation("a reply has no call");
+    --activity.unanswered_call_count;
+    // A late request of an earlier process renews nothing for its successor.
+    if (!reply.renews_lease || client_host_.get_process_number() != client_process_number_) return;
+    // A full lease follows the reply, or the call if its connection has closed since.
+    activity.renewal_time = std::max(
+        activity.renewal_time, is_disconnected_ ? call.mapped() : frontend_.get_serving_time());
+  }
+
   void trace_record(std::string_view record, bool is_from_server) const {
     const Scheduler& scheduler = frontend_.world_.scheduler;
     if (!scheduler.is_tracing()) return;
@@ -71,6 +87,7 @@ class Frontend::SimulatedConnection final
   uint64_t client_process_number_ = client_host_.get_process_number();
   size_t client_index_;
   RecordHandler deliver_to_client_;
+  std::multimap<uint32_t, Time> call_arrival_times_;  ///< By XID, until the reply.
   bool is_disconnected_ = false;
 };
 
@@ -81,7 +98,7 @@ Frontend::Frontend(World& world, ServerAddress& address, Store& store,
       host_(*address.host),
       may_reply_(std::move(may_reply)),
       on_activity_(std::move(on_activity)),
-      renewal_times_(get_client_count(world.parameters), get_running_time()) {
+      activities_(get_client_count(world.parameters), {get_running_time(), get_running_time()}) {
   const Parameters& parameters = world.parameters;
   NfsServerOptions options{.lease = parameters.lease,
                            .squash_root = false,
@@ -135,6 +152,22 @@ void Frontend::record_revocation(const Revocation& revocation) {
   world_.invite_fault(300);
 }
 
+// Waiters fail from here on, which is wrong if the holder has sent nothing since the recall began.
+void Frontend::record_overdue_recall(const DelegationReport& delegation) {
+  if (delegation.client.address.empty()) return;
+  const size_t client_index = std::stoul(delegation.client.address);
+  const ClientActivity& activity = activities_[client_index];
+  // A call that waits for a stalled disk keeps its client from expiring.
+  if (activity.unanswered_call_count > 0) return;
+  const Duration silence = get_serving_time() - activity.arrival_time;
+  const Duration recall_age = delegation.recall_age.value_or(Duration{});
+  if (silence > recall_age * 101 / 100 + 2 * NfsServer::kMaxTickGap) {
+    world_.scheduler.report_violation(
+        "wait: a recall of age {} is overdue, but c{} is silent for {}", recall_age, client_index,
+        silence);
+  }
+}
+
 void Frontend::run_tick() {
   Scheduler& scheduler = world_.scheduler;
   // Covers a fast server clock, and the ticks for which the server may count time too coarsely.
@@ -142,11 +175,9 @@ void Frontend::run_tick() {
       Duration{world_.parameters.lease} * 99 / 100 - 2 * NfsServer::kMaxTickGap;
   const Duration tick_gap = get_running_time() - tick_time_;
   tick_time_ += tick_gap;
-  // A client is not silent while the server would not answer it.
-  const bool is_serving = !may_reply_ || may_reply_();
-  for (size_t index = 0; index < renewal_times_.size(); ++index) {
-    if (!is_serving) renewal_times_[index] += tick_gap;
-    if (get_running_time() - renewal_times_[index] >= full_silence) {
+  if (may_reply_ && !may_reply_()) refusal_duration_ += tick_gap;
+  for (size_t index = 0; index < activities_.size(); ++index) {
+    if (get_serving_time() - activities_[index].renewal_time >= full_silence) {
       world_.oracle.permit_revocation(index, scheduler.get_time() + NfsServer::kMaxTickGap);
     }
   }

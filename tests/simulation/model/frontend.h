@@ -25,10 +25,20 @@ class Frontend final : private ServerObserver {
  private:
   class SimulatedConnection;
 
+  /// The times are from `get_serving_time`.
+  struct ClientActivity {
+    Time renewal_time{};
+    Time arrival_time{};  ///< Of the latest record.
+    size_t unanswered_call_count = 0;
+  };
+
   void record_revocation(const Revocation& revocation) override;
+  void record_overdue_recall(const DelegationReport& delegation) override;
   void run_tick();
   /// True time, without the pauses of this process.
   [[nodiscard]] Time get_running_time() const;
+  /// Also without the time in which the server would not answer, and clients are not silent.
+  [[nodiscard]] Time get_serving_time() const { return get_running_time() - refusal_duration_; }
 
   World& world_;
   ServerAddress& address_;
@@ -38,8 +48,9 @@ class Frontend final : private ServerObserver {
   /// Events hold a weak reference, because they can outlive this object.
   std::shared_ptr<NfsServer> server_;
   std::vector<std::shared_ptr<SimulatedConnection>> connections_;
-  std::vector<Time> renewal_times_;
+  std::vector<ClientActivity> activities_;
   Time tick_time_ = get_running_time();
+  Duration refusal_duration_{};
 };
 
 }  // namespace rangefs::simulation
