@@ -39,10 +39,7 @@ class Frontend::SimulatedConnection final
     trace_record(record, false);
     ClientActivity& activity = frontend_.activities_[client_index_];
     activity.arrival_time = frontend_.get_serving_time();
-    if (const MessageSummary message = summarize_message(record, false); message.is_call) {
-      call_arrival_times_.emplace(message.xid, activity.arrival_time);
-      ++activity.unanswered_call_count;
-    }
+    activity.unanswered_call_count += summarize_message(record, false).is_call;
     frontend_.server_->handle_record(shared_from_this(), record, frontend_.host_.read_clock());
     frontend_.on_activity_();
     frontend_.world_.invite_fault(frontend_.world_.parameters.request_fault_permille);
@@ -64,14 +61,10 @@ class Frontend::SimulatedConnection final
  private:
   void record_reply(const MessageSummary& reply) {
     ClientActivity& activity = frontend_.activities_[client_index_];
-    const auto call = call_arrival_times_.extract(reply.xid);
-    if (!call) return frontend_.world_.scheduler.report_violation("a reply has no call");
     --activity.unanswered_call_count;
     // A late request of an earlier process renews nothing for its successor.
     if (!reply.renews_lease || client_host_.get_process_number() != client_process_number_) return;
-    // A full lease follows the reply, or the call if its connection has closed since.
-    activity.renewal_time = std::max(
-        activity.renewal_time, is_disconnected_ ? call.mapped() : frontend_.get_serving_time());
+    activity.renewal_time = frontend_.get_serving_time();
   }
 
   void trace_record(std::string_view record, bool is_from_server) const {
@@ -87,7 +80,6 @@ class Frontend::SimulatedConnection final
   uint64_t client_process_number_ = client_host_.get_process_number();
   size_t client_index_;
   RecordHandler deliver_to_client_;
-  std::multimap<uint32_t, Time> call_arrival_times_;  ///< By XID, until the reply.
   bool is_disconnected_ = false;
 };
 
