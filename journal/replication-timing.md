@@ -29,8 +29,9 @@ tried the endpoints in turn and stayed with the last one that had answered. On s
 
 The second row missed the target, and let the lease lapse. Now every request goes to all endpoints and
 the first answer counts, which is safe because a repeated compare-and-swap only reads. With the
-standby and an etcd member paused together on one machine, removal takes 0.41 to 0.69 s. That change
-has not been measured on separate machines.
+standby and an etcd member paused together on one machine, removal takes 0.41 to 0.69 s. On separate
+machines the new client was measured only with etcd unaffected (0.35 to 0.39 s for a pause); the loss
+of etcd's leader together with a standby was not repeated there.
 
 ## Cost
 

@@ -59,3 +59,42 @@ First measurement, closed loop, 460 processes for each group, one run each:
 
 This measures the slowest machine, not the design: every process used files on several volumes, so
 each one spent its time waiting for the slowest group, while the reference was one arbitrary group.
+
+Second measurement, on new machines: each group has its own three client machines and 460 processes,
+which reach its volume through the root's referral. Each group ran alone, in turn, and then all ten
+together. The reference is the sum of the ten single rates. One run each:
+
+| Operation | Each group alone | Sum | Ten together | Of linear |
+|---|---|---|---|---|
+| Lock pairs/s | 16,903 to 35,974 | 311,628 | 278,440 | 89% |
+| Durable updates/s | 6,418 to 12,438 | 93,719 | 92,544 | 99% |
+
+A group's single run overlapped the previous group's audit, which may lower the reference a little.
+Both measurements are true: the first is what users get if everyone uses every volume and one
+machine is slow.
+
+## Losing a primary
+
+Ten closes of 3,000 desktops at once, one for each volume, with the 20,000 requests of each spread
+over 10 s. One primary was killed in the middle. All ten histories were clean. The affected group
+granted nothing for 1.33 s and its clients reclaimed 150,075 locks; in the other nine the longest
+time without a grant was 32 ms, and no client reclaimed anything.
+
+Their p99 handoff waits were 39 to 100 ms, and 271 ms on the root group, at twice the arrival rate of
+attempt 4. So much of that attempt's 580 ms comes with clerks who use all ten volumes: from the
+referral and new session at each first use, from 4,600 more connections to each primary, or from the
+skew. We did not separate the three.
+
+## Attempt 5: all 200,000 within 1 s, with complete histories
+
+The history of 3.4 million holds and 646,871 updates was clean. The handoffs took 23.6 s, with a
+median wait of 4.5 s and a p99 of 16.8 s. The 600 batch jobs, whose mounts already had sessions with
+every group, had a median of 0.2 s against the clerks' 5.0 s. That points at session set-up: 4,000
+clerks each open ten sessions in that second, through one root. Connecting to a clerk's volumes before
+the close is the next thing to try.
+
+## A fault found on the way
+
+With a standby paused, `rangefs cluster status` printed nothing within 40 s: the paused process's
+kernel accepts the connection, and the administration client waited 120 s for a reply. Probes now
+wait 5 s.
