@@ -14,8 +14,6 @@
 namespace rangefs {
 namespace {
 
-/// A handler that runs longer than this must report progress.
-constexpr std::chrono::seconds kReplyTimeout{120};
 constexpr std::chrono::seconds kConnectTimeout{5};
 
 using ProgressFunction = std::function<void(const std::string&)>;
@@ -55,9 +53,10 @@ class ResponseReader {
 
 AdminResult send_command(httplib::Client& client, const std::string& server_name,
                          const std::string& name, const AdminJson& arguments,
-                         const ProgressFunction& show_progress) {
+                         const ProgressFunction& show_progress,
+                         std::chrono::seconds reply_timeout) {
   client.set_connection_timeout(kConnectTimeout);
-  client.set_read_timeout(kReplyTimeout);
+  client.set_read_timeout(reply_timeout);
   ResponseReader reader{show_progress};
   httplib::Request request;
   request.method = "POST";
@@ -85,7 +84,8 @@ AdminResult send_command(httplib::Client& client, const std::string& server_name
 }  // namespace
 
 AdminResult call_admin_command(const AdminTarget& target, const std::string& name,
-                               const AdminJson& arguments, const ProgressFunction& show_progress) {
+                               const AdminJson& arguments, const ProgressFunction& show_progress,
+                               std::chrono::seconds reply_timeout) {
   if (const auto* address = std::get_if<MonitorAddress>(&target)) {
     const std::string& text = address->host_and_port;
     const auto endpoint =
@@ -94,7 +94,7 @@ AdminResult call_admin_command(const AdminTarget& target, const std::string& nam
       return tl::make_unexpected(fmt::format("server={} must have the form HOST:PORT", text));
     }
     httplib::Client client{endpoint->host, endpoint->port};
-    return send_command(client, text, name, arguments, show_progress);
+    return send_command(client, text, name, arguments, show_progress, reply_timeout);
   }
   const auto& data_directory = std::get<std::filesystem::path>(target);
   const AdminSocketPath socket_path{data_directory};
@@ -108,7 +108,8 @@ AdminResult call_admin_command(const AdminTarget& target, const std::string& nam
   }
   httplib::Client client{socket_path.get_path(), 80};
   client.set_address_family(AF_UNIX);
-  return send_command(client, data_directory.native(), name, arguments, show_progress);
+  return send_command(client, data_directory.native(), name, arguments, show_progress,
+                      reply_timeout);
 }
 
 }  // namespace rangefs

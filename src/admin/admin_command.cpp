@@ -100,7 +100,7 @@ void run_subcommand(const AdminApp& admin, const std::string& name, AdminJson ar
       fmt::print(stderr, "{}\n", make_printable(text));
     };
     calls.push_back({server_name, std::async(std::launch::async, call_admin_command, target, name,
-                                             arguments, show_progress)});
+                                             arguments, show_progress, kAdminReplyTimeout)});
   }
   print_results(calls, admin.get_option("--json")->count() > 0);
   for (const auto& call : calls) {

@@ -10,6 +10,8 @@
 namespace rangefs {
 namespace {
 
+/// A paused member accepts the connection and never answers.
+constexpr std::chrono::seconds kProbeTimeout{5};
 constexpr std::array kSummedGauges = {"clients",        "locks",           "delegations",
                                       "active_recalls", "overdue_recalls", "files_in_grace"};
 
@@ -42,7 +44,8 @@ std::map<std::string, std::vector<MemberProbe>> probe_members(const VolumeMap& m
     for (const auto& [name, address] : group.monitor_addresses) {
       const MonitorAddress target{address};
       members.push_back({name, address, std::async(std::launch::async, [target] {
-                           return call_admin_command(target, "status");
+                           return call_admin_command(target, "status", AdminJson::object(), {},
+                                                     kProbeTimeout);
                          })});
     }
   }

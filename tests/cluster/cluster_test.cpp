@@ -98,6 +98,20 @@ TEST_F(ClusterTest, AddsAGroupAndVolumesWhileServing) {
   EXPECT_EQ(AdminJson::parse(run_cluster_command({"targets"}).output).size(), 6);
 }
 
+TEST_F(ClusterTest, StatusReportsAMemberThatAcceptsButDoesNotAnswer) {
+  ServerProcess paused_server;
+  paused_server.pause();
+  VolumeMapClient map_client{{.endpoints = {launcher_.get_etcd_endpoint()}}, "root"};
+  ASSERT_TRUE(map_client.update_map([&](VolumeMap& map) {
+    map.groups["paused"].monitor_addresses["a"] = paused_server.get_address();
+    return ClusterResult<>{};
+  }));
+  const CommandResult result =
+      run_command({get_program_path(), "cluster", "--group-config", root_.config_path, "status"});
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_THAT(result.output, HasSubstr("no primary answers"));
+}
+
 TEST_F(ClusterTest, RefusesAVolumeOverExistingData) {
   start_group("east");
   const auto client = connect_to_root();
