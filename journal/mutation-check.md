@@ -56,7 +56,8 @@ not part of the test suite. It stops with an error when a replacement no longer 
 | `group_keeps_in_sync_copy` | 2034 | liveness |
 | `client_owner_call_order` | 14463 | exclusion |
 
-`client_commit_reports_loss` was added later, with the check that detects it (seed 670, fencing); see
+`client_commit_reports_loss` (seed 670, fencing) and `server_overdue_needs_a_message` (seed 827, wait)
+were added later, with the checks that detect them; see
 [promise-check.md](promise-check.md).
 
 ## What was missed, and why

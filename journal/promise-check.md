@@ -1,0 +1,79 @@
+# Independent check of the promises
+
+## Problem
+
+The simulator's oracle and the history checker were written alongside the product, and take the
+lease deadline from it. `tests/promises` was written from the documents by a model that had written
+none of the product. It uses only the Python package, `fcntl`, `flock` and the `rangefs` command.
+
+## Promises and their checks
+
+| Promise | Page | Check of the record |
+|---|---|---|
+| No conflicting locks overlap: library, POSIX, OFD and `flock`; shared and exclusive | guarantees 1, mount | `exclusion` |
+| The next holder reads the previous holder's writes, also unstable ones | guarantees 1 | `read` |
+| A lock stays until release or a full lease of silence; server outages do not count | guarantees 2 | `exclusion`, `retention` |
+| After revocation every access with the old state fails; opening again works | guarantees 2, mount | `fencing`, `retention` |
+| A wait for a recall ends within about one lease, and a silent holder's waiter continues | guarantees 3 | `wait`, `retention` |
+| A try-lock is refused only for a conflict or during grace | client-api, mount | `refusal` |
+| A stable write survives crashes and the loss of one disk | guarantees 4, storage, replication | `durability` |
+| An unstable write is lost only if both its client and its server fail | guarantees 4, client-api | `durability` |
+| Locks are reclaimed, also after a kill during grace; a client that missed grace is refused | guarantees 5 | `exclusion`, `retention`, `fencing` |
+| A killed mount's locks stay for a lease, and it can be started again | mount | `exclusion`, `wait` |
+| A standby takes over; the group serves without etcd or one standby; an empty member catches up | replication | `availability`, `durability` |
+| A fault in one group affects only its volumes, and lookups if it is the root | cluster | `availability`, `wait` |
+
+Each write stores the version that it read plus one, and its own ID. Every durable write must be an
+ancestor of the value that a new client reads after a last crash. A revocation is legal only one
+lease after the stopped client *sent* its last acknowledged write. Time limits have a tolerance of
+2.5 s, with a lease of 5 s.
+
+Not covered here: network partitions, power loss, old disk images, disk errors, file size changes,
+administrative revocation, TLS and the kernel client. Other tests and the simulator have those.
+
+## Can the checker fail?
+
+- `--faults roll_back_disk` restarts a server on a 2 s old copy of its directory. The checker reported
+  1,110 lost writes, 1,174 wrong reads and 28 lost-lock errors.
+- `--test-checker` corrupts a correct record in nine ways, at least one for each check. One is a
+  grant 10 ms before the deadline. All nine are detected.
+
+## Findings
+
+No run had an overlap, a lost write, a stale read or an access under a revoked lock. Two defects made
+a waiter fail with `EIO` although its holder was silent. The simulator had missed both, because its
+oracle accepted every `NFS4ERR_IO`.
+
+| Defect | Seen as | Fix |
+|---|---|---|
+| A holder that stopped just after a recall began counted as renewing. | One `open` failed after 5.004 s. | Contact within 1% of a lease after the recall does not count. |
+| The reply to a dead holder's parked request counted as a renewal. | After `kill -9` of a mount, opens of its files failed for 1 s; 40 and 53 errors in two runs. | Only an arriving message counts (ee2bdd3). Mutation `server_overdue_needs_a_message`. |
+
+The price is that the wait for a silent holder can be 92 s, not 90 s. Not extending the lease of a
+client whose connection had closed would have saved 1 s. It was withdrawn (dd594d4), because it
+violated the oracle's rule that a full lease follows each reply.
+
+Other failed runs:
+
+- **Two errors of this checker.** It did not let a restarted mount wait for its predecessor's lease.
+  It also attributed a lock loss to the first of two faults, and so rejected correct refusals. That
+  correction made it stricter too: a fault no longer excuses an open that wrote successfully after it.
+- **One stall of 3.3 to 3.6 s** failed a group run and a cluster run. They shared only the machine, and
+  writes resumed in both at the same moment, while a third run was initializing its data directory on
+  the same file system. The disk is the likely cause; that is not proven. The limits were kept, and
+  runs now print the stalls of an unrelated `fdatasync`.
+- **One run was aborted** because its stopped processes got SIGHUP when the shell that had started it
+  exited. Use `setsid` for a run in the background.
+
+## Review of changed tests
+
+| Change | Verdict | Now |
+|---|---|---|
+| An empty `commit` may succeed after a revocation | Too lenient: any `commit` could. A client that reported success for lost writes passed 5,000 seeds. | The exception ends when the client knows of the loss. Mutation `client_commit_reports_loss` fails at seed 670. |
+| 66a6d7b, an unstable write that began past the deadline | As strict: the write is now tracked instead of ignored. | Unchanged. |
+| 6023be0, renewals count only on the latest connection | Slightly lenient: it also ignored a live process's earlier connection. | Only earlier processes are ignored. |
+| 4311bde no longer required a wait for a silent holder | Weaker. The event occurs in the first 200 seeds. | Required again. |
+| caec155 removed the assertion on the serving node | Weaker. | Asserts the epoch, the serving node and the in-sync set (5010ed8). |
+| caec155 removed an exception from the random disk losses | Stricter. | Unchanged. |
+
+No check in `tests/failures` or `tools/history` was relaxed. All 41 mutations are detected at 6e31da8.
