@@ -44,3 +44,9 @@ the kernel's order, and `max_background` is at its maximum so that RELEASE is ne
   restricted it. A mode older than one second is now read again.
 - `fuse_req_getgroups` in libfuse 3.14 searches an unterminated buffer, and crashed under
   ThreadSanitizer. The mount reads `/proc` itself.
+- A recovery test failed once: a competitor got a lock while the holder's mount should have been
+  stopped, and 121 repeats passed. The holder had exited cleanly, and its next unlock gave ECONNABORTED.
+  The mount took SIGHUP through a signalfd, which receives a blocked signal even when `nohup` has set it
+  to be ignored, and the kernel sends SIGHUP and SIGCONT to an orphaned process group with a stopped
+  member. Sending SIGHUP reproduces the same two symptoms; that it was the signal in that run is an
+  inference. The mount now leaves an ignored SIGHUP alone, and logs the signal that ends it.

@@ -71,7 +71,11 @@ Session create_session(const MountOptions& options, FileSystem& file_system) {
 UniqueFd block_termination_signals() {
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int number : {SIGTERM, SIGINT, SIGHUP}) sigaddset(&signals, number);
+  for (const int number : {SIGTERM, SIGINT}) sigaddset(&signals, number);
+  // A blocked signal is queued even if it is ignored, as SIGHUP is under nohup.
+  struct sigaction hangup_action {};
+  sigaction(SIGHUP, nullptr, &hangup_action);
+  if (hangup_action.sa_handler != SIG_IGN) sigaddset(&signals, SIGHUP);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return UniqueFd(signalfd(-1, &signals, SFD_CLOEXEC));
 }
@@ -117,6 +121,12 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     std::array descriptors{pollfd{signal_descriptor.get(), POLLIN, 0},
                            pollfd{loop.get_stop_descriptor(), POLLIN, 0}};
     while (poll(descriptors.data(), descriptors.size(), -1) < 0 && errno == EINTR) {
+    }
+    if (signalfd_siginfo received{};
+        (descriptors[0].revents & POLLIN) != 0 &&
+        read(signal_descriptor.get(), &received, sizeof received) > 0) {
+      spdlog::info("received SIG{} from process {}; releasing all locks and unmounting",
+                   sigabbrev_np(received.ssi_signo), received.ssi_pid);
     }
     loop.request_stop();
     client.shut_down();  // Ends the blocking calls of the loop's threads.

@@ -71,6 +71,20 @@ TEST_F(RecoveryTest, NoLockIsTakenWhileItsHolderAwaitsReclaim) {
   }
 }
 
+TEST_F(RecoveryTest, HangupDoesNotEndAMountThatWasStartedUnderNohup) {
+  const auto previous_handler = std::signal(SIGHUP, SIG_IGN);
+  MountProcess& holding = start_mount();
+  std::signal(SIGHUP, previous_handler);
+  const auto holder = open_file(holding.get_path("ledger"));
+  const auto competitor = open_file(start_mount().get_path("ledger"));
+  ASSERT_EQ(holder.try_lock(0), 0);
+  holding.get_process().send_signal(SIGHUP);
+  competitor.agent.start_lock(competitor.descriptor, F_SETLKW, 0);
+  EXPECT_TRUE(competitor.agent.is_call_pending(std::chrono::milliseconds{500}));
+  EXPECT_EQ(holder.unlock_record(0), 0);
+  EXPECT_EQ(competitor.agent.finish_call(), 0);
+}
+
 TEST_F(RecoveryTest, OnlyFatalSignalsEndAWaitForTheServer) {
   const std::string path = start_mount().get_path();
   server_->kill();
