@@ -27,3 +27,24 @@ lock pairs/s against NFS-Ganesha's 48,800, and 37,100 durable updates/s against 
 - Waking a process on an idle virtual CPU is the dominant CPU cost. It is 31% of the server's
   profile. A TCP echo server on 8 cores does 371,000 round trips/s with sleeping clients and 773,000
   with polling clients. The desktops' 588,000 timer wake-ups per second alone take 16 to 24 cores.
+
+## Against the final code
+
+The load generator changed after the baseline (bursts of ten locks, a first record in every file, 100
+slower bystanders, separate cores for the mount). So the later generator was built against the
+baseline's server and library, and the two ran alternately, three times each, with 10 server cores, 4
+mount cores and 18 client cores. Medians, with ranges:
+
+| | `02c81de` | `97535c4` |
+|---|---|---|
+| Handoff p50 | 27 ms (22 to 28) | 5.0 ms (4.6 to 6.3) |
+| Handoff p99 | 6,375 ms (5,881 to 6,410) | 43 ms (29 to 45) |
+| Handoff p99, library only | 66 ms (65 to 84) | 20 ms (19 to 30) |
+| Last responsive file handed over | 8.3 s (7.8 to 8.8) | 1.01 s (1.01 to 1.07) |
+| Bystander p99 in the storm | 453 ms (419 to 503) | 59 ms (55 to 105) |
+| Durable write p99 in the storm | 61 ms (57 to 63) | 19 ms (16 to 23) |
+| Desktops' server locks/s | 129,000 (129,000 to 136,000) | 123,000 (118,000 to 125,000) |
+| Server memory | 141 MiB (135 to 141) | 162 MiB (161 to 164) |
+
+The baseline's library figure fell from seconds to 66 ms with no change to it: writing a first record
+creates the data files before the close, and the bursts free the CPUs. The headline gain is the mount's.

@@ -33,9 +33,13 @@ CPUs busy from outside does. With 2 server cores and 6 client cores on a loaded 
 | A `SCHED_IDLE` process yields on each | 99,000: the CPU is not halted, but the wake-up preempts, which is still an interrupt |
 | A normal process yields on each, and clients are `SCHED_BATCH` | 201,000, close to polling clients (217,000) |
 
-The last became `--spin`, and the polling client was removed. It is not the default, because it burns
-idle cores; docs/performance.md gives both modes. The planned multiplexing wire-level generator was
-never needed: library processes saturate the server.
+The last became `--spin`, and the polling client was removed. That was premature: on an idle machine
+with 8 and 24 cores, `--spin` raised the echo rate only from 400,000 to 450,000, far below the polling
+clients. The small experiment also ran the echo server as `SCHED_BATCH`, and the difference was not
+traced. With polling wire clients rangefs had reached 296,000 lock pairs/s against NFS-Ganesha's 46,900
+(commit `12e7475`, one run); with `--spin` it reaches 188,000. It made no clear difference to the close,
+and is not the default. The planned multiplexing wire-level generator was
+not built, since library processes saturate the server; it would show the rate without wake-ups.
 
 ## Open loop with blocking calls
 

@@ -17,7 +17,7 @@ plot ARG1 using "seconds":"handoff_p99_ms" title "handoff" linewidth 3 linecolor
      "" using "seconds":"desktop_local_lock_p99_ms" title "desktop, local" linecolor "#777777"
 
 unset logscale y
-set yrange [0:*]
+set yrange [0:700]  # Desktops that catch up exceed it.
 set xlabel "seconds"
 set ylabel "thousands per second"
 plot ARG1 using "seconds":(column("desktop_local_lock_per_second") / 1000) \
