@@ -77,3 +77,30 @@ Other failed runs:
 | caec155 removed an exception from the random disk losses | Stricter. | Unchanged. |
 
 No check in `tests/failures` or `tools/history` was relaxed. All 41 mutations are detected at 6e31da8.
+
+## Final check at 2a216e1
+
+`check_promises.py TOPOLOGY --seed 11`, all three at once on a shared 32-core machine.
+
+| Topology | Calls | Granted locks | Checked writes | Checked reads | Revoked locks | Result |
+|---|---|---|---|---|---|---|
+| `single` | 409,725 | 80,408 | 79,297 | 139,711 | 21 | Passed |
+| `group` | 758,004 | 148,325 | 146,848 | 258,191 | 15 | Passed |
+| `cluster` | 1,340,034 | 259,867 | 265,556 | 465,047 | 48 | Two reports, below |
+
+In the cluster, a killed or stopped primary paused its volume for 1.0 to 1.4 s, and the other volumes
+for at most 0.1 s. The simulator passed 20,000 schedules with one server and 5,000 with a group. The
+only later change to the product, the mount's handling of SIGHUP, passed a run of `single` with five
+faults at ebc334b.
+
+Both reports were documented behavior that the checker did not model:
+
+- An `open` got `EIO` after 5.000 s. The holder had been stopped for 5.003 s, and resumed and renewed
+  8 ms before the recall became overdue. It kept its locks. The checker now accepts that error if a
+  holder resumed in the last 0.1 s.
+- `/volume0` had no stable write for 2.6 s during a crash in the group of `/volume1`. That fault also
+  stops clients, and 21 workers waited for a lock on one shared file until the stopped clients' leases
+  expired. Unstable writes on `/volume0` continued. Such a fault now allows the other volumes one lease.
+
+The same record passes the corrected checker; the run was not repeated. The corrections to this
+checker were made by its author, and nobody else has reviewed them.

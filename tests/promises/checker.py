@@ -14,6 +14,8 @@ TOLERANCE_SECONDS = 2.5
 # The library commits an unstable write after 1 s.
 COMMIT_SECONDS = 1 + TOLERANCE_SECONDS
 ASYNCHRONOUS_CLOSE_SECONDS = 0.5
+# The time that a resumed holder may need to return a delegation.
+RETURN_SECONDS = 0.1
 
 
 @dataclasses.dataclass(eq=False)
@@ -214,8 +216,20 @@ class Checker:
             self.counts[f"errors with {status}"] += 1
             faults = self.find_revoking_faults(call)
             is_mount_killed = any(fault.name == "kill_mount" for fault in faults)
-            if not (is_mount_killed or (faults and status == "EIO")):
+            if status == "EIO" and self.is_recall_overdue(call):
+                self.counts["overdue recalls"] += 1
+            elif not (is_mount_killed or (faults and status == "EIO")):
                 self.report_violation("retention", "error without a lease of silence", call)
+
+    def is_recall_overdue(self, call):
+        """Whether `call` waited a lease for a holder that resumed, and renewed, just before."""
+        return call["operation"] == "open" and any(
+            fault.name == "stop_client"
+            and fault.client != call["client"]
+            and fault.start + self.lease_seconds < call["end"]
+            and call["end"] - RETURN_SECONDS < fault.end < call["end"]
+            for fault in self.revoking_faults
+        )
 
     def is_durable(self, write):
         """An unstable write may be lost only if both its client and its server fail."""
@@ -295,8 +309,11 @@ class Checker:
 
     def check_availability(self):
         for fault in self.server_faults:
+            # A silent client keeps its locks on every volume for one lease.
+            has_silent_client = any(fault.start < f.start < fault.end for f in self.revoking_faults)
+            other_limit = TOLERANCE_SECONDS + has_silent_client * self.lease_seconds
             for volume in self.acknowledged_writes:
-                limit = fault.max_outage_seconds if volume == fault.volume else TOLERANCE_SECONDS
+                limit = fault.max_outage_seconds if volume == fault.volume else other_limit
                 outage = self.measure_outage(fault, volume)
                 if outage > limit:
                     message = f"no write on {volume or '/'} for {outage:.1f} s during {fault}"
