@@ -79,3 +79,10 @@ now spin for up to 10 us. The gain is unproven: on a loaded machine the rates we
   The first negative control, which suppressed `syncfs`, also lost nothing: early writeback and LMDB's
   sync had done its work. With `sync_file_range` suppressed too, one cut damaged 2,042 files. Those
   machines keep direct writes without a flush, so only the in-memory disk tests the log's `fdatasync`.
+
+## Sustained, through the server
+
+Three attempts to run rangefs and NFS-Ganesha alternately for 20 s each exceeded the 105 s that we
+allowed, and gave no figure. We suspected that updates stall once the log has wrapped. They do not:
+rangefs alone made 30,000 to 46,000 updates in every second of a 20 s run, 40,200 on average. That
+whole run took 84 s, of which about 7 s was the audit; we did not find out where the rest went.

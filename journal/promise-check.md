@@ -103,4 +103,7 @@ Both reports were documented behavior that the checker did not model:
   expired. Unstable writes on `/volume0` continued. Such a fault now allows the other volumes one lease.
 
 The same record passes the corrected checker; the run was not repeated. The corrections to this
-checker were made by its author, and nobody else has reviewed them.
+checker were made by its author. Another model reviewed these last two, and not the earlier two. The
+first is narrow in time, but does not check that the resumed client held the file in question. The
+second weakens the isolation check only for faults that also stop clients; the loss of a primary alone
+keeps the limit of 2.5 s.
