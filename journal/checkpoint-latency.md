@@ -73,3 +73,15 @@ privilege, so it was dropped. Commit `a2e7d0f` has the variants.
 Writers hit a limit when the log is full instead of slowing gradually. Appending data blocks to large
 segment files would remove the scattered writes altogether, at the price of a block map for 2 TB and
 a garbage collector.
+
+## Open: the close at ten times the files stalls
+
+One server, 400,000 files, 1.5 million locks, and 200,000 requests over 10 s, on a quiet machine (one
+run). The history was clean and locks were granted throughout, but no stable write completed for 7.9 s,
+and the handoff p99 was 14 s. The arrival rate is that of the ordinary close; only its length differs.
+
+Not profiled. The likely cause is that the log fills: each handoff's update is the first write to a
+hole in a different file, the ordinary close fits in the 512 MiB log, and 200,000 such writes do not. If
+so, the pause of writeback during a burst of OPENs makes it worse, and the 7.6 s stall in
+`replication-timing.md` may be the same fault. Next: sample `log_used_bytes` and `blocked_writes_total`
+during that run, and slow writers gradually before the log is full.
