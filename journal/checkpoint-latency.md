@@ -80,6 +80,9 @@ One server, 400,000 files, 1.5 million locks, and 200,000 requests over 10 s, on
 run). The history was clean and locks were granted throughout, but no stable write completed for 7.9 s,
 and the handoff p99 was 14 s. The arrival rate is that of the ordinary close; only its length differs.
 
+The first 4 s ran at the offered rate. The stall began after about 91,000 updates, and a second one
+after 91,000 more: about 360 MiB each time.
+
 Not profiled. The likely cause is that the log fills: each handoff's update is the first write to a
 hole in a different file, the ordinary close fits in the 512 MiB log, and 200,000 such writes do not. If
 so, the pause of writeback during a burst of OPENs makes it worse, and the 7.6 s stall in
