@@ -35,15 +35,54 @@ B's. Records of 4,096 aligned bytes are not affected; any other layout is.
 | Round A's transferred locks out to whole pages | `F_SETLK` would fail with no real conflict. |
 | Ignore the bytes of a WRITE outside its owner's locks | A program that locks a header and appends a record does that on purpose. |
 
-Chosen: `StalePageGuard`. When a caching client returns a delegation with an exclusive lock that ends
-inside a page, the server remembers what other clients then write to the rest of that page, and puts
-those bytes back into the former holder's next page-aligned WRITE of it. Linux flushes before every
-LOCK and LOCKU, so the guard ends at the first of those. Until then the holder has not synchronized
-with the other writer, so ordering its unlocked bytes first is a valid outcome even if it did write
-them on purpose.
+### The first guard was incomplete
 
-The guard is in memory and assumes 4 KiB pages. A server restart between the neighbor's write and the
-flush, or a client with larger pages, can still lose the update.
+The first `StalePageGuard` (commit `7404ba6`) kept in memory what others wrote to each 4 KiB page in which a
+transferred lock ended, and put those bytes into the former holder's next WRITE of the page.
+
+| Case | Why the update was still lost |
+|---|---|
+| A restart before or after the neighbor's write | The guard was gone. Both orders gave `AAAA....` with Linux 6.1. |
+| 16 KiB or 64 KiB pages | Even aligned 4 KiB records share a page. |
+| The page is sent twice | The first WRITE ended the guard, but an unstable write is repeated after a restart. |
+| A lock stands for a record at another offset, as in xBase programs | The record's page has no lock boundary. |
+| Two processes on the holder | The first LOCK of any owner ended the guard, although its flush may have preceded the other's write. |
+| The neighbor truncates the file | The flush extended it again. |
+
+Only the first row was reproduced with a kernel. The others come from reading the client, and have
+protocol tests.
+
+| Option | Why not |
+|---|---|
+| Rebuild the guard at reclaim, and keep the file's bytes outside the locks | No state, but it drops deliberate unlocked writes, and the neighbor can write before the holder has reclaimed. |
+| Ask with CB_GETATTR whether the holder is dirty | Linux does report that, but it can dirty a page between its answer and the recall. |
+| Store the ranges that others wrote, and skip them | Widened to 64 KiB pages, it would drop a deliberate write of the same record. |
+| Store their bytes, or the previous bytes | 4 KiB of log for each record, and the bytes are in the file already. |
+
+### The guard now
+
+A stale page differs from a deliberate write in one way: it contains what the extent held *before* the
+neighbor wrote it. The server stores that as a 64-bit hash for each overwritten extent of at most
+4 KiB, in a 48-byte recovery record that precedes the neighbor's write in the log. It costs that write
+no additional sync. The former holder's WRITE skips an extent if all of these hold:
+
+- its bytes have the stored hash;
+- for some page size, the WRITE covers the extent's whole page, and that page has other bytes to store;
+- the writing lock owner has sent no LOCK or LOCKU since the return (Linux flushes before both);
+- the holder has not read the extent since (Linux flushes a page before it reads it again).
+
+What remains ambiguous is a program that, with no lock request and no read, deliberately rewrites a
+whole page with bytes that another client has just replaced. No server can tell that from the stale page.
+
+The guard starts only when a client that caches writes returns a delegation while it holds locks, so
+handoffs between the library and the mount never create one. That DELEGRETURN waits for one sync: after
+its reply the client reclaims no delegation, so nothing else would show that it needs a guard. The
+records use the store's client records with their own version number, so the storage format is unchanged,
+and the first release erases them as it does any record without files.
+
+A holder that keeps one lock and never locks again keeps its guard, so the extents need a bound. Past
+262,144 in the server, only 64 KiB pages that contain one of the holder's locks get more. Delaying the
+writer instead would stop a bulk job behind an idle desktop.
 
 ## A restart during DELEGRETURN blocked the file
 

@@ -369,9 +369,7 @@ Status execute_operation(Compound& compound, const nfs::DelegReturnArgs& args) {
   RANGEFS_ASSIGN_OR_RETURN(state, found);
   if (state.open != nullptr) return Status::kBadStateid;
   compound.add_statistic(&ServerStatistics::delegations_returned);
-  if (const Client& client = compound.get_client(); !client.is_write_through) {
-    file->stale_pages = StalePageGuard::create(client.serial, file->locks);
-  }
+  start_stale_page_guard(compound, *file, *state.holder);
   end_delegation(*compound.context, *file);
   release_holder_if_unused(*compound.context, *file, *state.holder);
   return Status::kOk;

@@ -50,16 +50,29 @@ bool is_recovering_file(const Client& client, FileId file_id) {
   return client.recovery && client.recovery->file_ids.contains(file_id);
 }
 
+/// Loads the records of the stale page guards, and erases all other records without files.
+void load_guards(ServerState& server, const RecoveryRecords& records) {
+  std::map<uint64_t, const Recovery*> recoveries;
+  for (const auto& [key, recovery] : server.absent_clients) {
+    recoveries.emplace(recovery->record_id, recovery.get());
+  }
+  const RecordedFilePredicate is_recorded = [&](uint64_t record_id, FileId file_id) {
+    return recoveries.contains(record_id) && recoveries.at(record_id)->file_ids.contains(file_id);
+  };
+  for (const ClientRecord& record : records.clients) {
+    if (!recoveries.contains(record.record_id) && !load_guard_record(server, record, is_recorded)) {
+      server.store.erase_client_record(record.record_id);
+    }
+  }
+}
+
 }  // namespace
 
 void start_grace(ServerState& server) {
   const RecoveryRecords records = server.store.get_recovery_records();
   for (const ClientRecord& record : records.clients) {
     server.next_record_id = std::max(server.next_record_id.load(), record.record_id + 1);
-    if (record.file_ids.empty()) {
-      server.store.erase_client_record(record.record_id);
-      continue;
-    }
+    if (record.file_ids.empty()) continue;
     // No client matches an unreadable identity, so its files wait for the whole grace period.
     StoredIdentity identity;
     if (!XdrReader{record.identity}(identity) || identity.version != StoredIdentity::kVersion) {
@@ -77,6 +90,7 @@ void start_grace(ServerState& server) {
                      {.owner = identity.owner, .host = identity.host, .address = identity.address},
                      {record.file_ids.begin(), record.file_ids.end()}}));
   }
+  load_guards(server, records);
   for (const FileId file_id : server.store.list_orphans()) {
     server.files.lock_file(file_id)->is_orphan = true;
   }
@@ -115,8 +129,11 @@ void resolve_recovery(EventContext& context, const Recovery& recovery, Client* c
   ServerState& server = context.server;
   for (const FileId file_id : recovery.file_ids) {
     const LockedFile file = server.files.lock_file(file_id);
-    if (client != nullptr && file->find_holder(*client) == nullptr) {
-      server.raise_barrier(server.store.remove_client_file(recovery.record_id, file_id));
+    if (client == nullptr || file->find_holder(*client) == nullptr) {
+      end_stale_page_guard(server, *file, recovery.record_id);
+      if (client != nullptr) {
+        server.raise_barrier(server.store.remove_client_file(recovery.record_id, file_id));
+      }
     }
     if (--file->grace_count == 0) {
       server.statistics.add(&ServerStatistics::files_in_grace, -1);

@@ -29,6 +29,7 @@ bool release_lock_owner(ServerState& server, FileState& file, Holder& holder, Ow
   if (--owner.stateid_count > 0) return false;
   holder.lock_owner_ids.erase(owner.name);
   file.lock_owners.erase(owner_id);
+  if (file.stale_pages) file.stale_pages->unflushed_owners.erase(owner_id);
   if (!file.locks.has_locks(owner_id)) return false;
   change_locks(server, file, *holder.client,
                [&](LockTable& locks) { locks.release_owner(owner_id); });
@@ -73,6 +74,7 @@ NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file,
 void release_holder_if_unused(EventContext& context, FileState& file, Holder& holder) {
   const std::shared_ptr<Client> client = holder.client;
   if (!holder.opens.empty() || file.is_delegated_to(*client)) return;
+  end_stale_page_guard(context.server, file, client->record_id);
   {
     const std::scoped_lock lock{client->mutex};
     client->file_ids.erase(file.id);

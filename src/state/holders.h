@@ -35,9 +35,6 @@ bool has_share_conflict(Compound& compound, FileState& file, uint32_t access, ui
 
 /// Runs `change` on the lock table and keeps the lock counts of `client` and the server.
 void change_locks(ServerState& server, FileState& file, Client& client, auto change) {
-  if (file.stale_pages && file.stale_pages->get_holder_serial() == client.serial) {
-    file.stale_pages.reset();
-  }
   const size_t previous_count = file.locks.get_lock_count();
   change(file.locks);
   const auto difference = static_cast<int64_t>(file.locks.get_lock_count() - previous_count);

@@ -7,6 +7,37 @@
 #include "state/stateids.h"
 
 namespace rangefs {
+namespace {
+
+Status store_data(Compound& compound, FileId file_id, uint64_t offset, std::string_view data,
+                  bool is_stable) {
+  Store& store = compound.get_store();
+  const auto position = store.write_file(file_id, offset, data);
+  if (!position && position.error() == StoreError::kWouldBlock) {
+    if (!try_reserve_memory(compound)) return Status::kDelay;
+    store.call_when_writable(make_wake_callback(compound));
+    return kSuspended;
+  }
+  if (!position) return convert_error(position.error());
+  if (is_stable) compound.require_durable(*position);
+  return Status::kOk;
+}
+
+Status store_guarded_data(Compound& compound, FileState& file, const nfs::WriteArgs& args,
+                          std::string_view data, bool is_stable) {
+  const auto state = find_state(compound, file, resolve_current_stateid(compound, args.stateid));
+  RANGEFS_ASSIGN_OR_RETURN(
+      parts, guard_write(compound, file, state ? state->lock : nullptr, args.offset, data));
+  for (const ByteSpan part : parts) {
+    RANGEFS_RETURN_IF_ERROR(
+        store_data(compound, file.id, part.offset,
+                   data.substr(part.offset - args.offset, part.end - part.offset), is_stable));
+  }
+  for (const ByteSpan part : parts) forget_extents(compound, file, part);
+  return Status::kOk;
+}
+
+}  // namespace
 
 Status authorize_io(Compound& compound, FileState& file, const FileMetadata& metadata,
                     const nfs::Stateid& stateid, uint32_t access) {
@@ -57,6 +88,7 @@ Status execute_operation(Compound& compound, const nfs::ReadArgs& args) {
     }
     if (!result) return convert_error(result.error());
     outcome = *result;
+    forget_extents(compound, *file, {args.offset, args.offset + outcome.byte_count});
   }
   reply.truncate(header_offset + 8 + outcome.byte_count);
   const size_t padding_size = get_padded_size(outcome.byte_count) - outcome.byte_count;
@@ -82,20 +114,9 @@ Status execute_operation(Compound& compound, const nfs::WriteArgs& args) {
         return convert_error(result.error());
       }
     }
-    StalePageGuard* guard = file->stale_pages.get();
-    const uint64_t serial = compound.get_client().serial;
-    std::string buffer;
-    const auto position =
-        store.write_file(file->id, args.offset,
-                         guard ? guard->merge_write(serial, args.offset, data, buffer) : data);
-    if (!position && position.error() == StoreError::kWouldBlock) {
-      if (!try_reserve_memory(compound)) return Status::kDelay;
-      store.call_when_writable(make_wake_callback(compound));
-      return kSuspended;
-    }
-    if (!position) return convert_error(position.error());
-    if (guard) guard->record_write(serial, args.offset, data);
-    if (is_stable) compound.require_durable(*position);
+    RANGEFS_RETURN_IF_ERROR(file->stale_pages
+                                ? store_guarded_data(compound, *file, args, data, is_stable)
+                                : store_data(compound, file->id, args.offset, data, is_stable));
   }
   compound.reply(nfs::WriteResult{static_cast<uint32_t>(data.size()),
                                   is_stable ? nfs::Stability::kFileSync : nfs::Stability::kUnstable,

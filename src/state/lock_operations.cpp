@@ -169,6 +169,7 @@ Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
   change_locks(server, *file, client,
                [&](LockTable& locks) { RANGEFS_CHECK(locks.acquire_lock(lock).has_value()); });
   reply_stateid(compound, lock_state.version);
+  if (file->stale_pages) record_lock_request(compound, *file, lock.owner, args.is_reclaim);
   compound.add_statistic(&ServerStatistics::locks_granted);
   if (args.is_reclaim) compound.add_statistic(&ServerStatistics::locks_reclaimed);
   if (lock.kind == LockKind::kShared) {
@@ -204,6 +205,7 @@ Status execute_operation(Compound& compound, const nfs::LockUArgs& args) {
                [&](LockTable& locks) { locks.release_lock(state.lock->owner_id, lock.range); });
   state.lock->version.increment_seqid();
   reply_stateid(compound, state.lock->version);
+  if (file->stale_pages) record_lock_request(compound, *file, state.lock->owner_id, false);
   wake_lock_waiters(*compound.context, *file, lock.range);
   return Status::kOk;
 }

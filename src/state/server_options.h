@@ -27,6 +27,8 @@ struct StateLimits {
   /// For large requests that wait inside the server, and their replies. Past these, NFS4ERR_DELAY.
   size_t max_waiting_bytes_per_client = size_t{64} << 20;
   size_t max_waiting_bytes = size_t{512} << 20;
+  /// Past this many extents in all StalePageGuards, only pages that contain a lock are guarded.
+  size_t max_guarded_extents = 262'144;
 };
 
 struct NfsServerOptions {

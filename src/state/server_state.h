@@ -62,6 +62,7 @@ struct ServerState {
   alignas(64) std::atomic<uint32_t> next_callback_xid = 1;
   std::atomic<uint64_t> next_record_id = 1;
   std::atomic<size_t> reserved_bytes = 0;
+  std::atomic<size_t> guarded_extent_count = 0;
   TimerQueue timers;
   ShardedStatistics statistics;
   FileTable files;

@@ -1,45 +1,81 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+// Under a write delegation, Linux extends each write to its whole page, and it returns the
+// delegation without flushing. The later flush then carries stale bytes from beside the locked
+// range, which another client may have locked and written since.
+//
+// Until the former holder has flushed, the server therefore keeps a durable hash of the previous
+// contents of each extent that another client overwrites. A whole-page WRITE that would restore
+// exactly those contents skips the extent. See journal/kernel-client.md.
+//
+// Every function requires the file's mutex.
 
-#include <memory>
-#include <string>
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "locks/lock_table.h"
+#include "state/result.h"
 
 namespace rangefs {
 
-/// Under a write delegation, Linux extends each write to its whole page, and it returns the
-/// delegation without flushing. The later flush then carries stale bytes from beside its lock,
-/// which another client may have locked and written since. This class puts the other client's bytes
-/// back into that one flush. See journal/kernel-client.md.
-///
-/// Linux flushes before every LOCK and LOCKU, so the guard ends there. Not thread-safe.
-class StalePageGuard {
- public:
-  static constexpr uint64_t kPageSize = 4096;
+struct Compound;
+struct FileState;
+struct Holder;
+struct LockState;
+struct ServerState;
 
-  /// `locks` holds the former holder's transferred locks. Returns null if no exclusive lock starts
-  /// or ends inside a page.
-  static std::unique_ptr<StalePageGuard> create(uint64_t holder_serial, const LockTable& locks);
-
-  [[nodiscard]] uint64_t get_holder_serial() const { return holder_serial_; }
-
-  /// Returns the bytes to store for a WRITE: `data`, or a corrected copy in `buffer`.
-  [[nodiscard]] std::string_view merge_write(uint64_t client_serial, uint64_t offset,
-                                             std::string_view data, std::string& buffer) const;
-  /// Call after each stored WRITE. Precondition: `data` is not empty.
-  void record_write(uint64_t client_serial, uint64_t offset, std::string_view data);
-
- private:
-  struct Page {
-    std::vector<LockRange> locked_ranges;
-    /// What other clients wrote outside `locked_ranges`. Empty until the first such write.
-    std::vector<std::optional<char>> newer_bytes;
+/// A file has at most one, because it is not delegated while the former holder has state on it.
+struct StalePageGuard {
+  /// Bytes that another client has overwritten. Never crosses a 4 KiB boundary or `returned_size`.
+  struct Extent {
+    uint64_t end = 0;
+    uint64_t previous_hash = 0;
+    uint64_t record_id = 0;
   };
 
-  uint64_t holder_serial_ = 0;
-  absl::btree_map<uint64_t, Page> pages_;  ///< By offset.
+  uint64_t record_id = 0;
+  uint64_t client_record_id = 0;  ///< Identifies the former holder across restarts.
+  uint64_t returned_size = 0;     ///< The file's size when the delegation was returned.
+  /// Lock owners that have sent no LOCK or LOCKU since the return. Linux flushes before both.
+  absl::btree_set<OwnerId> unflushed_owners;
+  absl::btree_map<uint64_t, Extent> extents;  ///< By offset. Disjoint.
 };
+
+/// The bytes from `offset` up to, but not including, `end`.
+struct ByteSpan {
+  uint64_t offset = 0;
+  uint64_t end = 0;
+};
+
+/// Call at DELEGRETURN. Does nothing if `holder` has no locks or its client writes through.
+void start_stale_page_guard(Compound& compound, FileState& file, const Holder& holder);
+
+/// Call for each LOCK and LOCKU of `owner_id`. Ends the guard when its last owner has flushed.
+void record_lock_request(Compound& compound, FileState& file, OwnerId owner_id, bool is_reclaim);
+
+/// Ends the file's guard if it is for the client with this recovery record. Returns the position
+/// to wait for, or 0.
+LogPosition end_stale_page_guard(ServerState& server, FileState& file, uint64_t client_record_id);
+
+/// Call before a WRITE. Returns the parts of `data` to store, as file offsets. `lock` is the
+/// request's lock state, if it has one. Fails with kSuspended while it reads from the disk.
+/// Precondition: the file has a guard, and `data` is not empty.
+NfsResult<std::vector<ByteSpan>> guard_write(Compound& compound, FileState& file,
+                                             const LockState* lock, uint64_t offset,
+                                             std::string_view data);
+
+/// Call before the file's size changes. Returns kSuspended while it reads from the disk.
+Status guard_truncation(Compound& compound, FileState& file, uint64_t old_size, uint64_t new_size);
+
+/// Call when the compound's client has read or written `span`. It has no stale copy of it then.
+void forget_extents(Compound& compound, FileState& file, ByteSpan span);
+
+/// Whether the client with this recovery record may hold state on the file.
+using RecordedFilePredicate = std::function<bool(uint64_t client_record_id, FileId file_id)>;
+
+/// Restores a part of a guard from `record`. Returns false if the record is not a guard's, or its
+/// client has no state on the file. Takes the file's mutex.
+bool load_guard_record(ServerState& server, const ClientRecord& record,
+                       const RecordedFilePredicate& is_recorded);
 
 }  // namespace rangefs

@@ -265,9 +265,24 @@ TEST_F(KernelClientTest, WiresharkDecodesAllTraffic) {
   EXPECT_EQ(list_packets("_ws.malformed"), "");
 }
 
+enum class RestartPoint { kNever, kBeforeNeighborWrites, kAfterNeighborWrites };
+
+void PrintTo(RestartPoint point, std::ostream* output) {
+  *output << std::array{"Never", "BeforeNeighborWrites", "AfterNeighborWrites"}.at(
+      static_cast<size_t>(point));
+}
+
+class DirtyPageTest : public KernelClientTest,
+                      public ::testing::WithParamInterface<RestartPoint> {};
+
 // Under a delegation Linux extends a write to its whole page, and it does not flush on a recall.
-TEST_F(KernelClientTest, DirtyPageDoesNotOverwriteAdjacentRecord) {
+TEST_P(DirtyPageTest, DoesNotOverwriteAdjacentRecord) {
   start_guest(90);
+  const auto restart_at = [&](RestartPoint point) {
+    if (GetParam() != point) return;
+    server_->restart();
+    contact_server();
+  };
   const auto lock_bytes = [](const AgentFile& file, short type, off_t offset) {
     struct flock lock {
       .l_type = type, .l_start = offset, .l_len = 4
@@ -280,12 +295,19 @@ TEST_F(KernelClientTest, DirtyPageDoesNotOverwriteAdjacentRecord) {
   ASSERT_EQ(holder.agent.read_text(holder.descriptor), "........");
   ASSERT_EQ(holder.agent.write_text(holder.descriptor, 0, "AAAA"), 4);
   const AgentFile other = open_file(start_mount().get_path());
+  restart_at(RestartPoint::kBeforeNeighborWrites);
   ASSERT_EQ(lock_bytes(other, F_WRLCK, 4), 0);
   ASSERT_EQ(other.agent.write_text(other.descriptor, 4, "BBBB"), 4);
   ASSERT_EQ(lock_bytes(other, F_UNLCK, 4), 0);
+  restart_at(RestartPoint::kAfterNeighborWrites);
   ASSERT_EQ(lock_bytes(holder, F_UNLCK, 0), 0);
   EXPECT_EQ(other.agent.read_text(other.descriptor), "AAAABBBB");
 }
+
+INSTANTIATE_TEST_SUITE_P(Restarts, DirtyPageTest,
+                         ::testing::Values(RestartPoint::kNever,
+                                           RestartPoint::kBeforeNeighborWrites,
+                                           RestartPoint::kAfterNeighborWrites));
 
 }  // namespace
 }  // namespace rangefs

@@ -1,41 +1,201 @@
-#include "state/stale_page_guard.h"
+// The test clients cache like Linux: they flush whole pages after they have returned a delegation.
 
-#include <gtest/gtest.h>
+#include "state/protocol_fixture.h"
 
-namespace rangefs {
+namespace rangefs::nfs {
 namespace {
 
-constexpr uint64_t kHolder = 1;
-constexpr uint64_t kOther = 2;
+class StalePageGuardTest : public ProtocolTest {
+ protected:
+  /// `holder_` locks the first record of a file of `size` dots, and then `neighbor_` opens it.
+  void hand_over_file(size_t size, uint64_t locked_index = 0) {
+    held_ = holder_.open_file("ledger");
+    contents_.assign(size, '.');
+    write_data(holder_, held_, 0, contents_);
+    const uint32_t xid = neighbor_.send_open("ledger");
+    lock_stateid_ =
+        holder_.get_reply(holder_.send_lock(held_, locked_index)).get_result<Stateid>(Op::kLock);
+    locked_index_ = locked_index;
+    ASSERT_EQ(holder_.return_delegation(held_), Status::kOk);
+    held_.delegation.reset();
+    shared_ = neighbor_.get_opened_file(xid);
+  }
 
-std::unique_ptr<StalePageGuard> create_guard(LockRange range, LockKind kind) {
-  LockTable locks;
-  EXPECT_TRUE(locks.acquire_lock({OwnerId{1}, range, kind}));
-  return StalePageGuard::create(kHolder, locks);
+  void restart_and_reclaim() {
+    restart_server();
+    holder_.establish_session();
+    held_ = holder_.get_opened_file(holder_.send_reclaim(held_));
+    lock_stateid_ =
+        holder_.get_reply(holder_.send_lock(held_, locked_index_, LockType::kWrite, true))
+            .get_result<Stateid>(Op::kLock);
+    holder_.complete_reclaims();
+    neighbor_.establish_session();
+    shared_ = neighbor_.get_opened_file(neighbor_.send_reclaim(shared_));
+    neighbor_.complete_reclaims();
+  }
+
+  static void write_data(TestClient& client, const OpenFile& file, uint64_t offset,
+                         std::string_view data) {
+    const WriteArgs write{.stateid = file.stateid, .offset = offset, .data = data};
+    ASSERT_EQ(client.call_server(PutFhArgs{file.filehandle}, write).status, Status::kOk);
+  }
+
+  static std::string read_data(TestClient& client, const OpenFile& file) {
+    const Reply reply =
+        client.call_server(PutFhArgs{file.filehandle}, ReadArgs{file.stateid, 0, kMaxIoSize});
+    return std::string{reply.get_result<ReadResult>(Op::kRead).data};
+  }
+
+  /// Writes as the holder's lock owner.
+  void write_as_holder(uint64_t offset, std::string_view data) {
+    write_data(holder_, {held_.filehandle, lock_stateid_}, offset, data);
+  }
+
+  /// Writes back `size` bytes as they were at the return, with the holder's change at offset 0.
+  void flush_stale_page(size_t size) { write_as_holder(0, "AAAA" + contents_.substr(4, size - 4)); }
+
+  std::string read_bytes(uint64_t offset, size_t count = 4) {
+    return read_data(neighbor_, shared_).substr(offset, count);
+  }
+
+  void unlock_as_holder() {
+    const LockUArgs unlock{.stateid = lock_stateid_, .length = kRecordSize};
+    ASSERT_EQ(holder_.call_server(PutFhArgs{held_.filehandle}, unlock).status, Status::kOk);
+  }
+
+  size_t count_records() { return store->get_recovery_records().clients.size(); }
+
+  TestClient& holder_ = add_client("holder");
+  TestClient& neighbor_ = add_client("neighbor");
+  OpenFile held_;
+  OpenFile shared_;
+  Stateid lock_stateid_;
+  uint64_t locked_index_ = 0;
+  std::string contents_;
+};
+
+class PageSizeTest : public StalePageGuardTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(PageSizeTest, FlushKeepsAnAlignedRecordInTheSamePage) {
+  hand_over_file(GetParam());
+  const std::string record(kRecordSize, 'B');
+  write_data(neighbor_, shared_, GetParam() - kRecordSize, record);
+  flush_stale_page(GetParam());
+  EXPECT_EQ(read_bytes(0), "AAAA");
+  EXPECT_EQ(read_bytes(GetParam() - kRecordSize, kRecordSize), record);
 }
 
-std::string merge_write(const StalePageGuard& guard, uint64_t client, uint64_t offset,
-                        std::string_view data) {
-  std::string buffer;
-  return std::string{guard.merge_write(client, offset, data, buffer)};
+TEST_P(PageSizeTest, FlushKeepsTheRecordAcrossRestarts) {
+  hand_over_file(GetParam() - 100);
+  restart_and_reclaim();
+  write_data(neighbor_, shared_, GetParam() - 102, "BBBB");  // Extends the file.
+  restart_and_reclaim();
+  restart_and_reclaim();
+  flush_stale_page(GetParam());
+  EXPECT_EQ(read_bytes(0), "AAAA");
+  EXPECT_EQ(read_bytes(GetParam() - 104, 100), "..BBBB");
 }
 
-TEST(StalePageGuardTest, ExistsOnlyForUnalignedExclusiveLocks) {
-  EXPECT_FALSE(create_guard({4096, 8191}, LockKind::kExclusive));
-  EXPECT_FALSE(create_guard({}, LockKind::kExclusive));
-  EXPECT_FALSE(create_guard({4, 7}, LockKind::kShared));
-  EXPECT_TRUE(create_guard({4, LockRange::kLastOffset}, LockKind::kExclusive));
+INSTANTIATE_TEST_SUITE_P(LargePages, PageSizeTest, testing::Values(16 << 10, 64 << 10));
+
+// Linux sends an unstable write again after a restart, or when the page is dirtied before COMMIT.
+TEST_F(StalePageGuardTest, RepeatedFlushKeepsTheRecord) {
+  hand_over_file(4 * kRecordSize);
+  write_data(neighbor_, shared_, kRecordSize, "BBBB");
+  flush_stale_page(4 * kRecordSize);
+  restart_and_reclaim();
+  flush_stale_page(4 * kRecordSize);
+  EXPECT_EQ(read_bytes(kRecordSize), "BBBB");
 }
 
-TEST(StalePageGuardTest, KeepsNewerBytesOutsideTheLockInTheFirstFlush) {
-  const auto guard = create_guard({4098, 4099}, LockKind::kExclusive);
-  guard->record_write(kOther, 4095, "BBBBBB");
-  EXPECT_EQ(merge_write(*guard, kHolder, 4094, "xx..AA.."), "xxBBAAB.");
-  EXPECT_EQ(merge_write(*guard, kHolder, 4097, "AAAA"), "AAAA") << "not an extended write";
-  EXPECT_EQ(merge_write(*guard, kOther, 4096, "CC"), "CC");
-  guard->record_write(kHolder, 4096, "BBAAB.");
-  EXPECT_EQ(merge_write(*guard, kHolder, 4096, "AAAAAA"), "AAAAAA");
+TEST_F(StalePageGuardTest, CoversRecordsThatDistantLocksStandFor) {
+  hand_over_file(8, /*locked_index=*/1 << 20);
+  write_data(neighbor_, shared_, 4, "BBBB");
+  flush_stale_page(8);
+  EXPECT_EQ(read_bytes(0, 8), "AAAABBBB");
+}
+
+TEST_F(StalePageGuardTest, FlushDoesNotUndoATruncation) {
+  hand_over_file(4 * kRecordSize);
+  const Attributes attributes{.mask = {Attr::kSize}, .size = kRecordSize + 10};
+  const std::string values = encode_attribute_values(attributes);
+  const SetAttrArgs truncation{shared_.stateid, {attributes.mask, values}};
+  ASSERT_EQ(neighbor_.call_server(PutFhArgs{shared_.filehandle}, truncation).status, Status::kOk);
+  flush_stale_page(4 * kRecordSize);
+  EXPECT_EQ(read_data(neighbor_, shared_), "AAAA" + contents_.substr(4, kRecordSize + 6));
+}
+
+TEST_F(StalePageGuardTest, StoresWritesThatAreNotStalePages) {
+  hand_over_file(8 * kRecordSize);
+  const std::string dots(kRecordSize, '.');
+  const std::string record(kRecordSize, 'B');
+  write_data(neighbor_, shared_, kRecordSize, record + record + record);
+
+  write_as_holder(kRecordSize, dots);
+  EXPECT_EQ(read_bytes(kRecordSize), "....") << "no page size extends a write to this range";
+  write_as_holder(0, dots + dots + std::string(kRecordSize, 'A') + dots);
+  EXPECT_EQ(read_bytes(2 * kRecordSize), "AAAA") << "differs from the previous contents";
+  EXPECT_EQ(read_bytes(3 * kRecordSize), "BBBB");
+  read_data(holder_, held_);
+  flush_stale_page(4 * kRecordSize);
+  EXPECT_EQ(read_bytes(3 * kRecordSize), "....") << "the holder has read the newer contents";
+}
+
+TEST_F(StalePageGuardTest, EndsWhenEachLockOwnerHasFlushed) {
+  hand_over_file(4 * kRecordSize);
+  write_data(neighbor_, shared_, kRecordSize, "BBBB");
+  const LockArgs other_lock{
+      .type = LockType::kWrite,
+      .offset = 9 * kRecordSize,
+      .length = 1,
+      .locker = {.is_new_owner = true, .stateid = held_.stateid, .owner = {.name = "other"}}};
+  ASSERT_EQ(holder_.call_server(PutFhArgs{held_.filehandle}, other_lock).status, Status::kOk);
+  flush_stale_page(4 * kRecordSize);
+  EXPECT_EQ(read_bytes(kRecordSize), "BBBB");
+
+  unlock_as_holder();
+  EXPECT_EQ(count_records(), 2);
+  restart_and_reclaim();
+  flush_stale_page(4 * kRecordSize);
+  EXPECT_EQ(read_bytes(kRecordSize), "....");
+}
+
+TEST_F(StalePageGuardTest, SurvivesTheReclaimOfTheReturnedDelegation) {
+  hand_over_file(4 * kRecordSize);
+  write_data(neighbor_, shared_, kRecordSize, "BBBB");
+  held_.delegation.emplace();  // The reply to DELEGRETURN was lost.
+  restart_and_reclaim();
+  ASSERT_EQ(holder_.lock_record(held_, 0), Status::kOk);
+  ASSERT_EQ(holder_.return_delegation(held_), Status::kOk);
+  lock_stateid_.seqid = 0;
+  flush_stale_page(4 * kRecordSize);
+  EXPECT_EQ(read_bytes(kRecordSize), "BBBB");
+}
+
+TEST_F(StalePageGuardTest, PastTheLimitGuardsOnlyPagesWithALock) {
+  options.limits.max_guarded_extents = 1;
+  restart_server();
+  for (TestClient* client : {&holder_, &neighbor_}) {
+    client->establish_session();
+    client->complete_reclaims();
+  }
+  hand_over_file(4 * kRecordSize);
+  const size_t previous_count = count_records();
+  for (uint64_t index = 1; index < 10; ++index) write_data(neighbor_, shared_, index << 20, "BBBB");
+  EXPECT_EQ(count_records(), previous_count + 1);
+  write_data(neighbor_, shared_, kRecordSize, "BBBB");
+  flush_stale_page(4 * kRecordSize);
+  EXPECT_EQ(read_bytes(kRecordSize), "BBBB");
+}
+
+TEST_F(StalePageGuardTest, RecordsAreErasedWhenTheHolderMissesTheGracePeriod) {
+  hand_over_file(4 * kRecordSize);
+  write_data(neighbor_, shared_, kRecordSize, "BBBB");
+  restart_server();
+  EXPECT_GT(count_records(), 2);
+  advance_time(2 * kLease);
+  EXPECT_EQ(count_records(), 0);
 }
 
 }  // namespace
-}  // namespace rangefs
+}  // namespace rangefs::nfs
