@@ -249,6 +249,7 @@ class ConfigLoader {
     }
     NfsServerOptions options;
     options.lease = std::chrono::seconds{settings_.lease_seconds};
+    options.has_server_wide_grace = settings_.server_wide_grace;
     options.squash_root = settings_.root_squash;
     options.grant_delegations = settings_.delegations;
     options.limits.max_clients = settings_.max_clients;

@@ -26,6 +26,7 @@ struct ServeSettings {
   std::vector<std::string> listen = {"127.0.0.1:2049"};
   std::vector<std::string> allow_network;
   int64_t lease_seconds = NfsServerOptions{}.lease.count();
+  bool server_wide_grace = NfsServerOptions{}.has_server_wide_grace;
   int64_t threads = 0;
   bool root_squash = true;
   bool delegations = true;
@@ -60,6 +61,9 @@ struct ServeSettings {
     visit(Info{"allow_network", "CIDR", "Accept clients of this network too; repeatable"},
           allow_network);
     visit(Info{"lease_seconds", "N", "Lease and grace period", 1, 3600}, lease_seconds);
+    visit(
+        Info{"server_wide_grace", "", "After a restart, serve no file until all clients are back"},
+        server_wide_grace);
     visit(Info{"threads", "N", "Event loops; 0 means one per available core", 0, 1024}, threads);
     visit(Info{"root_squash", "", "Treat user 0 as nobody"}, root_squash);
     visit(Info{"delegations", "", "Grant delegations"}, delegations);

@@ -80,7 +80,7 @@ bool is_contended(const ServerState& server, const FileState& file, const Client
         return reservation.first != client.serial && reservation.second > now;
       });
   return has_other_holder || is_reserved || file.grace_count > 0 ||
-         !file.parked_compounds.empty() ||
+         server.is_in_server_wide_grace || !file.parked_compounds.empty() ||
          std::any_of(file.lock_waiters.begin(), file.lock_waiters.end(),
                      [](const LockWaiter& waiter) { return waiter.parked_compound != nullptr; }) ||
          now < file.contention_time + std::max(file.holdoff, server.options.min_delegation_holdoff);
@@ -174,6 +174,10 @@ Status wait_for_recall(Compound& compound, FileState& file) {
 
 Status wait_for_grace_and_recall(Compound& compound, FileState& file) {
   // A holder's own requests, such as its lock transfers, never wait (RFC 8881 section 18.16.3).
+  if (compound.get_server().is_in_server_wide_grace &&
+      !file.is_delegated_to(compound.get_client())) {
+    return Status::kGrace;
+  }
   if (file.grace_count > 0 && !file.is_delegated_to(compound.get_client())) {
     return park_on_file(compound, file, Status::kGrace);
   }

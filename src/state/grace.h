@@ -5,6 +5,9 @@
 // A durable record names each file on which a client may hold state. After a restart, a file is in
 // grace until every client recorded for it has completed its reclaims or has been revoked. A client
 // that returns keeps its record, so reclaims write nothing and a second restart starts over.
+//
+// With a server-wide grace period, clients without files are recorded too, and no record loses a
+// file until the last client has completed.
 
 #include "state/server_state.h"
 

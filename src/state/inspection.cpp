@@ -55,7 +55,8 @@ GraceReport NfsServer::get_grace_report() const {
   }
   for (const auto& client : list_confirmed_clients(*state_)) {
     const std::scoped_lock lock{client->mutex};
-    if (client->recovery) report.missing_clients.push_back(client->name);
+    if (client->recovery && !client->is_reclaim_complete)
+      report.missing_clients.push_back(client->name);
   }
   return report;
 }

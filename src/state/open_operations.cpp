@@ -69,7 +69,7 @@ NfsResult<OpenTarget> find_target(Compound& compound, const nfs::OpenArgs& args)
   return target;
 }
 
-Status check_open_arguments(const Client& client, const nfs::OpenArgs& args) {
+Status check_open_arguments(const Compound& compound, const nfs::OpenArgs& args) {
   const ClaimType claim = args.claim.type;
   if (args.owner.name.size() > nfs::kMaxOwnerSize) return Status::kBadXdr;
   if ((args.share_access & nfs::kShareBoth) == 0 || args.share_deny > nfs::kShareBoth ||
@@ -82,7 +82,10 @@ Status check_open_arguments(const Client& client, const nfs::OpenArgs& args) {
     return Status::kNotSupp;
   }
   if (claim == ClaimType::kPrevious || args.claim.has_delegation_stateid()) return Status::kOk;
-  return client.is_reclaim_complete ? Status::kOk : Status::kGrace;  // RFC 8881 section 18.51.3.
+  // RFC 8881 sections 18.51.3 and 8.4.2.1. Checked here so that no file is created.
+  return compound.get_client().is_reclaim_complete && !compound.get_server().is_in_server_wide_grace
+             ? Status::kOk
+             : Status::kGrace;
 }
 
 /// Checks the claim against permissions, the grace period and the delegation.
@@ -201,7 +204,7 @@ NfsResult<NamedState> find_open_state(Compound& compound, FileState& file,
 }  // namespace
 
 Status execute_operation(Compound& compound, const nfs::OpenArgs& args) {
-  RANGEFS_RETURN_IF_ERROR(check_open_arguments(compound.get_client(), args));
+  RANGEFS_RETURN_IF_ERROR(check_open_arguments(compound, args));
   FileId unlinked_file_id = 0;
   while (true) {
     RANGEFS_ASSIGN_OR_RETURN(target, find_target(compound, args));

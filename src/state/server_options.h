@@ -35,6 +35,11 @@ struct NfsServerOptions {
   std::chrono::seconds lease{90};
   bool squash_root = true;
   bool grant_delegations = true;
+  /// The conventional grace period of RFC 8881 section 8.4.2.1: every client is recorded, and no
+  /// file is served until all have sent RECLAIM_COMPLETE. It gains conformance with clients and
+  /// test suites that expect NFS4ERR_GRACE for every new open. It is off because one absent client
+  /// then stops all others for a lease. Turn it on only for those. See journal/per-file-grace.md.
+  bool has_server_wide_grace = false;
   StateLimits limits;
   /// Longest time that a conflicting request is parked before it gets a retry reply.
   Duration park_timeout = std::chrono::seconds{1};

@@ -57,6 +57,8 @@ struct ServerState {
   alignas(64) std::atomic<LeaseTime> lease_time{};
   /// A revocation is durable before any conflicting grant is reported (RFC 8881 section 8.4.3).
   std::atomic<LogPosition> barrier_position = 0;
+  /// Only with `options.has_server_wide_grace`. Never becomes true after the start.
+  std::atomic<bool> is_in_server_wide_grace = false;
   TimePoint last_tick_time;
 
   alignas(64) std::atomic<uint32_t> next_callback_xid = 1;
@@ -81,6 +83,9 @@ struct ServerState {
   std::map<nfs::SessionId, std::shared_ptr<Session>> sessions;
   /// Clients of the previous instance that have not returned, by owner and principal.
   std::multimap<std::pair<std::string, Principal>, std::unique_ptr<Recovery>> absent_clients;
+  /// By record ID: clients that have sent RECLAIM_COMPLETE during a server-wide grace period. They
+  /// keep their Recovery until it ends.
+  std::map<uint64_t, std::shared_ptr<Client>> completed_clients;
   size_t recorded_client_count = 0;
   size_t unresolved_recovery_count = 0;
   LeaseTime grace_end{};

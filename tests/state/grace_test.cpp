@@ -166,5 +166,106 @@ TEST_F(GraceTest, UnlinkedOpenFileSurvivesARestartUntilItIsClosed) {
   EXPECT_EQ(holder.call_server(PutFhArgs{file.filehandle}).status, Status::kStale);
 }
 
+class ServerWideGraceTest : public ProtocolTest {
+ protected:
+  ServerWideGraceTest() {
+    options.has_server_wide_grace = true;
+    restart_server();
+  }
+
+  static Status try_open(TestClient& client, std::string_view name) {
+    return client.get_reply(client.send_open(name)).status;
+  }
+
+  static OpenFile reclaim_and_complete(TestClient& client, const OpenFile& file) {
+    client.establish_session();
+    OpenFile reclaimed = client.get_opened_file(client.send_reclaim(file));
+    client.complete_reclaims();
+    return reclaimed;
+  }
+
+  static void close_file(TestClient& client, const OpenFile& file) {
+    EXPECT_EQ(
+        client.call_server(PutFhArgs{file.filehandle}, CloseArgs{.stateid = file.stateid}).status,
+        Status::kOk);
+  }
+};
+
+TEST_F(ServerWideGraceTest, ClientWithoutOpensHoldsEveryFileUntilItCompletes) {
+  TestClient& idle = add_client("idle");
+  TestClient& holder = add_client("holder");
+  OpenFile file = holder.open_file("ledger", kShareBoth | kWantNoDelegation);
+  restart_server();
+  file = reclaim_and_complete(holder, file);
+  EXPECT_EQ(holder.get_reply(holder.send_reclaim(file)).status, Status::kNoGrace);
+  EXPECT_EQ(holder.lock_record(file, 0), Status::kGrace);
+  EXPECT_EQ(try_open(holder, "new ledger"), Status::kGrace);
+  EXPECT_FALSE(store->lookup_name(kRootFileId, "new ledger"));
+  ASSERT_EQ(server->get_grace_report().missing_clients.size(), 1);
+  EXPECT_EQ(server->get_grace_report().missing_clients[0].owner, "idle");
+
+  idle.establish_session();
+  EXPECT_EQ(try_open(holder, "new ledger"), Status::kGrace);
+  idle.complete_reclaims();
+  EXPECT_EQ(try_open(holder, "new ledger"), Status::kOk);
+  EXPECT_EQ(holder.lock_record(file, 0), Status::kOk);
+  EXPECT_FALSE(server->get_grace_report().is_active);
+}
+
+TEST_F(ServerWideGraceTest, EndsAfterOneLeaseAndForgetsTheAbsentClient) {
+  add_client("absent");
+  TestClient& holder = add_client("holder");
+  OpenFile file = holder.open_file("ledger");
+  restart_server();
+  file = reclaim_and_complete(holder, file);
+  advance_time(kLease, {&holder});
+  EXPECT_EQ(try_open(holder, "new ledger"), Status::kGrace);
+  advance_time(1s, {&holder});
+  EXPECT_EQ(try_open(holder, "new ledger"), Status::kOk);
+  restart_server();
+  reclaim_and_complete(holder, file);
+  EXPECT_FALSE(server->get_grace_report().is_active);
+}
+
+TEST_F(ServerWideGraceTest, ClosedOpenIsReclaimableOnlyUntilTheGracePeriodEnds) {
+  TestClient& idle = add_client("idle");
+  TestClient& holder = add_client("holder");
+  const OpenFile file = holder.open_file("ledger", kShareBoth | kWantNoDelegation);
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    restart_server();
+    close_file(holder, reclaim_and_complete(holder, file));
+    store->run_pending_tasks();
+  }
+  idle.establish_session();
+  idle.complete_reclaims();
+  EXPECT_EQ(idle.lock_record(idle.open_file("ledger"), 0), Status::kOk);
+  restart_server();
+  holder.establish_session();
+  EXPECT_EQ(holder.get_reply(holder.send_reclaim(file)).status, Status::kNoGrace);
+}
+
+TEST_F(ServerWideGraceTest, RevokingACompletedClientDoesNotEndIt) {
+  TestClient& absent = add_client("absent");
+  TestClient& holder = add_client("holder");
+  const OpenFile file = holder.open_file("ledger");
+  restart_server();
+  reclaim_and_complete(holder, file);
+  holder.verifier[0] = 1;  // The client restarts.
+  holder.establish_session();
+  holder.complete_reclaims();
+  EXPECT_EQ(try_open(holder, "ledger"), Status::kGrace);
+  absent.establish_session();
+  absent.complete_reclaims();
+  EXPECT_EQ(try_open(holder, "ledger"), Status::kOk);
+}
+
+TEST_F(ServerWideGraceTest, PerFileGraceIgnoresItsRecordsOfIdleClients) {
+  add_client("idle");
+  options.has_server_wide_grace = false;
+  restart_server();
+  EXPECT_FALSE(server->get_grace_report().is_active);
+  EXPECT_TRUE(store->get_recovery_records().clients.empty());
+}
+
 }  // namespace
 }  // namespace rangefs::nfs
