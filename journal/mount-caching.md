@@ -17,8 +17,8 @@ lookups before the OPEN, and `ls -l` costs two round trips for each file.
 | `stat` by name | The LOOKUP reply also answers the GETATTR that follows, unless the file is open or a directory. | Two round trips. |
 | `ls -l`, rsync | The listing's attributes answer the listing thread's first lookup of each name. | READDIRPLUS with a timeout: it exposes stale attributes to every process, lock holders included. |
 
-Shared `mmap` stays refused, which fails test 13 of cthon04's lock suite. Linux 6.6 can allow it on a
-direct-I/O file. It was not enabled because SQLite's WAL mode would then open on two hosts and rely on
+Shared `mmap` was refused at first (`mount-mmap.md` has the later design), which failed test 13 of
+cthon04's lock suite. Linux 6.6 can allow it on a direct-I/O file. It was not enabled because SQLite's WAL mode would then open on two hosts and rely on
 shared memory that is not shared, and because writing pages back at each unlock blocks the mount
 process on its own requests.
 

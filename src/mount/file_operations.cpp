@@ -33,8 +33,9 @@ void log_close_failure(const client::Result<void>& result) {
 
 client::Callback<client::File> FileSystem::make_open_callback(InterruptMonitor::Ticket ticket,
                                                               int flags, fuse_ino_t node_id,
-                                                              bool is_create) {
-  return [=, this](client::Result<client::File> file) {
+                                                              std::string name) {
+  return [=, this, name = std::move(name)](client::Result<client::File> file) {
+    const bool is_create = !name.empty();
     interrupts_.finish_request(ticket);
     if (is_create || (flags & O_TRUNC)) listings_.invalidate_entries();
     if (!file) return reply_error(ticket.request, file.error());
@@ -44,7 +45,10 @@ client::Callback<client::File> FileSystem::make_open_callback(InterruptMonitor::
     handle.access = get_access(flags);
     const auto entry =
         is_create ? make_entry(node_id, handle.file.get_node()) : fuse_entry_param{.ino = node_id};
-    ++inodes_.get_inode(entry.ino).open_count;
+    record_name(entry.ino, name);
+    Inode& inode = inodes_.get_inode(entry.ino);
+    ++inode.open_count;
+    if (handle.access == client::Access::kReadWrite) ++inode.read_write_count;
     KernelChannel::reply_open(ticket.request, info.fh, is_create ? &entry : nullptr);
   };
 }
@@ -60,8 +64,7 @@ void FileSystem::open_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_inf
   const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kCancelOnKill);
   interrupts_.set_request_id(
       ticket,
-      client_.open_handle_async(
-          handle, options, make_open_callback(ticket, info->flags, node_id, /*is_create=*/false)));
+      client_.open_handle_async(handle, options, make_open_callback(ticket, info->flags, node_id)));
 }
 
 void FileSystem::create_file(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
@@ -73,13 +76,14 @@ void FileSystem::create_file(fuse_req_t request, fuse_ino_t parent, const char* 
   options.mode = mode & ALLPERMS;
   const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kCancelOnKill);
   interrupts_.set_request_id(
-      ticket,
-      client_.open_at_async(directory, name, options,
-                            make_open_callback(ticket, info->flags, parent, /*is_create=*/true)));
+      ticket, client_.open_at_async(directory, name, options,
+                                    make_open_callback(ticket, info->flags, parent, name)));
 }
 
-void FileSystem::read_file(fuse_req_t request, fuse_ino_t /*node_id*/, size_t size, off_t offset,
+void FileSystem::read_file(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
                            fuse_file_info* info) {
+  // Only a direct read names its caller's lock owner.
+  if (info->lock_owner == 0) return read_pages(request, node_id, size, offset, info);
   // The copy outlives the call; the handle can be released as soon as the reply is sent.
   const client::File file = files_.get_handle(info).file;
   const auto buffer = std::make_shared_for_overwrite<char[]>(size);
@@ -89,8 +93,9 @@ void FileSystem::read_file(fuse_req_t request, fuse_ino_t /*node_id*/, size_t si
                   }));
 }
 
-void FileSystem::write_file(fuse_req_t request, fuse_ino_t /*node_id*/, const char* data,
-                            size_t size, off_t offset, fuse_file_info* info) {
+void FileSystem::write_file(fuse_req_t request, fuse_ino_t node_id, const char* data, size_t size,
+                            off_t offset, fuse_file_info* info) {
+  if (info->writepage) return write_pages(request, node_id, {data, size}, offset, info);
   const client::File file = files_.get_handle(info).file;
   const auto bytes = std::as_bytes(std::span{data, size});
   const auto stability =
@@ -101,18 +106,18 @@ void FileSystem::write_file(fuse_req_t request, fuse_ino_t /*node_id*/, const ch
         request,
         [&](const client::Caller& /*caller*/) {
           return file.get_attributes().and_then([&](const client::Attributes& attributes) {
-            return file.write(attributes.size, bytes, stability);
+            offset = static_cast<off_t>(attributes.size);
+            return file.write(offset, bytes, stability);
           });
         },
-        [&] { fuse_reply_write(request, size); });
+        [&] { reply_written(request, node_id, offset, size); });
   }
   // The next request overwrites `data`.
   const auto copy = std::make_shared<std::vector<std::byte>>(bytes.begin(), bytes.end());
-  file.write_async(
-      offset, *copy, stability, [this, request, copy](const client::Result<void>& result) {
-        listings_.invalidate_entries();
-        reply_result(request, result, [&] { fuse_reply_write(request, copy->size()); });
-      });
+  file.write_async(offset, *copy, stability, [=, this](const client::Result<void>& result) {
+    listings_.invalidate_entries();
+    reply_result(request, result, [&] { reply_written(request, node_id, offset, copy->size()); });
+  });
 }
 
 void FileSystem::sync_file(fuse_req_t request, fuse_ino_t /*node_id*/, int /*is_data_only*/,
@@ -124,7 +129,11 @@ void FileSystem::sync_file(fuse_req_t request, fuse_ino_t /*node_id*/, int /*is_
 void FileSystem::release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
   const auto handle = files_.remove_handle(info);
   Inode& inode = inodes_.get_inode(node_id);
-  --inode.open_count;
+  if (handle->access == client::Access::kReadWrite) --inode.read_write_count;
+  // A mapping keeps its file open, and the next open drops the cached pages.
+  if (--inode.open_count == 0 && inode.is_mapped.exchange(false)) {
+    inode.mapped_file->finish_invalidation(inode.mapped_file->begin_invalidation());
+  }
   release_description_locks(inode, *handle);
   if (handle->flock_file) handle->flock_file->close_async(log_close_failure);
   handle->file.close_async(log_close_failure);

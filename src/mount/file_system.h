@@ -7,6 +7,7 @@
 #include "mount/inode_table.h"
 #include "mount/interrupt_monitor.h"
 #include "mount/listing_cache.h"
+#include "mount/page_invalidator.h"
 #include "mount/request_loop.h"
 #include "rangefs/client.h"
 
@@ -32,13 +33,18 @@ struct DirectoryStream {
 };
 
 /// Translates FUSE requests into client calls made with each caller's credentials; the server
-/// checks all permissions. The kernel caches no file data and no attributes.
+/// checks all permissions. The kernel caches no attributes, and file data only for mappings.
 ///
 /// Each handler starts on the leader thread of the RequestLoop and causes exactly one reply.
 class FileSystem {
  public:
-  FileSystem(client::Client& client, const client::Node& root, RequestLoop& loop)
-      : client_(client), loop_(loop), inodes_(root), interrupts_(client) {}
+  FileSystem(client::Client& client, const client::Node& root, RequestLoop& loop,
+             PageInvalidator& invalidator)
+      : client_(client),
+        loop_(loop),
+        invalidator_(invalidator),
+        inodes_(root),
+        interrupts_(client) {}
 
   /// The session's user data must be a FileSystem.
   static fuse_lowlevel_ops get_operations();
@@ -72,7 +78,8 @@ class FileSystem {
   bool may_cache_names(fuse_ino_t parent);
   /// Adds a kernel reference to `node`.
   fuse_entry_param make_entry(fuse_ino_t parent, const client::Node& node);
-  void reply_entry(fuse_req_t request, fuse_ino_t parent, const client::Node& node);
+  void reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_view name,
+                   const client::Node& node);
   void reply_attributes(fuse_req_t request, fuse_ino_t node_id,
                         const client::Attributes& attributes);
 
@@ -87,9 +94,24 @@ class FileSystem {
   void sync_file(fuse_req_t request, fuse_ino_t node_id, int is_data_only, fuse_file_info* info);
   void release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
 
-  /// For a CREATE, `node_id` is the parent directory.
+  /// For a CREATE, `name` is not empty and `node_id` is the parent directory.
   client::Callback<client::File> make_open_callback(InterruptMonitor::Ticket ticket, int flags,
-                                                    fuse_ino_t node_id, bool is_create);
+                                                    fuse_ino_t node_id, std::string name = {});
+
+  // mapping_operations.cpp
+  void read_pages(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
+                  fuse_file_info* info);
+  void write_pages(fuse_req_t request, fuse_ino_t node_id, std::string_view data, off_t offset,
+                   fuse_file_info* info);
+  /// These two reply once the cached pages that the request has made stale are gone.
+  void reply_written(fuse_req_t request, fuse_ino_t node_id, off_t offset, size_t size);
+  void reply_lock_granted(fuse_req_t request, fuse_ino_t node_id);
+  /// These two may release leadership. They return false after replying with an error.
+  [[nodiscard]] bool write_back_pages(fuse_req_t request, fuse_ino_t node_id);
+  [[nodiscard]] bool claim_wal_index(fuse_req_t request, const client::File& file);
+  void record_name(fuse_ino_t node_id, std::string_view name);
+  /// What to add to the offset of `lock`: 0 unless it is SQLite's lock on a WAL index.
+  off_t get_wal_lock_shift(fuse_ino_t node_id, const struct flock& lock);
 
   // lock_operations.cpp
   void test_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info, struct flock* lock);
@@ -98,8 +120,9 @@ class FileSystem {
   void set_flock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info, int operation);
   void flush_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
 
-  void acquire_lock(InterruptMonitor::Ticket ticket, OpenHandle& handle, const client::File& file,
-                    const client::LockRequest& lock);
+  /// The grant drops the cached pages of `node_id`, unless that is 0.
+  void acquire_lock(fuse_req_t request, fuse_ino_t node_id, OpenHandle& handle,
+                    const client::File& file, const client::LockRequest& lock);
   void release_description_locks(Inode& inode, const OpenHandle& handle);
 
   const client::Handle& get_handle(fuse_ino_t node_id) { return inodes_.get_inode(node_id).handle; }
@@ -157,6 +180,7 @@ class FileSystem {
 
   client::Client& client_;
   RequestLoop& loop_;
+  PageInvalidator& invalidator_;
   CredentialCache credentials_;  // Leader only.
   InodeTable inodes_;
   ListingCache listings_;

@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "base/time.h"
+#include "mount/mapped_file.h"
 #include "rangefs/types.h"
 
 namespace rangefs::mount {
@@ -23,6 +24,11 @@ struct Inode {
   /// The handle through which each lock owner last requested a lock. Leader only.
   absl::flat_hash_map<uint64_t, OpenHandle*> handle_by_lock_owner;
   std::atomic<size_t> open_count = 0;
+  std::atomic<size_t> read_write_count = 0;  ///< Of the opens, those that can be mapped writable.
+  /// True from the first read into the kernel's page cache until the last close.
+  std::atomic<bool> is_mapped = false;
+  std::shared_ptr<MappedFile> mapped_file;  ///< Set once, by the leader, before `is_mapped`.
+  std::atomic<bool> is_wal_index = false;   ///< Has the name of SQLite's shared memory file.
 
   // Guarded by the table's mutex.
   uint64_t lookup_count = 0;

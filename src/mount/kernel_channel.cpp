@@ -8,6 +8,9 @@
 namespace rangefs::mount {
 namespace {
 
+/// FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6, in `flags2`. Earlier kernels ignore it.
+constexpr uint32_t kAllowSharedMappings = 1U << (36 - 32);
+
 KernelChannel* instance = nullptr;
 /// Added to the reply that this thread is writing, which ends with a fuse_open_out.
 thread_local uint32_t additional_open_flags = 0;
@@ -27,14 +30,21 @@ KernelChannel::KernelChannel(fuse_session* session) : writer_(fuse_session_fd(se
 
 KernelChannel::~KernelChannel() { instance = nullptr; }
 
-ssize_t KernelChannel::write_reply(int /*descriptor*/, iovec* parts, int part_count,
+ssize_t KernelChannel::write_reply(int descriptor, iovec* parts, int part_count,
                                    void* /*user_data*/) {
+  // A notification has taken effect when its write returns, so it is never queued.
+  if (static_cast<const fuse_out_header*>(parts[0].iov_base)->unique == 0) {
+    return writev(descriptor, parts, part_count);
+  }
   const iovec& last_part = parts[part_count - 1];
   // The kernel sends no other request before it has the INIT reply.
   if (!instance->has_sent_init_reply_) {
     instance->has_sent_init_reply_ = true;
-    if (part_count > 1)
-      static_cast<fuse_init_out*>(last_part.iov_base)->flags |= FUSE_PARALLEL_DIROPS;
+    if (part_count > 1) {
+      auto& init = *static_cast<fuse_init_out*>(last_part.iov_base);
+      init.flags |= FUSE_PARALLEL_DIROPS | FUSE_INIT_EXT;
+      init.flags2 |= kAllowSharedMappings;
+    }
   } else if (additional_open_flags != 0) {
     char* end = static_cast<char*>(last_part.iov_base) + last_part.iov_len;
     (reinterpret_cast<fuse_open_out*>(end) - 1)->open_flags |= additional_open_flags;

@@ -41,8 +41,10 @@ struct flock make_flock(const client::ConflictingLock& conflict) {
 
 }  // namespace
 
-void FileSystem::test_lock(fuse_req_t request, fuse_ino_t /*node_id*/, fuse_file_info* info,
+void FileSystem::test_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info,
                            struct flock* lock) {
+  const off_t wal_shift = get_wal_lock_shift(node_id, *lock);
+  lock->l_start += wal_shift;
   run_query(
       request,
       [&, file = files_.get_handle(info).file](const client::Caller& /*caller*/) {
@@ -51,17 +53,21 @@ void FileSystem::test_lock(fuse_req_t request, fuse_ino_t /*node_id*/, fuse_file
       [&](const std::optional<client::ConflictingLock>& conflict) {
         lock->l_type = F_UNLCK;
         if (conflict) *lock = make_flock(*conflict);
+        if (lock->l_start >= wal_shift) lock->l_start -= wal_shift;
         fuse_reply_lock(request, lock);
       });
 }
 
-void FileSystem::acquire_lock(InterruptMonitor::Ticket ticket, OpenHandle& handle,
+void FileSystem::acquire_lock(fuse_req_t request, fuse_ino_t node_id, OpenHandle& handle,
                               const client::File& file, const client::LockRequest& lock) {
+  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kCancelOnSignal);
   ++handle.pending_lock_count;
-  const auto reply = [this, ticket, &handle](const client::Result<client::Grantor>& result) {
+  const auto reply = [this, ticket, node_id,
+                      &handle](const client::Result<client::Grantor>& result) {
     interrupts_.finish_request(ticket);
     listings_.invalidate_entries();
     --handle.pending_lock_count;
+    if (result && node_id != 0) return reply_lock_granted(ticket.request, node_id);
     fuse_reply_err(ticket.request, result ? 0 : client::get_errno(result.error()));
   };
   interrupts_.set_request_id(ticket, file.lock_async(lock, reply));
@@ -71,14 +77,20 @@ void FileSystem::set_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info
                           struct flock* lock, int should_wait) {
   OpenHandle& handle = files_.get_handle(info);
   const client::File file = handle.file;
+  const off_t wal_shift = get_wal_lock_shift(node_id, *lock);
+  lock->l_start += wal_shift;
   client::LockRequest change = make_lock_request(info, *lock);
   if (lock->l_type == F_UNLCK) {
+    if (wal_shift == 0 && !write_back_pages(request, node_id)) return;
     return file.unlock_async(change.range, change.owner, make_status_callback(request));
   }
   change.timeout = should_wait != 0 ? client::kWaitForever : client::kNoWait;
   inodes_.get_inode(node_id).handle_by_lock_owner[change.owner.id] = &handle;
-  acquire_lock(interrupts_.watch_request(request, InterruptPolicy::kCancelOnSignal), handle, file,
-               change);
+  if (wal_shift != 0) {
+    if (claim_wal_index(request, file)) acquire_lock(request, 0, handle, file, change);
+  } else if (lock->l_type == F_WRLCK || write_back_pages(request, node_id)) {  // May downgrade.
+    acquire_lock(request, node_id, handle, file, change);
+  }
 }
 
 void FileSystem::set_flock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info,
@@ -97,6 +109,7 @@ void FileSystem::set_flock(fuse_req_t request, fuse_ino_t node_id, fuse_file_inf
   const bool is_upgrade = handle.has_shared_flock.exchange(operation & LOCK_SH) && is_exclusive;
   const client::Caller caller =
       lacks_access ? credentials_.get_credentials(request) : client::Caller{};
+  if (!is_exclusive && !write_back_pages(request, node_id)) return;
 
   std::unique_lock guard(handle.flock_mutex, std::defer_lock);
   if (lacks_access || is_upgrade || !guard.try_lock()) {
@@ -117,8 +130,7 @@ void FileSystem::set_flock(fuse_req_t request, fuse_ino_t node_id, fuse_file_inf
   }
   guard.unlock();
   if (!result) return reply_status(request, result);
-  acquire_lock(interrupts_.watch_request(request, InterruptPolicy::kCancelOnSignal), handle, file,
-               lock);
+  acquire_lock(request, node_id, handle, file, lock);
 }
 
 void FileSystem::flush_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {

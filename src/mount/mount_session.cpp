@@ -107,13 +107,15 @@ tl::expected<void, std::string> run_mount(MountOptions options,
   Session session(nullptr, fuse_session_destroy);  // Outlives the file system's replies.
   {
     std::optional<KernelChannel> channel;
-    FileSystem file_system(client, *root, loop);
+    PageInvalidator invalidator;
+    FileSystem file_system(client, *root, loop, invalidator);
     session = create_session(options, file_system);
     if (!session) return tl::make_unexpected("invalid mount option");
     if (fuse_session_mount(session.get(), options.mountpoint.c_str()) != 0) {
       return tl::make_unexpected(fmt::format("cannot mount at {}", options.mountpoint));
     }
     channel.emplace(session.get());
+    invalidator.start_thread(session.get());
     loop.start_threads(session.get());
     spdlog::info("mounted {} at {}", options.source, options.mountpoint);
     on_mounted();
@@ -128,6 +130,9 @@ tl::expected<void, std::string> run_mount(MountOptions options,
       spdlog::info("received SIG{} from process {}; releasing all locks and unmounting",
                    sigabbrev_np(received.ssi_signo), received.ssi_pid);
     }
+    // A running invalidation ends only when the loop has answered its requests.
+    if (invalidator.request_stop()) client.shut_down();
+    invalidator.join_thread();
     loop.request_stop();
     client.shut_down();  // Ends the blocking calls of the loop's threads.
     loop.join_threads();

@@ -83,8 +83,10 @@ fuse_entry_param FileSystem::make_entry(fuse_ino_t parent, const client::Node& n
   return entry;
 }
 
-void FileSystem::reply_entry(fuse_req_t request, fuse_ino_t parent, const client::Node& node) {
+void FileSystem::reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_view name,
+                             const client::Node& node) {
   const fuse_entry_param entry = make_entry(parent, node);
+  record_name(entry.ino, name);
   inodes_.record_lookup(entry.ino, fuse_req_ctx(request)->pid, node.attributes);
   fuse_reply_entry(request, &entry);
 }
@@ -97,15 +99,16 @@ void FileSystem::reply_attributes(fuse_req_t request, fuse_ino_t node_id,
 
 void FileSystem::look_up_name(fuse_req_t request, fuse_ino_t parent, const char* name) {
   if (const auto node = listings_.take_entry(*fuse_req_ctx(request), get_handle(parent), name)) {
-    return reply_entry(request, parent, *node);
+    return reply_entry(request, parent, name, *node);
   }
   const Caller caller = credentials_.get_credentials(request);
   const client::Handle directory = get_handle(parent);
   client_.lookup_async(
       directory, name, caller,
-      make_query_callback<client::Node>(request, [this, request, parent](const client::Node& node) {
-        reply_entry(request, parent, node);
-      }));
+      make_query_callback<client::Node>(
+          request, [this, request, parent, name = std::string{name}](const client::Node& node) {
+            reply_entry(request, parent, name, node);
+          }));
 }
 
 void FileSystem::forget_inode(fuse_req_t request, fuse_ino_t node_id, uint64_t reference_count) {
@@ -195,7 +198,7 @@ void FileSystem::create_node(fuse_req_t request, fuse_ino_t parent, const char* 
           return file.get_node();
         });
       },
-      [&](const client::Node& node) { reply_entry(request, parent, node); });
+      [&](const client::Node& node) { reply_entry(request, parent, name, node); });
 }
 
 void FileSystem::make_node(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
@@ -225,7 +228,7 @@ void FileSystem::make_link(fuse_req_t request, fuse_ino_t node_id, fuse_ino_t pa
       [&](const Caller& caller) {
         return client_.create_link(get_handle(node_id), get_handle(parent), name, caller);
       },
-      [&](const client::Node& node) { reply_entry(request, parent, node); });
+      [&](const client::Node& node) { reply_entry(request, parent, name, node); });
 }
 
 void FileSystem::remove_name(fuse_req_t request, fuse_ino_t parent, const char* name) {

@@ -1,0 +1,50 @@
+# Shared mappings through the FUSE mount
+
+## Problem
+
+cthon04's lock test 13 and its `bigfile` test need `MAP_SHARED`, which the kernel refuses on a direct-I/O
+file. One INIT flag of Linux 6.6 allows it, for the whole mount. That flag alone breaks three things:
+
+1. A mapped page stays cached across a lock grant, so the holder reads stale data.
+2. A dirty page is written back whole and late, so it overwrites other clients' records.
+3. SQLite's WAL mode opens on two hosts, each with its own copy of the "shared" index.
+
+The mount is not told about `mmap`. It sees only reads into the page cache, which name no lock owner,
+and write-backs. It cannot tell a shared mapping from a private one.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Allow mappings only under a delegation | The decision is made at open, and a recall cannot unmap. |
+| Deny other clients' opens from the first page read through a writable descriptor | Exact, but the only way to refuse a fault is SIGBUS, and one private mapping would lock every desktop out of a ledger. |
+| Find the mapping's type in `/proc/PID/maps` | That takes the address space's lock, which the faulting thread can hold. |
+| Write back only the locked ranges | Loses stores of a program that locks a header and changes a record. |
+
+None of these was built.
+
+## Chosen: pages follow the locks, and only changes are written
+
+- Before an unlock or a shared lock (a possible downgrade), the kernel writes the file's pages back. After
+  a grant it drops them. `close` writes back by itself, before FLUSH.
+- The mount keeps a copy of each page that it gave to the cache while the file was open read-write, and
+  sends only the bytes that differ. A gap of unchanged bytes is never bridged, since it can be another
+  client's. Past 64 MiB of copies for a file, its pages are dropped.
+- A file that was never read into the page cache pays one atomic load for each lock and write.
+
+Dropping pages waits for the mount's own requests, so one extra thread does it. SIGTERM first fails the
+client's calls and keeps answering until that thread is free. After SIGKILL nothing answers, and the
+blocked thread keeps `/dev/fuse` open, so the connection needs `umount -f`.
+
+## SQLite's WAL index
+
+Following the locks is not enough for WAL. A reader takes a lock that does not conflict with the writer's,
+and relies on the order of the writer's stores: hash table first, header last. Write-back goes by offset,
+and the header is first.
+
+So the index belongs to one mount at a time. At a lock on SQLite's nine lock bytes of a file named `*-shm`,
+the mount first takes all nine for itself, until its last close of the file. Its processes then lock the
+same bytes plus 2^62. Every other client, a kernel client too, gets the answer that SQLite already handles:
+busy. A share reservation would have failed the open instead, and would stop `tar` from reading the file.
+
+Other programs that use a mapped file as unlocked shared memory get no such protection, as on any NFS mount.

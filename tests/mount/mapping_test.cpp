@@ -1,0 +1,193 @@
+// Shared memory mappings through real mounts.
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/utsname.h>
+
+#include <csignal>
+#include <future>
+
+#include "mount/support/mount_fixture.h"
+
+namespace rangefs {
+namespace {
+
+/// A file that this process has opened and mapped shared.
+class Mapping {
+ public:
+  Mapping(const std::string& path, size_t size, int flags = O_RDWR)
+      : descriptor_(open(path.c_str(), flags | O_CLOEXEC)), size_(size) {
+    const int protection = flags == O_RDWR ? PROT_READ | PROT_WRITE : PROT_READ;
+    bytes_ = static_cast<char*>(mmap(nullptr, size, protection, MAP_SHARED, descriptor_.get(), 0));
+    if (bytes_ == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "mmap");
+  }
+  ~Mapping() { munmap(bytes_, size_); }
+
+  void set_lock(short type, off_t offset, off_t length = 4) const {
+    struct flock lock {
+      .l_type = type, .l_start = offset, .l_len = length
+    };
+    ASSERT_EQ(fcntl(descriptor_.get(), F_OFD_SETLKW, &lock), 0);
+  }
+  void store_text(size_t offset, std::string_view text) { text.copy(bytes_ + offset, text.size()); }
+  [[nodiscard]] std::string load_text(size_t offset, size_t size = 4) const {
+    return {bytes_ + offset, size};
+  }
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+
+ private:
+  UniqueFd descriptor_;
+  size_t size_;
+  char* bytes_ = nullptr;
+};
+
+class MappingTest : public MountFixture {
+ protected:
+  void SetUp() override {
+    utsname system{};
+    uname(&system);
+    if (strverscmp(system.release, "6.6") < 0) GTEST_SKIP() << "this test needs Linux 6.6";
+    MountFixture::SetUp();
+    if (IsSkipped()) return;
+    first_ = &start_mount();
+    second_ = &start_mount();
+    write_text_file(first_->get_path(), "............");
+  }
+
+  MountProcess* first_ = nullptr;
+  MountProcess* second_ = nullptr;
+};
+
+TEST_F(MappingTest, WriteBackKeepsTheOtherRecordsOfAPage) {
+  Mapping first(first_->get_path(), 12);
+  Mapping second(second_->get_path(), 12);
+  first.set_lock(F_WRLCK, 0);
+  first.store_text(0, "AAAA");
+  second.set_lock(F_WRLCK, 4);
+  second.store_text(4, "BBBB");
+  ASSERT_EQ(pwrite(second.get_descriptor(), "CCCC", 4, 8), 4);
+  second.set_lock(F_UNLCK, 4);
+  first.set_lock(F_UNLCK, 0);
+  const AgentFile reader = open_file(start_mount().get_path(), O_RDONLY);
+  EXPECT_EQ(reader.agent.read_text(reader.descriptor), "AAAABBBBCCCC");
+}
+
+TEST_F(MappingTest, NextHolderSeesStoresAfterEveryKindOfRelease) {
+  Mapping writer(first_->get_path(), 12);
+  const Mapping reader(second_->get_path(), 12, O_RDONLY);
+  ASSERT_EQ(reader.load_text(0), "....");
+  const auto load_under_lock = [&] {
+    reader.set_lock(F_RDLCK, 0);
+    std::string text = reader.load_text(0);
+    reader.set_lock(F_UNLCK, 0);
+    return text;
+  };
+  for (const auto& [text, type] : {std::pair{"down", F_RDLCK}, {"free", F_UNLCK}}) {
+    writer.set_lock(F_WRLCK, 0);
+    writer.store_text(0, text);
+    writer.set_lock(static_cast<short>(type), 0);
+    EXPECT_EQ(load_under_lock(), text);
+  }
+  ASSERT_EQ(flock(writer.get_descriptor(), LOCK_EX), 0);
+  writer.store_text(0, "flck");
+  ASSERT_EQ(flock(writer.get_descriptor(), LOCK_UN), 0);
+  EXPECT_EQ(load_under_lock(), "flck");
+
+  ASSERT_EQ(lockf(writer.get_descriptor(), F_LOCK, 0), 0);
+  writer.store_text(0, "shut");
+  close(dup(writer.get_descriptor()));  // Releases the process's lock.
+  EXPECT_EQ(load_under_lock(), "shut");
+}
+
+TEST_F(MappingTest, CountersInOnePageLoseNoIncrement) {
+  constexpr int kIncrementCount = 300;
+  write_text_file(first_->get_path(), "000000000000");
+  const auto increment_counters = [](const std::string& path, size_t first_index) {
+    Mapping mapping(path, 12);
+    for (size_t index = first_index; index < first_index + kIncrementCount; ++index) {
+      const auto offset = static_cast<off_t>(index % 3 * 4);
+      mapping.set_lock(F_WRLCK, offset);
+      mapping.store_text(offset, fmt::format("{:04}", std::stoi(mapping.load_text(offset)) + 1));
+      mapping.set_lock(F_UNLCK, offset);
+    }
+  };
+  {
+    std::vector<std::jthread> threads;
+    for (size_t index = 0; index < 4; ++index) {
+      threads.emplace_back(increment_counters, (index % 2 == 0 ? first_ : second_)->get_path(),
+                           index);
+    }
+  }
+  EXPECT_EQ(read_text_file(first_->get_path()), "040004000400");
+}
+
+TEST_F(MappingTest, StoresIntoMoreThanTheCopiedPages) {
+  constexpr size_t kSize = 80 << 20;
+  constexpr size_t kStride = 64 << 10;
+  std::filesystem::resize_file(first_->get_path(), kSize);
+  {
+    Mapping mapping(first_->get_path(), kSize);
+    for (size_t offset = 0; offset < kSize; offset += kStride) mapping.store_text(offset, "data");
+    EXPECT_EQ(fsync(mapping.get_descriptor()), 0);
+  }
+  const Mapping reader(second_->get_path(), kSize, O_RDONLY);
+  for (size_t offset = 0; offset < kSize; offset += kStride) {
+    ASSERT_EQ(reader.load_text(offset), "data") << "offset=" << offset;
+  }
+}
+
+TEST_F(MappingTest, TerminationEndsAWriteBackThatWaitsForTheServer) {
+  Mapping mapping(first_->get_path(), 12);
+  mapping.set_lock(F_WRLCK, 0);
+  mapping.store_text(0, "AAAA");
+  server_->kill();
+  auto unlock =
+      std::async(std::launch::async, [&] { return flock(mapping.get_descriptor(), LOCK_UN); });
+  ASSERT_EQ(unlock.wait_for(std::chrono::milliseconds{300}), std::future_status::timeout);
+  first_->get_process().send_signal(SIGTERM);
+  EXPECT_EQ(first_->get_process().wait_for_exit(), 0);
+  EXPECT_EQ(unlock.get(), -1);
+  server_->start();
+}
+
+TEST_F(MappingTest, SqliteWalIsUsedByOneMountAtATime) {
+  const std::array paths{first_->get_path("bank.db"), second_->get_path("bank.db")};
+  const auto run_sql = [](const std::string& path, const std::string& sql) {
+    return run_command({"sqlite3", path, sql}).output;
+  };
+  ASSERT_EQ(run_sql(paths[0], "PRAGMA journal_mode=WAL; CREATE TABLE entry(amount);"), "wal\n");
+  // Each `.system` runs while the outer process has the database open.
+  const std::string insert = "\"INSERT INTO entry VALUES (1)\"";
+  const std::string output = run_command({"sqlite3", paths[0], "INSERT INTO entry VALUES (1)",
+                                          fmt::format(".system sqlite3 {} {}", paths[0], insert),
+                                          fmt::format(".system sqlite3 {} {}", paths[1], insert),
+                                          "SELECT 'count=' || count(*) FROM entry"})
+                                 .output;
+  EXPECT_THAT(output, testing::AllOf(testing::HasSubstr("count=2"), testing::HasSubstr("lock")));
+  EXPECT_EQ(run_sql(paths[1], "INSERT INTO entry VALUES (1); SELECT count(*) FROM entry"), "3\n");
+}
+
+TEST_F(MappingTest, SqliteWalKeepsEveryCommitFromTwoMounts) {
+  const std::array paths{first_->get_path("bank.db"), second_->get_path("bank.db")};
+  ASSERT_EQ(run_command({"sqlite3", paths[0], "PRAGMA journal_mode=WAL; CREATE TABLE entry(data);"})
+                .output,
+            "wal\n");
+  std::string sql;
+  for (int index = 0; index < 30; ++index) sql += "INSERT INTO entry VALUES (zeroblob(3000));";
+  std::list<ChildProcess> processes;
+  for (int index = 0; index < 6; ++index) {
+    processes.emplace_back(
+        std::vector<std::string>{"sqlite3", "-cmd", ".timeout 60000", paths[index % 2], sql});
+  }
+  for (ChildProcess& process : processes) {
+    EXPECT_EQ(process.wait_for_exit(), 0) << process.get_output();
+  }
+  EXPECT_EQ(run_command({"sqlite3", paths[1], "SELECT count(*) FROM entry; PRAGMA integrity_check"})
+                .output,
+            "180\nok\n");
+}
+
+}  // namespace
+}  // namespace rangefs
