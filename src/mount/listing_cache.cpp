@@ -4,6 +4,7 @@ namespace rangefs::mount {
 namespace {
 
 constexpr std::chrono::seconds kLifetime{1};
+constexpr std::chrono::milliseconds kRepeatLifetime{1};
 constexpr size_t kMaximumEntryCount = 65'536;  // Of one listing.
 
 }  // namespace
@@ -37,9 +38,15 @@ std::optional<client::Node> ListingCache::take_entry(const fuse_ctx& caller,
   if (item == listings_.end()) return std::nullopt;
   Listing& listing = item->second;
   if (listing.directory != directory) return std::nullopt;
-  auto entry = listing.entries.extract(absl::string_view{name.data(), name.size()});
-  if (!entry || !is_current(entry.mapped().version)) return std::nullopt;
-  return std::move(entry.mapped().node);
+  const TimePoint now = BootClock::now();
+  if (name != listing.taken_name || now > listing.taken_time + kRepeatLifetime) {
+    listing.entries.erase(listing.taken_name);
+    listing.taken_name = name;
+    listing.taken_time = now;
+  }
+  const auto entry = listing.entries.find(listing.taken_name);
+  if (entry == listing.entries.end() || !is_current(entry->second.version)) return std::nullopt;
+  return entry->second.node;
 }
 
 }  // namespace rangefs::mount

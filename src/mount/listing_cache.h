@@ -11,9 +11,9 @@
 
 namespace rangefs::mount {
 
-/// Lets a thread that lists a directory stat each entry once without a round trip, as `ls -l` and
-/// rsync do. No other thread or user sees the cached values. They expire after one second, and
-/// with any modification or lock grant through this mount. Thread-safe.
+/// Lets a thread that lists a directory examine each entry once without a round trip, as `ls -l`,
+/// tar and rsync do. No other thread or user sees the cached values. They expire after one second,
+/// and with any modification or lock grant through this mount. Thread-safe.
 class ListingCache {
  public:
   /// When a page was requested.
@@ -28,7 +28,8 @@ class ListingCache {
 
   void add_page(const fuse_ctx& caller, const client::Handle& directory,
                 const client::DirectoryPage& page, Version version);
-  /// Removes and returns the entry for a LOOKUP.
+  /// Returns the entry for a LOOKUP. It also answers the lookups of that name that follow at once,
+  /// for getxattr or open, and is then removed.
   std::optional<client::Node> take_entry(const fuse_ctx& caller, const client::Handle& directory,
                                          std::string_view name);
 
@@ -41,6 +42,8 @@ class ListingCache {
     client::Handle directory;
     absl::flat_hash_map<std::string, Entry> entries;
     Version newest_version;
+    std::string taken_name;
+    TimePoint taken_time;
   };
   using Key = std::tuple<pid_t, uid_t, gid_t>;
 
