@@ -113,6 +113,9 @@ class Client {
   /// may be delayed until it calls `end_batch`. A later `begin_batch` of another thread takes over.
   void begin_batch();
   void end_batch();
+  /// Handles the replies that have arrived, and runs their callbacks, without blocking. A thread
+  /// that is polling anyway saves a thread wakeup this way. Returns false if no call was in flight.
+  bool poll_replies();
 
   [[nodiscard]] Result<Node> resolve_path(std::string_view path, const Caller& caller = {});
   /// `name` may be "..", except in the root of a volume.
@@ -126,6 +129,8 @@ class Client {
   [[nodiscard]] Result<Attributes> set_attributes(const Handle& handle,
                                                   const AttributeChanges& changes,
                                                   const Caller& caller = {});
+  void set_attributes_async(const Handle& handle, const AttributeChanges& changes,
+                            const Caller& caller, Callback<Attributes> callback);
   /// `mask` combines R_OK, W_OK and X_OK. Fails with EACCES unless all are permitted.
   [[nodiscard]] Result<void> check_access(const Handle& handle, int mask,
                                           const Caller& caller = {});

@@ -182,6 +182,8 @@ void Client::begin_batch() { driver_->begin_batch(); }
 
 void Client::end_batch() { driver_->end_batch(); }
 
+bool Client::poll_replies() { return driver_->poll_replies(); }
+
 Result<Node> Client::resolve_path(std::string_view path, const Caller& caller) {
   return lookup_target(*driver_, parse_path(path), caller);
 }
@@ -217,6 +219,15 @@ Result<Attributes> Client::set_attributes(const Handle& handle, const AttributeC
                                           const Caller& caller) {
   return call_on_handle<Attributes>(*driver_, handle, [&](CoreState& core, auto done) {
     client::set_attributes(core, handle, changes, caller, std::move(done));
+  });
+}
+
+void Client::set_attributes_async(const Handle& handle, const AttributeChanges& changes,
+                                  const Caller& caller, Callback<Attributes> callback) {
+  driver_->call_async(std::move(callback), [&](TimePoint now, Callback<Attributes> done) {
+    driver_->get_core(handle.group_index).execute(now, [&](CoreState& core) {
+      client::set_attributes(core, handle, changes, caller, std::move(done));
+    });
   });
 }
 

@@ -410,6 +410,22 @@ void Driver::poll_events(Lock& lock, int epoll) {
   progress_.notify_all();
 }
 
+bool Driver::poll_replies() {
+  if (is_inherited()) return false;
+  Lock lock{mutex_};
+  bool was_waiting = false;
+  // Not through an epoll set: that could take an edge that is meant for another thread.
+  for (size_t index = 0; index < channels_.size(); ++index) {
+    if (!channels_[index]->core.has_calls_in_flight()) continue;
+    was_waiting = true;
+    receive_records(lock, *channels_[index]);
+  }
+  if (!was_waiting) return false;
+  apply_effects(lock);
+  progress_.notify_all();
+  return true;
+}
+
 void Driver::receive_records(Lock& lock, Channel& channel) {
   const std::shared_ptr<Connection> connection = channel.connection;
   // An exclusive event is reported once, so the socket must be drained.

@@ -60,6 +60,9 @@ class Driver {
     call_async([](TimePoint /*now*/) {});
   }
 
+  /// See `Client::poll_replies`.
+  bool poll_replies();
+
   /// Calls `start(now, done)` under the mutex. `done` must be moved, not copied: it arranges for
   /// `callback` to run, and to be destroyed, without the mutex.
   template <typename T, typename Start>

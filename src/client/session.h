@@ -79,6 +79,7 @@ class Session {
   void destroy_if_idle();
   void abort(const Error& error);
   /// See ClientCore.
+  [[nodiscard]] bool has_calls_in_flight() const { return get_busy_slot_count() > 0; }
   void set_idle_timeout(Duration timeout) { idle_timeout_ = timeout; }
   [[nodiscard]] bool needs_connection() const;
 

@@ -133,16 +133,25 @@ void FileSystem::get_attributes(fuse_req_t request, fuse_ino_t node_id, fuse_fil
 void FileSystem::set_attributes(fuse_req_t request, fuse_ino_t node_id, struct stat* values,
                                 int mask, fuse_file_info* info) {
   inodes_.record_lookup(node_id, /*thread_id=*/0, {});
-  run_modification(
-      request,
-      [&](const Caller& caller) {
-        // ftruncate. The server itself updates the times and clears the set-ID bits.
-        if (info != nullptr && (mask & FUSE_SET_ATTR_SIZE)) {
+  const auto reply = [=, this](const client::Attributes& result) {
+    reply_attributes(request, node_id, result);
+  };
+  // ftruncate. The server itself updates the times and clears the set-ID bits.
+  if (info != nullptr && (mask & FUSE_SET_ATTR_SIZE)) {
+    return run_modification(
+        request,
+        [&](const Caller& /*caller*/) {
           return files_.get_handle(info).file.set_size(values->st_size);
-        }
-        return client_.set_attributes(get_handle(node_id), make_changes(*values, mask), caller);
-      },
-      [&](const client::Attributes& result) { reply_attributes(request, node_id, result); });
+        },
+        reply);
+  }
+  const client::Handle handle = get_handle(node_id);
+  client_.set_attributes_async(handle, make_changes(*values, mask),
+                               credentials_.get_credentials(request),
+                               [=, this](client::Result<client::Attributes> result) {
+                                 listings_.invalidate_entries();
+                                 reply_result(request, std::move(result), reply);
+                               });
 }
 
 void FileSystem::check_access(fuse_req_t request, fuse_ino_t node_id, int mask) {

@@ -23,6 +23,8 @@ constexpr size_t kMaximumThreadCount = 1024;
 /// journal/mount-dispatch.md.
 constexpr size_t kPollRequestCount = 8;
 constexpr std::chrono::microseconds kPollDuration{200};
+/// It polls for the server's reply too, for about as long as a log sync takes.
+constexpr std::chrono::microseconds kReplyPollDuration{1000};
 
 constexpr size_t kMaximumBatchSize = 32;
 
@@ -81,13 +83,17 @@ void RequestLoop::join_threads() {
 
 bool RequestLoop::receive_request(fuse_buf& buffer) {
   const bool should_poll = same_caller_count_ >= kPollRequestCount;
-  const TimePoint poll_deadline = should_poll ? BootClock::now() + kPollDuration : TimePoint{};
+  const TimePoint start_time = should_poll ? BootClock::now() : TimePoint{};
+  TimePoint poll_deadline = start_time + kPollDuration;
   while (!is_stopping_) {
     const int result = fuse_session_receive_buf(session_, &buffer);
     if (result > 0) return true;
     end_batch();
     if (result != -EAGAIN && result != -EINTR) break;
-    if (BootClock::now() < poll_deadline) {
+    if (should_poll && BootClock::now() < poll_deadline) {
+      if (client_.poll_replies()) {
+        poll_deadline = std::min(BootClock::now(), start_time + kReplyPollDuration) + kPollDuration;
+      }
       std::this_thread::yield();
       continue;
     }
