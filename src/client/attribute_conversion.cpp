@@ -37,7 +37,7 @@ const nfs::Bitmap& get_attribute_mask() {
 }
 
 Attributes convert_attributes(const nfs::Attributes& attributes) {
-  return {.type = static_cast<FileType>(attributes.type),
+  return {.type = nfs::convert_file_type<FileType>(attributes.type),
           .mode = attributes.mode & kPermissionMask,
           .link_count = attributes.num_links,
           .uid = parse_owner(attributes.owner),

@@ -268,7 +268,7 @@ void create_node(CoreState& core, const Handle& directory, std::string name,
         const AttributeValues values{{.mode = specification.mode}};
         builder.add_operations(
             PutFhArgs{directory.bytes},
-            nfs::CreateArgs{.type = static_cast<nfs::FileKind>(specification.type),
+            nfs::CreateArgs{.type = nfs::convert_file_type<nfs::FileKind>(specification.type),
                             .symlink_target = specification.link_target,
                             .device = {specification.device_major, specification.device_minor},
                             .name = name,

@@ -57,7 +57,7 @@ nfs::Attributes get_attributes(ServerState& server, const FileMetadata& file, co
   nfs::Attributes attributes{
       .mask = (mask & nfs::get_known_attributes()) - kWriteOnly,
       .supported_attrs = nfs::get_known_attributes(),
-      .type = static_cast<nfs::FileKind>(file.type),
+      .type = nfs::convert_file_type<nfs::FileKind>(file.type),
       .change = file.change,
       .size = file.size,
       .fsid = {boost::endian::load_big_u64(server.store_id.data()), file.volume_id},

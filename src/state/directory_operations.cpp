@@ -75,7 +75,7 @@ Status execute_operation(Compound& compound, const nfs::CreateArgs& args) {
   Store& store = compound.get_store();
   RANGEFS_ASSIGN_OR_RETURN(requested, decode_update(store, args.attributes));
   if (requested.update.size) return Status::kInval;
-  NewFile file{.type = static_cast<FileType>(args.type),
+  NewFile file{.type = nfs::convert_file_type<FileType>(args.type),
                .metadata = requested.update,
                .symlink_target = args.symlink_target,
                .device_major = args.device.major_number,

@@ -92,6 +92,22 @@ enum class FileKind : uint32_t {
   kFifo = 7,
 };
 
+/// The store and the client library have file type enums of their own, with the same values.
+template <typename Target, typename Source>
+constexpr Target convert_file_type(Source type) {
+  const auto is_equal = [](Target target, Source source) {
+    return static_cast<uint32_t>(target) == static_cast<uint32_t>(source);
+  };
+  static_assert(is_equal(Target::kRegular, Source::kRegular) &&
+                is_equal(Target::kDirectory, Source::kDirectory) &&
+                is_equal(Target::kBlockDevice, Source::kBlockDevice) &&
+                is_equal(Target::kCharacterDevice, Source::kCharacterDevice) &&
+                is_equal(Target::kSymlink, Source::kSymlink) &&
+                is_equal(Target::kSocket, Source::kSocket) &&
+                is_equal(Target::kFifo, Source::kFifo));
+  return static_cast<Target>(type);
+}
+
 struct Time {
   int64_t seconds = 0;
   uint32_t nanoseconds = 0;

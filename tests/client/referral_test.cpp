@@ -1,8 +1,6 @@
-#include <csignal>
-#include <regex>
-
 #include "client/addresses.h"
 #include "client/client_fixture.h"
+#include "support/cluster_process.h"
 
 namespace rangefs::client {
 namespace {
@@ -23,21 +21,12 @@ TEST(ReferralTest, ParsesLocationServers) {
 }
 
 TEST(ReferralTest, ReleasesAnUnusedFirstGroupAndReconnectsOnDemand) {
-  const TemporaryDirectory directory;
-  ChildProcess cluster{{get_program_path(), "local-cluster", "--dir", directory.get_path(),
-                        "--groups=2", "--members=2", "--port=0", "--", "--threads=1",
-                        "--log-size-mib=16"}};
-  std::smatch addresses;
-  std::string output;
-  ASSERT_TRUE(wait_until([&] {
-    output = cluster.get_output();
-    return std::regex_search(output, addresses, std::regex{"listening on (.*),(.*)\n"});
-  })) << output;
+  ClusterProcess cluster;
   const auto count_descriptors = [] {
     return std::distance(std::filesystem::directory_iterator{"/proc/self/fd"}, {});
   };
-  auto client = get_value(Client::connect(
-      {.addresses = {addresses[1], addresses[2]}, .connect_timeout = kTestTimeout}));
+  auto client = get_value(
+      Client::connect({.addresses = cluster.get_addresses(), .connect_timeout = kTestTimeout}));
   const auto descriptor_count = count_descriptors();
   const Handle root = get_value(client->resolve_path("/")).handle;
   const File file = get_value(client->open("volume1/ledger", {.creation = Creation::kCreateNew}));
@@ -57,8 +46,7 @@ TEST(ReferralTest, ReleasesAnUnusedFirstGroupAndReconnectsOnDemand) {
   }
   EXPECT_EQ(client->get_statistics().lost_lock_count, 0);
   client.reset();
-  cluster.send_signal(SIGTERM);
-  EXPECT_EQ(cluster.wait_for_exit(), 0);
+  EXPECT_EQ(cluster.terminate_process(), 0);
 }
 
 }  // namespace

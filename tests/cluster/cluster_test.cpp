@@ -6,11 +6,11 @@
 #include <rangefs/client.h>
 
 #include <csignal>
-#include <regex>
 
 #include "cluster/cluster_admin.h"
 #include "replication/local_group.h"
 #include "support/child_process.h"
+#include "support/cluster_process.h"
 #include "support/files.h"
 #include "support/server_process.h"
 
@@ -180,23 +180,13 @@ TEST_F(ClusterTest, HostMountOfAnotherGroupShowsTheWholeNamespace) {
 }
 
 TEST(LocalClusterTest, OneCommandStartsAWorkingNamespace) {
-  const TemporaryDirectory directory;
-  ChildProcess cluster{{get_program_path(), "local-cluster", "--dir", directory.get_path(),
-                        "--groups=2", "--members=2", "--port=0", "--", "--threads=1",
-                        "--log-size-mib=16"}};
-  std::smatch addresses;
-  std::string output;
-  ASSERT_TRUE(wait_until([&] {
-    output = cluster.get_output();
-    return std::regex_search(output, addresses, std::regex{"listening on (.*),(.*)\n"});
-  })) << output;
+  ClusterProcess cluster;
   {
-    const auto client = connect_client({addresses[1], addresses[2]});
+    const auto client = connect_client(cluster.get_addresses());
     EXPECT_EQ(client->open("/volume0/ledger", kCreate).value().get_node().handle.group_index, 0);
     EXPECT_EQ(client->open("/volume1/ledger", kCreate).value().get_node().handle.group_index, 1);
   }
-  cluster.send_signal(SIGTERM);
-  EXPECT_EQ(cluster.wait_for_exit(), 0);
+  EXPECT_EQ(cluster.terminate_process(), 0);
 }
 
 }  // namespace
