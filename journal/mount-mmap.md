@@ -34,7 +34,10 @@ None of these was built.
 
 Dropping pages waits for the mount's own requests, so one extra thread does it. SIGTERM first fails the
 client's calls and keeps answering until that thread is free. After SIGKILL nothing answers, and the
-blocked thread keeps `/dev/fuse` open, so the connection needs `umount -f`.
+blocked thread keeps `/dev/fuse` open, so the kernel never aborts the connection: in a test the process
+and its callers hung until `umount -f`. Aborting through fusectl needs a writable `/sys`, which the
+systemd unit denies, and a forced unmount needs root. Instead a child process waits for the main thread's
+death, asks the kernel to queue the unanswered requests again (Linux 6.9), and fails them.
 
 ## SQLite's WAL index
 

@@ -203,6 +203,9 @@ class ConfigLoader {
     options.thread_count = settings_.threads > 0 ? settings_.threads : get_available_core_count();
     options.tls = load_tls_context();
     options.require_tls = settings_.require_tls;
+    // A client that reconnects after a restart may send nothing until it renews its lease.
+    options.limits.first_request_timeout = std::max<Duration>(
+        options.limits.first_request_timeout, std::chrono::seconds{settings_.lease_seconds});
     options.limits.max_connections = settings_.max_connections;
     options.limits.max_connections_per_host = settings_.max_connections_per_host;
     options.limits.max_buffered_bytes = settings_.max_buffered_mib << 20;

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <filesystem>
 
+#include "mount/exit_watchdog.h"
 #include "mount/file_system.h"
 #include "mount/kernel_channel.h"
 
@@ -40,7 +41,8 @@ void log_event(spdlog::logger& logger, const client::Event& event) {
 tl::expected<void, std::string> prepare_mountpoint(const std::string& path) {
   std::error_code error;
   bool is_directory = std::filesystem::is_directory(path, error);
-  if (error == std::errc::not_connected && umount2(path.c_str(), MNT_DETACH) == 0) {
+  const bool is_dead = error == std::errc::not_connected || error == std::errc::connection_aborted;
+  if (is_dead && umount2(path.c_str(), MNT_DETACH) == 0) {
     is_directory = std::filesystem::is_directory(path, error);
   }
   if (is_directory) return {};
@@ -118,6 +120,7 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     invalidator.start_thread(session.get());
     loop.start_threads(session.get());
     spdlog::info("mounted {} at {}", options.source, options.mountpoint);
+    const ExitWatchdog watchdog(fuse_session_fd(session.get()));
     on_mounted();
 
     std::array descriptors{pollfd{signal_descriptor.get(), POLLIN, 0},

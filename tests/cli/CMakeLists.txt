@@ -1,2 +1,4 @@
-rangefs_add_test(cli rangefs_client rangefs_test_support rangefs_wire)
+find_package(tomlplusplus REQUIRED)
+rangefs_add_test(cli rangefs_client rangefs_server rangefs_test_support tomlplusplus::tomlplusplus)
+target_sources(cli_test PRIVATE ${PROJECT_SOURCE_DIR}/src/cli/serve_config.cpp)
 add_dependencies(cli_test rangefs)

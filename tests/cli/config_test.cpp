@@ -1,5 +1,8 @@
 #include <gmock/gmock.h>
 
+#include <CLI/CLI.hpp>
+
+#include "cli/serve_config.h"
 #include "support/certificates.h"
 #include "support/server_process.h"
 
@@ -20,6 +23,15 @@ class ConfigTest : public testing::Test {
 
   TemporaryDirectory directory_;
 };
+
+// pynfs REBT5 connects at the restart, and sends its first request at the end of the grace period.
+TEST_F(ConfigTest, NewConnectionMayBeSilentForOneLease) {
+  CLI::App command;
+  ServeConfigParser parser(command);
+  command.parse("--data-dir=data --lease-seconds=200");
+  EXPECT_EQ(parser.load_config().value().transport.limits.first_request_timeout,
+            std::chrono::seconds{200});
+}
 
 TEST_F(ConfigTest, ErrorsNameTheLineAndTheKey) {
   const std::pair<std::string_view, std::string_view> test_cases[] = {

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/mount.h>
 #include <sys/utsname.h>
 
 #include <csignal>
@@ -13,6 +14,12 @@
 
 namespace rangefs {
 namespace {
+
+bool has_kernel(const char* minimum_release) {
+  utsname system{};
+  uname(&system);
+  return strverscmp(system.release, minimum_release) >= 0;
+}
 
 /// A file that this process has opened and mapped shared.
 class Mapping {
@@ -46,9 +53,7 @@ class Mapping {
 class MappingTest : public MountFixture {
  protected:
   void SetUp() override {
-    utsname system{};
-    uname(&system);
-    if (strverscmp(system.release, "6.6") < 0) GTEST_SKIP() << "this test needs Linux 6.6";
+    if (!has_kernel("6.6")) GTEST_SKIP() << "this test needs Linux 6.6";
     MountFixture::SetUp();
     if (IsSkipped()) return;
     first_ = &start_mount();
@@ -138,7 +143,10 @@ TEST_F(MappingTest, StoresIntoMoreThanTheCopiedPages) {
   }
 }
 
-TEST_F(MappingTest, TerminationEndsAWriteBackThatWaitsForTheServer) {
+class MappingSignalTest : public MappingTest, public testing::WithParamInterface<int> {};
+
+TEST_P(MappingSignalTest, EndsAWriteBackThatWaitsForTheServer) {
+  if (GetParam() == SIGKILL && !has_kernel("6.9")) GTEST_SKIP() << "this test needs Linux 6.9";
   Mapping mapping(first_->get_path(), 12);
   mapping.set_lock(F_WRLCK, 0);
   mapping.store_text(0, "AAAA");
@@ -146,11 +154,17 @@ TEST_F(MappingTest, TerminationEndsAWriteBackThatWaitsForTheServer) {
   auto unlock =
       std::async(std::launch::async, [&] { return flock(mapping.get_descriptor(), LOCK_UN); });
   ASSERT_EQ(unlock.wait_for(std::chrono::milliseconds{300}), std::future_status::timeout);
-  first_->get_process().send_signal(SIGTERM);
-  EXPECT_EQ(first_->get_process().wait_for_exit(), 0);
+  first_->get_process().send_signal(GetParam());
+  if (unlock.wait_for(kTestTimeout) != std::future_status::ready) {
+    ADD_FAILURE() << "flock is still blocked";
+    umount2(first_->get_mountpoint().c_str(), MNT_FORCE);
+  }
+  EXPECT_EQ(first_->get_process().wait_for_exit(), GetParam() == SIGKILL ? 128 + SIGKILL : 0);
   EXPECT_EQ(unlock.get(), -1);
   server_->start();
 }
+
+INSTANTIATE_TEST_SUITE_P(Signals, MappingSignalTest, testing::Values(SIGTERM, SIGKILL));
 
 TEST_F(MappingTest, SqliteWalIsUsedByOneMountAtATime) {
   const std::array paths{first_->get_path("bank.db"), second_->get_path("bank.db")};
