@@ -76,17 +76,15 @@ CommitPipeline::CommitPipeline(Disk& disk, StoreState& state, const ControlRow& 
       last_cursor_(control.cursor),
       end_offset_(control.log_offset),
       applied_control_(control),
-      checkpoint_control_(control) {}
+      checkpoint_control_(control),
+      written_back_offset_(control.log_offset) {}
 
 tl::unexpected<IoError> CommitPipeline::make_halt_error() const {
   return tl::make_unexpected(failure_.value_or(IoError{IoErrorKind::kIo, "the store is stopped"}));
 }
 
 bool CommitPipeline::is_writable() const {
-  // The last quarter of the log is left to namespace changes and recovery records, so that an OPEN
-  // does not wait for a checkpoint.
-  return get_buffered_size() < options_.write_buffer_bytes &&
-         end_offset_ - checkpoint_control_.log_offset < log_.get_capacity() / 4 * 3;
+  return get_buffered_size() < options_.write_buffer_bytes && end_offset_ < get_write_limit();
 }
 
 void CommitPipeline::open_frame(size_t payload_size) {

@@ -110,7 +110,7 @@ class CommitPipeline {
   bool run_callbacks(Guard& guard);
   void run_commit_thread();
 
-  // commit_pipeline_tasks.cpp: the remaining tasks, start-up and shutdown.
+  // commit_pipeline_tasks.cpp: from the log to the data files, start-up and shutdown.
   IoResult<> replay_log();
   IoResult<> run_tasks_until(Guard& guard, absl::FunctionRef<bool()> is_done);
   bool run_task(Guard& guard, StoreTask task);
@@ -118,16 +118,22 @@ class CommitPipeline {
   [[nodiscard]] LogPosition get_apply_limit() const;
   [[nodiscard]] bool can_apply_frame() const;
   bool apply_frame(Guard& guard);
-  [[nodiscard]] bool is_checkpoint_due() const;
-  [[nodiscard]] bool is_write_back_due() const;
-  void wait_for_open_burst();
-  bool run_checkpoint(Guard& guard);
   bool handle_write_error(Guard& guard, const IoError& error);
   [[nodiscard]] bool is_stalled_for_space() const { return space_error_count_ > 1; }
   void refresh_space(Guard& guard);
   void run_apply_thread();
-  void run_checkpoint_thread();
   void run_prefetch_thread();
+
+  // commit_pipeline_checkpoints.cpp
+  /// The log offset from which writes wait.
+  [[nodiscard]] uint64_t get_write_limit() const;
+  [[nodiscard]] bool is_checkpoint_requested() const;
+  [[nodiscard]] bool is_checkpoint_due() const;
+  [[nodiscard]] bool is_write_back_due() const;
+  void wait_for_open_burst();
+  void write_back_data(Guard& guard);
+  bool run_checkpoint(Guard& guard);
+  void run_checkpoint_thread();
 
   Disk& disk_;
   StoreState& state_;
@@ -172,9 +178,11 @@ class CommitPipeline {
   ControlRow applied_control_;  ///< The checkpoint that `delta_` would complete.
   ControlRow checkpoint_control_;
   uint64_t requested_checkpoint_offset_ = 0;
-  uint64_t write_back_offset_ = 0;
+  uint64_t written_back_offset_ = 0;  ///< An estimate while writeback is in progress.
+  bool is_committing_checkpoint_ = false;
   uint64_t open_count_ = 0;
   TimePoint open_sample_time_;
+  uint64_t open_burst_start_offset_ = 0;
   std::atomic<TimePoint> open_burst_end_time_ = TimePoint{};
   /// Taken before `mutex_`. Keeps `delta_` and `applied_control_` in step.
   std::mutex delta_mutex_;

@@ -15,14 +15,6 @@ constexpr size_t kPrefetchThreadCount = 8;
 /// The apply thread polls at this interval while frames arrive, which spares commits a wake-up.
 constexpr auto kApplyInterval = 2ms;
 constexpr auto kRetryInterval = 100ms;
-constexpr auto kMaxCheckpointInterval = 30s;
-/// Keeps a restart short. The rest of a larger log absorbs bursts that outrun the data files.
-constexpr uint64_t kMaxCheckpointIntervalBytes = uint64_t{64} << 20;
-constexpr uint64_t kWriteBackIntervalBytes = uint64_t{4} << 20;
-/// A burst is 64 OPENs within 16 ms (4,000 a second), and lasts 100 ms beyond the last such sample.
-constexpr uint64_t kOpenSampleSize = 64;
-constexpr auto kMaxOpenSampleDuration = 16ms;
-constexpr auto kOpenBurstExtension = 100ms;
 constexpr uint64_t kMinAvailableFileCount = 1024;
 
 }  // namespace
@@ -340,105 +332,19 @@ bool CommitPipeline::apply_frame(Guard& guard) {
   return true;
 }
 
-bool CommitPipeline::is_checkpoint_due() const {
-  const uint64_t checkpoint_offset = checkpoint_control_.log_offset;
-  return applied_control_.log_offset - checkpoint_offset >=
-             std::min(kMaxCheckpointIntervalBytes, log_.get_capacity() / 4) ||
-         (checkpoint_offset < requested_checkpoint_offset_ &&
-          requested_checkpoint_offset_ <= applied_control_.log_offset);
-}
-
-bool CommitPipeline::is_write_back_due() const {
-  return applied_control_.log_offset - write_back_offset_ >= kWriteBackIntervalBytes;
-}
-
-void CommitPipeline::Lock::count_open() {
-  if (!pipeline_.options_.has_threads || ++pipeline_.open_count_ % kOpenSampleSize != 0) return;
-  const TimePoint now = BootClock::now();
-  if (now - std::exchange(pipeline_.open_sample_time_, now) < kMaxOpenSampleDuration) {
-    pipeline_.open_burst_end_time_ = now + kOpenBurstExtension;
-  }
-}
-
-// Each log sync also flushes the data blocks written since the previous one. During a recall storm
-// every handoff waits for such a sync, so writeback pauses for as long as the log has ample room.
-void CommitPipeline::wait_for_open_burst() {
-  while (BootClock::now() < open_burst_end_time_.load()) {
-    Guard guard{mutex_};
-    if (is_stopping_ ||
-        end_offset_ - checkpoint_control_.log_offset >= log_.get_capacity() / 8 * 3) {
-      return;
-    }
-    guard.unlock();
-    std::this_thread::sleep_for(kOpenBurstExtension / 10);
-  }
-}
-
-bool CommitPipeline::run_checkpoint(Guard& guard) {
-  if (failure_ || !is_checkpoint_due()) return false;
-  guard.unlock();
-  if (!pending_checkpoint_) {
-    {
-      const std::lock_guard delta_lock{delta_mutex_};
-      pending_checkpoint_.emplace(applied_control_, std::exchange(delta_, {}));
-    }
-    pending_checkpoint_->second.rows[kControlKey] = encode_value(pending_checkpoint_->first);
-    disk_.write_back_data([this] { wait_for_open_burst(); });
-    wait_for_open_burst();
-    if (const auto synced = disk_.sync_data(); !synced) {
-      guard.lock();
-      report_failure(guard, synced.error());
-      return true;
-    }
-  }
-  const ControlRow control = pending_checkpoint_->first;
-  const auto committed = disk_.commit_metadata(pending_checkpoint_->second);
-  if (committed) pending_checkpoint_.reset();
-  guard.lock();
-  if (!committed) return handle_write_error(guard, committed.error());
-  checkpoint_control_ = control;
-  ++statistics_.checkpoint_count;
-  space_error_count_ = 0;
-  progress_condition_.notify_all();
-  commit_condition_.notify_one();
-  return true;
-}
-
 void CommitPipeline::run_apply_thread() {
   Guard guard{mutex_};
   while (!is_stopping_) {
-    if (apply_frame(guard)) continue;
-    const bool is_retry = can_apply_frame();
+    // A checkpoint's sync would also write whatever is applied meanwhile.
+    const bool is_deferred =
+        is_committing_checkpoint_ && get_buffered_size() < options_.write_buffer_bytes / 4 * 3;
+    if (!is_deferred && apply_frame(guard)) continue;
+    const bool is_retry = !is_deferred && can_apply_frame();
     if (is_stopping_) return;
     apply_condition_.wait_for(guard, is_retry ? kRetryInterval : kApplyInterval);
     is_apply_thread_idle_ = true;
     apply_condition_.wait(guard, [&] { return is_stopping_ || can_apply_frame(); });
     is_apply_thread_idle_ = false;
-  }
-}
-
-void CommitPipeline::run_checkpoint_thread() {
-  Guard guard{mutex_};
-  TimePoint deadline = BootClock::now() + kMaxCheckpointInterval;
-  while (!is_stopping_) {
-    if (run_checkpoint(guard)) {
-      deadline = BootClock::now() + kMaxCheckpointInterval;
-      continue;
-    }
-    if (is_write_back_due()) {
-      write_back_offset_ = applied_control_.log_offset;
-      guard.unlock();
-      disk_.write_back_data([this] { wait_for_open_burst(); });
-      guard.lock();
-      continue;
-    }
-    if (is_stopping_) return;
-    checkpoint_condition_.wait_for(guard, 5 * kRetryInterval);
-    refresh_space(guard);
-    if (BootClock::now() >= deadline) {
-      requested_checkpoint_offset_ =
-          std::max(requested_checkpoint_offset_, applied_control_.log_offset);
-    }
   }
 }
 

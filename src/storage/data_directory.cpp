@@ -137,8 +137,8 @@ class DataDirectory final : public Disk {
     return data_files_.find_data_extent(file_id, offset);
   }
   IoResult<std::vector<FileId>> list_data_files() override { return data_files_.list_files(); }
-  void write_back_data(absl::FunctionRef<void()> wait_for_turn) override {
-    data_files_.write_back_files(wait_for_turn);
+  void write_back_data(ProgressCallback on_progress) override {
+    data_files_.write_back_files(on_progress);
   }
   IoResult<> sync_data() override { return data_files_.sync_files(); }
   IoResult<> scan_metadata(RowVisitor visitor) override { return metadata_->scan_rows(visitor); }

@@ -8,10 +8,31 @@
 
 #include <charconv>
 #include <deque>
+#include <thread>
 
 #include "storage/file_io.h"
 
 namespace rangefs {
+namespace {
+
+constexpr uint64_t kMaxWriteBackSize = 256 << 10;
+constexpr size_t kWriteBackBatchSize = 32;
+/// The submitting thread allocates the blocks of a write into a hole, about 20,000 a second.
+constexpr size_t kMaxWriteBackThreadCount = 4;
+constexpr size_t kMaxIsolatedWriteSize = 64 << 10;
+
+/// For a small write into a hole of a large file, ext4 reserves megabytes around it, and its search
+/// for them then limits writeback. An explicit allocation takes only the range. A write that
+/// follows data keeps the reservation, which prevents fragmentation. The write itself reports any
+/// error.
+void allocate_isolated_range(int descriptor, uint64_t offset, size_t size) {
+  if (offset < kLogBlockSize || size > kMaxIsolatedWriteSize) return;
+  const off_t data_offset = lseek(descriptor, offset - kLogBlockSize, SEEK_DATA);
+  if (data_offset >= 0 && static_cast<uint64_t>(data_offset) < offset + size) return;
+  fallocate(descriptor, FALLOC_FL_KEEP_SIZE, offset, size);
+}
+
+}  // namespace
 
 DataFiles::Descriptor DataFiles::Shard::take_entry(FileId file_id) {
   const auto node = entries_by_file_id.extract(file_id);
@@ -120,6 +141,7 @@ void DataFiles::read_ahead(FileId file_id, DataExtent extent) {
 IoResult<> DataFiles::write_data(FileId file_id, uint64_t offset, std::string_view data) {
   const auto file = open_file(file_id, OpenMode::kCreate);
   RANGEFS_RETURN_IF_ERROR(file);
+  allocate_isolated_range((*file)->get(), offset, data.size());
   const auto written = write_fully((*file)->get(), offset, data);
   if (!written) return make_file_error(written.error(), "write", file_id);
   const std::lock_guard lock{dirty_mutex_};
@@ -182,15 +204,18 @@ std::vector<DataFiles::DirtyRange> DataFiles::take_dirty_ranges() {
       merged_ranges.push_back(range);
     }
     merged_ranges.back().end_offset = std::max(merged_ranges.back().end_offset, range.end_offset);
+    while (merged_ranges.back().end_offset - merged_ranges.back().start_offset >
+           kMaxWriteBackSize) {
+      const uint64_t split_offset = merged_ranges.back().start_offset + kMaxWriteBackSize;
+      const uint64_t end_offset = std::exchange(merged_ranges.back().end_offset, split_offset);
+      merged_ranges.push_back({range.file_id, split_offset, end_offset});
+    }
   }
   return merged_ranges;
 }
 
-void DataFiles::write_back_files(absl::FunctionRef<void()> wait_for_turn) {
-  const auto ranges = take_dirty_ranges();
-  // The queue deepens with the backlog, until writeback keeps up with the writers.
-  const size_t queue_depth = std::clamp<size_t>(ranges.size() / 256, 2, 128);
-  constexpr uint64_t kMaxRequestSize = 256 << 10;
+void DataFiles::write_back_batches(absl::FunctionRef<std::span<const DirtyRange>()> take_batch,
+                                   size_t queue_depth) {
   std::deque<std::pair<Descriptor, DataExtent>> requests;
   const auto wait_for_requests = [&](size_t remaining_count) {
     for (; requests.size() > remaining_count; requests.pop_front()) {
@@ -198,22 +223,41 @@ void DataFiles::write_back_files(absl::FunctionRef<void()> wait_for_turn) {
       sync_file_range(file->get(), extent.offset, extent.length, SYNC_FILE_RANGE_WAIT_BEFORE);
     }
   };
-  for (const DirtyRange& range : ranges) {
-    const Descriptor file = open_file(range.file_id, OpenMode::kExisting).value_or(nullptr);
-    for (uint64_t offset = range.start_offset; file && offset < range.end_offset;
-         offset += kMaxRequestSize) {
-      const uint64_t length = std::min(kMaxRequestSize, range.end_offset - offset);
+  for (auto batch = take_batch(); !batch.empty(); batch = take_batch()) {
+    for (const DirtyRange& range : batch) {
+      const Descriptor file = open_file(range.file_id, OpenMode::kExisting).value_or(nullptr);
+      if (!file) continue;
+      const DataExtent extent{range.start_offset, range.end_offset - range.start_offset};
       wait_for_requests(queue_depth - 1);
-      wait_for_turn();
-      sync_file_range(file->get(), offset, length, SYNC_FILE_RANGE_WRITE);
-      requests.emplace_back(file, DataExtent{offset, length});
+      sync_file_range(file->get(), extent.offset, extent.length, SYNC_FILE_RANGE_WRITE);
+      requests.emplace_back(file, extent);
     }
   }
   wait_for_requests(0);
 }
 
+void DataFiles::write_back_files(Disk::ProgressCallback on_progress) {
+  const auto ranges = take_dirty_ranges();
+  std::atomic<size_t> next_index = 0;
+  const auto take_batch = [&] {
+    const size_t index = std::min(next_index.fetch_add(kWriteBackBatchSize), ranges.size());
+    const auto batch =
+        std::span{ranges}.subspan(index, std::min(kWriteBackBatchSize, ranges.size() - index));
+    if (!batch.empty())
+      on_progress(static_cast<double>(index) / static_cast<double>(ranges.size()));
+    return batch;
+  };
+  // The queue deepens with the backlog, until writeback keeps up with the writers.
+  const size_t queue_depth = std::clamp<size_t>(ranges.size() / 256, 2, 128);
+  const size_t thread_count = std::clamp<size_t>(queue_depth / 4, 1, kMaxWriteBackThreadCount);
+  const auto write_batches = [&] { write_back_batches(take_batch, queue_depth / thread_count); };
+  std::vector<std::jthread> threads;
+  while (threads.size() + 1 < thread_count) threads.emplace_back(write_batches);
+  write_batches();
+}
+
 IoResult<> DataFiles::sync_files() {
-  write_back_files([] {});
+  write_back_files([](double) {});
   // Since Linux 5.8 this reports every writeback error of the file system since `directory_` was
   // opened, even for files that are no longer open.
   if (syncfs(directory_.get()) != 0) return make_system_error(errno, "sync", path_.native());

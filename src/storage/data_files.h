@@ -22,7 +22,7 @@ class DataFiles {
   IoResult<> truncate_data(FileId file_id, uint64_t size);
   IoResult<DataExtent> find_data_extent(FileId file_id, uint64_t offset);
   IoResult<std::vector<FileId>> list_files();
-  void write_back_files(absl::FunctionRef<void()> wait_for_turn);
+  void write_back_files(Disk::ProgressCallback on_progress);
   IoResult<> sync_files();
 
  private:
@@ -51,6 +51,9 @@ class DataFiles {
 
   /// The ranges written since the last call: sorted, and merged where they touch.
   std::vector<DirtyRange> take_dirty_ranges();
+  /// Writes the batches that `take_batch` returns, up to an empty one.
+  void write_back_batches(absl::FunctionRef<std::span<const DirtyRange>()> take_batch,
+                          size_t queue_depth);
 
   /// Null if the file does not exist.
   IoResult<Descriptor> open_file(FileId file_id, OpenMode mode);

@@ -52,6 +52,7 @@ enum class ReadMode : uint8_t { kBlocking, kCachedOnly };
 class Disk {
  public:
   using RowVisitor = absl::FunctionRef<IoResult<>(const MetadataKey&, std::string_view value)>;
+  using ProgressCallback = absl::FunctionRef<void(double completed_fraction)>;
 
   virtual ~Disk() = default;
 
@@ -85,8 +86,8 @@ class Disk {
   virtual IoResult<std::vector<FileId>> list_data_files() = 0;
   /// Writes recently changed data to the device, a few blocks at a time, so that `sync_data` has
   /// little left to queue in front of log writes. Guarantees nothing; `sync_data` reports errors.
-  /// `wait_for_turn` runs before each request, and may block to postpone it.
-  virtual void write_back_data(absl::FunctionRef<void()> /*wait_for_turn*/) {}
+  /// `on_progress` runs before each few requests, on any thread, and may block to postpone them.
+  virtual void write_back_data(ProgressCallback /*on_progress*/) {}
   /// Makes every completed `write_data` and `truncate_data` durable.
   virtual IoResult<> sync_data() = 0;
 

@@ -42,7 +42,7 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
       }
       return IoResult<>{};
     }));
-    disk_->write_back_data([] {});
+    disk_->write_back_data([](double) {});
     if (chunk.is_last) {
       RANGEFS_RETURN_IF_ERROR(disk_->sync_data());
       control_.cursor = chunk.cursor;

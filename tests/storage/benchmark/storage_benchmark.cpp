@@ -171,6 +171,7 @@ class UpdateLoad {
     ++data[0];
     const auto position = store_.write_file(file_id, record.second, {data.data(), data.size()});
     if (!position) {
+      if (BootClock::now() >= end_time_) return;  // The store may have been stopped.
       RANGEFS_CHECK(position.error() == StoreError::kWouldBlock);
       return store_.call_when_writable(retry);
     }

@@ -38,6 +38,8 @@ class MemoryDisk final : public Disk {
   void set_capacity(uint64_t byte_count);
   /// Inverts one byte of the log, durably.
   void corrupt_log(uint64_t offset);
+  /// If set before the store is opened, runs as `write_back_data`.
+  std::function<void(ProgressCallback)> write_back_hook;
 
   [[nodiscard]] std::string get_name() const override { return "memory disk"; }
   IoResult<SpaceUsage> query_space() override;
@@ -52,6 +54,9 @@ class MemoryDisk final : public Disk {
   IoResult<> truncate_data(FileId file_id, uint64_t size) override;
   IoResult<DataExtent> find_data_extent(FileId file_id, uint64_t offset) override;
   IoResult<std::vector<FileId>> list_data_files() override;
+  void write_back_data(ProgressCallback on_progress) override {
+    if (write_back_hook) write_back_hook(on_progress);
+  }
   IoResult<> sync_data() override;
   IoResult<> scan_metadata(RowVisitor visitor) override;
   IoResult<> commit_metadata(const MetadataDelta& delta) override;
