@@ -1,11 +1,11 @@
 #pragma once
 
-#include <algorithm>
+#include <absl/container/btree_map.h>
+
 #include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <tuple>
 #include <vector>
 
 #include "base/time.h"
@@ -42,45 +42,48 @@ class TimerQueue {
   /// is spread over several ticks and delays no request for long.
   std::vector<Action> take_due_actions(LeaseTime now) {
     const std::scoped_lock lock{mutex_};
-    const size_t max_count = 512 + heap_.size() / 32;
+    const size_t max_count = 512 + timers_.size() / 32;
     std::vector<Action> actions;
-    while (!heap_.empty() && heap_.front().deadline <= now && actions.size() < max_count) {
-      std::pop_heap(heap_.begin(), heap_.end(), is_later);
-      actions.push_back(std::move(heap_.back().action));
-      heap_.pop_back();
+    auto timer = timers_.begin();
+    for (; timer != timers_.end() && timer->first.first <= now && actions.size() < max_count;
+         ++timer) {
+      actions.push_back(std::move(timer->second.action));
     }
+    timers_.erase(timers_.begin(), timer);
     return actions;
   }
 
  private:
-  static constexpr size_t kMinPurgeSize = 4096;
-
+  /// The deadline, and the order of addition.
+  using Key = std::pair<LeaseTime, uint64_t>;
   struct Timer {
-    LeaseTime deadline;
-    uint64_t serial;
     Action action;
     std::optional<std::weak_ptr<void>> subject;
   };
-  static bool is_later(const Timer& left, const Timer& right) {
-    return std::tie(left.deadline, left.serial) > std::tie(right.deadline, right.serial);
-  }
+
+  /// Each addition of a timer with a subject examines this many others, so that no caller has to
+  /// scan the whole queue under the mutex.
+  static constexpr size_t kPurgeStepCount = 3;
 
   void push_timer(LeaseTime deadline, Action action, std::optional<std::weak_ptr<void>> subject) {
     const std::scoped_lock lock{mutex_};
-    if (heap_.size() >= purge_size_) {
-      std::erase_if(heap_,
-                    [](const Timer& timer) { return timer.subject && timer.subject->expired(); });
-      std::make_heap(heap_.begin(), heap_.end(), is_later);
-      purge_size_ = std::max(kMinPurgeSize, 2 * heap_.size());
+    if (subject) purge_next_timers();
+    timers_.emplace(Key{deadline, next_serial_++}, Timer{std::move(action), std::move(subject)});
+  }
+
+  void purge_next_timers() {
+    auto timer = timers_.lower_bound(next_purge_key_);
+    for (size_t step = 0; step < kPurgeStepCount && timer != timers_.end(); ++step) {
+      const auto& subject = timer->second.subject;
+      timer = subject && subject->expired() ? timers_.erase(timer) : std::next(timer);
     }
-    heap_.push_back({deadline, next_serial_++, std::move(action), std::move(subject)});
-    std::push_heap(heap_.begin(), heap_.end(), is_later);
+    next_purge_key_ = timer == timers_.end() ? Key{} : timer->first;
   }
 
   std::mutex mutex_;
-  std::vector<Timer> heap_;
+  absl::btree_map<Key, Timer> timers_;
   uint64_t next_serial_ = 0;
-  size_t purge_size_ = kMinPurgeSize;
+  Key next_purge_key_;
 };
 
 }  // namespace rangefs
