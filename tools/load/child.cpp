@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -137,6 +138,14 @@ std::deque<Child> start_spinners(const std::vector<int>& cpus) {
 void disable_preemption() {
   const sched_param parameters{};
   if (sched_setscheduler(0, SCHED_BATCH, &parameters) != 0) throw_errno("sched_setscheduler");
+}
+
+ssize_t receive_bytes(int socket, std::span<char> buffer, bool polls) {
+  while (true) {
+    if (polls) sched_yield();
+    const ssize_t size = recv(socket, buffer.data(), buffer.size(), polls ? MSG_DONTWAIT : 0);
+    if (size >= 0 || errno != EAGAIN) return size;
+  }
 }
 
 void sleep_until(TimePoint time) {

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -67,6 +68,10 @@ std::vector<int> parse_cpu_list(const std::string& text);
 std::deque<Child> start_spinners(const std::vector<int>& cpus);
 /// Selects SCHED_BATCH: this thread and its future threads do not preempt others when they wake.
 void disable_preemption();
+
+/// `recv` on a blocking socket. With `polls` the caller yields its CPU instead of sleeping, so the
+/// sender has nobody to wake, as with a client on another machine.
+ssize_t receive_bytes(int socket, std::span<char> buffer, bool polls);
 
 void sleep_until(TimePoint time);
 

@@ -79,8 +79,8 @@ inline Outcome<OpenedFile> take_first_lock(std::unique_ptr<LedgerFile> file,
   });
 }
 
-/// Through a minimal NFSv4.1 client. Not thread-safe.
-std::unique_ptr<Ledger> connect_wire_ledger(const std::string& address);
+/// Through a minimal NFSv4.1 client. Not thread-safe. For `polls`, see `receive_bytes`.
+std::unique_ptr<Ledger> connect_wire_ledger(const std::string& address, bool polls);
 /// Through the client library. Thread-safe.
 std::unique_ptr<Ledger> connect_library_ledger(client::ClientOptions options);
 /// Through open, fcntl, pread and pwrite under `root`. Thread-safe.

@@ -49,7 +49,7 @@ double measure_rate(Duration duration, const std::function<void()>& operate) {
 }
 
 /// One process for each connection, as in a workload; one epoll loop for each server CPU.
-double measure_echo_rate(const RooflineOptions& options, uint32_t connection_count, bool spins) {
+double measure_echo_rate(const RooflineOptions& options, uint32_t connection_count, bool polls) {
   const UniqueFd listener = take_value(listen_on({.host = "127.0.0.1"}));
   std::vector<UniqueFd> client_sockets;
   std::vector<UniqueFd> server_sockets;
@@ -74,15 +74,14 @@ double measure_echo_rate(const RooflineOptions& options, uint32_t connection_cou
   for (const UniqueFd& socket : client_sockets) {
     clients.emplace_back(options.client_cpus, [&] {
       gate.enter_child();
-      if (spins) disable_preemption();
+
       gate.wait_until_open();
       const TimePoint start_time = shared.get_totals().start_time;
       sleep_until(start_time);
       uint64_t count = 0;
       for (Message message{}; BootClock::now() < start_time + options.duration; ++count) {
         if (send(socket.get(), message.data(), message.size(), MSG_NOSIGNAL) < 0 ||
-            recv(socket.get(), message.data(), message.size(), MSG_WAITALL) !=
-                std::ssize(message)) {
+            receive_bytes(socket.get(), message, polls) != std::ssize(message)) {
           throw std::runtime_error("the echo connection failed");
         }
       }
@@ -90,7 +89,7 @@ double measure_echo_rate(const RooflineOptions& options, uint32_t connection_cou
       ++shared.get_totals().finished_count;
     });
   }
-  const auto spinners = start_spinners(spins ? options.client_cpus : std::vector<int>{});
+
   shared.get_totals().start_time = BootClock::now() + std::chrono::milliseconds{300};
   gate.open();
   if (!wait_until([&] { return shared.get_totals().finished_count == connection_count; },
@@ -129,7 +128,7 @@ nlohmann::ordered_json measure_roofline(const RooflineOptions& options) {
       {"clock_read_ns", 1e9 / measure_rate(options.duration / 10, [] {})},
       {"echo_round_trip_us", 1e6 / measure_echo_rate(options, 1, false)},
       {"echo_round_trips_per_second", measure_echo_rate(options, options.connection_count, false)},
-      {"echo_round_trips_per_second_spinning",
+      {"echo_round_trips_per_second_polling",
        measure_echo_rate(options, options.connection_count, true)},
       {"log_sync_4_kib_us", 1e6 / measure_sync_rate(options, 4096)},
       {"log_mib_per_second_in_1_mib_syncs", measure_sync_rate(options, 1 << 20)},

@@ -7,6 +7,7 @@
 
 #include <thread>
 
+#include "load/child.h"
 #include "load/ledger.h"
 #include "net/socket.h"
 #include "wire/compound_builder.h"
@@ -29,8 +30,9 @@ Outcome<void> convert_status(Status status) {
 /// Transport and session failures are thrown.
 class Session {
  public:
-  explicit Session(const std::string& address)
-      : credential_(
+  Session(const std::string& address, bool polls)
+      : polls_(polls),
+        credential_(
             encode_xdr(AuthSys{.machine_name = "load", .uid = geteuid(), .gid = getegid()})) {
     auto socket = parse_endpoint(address).and_then(
         [](const Endpoint& endpoint) { return connect_to(endpoint, std::chrono::seconds{30}); });
@@ -103,7 +105,7 @@ class Session {
     std::string_view input;
     std::string_view record;
     while (assembler_.take_record(input, record) != RecordAssembler::Outcome::kRecord) {
-      const ssize_t size = recv(socket_.get(), buffer_.data(), buffer_.size(), 0);
+      const ssize_t size = receive_bytes(socket_.get(), buffer_, polls_);
       if (size <= 0) throw std::runtime_error("the server closed the connection");
       input = {buffer_.data(), static_cast<size_t>(size)};
     }
@@ -117,6 +119,7 @@ class Session {
     return compound.status;
   }
 
+  bool polls_;
   std::string credential_;
   UniqueFd socket_;
   uint32_t xid_ = 0;
@@ -200,7 +203,7 @@ class WireFile final : public LedgerFile {
 
 class WireLedger final : public Ledger {
  public:
-  explicit WireLedger(const std::string& address) : session_(address) {}
+  WireLedger(const std::string& address, bool polls) : session_(address, polls) {}
 
   Outcome<OpenedFile> open_file(const std::string& path, const OpenRequest& request) override {
     const std::vector<std::string> names = absl::StrSplit(path, '/', absl::SkipEmpty());
@@ -241,8 +244,8 @@ class WireLedger final : public Ledger {
 
 }  // namespace
 
-std::unique_ptr<Ledger> connect_wire_ledger(const std::string& address) {
-  return std::make_unique<WireLedger>(address);
+std::unique_ptr<Ledger> connect_wire_ledger(const std::string& address, bool polls) {
+  return std::make_unique<WireLedger>(address, polls);
 }
 
 }  // namespace rangefs::load

@@ -47,7 +47,8 @@ history::Header make_header(history::Header header, uint32_t owner, bool may_los
 std::unique_ptr<Ledger> connect_ledger(const RunContext& context, Interface interface) {
   if (interface == Interface::kMount) return open_posix_ledger(context.mount_directory);
   if (interface == Interface::kWire) {
-    return connect_wire_ledger(context.client_options.addresses.front());
+    return connect_wire_ledger(context.client_options.addresses.front(),
+                               context.plan.get_workload().throughput.polls_for_replies);
   }
   return connect_library_ledger(context.client_options);
 }

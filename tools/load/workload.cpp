@@ -197,6 +197,7 @@ void read_section(Settings& settings, Workload::Throughput& load) {
   settings.read_scaled("throughput.library_processes", load.library_processes, kMaxProcessCount);
   settings.read_scaled("throughput.mount_processes", load.mount_processes, kMaxProcessCount);
   settings.read_scaled("throughput.wire_processes", load.wire_processes, kMaxProcessCount);
+  settings.read_flag("throughput.polls_for_replies", load.polls_for_replies);
   settings.read_choice("throughput.operation", load.operation,
                        {"lock", "local_lock", "update", "open", "race"});
   settings.read_number("throughput.operations_per_second", load.operations_per_second, 0, 1e8);

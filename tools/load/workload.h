@@ -73,6 +73,7 @@ struct Workload {
     uint32_t library_processes = 0;
     uint32_t mount_processes = 0;
     uint32_t wire_processes = 0;
+    bool polls_for_replies = false;
     Operation operation = Operation::kLock;
     /// In total. 0 runs closed loop.
     double operations_per_second = 0;
