@@ -30,6 +30,9 @@ None of these was built.
 - The mount keeps a copy of each page that it gave to the cache while the file was open read-write, and
   sends only the bytes that differ. A gap of unchanged bytes is never bridged, since it can be another
   client's. Past 64 MiB of copies for a file, its pages are dropped.
+- The kernel writes a page back through the newest mapping's descriptor, whoever stored into it. A revoked
+  holder's store therefore reached the server through a later open. Write-back is now refused while a revoked
+  read-write descriptor of the file is open.
 - A file that was never read into the page cache pays one atomic load for each lock and write.
 
 Dropping pages waits for the mount's own requests, so one extra thread does it. SIGTERM first fails the

@@ -48,7 +48,7 @@ client::Callback<client::File> FileSystem::make_open_callback(InterruptMonitor::
     record_name(entry.ino, name);
     Inode& inode = inodes_.get_inode(entry.ino);
     ++inode.open_count;
-    if (handle.access == client::Access::kReadWrite) ++inode.read_write_count;
+    if (handle.access == client::Access::kReadWrite) inode.read_write_files.add_file(handle.file);
     KernelChannel::reply_open(ticket.request, info.fh, is_create ? &entry : nullptr);
   };
 }
@@ -129,7 +129,7 @@ void FileSystem::sync_file(fuse_req_t request, fuse_ino_t /*node_id*/, int /*is_
 void FileSystem::release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
   const auto handle = files_.remove_handle(info);
   Inode& inode = inodes_.get_inode(node_id);
-  if (handle->access == client::Access::kReadWrite) --inode.read_write_count;
+  inode.read_write_files.remove_file(handle->file);
   // A mapping keeps its file open, and the next open drops the cached pages.
   if (--inode.open_count == 0 && inode.is_mapped.exchange(false)) {
     inode.mapped_file->finish_invalidation(inode.mapped_file->begin_invalidation());

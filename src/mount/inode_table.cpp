@@ -30,6 +30,26 @@ client::FileType get_file_type(mode_t mode) {
       std::find(kTypeBits.begin(), kTypeBits.end(), mode & S_IFMT) - kTypeBits.begin());
 }
 
+void ReadWriteFiles::add_file(const client::File& file) {
+  const std::lock_guard lock(mutex_);
+  files_.push_back(&file);
+}
+
+void ReadWriteFiles::remove_file(const client::File& file) {
+  const std::lock_guard lock(mutex_);
+  std::erase(files_, &file);
+}
+
+bool ReadWriteFiles::is_empty() const {
+  const std::lock_guard lock(mutex_);
+  return files_.empty();
+}
+
+bool ReadWriteFiles::has_lost_file() const {
+  const std::lock_guard lock(mutex_);
+  return std::any_of(files_.begin(), files_.end(), std::mem_fn(&client::File::is_lost));
+}
+
 InodeTable::InodeTable(const client::Node& root) {
   root_ = &get_inode(add_reference(root.handle));
   (void)make_stat(FUSE_ROOT_ID, root.attributes);

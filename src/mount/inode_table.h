@@ -9,11 +9,26 @@
 
 #include "base/time.h"
 #include "mount/mapped_file.h"
-#include "rangefs/types.h"
+#include "rangefs/client.h"
 
 namespace rangefs::mount {
 
 struct OpenHandle;
+
+/// The opens of one file that can be mapped for writing. Thread-safe.
+class ReadWriteFiles {
+ public:
+  /// `file` must stay valid until it is removed.
+  void add_file(const client::File& file);
+  /// Does nothing if `file` was not added.
+  void remove_file(const client::File& file);
+  [[nodiscard]] bool is_empty() const;
+  [[nodiscard]] bool has_lost_file() const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::vector<const client::File*> files_;
+};
 
 /// A file that the kernel knows. Valid while a request that names it is unanswered.
 struct Inode {
@@ -24,7 +39,7 @@ struct Inode {
   /// The handle through which each lock owner last requested a lock. Leader only.
   absl::flat_hash_map<uint64_t, OpenHandle*> handle_by_lock_owner;
   std::atomic<size_t> open_count = 0;
-  std::atomic<size_t> read_write_count = 0;  ///< Of the opens, those that can be mapped writable.
+  ReadWriteFiles read_write_files;
   /// True from the first read into the kernel's page cache until the last close.
   std::atomic<bool> is_mapped = false;
   std::shared_ptr<MappedFile> mapped_file;  ///< Set once, by the leader, before `is_mapped`.

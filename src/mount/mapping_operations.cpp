@@ -38,13 +38,18 @@ struct WriteBack {
 void FileSystem::read_pages(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
                             fuse_file_info* info) {
   Inode& inode = inodes_.get_inode(node_id);
+  // Its stores could not be written back.
+  if (files_.get_handle(info).access == client::Access::kReadWrite &&
+      inode.read_write_files.has_lost_file()) {
+    return static_cast<void>(fuse_reply_err(request, EIO));
+  }
   if (!inode.mapped_file) inode.mapped_file = std::make_shared<MappedFile>();
   inode.is_mapped = true;
   const client::File file = files_.get_handle(info).file;
   const auto buffer = std::make_shared_for_overwrite<char[]>(size);
   const auto reply = [=, this, &inode, mapped = inode.mapped_file](size_t read_size) {
     // Only a read-write descriptor can be mapped for writing, and mmap drops the cached pages.
-    if (inode.read_write_count > 0 &&
+    if (!inode.read_write_files.is_empty() &&
         mapped->record_pages(offset, size, {buffer.get(), read_size})) {
       invalidator_.invalidate_pages(node_id, mapped, [](bool /*is_invalidated*/) {});
     }
@@ -56,13 +61,17 @@ void FileSystem::read_pages(fuse_req_t request, fuse_ino_t node_id, size_t size,
 
 void FileSystem::write_pages(fuse_req_t request, fuse_ino_t node_id, std::string_view data,
                              off_t offset, fuse_file_info* info) {
-  const auto& mapped = inodes_.get_inode(node_id).mapped_file;
+  const Inode& inode = inodes_.get_inode(node_id);
+  const auto& mapped = inode.mapped_file;
   const auto changes = mapped ? mapped->take_changes(offset, data) : std::nullopt;
   if (!changes) {
     spdlog::error("refused to write back offset={} size={}: a page has no copy", offset,
                   data.size());
     return static_cast<void>(fuse_reply_err(request, EIO));
   }
+  // All mappings share the page, so it may have the stores of a process whose locks were revoked.
+  if (inode.read_write_files.has_lost_file())
+    return static_cast<void>(fuse_reply_err(request, EIO));
   const client::File file = files_.get_handle(info).file;
   const auto write_back = std::make_shared<WriteBack>(request, std::string{data});
   for (const MappedFile::Change& change : *changes) {
@@ -97,7 +106,7 @@ void FileSystem::reply_written(fuse_req_t request, fuse_ino_t node_id, off_t off
 
 bool FileSystem::write_back_pages(fuse_req_t request, fuse_ino_t node_id) {
   const Inode& inode = inodes_.get_inode(node_id);
-  if (!inode.is_mapped || inode.read_write_count == 0) return true;
+  if (!inode.is_mapped || inode.read_write_files.is_empty()) return true;
   loop_.release_leadership();
   const auto result = std::make_shared<std::promise<bool>>();
   auto future = result->get_future();

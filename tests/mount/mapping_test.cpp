@@ -56,11 +56,13 @@ class MappingTest : public MountFixture {
     if (!has_kernel("6.6")) GTEST_SKIP() << "this test needs Linux 6.6";
     MountFixture::SetUp();
     if (IsSkipped()) return;
+    start_server(server_options_);
     first_ = &start_mount();
     second_ = &start_mount();
     write_text_file(first_->get_path(), "............");
   }
 
+  ServerProcessOptions server_options_;
   MountProcess* first_ = nullptr;
   MountProcess* second_ = nullptr;
 };
@@ -141,6 +143,28 @@ TEST_F(MappingTest, StoresIntoMoreThanTheCopiedPages) {
   for (size_t offset = 0; offset < kSize; offset += kStride) {
     ASSERT_EQ(reader.load_text(offset), "data") << "offset=" << offset;
   }
+}
+
+class MappingRevocationTest : public MappingTest {
+ protected:
+  MappingRevocationTest() { server_options_.lease_seconds = 2; }
+};
+
+TEST_F(MappingRevocationTest, RevokedHolderCannotStoreThroughALaterOpen) {
+  Mapping revoked(first_->get_path(), 12);
+  revoked.set_lock(F_WRLCK, 0);
+  Agent& successor = start_agent();
+  first_->get_process().pause();
+  ASSERT_EQ(open_file(successor, second_->get_path()).wait_for_lock(0), 0);
+  first_->get_process().resume();
+  ASSERT_TRUE(wait_until([&] { return fsync(revoked.get_descriptor()) != 0; }));
+
+  Mapping later(first_->get_path(), 12);
+  const Mapping reader(first_->get_path(), 12, O_RDONLY);
+  ASSERT_EQ(reader.load_text(0), "....");  // Puts the page into the cache.
+  revoked.store_text(0, "AAAA");
+  EXPECT_EQ(fsync(later.get_descriptor()), -1);
+  EXPECT_EQ(read_text_file(second_->get_path()), "............");
 }
 
 class MappingSignalTest : public MappingTest, public testing::WithParamInterface<int> {};
