@@ -73,7 +73,9 @@ void FileSystem::write_pages(fuse_req_t request, fuse_ino_t node_id, std::string
   if (inode.read_write_files.has_lost_file())
     return static_cast<void>(fuse_reply_err(request, EIO));
   const client::File file = files_.get_handle(info).file;
-  const auto write_back = std::make_shared<WriteBack>(request, std::string{data});
+  const auto write_back = std::make_shared<WriteBack>();
+  write_back->request = request;
+  write_back->data = data;
   for (const MappedFile::Change& change : *changes) {
     ++write_back->pending_count;
     const auto bytes = std::span{write_back->data}.subspan(change.offset - offset, change.size);
