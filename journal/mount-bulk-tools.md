@@ -1,0 +1,68 @@
+# Bulk tools through the mount
+
+## Problem
+
+`cp -a` of 40,000 small files took 159 s through the mount and 4 s on the local disk. That run was on a
+loaded machine, and the first guess was the load. A quiet run gave 2.5-3.6 ms for each file, so it was not.
+
+## Where the time goes
+
+For each 4 KiB file, from the FUSE debug log and the server's counters:
+
+| Tool | FUSE requests | Round trips | Log syncs | Syncs that the tool waits for |
+|---|---|---|---|---|
+| `cp -a` | 9 | 9 | 5 | Create, 2 attribute changes |
+| `tar -x` | 9.4 | 9.4 | 6.4 | Create, 3 attribute changes |
+| `rsync -a` | 22 | 19 | 9 | Create, open, rename, 3 attribute changes |
+| `tar -c` | 9.4 | 6.7 | 2 | The recovery record of the open |
+| `ls -l` | 3 | 1 | 0 | |
+
+A sync took about 200 us. A round trip without one took 150-250 us across cores, and 35 us with the caller,
+the mount and the server on one core: it is four thread wakeups on idle virtual CPUs.
+
+## Experiments
+
+2,000 files, two runs on each of four 8-core virtual machines, medians of the seven or eight runs that
+finished, in us for each file. One machine was two to three times slower than the others.
+
+| Change | `cp -a` | `tar -c` |
+|---|---|---|
+| None | 3,070 | 1,730 |
+| A sync that no reply waits for is delayed by 2 ms | 2,860 | 1,470 |
+| The mount polls for the next request for 1 ms instead of 200 us | 2,340 | 1,210 |
+| The library's thread polls for 300 us before it sleeps | 2,310 | 1,100 |
+| The server's loop polls for 300 us before it sleeps | 2,120 | 1,230 |
+| All three kinds of polling | 1,700 | 770 |
+| Those, and the delayed sync | 1,680 | 710 |
+
+The delayed sync looked like the obvious gain: it removes two of `cp`'s five syncs. It won three of eight pairs
+for `cp -a`, probably because those syncs overlap the tool's next calls.
+
+## Kept
+
+- For a lone caller, the thread that already polls `/dev/fuse` also reads the server's replies, for up to
+  1 ms while a call is in flight. That replaces the two kinds of polling in the mount with one thread.
+- Attribute changes are asynchronous, so that thread is not handed off for them.
+- `ls -l` looks each name up again for `getxattr`, and tar for `open`. The listing now answers repeats within
+  1 ms. By itself that took `ls -l` from 205 us to 78-97 us for each file.
+
+Together, 40,000 files, in seconds, the old and new code in turn on each of three machines:
+
+| Tool | Before | After |
+|---|---|---|
+| `ls -lR` | 11.8, 8.2, 14.3 | 4.5, 3.3, 4.7 |
+| `cp -a` | 164, 112, 207 | 115, 98, 103 |
+| `rsync -a` | 223, 332, 300 | 169, 232, 177 |
+| `rsync -a`, nothing to copy | 8.2, 10.4, 10.1 | 6.7, 7.9, 6.8 |
+| `tar -x` | 193, 153, not finished | 150, 92, 219 |
+| `tar -c` | 86, 53, 100 | 96, 41, 201 |
+
+`tar -c` shows no gain. In its 201 s run the server's syncs took 660 us each, against 190 us in the 41 s run.
+
+## Not done
+
+| Idea | Gain | Why not |
+|---|---|---|
+| Polling in the server's loop | About 25%, above | It takes a core from the other loops during a close, and was not measured there. |
+| Write attribute changes behind, under a delegation | Two or three syncs of each file | NFS has no unstable SETATTR. Other clients would not see the change, and a resend after a crash would need ordering against writes, renames and the recall. |
+| No wait for the record of a read-only open | The only awaited sync of `tar -c` | A crash could lose the open, and the client could not tell that from a revocation. |
