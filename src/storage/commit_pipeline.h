@@ -191,7 +191,7 @@ class CommitPipeline {
   std::optional<std::pair<ControlRow, MetadataDelta>> pending_checkpoint_;
 
   absl::btree_multimap<LogPosition, Callback> durability_callbacks_;
-  std::vector<Callback> writability_callbacks_;
+  std::deque<Callback> writability_callbacks_;
   bool is_running_callbacks_ = false;
   std::deque<Callback> prefetch_tasks_;
 
