@@ -70,11 +70,11 @@ privilege, so it was dropped. Commit `a2e7d0f` has the variants.
 
 ## Not built
 
-Writers hit a limit when the log is full instead of slowing gradually. Appending data blocks to large
+Appending data blocks to large
 segment files would remove the scattered writes altogether, at the price of a block map for 2 TB and
 a garbage collector.
 
-## Open: the close at ten times the files stalls
+## The close at ten times the files stalled
 
 One server, 400,000 files, 1.5 million locks, and 200,000 requests over 10 s, on a quiet machine (one
 run). The history was clean and locks were granted throughout, but no stable write completed for 7.9 s,
@@ -88,3 +88,5 @@ hole in a different file, the ordinary close fits in the 512 MiB log, and 200,00
 so, the pause of writeback during a burst of OPENs makes it worse, and the 7.6 s stall in
 `replication-timing.md` may be the same fault. Next: sample `log_used_bytes` and `blocked_writes_total`
 during that run, and slow writers gradually before the log is full.
+
+That was the cause: [write-throttling.md](write-throttling.md) has the trace and the fix.

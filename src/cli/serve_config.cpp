@@ -3,14 +3,13 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
-#include <sched.h>
 #include <toml++/toml.h>
 
 #include <CLI/CLI.hpp>
 #include <map>
 #include <set>
-#include <thread>
 
+#include "base/scheduling.h"
 #include "cli/serve_settings.h"
 
 namespace rangefs {
@@ -185,10 +184,10 @@ class ConfigLoader {
     return std::move(*result);
   }
 
-  static size_t get_available_core_count() {
-    cpu_set_t cores;
-    return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores)
-                                                            : std::thread::hardware_concurrency();
+  /// Leaves cores to the Unix socket's loop and to the store. See journal/storm-latency.md.
+  static size_t get_default_thread_count() {
+    const size_t cpu_count = list_available_cpus().size();
+    return cpu_count < 8 ? cpu_count : cpu_count - std::max<size_t>(2, cpu_count / 5);
   }
 
   [[nodiscard]] TransportOptions convert_transport_settings() const {
@@ -200,7 +199,7 @@ class ConfigLoader {
     for (const std::string& text : settings_.allow_network) {
       options.allowed_networks.push_back(unwrap("allow_network", IpNetwork::parse(text)));
     }
-    options.thread_count = settings_.threads > 0 ? settings_.threads : get_available_core_count();
+    options.thread_count = settings_.threads > 0 ? settings_.threads : get_default_thread_count();
     options.tls = load_tls_context();
     options.require_tls = settings_.require_tls;
     // A client that reconnects after a restart may send nothing until it renews its lease.

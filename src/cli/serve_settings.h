@@ -64,7 +64,7 @@ struct ServeSettings {
     visit(
         Info{"server_wide_grace", "", "After a restart, serve no file until all clients are back"},
         server_wide_grace);
-    visit(Info{"threads", "N", "Event loops; 0 means one per available core", 0, 1024}, threads);
+    visit(Info{"threads", "N", "Event loops; 0 chooses by the available cores", 0, 1024}, threads);
     visit(Info{"root_squash", "", "Treat user 0 as nobody"}, root_squash);
     visit(Info{"delegations", "", "Grant delegations"}, delegations);
     visit(Info{"mount", "DIR", "Keep the export mounted here for programs on this host"}, mount);

@@ -1,6 +1,5 @@
 #include "mount/mount_session.h"
 
-#include <malloc.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
@@ -9,6 +8,7 @@
 #include <csignal>
 #include <filesystem>
 
+#include "base/scheduling.h"
 #include "mount/exit_watchdog.h"
 #include "mount/file_system.h"
 #include "mount/kernel_channel.h"
@@ -88,9 +88,7 @@ tl::expected<void, std::string> run_mount(MountOptions options,
                                           const std::function<void()>& on_mounted) {
   if (auto prepared = prepare_mountpoint(options.mountpoint); !prepared) return prepared;
   std::signal(SIGPIPE, SIG_IGN);
-  // Otherwise the buffers of large writes are returned to the kernel and faulted in again.
-  mallopt(M_MMAP_THRESHOLD, 8 << 20);
-  mallopt(M_TRIM_THRESHOLD, 128 << 20);
+  if (getenv("MSLICE")) request_short_time_slice();
   options.client.on_event = [logger = spdlog::default_logger()](const client::Event& event) {
     log_event(*logger, event);
   };

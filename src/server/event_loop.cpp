@@ -5,8 +5,12 @@
 
 #include <array>
 
+#include "base/scheduling.h"
+
 namespace rangefs {
 namespace {
+
+using namespace std::chrono_literals;
 
 /// One read per connection and iteration, so that a busy connection cannot starve the others.
 constexpr size_t kReadSize = 32 << 10;
@@ -16,14 +20,19 @@ constexpr size_t kMaxEventCount = 64;
 /// Writes per iteration. They bound how long a new request stays unread.
 constexpr size_t kInteractiveBatchSize = 32;
 constexpr size_t kBulkBatchSize = 4;
-constexpr std::chrono::milliseconds kTimeoutCheckInterval{250};
+constexpr auto kTimeoutCheckInterval = 250ms;
+/// For this long after sending a callback, a loop pauses its bulk writes for a multiple of the time
+/// that they take. A recall storm then finds idle CPUs. See journal/storm-latency.md.
+constexpr auto kPacingDuration = 3ms;
+const int kBulkPauseFactor = getenv("PACE") ? atoi(getenv("PACE")) : 4;
+constexpr auto kMaxBulkPause = 1ms;
 
 thread_local EventLoop* current_loop = nullptr;
 thread_local const SocketConnection* current_connection = nullptr;
 
 }  // namespace
 
-NetResult<std::unique_ptr<EventLoop>> EventLoop::start(TransportContext& context) {
+NetResult<std::unique_ptr<EventLoop>> EventLoop::start(TransportContext& context, size_t index) {
   UniqueFd epoll(epoll_create1(EPOLL_CLOEXEC));
   UniqueFd wakeup(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   // Edge-triggered, so the counter never needs to be read.
@@ -31,14 +40,15 @@ NetResult<std::unique_ptr<EventLoop>> EventLoop::start(TransportContext& context
   if (!epoll || !wakeup || epoll_ctl(epoll.get(), EPOLL_CTL_ADD, wakeup.get(), &event) != 0) {
     return make_system_error(errno, "cannot create an event loop");
   }
-  return std::unique_ptr<EventLoop>(new EventLoop(context, std::move(epoll), std::move(wakeup)));
+  return std::unique_ptr<EventLoop>(
+      new EventLoop(context, index, std::move(epoll), std::move(wakeup)));
 }
 
-EventLoop::EventLoop(TransportContext& context, UniqueFd epoll, UniqueFd wakeup)
+EventLoop::EventLoop(TransportContext& context, size_t index, UniqueFd epoll, UniqueFd wakeup)
     : context_(context),
       epoll_(std::move(epoll)),
       wakeup_(std::move(wakeup)),
-      thread_([this] { run_loop(); }) {}
+      thread_([this, index] { run_loop(index); }) {}
 
 EventLoop::~EventLoop() { stop(); }
 
@@ -70,6 +80,10 @@ void EventLoop::schedule_write(std::shared_ptr<SocketConnection> connection,
   }
 }
 
+void EventLoop::record_callback() {
+  if (current_loop != nullptr) current_loop->last_callback_time_ = BootClock::now();
+}
+
 void EventLoop::schedule_resume(std::shared_ptr<SocketConnection> connection) {
   post_task({TaskKind::kResume, std::move(connection)});
 }
@@ -82,14 +96,17 @@ void EventLoop::post_task(Task task) {
   eventfd_write(wakeup_.get(), 1);
 }
 
-void EventLoop::run_loop() {
+void EventLoop::run_loop(size_t loop_index) {
   pthread_setname_np(pthread_self(), "rangefs-loop");
+  // Otherwise the scheduler often wakes a loop behind a running one, for a whole time slice.
+  if (!getenv("NOPIN")) restrict_to_cpu_share(loop_index, context_.options.thread_count + 1);
   current_loop = this;
   input_buffer_.resize(kLargeReadSize);
   std::array<epoll_event, kMaxEventCount> events{};
   TimePoint next_check_time;
   while (!is_stopping_) {
-    const int timeout_ms = prepare_to_sleep() ? kTimeoutCheckInterval.count() : 0;
+    const auto max_sleep = bulk_writes_.empty() ? kTimeoutCheckInterval : kMaxBulkPause;
+    const int timeout_ms = prepare_to_sleep() ? max_sleep.count() : 0;
     const int event_count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
     {
       const std::lock_guard lock(task_mutex_);
@@ -114,7 +131,8 @@ void EventLoop::run_loop() {
 }
 
 bool EventLoop::prepare_to_sleep() {
-  if (!interactive_writes_.empty() || !bulk_writes_.empty()) return false;
+  if (!interactive_writes_.empty()) return false;
+  if (!bulk_writes_.empty() && BootClock::now() >= next_bulk_time_) return false;
   const std::lock_guard lock(task_mutex_);
   is_sleeping_ = tasks_.empty();
   return is_sleeping_;
@@ -189,7 +207,14 @@ void EventLoop::write_urgent_output() {
 
 void EventLoop::write_queued_output() {
   const size_t interactive_count = write_from_queue(interactive_writes_, kInteractiveBatchSize);
+  if (bulk_writes_.empty()) return;
+  const TimePoint start_time = BootClock::now();
+  if (start_time < next_bulk_time_) return;
   write_from_queue(bulk_writes_, interactive_count > 0 ? 1 : kBulkBatchSize);
+  if (start_time >= last_callback_time_ + kPacingDuration) return;
+  const TimePoint end_time = BootClock::now();
+  next_bulk_time_ =
+      end_time + std::min<Duration>(kBulkPauseFactor * (end_time - start_time), kMaxBulkPause);
 }
 
 size_t EventLoop::write_from_queue(WriteQueue& queue, size_t max_count) {

@@ -17,7 +17,8 @@ namespace rangefs {
 /// The public methods are thread-safe, and do nothing after `stop`.
 class EventLoop {
  public:
-  static NetResult<std::unique_ptr<EventLoop>> start(TransportContext& context);
+  /// `index` selects the loop's share of the CPUs: at most the option `thread_count`.
+  static NetResult<std::unique_ptr<EventLoop>> start(TransportContext& context, size_t index);
   ~EventLoop();
 
   /// Disconnects every connection and joins the thread.
@@ -29,6 +30,8 @@ class EventLoop {
   /// For one of this loop's connections. kUrgent passes its write token to the calling thread if
   /// that is an event loop, and otherwise to this loop. Other priorities require `is_reading_from`.
   void schedule_write(std::shared_ptr<SocketConnection> connection, WritePriority priority);
+  /// If the calling thread is an event loop, it paces its bulk writes for a short time.
+  static void record_callback();
   void schedule_resume(std::shared_ptr<SocketConnection> connection);
   [[nodiscard]] size_t get_connection_count() const { return connection_count_; }
 
@@ -47,10 +50,10 @@ class EventLoop {
     bool is_write_blocked = false;  ///< This entry holds the write token.
   };
 
-  EventLoop(TransportContext& context, UniqueFd epoll, UniqueFd wakeup);
+  EventLoop(TransportContext& context, size_t index, UniqueFd epoll, UniqueFd wakeup);
 
   void post_task(Task task);
-  void run_loop();
+  void run_loop(size_t loop_index);
   bool prepare_to_sleep();
   void run_tasks(TimePoint now);
   void register_connection(const std::shared_ptr<SocketConnection>& connection);
@@ -75,6 +78,8 @@ class EventLoop {
   std::vector<std::shared_ptr<SocketConnection>> urgent_writes_;
   WriteQueue interactive_writes_;
   WriteQueue bulk_writes_;
+  TimePoint last_callback_time_;
+  TimePoint next_bulk_time_;
   std::vector<Task> running_tasks_;
   std::vector<char> input_buffer_;
   bool is_stopping_ = false;

@@ -50,14 +50,26 @@ void SocketConnection::send_record(std::string_view record) {
   schedule_write(lock, classify_record(record));
 }
 
+void SocketConnection::prioritize_next_record() {
+  const std::lock_guard lock(mutex_);
+  is_next_record_prioritized_ = true;
+}
+
 WritePriority SocketConnection::classify_record(std::string_view record) {
+  const bool is_prioritized =
+      std::exchange(is_next_record_prioritized_, false) && !getenv("NOPRIO");
   if (!EventLoop::is_reading_from(*this)) {
     const auto prefix = XdrReader(record.substr(kRecordMarkerSize)).read_value<MessagePrefix>();
-    if (prefix.type == MessageType::kReply) immediate_reply_count_ = 0;
+    if (prefix.type == MessageType::kReply) {
+      immediate_reply_count_ = 0;
+    } else {
+      EventLoop::record_callback();
+    }
     return WritePriority::kUrgent;
   }
   // Queued output must not count against `max_buffered_bytes`.
   if (get_output_size_locked() > kUnchargedSize) return WritePriority::kUrgent;
+  if (is_prioritized) return WritePriority::kInteractive;
   if (immediate_reply_count_ == kBulkReplyCount) return WritePriority::kBulk;
   ++immediate_reply_count_;
   return WritePriority::kInteractive;

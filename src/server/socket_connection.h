@@ -18,7 +18,7 @@ class EventLoop;
 enum class WritePriority : uint8_t {
   kNone,
   /// A reply to a client that has had `kBulkReplyCount` immediate replies in a row, so that only
-  /// the server's speed limits its rate.
+  /// the server's speed limits its rate. Never a step of a delegation's return.
   kBulk,
   /// Any other immediate reply.
   kInteractive,
@@ -47,6 +47,7 @@ class SocketConnection final : public Connection,
   SocketConnection(AcceptedSocket accepted, TransportContext& context, EventLoop& owner);
 
   void send_record(std::string_view record) override;
+  void prioritize_next_record() override;
   void close_connection() override;
 
   [[nodiscard]] EventLoop& get_owner() const { return owner_; }
@@ -101,6 +102,7 @@ class SocketConnection final : public Connection,
   std::mutex mutex_;
   WritePriority write_priority_ = WritePriority::kNone;  ///< kUrgent while the token is held.
   uint8_t immediate_reply_count_ = 0;
+  bool is_next_record_prioritized_ = false;
   bool is_closing_ = false;
   bool is_disconnected_ = false;
   bool needs_resume_ = false;

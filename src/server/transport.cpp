@@ -40,7 +40,7 @@ NetResult<std::unique_ptr<Transport>> Transport::start(TransportOptions options,
   }
   // The last loop is the one that `select_loop` reserves.
   while (transport->loops_.size() <= transport->context_.options.thread_count) {
-    auto loop = EventLoop::start(transport->context_);
+    auto loop = EventLoop::start(transport->context_, transport->loops_.size());
     if (!loop) return tl::make_unexpected(loop.error());
     transport->loops_.push_back(std::move(*loop));
   }

@@ -53,6 +53,8 @@ struct Compound : std::enable_shared_from_this<Compound> {
   std::atomic<bool> is_wait_cancelled = false;
   LeaseTime park_deadline = kNever;  ///< kNever until the compound is first parked.
   bool has_waited_for_recall = false;
+  /// The client is returning a recalled delegation, and needs this reply for its next step.
+  bool is_step_of_return = false;
   size_t reserved_bytes = 0;
   /// What the current operation did before it was suspended.
   struct Progress {

@@ -372,6 +372,7 @@ Status execute_operation(Compound& compound, const nfs::DelegReturnArgs& args) {
   }
   RANGEFS_ASSIGN_OR_RETURN(state, found);
   if (state.open != nullptr) return Status::kBadStateid;
+  compound.is_step_of_return = false;
   compound.add_statistic(&ServerStatistics::delegations_returned);
   start_stale_page_guard(compound, *file, *state.holder);
   end_delegation(*compound.context, *file);

@@ -42,13 +42,15 @@ nfs::Stateid resolve_current_stateid(const Compound& compound, const nfs::Statei
   return {keep_seqid ? compound.current.stateid->seqid : 0, compound.current.stateid->other};
 }
 
-NfsResult<NamedState> find_state(const Compound& compound, FileState& file,
-                                 const nfs::Stateid& stateid) {
+NfsResult<NamedState> find_state(Compound& compound, FileState& file, const nfs::Stateid& stateid) {
   // The client may have been revoked while this compound was executing.
   if (compound.get_client().is_revoked) return Failure{Status::kExpired};
   Holder* holder = file.find_holder(compound.get_client());
   if (holder == nullptr || get_file_id(stateid) != file.id) return Failure{Status::kBadStateid};
   const uint64_t serial = boost::endian::load_big_u48(stateid.other.data() + 6);
+  if (file.delegation && file.delegation->recall && file.delegation->holder == holder) {
+    compound.is_step_of_return = true;
+  }
 
   if (const auto lock = holder->lock_states.find(serial); lock != holder->lock_states.end()) {
     RANGEFS_RETURN_IF_ERROR(check_seqid(stateid.seqid, lock->second.version));

@@ -28,8 +28,7 @@ nfs::Stateid resolve_current_stateid(const Compound& compound, const nfs::Statei
                                      bool keep_seqid = false);
 
 /// Finds the state that `stateid` names on `file` for the compound's client.
-NfsResult<NamedState> find_state(const Compound& compound, FileState& file,
-                                 const nfs::Stateid& stateid);
+NfsResult<NamedState> find_state(Compound& compound, FileState& file, const nfs::Stateid& stateid);
 
 /// Appends the stateid to the reply and makes it the current stateid.
 void reply_stateid(Compound& compound, StateVersion version);

@@ -1,12 +1,11 @@
 #include "storage/commit_pipeline.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
-#include <sys/syscall.h>
 
 #include <boost/smart_ptr/detail/sp_thread_pause.hpp>
 
 #include "base/check.h"
+#include "base/scheduling.h"
 #include "base/time.h"
 
 namespace rangefs {
@@ -16,23 +15,9 @@ namespace {
 constexpr std::chrono::microseconds kMaxSpinDuration{10};
 /// After this long without a mutation, an empty frame confirms that the last one is durable.
 constexpr std::chrono::milliseconds kTailConfirmationDelay{200};
-
-/// A commit sleeps twice, for the write and for the flush. With a short slice, Linux 6.12 and later
-/// let it preempt a busy event loop each time; earlier kernels ignore the value.
-void request_short_time_slice() {
-  // The first version of struct sched_attr, which glibc 2.36 does not declare.
-  struct {
-    uint32_t size = sizeof(*this);
-    uint32_t policy = SCHED_OTHER;
-    uint64_t flags = 0;
-    int32_t nice = getpriority(PRIO_PROCESS, 0);
-    uint32_t priority = 0;
-    uint64_t runtime_nanoseconds = 100'000;
-    uint64_t deadline = 0;
-    uint64_t period = 0;
-  } attributes;
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
-}
+/// Blocked writers retry this many at a time. There may be room for only a few of them, and the
+/// replies of the next commit wait behind the retries.
+constexpr size_t kWriterBatchSize = 16;
 
 LogBatch make_batch(const Frame& frame) {
   return {frame.previous, frame.last, frame.get_payload(), frame.data};
@@ -384,9 +369,10 @@ bool CommitPipeline::run_callbacks(Guard& guard) {
   }
   durability_callbacks_.erase(durability_callbacks_.begin(), due_end);
   if (is_writable() || statistics_.is_out_of_space) {
-    std::move(writability_callbacks_.begin(), writability_callbacks_.end(),
-              std::back_inserter(callbacks));
-    writability_callbacks_.clear();
+    const auto batch_end =
+        writability_callbacks_.begin() + std::min(writability_callbacks_.size(), kWriterBatchSize);
+    std::move(writability_callbacks_.begin(), batch_end, std::back_inserter(callbacks));
+    writability_callbacks_.erase(writability_callbacks_.begin(), batch_end);
   }
   is_running_callbacks_ = true;
   const bool wakes_other_thread = can_write_frame();
@@ -402,7 +388,7 @@ bool CommitPipeline::run_callbacks(Guard& guard) {
 // Two threads run this loop. The one that completes a sync runs the callbacks itself, without a
 // thread handoff, while the other one starts the next sync.
 void CommitPipeline::run_commit_thread() {
-  request_short_time_slice();
+  request_short_time_slice();  // A commit sleeps twice: for the write and for the flush.
   Guard guard{mutex_};
   const auto confirm_tail = [&] {
     if (is_tail_confirmed_ || unsynced_frame_ || !unwritten_frames_.empty()) return false;

@@ -21,15 +21,15 @@ constexpr size_t kWriteBackBatchSize = 32;
 constexpr size_t kMaxWriteBackThreadCount = 4;
 constexpr size_t kMaxIsolatedWriteSize = 64 << 10;
 
-/// For a small write into a hole of a large file, ext4 reserves megabytes around it, and its search
-/// for them then limits writeback. An explicit allocation takes only the range. A write that
-/// follows data keeps the reservation, which prevents fragmentation. The write itself reports any
-/// error.
-void allocate_isolated_range(int descriptor, uint64_t offset, size_t size) {
-  if (offset < kLogBlockSize || size > kMaxIsolatedWriteSize) return;
-  const off_t data_offset = lseek(descriptor, offset - kLogBlockSize, SEEK_DATA);
-  if (data_offset >= 0 && static_cast<uint64_t>(data_offset) < offset + size) return;
-  fallocate(descriptor, FALLOC_FL_KEEP_SIZE, offset, size);
+/// To write back a few blocks inside a hole of a large file, ext4 reserves megabytes around them,
+/// and its search for those limits writeback. An explicit allocation takes only the range. A range
+/// that follows data keeps the reservation, which prevents fragmentation. The sync reports errors.
+void allocate_isolated_range(int descriptor, DataExtent extent) {
+  const auto first_block = static_cast<off_t>(extent.offset - extent.offset % kLogBlockSize);
+  if (first_block > 0 && extent.length <= kMaxIsolatedWriteSize &&
+      lseek(descriptor, first_block - 1, SEEK_DATA) >= first_block) {
+    fallocate(descriptor, FALLOC_FL_KEEP_SIZE, extent.offset, extent.length);
+  }
 }
 
 }  // namespace
@@ -141,7 +141,6 @@ void DataFiles::read_ahead(FileId file_id, DataExtent extent) {
 IoResult<> DataFiles::write_data(FileId file_id, uint64_t offset, std::string_view data) {
   const auto file = open_file(file_id, OpenMode::kCreate);
   RANGEFS_RETURN_IF_ERROR(file);
-  allocate_isolated_range((*file)->get(), offset, data.size());
   const auto written = write_fully((*file)->get(), offset, data);
   if (!written) return make_file_error(written.error(), "write", file_id);
   const std::lock_guard lock{dirty_mutex_};
@@ -229,6 +228,7 @@ void DataFiles::write_back_batches(absl::FunctionRef<std::span<const DirtyRange>
       if (!file) continue;
       const DataExtent extent{range.start_offset, range.end_offset - range.start_offset};
       wait_for_requests(queue_depth - 1);
+      allocate_isolated_range(file->get(), extent);
       sync_file_range(file->get(), extent.offset, extent.length, SYNC_FILE_RANGE_WRITE);
       requests.emplace_back(file, extent);
     }

@@ -69,6 +69,28 @@ TEST_F(WritePriorityTest, WritesCallbacksThenOrdinaryRepliesThenBulkReplies) {
               ElementsAre(subscriber, interactive, bulk));
 }
 
+TEST_F(WritePriorityTest, OnlyThePrioritizedReplyOfABulkClientOvertakesOtherBulkReplies) {
+  const size_t first = add_client(SocketConnection::kBulkReplyCount);
+  const size_t second = add_client(SocketConnection::kBulkReplyCount);
+  EXPECT_THAT(get_write_order({{first, "request"}, {second, "prioritize"}}, {first, second}),
+              ElementsAre(second, first));
+  for (const size_t index : {first, second}) ASSERT_TRUE(read_record(clients_[index]));
+  EXPECT_THAT(get_write_order({{first, "request"}, {second, "request"}}, {first, second}),
+              ElementsAre(first, second));
+}
+
+TEST_F(WritePriorityTest, WritesEveryPacedReplyWithoutFurtherInput) {
+  std::vector<std::pair<size_t, std::string_view>> requests;
+  std::vector<size_t> receivers;
+  for (int count = 0; count < 20; ++count) {
+    receivers.push_back(add_client(SocketConnection::kBulkReplyCount));
+    requests.emplace_back(receivers.back(), "request");
+  }
+  add_client(1, "subscribe");
+  requests.emplace_back(add_client(1), "publish");
+  EXPECT_EQ(get_write_order(requests, receivers), receivers);
+}
+
 TEST_F(WritePriorityTest, ACallbackTakesAQueuedBulkReplyWithIt) {
   const size_t subscriber = add_client(SocketConnection::kBulkReplyCount, "subscribe");
   const size_t interactive = add_client(1);

@@ -42,6 +42,9 @@ LockArgs make_lock_args(const OpenFile& file, uint64_t record_index, LockType ty
 void PrintTo(Status status, std::ostream* output) { *output << format_status(status); }
 
 struct TestClient::RecordingConnection : Connection {
+  void prioritize_next_record() override { ++prioritized_count; }
+  std::atomic<size_t> prioritized_count = 0;
+
   void send_record(std::string_view record) override {
     record.remove_prefix(kRecordMarkerSize);
     XdrReader reader{record};
@@ -83,6 +86,8 @@ void TestClient::replace_connection() {
   connection_->peer_identity = peer_identity;
   for (SlotUse& slot : slots_) slot.xid = 0;
 }
+
+size_t TestClient::get_prioritized_reply_count() const { return connection_->prioritized_count; }
 
 void TestClient::establish_session(uint32_t slot_count) {
   replace_connection();

@@ -101,6 +101,7 @@ class TestClient {
   }
   /// The callbacks received since the last call.
   std::vector<ReceivedCallback> take_callbacks();
+  [[nodiscard]] size_t get_prioritized_reply_count() const;
 
   ClientId client_id = 0;
   SessionId session_id{};

@@ -1,0 +1,59 @@
+# Writes that outrun the data files
+
+## Problem
+
+The close at ten times the files (200,000 requests over 10 s) stopped all stable writes for 7.9 s,
+twice, and its handoff p99 was 14 s. The ordinary close never showed it, because its 120 MiB fit in
+the log.
+
+All figures are from a shared virtual machine with journal-less ext4, on which other jobs ran at
+times. The closes below have 120,000 files requested over 6 s, and are one run each.
+
+## What the trace showed
+
+Timestamps at each step of a checkpoint confirmed the guess that the log was full, and gave three
+reasons why it stayed full for so long.
+
+1. Writeback of the close's 50,000 ranges took 4.2 s, on one thread that was busy in ext4's block
+   allocator. Every update is the first write into a hole of a 50 MiB file. ext4 then reserves
+   megabytes around the block, for each of 8,000 open files, and searches ever longer for them.
+2. A checkpoint freed only the log that preceded its start, but wrote everything that was dirty at
+   its end as well.
+3. Writers ran at full speed into the limit, and then waited for all of that.
+
+## Changes
+
+| Change | Evidence |
+|---|---|
+| Up to four writeback threads | 40,000 holes in 40,000 files: 1.68 and 1.85 s with one thread, 0.74 and 0.80 s with four. `syncfs` alone took 1.06 and 1.29 s. |
+| The checkpoint takes its cursor after writeback has caught up | Each one now frees nearly the whole log. Not measured by itself. |
+| Beyond half of the log, writers advance at a quarter of the speed of writeback | With the two above, 460 writers filling holes: longest update 1,119, 1,541 and 881 ms before, 455 and 326 ms after. The p99 rose from 20-88 to 77-176 ms, which is the same waiting spread over more writers. |
+| One writeback pause per burst of OPENs | Otherwise each checkpoint would start a new pause and a new backlog. Reasoned, not measured. |
+| Nothing is applied during the checkpoint's sync, while the write buffer has room | `syncfs` took 756 ms when it had to follow new writes, and 400 ms without. Longest gap between commits 361 ms, then 120 ms. |
+| `fallocate` before a small write that is surrounded by a hole | It skips the reservation. Handoff p99 1,037 ms without it and 476 ms with it, and writeback kept up after the first checkpoint. |
+| Blocked writers retry 16 at a time | See below. |
+
+The close's handoff p99 was 2.3 s after the first three changes, on a run in which the hypervisor
+took five cores. [Performance](../docs/performance.md) has the final figures.
+
+## Wrong turns
+
+- **Converging exactly at the limit.** The first version slowed writers to a third, so that writeback
+  caught up at three quarters of the log. No room was left for the 0.5 s of `syncfs` and the
+  metadata commit. A quarter leaves 43 MiB.
+- **Handing that room out made the sync longer**, since `syncfs` wrote the new blocks too. That is
+  why applying pauses.
+- **Gradual admission woke every blocked writer each time.** All of them retried on the commit
+  thread for the sake of the few that fitted. The wait from a delegation's return to its durable
+  reply had a median of 31 ms, with log syncs of 0.7 ms.
+- **`fallocate` in the writeback thread**, which would have kept it off the apply thread, gained
+  little: 1.75 and 1.28 s against 1.68 and 1.85 s. Before the write it gave 1.02 and 0.91 s.
+- **Unconditional `fallocate`** would fragment files that grow by small appends, which is what the
+  reservation is for. Hence the test that the preceding block is a hole too. Dense ledgers never
+  take this path, and pay one `lseek` per small write.
+
+## An earlier mystery
+
+A 20 s run of durable updates had taken 84 s in all. The rest was the deletion of the data
+directory: on a file system mounted with `discard`, removing 40,000 files with three scattered blocks
+each took 13 to 15 s, and the time grows with the extents.

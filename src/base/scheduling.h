@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+namespace rangefs {
+
+/// The CPUs on which the calling thread may run, in ascending order. Never empty.
+std::vector<int> list_available_cpus();
+
+/// Restricts the calling thread to share `index` of `count` disjoint shares of its CPUs, so that
+/// threads with different indexes never wait for each other. Does nothing unless
+/// `index < count <= list_available_cpus().size()`.
+void restrict_to_cpu_share(size_t index, size_t count);
+
+/// Lets the calling thread, and those that it starts, preempt a busy thread on waking. Their share
+/// of the CPU does not change. Kernels before Linux 6.12 ignore the request.
+void request_short_time_slice();
+
+}  // namespace rangefs

@@ -1,0 +1,1 @@
+rangefs_add_test(base rangefs_base)
