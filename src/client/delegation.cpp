@@ -136,8 +136,7 @@ class HandoffRequest final : public DelegationRequest {
 
  private:
   void encode_operations(nfs::CompoundBuilder& builder) override {
-    is_return_encoded_ = changes_.encode(core_, *file_, builder, getenv("ONEOP") ? 1 : 0);
-    if (getenv("ONEOP") && changes_.get_encoded_count() > 0) is_return_encoded_ = false;
+    is_return_encoded_ = changes_.encode(core_, *file_, builder);
     if (is_return_encoded_) builder.add_operations(nfs::DelegReturnArgs{file_->delegation_stateid});
   }
 

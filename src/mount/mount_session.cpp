@@ -88,7 +88,7 @@ tl::expected<void, std::string> run_mount(MountOptions options,
                                           const std::function<void()>& on_mounted) {
   if (auto prepared = prepare_mountpoint(options.mountpoint); !prepared) return prepared;
   std::signal(SIGPIPE, SIG_IGN);
-  if (getenv("MSLICE")) request_short_time_slice();
+  request_short_time_slice();  // Every caller waits for the few threads of this process.
   options.client.on_event = [logger = spdlog::default_logger()](const client::Event& event) {
     log_event(*logger, event);
   };

@@ -24,7 +24,7 @@ constexpr auto kTimeoutCheckInterval = 250ms;
 /// For this long after sending a callback, a loop pauses its bulk writes for a multiple of the time
 /// that they take. A recall storm then finds idle CPUs. See journal/storm-latency.md.
 constexpr auto kPacingDuration = 3ms;
-const int kBulkPauseFactor = getenv("PACE") ? atoi(getenv("PACE")) : 4;
+constexpr int kBulkPauseFactor = 4;
 constexpr auto kMaxBulkPause = 1ms;
 
 thread_local EventLoop* current_loop = nullptr;
@@ -99,7 +99,7 @@ void EventLoop::post_task(Task task) {
 void EventLoop::run_loop(size_t loop_index) {
   pthread_setname_np(pthread_self(), "rangefs-loop");
   // Otherwise the scheduler often wakes a loop behind a running one, for a whole time slice.
-  if (!getenv("NOPIN")) restrict_to_cpu_share(loop_index, context_.options.thread_count + 1);
+  restrict_to_cpu_share(loop_index, context_.options.thread_count + 1);
   current_loop = this;
   input_buffer_.resize(kLargeReadSize);
   std::array<epoll_event, kMaxEventCount> events{};

@@ -56,8 +56,7 @@ void SocketConnection::prioritize_next_record() {
 }
 
 WritePriority SocketConnection::classify_record(std::string_view record) {
-  const bool is_prioritized =
-      std::exchange(is_next_record_prioritized_, false) && !getenv("NOPRIO");
+  const bool is_prioritized = std::exchange(is_next_record_prioritized_, false);
   if (!EventLoop::is_reading_from(*this)) {
     const auto prefix = XdrReader(record.substr(kRecordMarkerSize)).read_value<MessagePrefix>();
     if (prefix.type == MessageType::kReply) {

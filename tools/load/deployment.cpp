@@ -60,7 +60,7 @@ Deployment::~Deployment() {
   if (port_reservation_) {
     std::error_code error;
     server_.reset();
-    if (!getenv("KEEP")) std::filesystem::remove_all(options_.output_directory / "data", error);
+    std::filesystem::remove_all(options_.output_directory / "data", error);
     std::filesystem::remove(options_.output_directory / "socket", error);
   }
 }
