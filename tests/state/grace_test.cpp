@@ -166,6 +166,23 @@ TEST_F(GraceTest, UnlinkedOpenFileSurvivesARestartUntilItIsClosed) {
   EXPECT_EQ(holder.call_server(PutFhArgs{file.filehandle}).status, Status::kStale);
 }
 
+TEST_F(GraceTest, LoadsTheRecordsOfTheFirstRelease) {
+  TestClient& holder = add_client("holder");
+  const OpenFile held = holder.open_file("ledger");
+  const uint64_t record_id = store->get_recovery_records().clients.at(0).record_id;
+  XdrWriter identity;  // Version, owner, uid, peer identity, host and address.
+  identity(uint32_t{1}, std::string{"holder"}, uint32_t{1000}, std::string{}, std::string{"host"},
+           std::string{"address"});
+  store->put_client_record(record_id, identity.get_bytes());
+  store->put_client_record(record_id + 1, identity.get_bytes());  // A client without files.
+  store->run_pending_tasks();
+  restart_server();
+  EXPECT_EQ(store->get_recovery_records().clients.size(), 1);
+  EXPECT_EQ(server->get_grace_report().missing_clients.at(0).host, "host");
+  holder.establish_session();
+  EXPECT_EQ(holder.get_reply(holder.send_reclaim(held)).status, Status::kOk);
+}
+
 class ServerWideGraceTest : public ProtocolTest {
  protected:
   ServerWideGraceTest() {
