@@ -68,6 +68,10 @@ WritePriority SocketConnection::classify_record(std::string_view record) {
   }
   // Queued output must not count against `max_buffered_bytes`.
   if (get_output_size_locked() > kUnchargedSize) return WritePriority::kUrgent;
+  if (write_priority_ == WritePriority::kNone &&
+      progress_time_ - last_write_time_ > context_.options.bulk_idle_timeout) {
+    immediate_reply_count_ = 0;
+  }
   if (is_prioritized) return WritePriority::kInteractive;
   if (immediate_reply_count_ == kBulkReplyCount) return WritePriority::kBulk;
   ++immediate_reply_count_;
@@ -117,6 +121,7 @@ std::string_view SocketConnection::take_output() {
   if (!sending_.empty()) return sending_;
 
   write_priority_ = WritePriority::kNone;
+  last_write_time_ = BootClock::now();
   if (is_disconnected_) socket_.reset();
   if (std::exchange(needs_resume_, false)) {
     lock.unlock();

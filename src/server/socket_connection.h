@@ -17,8 +17,8 @@ class EventLoop;
 /// reading and executing a request, so this decides who waits. See journal/write-priority.md.
 enum class WritePriority : uint8_t {
   kNone,
-  /// A reply to a client that has had `kBulkReplyCount` immediate replies in a row, so that only
-  /// the server's speed limits its rate. Never a step of a delegation's return.
+  /// A reply to a client that has had `kBulkReplyCount` immediate replies in a row without a pause,
+  /// so that only the server's speed limits its rate. Never a step of a delegation's return.
   kBulk,
   /// Any other immediate reply.
   kInteractive,
@@ -103,6 +103,7 @@ class SocketConnection final : public Connection,
   WritePriority write_priority_ = WritePriority::kNone;  ///< kUrgent while the token is held.
   uint8_t immediate_reply_count_ = 0;
   bool is_next_record_prioritized_ = false;
+  TimePoint last_write_time_;
   bool is_closing_ = false;
   bool is_disconnected_ = false;
   bool needs_resume_ = false;

@@ -47,6 +47,8 @@ struct TransportOptions {
   std::optional<TlsContext> tls;
   /// Rejects every call but NULL on TCP connections without TLS.
   bool require_tls = false;
+  /// A client that sends nothing for this long after a reply is no longer a bulk client.
+  Duration bulk_idle_timeout = std::chrono::milliseconds{100};
   TransportLimits limits;
 };
 

@@ -11,7 +11,8 @@ using testing::ElementsAre;
 /// Uses Unix sockets, whose writes make the peer readable before they return.
 class WritePriorityTest : public TransportFixture {
  protected:
-  WritePriorityTest() {
+  explicit WritePriorityTest(Duration bulk_idle_timeout = Duration::max()) {
+    options_.bulk_idle_timeout = bulk_idle_timeout;
     options_.thread_count = 1;
     start_transport();
     // These two take the reserved loop, so that the later clients share the other one.
@@ -101,6 +102,20 @@ TEST_F(WritePriorityTest, ACallbackTakesAQueuedBulkReplyWithIt) {
       ElementsAre(subscriber, interactive));
   EXPECT_EQ(read_record(clients_[subscriber]).value(), "request");
   EXPECT_EQ(read_record(clients_[subscriber]).value(), "publish");
+}
+
+class IdleClientPriorityTest : public WritePriorityTest {
+ protected:
+  static constexpr std::chrono::milliseconds kIdleTimeout{1};
+  IdleClientPriorityTest() : WritePriorityTest(kIdleTimeout) {}
+};
+
+TEST_F(IdleClientPriorityTest, APauseEndsTheBulkPriority) {
+  const size_t idle = add_client(SocketConnection::kBulkReplyCount);
+  const size_t interactive = add_client(1);
+  std::this_thread::sleep_for(2 * kIdleTimeout);
+  EXPECT_THAT(get_write_order({{idle, "request"}, {interactive, "request"}}, {idle, interactive}),
+              ElementsAre(idle, interactive));
 }
 
 }  // namespace
