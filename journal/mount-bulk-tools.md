@@ -66,3 +66,14 @@ Together, 40,000 files, in seconds, the old and new code in turn on each of thre
 | Polling in the server's loop | About 25%, above | It takes a core from the other loops during a close, and was not measured there. |
 | Write attribute changes behind, under a delegation | Two or three syncs of each file | NFS has no unstable SETATTR. Other clients would not see the change, and a resend after a crash would need ordering against writes, renames and the recall. |
 | No wait for the record of a read-only open | The only awaited sync of `tar -c` | A crash could lose the open, and the client could not tell that from a revocation. |
+
+## The kernel client
+
+It needs fewer round trips than the mount (6.9 against 9 for `cp -a`, 13.8 against 19 for rsync), because it
+caches names and attributes. It could be run only under emulation, so its times say nothing about the server,
+and knfsd, whose server would be emulated too, was not compared.
+
+The first attempt ran at 10 files/s. A trace of the server's socket showed each WRITE arriving in two parts
+42 ms apart, which points at Nagle's algorithm in the port forwarder between guest and host. QEMU's plain
+user-mode network gave about 30 files/s. The guests were stopped for 112 s during `cp -a`, `tar -c` and
+`tar -x`, which is subtracted in the manual.
