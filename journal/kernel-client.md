@@ -69,10 +69,23 @@ no additional sync. The former holder's WRITE skips an extent if all of these ho
 - its bytes have the stored hash;
 - for some page size, the WRITE covers the extent's whole page, and that page has other bytes to store;
 - the writing lock owner has sent no LOCK or LOCKU since the return (Linux flushes before both);
-- the holder has not read the extent since (Linux flushes a page before it reads it again).
+- the holder has not read or truncated the extent since (Linux flushes before both);
+- the writing lock owner does not hold the whole extent exclusively.
 
 What remains ambiguous is a program that, with no lock request and no read, deliberately rewrites a
 whole page with bytes that another client has just replaced. No server can tell that from the stale page.
+After a restart, the same holds for an owner whose only lock request preceded the restart and whose lock does
+not cover those bytes, because the flushed owners are not stored.
+
+A review found three ways in which the first version of these rules dropped deliberate bytes, and one in
+which it lost a neighbor's. Each has a protocol test.
+
+| Case | Fix |
+|---|---|
+| The holder truncates the file and writes the previous contents, as `cp` from a backup does. The skipped extents became holes. | Its truncation erases the extents past the new size. |
+| A holder whose lock was not reclaimed gets a second delegation. Its locks are then local and its writes name no owner, so the guard applied to all of them and never ended. | No delegation while a guard exists. |
+| After a restart, an owner that had locked the neighbor's record counted as unflushed. | The last rule above. |
+| The neighbor truncates with OPEN instead of SETATTR, and then writes. The extent had the hash of zeros. | Both are guarded. |
 
 The guard starts only when a client that caches writes returns a delegation while it holds locks, so
 handoffs between the library and the mount never create one. That DELEGRETURN waits for one sync: after

@@ -68,8 +68,9 @@ Status execute_operation(Compound& compound, const nfs::SetAttrArgs& args) {
   RANGEFS_RETURN_IF_ERROR(
       update.size ? authorize_io(compound, *file, metadata, args.stateid, nfs::kShareWrite)
                   : wait_for_grace_and_recall(compound, *file));
-  RANGEFS_RETURN_IF_ERROR(
-      guard_truncation(compound, *file, metadata.size, update.size.value_or(metadata.size)));
+  if (update.size) {
+    RANGEFS_RETURN_IF_ERROR(guard_truncation(compound, *file, metadata.size, *update.size));
+  }
   RANGEFS_ASSIGN_OR_RETURN(position, store.update_metadata(file->id, update));
   compound.require_durable(position);
   compound.reply(args.attributes.mask);

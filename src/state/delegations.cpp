@@ -90,7 +90,10 @@ std::optional<NoDelegationReason> find_refusal(Compound& compound, const FileSta
   const ServerState& server = compound.get_server();
   Client& client = compound.get_client();
   if (!server.options.grant_delegations) return NoDelegationReason::kWriteNotSupportedForType;
-  if (file.delegation || is_contended(server, file, client)) return NoDelegationReason::kContention;
+  // A guard needs the lock requests of its client to tell deliberate writes from stale pages.
+  if (file.delegation || file.stale_pages || is_contended(server, file, client)) {
+    return NoDelegationReason::kContention;
+  }
   if (client.overdue_recall_count > 0 || !can_receive_callbacks(client) ||
       check_client_limit(client.stateid_count, server.options.limits.max_stateids_per_client,
                          false) != Status::kOk) {

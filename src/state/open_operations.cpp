@@ -165,6 +165,7 @@ Status open_file(Compound& compound, FileState& file, const FileMetadata& metada
                                   nfs::kOpenResultMayNotifyLock};
   FileMetadata opened = metadata;
   if (target.must_truncate) {
+    RANGEFS_RETURN_IF_ERROR(guard_truncation(compound, file, metadata.size, 0));
     Store& store = compound.get_store();
     RANGEFS_ASSIGN_OR_RETURN(
         position,

@@ -134,14 +134,25 @@ bool is_page_flush(const StalePageGuard& guard, ByteSpan write,
   });
 }
 
-std::vector<ByteSpan> skip_stale_extents(StalePageGuard& guard, ByteSpan write,
-                                         std::string_view data) {
+/// Whether the owner of `lock`, which may be null, holds all of `span` exclusively. Linux flushed
+/// before it took a lock on bytes that another client had written.
+bool is_locked_exclusively(const FileState& file, const LockState* lock, ByteSpan span) {
+  if (lock == nullptr) return false;
+  const auto locks = file.locks.list_locks(lock->owner_id, {span.offset, span.end - 1});
+  return !locks.empty() && locks.front().kind == LockKind::kExclusive &&
+         locks.front().range.first <= span.offset && locks.front().range.last >= span.end - 1;
+}
+
+std::vector<ByteSpan> skip_stale_extents(const FileState& file, const LockState* lock,
+                                         ByteSpan write, std::string_view data) {
+  const StalePageGuard& guard = *file.stale_pages;
   std::vector<ByteSpan> restored;
   for (auto entry = guard.extents.lower_bound(write.offset);
        entry != guard.extents.end() && entry->second.end <= write.end; ++entry) {
     const auto& [offset, extent] = *entry;
     if (compute_hash(data.substr(offset - write.offset, extent.end - offset)) ==
-        extent.previous_hash) {
+            extent.previous_hash &&
+        !is_locked_exclusively(file, lock, {offset, extent.end})) {
       restored.push_back({offset, extent.end});
     }
   }
@@ -213,15 +224,18 @@ NfsResult<std::vector<ByteSpan>> guard_write(Compound& compound, FileState& file
   if (!is_former_holder(compound, file)) {
     RANGEFS_RETURN_IF_ERROR(guard_partial_pages(compound, file, write));
   } else if (lock == nullptr || guard.unflushed_owners.contains(lock->owner_id)) {
-    return skip_stale_extents(guard, write, data);
+    return skip_stale_extents(file, lock, write, data);
   }
   return std::vector{write};
 }
 
 Status guard_truncation(Compound& compound, FileState& file, uint64_t old_size, uint64_t new_size) {
-  if (!file.stale_pages || new_size >= old_size || is_former_holder(compound, file)) {
+  if (is_former_holder(compound, file)) {
+    // Linux flushes before it truncates. An extent can lie past `old_size`.
+    forget_extents(compound, file, {new_size, UINT64_MAX});
     return Status::kOk;
   }
+  if (!file.stale_pages || new_size >= old_size) return Status::kOk;
   return guard_partial_pages(compound, file,
                              {new_size, std::min(old_size, get_page(new_size, kMaxPageSize).end)});
 }

@@ -24,7 +24,7 @@ struct Holder;
 struct LockState;
 struct ServerState;
 
-/// A file has at most one, because it is not delegated while the former holder has state on it.
+/// A file has at most one, because it is not delegated while it has one, except by a reclaim.
 struct StalePageGuard {
   /// Bytes that another client has overwritten. Never crosses a 4 KiB boundary or `returned_size`.
   struct Extent {
@@ -64,7 +64,7 @@ NfsResult<std::vector<ByteSpan>> guard_write(Compound& compound, FileState& file
                                              const LockState* lock, uint64_t offset,
                                              std::string_view data);
 
-/// Call before the file's size changes. Returns kSuspended while it reads from the disk.
+/// Call before the file's size is set. Returns kSuspended while it reads from the disk.
 Status guard_truncation(Compound& compound, FileState& file, uint64_t old_size, uint64_t new_size);
 
 /// Call when the compound's client has read or written `span`. It has no stale copy of it then.

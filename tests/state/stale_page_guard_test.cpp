@@ -63,6 +63,36 @@ class StalePageGuardTest : public ProtocolTest {
     ASSERT_EQ(holder_.call_server(PutFhArgs{held_.filehandle}, unlock).status, Status::kOk);
   }
 
+  /// Locks one record for a second lock owner of the holder, and returns the lock stateid.
+  Stateid lock_as_other_owner(uint64_t record_index, bool is_reclaim = false) {
+    const LockArgs lock{
+        .type = LockType::kWrite,
+        .is_reclaim = is_reclaim,
+        .offset = record_index * kRecordSize,
+        .length = kRecordSize,
+        .locker = {.is_new_owner = true, .stateid = held_.stateid, .owner = {.name = "other"}}};
+    const Reply reply = holder_.call_server(PutFhArgs{held_.filehandle}, lock);
+    EXPECT_EQ(reply.status, Status::kOk);
+    return reply.get_result<Stateid>(Op::kLock);
+  }
+
+  static void set_size(TestClient& client, const OpenFile& file, uint64_t size) {
+    const Attributes attributes{.mask = {Attr::kSize}, .size = size};
+    const std::string values = encode_attribute_values(attributes);
+    const SetAttrArgs truncation{file.stateid, {attributes.mask, values}};
+    ASSERT_EQ(client.call_server(PutFhArgs{file.filehandle}, truncation).status, Status::kOk);
+  }
+
+  static void open_and_truncate(TestClient& client) {
+    const Attributes attributes{.mask = {Attr::kSize}, .size = 0};
+    const std::string values = encode_attribute_values(attributes);
+    const OpenArgs open{.share_access = kShareBoth,
+                        .owner = {.name = "truncator"},
+                        .create = CreateHow{.attributes = {attributes.mask, values}},
+                        .claim = {.type = ClaimType::kName, .name = "ledger"}};
+    ASSERT_EQ(client.call_server(PutRootFhArgs{}, open).status, Status::kOk);
+  }
+
   size_t count_records() { return store->get_recovery_records().clients.size(); }
 
   TestClient& holder_ = add_client("holder");
@@ -117,12 +147,58 @@ TEST_F(StalePageGuardTest, CoversRecordsThatDistantLocksStandFor) {
 
 TEST_F(StalePageGuardTest, FlushDoesNotUndoATruncation) {
   hand_over_file(4 * kRecordSize);
-  const Attributes attributes{.mask = {Attr::kSize}, .size = kRecordSize + 10};
-  const std::string values = encode_attribute_values(attributes);
-  const SetAttrArgs truncation{shared_.stateid, {attributes.mask, values}};
-  ASSERT_EQ(neighbor_.call_server(PutFhArgs{shared_.filehandle}, truncation).status, Status::kOk);
+  set_size(neighbor_, shared_, kRecordSize + 10);
   flush_stale_page(4 * kRecordSize);
   EXPECT_EQ(read_data(neighbor_, shared_), "AAAA" + contents_.substr(4, kRecordSize + 6));
+}
+
+TEST_F(StalePageGuardTest, FlushKeepsARecordThatFollowedATruncatingOpen) {
+  hand_over_file(4 * kRecordSize);
+  open_and_truncate(neighbor_);
+  write_data(neighbor_, shared_, kRecordSize, "BBBB");
+  flush_stale_page(4 * kRecordSize);
+  EXPECT_EQ(read_bytes(kRecordSize), "BBBB");
+}
+
+// As `cp backup ledger` does on the holder's host. A skipped extent would be left as a hole.
+TEST_F(StalePageGuardTest, HolderRestoresThePreviousContentsAfterItsOwnTruncation) {
+  hand_over_file(4 * kRecordSize);
+  for (const bool is_open : {false, true}) {
+    write_data(neighbor_, shared_, kRecordSize + 4, "BBBB");
+    is_open ? open_and_truncate(holder_) : set_size(holder_, held_, 0);
+    write_data(holder_, held_, 0, contents_);
+    ASSERT_EQ(read_bytes(kRecordSize + 4), "....") << "is_open=" << is_open;
+  }
+}
+
+// After a restart, the server no longer knows which lock owners had flushed.
+TEST_F(StalePageGuardTest, StoresBytesThatTheirWriterHasLockedExclusively) {
+  hand_over_file(4 * kRecordSize);
+  write_data(neighbor_, shared_, kRecordSize + 4, "BBBB");
+  lock_as_other_owner(1);
+  restart_server();
+  holder_.establish_session();
+  held_ = holder_.get_opened_file(holder_.send_reclaim(held_));
+  ASSERT_EQ(holder_.lock_record(held_, 0, LockType::kWrite, true), Status::kOk);
+  const Stateid other_stateid = lock_as_other_owner(1, /*is_reclaim=*/true);
+  holder_.complete_reclaims();
+  write_data(holder_, {held_.filehandle, other_stateid}, kRecordSize,
+             std::string(kRecordSize, '.'));
+  EXPECT_EQ(read_data(holder_, held_).substr(kRecordSize + 4, 4), "....");
+}
+
+// Under a delegation, the server would see neither the locks nor the owners of writes.
+TEST_F(StalePageGuardTest, FileIsDelegatedAgainOnlyAfterTheGuardHasEnded) {
+  hand_over_file(4 * kRecordSize);
+  write_data(neighbor_, shared_, kRecordSize, "BBBB");
+  restart_server();
+  holder_.establish_session();
+  held_ = holder_.get_opened_file(holder_.send_reclaim(held_));  // Without the lock.
+  holder_.complete_reclaims();
+  advance_time(3 * kLease, {&holder_});
+  EXPECT_FALSE(holder_.open_file("ledger").delegation);
+  holder_.unlock_record(held_, 0);
+  EXPECT_TRUE(holder_.open_file("ledger").delegation);
 }
 
 TEST_F(StalePageGuardTest, StoresWritesThatAreNotStalePages) {
@@ -144,12 +220,7 @@ TEST_F(StalePageGuardTest, StoresWritesThatAreNotStalePages) {
 TEST_F(StalePageGuardTest, EndsWhenEachLockOwnerHasFlushed) {
   hand_over_file(4 * kRecordSize);
   write_data(neighbor_, shared_, kRecordSize, "BBBB");
-  const LockArgs other_lock{
-      .type = LockType::kWrite,
-      .offset = 9 * kRecordSize,
-      .length = 1,
-      .locker = {.is_new_owner = true, .stateid = held_.stateid, .owner = {.name = "other"}}};
-  ASSERT_EQ(holder_.call_server(PutFhArgs{held_.filehandle}, other_lock).status, Status::kOk);
+  lock_as_other_owner(9);
   flush_stale_page(4 * kRecordSize);
   EXPECT_EQ(read_bytes(kRecordSize), "BBBB");
 
