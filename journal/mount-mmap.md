@@ -54,3 +54,22 @@ same bytes plus 2^62. Every other client, a kernel client too, gets the answer t
 busy. A share reservation would have failed the open instead, and would stop `tar` from reading the file.
 
 Other programs that use a mapped file as unlocked shared memory get no such protection, as on any NFS mount.
+
+## Linux 6.6 to 6.15 lost stores
+
+The first version allowed shared mappings from Linux 6.6, and was tested only on 7.3. A review ran it on Debian's
+6.12.124 in QEMU. `CountersInOnePageLoseNoIncrement` lost 5 of 1,200 increments, and
+`UnlockWaitsForAWriteBackThatAnotherThreadStarted` failed in its first round.
+
+Before 6.16, FUSE copies a dirty page to a temporary page and ends its writeback at once. An invalidation waits
+only for pages that it finds dirty. If the flusher or another process cleans a page just before, the invalidation
+returns while the WRITE is still queued. The mount then discards its copy, unlocks, and refuses the WRITE.
+
+| Option | Why not |
+|---|---|
+| Keep the copy | The WRITE would still follow the unlock. |
+| Drain `/dev/fuse` after the invalidation | The kernel holds back a WRITE during an `fsync`, or behind an earlier one of the same page. |
+| `fsync` the file through the mount itself | The mount has no path for it. |
+
+None of these was built. Shared mappings now need FUSE protocol 7.44, which is Linux 6.16, and fail with `ENODEV`
+on earlier kernels, as in the first release.

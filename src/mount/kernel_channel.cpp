@@ -8,16 +8,15 @@
 namespace rangefs::mount {
 namespace {
 
-/// FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6, in `flags2`. Earlier kernels ignore it.
+/// FUSE_DIRECT_IO_ALLOW_MMAP, in `flags2`.
 constexpr uint32_t kAllowSharedMappings = 1U << (36 - 32);
+/// The protocol version of Linux 6.16. Earlier kernels write back from temporary pages, for which
+/// an invalidation does not wait, so an unlock could overtake stores. See journal/mount-mmap.md.
+constexpr uint32_t kMinSharedMappingMinorVersion = 44;
 
 KernelChannel* instance = nullptr;
 /// Added to the reply that this thread is writing, which ends with a fuse_open_out.
 thread_local uint32_t additional_open_flags = 0;
-
-ssize_t read_request(int descriptor, void* buffer, size_t size, void* /*user_data*/) {
-  return read(descriptor, buffer, size);
-}
 
 }  // namespace
 
@@ -29,6 +28,16 @@ KernelChannel::KernelChannel(fuse_session* session) : writer_(fuse_session_fd(se
 }
 
 KernelChannel::~KernelChannel() { instance = nullptr; }
+
+ssize_t KernelChannel::read_request(int descriptor, void* buffer, size_t size,
+                                    void* /*user_data*/) {
+  const ssize_t read_size = read(descriptor, buffer, size);
+  const auto* header = static_cast<const fuse_in_header*>(buffer);
+  if (read_size > 0 && header->opcode == FUSE_INIT) {
+    instance->kernel_minor_version_ = reinterpret_cast<const fuse_init_in*>(header + 1)->minor;
+  }
+  return read_size;
+}
 
 ssize_t KernelChannel::write_reply(int descriptor, iovec* parts, int part_count,
                                    void* /*user_data*/) {
@@ -43,7 +52,9 @@ ssize_t KernelChannel::write_reply(int descriptor, iovec* parts, int part_count,
     if (part_count > 1) {
       auto& init = *static_cast<fuse_init_out*>(last_part.iov_base);
       init.flags |= FUSE_PARALLEL_DIROPS | FUSE_INIT_EXT;
-      init.flags2 |= kAllowSharedMappings;
+      if (instance->kernel_minor_version_ >= kMinSharedMappingMinorVersion) {
+        init.flags2 |= kAllowSharedMappings;
+      }
     }
   } else if (additional_open_flags != 0) {
     char* end = static_cast<char*>(last_part.iov_base) + last_part.iov_len;

@@ -22,8 +22,10 @@ class KernelChannel {
   static void reply_open(fuse_req_t request, uint64_t file_handle, const fuse_entry_param* entry);
 
  private:
+  static ssize_t read_request(int descriptor, void* buffer, size_t size, void* user_data);
   static ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* user_data);
 
+  uint32_t kernel_minor_version_ = 0;  ///< Used only by the thread that handles INIT.
   std::atomic<bool> has_sent_init_reply_ = false;
   ReplyWriter writer_;
 };

@@ -50,10 +50,24 @@ class Mapping {
   char* bytes_ = nullptr;
 };
 
+using MappingSupportTest = MountFixture;
+
+TEST_F(MappingSupportTest, SharedMappingsNeedAKernelWithoutTemporaryPages) {
+  const std::string path = start_mount().get_path();
+  write_text_file(path, "....");
+  int error_number = 0;
+  try {
+    EXPECT_EQ(Mapping(path, 4).load_text(0), "....");
+  } catch (const std::system_error& error) {
+    error_number = error.code().value();
+  }
+  EXPECT_EQ(error_number, has_kernel("6.16") ? 0 : ENODEV);
+}
+
 class MappingTest : public MountFixture {
  protected:
   void SetUp() override {
-    if (!has_kernel("6.6")) GTEST_SKIP() << "this test needs Linux 6.6";
+    if (!has_kernel("6.16")) GTEST_SKIP() << "this test needs Linux 6.16";
     MountFixture::SetUp();
     if (IsSkipped()) return;
     start_server(server_options_);
@@ -130,6 +144,32 @@ TEST_F(MappingTest, CountersInOnePageLoseNoIncrement) {
   EXPECT_EQ(read_text_file(first_->get_path()), "040004000400");
 }
 
+// The other thread's write-back cleans pages between the unlock request and its invalidation.
+TEST_F(MappingTest, UnlockWaitsForAWriteBackThatAnotherThreadStarted) {
+  constexpr size_t kPageSize = 4096;
+  constexpr size_t kSize = 64 * kPageSize;
+  std::filesystem::resize_file(first_->get_path(), kSize);
+  Mapping writer(first_->get_path(), kSize);
+  const Mapping reader(second_->get_path(), kSize, O_RDONLY);
+  const std::jthread flusher([&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      sync_file_range(writer.get_descriptor(), 0, 0, SYNC_FILE_RANGE_WRITE);
+      std::this_thread::sleep_for(std::chrono::microseconds{500});
+    }
+  });
+  for (int round = 0; round < 100; ++round) {
+    const std::string text = fmt::format("{:04}", round);
+    writer.set_lock(F_WRLCK, 0, kSize);
+    for (size_t offset = 0; offset < kSize; offset += kPageSize) writer.store_text(offset, text);
+    writer.set_lock(F_UNLCK, 0, kSize);
+    reader.set_lock(F_RDLCK, 0, kSize);
+    for (size_t offset = 0; offset < kSize; offset += kPageSize) {
+      ASSERT_EQ(reader.load_text(offset), text) << "offset=" << offset;
+    }
+    reader.set_lock(F_UNLCK, 0, kSize);
+  }
+}
+
 TEST_F(MappingTest, StoresIntoMoreThanTheCopiedPages) {
   constexpr size_t kSize = 80 << 20;
   constexpr size_t kStride = 64 << 10;
@@ -170,7 +210,6 @@ TEST_F(MappingRevocationTest, RevokedHolderCannotStoreThroughALaterOpen) {
 class MappingSignalTest : public MappingTest, public testing::WithParamInterface<int> {};
 
 TEST_P(MappingSignalTest, EndsAWriteBackThatWaitsForTheServer) {
-  if (GetParam() == SIGKILL && !has_kernel("6.9")) GTEST_SKIP() << "this test needs Linux 6.9";
   Mapping mapping(first_->get_path(), 12);
   mapping.set_lock(F_WRLCK, 0);
   mapping.store_text(0, "AAAA");
