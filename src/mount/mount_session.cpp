@@ -8,7 +8,6 @@
 #include <csignal>
 #include <filesystem>
 
-#include "base/scheduling.h"
 #include "mount/exit_watchdog.h"
 #include "mount/file_system.h"
 #include "mount/kernel_channel.h"
@@ -88,7 +87,6 @@ tl::expected<void, std::string> run_mount(MountOptions options,
                                           const std::function<void()>& on_mounted) {
   if (auto prepared = prepare_mountpoint(options.mountpoint); !prepared) return prepared;
   std::signal(SIGPIPE, SIG_IGN);
-  request_short_time_slice();  // Every caller waits for the few threads of this process.
   options.client.on_event = [logger = spdlog::default_logger()](const client::Event& event) {
     log_event(*logger, event);
   };
