@@ -10,7 +10,7 @@ All figures are from virtual machines with AMD EPYC cores, on loopback.
 
 ## The roofline
 
-`rangefs-roofline`: 160-byte messages, server on 8 cores, 460 connections, clients that are always
+`rangefs-roofline` (last in commit `7404ba6`): 160-byte messages, server on 8 cores, 460 connections, clients that are always
 awake (16 threads).
 
 | Server | Round trips/s | Server CPU each |

@@ -30,7 +30,7 @@ reasons why it stayed full for so long.
 | Beyond half of the log, writers advance at a quarter of the speed of writeback | With the two above, 460 writers filling holes: longest update 1,119, 1,541 and 881 ms before, 455 and 326 ms after. The p99 rose from 20-88 to 77-176 ms, which is the same waiting spread over more writers. |
 | One writeback pause per burst of OPENs | Otherwise each checkpoint would start a new pause and a new backlog. Reasoned, not measured. |
 | Nothing is applied during the checkpoint's sync, while the write buffer has room | `syncfs` took 756 ms when it had to follow new writes, and 400 ms without. Longest gap between commits 361 ms, then 120 ms. |
-| `fallocate` before a small write that is surrounded by a hole | It skips the reservation. Handoff p99 1,037 ms without it and 476 ms with it, and writeback kept up after the first checkpoint. |
+| `fallocate` of a small range that follows a hole | It skips the reservation. Called before each write, it took the handoff p99 from 1,037 to 476 ms, and writeback kept up after the first checkpoint. It now runs in writeback; see below. |
 | Blocked writers retry 16 at a time | See below. |
 
 The close's handoff p99 was 2.3 s after the first three changes, on a run in which the hypervisor
@@ -46,11 +46,13 @@ took five cores. [Performance](../docs/performance.md) has the final figures.
 - **Gradual admission woke every blocked writer each time.** All of them retried on the commit
   thread for the sake of the few that fitted. The wait from a delegation's return to its durable
   reply had a median of 31 ms, with log syncs of 0.7 ms.
-- **`fallocate` in the writeback thread**, which would have kept it off the apply thread, gained
-  little: 1.75 and 1.28 s against 1.68 and 1.85 s. Before the write it gave 1.02 and 0.91 s.
+- **`fallocate` before the write** looked best in isolation: 1.02 and 0.91 s of writeback, against 1.75
+  and 1.28 s when the writeback thread calls it. But it moved the allocator onto the one apply thread,
+  and into the storm. With 20,000 requests at once the write p99 was 285 to 872 ms, and 33 to 44 ms
+  after the call had moved to writeback. The loops' placement changed between those runs too.
 - **Unconditional `fallocate`** would fragment files that grow by small appends, which is what the
-  reservation is for. Hence the test that the preceding block is a hole too. Dense ledgers never
-  take this path, and pay one `lseek` per small write.
+  reservation is for. Hence the test that the preceding block is a hole. Dense ledgers never take
+  this path, and pay one `lseek` per small range.
 
 ## An earlier mystery
 
