@@ -78,7 +78,7 @@ Other failed runs:
 
 No check in `tests/failures` or `tools/history` was relaxed. All 41 mutations are detected at 6e31da8.
 
-## Final check at 2a216e1
+## Check of the first release, at 2a216e1
 
 `check_promises.py TOPOLOGY --seed 11`, all three at once on a shared 32-core machine.
 
@@ -107,3 +107,49 @@ checker were made by its author. Another model reviewed these last two, and not 
 first is narrow in time, but does not check that the resumed client held the file in question. The
 second weakens the isolation check only for faults that also stop clients; the loss of a primary alone
 keeps the limit of 2.5 s.
+
+## Review of the changes since the first release
+
+A model that had written none of them read every change to the product from 7404ba6 to 59ca187. Each
+defect has a test that failed before its fix.
+
+| Defect | Fix |
+|---|---|
+| The stale page guard dropped deliberate bytes in three cases, and missed a neighbor's truncating OPEN. See [kernel-client.md](kernel-client.md). | 2180733 |
+| Shared mappings lost stores on Linux 6.12. See [mount-mmap.md](mount-mmap.md). | 79cce59 |
+
+The check below would have found neither: it has no kernel client and maps no file. The reading found no
+defect in checkpoints, write throttling, server-wide grace, reply pacing or the listing cache.
+
+These were found by reading, were not reproduced, and are not fixed:
+
+- Past `max_guarded_extents`, pages with a lock of the former holder still get extents. If it locks a
+  whole file and another client writes there without a lock, only the file's size bounds them.
+- One thread invalidates the mapped pages of all files of a mount. While it waits for one volume, locks on
+  the mount's other mapped files wait too.
+
+| Changed test or check | Verdict |
+|---|---|
+| The two unit tests of the first stale page guard became protocol tests | Broader, but they no longer asserted that the holder's locked bytes are stored. 2180733 asserts that again. |
+| `DirtyPageTest` gained two restart points | Stricter. |
+| The cluster and referral tests share a fixture; a mutation names a moved file | The same assertions. |
+| The storage benchmark accepts a refused write after its end time | The same check during the run. |
+| 486826a disables the new idle timeout in the earlier write priority tests | The same assertions; a new test covers the timeout. |
+| 6018e10 repeats a test's setup until etcd lists three members as in sync | Not weaker: it checks a precondition, and the assertions are unchanged. |
+| The checker lets a restarted mount wait for its predecessor's lease | Right: a killed mount's locks stay for a lease. Judged from the present rule, since the earlier one was never committed. |
+| The checker attributes a lock loss to the last possible fault (9d7eab6) | Right: any of them can be the cause, and a later successful write rules a fault out. |
+
+## Check at 59ca187
+
+One run each, one after the other, on a shared 32-core machine, with the checker unchanged. The last row
+added `--server-wide-grace` through a wrapper script in `--build-directory`.
+
+| Topology | Seed | Calls | Granted locks | Checked writes | Checked reads | Revoked locks | Result |
+|---|---|---|---|---|---|---|---|
+| `single` | 31 | 363,106 | 71,407 | 69,740 | 123,943 | 23 | Passed |
+| `group` | 31 | 785,019 | 153,582 | 152,674 | 267,948 | 18 | Passed |
+| `cluster` | 31 | 1,492,027 | 289,675 | 296,693 | 519,444 | 56 | Passed |
+| `single`, server-wide grace | 32 | 379,643 | 74,466 | 73,898 | 129,784 | 24 | Passed |
+
+An earlier run with server-wide grace, at 79cce59 with seed 21, passed too (315,704 calls). The simulator
+passed 20,000 schedules with one server and 5,000 with a group at 59ca187.
