@@ -48,3 +48,17 @@ mount cores and 18 client cores. Medians, with ranges:
 
 The baseline's library figure fell from seconds to 66 ms with no change to it: writing a first record
 creates the data files before the close, and the bursts free the CPUs. The headline gain is the mount's.
+
+## After the scheduling work
+
+The generator and library of `2e93760`, against each server and mount; `7404ba6` with its own generator.
+10, 6 and 16 cores, in turn, three runs each. Handoff p99 in ms, with the hypervisor's peak in cores:
+
+| `02c81de` | `7404ba6` | `2e93760` |
+|---|---|---|
+| 5,372 (0.9) | 47 (2.6) | 16 (1.9) |
+| 6,106 (1.1) | 52 (3.5) | 210 (8.6) |
+| 4,993 (0.0) | 49 (0.8) | 9.4 (1.4) |
+
+We cannot tell from these whether fixed CPU shares make a heavily descheduled virtual CPU worse than it
+would be otherwise. It is plausible, since a loop cannot leave that CPU.
