@@ -54,6 +54,23 @@ took five cores. [Performance](../docs/performance.md) has the final figures.
   reservation is for. Hence the test that the preceding block is a hole. Dense ledgers never take
   this path, and pay one `lseek` per small range.
 
+## What remains at full size
+
+With 400,000 files, 200,000 requests that arrive over 10 s took 18.2 and 17.5 s, on two machines. The
+handoff p99 was 8.1 and 7.8 s, from 14 s, and the longest time without a stable write was 3.0 s in the
+second run, from 7.9 s. The smaller closes above had suggested more. A third run, traced, showed:
+
+- Once writeback was the limit, 14,000 to 22,000 updates a second were admitted, of about 27,000 offered.
+- Each checkpoint covered 141,000 to 145,000 rows. Its `syncfs` took 0.5 to 1.3 s and its metadata commit
+  0.3 s. The 43 MiB of room last about 0.4 s. We assume that `syncfs` is writing the inodes and bitmaps
+  of the changed files, which paced writeback never touches.
+- From its OPEN to the reply, a handoff took 8.8 ms at the median and 93 ms at p99. The seconds are spent
+  before that, because every thread of a clerk is waiting for an earlier write.
+
+Next: start a checkpoint every 64 MiB even when writeback is behind, so that each sync is short; or
+append first writes to segment files, which needs a new format version. Dense ledgers allocate no
+blocks, but 400,000 of them do not fit on these disks, so that case is not measured.
+
 ## An earlier mystery
 
 A 20 s run of durable updates had taken 84 s in all. The rest was the deletion of the data
