@@ -46,6 +46,12 @@ class CoreTest : public ClientFixture, public CoreEffects {
   void deliver_record(const std::string& record) {
     core_.handle_record(std::as_bytes(std::span{record}), now_);
   }
+
+  void deliver_reply_after(Duration delay) {
+    const std::string reply = receive_record();
+    now_ += delay;
+    deliver_record(reply);
+  }
   template <typename T>
   Result<T> run_until_done(PendingResult<T>& pending) {
     while (!pending.is_ready()) deliver_record(receive_record());
@@ -136,9 +142,7 @@ TEST_F(CoreTest, WithholdsAServerGrantThatArrivesAfterTheDeadline) {
   const OpenReference file = open_ledger({.want_delegation = false});
   PendingResult<Grantor> lock;
   core_.lock({}, file, {}, now_, lock.make_callback());
-  const std::string grant = receive_record();
-  now_ += 100s;
-  deliver_record(grant);
+  deliver_reply_after(100s);
   EXPECT_FALSE(lock.is_ready());
   core_.handle_timer(now_);
   EXPECT_EQ(get_value(run_until_done(lock)), Grantor::kServer);
@@ -148,9 +152,7 @@ TEST_F(CoreTest, AWithheldGrantTimesOutAndIsReleasedAfterTheRenewal) {
   const OpenReference file = open_ledger({.want_delegation = false});
   PendingResult<Grantor> lock;
   core_.lock({}, file, {.timeout = 101s}, now_, lock.make_callback());
-  const std::string grant = receive_record();
-  now_ += 100s;
-  deliver_record(grant);
+  deliver_reply_after(100s);
   now_ += 2s;
   core_.handle_timer(now_);
   ASSERT_TRUE(lock.is_ready());
@@ -166,9 +168,7 @@ TEST_F(CoreTest, AWithheldGrantIsRequestedAgainAfterAServerRestart) {
   const OpenReference file = open_ledger({.want_delegation = false});
   PendingResult<Grantor> lock;
   core_.lock({}, file, {}, now_, lock.make_callback());
-  const std::string grant = receive_record();
-  now_ += 100s;
-  deliver_record(grant);
+  deliver_reply_after(100s);
   server_.restart();
   core_.handle_disconnect(now_);
   connect_core();
@@ -184,9 +184,7 @@ TEST_F(CoreTest, AWithheldOpenTimesOutAndIsClosed) {
               .want_delegation = false,
               .first_lock = LockRequest{.timeout = 101s}},
              now_, open.make_callback());
-  const std::string grant = receive_record();
-  now_ += 100s;
-  deliver_record(grant);
+  deliver_reply_after(100s);
   now_ += 2s;
   core_.handle_timer(now_);
   ASSERT_TRUE(open.is_ready());
