@@ -27,7 +27,7 @@ reasons why it stayed full for so long.
 |---|---|
 | Up to four writeback threads | 40,000 holes in 40,000 files: 1.68 and 1.85 s with one thread, 0.74 and 0.80 s with four. `syncfs` alone took 1.06 and 1.29 s. |
 | The checkpoint takes its cursor after writeback has caught up | Each one now frees nearly the whole log. Not measured by itself. |
-| Beyond half of the log, writers advance at a quarter of the speed of writeback | With the two above, 460 writers filling holes: longest update 1,119, 1,541 and 881 ms before, 455 and 326 ms after. The p99 rose from 20-88 to 77-176 ms, which is the same waiting spread over more writers. |
+| Beyond half of the log, writers advance at a quarter of the speed of writeback | With the two above, 460 writers filling holes: longest update 1,119, 1,541 and 881 ms before, 455 and 326 ms after (a third run aborted; see below). The p99 rose from 20-88 to 77-176 ms, which is the same waiting spread over more writers. |
 | One writeback pause per burst of OPENs | Otherwise each checkpoint would start a new pause and a new backlog. Reasoned, not measured. |
 | Nothing is applied during the checkpoint's sync, while the write buffer has room | `syncfs` took 756 ms when it had to follow new writes, and 400 ms without. Longest gap between commits 361 ms, then 120 ms. |
 | `fallocate` of a small range that follows a hole | It skips the reservation. Called before each write, it took the handoff p99 from 1,037 to 476 ms, and writeback kept up after the first checkpoint. It now runs in writeback; see below. |
@@ -53,6 +53,15 @@ took five cores. [Performance](../docs/performance.md) has the final figures.
 - **Unconditional `fallocate`** would fragment files that grow by small appends, which is what the
   reservation is for. Hence the test that the preceding block is a hole. Dense ledgers never take
   this path, and pay one `lseek` per small range.
+
+## Two failures on the way
+
+- `ServesAReplayThatExceedsTheWriteBufferAndWrapsAroundTheLog` failed with the first limit. A store without
+  threads has no writeback, so it never earned credit beyond half of the log. The same formula left no
+  room after a long replay. The limit now handles both, and the test is unchanged.
+- `storage_benchmark` aborted once, on a write error other than `kWouldBlock`. The error was not
+  printed. A blocked writer that retries while the store stops gets `kIo`, which fits, so the benchmark
+  now ignores a refusal after its end time. That cause is an inference.
 
 ## What remains at full size
 
