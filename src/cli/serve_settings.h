@@ -40,6 +40,7 @@ struct ServeSettings {
   std::filesystem::path group_config;
   std::string node;
   int64_t log_size_mib = StoreOptions{}.log_bytes >> 20;
+  int64_t max_log_size_mib = 4096;
   int64_t max_connections = TransportLimits{}.max_connections;
   int64_t max_connections_per_host = TransportLimits{}.max_connections_per_host;
   int64_t max_buffered_mib = TransportLimits{}.max_buffered_bytes >> 20;
@@ -79,6 +80,9 @@ struct ServeSettings {
     visit(Info{"node", "NAME", "This member's name in the replica group"}, node);
     visit(Info{"log_size_mib", "N", "Write-ahead log of a new data directory, in MiB", 16, 4096},
           log_size_mib);
+    visit(Info{"max_log_size_mib", "N", "Limit for the log's growth with the file count, in MiB",
+               16, 65'536},
+          max_log_size_mib);
     visit(Info{"max_connections", "N", "Connections in total"}, max_connections);
     visit(Info{"max_connections_per_host", "N", "Connections from one remote address"},
           max_connections_per_host);

@@ -178,6 +178,7 @@ std::vector<MetricSample> ServerDaemon::collect_metrics() {
   add("log_syncs_total", "Syncs of the log", store.log_sync_count);
   add("log_sync_seconds_total", "Time spent in syncs of the log", store.log_sync_nanoseconds / 1e9);
   add("log_written_bytes_total", "Bytes written to the log", store.log_written_bytes);
+  add("log_capacity_bytes", "Size of the log", store.log_capacity_bytes);
   add("log_used_bytes", "Bytes of the log that a restart would replay", store.log_used_bytes);
   add("checkpoints_total", "Checkpoints completed", store.checkpoint_count);
   add("blocked_writes_total", "Writes that waited for the write buffer", store.blocked_write_count);

@@ -438,6 +438,7 @@ SpaceUsage CommitPipeline::get_space_usage() {
 StoreStatistics CommitPipeline::get_statistics() {
   const Guard guard{mutex_};
   StoreStatistics statistics = statistics_;
+  statistics.log_capacity_bytes = log_.get_capacity();
   statistics.log_used_bytes = end_offset_ - checkpoint_control_.log_offset;
   statistics.buffered_bytes = end_offset_ - applied_control_.log_offset;
   return statistics;

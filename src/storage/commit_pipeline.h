@@ -53,9 +53,7 @@ class CommitPipeline {
   bool run_task(StoreTask task);
   IoResult<> write_checkpoint();
 
-  [[nodiscard]] size_t get_max_write_size() const {
-    return std::min<uint64_t>(uint64_t{1} << 20, log_.get_capacity() / 16);
-  }
+  [[nodiscard]] size_t get_max_write_size() const { return log_.get_max_write_size(); }
   [[nodiscard]] LogPosition get_last_position() const { return last_position_; }
   [[nodiscard]] LogPosition get_durable_position() const { return durable_position_; }
   [[nodiscard]] LogPosition get_local_durable_position() const { return synced_position_; }
@@ -82,6 +80,12 @@ class CommitPipeline {
  private:
   using Guard = std::unique_lock<std::mutex>;
   using Callback = std::function<void()>;
+
+  struct LogGrowth {
+    uint64_t capacity = 0;
+    uint64_t zeroed_size = 0;            ///< Includes the current capacity.
+    uint64_t start_offset = UINT64_MAX;  ///< Of the first frame that is written for `capacity`.
+  };
 
   // commit_pipeline.cpp: from memory to the log.
   [[nodiscard]] bool accepts_mutations() const {
@@ -135,10 +139,16 @@ class CommitPipeline {
   bool run_checkpoint(Guard& guard);
   void run_checkpoint_thread();
 
+  // commit_pipeline_growth.cpp
+  [[nodiscard]] uint64_t get_target_log_capacity() const;
+  bool grow_log(Guard& guard);
+  [[nodiscard]] bool completes_log_growth(uint64_t checkpoint_offset) const;
+  void run_growth_thread();
+
   Disk& disk_;
   StoreState& state_;
   const StoreOptions options_;
-  const LogFile log_;
+  LogFile log_;
   const std::shared_ptr<LogBufferPool> buffer_pool_;
   std::atomic<LogPosition> last_position_ = 0;
   alignas(64) std::atomic<LogPosition> durable_position_ = 0;
@@ -180,6 +190,9 @@ class CommitPipeline {
   uint64_t requested_checkpoint_offset_ = 0;
   uint64_t written_back_offset_ = 0;  ///< An estimate while writeback is in progress.
   bool is_committing_checkpoint_ = false;
+  bool is_syncing_data_ = false;
+  std::optional<LogGrowth> log_growth_;
+  bool has_log_growth_failed_ = false;
   uint64_t open_count_ = 0;
   TimePoint open_sample_time_;
   uint64_t open_burst_start_offset_ = 0;
@@ -203,6 +216,7 @@ class CommitPipeline {
   std::condition_variable commit_condition_;
   std::condition_variable apply_condition_;
   std::condition_variable checkpoint_condition_;
+  std::condition_variable growth_condition_;
   std::condition_variable prefetch_condition_;
   std::condition_variable progress_condition_;
   std::mutex stop_mutex_;

@@ -46,7 +46,7 @@ bool CommitPipeline::is_checkpoint_requested() const {
 }
 
 bool CommitPipeline::is_checkpoint_due() const {
-  return is_checkpoint_requested() ||
+  return is_checkpoint_requested() || completes_log_growth(applied_control_.log_offset) ||
          applied_control_.log_offset - checkpoint_control_.log_offset >=
              std::min(kMaxCheckpointIntervalBytes, log_.get_capacity() / 4);
 }
@@ -105,26 +105,36 @@ bool CommitPipeline::run_checkpoint(Guard& guard) {
   guard.lock();
   is_committing_checkpoint_ = true;
   if (can_run_callbacks()) commit_condition_.notify_one();
-  guard.unlock();
   if (!pending_checkpoint_) {
+    is_syncing_data_ = true;
+    guard.unlock();
     {
       const std::lock_guard delta_lock{delta_mutex_};
       pending_checkpoint_.emplace(applied_control_, std::exchange(delta_, {}));
     }
-    pending_checkpoint_->second.rows[kControlKey] = encode_value(pending_checkpoint_->first);
-    if (const auto synced = disk_.sync_data(); !synced) {
-      guard.lock();
+    const auto synced = disk_.sync_data();
+    guard.lock();
+    is_syncing_data_ = false;
+    if (!synced) {
       report_failure(guard, synced.error());
       return true;
     }
   }
-  const ControlRow control = pending_checkpoint_->first;
+  ControlRow control = pending_checkpoint_->first;
+  const bool completes_growth = completes_log_growth(control.log_offset);
+  control.log_bytes = completes_growth ? log_growth_->capacity : log_.get_capacity();
+  guard.unlock();
+  pending_checkpoint_->second.rows[kControlKey] = encode_value(control);
   const auto committed = disk_.commit_metadata(pending_checkpoint_->second);
   if (committed) pending_checkpoint_.reset();
   guard.lock();
   is_committing_checkpoint_ = false;
   if (!committed) return handle_write_error(guard, committed.error());
   checkpoint_control_ = control;
+  if (completes_growth) {
+    log_.complete_growth();
+    log_growth_.reset();
+  }
   written_back_offset_ = std::max(written_back_offset_, control.log_offset);
   ++statistics_.checkpoint_count;
   space_error_count_ = 0;

@@ -91,6 +91,7 @@ IoResult<> CommitPipeline::start() {
   }
   disk_threads_.push_back(start_thread("store-apply", &CommitPipeline::run_apply_thread));
   disk_threads_.push_back(start_thread("store-checkpt", &CommitPipeline::run_checkpoint_thread));
+  disk_threads_.push_back(start_thread("store-growth", &CommitPipeline::run_growth_thread));
   return {};
 }
 
@@ -105,7 +106,7 @@ void CommitPipeline::stop() {
   is_stopping_ = true;
   guard.unlock();
   for (auto* condition : {&commit_condition_, &apply_condition_, &checkpoint_condition_,
-                          &prefetch_condition_, &progress_condition_}) {
+                          &growth_condition_, &prefetch_condition_, &progress_condition_}) {
     condition->notify_all();
   }
   const bool had_threads = !callback_threads_.empty();
@@ -148,7 +149,7 @@ bool CommitPipeline::run_task(Guard& guard, StoreTask task) {
       return apply_frame(guard);
     case StoreTask::kCheckpoint:
       refresh_space(guard);
-      return run_checkpoint(guard);
+      return run_checkpoint(guard) || grow_log(guard);
   }
   return false;
 }
@@ -337,7 +338,7 @@ void CommitPipeline::run_apply_thread() {
   while (!is_stopping_) {
     // A checkpoint's sync would also write whatever is applied meanwhile.
     const bool is_deferred =
-        is_committing_checkpoint_ && get_buffered_size() < options_.write_buffer_bytes / 4 * 3;
+        is_syncing_data_ && get_buffered_size() < options_.write_buffer_bytes / 4 * 3;
     if (!is_deferred && apply_frame(guard)) continue;
     const bool is_retry = !is_deferred && can_apply_frame();
     if (is_stopping_) return;

@@ -81,12 +81,21 @@ class DataDirectory final : public Disk {
     const auto file = open_path(log_path_, O_RDWR | O_TRUNC);
     RANGEFS_RETURN_IF_ERROR(file);
     RANGEFS_RETURN_IF_ERROR(allocate_file(file->get(), byte_count, log_path_));
-    RANGEFS_RETURN_IF_ERROR(zero_log(byte_count));
+    RANGEFS_RETURN_IF_ERROR(zero_log(*this, {0, byte_count}));
     RANGEFS_RETURN_IF_ERROR(sync_path(log_path_));
     RANGEFS_RETURN_IF_ERROR(sync_path(path_));
     // The parent may be unreadable. Journaling file systems commit the new entry with its inode.
     std::ignore = sync_path(path_ / "..");
     return {};
+  }
+
+  IoResult<> resize_log(uint64_t byte_count) override {
+    // Not posix_fallocate: its emulation rewrites bytes of the file, which would race with commits.
+    if (ftruncate(log_.get(), byte_count) == 0 &&
+        (fallocate(log_.get(), 0, 0, byte_count) == 0 || errno == EOPNOTSUPP)) {
+      return {};
+    }
+    return make_system_error(errno, "resize", log_path_.native());
   }
 
   IoResult<> read_log(uint64_t offset, std::span<char> output) override {
@@ -147,18 +156,6 @@ class DataDirectory final : public Disk {
   }
 
  private:
-  /// A first write to an allocated block changes file system metadata, which a commit would have
-  /// to sync as well.
-  IoResult<> zero_log(uint64_t byte_count) {
-    const auto zeros = allocate_log_buffer(kMaxBatchBytes);
-    std::fill_n(zeros.get(), kMaxBatchBytes, '\0');
-    for (uint64_t offset = 0; offset < byte_count; offset += kMaxBatchBytes) {
-      RANGEFS_RETURN_IF_ERROR(
-          write_log(offset, {zeros.get(), std::min(kMaxBatchBytes, byte_count - offset)}));
-    }
-    return {};
-  }
-
   const fs::path path_;
   const fs::path log_path_;
   const UniqueFd directory_;  ///< Holds the lock.

@@ -65,6 +65,8 @@ class Disk {
 
   /// Durably replaces the log with `byte_count` allocated zero bytes.
   virtual IoResult<> create_log(uint64_t byte_count) = 0;
+  /// Truncates the log, or allocates more of it. The next `sync_log` makes that durable.
+  virtual IoResult<> resize_log(uint64_t byte_count) = 0;
   virtual IoResult<> read_log(uint64_t offset, std::span<char> output) = 0;
   virtual IoResult<> write_log(uint64_t offset, std::string_view data) = 0;
   virtual IoResult<> sync_log() = 0;

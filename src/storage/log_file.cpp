@@ -2,6 +2,8 @@
 
 #include <new>
 
+#include "base/check.h"
+
 namespace rangefs {
 namespace {
 
@@ -23,6 +25,17 @@ std::shared_ptr<char> allocate_log_buffer(size_t size) {
   constexpr std::align_val_t kAlignment{kLogBlockSize};
   return {static_cast<char*>(operator new(size, kAlignment)),
           [](char* buffer) { operator delete(buffer, kAlignment); }};
+}
+
+IoResult<> zero_log(Disk& disk, DataExtent extent) {
+  const size_t buffer_size = std::min(kMaxBatchBytes, extent.length);
+  const auto zeros = allocate_log_buffer(buffer_size);
+  std::fill_n(zeros.get(), buffer_size, '\0');
+  for (uint64_t size = 0; size < extent.length; size += buffer_size) {
+    RANGEFS_RETURN_IF_ERROR(disk.write_log(
+        extent.offset + size, {zeros.get(), std::min(buffer_size, extent.length - size)}));
+  }
+  return {};
 }
 
 std::shared_ptr<char> LogBufferPool::take_buffer() {
@@ -76,19 +89,47 @@ IoResult<> LogFile::write_frame(const Frame& frame) const {
   std::fill(data + Frame::kHeaderSize + frame.payload_size, data + frame.get_size(), '\0');
 
   const std::string_view bytes{data, frame.get_size()};
-  const uint64_t file_offset = frame.log_offset % log_bytes_;
-  const std::string_view first_part = bytes.substr(0, log_bytes_ - file_offset);
+  const uint64_t capacity = capacity_;
+  RANGEFS_RETURN_IF_ERROR(write_blocks(frame.log_offset, bytes, capacity));
+  const uint64_t next_capacity = find_capacity(frame.log_offset).first;
+  const bool has_one_location =
+      next_capacity == capacity || frame.log_offset % next_capacity + bytes.size() <= capacity;
+  return has_one_location ? IoResult<>{} : write_blocks(frame.log_offset, bytes, next_capacity);
+}
+
+void LogFile::begin_growth(uint64_t capacity, uint64_t start_offset) {
+  RANGEFS_CHECK(capacity % capacity_ == 0);
+  const std::lock_guard lock{mutex_};
+  capacities_by_offset_[start_offset] = capacity;
+}
+
+void LogFile::complete_growth() { capacity_ = find_capacity(UINT64_MAX).first; }
+
+std::pair<uint64_t, uint64_t> LogFile::find_capacity(uint64_t log_offset) const {
+  const std::lock_guard lock{mutex_};
+  const auto next = capacities_by_offset_.upper_bound(log_offset);
+  return {std::prev(next)->second, next == capacities_by_offset_.end() ? UINT64_MAX : next->first};
+}
+
+IoResult<> LogFile::write_blocks(uint64_t log_offset, std::string_view bytes,
+                                 uint64_t capacity) const {
+  const uint64_t file_offset = log_offset % capacity;
+  const std::string_view first_part = bytes.substr(0, capacity - file_offset);
   RANGEFS_RETURN_IF_ERROR(disk_.write_log(file_offset, first_part));
   if (first_part.size() == bytes.size()) return {};
   return disk_.write_log(0, bytes.substr(first_part.size()));
 }
 
 IoResult<> LogFile::read_blocks(uint64_t log_offset, std::span<char> output) const {
-  const uint64_t file_offset = log_offset % log_bytes_;
-  const size_t first_size = std::min<uint64_t>(output.size(), log_bytes_ - file_offset);
-  RANGEFS_RETURN_IF_ERROR(disk_.read_log(file_offset, output.first(first_size)));
-  if (first_size == output.size()) return {};
-  return disk_.read_log(0, output.subspan(first_size));
+  while (!output.empty()) {
+    const auto [capacity, end_offset] = find_capacity(log_offset);
+    const uint64_t file_offset = log_offset % capacity;
+    const size_t size = std::min({output.size(), capacity - file_offset, end_offset - log_offset});
+    RANGEFS_RETURN_IF_ERROR(disk_.read_log(file_offset, output.first(size)));
+    log_offset += size;
+    output = output.subspan(size);
+  }
+  return {};
 }
 
 std::optional<Frame> LogFile::decode_header(const char* data, uint64_t log_offset) const {
@@ -149,7 +190,7 @@ IoResult<> LogFile::visit_earlier_frames(uint64_t end_offset,
 IoResult<> LogFile::replay_frames(const ControlRow& control,
                                   absl::FunctionRef<IoResult<>(Frame)> visitor) const {
   Window window{*this};
-  const uint64_t limit_offset = control.log_offset + log_bytes_;
+  const uint64_t limit_offset = control.log_offset + capacity_;
   uint64_t log_offset = control.log_offset;
   LogCursor cursor = control.cursor;
   while (log_offset < limit_offset) {
@@ -178,7 +219,7 @@ IoResult<> LogFile::replay_frames(const ControlRow& control,
                            "one exists at byte {}, so acknowledged changes would be lost; restore "
                            "the data directory from a backup or a replica, or copy what is "
                            "readable with `rangefs export --salvage`",
-                           log_offset % log_bytes_, offset % log_bytes_);
+                           log_offset % capacity_, offset % capacity_);
     }
   }
   return {};

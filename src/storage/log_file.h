@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <map>
 #include <mutex>
 
 #include "storage/format.h"
@@ -12,6 +14,10 @@ constexpr uint64_t round_up_to_block(uint64_t size) {
 
 /// `size` uninitialized bytes, aligned for direct I/O.
 std::shared_ptr<char> allocate_log_buffer(size_t size);
+
+/// Writes zeros to a range of the log file. A first write to an allocated block changes file system
+/// metadata, which a commit would have to sync as well.
+IoResult<> zero_log(Disk& disk, DataExtent extent);
 
 /// Recycles log buffers of one size, so that a mutation does not pay for page faults while it holds
 /// the pipeline's mutex. Thread-safe.
@@ -51,12 +57,27 @@ struct Frame {
 class LogFile {
  public:
   LogFile(Disk& disk, const ControlRow& control)
-      : disk_(disk), log_bytes_(control.log_bytes), salt_(control.log_salt) {}
+      : disk_(disk),
+        salt_(control.log_salt),
+        initial_capacity_(control.log_bytes),
+        capacity_(control.log_bytes),
+        capacities_by_offset_{{0, control.log_bytes}} {}
 
-  [[nodiscard]] uint64_t get_capacity() const { return log_bytes_; }
+  /// The size that the latest checkpoint records.
+  [[nodiscard]] uint64_t get_capacity() const { return capacity_; }
   [[nodiscard]] size_t get_max_frame_size() const {
-    return std::min<uint64_t>(kMaxBatchBytes, round_up_to_block(log_bytes_ / 8));
+    return std::min<uint64_t>(kMaxBatchBytes, round_up_to_block(initial_capacity_ / 8));
   }
+  [[nodiscard]] size_t get_max_write_size() const {
+    return std::min<uint64_t>(kMaxBatchBytes / 2, initial_capacity_ / 16);
+  }
+
+  /// From the frame at `start_offset` on, which must not be written yet, frames can be replayed
+  /// with either capacity. `capacity` must be a multiple of the current one: a frame's two
+  /// locations are then equal, or the second is beyond the current log.
+  void begin_growth(uint64_t capacity, uint64_t start_offset);
+  /// Call when a checkpoint after `start_offset` has recorded the new capacity.
+  void complete_growth();
 
   /// Fills in the header and the padding, and writes the frame without syncing it. The previous
   /// frame must be durable: recovery relies on that to tell a torn tail from corruption.
@@ -78,13 +99,20 @@ class LogFile {
  private:
   class Window;
 
+  /// The capacity by which `log_offset` is read, and the log offset up to which it applies.
+  [[nodiscard]] std::pair<uint64_t, uint64_t> find_capacity(uint64_t log_offset) const;
+  IoResult<> write_blocks(uint64_t log_offset, std::string_view bytes, uint64_t capacity) const;
   IoResult<> read_blocks(uint64_t log_offset, std::span<char> output) const;
   /// The frame that the header at `data` describes, if it was written for `log_offset`.
   [[nodiscard]] std::optional<Frame> decode_header(const char* data, uint64_t log_offset) const;
 
   Disk& disk_;
-  uint64_t log_bytes_;
-  uint64_t salt_;
+  const uint64_t salt_;
+  const uint64_t initial_capacity_;
+  std::atomic<uint64_t> capacity_;
+  mutable std::mutex mutex_;
+  /// Frames from before a growth stay where they are, for standbys and snapshots.
+  std::map<uint64_t, uint64_t> capacities_by_offset_;
 };
 
 }  // namespace rangefs

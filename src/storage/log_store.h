@@ -42,6 +42,8 @@ struct StoreOptions {
   /// The size of the circular log of a new store: a multiple of 4096, at least 64 KiB. A write is
   /// limited to a sixteenth of it, and to 1 MiB.
   uint64_t log_bytes = uint64_t{512} << 20;
+  /// The log doubles while it has less than 8 KiB for each file, but not beyond this size.
+  uint64_t max_log_bytes = 0;
   /// Writes get kWouldBlock while this many logged bytes have not reached the data files.
   uint64_t write_buffer_bytes = uint64_t{32} << 20;
   /// For salvage: recovery stops at a corrupt frame instead of failing. Only for a standby without
@@ -63,6 +65,7 @@ enum class StoreTask : uint8_t {
   kPrefetch,    ///< Serves one `prefetch_range`.
   kApply,       ///< Copies one durable batch to the data files.
   kCheckpoint,  ///< If one is due: syncs the data files, commits metadata and frees log space.
+                ///< Otherwise prepares one part of a larger log, if one is needed.
 };
 inline constexpr std::array kStoreTasks = {StoreTask::kWriteLog,  StoreTask::kSyncLog,
                                            StoreTask::kCallbacks, StoreTask::kPrefetch,
@@ -74,6 +77,7 @@ struct StoreStatistics {
   uint64_t log_written_bytes = 0;
   uint64_t checkpoint_count = 0;
   uint64_t blocked_write_count = 0;  ///< Writes answered with kWouldBlock.
+  uint64_t log_capacity_bytes = 0;   ///< Gauge.
   uint64_t log_used_bytes = 0;       ///< Gauge: what a restart would replay.
   uint64_t buffered_bytes = 0;       ///< Gauge: logged, but not yet in the data files.
   bool is_out_of_space = false;

@@ -62,6 +62,7 @@ void MemoryDisk::crash(uint64_t seed) {
   constexpr std::array<uint64_t, 4> kSurvivalPercents = {0, 50, 90, 100};
   std::mt19937_64 random{seed};
   log_.persist(random, kSurvivalPercents[random() % kSurvivalPercents.size()]);
+  log_bytes_ = std::min(log_bytes_, durable_log_bytes_);
   data_sector_count_ = 0;
   for (auto& [file_id, file] : data_files_) {
     file.persist(random, kSurvivalPercents[random() % kSurvivalPercents.size()]);
@@ -149,6 +150,14 @@ IoResult<> MemoryDisk::create_log(uint64_t byte_count) {
   const std::lock_guard lock{mutex_};
   RANGEFS_RETURN_IF_ERROR(begin_operation(DiskOperation::kWriteLog));
   log_ = {};
+  log_bytes_ = durable_log_bytes_ = byte_count;
+  return {};
+}
+
+IoResult<> MemoryDisk::resize_log(uint64_t byte_count) {
+  const std::lock_guard lock{mutex_};
+  RANGEFS_RETURN_IF_ERROR(begin_operation(DiskOperation::kResizeLog));
+  log_.truncate(byte_count);
   log_bytes_ = byte_count;
   return {};
 }
@@ -173,6 +182,7 @@ IoResult<> MemoryDisk::sync_log() {
   const std::lock_guard lock{mutex_};
   RANGEFS_RETURN_IF_ERROR(begin_operation(DiskOperation::kSyncLog));
   if (!ignores_log_sync_) log_.sync();
+  durable_log_bytes_ = log_bytes_;
   return {};
 }
 

@@ -11,6 +11,7 @@ namespace rangefs {
 enum class DiskOperation : uint8_t {
   kWriteLog,
   kSyncLog,
+  kResizeLog,
   kReadData,
   kWriteData,
   kSyncData,
@@ -45,6 +46,7 @@ class MemoryDisk final : public Disk {
   IoResult<SpaceUsage> query_space() override;
   IoResult<> resize_reserve(uint64_t byte_count) override;
   IoResult<> create_log(uint64_t byte_count) override;
+  IoResult<> resize_log(uint64_t byte_count) override;
   IoResult<> read_log(uint64_t offset, std::span<char> output) override;
   IoResult<> write_log(uint64_t offset, std::string_view data) override;
   IoResult<> sync_log() override;
@@ -103,6 +105,7 @@ class MemoryDisk final : public Disk {
   std::mutex mutex_;
   File log_;
   uint64_t log_bytes_ = 0;
+  uint64_t durable_log_bytes_ = 0;
   std::map<FileId, File> data_files_;
   std::mutex rows_mutex_;
   std::map<MetadataKey, std::string> rows_;
