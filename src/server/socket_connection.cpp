@@ -28,9 +28,10 @@ std::string describe_peer(const AcceptedSocket& accepted) {
 }  // namespace
 
 SocketConnection::SocketConnection(AcceptedSocket accepted, TransportContext& context,
-                                   EventLoop& owner)
+                                   ConnectionSet& set, uint64_t id)
     : context_(context),
-      owner_(owner),
+      set_(set),
+      id_(id),
       progress_time_(BootClock::now()),
       peer_(accepted.peer_address) {
   peer_address = describe_peer(accepted);
@@ -57,11 +58,15 @@ void SocketConnection::prioritize_next_record() {
 
 WritePriority SocketConnection::classify_record(std::string_view record) {
   const bool is_prioritized = std::exchange(is_next_record_prioritized_, false);
-  if (!EventLoop::is_reading_from(*this)) {
+  if (ConnectionSet::get_current_connection() != this) {
     const auto prefix = XdrReader(record.substr(kRecordMarkerSize)).read_value<MessagePrefix>();
     if (prefix.type == MessageType::kReply) {
       immediate_reply_count_ = 0;
+      if (TUNABLE(SPLIT, 1) && !is_prioritized && !ConnectionSet::get_current_connection() &&
+          get_output_size_locked() <= kUnchargedSize)
+        return WritePriority::kInteractive;
     } else {
+      if (TUNABLE(RECALLED, 1)) immediate_reply_count_ = kBulkReplyCount;
       EventLoop::record_callback();
     }
     return WritePriority::kUrgent;
@@ -83,7 +88,7 @@ void SocketConnection::schedule_write(std::unique_lock<std::mutex>& lock, WriteP
   if (write_priority_ >= priority) return;
   write_priority_ = priority;
   lock.unlock();
-  owner_.schedule_write(shared_from_this(), priority);
+  set_.schedule_write(shared_from_this(), priority);
 }
 
 bool SocketConnection::claim_queued_write() {
@@ -98,7 +103,7 @@ size_t SocketConnection::get_output_size_locked() const {
 
 void SocketConnection::close_connection() {
   const std::lock_guard lock(mutex_);
-  // The owner then receives a hang-up event.
+  // The set then receives a hang-up event.
   if (!std::exchange(is_closing_, true)) shutdown(socket_.get(), SHUT_RDWR);
 }
 
@@ -125,7 +130,7 @@ std::string_view SocketConnection::take_output() {
   if (is_disconnected_) socket_.reset();
   if (std::exchange(needs_resume_, false)) {
     lock.unlock();
-    owner_.schedule_resume(shared_from_this());
+    set_.schedule_resume(*this);
   }
   return {};
 }

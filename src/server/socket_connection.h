@@ -11,7 +11,7 @@
 
 namespace rangefs {
 
-class EventLoop;
+class ConnectionSet;
 
 /// The order in which an overloaded event loop writes. A write costs several times as much as
 /// reading and executing a request, so this decides who waits. See journal/write-priority.md.
@@ -28,10 +28,11 @@ enum class WritePriority : uint8_t {
 
 /// The buffers, record framing and TLS state of one client connection.
 ///
-/// Input is handled only by the owning event loop. Output is written by whichever loop holds the
-/// connection's write token. An urgent record gives the token to the sender's loop, which therefore
-/// writes to another loop's connection without waking that loop. Other records wait in a queue of
-/// the owner, which claims the token later. `take_output` releases it when nothing is left.
+/// Input is handled by one event loop at a time, the reader. Output is written by whichever loop
+/// holds the connection's write token. An urgent record gives the token to the sender's loop, which
+/// therefore writes to another loop's connection without waking that loop. Other records wait in a
+/// queue of the set, and the token is claimed later. `take_output` releases it when nothing is
+/// left.
 class SocketConnection final : public Connection,
                                public std::enable_shared_from_this<SocketConnection> {
  public:
@@ -44,14 +45,17 @@ class SocketConnection final : public Connection,
   static constexpr uint8_t kBulkReplyCount = 8;
 
   /// Precondition: `context.admit_peer` accepted the peer.
-  SocketConnection(AcceptedSocket accepted, TransportContext& context, EventLoop& owner);
+  SocketConnection(AcceptedSocket accepted, TransportContext& context, ConnectionSet& set,
+                   uint64_t id);
 
   void send_record(std::string_view record) override;
   void prioritize_next_record() override;
   void close_connection() override;
 
-  [[nodiscard]] EventLoop& get_owner() const { return owner_; }
-  /// Valid for the owner until `disconnect`, and for the holder of the write token.
+  [[nodiscard]] ConnectionSet& get_set() const { return set_; }
+  /// Unique within the set.
+  [[nodiscard]] uint64_t get_id() const { return id_; }
+  /// Valid for the reader until `disconnect`, and for the holder of the write token.
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
 
   /// Takes the write token, unless a more urgent write has taken it since this one was queued.
@@ -63,10 +67,10 @@ class SocketConnection final : public Connection,
   std::string_view take_output();
   void consume_output(size_t byte_count);
 
-  // For the owner. A result of false means that the caller must call `disconnect`.
+  // For the reader. A result of false means that the caller must call `disconnect`.
 
   /// Delivers the complete records. `handle` must point to this object. If the input pauses, the
-  /// rest is kept, and the owner is later told to call `resume_input`.
+  /// rest is kept, and the reader is later told to call `resume_input`.
   bool handle_input(const std::shared_ptr<Connection>& handle, std::string_view input,
                     TimePoint now);
   bool resume_input(const std::shared_ptr<Connection>& handle, TimePoint now);
@@ -95,10 +99,11 @@ class SocketConnection final : public Connection,
   bool report_drop(std::string_view reason);
 
   TransportContext& context_;
-  EventLoop& owner_;
+  ConnectionSet& set_;
+  const uint64_t id_;
   UniqueFd socket_;
 
-  // Guarded by `mutex_`. Only the owner assigns `tls_`, so it may test the pointer without.
+  // Guarded by `mutex_`. Only the reader assigns `tls_`, so it may test the pointer without.
   std::mutex mutex_;
   WritePriority write_priority_ = WritePriority::kNone;  ///< kUrgent while the token is held.
   uint8_t immediate_reply_count_ = 0;
@@ -115,7 +120,7 @@ class SocketConnection final : public Connection,
   std::string sending_;
   size_t sent_size_ = 0;
 
-  // Used by the owner.
+  // Used by the reader.
   bool is_admitted_ = false;  ///< A record has reached the handler, so the identity is fixed.
   bool is_input_paused_ = false;
   RecordAssembler assembler_;

@@ -38,11 +38,15 @@ NetResult<std::unique_ptr<Transport>> Transport::start(TransportOptions options,
       return tl::make_unexpected(added.error());
     }
   }
-  // The last loop is the one that `select_loop` reserves.
-  while (transport->loops_.size() <= transport->context_.options.thread_count) {
-    auto loop = EventLoop::start(transport->context_, transport->loops_.size());
-    if (!loop) return tl::make_unexpected(loop.error());
-    transport->loops_.push_back(std::move(*loop));
+  // The last loop is the one that `select_set` reserves.
+  while (transport->loops_.size() <= transport->context_.options.thread_count + TUNABLE(SPARE, 0)) {
+    auto connections = ConnectionSet::create(transport->context_);
+    if (!connections) return tl::make_unexpected(connections.error());
+    transport->loops_.push_back(
+        std::make_unique<EventLoop>(transport->context_.options, std::move(*connections)));
+  }
+  for (size_t index = 0; index < transport->loops_.size(); ++index) {
+    transport->loops_[index]->start(transport->loops_, index);
   }
   transport->acceptor_ = std::jthread(
       [self = transport.get()](const std::stop_token& token) { self->run_acceptor(token); });
@@ -64,6 +68,7 @@ void Transport::stop() {
   }
   listeners_.clear();
   for (const auto& loop : loops_) loop->stop();
+  for (const auto& loop : loops_) loop->get_connections().disconnect_all();
 }
 
 NetResult<void> Transport::add_listener(const Endpoint& endpoint) {
@@ -102,16 +107,16 @@ void Transport::run_acceptor(const std::stop_token& stop_token) {
 
 /// The server host's mount carries the requests of all batch jobs on one Unix socket connection.
 /// A fair share of a loop that also serves hundreds of desktops would starve it.
-EventLoop& Transport::select_loop(const AcceptedSocket& accepted) {
-  EventLoop& reserved = *loops_.back();
+ConnectionSet& Transport::select_set(const AcceptedSocket& accepted) {
+  ConnectionSet& reserved = loops_.back()->get_connections();
   if (accepted.peer_address.storage.ss_family == AF_UNIX &&
       reserved.get_connection_count() < kReservedLoopConnectionCount) {
     return reserved;
   }
-  return **std::min_element(loops_.begin(), loops_.end() - 1,
-                            [](const auto& left, const auto& right) {
-                              return left->get_connection_count() < right->get_connection_count();
-                            });
+  const auto loop = std::ranges::min_element(
+      loops_.begin(), loops_.begin() + context_.options.thread_count, {},
+      [](auto& other) { return other->get_connections().get_connection_count(); });
+  return (*loop)->get_connections();
 }
 
 /// Returns false if the process lacks descriptors or memory.
@@ -125,8 +130,8 @@ bool Transport::accept_connections(int listener) {
       return false;
     }
     if (!context_.admit_peer(accepted->peer_address)) continue;
-    EventLoop& loop = select_loop(*accepted);
-    loop.add_connection(std::move(*accepted));
+    ConnectionSet& connections = select_set(*accepted);
+    connections.add_connection(std::move(*accepted));
   }
   return true;
 }

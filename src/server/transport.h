@@ -10,6 +10,7 @@
 namespace rangefs {
 
 struct AcceptedSocket;
+class ConnectionSet;
 class EventLoop;
 
 /// ONC RPC over TCP and Unix sockets: the listeners, the event loops, and one more thread that
@@ -35,7 +36,7 @@ class Transport {
 
   NetResult<void> add_listener(const Endpoint& endpoint);
   void run_acceptor(const std::stop_token& stop_token);
-  EventLoop& select_loop(const AcceptedSocket& accepted);
+  ConnectionSet& select_set(const AcceptedSocket& accepted);
   bool accept_connections(int listener);
 
   TransportContext context_;

@@ -49,6 +49,9 @@ struct TransportOptions {
   bool require_tls = false;
   /// A client that sends nothing for this long after a reply is no longer a bulk client.
   Duration bulk_idle_timeout = std::chrono::milliseconds{100};
+  /// Other event loops serve the connections of one that has made no progress for this long.
+  Duration loop_stall_timeout =
+      std::chrono::microseconds{getenv("STALL") ? atol(getenv("STALL")) : 300};
   TransportLimits limits;
 };
 

@@ -52,7 +52,10 @@ SharedState::SharedState(Duration duration, size_t arrival_count)
       updated_records_(map_array<UpdatedRecord>(1 << 26)) {}
 
 void SharedState::prefault_samples() const {
-  madvise(samples_.data(), samples_.size_bytes(), MADV_POPULATE_READ);
+  for (const auto bytes : {std::as_writable_bytes(samples_), std::as_writable_bytes(handoffs_),
+                           std::as_writable_bytes(activity_)}) {
+    madvise(bytes.data(), bytes.size(), MADV_POPULATE_READ);
+  }
 }
 
 void SharedState::add_samples(Metric metric, Duration scheduled_at, Duration completed_at,

@@ -96,7 +96,7 @@ class SharedState {
 
   SharedState(Duration duration, size_t arrival_count);
 
-  /// Maps the histograms into this process, so that samples cause no page fault.
+  /// Maps the arrays into this process, so that recording a sample causes no page fault.
   void prefault_samples() const;
   void add_samples(Metric metric, Duration scheduled_at, Duration completed_at, Duration latency,
                    uint32_t count = 1) const;

@@ -1,6 +1,7 @@
 #include "load/worker.h"
 
 #include <fmt/format.h>
+#include <malloc.h>
 #include <sys/prctl.h>
 
 #include <list>
@@ -87,6 +88,7 @@ void Worker::wait_for_exit() {
         {Counter::kLostLocks, statistics.lost_lock_count}}) {
     get_shared().add_count(counter, count);
   }
+  for (const UpdatedRecord record : updated_records_) get_shared().add_updated_record(record);
   ++get_shared().get_totals().finished_count;
   context_.exit_gate.wait_until_open();
 }
@@ -186,7 +188,8 @@ Outcome<void> Worker::access_record(LedgerFile& file, history::Hold& hold, Acces
                               get_plan().get_holder(process_.index) != Holder::kResponsive;
     if (!is_stoppable) add_sample(Metric::kWrite, started_at, now);
     get_shared().mark_activity(kWriteActivity, now);
-    get_shared().add_updated_record({hold.file, record});
+    const std::lock_guard guard(history_mutex_);
+    updated_records_.push_back({hold.file, record});
   }
   return result;
 }
@@ -243,6 +246,7 @@ void run_process(RunContext& context, const Process& process) {
   // Desktops keep the default 50 us, which lets the kernel combine their timer interrupts.
   if (process.role != Role::kDesktop) prctl(PR_SET_TIMERSLACK, 1);
 
+  if (getenv("WARM")) mallopt(M_ARENA_MAX, 1);
   std::list<Relay> relays;
   if (process.role == Role::kDesktop &&
       context.plan.get_holder(process.index) == Holder::kNonReading) {

@@ -89,6 +89,7 @@ class Worker {
   /// Far in the future during set-up, whose samples have negative times and are ignored.
   TimePoint start_time_ = TimePoint::max();
   std::mutex history_mutex_;
+  std::vector<UpdatedRecord> updated_records_;
   history::HistoryWriter history_;
 };
 

@@ -1,0 +1,283 @@
+#include "server/connection_set.h"
+
+#include <absl/container/inlined_vector.h>
+#include <sys/eventfd.h>
+
+namespace rangefs {
+namespace {
+
+/// One read per connection and iteration, so that a busy connection cannot starve the others.
+constexpr size_t kReadSize = 32 << 10;
+/// After a read of at least `kReadSize`: large records, or a mount that carries many programs.
+constexpr size_t kLargeReadSize = 256 << 10;
+constexpr size_t kMaxEventCount = 64;
+/// In an epoll event, instead of a connection's ID.
+constexpr uint64_t kWakeupId = 0;
+
+thread_local const SocketConnection* current_connection = nullptr;
+/// The thread holds their write tokens, and writes when it has delivered the current input.
+thread_local std::vector<std::shared_ptr<SocketConnection>> urgent_writes;
+
+std::span<const epoll_event> receive_events(const UniqueFd& epoll, std::span<epoll_event> buffer,
+                                            int timeout_ms) {
+  const int count = epoll_wait(epoll.get(), buffer.data(), buffer.size(), timeout_ms);
+  return buffer.first(std::max(count, 0));
+}
+
+}  // namespace
+
+NetResult<std::unique_ptr<ConnectionSet>> ConnectionSet::create(TransportContext& context) {
+  UniqueFd epoll(epoll_create1(EPOLL_CLOEXEC));
+  UniqueFd wakeup(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  // Not edge-triggered: another loop could take the edge from the one that waits.
+  epoll_event event{.events = EPOLLIN, .data = {.u64 = kWakeupId}};
+  if (!epoll || !wakeup || epoll_ctl(epoll.get(), EPOLL_CTL_ADD, wakeup.get(), &event) != 0) {
+    return make_system_error(errno, "cannot create an event loop");
+  }
+  return std::unique_ptr<ConnectionSet>(
+      new ConnectionSet(context, std::move(epoll), std::move(wakeup)));
+}
+
+ConnectionSet::ConnectionSet(TransportContext& context, UniqueFd epoll, UniqueFd wakeup)
+    : context_(context), epoll_(std::move(epoll)), wakeup_(std::move(wakeup)) {}
+
+void ConnectionSet::add_connection(AcceptedSocket accepted) {
+  const auto entry = std::make_shared<Entry>();
+  const std::lock_guard input_lock(entry->input_mutex);
+  std::unique_lock lock(mutex_);
+  const uint64_t id = ++last_connection_id_;
+  auto connection = std::make_shared<SocketConnection>(std::move(accepted), context_, *this, id);
+  entry->connection = connection.get();
+  entry->handle = std::move(connection);
+  entries_[id] = entry;
+  ++connection_count_;
+  lock.unlock();
+  epoll_event event{.events = EPOLLIN, .data = {.u64 = id}};
+  if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, entry->connection->get_descriptor(), &event) != 0) {
+    disconnect_entry(*entry);
+  }
+}
+
+std::vector<std::shared_ptr<ConnectionSet::Entry>> ConnectionSet::list_entries() {
+  std::vector<std::shared_ptr<Entry>> entries;
+  const std::lock_guard lock(mutex_);
+  entries.reserve(entries_.size());
+  for (const auto& [id, entry] : entries_) entries.push_back(entry);
+  return entries;
+}
+
+ConnectionSet::WriteQueue& ConnectionSet::get_queue(WritePriority priority) {
+  return write_queues_.at(static_cast<size_t>(priority) - 1);
+}
+
+std::atomic<size_t>& ConnectionSet::get_counter(WritePriority priority) {
+  return priority == WritePriority::kBulk ? bulk_write_count_ : priority_write_count_;
+}
+
+const SocketConnection* ConnectionSet::get_current_connection() { return current_connection; }
+
+void ConnectionSet::schedule_write(std::shared_ptr<SocketConnection> connection,
+                                   WritePriority priority) {
+  if (priority == WritePriority::kUrgent && current_connection != nullptr) {
+    return urgent_writes.push_back(std::move(connection));
+  }
+  std::unique_lock lock(mutex_);
+  get_queue(priority).push_back(std::move(connection));
+  ++get_counter(priority);
+  lock.unlock();
+  wake_if_waiting();
+}
+
+void ConnectionSet::schedule_resume(const SocketConnection& connection) {
+  std::unique_lock lock(mutex_);
+  const auto found = entries_.find(connection.get_id());
+  if (found == entries_.end()) return;
+  resumed_entries_.push_back(found->second);
+  lock.unlock();
+  wake_if_waiting();
+}
+
+void ConnectionSet::wake_if_waiting() {
+  if (is_waiting_ && is_waiting_.exchange(false)) wake_up();
+}
+
+void ConnectionSet::wake_up() { eventfd_write(wakeup_.get(), 1); }
+
+void ConnectionSet::wait_for_input(std::chrono::milliseconds timeout,
+                                   std::chrono::milliseconds bulk_timeout) {
+  const auto limit_timeout = [&] {
+    if (priority_write_count_ > 0) timeout = {};
+    if (bulk_write_count_ > 0) timeout = std::min(timeout, bulk_timeout);
+    return timeout.count() > 0;
+  };
+  bool may_wait = limit_timeout();  // Spares a busy loop the mutex.
+  if (may_wait) {
+    const std::lock_guard lock(mutex_);
+    may_wait = is_waiting_ = limit_timeout() && resumed_entries_.empty();
+  }
+  std::array<epoll_event, kMaxEventCount> buffer;
+  const auto events = receive_events(epoll_, buffer, may_wait ? timeout.count() : 0);
+  if (may_wait) is_waiting_ = false;
+  for (const epoll_event& event : events) {
+    if (eventfd_t count = 0; event.data.u64 == kWakeupId) eventfd_read(wakeup_.get(), &count);
+  }
+  handle_events(events);
+}
+
+bool ConnectionSet::handle_ready_input() {
+  std::array<epoll_event, kMaxEventCount> buffer;
+  return handle_events(receive_events(epoll_, buffer, 0));
+}
+
+bool ConnectionSet::handle_events(std::span<const epoll_event> events) {
+  absl::InlinedVector<std::pair<std::shared_ptr<Entry>, uint32_t>, kMaxEventCount> ready_entries;
+  std::unique_lock lock(mutex_);
+  for (const epoll_event& event : events) {
+    if (const auto found = entries_.find(uint64_t{event.data.u64}); found != entries_.end()) {
+      ready_entries.emplace_back(found->second, uint32_t{event.events});
+    }
+  }
+  const auto resumed_entries = std::exchange(resumed_entries_, {});
+  lock.unlock();
+
+  bool has_handled_event = !resumed_entries.empty();
+  for (const auto& entry : resumed_entries) resume_input(*entry);
+  for (const auto& [entry, flags] : ready_entries) has_handled_event |= handle_event(*entry, flags);
+  return has_handled_event;
+}
+
+// Events are level-triggered, so one that is skipped is reported again. One may also be outdated,
+// because another loop has handled it.
+bool ConnectionSet::handle_event(Entry& entry, uint32_t events) {
+  const std::unique_lock input_lock(entry.input_mutex, std::try_to_lock);
+  if (!input_lock || entry.is_disconnected) return false;
+  if ((events & EPOLLOUT) != 0 && take_blocked_write(entry)) write_output(*entry.connection);
+  const bool is_readable = (events & EPOLLIN) != 0 && !entry.is_input_paused;
+  current_connection = entry.connection;
+  finish_input(entry, is_readable ? read_input(entry) : (events & (EPOLLHUP | EPOLLERR)) == 0);
+  return true;
+}
+
+void ConnectionSet::resume_input(Entry& entry) {
+  const std::lock_guard input_lock(entry.input_mutex);
+  if (entry.is_disconnected) return;
+  current_connection = entry.connection;
+  finish_input(entry, entry.connection->resume_input(entry.handle, BootClock::now()));
+}
+
+bool ConnectionSet::read_input(Entry& entry) {
+  thread_local std::vector<char> buffer(kLargeReadSize);
+  SocketConnection& connection = *entry.connection;
+  const size_t size = entry.has_large_input ? kLargeReadSize : kReadSize;
+  const ssize_t byte_count = recv(connection.get_descriptor(), buffer.data(), size, 0);
+  if (byte_count <= 0) return byte_count < 0 && (errno == EAGAIN || errno == EINTR);
+  entry.has_large_input = static_cast<size_t>(byte_count) >= kReadSize;
+  return connection.handle_input(entry.handle, {buffer.data(), static_cast<size_t>(byte_count)},
+                                 BootClock::now());
+}
+
+void ConnectionSet::finish_input(Entry& entry, bool is_open) {
+  write_urgent_output();
+  if (!is_open || !entry.connection->charge_buffers()) return disconnect_entry(entry);
+  if (entry.is_input_paused == entry.connection->is_input_paused()) return;
+  const std::lock_guard lock(mutex_);
+  entry.is_input_paused = !entry.is_input_paused;
+  update_events(entry);
+}
+
+void ConnectionSet::write_urgent_output() {
+  current_connection = nullptr;
+  for (const auto& connection : urgent_writes) write_output(*connection);
+  urgent_writes.clear();
+}
+
+size_t ConnectionSet::write_from_queue(WritePriority priority, size_t max_count) {
+  WriteQueue& queue = get_queue(priority);
+  size_t write_count = 0;
+  while (write_count < max_count && get_counter(priority) > 0) {
+    std::unique_lock lock(mutex_);
+    if (queue.empty()) break;
+    const auto connection = std::move(queue.front());
+    queue.pop_front();
+    --get_counter(priority);
+    lock.unlock();
+    if (priority != WritePriority::kUrgent && !connection->claim_queued_write()) continue;
+    write_output(*connection);
+    ++write_count;
+  }
+  return write_count;
+}
+
+void ConnectionSet::write_output(SocketConnection& connection) {
+  for (std::string_view output; !(output = connection.take_output()).empty();) {
+    const ssize_t byte_count =
+        send(connection.get_descriptor(), output.data(), output.size(), MSG_NOSIGNAL);
+    if (byte_count < 0 && errno != EAGAIN) {
+      connection.close_connection();
+      continue;
+    }
+    if (byte_count > 0) connection.consume_output(byte_count);
+    const bool is_socket_full = static_cast<size_t>(byte_count) != output.size();
+    if (is_socket_full && connection.get_set().wait_until_writable(connection)) return;
+  }
+}
+
+/// Takes over the write token, unless the connection is disconnected.
+bool ConnectionSet::wait_until_writable(const SocketConnection& connection) {
+  const std::lock_guard lock(mutex_);
+  const auto found = entries_.find(connection.get_id());
+  if (found == entries_.end()) return false;
+  found->second->is_write_blocked = true;
+  update_events(*found->second);
+  return true;
+}
+
+/// Returns whether the caller has got the write token.
+bool ConnectionSet::take_blocked_write(Entry& entry) {
+  const std::lock_guard lock(mutex_);
+  if (!std::exchange(entry.is_write_blocked, false)) return false;
+  update_events(entry);
+  return true;
+}
+
+void ConnectionSet::update_events(const Entry& entry) {
+  epoll_event event{
+      .events = (entry.is_input_paused ? 0U : EPOLLIN) | (entry.is_write_blocked ? EPOLLOUT : 0U),
+      .data = {.u64 = entry.connection->get_id()}};
+  epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, entry.connection->get_descriptor(), &event);
+}
+
+void ConnectionSet::check_timeouts(TimePoint now) {
+  for (const auto& entry : list_entries()) {
+    const std::unique_lock input_lock(entry->input_mutex, std::try_to_lock);
+    if (input_lock && !entry->is_disconnected && !entry->connection->check_timeouts(now)) {
+      disconnect_entry(*entry);
+    }
+  }
+}
+
+void ConnectionSet::disconnect_all() {
+  write_from_queue(WritePriority::kUrgent, SIZE_MAX);
+  for (const auto& entry : list_entries()) disconnect_entry(*entry);
+  // A queued write token keeps its socket open.
+  write_from_queue(WritePriority::kUrgent, SIZE_MAX);
+}
+
+void ConnectionSet::disconnect_entry(Entry& entry) {
+  SocketConnection& connection = *entry.connection;
+  if (connection.claim_queued_write()) write_output(connection);
+  // First, so that a writer that no longer finds the entry has no more output.
+  connection.close_connection();
+  std::unique_lock lock(mutex_);
+  entry.is_disconnected = true;
+  const bool has_write_token = entry.is_write_blocked;
+  entries_.erase(connection.get_id());
+  --connection_count_;
+  lock.unlock();
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, connection.get_descriptor(), nullptr);
+  connection.disconnect();
+  if (has_write_token) connection.take_output();
+  context_.handler.handle_disconnect(entry.handle);
+}
+
+}  // namespace rangefs

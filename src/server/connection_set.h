@@ -1,0 +1,102 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <sys/epoll.h>
+
+#include <array>
+#include <deque>
+#include <span>
+#include <vector>
+
+#include "base/tunable.h"
+#include "server/socket_connection.h"
+
+namespace rangefs {
+
+/// Connections with one epoll set and one write queue for each priority.
+///
+/// Thread-safe. One event loop waits for the set, but any loop may serve it. A loop that loses its
+/// CPU therefore delays only the connection that it is reading or writing.
+class ConnectionSet {
+ public:
+  static NetResult<std::unique_ptr<ConnectionSet>> create(TransportContext& context);
+
+  void add_connection(AcceptedSocket accepted);
+  [[nodiscard]] size_t get_connection_count() const { return connection_count_; }
+  /// Whether urgent or interactive writes are queued, and how many.
+  [[nodiscard]] size_t get_priority_write_count() const { return priority_write_count_; }
+  [[nodiscard]] size_t get_write_count() const { return priority_write_count_ + bulk_write_count_; }
+  [[nodiscard]] bool has_bulk_writes() const { return bulk_write_count_ > 0; }
+
+  // For a connection of this set.
+
+  /// The connection whose input the calling thread is delivering, or null.
+  static const SocketConnection* get_current_connection();
+  /// kUrgent passes the write token to the calling thread if that is delivering input, and
+  /// otherwise to the queue.
+  void schedule_write(std::shared_ptr<SocketConnection> connection, WritePriority priority);
+  void schedule_resume(const SocketConnection& connection);
+
+  // For event loops.
+
+  /// Reads once from each ready connection, and returns whether there was one.
+  bool handle_ready_input();
+  /// The same, after waiting for input, `wake_up` or a queued write. Bulk writes that are already
+  /// queued limit the wait to `bulk_timeout`. Always called by the same thread.
+  void wait_for_input(std::chrono::milliseconds timeout, std::chrono::milliseconds bulk_timeout);
+  /// Writes to up to `max_count` connections, and returns their number.
+  size_t write_from_queue(WritePriority priority, size_t max_count);
+  void check_timeouts(TimePoint now);
+  void wake_up();
+  void wake_if_waiting();
+  /// Precondition: no loop is running.
+  void disconnect_all();
+
+ private:
+  struct Entry {
+    std::shared_ptr<Connection> handle;
+    SocketConnection* connection = nullptr;
+    /// Held for calls that the connection reserves for its reader. Taken before `mutex_`.
+    std::mutex input_mutex;
+    /// Changed under both mutexes.
+    bool is_input_paused = false;
+    bool is_disconnected = false;
+    bool has_large_input = false;   ///< Guarded by `input_mutex`.
+    bool is_write_blocked = false;  ///< This entry holds the write token. Guarded by `mutex_`.
+  };
+  using WriteQueue = std::deque<std::shared_ptr<SocketConnection>>;
+
+  ConnectionSet(TransportContext& context, UniqueFd epoll, UniqueFd wakeup);
+
+  std::vector<std::shared_ptr<Entry>> list_entries();
+  WriteQueue& get_queue(WritePriority priority);
+  std::atomic<size_t>& get_counter(WritePriority priority);
+  bool handle_events(std::span<const epoll_event> events);
+  bool handle_event(Entry& entry, uint32_t events);
+  void resume_input(Entry& entry);
+  static bool read_input(Entry& entry);
+  void finish_input(Entry& entry, bool is_open);
+  static void write_urgent_output();
+  static void write_output(SocketConnection& connection);
+  bool wait_until_writable(const SocketConnection& connection);
+  bool take_blocked_write(Entry& entry);
+  void update_events(const Entry& entry);
+  void disconnect_entry(Entry& entry);
+
+  TransportContext& context_;
+  const UniqueFd epoll_;
+  const UniqueFd wakeup_;
+
+  // Changed under `mutex_`.
+  alignas(64) std::mutex mutex_;
+  std::atomic<size_t> connection_count_ = 0;
+  std::atomic<size_t> priority_write_count_ = 0;
+  std::atomic<size_t> bulk_write_count_ = 0;
+  std::atomic<bool> is_waiting_ = false;
+  uint64_t last_connection_id_ = 0;
+  absl::flat_hash_map<uint64_t, std::shared_ptr<Entry>> entries_;
+  std::array<WriteQueue, 3> write_queues_;
+  std::vector<std::shared_ptr<Entry>> resumed_entries_;
+};
+
+}  // namespace rangefs
