@@ -10,7 +10,6 @@
 #include <cstdlib>
 
 #include "base/check.h"
-#include "base/scheduling.h"
 #include "base/time.h"
 
 namespace rangefs::mount {
@@ -116,7 +115,6 @@ void RequestLoop::end_batch() {
 }
 
 void RequestLoop::run_thread() {
-  if (getenv("MSLICE")) request_short_time_slice();
   fuse_buf buffer{};
   while ((is_leader || acquire_leadership()) && receive_request(buffer)) {
     record_caller(static_cast<const fuse_in_header*>(buffer.mem)->pid);

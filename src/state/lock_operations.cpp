@@ -130,6 +130,14 @@ Status check_unlock_limit(const Compound& compound, const FileState& file, Owner
   return splits_range ? Status::kLockRange : Status::kOk;
 }
 
+/// A client with a lock on all of the range that another owner has unlocked, or null. That lock
+/// blocks every other client's waiter that the released one blocked.
+const Client* find_remaining_reader(const FileState& file, LockRange range) {
+  const auto held = file.locks.find_conflict({kUnknownOwner, range, LockKind::kExclusive});
+  if (!held || held->range.first > range.first || held->range.last < range.last) return nullptr;
+  return file.lock_owners.at(held->owner).holder->client.get();
+}
+
 }  // namespace
 
 Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
@@ -166,14 +174,17 @@ Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
   const LockState& lock_state =
       is_new_owner ? update_lock_state(*file, *state.holder, *state.open, request) : *state.lock;
   lock.owner = lock_state.owner_id;
+  const bool may_unblock = lock.kind == LockKind::kShared && !file->lock_waiters.empty();
+  const bool may_downgrade = may_unblock && file->locks.has_locks(lock.owner);
   change_locks(server, *file, client,
                [&](LockTable& locks) { RANGEFS_CHECK(locks.acquire_lock(lock).has_value()); });
   reply_stateid(compound, lock_state.version);
   if (file->stale_pages) record_lock_request(compound, *file, lock.owner, args.is_reclaim);
   compound.add_statistic(&ServerStatistics::locks_granted);
   if (args.is_reclaim) compound.add_statistic(&ServerStatistics::locks_reclaimed);
-  if (lock.kind == LockKind::kShared) {
-    wake_lock_waiters(*compound.context, *file, lock.range);  // A downgrade.
+  if (may_unblock) {
+    // The owner's own waiters yield to fewer others once it has a lock.
+    wake_lock_waiters(*compound.context, *file, lock.range, may_downgrade ? nullptr : &client);
   }
   return Status::kOk;
 }
@@ -206,7 +217,10 @@ Status execute_operation(Compound& compound, const nfs::LockUArgs& args) {
   state.lock->version.increment_seqid();
   reply_stateid(compound, state.lock->version);
   if (file->stale_pages) record_lock_request(compound, *file, state.lock->owner_id, false);
-  wake_lock_waiters(*compound.context, *file, lock.range);
+  if (!file->lock_waiters.empty()) {
+    wake_lock_waiters(*compound.context, *file, lock.range,
+                      find_remaining_reader(*file, lock.range));
+  }
   return Status::kOk;
 }
 

@@ -136,11 +136,13 @@ void remove_lock_waiters(EventContext& context, FileState& file, const Client& c
   }
 }
 
-void wake_lock_waiters(EventContext& context, FileState& file, LockRange range) {
+void wake_lock_waiters(EventContext& context, FileState& file, LockRange range,
+                       const Client* only_client) {
   ServerState& server = context.server;
   for (auto position = file.lock_waiters.begin(); position != file.lock_waiters.end(); ++position) {
     LockWaiter& waiter = *position;
     if (!waiter.range.overlaps(range)) continue;
+    if (only_client != nullptr && waiter.client.get() != only_client) continue;
     const LockRequest request = get_request(file, waiter);
     if (file.locks.find_conflict(request.lock) ||
         find_earlier_waiter(server, file, position, *waiter.client, request) != nullptr) {

@@ -43,8 +43,10 @@ void erase_lock_waiter(EventContext& context, FileState& file, WaiterPosition po
 void cancel_lock_waiter(EventContext& context, FileState& file, WaiterPosition position);
 void remove_lock_waiters(EventContext& context, FileState& file, const Client& client);
 
-/// Wakes or notifies the waiters that overlap `range` and can now be granted.
-void wake_lock_waiters(EventContext& context, FileState& file, LockRange range);
+/// Wakes or notifies the waiters that overlap `range` and can now be granted. Unless
+/// `only_client` is null, the caller knows that no other client has such a waiter.
+void wake_lock_waiters(EventContext& context, FileState& file, LockRange range,
+                       const Client* only_client = nullptr);
 
 /// Removes abandoned waiters and revokes expired holders that block the others.
 void check_lock_waiters(EventContext& context, FileState& file);

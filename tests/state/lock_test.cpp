@@ -64,6 +64,29 @@ TEST_F(LockTest, NewReaderWaitsBehindAWriterButATryLockGetsTheTrueAnswer) {
   EXPECT_EQ(late_reader.get_reply(read_xid).status, Status::kOk);
 }
 
+TEST_F(LockTest, WakesAnUpgradeAtTheLastOtherUnlockAndAReaderAtADowngrade) {
+  std::vector<std::pair<TestClient*, OpenFile>> readers;
+  for (const char* name : {"upgrader", "first", "second"}) {
+    TestClient& client = add_client(name);
+    readers.emplace_back(&client, client.open_file("ledger", kShareBoth | kWantNoDelegation));
+    ASSERT_EQ(client.lock_record(readers.back().second, 0, LockType::kRead), Status::kOk);
+  }
+  const auto& [upgrader, upgraded_file] = readers.front();
+  const uint32_t upgrade_xid = upgrader->send_lock(upgraded_file, 0, LockType::kBlockingWrite);
+  for (const auto& [reader, file] : std::span{readers}.subspan(1)) {
+    EXPECT_FALSE(upgrader->has_reply(upgrade_xid));
+    reader->unlock_record(file, 0, LockType::kRead);
+  }
+  ASSERT_TRUE(upgrader->has_reply(upgrade_xid));
+
+  const auto& [reader, file] = readers.back();
+  const uint32_t read_xid = reader->send_lock(file, 0, LockType::kBlockingRead);
+  EXPECT_FALSE(reader->has_reply(read_xid));
+  ASSERT_EQ(upgrader->lock_record(upgraded_file, 0, LockType::kRead), Status::kOk);
+  EXPECT_TRUE(reader->has_reply(read_xid));
+  EXPECT_EQ(upgrader->lock_record(upgraded_file, 0), Status::kDenied);
+}
+
 TEST_F(LockTest, CloseReleasesLocksAndWakesTheWaiter) {
   TestClient& holder = add_client("holder");
   TestClient& waiter = add_client("waiter");
