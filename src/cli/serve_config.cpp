@@ -185,10 +185,13 @@ class ConfigLoader {
     return std::move(*result);
   }
 
-  /// Leaves cores to the Unix socket's loop and to the store. See journal/storm-latency.md.
-  static size_t get_default_thread_count() {
+  /// In a recall storm, the cores of the spare loops are the store's. See journal/storm-latency.md.
+  static void set_default_thread_counts(TransportOptions& options) {
     const size_t cpu_count = list_available_cpus().size();
-    return cpu_count < 8 ? cpu_count : cpu_count - std::max<size_t>(2, cpu_count / 5);
+    options.thread_count = cpu_count;
+    if (cpu_count < 8) return;
+    options.thread_count -= std::max<size_t>(2, cpu_count / 5);
+    options.spare_thread_count = cpu_count - options.thread_count - 1;
   }
 
   [[nodiscard]] TransportOptions convert_transport_settings() const {
@@ -200,7 +203,8 @@ class ConfigLoader {
     for (const std::string& text : settings_.allow_network) {
       options.allowed_networks.push_back(unwrap("allow_network", IpNetwork::parse(text)));
     }
-    options.thread_count = settings_.threads > 0 ? settings_.threads : get_default_thread_count();
+    options.thread_count = settings_.threads;
+    if (settings_.threads == 0) set_default_thread_counts(options);
     options.tls = load_tls_context();
     options.require_tls = settings_.require_tls;
     // A client that reconnects after a restart may send nothing until it renews its lease.

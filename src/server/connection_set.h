@@ -8,7 +8,6 @@
 #include <span>
 #include <vector>
 
-#include "base/tunable.h"
 #include "server/socket_connection.h"
 
 namespace rangefs {
@@ -23,7 +22,7 @@ class ConnectionSet {
 
   void add_connection(AcceptedSocket accepted);
   [[nodiscard]] size_t get_connection_count() const { return connection_count_; }
-  /// Whether urgent or interactive writes are queued, and how many.
+  /// Queued urgent and interactive writes.
   [[nodiscard]] size_t get_priority_write_count() const { return priority_write_count_; }
   [[nodiscard]] size_t get_write_count() const { return priority_write_count_ + bulk_write_count_; }
   [[nodiscard]] bool has_bulk_writes() const { return bulk_write_count_ > 0; }

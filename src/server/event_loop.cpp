@@ -7,29 +7,26 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Writes per iteration. They bound how long a new request stays unread.
-constexpr size_t kInteractiveBatchSize = 4;
-constexpr size_t kBulkBatchSize = 4;
+/// Writes per iteration and priority. They bound how long a new request stays unread.
+constexpr size_t kWriteBatchSize = 4;
+/// From this many queued writes on, idle loops take some.
+constexpr size_t kMinBacklogSize = 8;
+/// Other loops serve the connections of one that has made no progress for this long.
+constexpr auto kStallTimeout = 300us;
 constexpr auto kTimeoutCheckInterval = 250ms;
 /// For this long after sending a callback, a loop pauses its bulk writes for a multiple of the time
 /// that they take. A recall storm then finds idle CPUs. See journal/storm-latency.md.
 constexpr auto kPacingDuration = 3ms;
 constexpr int kBulkPauseFactor = 4;
 constexpr auto kMaxBulkPause = 1ms;
+/// For this long it also keeps its backlog, which leaves the other CPUs to the store and the mount.
+constexpr auto kBacklogHoldDuration = 30ms;
 
 thread_local TimePoint last_callback_time;
 
-bool write_priority_output(ConnectionSet& connections) {
-  const size_t urgent_count =
-      connections.write_from_queue(WritePriority::kUrgent, connections.get_priority_write_count());
-  return urgent_count + connections.write_from_queue(WritePriority::kInteractive,
-                                                     TUNABLE(BATCH, kInteractiveBatchSize)) >
-         0;
-}
-
 }  // namespace
 
-void EventLoop::start(std::span<const std::unique_ptr<EventLoop>> loops, size_t index) {
+void EventLoop::start(Group loops, size_t index) {
   thread_ = std::thread(&EventLoop::run_loop, this, loops, index);
 }
 
@@ -42,32 +39,33 @@ void EventLoop::stop() {
 
 void EventLoop::record_callback() { last_callback_time = BootClock::now(); }
 
-void EventLoop::run_loop(std::span<const std::unique_ptr<EventLoop>> loops, size_t index) {
+void EventLoop::run_loop(Group loops, size_t index) {
   pthread_setname_np(pthread_self(), "rangefs-loop");
   // Otherwise the scheduler often wakes a loop behind a running one, for a whole time slice.
-  if (TUNABLE(PIN, 1)) restrict_to_cpu_share(index, loops.size() - (TUNABLE(PIN, 1) == 2));
-  if (TUNABLE(SLICE, 0) == 2 || (TUNABLE(SLICE, 0) && index + 1 == loops.size()))
-    request_short_time_slice();
+  restrict_to_cpu_share(index, loops.size());
   TimePoint next_check_time;
-  size_t other_index = index;
-  bool has_helped = false;
-  while (!is_stopping_) {
-    connections_->wait_for_input(has_helped ? 0ms : kTimeoutCheckInterval,
+  bool has_served_other_loop = false;
+  for (size_t other_index = index + 1; !is_stopping_; ++other_index) {
+    connections_->wait_for_input(has_served_other_loop ? 0ms : kTimeoutCheckInterval,
                                  BootClock::now() < next_bulk_time_ ? kMaxBulkPause : 0ms);
     progress_time_.store(BootClock::now(), std::memory_order_relaxed);
-    write_bulk_output(write_priority_output(*connections_));
+    write_bulk_output(write_priority_output());
+
     const TimePoint now = BootClock::now();
+    const size_t queued_count = connections_->get_write_count();
+    const bool has_backlog = options_.shares_work && queued_count >= kMinBacklogSize &&
+                             now >= last_callback_time + kBacklogHoldDuration;
     progress_time_.store(now, std::memory_order_relaxed);
-    const size_t backlog = connections_->get_write_count();
-    const bool needs_help =
-        backlog >= size_t(TUNABLE(STEAL, 8)) && now >= last_callback_time + 10 * kPacingDuration;
-    needs_help_.store(needs_help, std::memory_order_relaxed);
-    other_index = (other_index + 1) % loops.size();
-    if (needs_help) loops[other_index]->connections_->wake_if_waiting();
-    has_helped = other_index != index && loops[other_index]->serve_if_stalled(now);
-    for (size_t count = backlog == 0 ? loops.size() : 0; count > 0 && !has_helped; --count) {
-      has_helped = loops[(other_index + count) % loops.size()]->write_backlog();
+    has_backlog_.store(has_backlog, std::memory_order_relaxed);
+
+    EventLoop& other = *loops[other_index % loops.size()];
+    if (has_backlog) other.connections_->wake_if_waiting();
+    has_served_other_loop = options_.shares_work && other.serve_if_stalled(now);
+    for (size_t step = 0; queued_count == 0 && !has_served_other_loop && step < loops.size();
+         ++step) {
+      has_served_other_loop = loops[(other_index + step) % loops.size()]->write_backlog();
     }
+
     if (now >= next_check_time) {
       connections_->check_timeouts(now);
       next_check_time = now + kTimeoutCheckInterval;
@@ -75,35 +73,42 @@ void EventLoop::run_loop(std::span<const std::unique_ptr<EventLoop>> loops, size
   }
 }
 
-bool EventLoop::write_bulk_output(bool has_written_other_output) {
-  if (!connections_->has_bulk_writes()) return false;
-  const TimePoint start_time = BootClock::now();
-  const bool has_backlog = TUNABLE(STRICT, 1) && connections_->get_priority_write_count() > 0;
-  if (start_time < next_bulk_time_ + (has_backlog ? kMaxBulkPause : 0ms)) return false;
-  connections_->write_from_queue(WritePriority::kBulk,
-                                 has_written_other_output ? 1 : kBulkBatchSize);
-  if (start_time < last_callback_time + kPacingDuration) {
-    const TimePoint end_time = BootClock::now();
-    next_bulk_time_ =
-        end_time + std::min<Duration>(TUNABLE(PAUSE, kBulkPauseFactor) * (end_time - start_time),
-                                      kMaxBulkPause);
-  }
-  return true;
+bool EventLoop::write_priority_output() {
+  const size_t urgent_count = connections_->write_from_queue(
+      WritePriority::kUrgent, connections_->get_priority_write_count());
+  return connections_->write_from_queue(WritePriority::kInteractive, kWriteBatchSize) > 0 ||
+         urgent_count > 0;
 }
 
-bool EventLoop::write_backlog() {
-  if (!needs_help_.load(std::memory_order_relaxed)) return false;
-  return write_priority_output(*connections_) ||
-         connections_->write_from_queue(WritePriority::kBulk, kBulkBatchSize) > 0;
+void EventLoop::write_bulk_output(bool has_written_other_output) {
+  if (!connections_->has_bulk_writes()) return;
+  const TimePoint start_time = BootClock::now();
+  // Behind other writes, bulk replies advance only enough not to starve.
+  const Duration delay = connections_->get_priority_write_count() > 0 ? kMaxBulkPause : 0ms;
+  if (start_time < next_bulk_time_ + delay) return;
+  connections_->write_from_queue(WritePriority::kBulk,
+                                 has_written_other_output ? 1 : kWriteBatchSize);
+  next_bulk_time_ = BootClock::now();
+  if (start_time < last_callback_time + kPacingDuration) {
+    next_bulk_time_ +=
+        std::min<Duration>(kBulkPauseFactor * (next_bulk_time_ - start_time), kMaxBulkPause);
+  }
 }
 
 bool EventLoop::serve_if_stalled(TimePoint now) {
-  if (now - progress_time_.load(std::memory_order_relaxed) < options_.loop_stall_timeout)
-    return false;
+  if (now - progress_time_.load(std::memory_order_relaxed) < kStallTimeout) return false;
   const bool has_read = connections_->handle_ready_input();
-  if (write_priority_output(*connections_) || has_read) return true;
+  if (write_priority_output() || has_read) return true;
   progress_time_.store(now, std::memory_order_relaxed);
+  // One for each timeout keeps bulk clients from starving, and is below the paced rate.
+  connections_->write_from_queue(WritePriority::kBulk, 1);
   return false;
+}
+
+bool EventLoop::write_backlog() {
+  return has_backlog_.load(std::memory_order_relaxed) &&
+         (write_priority_output() ||
+          connections_->write_from_queue(WritePriority::kBulk, kWriteBatchSize) > 0);
 }
 
 }  // namespace rangefs

@@ -7,14 +7,17 @@
 
 namespace rangefs {
 
-/// One thread that serves its own connections, and those of another loop that has stalled.
+/// One thread that serves a set of connections. It also serves the set of a loop that has stalled,
+/// and writes for a loop that has a backlog. See journal/loop-takeover.md.
 class EventLoop {
  public:
+  using Group = std::span<const std::unique_ptr<EventLoop>>;
+
   EventLoop(const TransportOptions& options, std::unique_ptr<ConnectionSet> connections)
       : options_(options), connections_(std::move(connections)) {}
 
   /// This loop is `loops[index]`. No loop may be destroyed before all have stopped.
-  void start(std::span<const std::unique_ptr<EventLoop>> loops, size_t index);
+  void start(Group loops, size_t index);
   void stop();
 
   [[nodiscard]] ConnectionSet& get_connections() const { return *connections_; }
@@ -22,20 +25,22 @@ class EventLoop {
   static void record_callback();
 
  private:
-  void run_loop(std::span<const std::unique_ptr<EventLoop>> loops, size_t index);
-  bool write_bulk_output(bool has_written_other_output);
-  /// For the thread of another loop.
+  void run_loop(Group loops, size_t index);
+  void write_bulk_output(bool has_written_other_output);
+
+  // Also for the threads of other loops. Each returns whether there was work.
+  bool write_priority_output();
   bool serve_if_stalled(TimePoint now);
   bool write_backlog();
 
   const TransportOptions& options_;
   const std::unique_ptr<ConnectionSet> connections_;
   std::atomic<bool> is_stopping_ = false;
-  TimePoint next_bulk_time_;
-  /// When this loop last began an iteration, or another loop found nothing to do for it.
-  alignas(64) std::atomic<TimePoint> progress_time_;
-  std::atomic<bool> needs_help_ = false;
   std::thread thread_;
+  /// When this loop last made progress, or another loop found nothing to do for it.
+  alignas(64) std::atomic<TimePoint> progress_time_;
+  std::atomic<bool> has_backlog_ = false;
+  TimePoint next_bulk_time_;
 };
 
 }  // namespace rangefs

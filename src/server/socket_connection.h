@@ -17,12 +17,12 @@ class ConnectionSet;
 /// reading and executing a request, so this decides who waits. See journal/write-priority.md.
 enum class WritePriority : uint8_t {
   kNone,
-  /// A reply to a client that has had `kBulkReplyCount` immediate replies in a row without a pause,
-  /// so that only the server's speed limits its rate. Never a step of a delegation's return.
+  /// A reply to a client whose rate only the server's speed limits: it has had `kBulkReplyCount`
+  /// immediate replies in a row, or a recall, and no pause since. Never a step of a return.
   kBulk,
-  /// Any other immediate reply.
+  /// Any other immediate reply, or one that has waited only for the disk or a timer.
   kInteractive,
-  /// Written at once: callbacks, replies that have already waited, and large replies.
+  /// Written at once: callbacks, replies that have waited for another client, and large replies.
   kUrgent,
 };
 
@@ -50,6 +50,7 @@ class SocketConnection final : public Connection,
 
   void send_record(std::string_view record) override;
   void prioritize_next_record() override;
+  void expect_bulk_requests() override;
   void close_connection() override;
 
   [[nodiscard]] ConnectionSet& get_set() const { return set_; }

@@ -39,7 +39,8 @@ NetResult<std::unique_ptr<Transport>> Transport::start(TransportOptions options,
     }
   }
   // The last loop is the one that `select_set` reserves.
-  while (transport->loops_.size() <= transport->context_.options.thread_count + TUNABLE(SPARE, 0)) {
+  const TransportOptions& settings = transport->context_.options;
+  while (transport->loops_.size() <= settings.thread_count + settings.spare_thread_count) {
     auto connections = ConnectionSet::create(transport->context_);
     if (!connections) return tl::make_unexpected(connections.error());
     transport->loops_.push_back(

@@ -42,16 +42,18 @@ struct TransportOptions {
   std::vector<Endpoint> listen_endpoints;
   /// Loopback and Unix socket peers are always allowed.
   std::vector<IpNetwork> allowed_networks;
+  /// Event loops that have connections. One more is reserved for Unix socket peers.
   size_t thread_count = 1;
+  /// Event loops without connections, which only work for the others.
+  size_t spare_thread_count = 0;
+  /// If false, no loop serves another one's queues, so a test can predict the order of writes.
+  bool shares_work = true;
   /// If set, the server offers RPC-with-TLS.
   std::optional<TlsContext> tls;
   /// Rejects every call but NULL on TCP connections without TLS.
   bool require_tls = false;
   /// A client that sends nothing for this long after a reply is no longer a bulk client.
   Duration bulk_idle_timeout = std::chrono::milliseconds{100};
-  /// Other event loops serve the connections of one that has made no progress for this long.
-  Duration loop_stall_timeout =
-      std::chrono::microseconds{getenv("STALL") ? atol(getenv("STALL")) : 300};
   TransportLimits limits;
 };
 

@@ -21,6 +21,9 @@ class Connection {
   /// Says that another client waits for the exchange to which the next record belongs. Has the same
   /// restrictions as `send_record`.
   virtual void prioritize_next_record() {}
+  /// Says that the client is losing a delegation, and will send the requests that it has handled
+  /// locally. Has the same restrictions as `send_record`.
+  virtual void expect_bulk_requests() {}
   /// Starts closing the connection. Has the same restrictions as `send_record`.
   virtual void close_connection() = 0;
 

@@ -14,6 +14,7 @@ class WritePriorityTest : public TransportFixture {
   explicit WritePriorityTest(Duration bulk_idle_timeout = Duration::max()) {
     options_.bulk_idle_timeout = bulk_idle_timeout;
     options_.thread_count = 1;
+    options_.shares_work = false;
     start_transport();
     // These two take the reserved loop, so that the later clients share the other one.
     for (int index = 0; index < 2; ++index) add_client(1);
@@ -78,6 +79,15 @@ TEST_F(WritePriorityTest, OnlyThePrioritizedReplyOfABulkClientOvertakesOtherBulk
   for (const size_t index : {first, second}) ASSERT_TRUE(read_record(clients_[index]));
   EXPECT_THAT(get_write_order({{first, "request"}, {second, "request"}}, {first, second}),
               ElementsAre(first, second));
+}
+
+TEST_F(WritePriorityTest, ARecalledClientIsABulkClientAtOnce) {
+  const size_t recalled = add_client(1, "subscribe");
+  const size_t interactive = add_client(1);
+  get_subscriber()->expect_bulk_requests();
+  EXPECT_THAT(
+      get_write_order({{recalled, "request"}, {interactive, "request"}}, {recalled, interactive}),
+      ElementsAre(interactive, recalled));
 }
 
 TEST_F(WritePriorityTest, WritesEveryPacedReplyWithoutFurtherInput) {

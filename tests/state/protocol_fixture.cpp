@@ -43,7 +43,9 @@ void PrintTo(Status status, std::ostream* output) { *output << format_status(sta
 
 struct TestClient::RecordingConnection : Connection {
   void prioritize_next_record() override { ++prioritized_count; }
+  void expect_bulk_requests() override { is_bulk = true; }
   std::atomic<size_t> prioritized_count = 0;
+  std::atomic<bool> is_bulk = false;
 
   void send_record(std::string_view record) override {
     record.remove_prefix(kRecordMarkerSize);
@@ -88,6 +90,8 @@ void TestClient::replace_connection() {
 }
 
 size_t TestClient::get_prioritized_reply_count() const { return connection_->prioritized_count; }
+
+bool TestClient::is_bulk_client() const { return connection_->is_bulk; }
 
 void TestClient::establish_session(uint32_t slot_count) {
   replace_connection();

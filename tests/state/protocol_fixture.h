@@ -102,6 +102,7 @@ class TestClient {
   /// The callbacks received since the last call.
   std::vector<ReceivedCallback> take_callbacks();
   [[nodiscard]] size_t get_prioritized_reply_count() const;
+  [[nodiscard]] bool is_bulk_client() const;
 
   ClientId client_id = 0;
   SessionId session_id{};

@@ -1,0 +1,67 @@
+#include <absl/cleanup/cleanup.h>
+
+#include "server/transport_fixture.h"
+
+namespace rangefs {
+namespace {
+
+using WorkSharingTest = TransportFixture;
+
+TEST_F(WorkSharingTest, ABusyLoopServesTheConnectionsOfAStalledOne) {
+  options_.thread_count = 1;
+  start_transport();
+  Stream blocker = connect_client();
+  ASSERT_TRUE(blocker.write_all(make_record("block"), get_deadline()));
+  absl::Cleanup unblock = [this] { unblocked_.release(); };
+  ASSERT_TRUE(wait_until([&] { return record_count_ == 1; }));
+  ASSERT_TRUE(blocker.write_all(make_record("after"), get_deadline()));
+
+  // One of the two loops is blocked, and each of these clients is in a different set.
+  std::atomic<int> finished_count = 0;
+  std::vector<std::jthread> clients;
+  for (const size_t endpoint_index : {0, 1}) {
+    clients.emplace_back([&, endpoint_index] {
+      Stream client = connect_client(endpoint_index);
+      for (int count = 1; finished_count < 2 && !HasFailure(); ++count) {
+        EXPECT_EQ(exchange_record(client, "request"), "request");
+        if (count == 100) ++finished_count;
+      }
+    });
+  }
+  clients.clear();
+
+  std::move(unblock).Invoke();
+  EXPECT_EQ(read_record(blocker).value(), "block");
+  EXPECT_EQ(read_record(blocker).value(), "after");
+}
+
+TEST_F(WorkSharingTest, KeepsEachStreamInOrderWhileClientsConnectAndDisconnect) {
+  options_.spare_thread_count = 2;
+  start_transport();
+  const auto make_body = [](size_t client_index, size_t index) {
+    return std::string(1 + (client_index * 977 + index * 131) % 3000, 'a' + index % 26);
+  };
+  std::vector<std::jthread> threads(4);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (int round = 0; round < 10; ++round) {
+        std::vector<Stream> clients;
+        while (clients.size() < 30) clients.push_back(connect_client());
+        for (size_t index = 0; index < 20; ++index) {
+          for (size_t client = 0; client < clients.size(); ++client) {
+            ASSERT_TRUE(
+                clients[client].write_all(make_record(make_body(client, index)), get_deadline()));
+            // The last replies are unread at the disconnect.
+            if (index < 3) continue;
+            ASSERT_TRUE(read_record(clients[client]).value() == make_body(client, index - 3));
+          }
+        }
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_TRUE(wait_until([&] { return get_statistics().connections == 0; }));
+}
+
+}  // namespace
+}  // namespace rangefs
