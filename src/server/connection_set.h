@@ -22,8 +22,6 @@ class ConnectionSet {
 
   void add_connection(AcceptedSocket accepted);
   [[nodiscard]] size_t get_connection_count() const { return connection_count_; }
-  /// Queued urgent and interactive writes.
-  [[nodiscard]] size_t get_priority_write_count() const { return priority_write_count_; }
   [[nodiscard]] size_t get_write_count() const { return priority_write_count_ + bulk_write_count_; }
   [[nodiscard]] bool has_bulk_writes() const { return bulk_write_count_ > 0; }
 

@@ -7,8 +7,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Writes per iteration and priority. They bound how long a new request stays unread.
-constexpr size_t kWriteBatchSize = 4;
+/// Writes per iteration and priority. They bound how long a new request stays unread. The small
+/// batch is for bulk writes, and for a backlog that other loops share.
+constexpr size_t kLargeBatchSize = 16;
+constexpr size_t kSmallBatchSize = 4;
 /// From this many queued writes on, idle loops take some.
 constexpr size_t kMinBacklogSize = 8;
 /// Other loops serve the connections of one that has made no progress for this long.
@@ -74,25 +76,25 @@ void EventLoop::run_loop(Group loops, size_t index) {
 }
 
 bool EventLoop::write_priority_output() {
-  const size_t urgent_count = connections_->write_from_queue(
-      WritePriority::kUrgent, connections_->get_priority_write_count());
-  return connections_->write_from_queue(WritePriority::kInteractive, kWriteBatchSize) > 0 ||
-         urgent_count > 0;
+  const size_t max_count =
+      has_backlog_.load(std::memory_order_relaxed) ? kSmallBatchSize : kLargeBatchSize;
+  size_t write_count = 0;
+  for (const auto priority : {WritePriority::kUrgent, WritePriority::kInteractive}) {
+    write_count += connections_->write_from_queue(priority, max_count);
+  }
+  return write_count > 0;
 }
 
 void EventLoop::write_bulk_output(bool has_written_other_output) {
   if (!connections_->has_bulk_writes()) return;
   const TimePoint start_time = BootClock::now();
-  // Behind other writes, bulk replies advance only enough not to starve.
-  const Duration delay = connections_->get_priority_write_count() > 0 ? kMaxBulkPause : 0ms;
-  if (start_time < next_bulk_time_ + delay) return;
+  if (start_time < next_bulk_time_) return;
   connections_->write_from_queue(WritePriority::kBulk,
-                                 has_written_other_output ? 1 : kWriteBatchSize);
-  next_bulk_time_ = BootClock::now();
-  if (start_time < last_callback_time + kPacingDuration) {
-    next_bulk_time_ +=
-        std::min<Duration>(kBulkPauseFactor * (next_bulk_time_ - start_time), kMaxBulkPause);
-  }
+                                 has_written_other_output ? 1 : kSmallBatchSize);
+  if (start_time >= last_callback_time + kPacingDuration) return;
+  const TimePoint end_time = BootClock::now();
+  next_bulk_time_ =
+      end_time + std::min<Duration>(kBulkPauseFactor * (end_time - start_time), kMaxBulkPause);
 }
 
 bool EventLoop::serve_if_stalled(TimePoint now) {
@@ -108,7 +110,7 @@ bool EventLoop::serve_if_stalled(TimePoint now) {
 bool EventLoop::write_backlog() {
   return has_backlog_.load(std::memory_order_relaxed) &&
          (write_priority_output() ||
-          connections_->write_from_queue(WritePriority::kBulk, kWriteBatchSize) > 0);
+          connections_->write_from_queue(WritePriority::kBulk, kSmallBatchSize) > 0);
 }
 
 }  // namespace rangefs

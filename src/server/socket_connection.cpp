@@ -63,20 +63,17 @@ void SocketConnection::expect_bulk_requests() {
 
 WritePriority SocketConnection::classify_record(std::string_view record) {
   const bool is_prioritized = std::exchange(is_next_record_prioritized_, false);
-  // Queued output must not count against `max_buffered_bytes`.
-  const bool is_large = get_output_size_locked() > kUnchargedSize;
-  if (const SocketConnection* source = ConnectionSet::get_current_connection(); source != this) {
+  if (ConnectionSet::get_current_connection() != this) {
     const auto prefix = XdrReader(record.substr(kRecordMarkerSize)).read_value<MessagePrefix>();
-    if (prefix.type != MessageType::kReply) {
+    if (prefix.type == MessageType::kReply) {
+      immediate_reply_count_ = 0;
+    } else {
       EventLoop::record_callback();
-      return WritePriority::kUrgent;
     }
-    immediate_reply_count_ = 0;
-    // With a source, the reply has waited for that client: for its unlock or its delegation.
-    return source != nullptr || is_prioritized || is_large ? WritePriority::kUrgent
-                                                           : WritePriority::kInteractive;
+    return WritePriority::kUrgent;
   }
-  if (is_large) return WritePriority::kUrgent;
+  // Queued output must not count against `max_buffered_bytes`.
+  if (get_output_size_locked() > kUnchargedSize) return WritePriority::kUrgent;
   if (write_priority_ == WritePriority::kNone &&
       progress_time_ - last_write_time_ > context_.options.bulk_idle_timeout) {
     immediate_reply_count_ = 0;

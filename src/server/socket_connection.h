@@ -20,9 +20,9 @@ enum class WritePriority : uint8_t {
   /// A reply to a client whose rate only the server's speed limits: it has had `kBulkReplyCount`
   /// immediate replies in a row, or a recall, and no pause since. Never a step of a return.
   kBulk,
-  /// Any other immediate reply, or one that has waited only for the disk or a timer.
+  /// Any other immediate reply.
   kInteractive,
-  /// Written at once: callbacks, replies that have waited for another client, and large replies.
+  /// Written at once: callbacks, replies that have already waited, and large replies.
   kUrgent,
 };
 

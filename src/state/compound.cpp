@@ -138,8 +138,7 @@ void complete_compound(EventContext& context, Compound& compound) {
     context.server.observer.record_wait(WaitKind::kHandoff,
                                         std::max(context.now - compound.arrival_time, Duration{}));
   }
-  if (compound.is_step_of_return || compound.has_waited_for_recall)
-    compound.connection->prioritize_next_record();
+  if (compound.is_step_of_return) compound.connection->prioritize_next_record();
   send_reply(context.server, *compound.connection, compound.reply);
 }
 

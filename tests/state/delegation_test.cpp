@@ -41,16 +41,13 @@ TEST_F(DelegationTest, PrioritizesOnlyTheRepliesThatAReturnWaitsFor) {
   EXPECT_EQ(holder.get_prioritized_reply_count(), 1);
 }
 
-TEST_F(DelegationTest, AHandoffPrioritizesTheWaiterAndNotTheFormerHolder) {
+TEST_F(DelegationTest, ARecallMakesOnlyTheHolderABulkClient) {
   TestClient& holder = add_client("holder");
   TestClient& clerk = add_client("clerk");
-  const OpenFile held = holder.open_file("ledger");
+  holder.open_file("ledger");
   EXPECT_FALSE(holder.is_bulk_client());
-  const uint32_t open_xid = clerk.send_open("ledger");
+  clerk.send_open("ledger");
   EXPECT_TRUE(holder.is_bulk_client());
-  ASSERT_EQ(holder.return_delegation(held), Status::kOk);
-  ASSERT_EQ(clerk.lock_record(clerk.get_opened_file(open_xid), 0), Status::kOk);
-  EXPECT_EQ(clerk.get_prioritized_reply_count(), 1);
   EXPECT_FALSE(clerk.is_bulk_client());
 }
 

@@ -2,7 +2,6 @@
 // and updates records of any contended file until the close ends.
 
 #include <fcntl.h>
-#include <malloc.h>
 
 #include <algorithm>
 #include <map>
@@ -104,12 +103,6 @@ void run_clerk(Worker& worker) {
   // Growing the descriptor table blocks a process that has threads for an RCU grace period.
   if (worker.get_process().interface == Interface::kMount) {
     ::close(fcntl(STDERR_FILENO, F_DUPFD, files.size() + 64));
-  }
-  if (getenv("WARM")) {
-    mallopt(M_TRIM_THRESHOLD, 64 << 20);
-    mallopt(M_MMAP_THRESHOLD, 32 << 20);
-    std::vector<char> heap(files.size() * 4096, 1);
-    asm volatile("" ::"r"(heap.data()) : "memory");
   }
   worker.wait_for_start();
 

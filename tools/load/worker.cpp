@@ -1,7 +1,6 @@
 #include "load/worker.h"
 
 #include <fmt/format.h>
-#include <malloc.h>
 #include <sys/prctl.h>
 
 #include <list>
@@ -246,7 +245,6 @@ void run_process(RunContext& context, const Process& process) {
   // Desktops keep the default 50 us, which lets the kernel combine their timer interrupts.
   if (process.role != Role::kDesktop) prctl(PR_SET_TIMERSLACK, 1);
 
-  if (getenv("WARM")) mallopt(M_ARENA_MAX, 1);
   std::list<Relay> relays;
   if (process.role == Role::kDesktop &&
       context.plan.get_holder(process.index) == Holder::kNonReading) {
