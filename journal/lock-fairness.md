@@ -17,3 +17,13 @@ could be granted now, which cannot deadlock.
 
 **Linux never cancels a wait**, so a long reservation would stall the queue for each interrupted
 process. 250 ms is the cost of each abandoned waiter.
+
+## Readers on a hot record
+
+With 80% shared locks, 460 clients on one file did half as many pairs as with exclusive locks. Every
+shared grant and every unlock looked up the owner of each waiter on that record, under the file's mutex.
+Two cases cannot unblock another client: a shared grant to an owner that had no locks, and an unlock of a
+range that another reader still covers (apart from that reader's own upgrade). They now examine only that
+one client's waiters. Alternating runs: 11,600, 12,400 and 12,700 pairs/s before, and 18,300, 18,500 and
+20,100 after, with the p99 down from 302 to 201 ms. The event loops changed in the same comparison; with
+exclusive locks only, it showed no gain (25,200 and 23,500).

@@ -102,3 +102,7 @@ rate from which the target of ten times NFS-Ganesha was derived had clients that
 clients can now poll for their replies. With no change to the server, that gave 386,000 lock pairs/s
 against 210,000, and an echo rate of 930,000 against 558,000 (one run each). It is a better model of
 remote clients, not a gain, and both are reported.
+
+## Sequel
+
+The fixed CPU shares made each loop depend on one core: see [loop-takeover.md](loop-takeover.md).

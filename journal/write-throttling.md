@@ -85,3 +85,7 @@ blocks, but 400,000 of them do not fit on these disks, so that case is not measu
 A 20 s run of durable updates had taken 84 s in all. The rest was the deletion of the data
 directory: on a file system mounted with `discard`, removing 40,000 files with three scattered blocks
 each took 13 to 15 s, and the time grows with the extents.
+
+## Sequel
+
+Neither next step above was taken: [log-growth.md](log-growth.md) has the reason and the fix.
