@@ -130,8 +130,8 @@ Status check_unlock_limit(const Compound& compound, const FileState& file, Owner
   return splits_range ? Status::kLockRange : Status::kOk;
 }
 
-/// A client with a lock on all of the range that another owner has unlocked, or null. That lock
-/// blocks every other client's waiter that the released one blocked.
+/// A client with a lock on all of `range`, or null. That lock blocks every other client's waiter
+/// that a shared lock on `range` would block.
 const Client* find_remaining_reader(const FileState& file, LockRange range) {
   const auto held = file.locks.find_conflict({kUnknownOwner, range, LockKind::kExclusive});
   if (!held || held->range.first > range.first || held->range.last < range.last) return nullptr;
@@ -175,7 +175,11 @@ Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
       is_new_owner ? update_lock_state(*file, *state.holder, *state.open, request) : *state.lock;
   lock.owner = lock_state.owner_id;
   const bool may_unblock = lock.kind == LockKind::kShared && !file->lock_waiters.empty();
-  const bool may_downgrade = may_unblock && file->locks.has_locks(lock.owner);
+  // The lock may be a downgrade, or block a writer to which other waiters have yielded.
+  const bool may_unblock_others =
+      may_unblock &&
+      (file->locks.has_locks(lock.owner) ||
+       has_unblocked_writer(*file, lock.range, find_remaining_reader(*file, lock.range)));
   change_locks(server, *file, client,
                [&](LockTable& locks) { RANGEFS_CHECK(locks.acquire_lock(lock).has_value()); });
   reply_stateid(compound, lock_state.version);
@@ -184,7 +188,7 @@ Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
   if (args.is_reclaim) compound.add_statistic(&ServerStatistics::locks_reclaimed);
   if (may_unblock) {
     // The owner's own waiters yield to fewer others once it has a lock.
-    wake_lock_waiters(*compound.context, *file, lock.range, may_downgrade ? nullptr : &client);
+    wake_lock_waiters(*compound.context, *file, lock.range, may_unblock_others ? nullptr : &client);
   }
   return Status::kOk;
 }

@@ -84,6 +84,14 @@ const LockWaiter* find_earlier_waiter(const ServerState& server, const FileState
   return nullptr;
 }
 
+bool has_unblocked_writer(const FileState& file, LockRange range, const Client* only_client) {
+  return std::ranges::any_of(file.lock_waiters, [&](const LockWaiter& waiter) {
+    return waiter.kind == LockKind::kExclusive && waiter.range.overlaps(range) &&
+           (only_client == nullptr || waiter.client.get() == only_client) &&
+           !file.locks.find_conflict(get_request(file, waiter).lock);
+  });
+}
+
 bool wait_for_lock(Compound& compound, FileState& file, WaiterPosition position,
                    const LockRequest& request) {
   ServerState& server = compound.get_server();

@@ -32,6 +32,10 @@ const LockWaiter* find_earlier_waiter(const ServerState& server, const FileState
                                       WaiterPosition position, const Client& client,
                                       const LockRequest& request);
 
+/// Whether a waiter for an exclusive lock overlaps `range` and conflicts with no held lock. Unless
+/// `only_client` is null, the caller knows that no other client has such a waiter.
+bool has_unblocked_writer(const FileState& file, LockRange range, const Client* only_client);
+
 /// Queues the request, or refreshes its waiter at `position`. Returns whether the compound is
 /// parked.
 bool wait_for_lock(Compound& compound, FileState& file, WaiterPosition position,

@@ -87,6 +87,27 @@ TEST_F(LockTest, WakesAnUpgradeAtTheLastOtherUnlockAndAReaderAtADowngrade) {
   EXPECT_EQ(upgrader->lock_record(upgraded_file, 0), Status::kDenied);
 }
 
+TEST_F(LockTest, ASharedLockThatBlocksANotifiedWriterWakesTheReaderThatYieldedToIt) {
+  TestClient& holder = add_client("holder");
+  TestClient& writer = add_client("writer");
+  TestClient& reader = add_client("reader");
+  const OpenFile held = holder.open_file("ledger", kUndelegated);
+  const OpenFile read_file = reader.open_file("ledger");
+  ASSERT_EQ(holder.lock_record(held, 0), Status::kOk);
+  // An owner with a lock yields only to waiters that can be granted.
+  ASSERT_EQ(reader.lock_record(read_file, 5), Status::kOk);
+  writer.send_lock(writer.open_file("ledger"), 0, LockType::kBlockingWrite);
+  advance_time(2s);
+  const uint32_t read_xid = reader.send_lock(read_file, 0, LockType::kBlockingRead);
+  holder.unlock_record(held, 0);
+  ASSERT_EQ(writer.take_callbacks().at(0).op, CallbackOp::kNotifyLock);
+  ASSERT_FALSE(reader.has_reply(read_xid));
+
+  ASSERT_EQ(holder.lock_record(held, 0, LockType::kRead), Status::kOk);
+  ASSERT_TRUE(reader.has_reply(read_xid));
+  EXPECT_EQ(reader.get_reply(read_xid).status, Status::kOk);
+}
+
 TEST_F(LockTest, CloseReleasesLocksAndWakesTheWaiter) {
   TestClient& holder = add_client("holder");
   TestClient& waiter = add_client("waiter");
