@@ -106,6 +106,29 @@ TEST_F(LogGrowthTest, AFailedAllocationLeavesTheStoreWorking) {
   EXPECT_EQ(describe_store(*store_), expected);
 }
 
+TEST_F(LogGrowthTest, KeepsTheOldSizeUntilARetriedCheckpointSucceeds) {
+  write_records(kInitialSize);
+  create_files(129);
+  for (const bool retry_succeeds : {false, true}) {
+    SCOPED_TRACE(fmt::format("retry_succeeds={}", retry_succeeds));
+    disk_->inject_failure(DiskOperation::kCommitMetadata, IoErrorKind::kNoSpace);
+    store_->run_pending_tasks();
+    ASSERT_TRUE(store_->get_statistics().is_out_of_space);
+    EXPECT_EQ(get_log_size(), kInitialSize);
+    // This frame follows the pending checkpoint, so only the log holds it.
+    store_->put_client_record(1, fmt::format("client-{}", retry_succeeds));
+    commit_log();
+    disk_->clear_failures();
+    if (retry_succeeds) store_->run_task(StoreTask::kCheckpoint);
+
+    restart_after_power_loss();
+    EXPECT_EQ(get_log_size(), (retry_succeeds ? 2 : 1) * kInitialSize);
+    EXPECT_EQ(store_->get_recovery_records().clients.at(0).identity,
+              fmt::format("client-{}", retry_succeeds));
+  }
+  EXPECT_TRUE(failures_.empty());
+}
+
 TEST(DirectoryLogGrowthTest, GrowsUnderLoadAndKeepsTheData) {
   const TemporaryDirectory directory;
   const StoreOptions options{.log_bytes = kInitialSize,
