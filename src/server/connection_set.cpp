@@ -170,10 +170,20 @@ bool ConnectionSet::read_input(Entry& entry) {
   SocketConnection& connection = *entry.connection;
   const size_t size = entry.has_large_input ? kLargeReadSize : kReadSize;
   const ssize_t byte_count = recv(connection.get_descriptor(), buffer.data(), size, 0);
-  if (byte_count <= 0) return byte_count < 0 && (errno == EAGAIN || errno == EINTR);
+  if (byte_count == 0) return !flush_final_output(entry);
+  if (byte_count < 0) return errno == EAGAIN || errno == EINTR;
   entry.has_large_input = static_cast<size_t>(byte_count) >= kReadSize;
   return connection.handle_input(entry.handle, {buffer.data(), static_cast<size_t>(byte_count)},
                                  BootClock::now());
+}
+
+/// Returns false while another loop or the urgent queue holds the write token. A peer that has only
+/// shut down its output still reads those replies, and epoll reports its end of stream again.
+bool ConnectionSet::flush_final_output(Entry& entry) {
+  if (entry.connection->claim_queued_write()) write_output(*entry.connection);
+  if (!entry.connection->is_write_token_held()) return true;
+  const std::lock_guard lock(mutex_);
+  return entry.is_write_blocked;
 }
 
 void ConnectionSet::finish_input(Entry& entry, bool is_open) {

@@ -71,7 +71,8 @@ class ConnectionSet {
   bool handle_events(std::span<const epoll_event> events);
   bool handle_event(Entry& entry, uint32_t events);
   void resume_input(Entry& entry);
-  static bool read_input(Entry& entry);
+  bool read_input(Entry& entry);
+  bool flush_final_output(Entry& entry);
   void finish_input(Entry& entry, bool is_open);
   static void write_urgent_output();
   static void write_output(SocketConnection& connection);

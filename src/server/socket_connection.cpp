@@ -98,6 +98,11 @@ bool SocketConnection::claim_queued_write() {
          std::exchange(write_priority_, WritePriority::kUrgent) != WritePriority::kUrgent;
 }
 
+bool SocketConnection::is_write_token_held() {
+  const std::lock_guard lock(mutex_);
+  return write_priority_ == WritePriority::kUrgent;
+}
+
 size_t SocketConnection::get_output_size_locked() const {
   return output_.size() + sending_.size() + (tls_ ? tls_->plaintext_output.size() : 0);
 }

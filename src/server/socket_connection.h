@@ -61,6 +61,7 @@ class SocketConnection final : public Connection,
 
   /// Takes the write token, unless a more urgent write has taken it since this one was queued.
   bool claim_queued_write();
+  [[nodiscard]] bool is_write_token_held();
 
   // For the holder of the write token.
 

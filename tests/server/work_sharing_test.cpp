@@ -35,6 +35,31 @@ TEST_F(WorkSharingTest, ABusyLoopServesTheConnectionsOfAStalledOne) {
   EXPECT_EQ(read_record(blocker).value(), "after");
 }
 
+TEST_F(WorkSharingTest, AnswersAHalfClosedConnectionWhoseWriteTokenAnotherLoopHolds) {
+  options_.shares_work = false;  // Each of the two clients is read by its own loop.
+  start_transport();
+  Stream client = connect_client();
+  ASSERT_EQ(exchange_record(client, "subscribe"), "subscribe");
+  // The client's loop has released the write token when it answers its other connection.
+  Stream blocker = connect_client();
+  Stream neighbor = connect_client();
+  ASSERT_EQ(exchange_record(neighbor, "request"), "request");
+  ASSERT_TRUE(blocker.write_all(make_record("publish") + make_record("block"), get_deadline()));
+  absl::Cleanup unblock = [this] { unblocked_.release(); };
+  ASSERT_TRUE(wait_until([&] { return record_count_ == 4; }));
+
+  ASSERT_TRUE(client.write_all(make_record("last"), get_deadline()));
+  ASSERT_EQ(shutdown(client.get_descriptor(), SHUT_WR), 0);
+  // Each exchange is one iteration of that loop, so it has then read the end of the stream.
+  for (int count = 0; count < 3; ++count)
+    ASSERT_EQ(exchange_record(neighbor, "request"), "request");
+
+  std::move(unblock).Invoke();
+  EXPECT_EQ(read_record(client).value_or("closed"), "publish");
+  EXPECT_EQ(read_record(client).value_or("closed"), "last");
+  EXPECT_TRUE(wait_for_close(client));
+}
+
 TEST_F(WorkSharingTest, KeepsEachStreamInOrderWhileClientsConnectAndDisconnect) {
   options_.spare_thread_count = 2;
   start_transport();
