@@ -15,6 +15,10 @@ class WritePriorityTest : public TransportFixture {
     options_.bulk_idle_timeout = bulk_idle_timeout;
     options_.thread_count = 1;
     options_.shares_work = false;
+  }
+
+  // Not in the constructor: the transport's threads call virtual methods of this object.
+  void SetUp() override {
     start_transport();
     // These two take the reserved loop, so that the later clients share the other one.
     for (int index = 0; index < 2; ++index) add_client(1);
