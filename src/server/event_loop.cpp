@@ -16,15 +16,6 @@ constexpr size_t kMinBacklogSize = 8;
 /// Other loops serve the connections of one that has made no progress for this long.
 constexpr auto kStallTimeout = 300us;
 constexpr auto kTimeoutCheckInterval = 250ms;
-/// For this long after sending a callback, a loop pauses its bulk writes for a multiple of the time
-/// that they take. A recall storm then finds idle CPUs. See journal/storm-latency.md.
-constexpr auto kPacingDuration = 3ms;
-constexpr int kBulkPauseFactor = 4;
-constexpr auto kMaxBulkPause = 1ms;
-/// For this long it also keeps its backlog, which leaves the other CPUs to the store and the mount.
-constexpr auto kBacklogHoldDuration = 30ms;
-
-thread_local TimePoint last_callback_time;
 
 }  // namespace
 
@@ -39,7 +30,10 @@ void EventLoop::stop() {
   thread_.join();
 }
 
-void EventLoop::record_callback() { last_callback_time = BootClock::now(); }
+BulkPacer& EventLoop::get_pacer() {
+  thread_local BulkPacer pacer;
+  return pacer;
+}
 
 void EventLoop::run_loop(Group loops, size_t index) {
   pthread_setname_np(pthread_self(), "rangefs-loop");
@@ -48,15 +42,17 @@ void EventLoop::run_loop(Group loops, size_t index) {
   TimePoint next_check_time;
   bool has_served_other_loop = false;
   for (size_t other_index = index + 1; !is_stopping_; ++other_index) {
-    connections_->wait_for_input(has_served_other_loop ? 0ms : kTimeoutCheckInterval,
-                                 BootClock::now() < next_bulk_time_ ? kMaxBulkPause : 0ms);
+    connections_->wait_for_input(
+        has_served_other_loop ? 0ms : kTimeoutCheckInterval,
+        get_pacer().is_paused(BootClock::now()) ? BulkPacer::kMaxPause : 0ms);
     progress_time_.store(BootClock::now(), std::memory_order_relaxed);
     write_bulk_output(write_priority_output());
 
     const TimePoint now = BootClock::now();
     const size_t queued_count = connections_->get_write_count();
-    const bool has_backlog = options_.shares_work && queued_count >= kMinBacklogSize &&
-                             now >= last_callback_time + kBacklogHoldDuration;
+    // In a storm, the other CPUs are left to the store and the mount.
+    const bool has_backlog =
+        options_.shares_work && queued_count >= kMinBacklogSize && !get_pacer().is_in_storm(now);
     progress_time_.store(now, std::memory_order_relaxed);
     has_backlog_.store(has_backlog, std::memory_order_relaxed);
 
@@ -88,13 +84,12 @@ bool EventLoop::write_priority_output() {
 void EventLoop::write_bulk_output(bool has_written_other_output) {
   if (!connections_->has_bulk_writes()) return;
   const TimePoint start_time = BootClock::now();
-  if (start_time < next_bulk_time_) return;
-  connections_->write_from_queue(WritePriority::kBulk,
-                                 has_written_other_output ? 1 : kSmallBatchSize);
-  if (start_time >= last_callback_time + kPacingDuration) return;
-  const TimePoint end_time = BootClock::now();
-  next_bulk_time_ =
-      end_time + std::min<Duration>(kBulkPauseFactor * (end_time - start_time), kMaxBulkPause);
+  const size_t max_count =
+      get_pacer().get_write_limit(start_time, has_written_other_output ? 1 : kSmallBatchSize,
+                                  connections_->get_connection_count());
+  if (max_count == 0) return;
+  connections_->write_from_queue(WritePriority::kBulk, max_count);
+  get_pacer().record_writes(start_time, BootClock::now());
 }
 
 bool EventLoop::serve_if_stalled(TimePoint now) {

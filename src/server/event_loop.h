@@ -3,6 +3,7 @@
 #include <span>
 #include <thread>
 
+#include "server/bulk_pacer.h"
 #include "server/connection_set.h"
 
 namespace rangefs {
@@ -21,8 +22,8 @@ class EventLoop {
   void stop();
 
   [[nodiscard]] ConnectionSet& get_connections() const { return *connections_; }
-  /// If the calling thread is an event loop, it paces its bulk writes for a short time.
-  static void record_callback();
+  /// The calling thread's pacer, which has an effect only if that is an event loop.
+  static BulkPacer& get_pacer();
 
  private:
   void run_loop(Group loops, size_t index);
@@ -40,7 +41,6 @@ class EventLoop {
   /// When this loop last made progress, or another loop found nothing to do for it.
   alignas(64) std::atomic<TimePoint> progress_time_;
   std::atomic<bool> has_backlog_ = false;
-  TimePoint next_bulk_time_;
 };
 
 }  // namespace rangefs

@@ -1,5 +1,8 @@
 #include "server/socket_connection.h"
 
+#include <linux/tcp.h>
+#include <netinet/in.h>
+
 #include "server/event_loop.h"
 
 namespace rangefs {
@@ -13,6 +16,18 @@ void free_buffer(std::string& buffer) { std::string{}.swap(buffer); }
 void clear_buffer(std::string& buffer) {
   if (buffer.capacity() > kRetainedCapacity) free_buffer(buffer);
   buffer.clear();
+}
+
+bool is_reply(std::string_view message) {
+  return XdrReader(message).read_value<MessagePrefix>().type == MessageType::kReply;
+}
+
+/// Zero for a Unix socket.
+Duration get_min_round_trip(int socket) {
+  tcp_info info{};
+  socklen_t length = sizeof(info);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &length);
+  return std::chrono::microseconds{info.tcpi_min_rtt};
 }
 
 std::string describe_peer(const AcceptedSocket& accepted) {
@@ -64,11 +79,12 @@ void SocketConnection::expect_bulk_requests() {
 WritePriority SocketConnection::classify_record(std::string_view record) {
   const bool is_prioritized = std::exchange(is_next_record_prioritized_, false);
   if (ConnectionSet::get_current_connection() != this) {
-    const auto prefix = XdrReader(record.substr(kRecordMarkerSize)).read_value<MessagePrefix>();
-    if (prefix.type == MessageType::kReply) {
+    if (is_reply(record.substr(kRecordMarkerSize))) {
       immediate_reply_count_ = 0;
     } else {
-      EventLoop::record_callback();
+      const TimePoint now = BootClock::now();
+      EventLoop::get_pacer().record_callback(now);
+      if (!callback_time_) callback_time_ = now;
     }
     return WritePriority::kUrgent;
   }
@@ -195,8 +211,18 @@ bool SocketConnection::deliver_records(const std::shared_ptr<Connection>& handle
       is_admitted_ = true;
     }
     progress_time_ = now;
+    if (is_reply(record)) record_callback_reply(now);
     context_.handler.handle_record(handle, record, now);
   }
+}
+
+void SocketConnection::record_callback_reply(TimePoint now) {
+  std::unique_lock lock(mutex_);
+  const auto callback_time = std::exchange(callback_time_, std::nullopt);
+  lock.unlock();
+  if (!callback_time) return;
+  if (!min_round_trip_) min_round_trip_ = get_min_round_trip(socket_.get());
+  EventLoop::get_pacer().record_callback_reply(now - *callback_time - *min_round_trip_);
 }
 
 /// Returns false if the output has drained meanwhile.

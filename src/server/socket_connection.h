@@ -94,6 +94,7 @@ class SocketConnection final : public Connection,
   bool decrypt_input(std::string_view ciphertext, std::string& plaintext);
   bool answer_before_admission(std::string_view record);
   void send_reply(uint32_t xid, const ReplyHeader& header);
+  void record_callback_reply(TimePoint now);
   bool pause_input();
   WritePriority classify_record(std::string_view record);
   void schedule_write(std::unique_lock<std::mutex>& lock, WritePriority priority);
@@ -111,6 +112,7 @@ class SocketConnection final : public Connection,
   uint8_t immediate_reply_count_ = 0;
   bool is_next_record_prioritized_ = false;
   TimePoint last_write_time_;
+  std::optional<TimePoint> callback_time_;  ///< Of the first callback since the last reply to one.
   bool is_closing_ = false;
   bool is_disconnected_ = false;
   bool needs_resume_ = false;
@@ -129,6 +131,7 @@ class SocketConnection final : public Connection,
   std::string paused_input_;
   size_t charged_size_ = 0;
   TimePoint progress_time_;  ///< Of the accept, then of the latest record or resumption.
+  std::optional<Duration> min_round_trip_;
   SocketAddress peer_;
 };
 
