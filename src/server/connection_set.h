@@ -15,7 +15,7 @@ namespace rangefs {
 /// Connections with one epoll set and one write queue for each priority.
 ///
 /// Thread-safe. One event loop waits for the set, but any loop may serve it. A loop that loses its
-/// CPU therefore delays only the connection that it is reading or writing.
+/// CPU therefore delays only the connections that it has begun to read, resume or write.
 class ConnectionSet {
  public:
   static NetResult<std::unique_ptr<ConnectionSet>> create(TransportContext& context);
