@@ -27,3 +27,7 @@ range that another reader still covers (apart from that reader's own upgrade). T
 one client's waiters. Alternating runs: 11,600, 12,400 and 12,700 pairs/s before, and 18,300, 18,500 and
 20,100 after, with the p99 down from 302 to 201 ms. The event loops changed in the same comparison; with
 exclusive locks only, it showed no gain (25,200 and 23,500).
+
+The first case was wrong, as the independent review found. A first shared lock can block a writer to
+which a reader had yielded, and that reader then waited for the next 250 ms check. Such a grant now
+examines all waiters. The figures above are from before that fix.

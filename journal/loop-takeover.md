@@ -12,7 +12,7 @@ The figures below are from closes of 6 s with 10 server cores, on shared 32-core
 Each handoff was stamped at every step, and the p99 computed for each 100 ms of the storm.
 
 1. **The first 300 ms saturated the clients' cores.** There were 112,000 page faults in the storm's
-   second, a fifth of the clients' CPU time early on. A third of them were the generator's own
+   second, a fifth of the clients' CPU time early on. About a third were at the generator's own
    bookkeeping, in shared arrays that each process had yet to map. That was an error of measurement.
 2. **Each recalled desktop got eight replies at ordinary priority** before it counted as a bulk client:
    24,000 replies at the start of the storm, in the bystanders' queue.
@@ -83,9 +83,13 @@ The mutexes of a shared set cost about 5%. One run with eight unshared loops gav
   24, 48 and 55 ms in a later set). The code before gave 68, 120 and 121 ms. Small batches gave about 5%
   more opens, so they remain for a backlog that spare loops share. Writing the steps of a return at once
   changed nothing: 13, 17 and 21 ms.
-- **Keeping the mount's loop from taking over.** Thread statistics showed it and the spare loop 80% busy
-  in the storm. They had been sampled a second late, after it. A longer timeout for them gave 11, 8.2
-  and 5.5 ms, against 11, 4.3 and 7.2 ms, and was worse in an earlier set.
+- **Letting the mount's loop take over during recalls.** Thread statistics first showed it 80% busy in
+  the storm, but they had been sampled a second late. A longer timeout for it gained nothing in the
+  ordinary close (11, 8.2 and 5.5 ms, against 11, 4.3 and 7.2), so we left it. Overload showed the cost:
+  every loop then looks stalled, and the mount's requests finished last. With that loop reserved during
+  recalls, 20,000 requests at once took 0.57, 0.60, 0.61 and 0.81 s, against 0.64, 0.91, 0.94 and 0.97 s.
+- **A half-closed connection lost its last reply** if another loop was writing it: 7 of 16,000 under
+  load. The independent review found and fixed that.
 - **13 cores for the server and 14 for the clients** gave 62 and 154 ms. The clients' cores saturate first.
 - **Avoiding the page cache for reads of holes** would save a tenth of the loops' time in this workload.
   It was not built: real ledgers are dense, and `SEEK_DATA` can block.
