@@ -12,19 +12,23 @@ constexpr auto kPacingDuration = 3ms;
 constexpr int kPauseFactor = 4;
 /// A storm lasts this long beyond its last callback.
 constexpr auto kStormDuration = 30ms;
-/// If this many callbacks in a row are answered this late, the queue is outside the server, where
-/// no priority applies.
+/// If this many callbacks in a row are answered this late, the network, the clients or the
+/// server's input are congested. No write priority helps there.
 constexpr size_t kMinLateReplyCount = 8;
 constexpr auto kLateReplyDelay = 10ms;
-/// Every connection can then still get one reply in this time, which is well below the library's
-/// failover timeout.
+/// Replies are read by the holder's loop, so a loop may never see the prompt ones that follow.
+constexpr auto kLateReplyLifetime = 250ms;
+/// Under congestion, every connection can still get one reply in this time, which is well below the
+/// library's failover timeout.
 constexpr auto kCongestedReplyInterval = 400ms;
 /// A loop that is late catches up on the writes of at most this long.
 constexpr auto kMaxCatchUpDuration = 10ms;
 
 }  // namespace
 
-void BulkPacer::record_callback_reply(Duration delay) {
+void BulkPacer::record_callback_reply(TimePoint now, Duration delay) {
+  if (now - last_reply_time_ >= kLateReplyLifetime) late_reply_count_ = 0;
+  last_reply_time_ = now;
   late_reply_count_ = delay >= kLateReplyDelay ? late_reply_count_ + 1 : 0;
 }
 
@@ -42,7 +46,8 @@ bool BulkPacer::is_in_storm(TimePoint now) const {
 }
 
 bool BulkPacer::is_congested(TimePoint now) const {
-  return late_reply_count_ >= kMinLateReplyCount && is_in_storm(now);
+  return late_reply_count_ >= kMinLateReplyCount && now - last_reply_time_ < kLateReplyLifetime &&
+         is_in_storm(now);
 }
 
 size_t BulkPacer::get_write_limit(TimePoint now, size_t batch_size, size_t connection_count) const {

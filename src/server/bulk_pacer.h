@@ -15,7 +15,7 @@ class BulkPacer {
 
   void record_callback(TimePoint now) { last_callback_time_ = now; }
   /// `delay` excludes the connection's shortest round trip.
-  void record_callback_reply(Duration delay);
+  void record_callback_reply(TimePoint now, Duration delay);
   void record_writes(TimePoint start_time, TimePoint end_time);
 
   [[nodiscard]] bool is_in_storm(TimePoint now) const;
@@ -29,6 +29,7 @@ class BulkPacer {
   [[nodiscard]] bool is_congested(TimePoint now) const;
 
   TimePoint last_callback_time_;
+  TimePoint last_reply_time_;
   TimePoint next_write_time_;
   size_t late_reply_count_ = 0;
 };

@@ -58,7 +58,7 @@ void EventLoop::run_loop(Group loops, size_t index) {
 
     EventLoop& other = *loops[other_index % loops.size()];
     if (has_backlog) other.connections_->wake_if_waiting();
-    // In a storm, the mount needs all of the reserved loop, and overloaded loops look stalled.
+    // In a storm, overloaded loops look stalled, and would take the reserved loop from the mount.
     const bool is_reserved = index + 1 == loops.size() && get_pacer().is_in_storm(now);
     has_served_other_loop = options_.shares_work && !is_reserved && other.serve_if_stalled(now);
     for (size_t step = 0; queued_count == 0 && !has_served_other_loop && step < loops.size();

@@ -222,7 +222,7 @@ void SocketConnection::record_callback_reply(TimePoint now) {
   lock.unlock();
   if (!callback_time) return;
   if (!min_round_trip_) min_round_trip_ = get_min_round_trip(socket_.get());
-  EventLoop::get_pacer().record_callback_reply(now - *callback_time - *min_round_trip_);
+  EventLoop::get_pacer().record_callback_reply(now, now - *callback_time - *min_round_trip_);
 }
 
 /// Returns false if the output has drained meanwhile.

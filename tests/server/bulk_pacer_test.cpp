@@ -20,7 +20,7 @@ size_t count_writes(BulkPacer& pacer, TimePoint now, const std::vector<Duration>
   for (const TimePoint start_time = now; now < start_time + 1s; now += iteration_duration) {
     if (!delays.empty() && now >= start_time + callback_count * 1ms) {
       pacer.record_callback(now);
-      pacer.record_callback_reply(delays[callback_count++ % delays.size()]);
+      pacer.record_callback_reply(now, delays[callback_count++ % delays.size()]);
     }
     if (const size_t count = pacer.get_write_limit(now, 4, kConnectionCount); count > 0) {
       const TimePoint write_time = now;
@@ -57,6 +57,16 @@ TEST(BulkPacerTest, CongestionEndsWithTheCallbacks) {
   BulkPacer pacer;
   ASSERT_LT(count_writes(pacer, TimePoint{1s}, {50ms}), 4'000);
   EXPECT_GT(count_writes(pacer, TimePoint{2s}, {}), 47'000);
+}
+
+TEST(BulkPacerTest, LateRepliesDoNotThrottleALaterStorm) {
+  BulkPacer pacer;
+  ASSERT_LT(count_writes(pacer, TimePoint{1s}, {50ms}), 4'000);
+  const TimePoint now{3s};
+  pacer.record_callback(now);
+  EXPECT_EQ(pacer.get_write_limit(now, 4, 1), 4);
+  pacer.record_callback_reply(now, 50ms);
+  EXPECT_EQ(pacer.get_write_limit(now, 4, 1), 4);
 }
 
 }  // namespace
