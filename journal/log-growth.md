@@ -57,3 +57,13 @@ and a restart of its primary may need a snapshot.
 - A restart at the end of a large close replays more: up to three quarters of the log.
 - The deferred writeback still has to run. A burst that is longer than the log is throttled as before.
 - The log never shrinks. It does not grow beyond `max_log_size_mib`, or by more than a quarter of the free space.
+
+## Checks
+
+Three alternating pairs at ten times the files gave p99s of 980, 12 and 30 ms, against 5.9, 7.6 and 4.9 s. In
+the 980 ms run the hypervisor took 8.5 cores. [Performance](../docs/performance.md) has a second set.
+
+An independent reviewer killed servers under load 28 times, 14 of them during a growth, and ran 6,000
+simulator schedules with growth switched on. No acknowledged change was lost. Removing the second write of
+a frame fails three tests. Removing the zeroing fails none, and no case was found that needs it for
+correctness; it stays because a first write to an allocated block makes a commit slower.

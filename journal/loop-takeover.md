@@ -98,3 +98,15 @@ The mutexes of a shared set cost about 5%. One run with eight unshared loops gav
 
 The tail is now the mount's: a p99 of 10 to 15 ms, against 5 to 7 ms for the library. Its handoff is three
 requests, each through three threads that are about half busy with 30,000 requests a second.
+
+## How much of the gain is the server's
+
+Twelve full closes of each version ran alternately, on two machines, all with the corrected generator.
+The first six of the new code (`af3f807`) gave 3.5, 4.2, 4.4, 6.7, 51 and 196 ms, against 4.5, 5.0, 5.9, 48, 77
+and 534 ms. [Performance](../docs/performance.md) has the other six. So on an undisturbed host the old server
+meets the target too, once the generator is corrected, and the server's own gain there is about a fifth.
+Its large gain is beside a busy process. Nothing helps when the hypervisor takes a third of the cores.
+
+Opens and durable updates were measured while their machine was slow. Alternating runs then gave 73,000 to
+75,000 opens a second against 65,000 to 72,000 before, and 21,600 to 23,900 updates against 21,700 to 26,100.
+Earlier that day, the old code had done up to 137,000 opens and 40,000 updates on the same machine.

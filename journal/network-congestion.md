@@ -39,3 +39,11 @@ had retransmitted 620,000 segments over all runs. It was not traced. Clerks may 
 records that slowed desktops hold.
 
 A network that carries the close was not available, so the full rate between machines remains unmeasured.
+
+## Review
+
+The count of late replies never expired, and a loop may send recalls without reading their replies. An
+independent reviewer showed a bulk client falling to under 800 replies a second in a later, healthy storm.
+The count now expires after 250 ms; the table is from before that. Two findings remain. A probe can spend
+0.4 s of its 0.7 s in the bulk queue, so packet loss on top causes a reconnect. One slow holder with eight
+recalls in a row also counts as congestion.
