@@ -110,3 +110,9 @@ Its large gain is beside a busy process. Nothing helps when the hypervisor takes
 Opens and durable updates were measured while their machine was slow. Alternating runs then gave 73,000 to
 75,000 opens a second against 65,000 to 72,000 before, and 21,600 to 23,900 updates against 21,700 to 26,100.
 Earlier that day, the old code had done up to 137,000 opens and 40,000 updates on the same machine.
+
+## Known cost of level-triggered sharing
+
+A loop polls without sleeping while a stalled thread holds one of its readable connections, or the write
+token of a half-closed one: 500 ms of CPU time in 500 ms, with the holder blocked on purpose. It still serves
+its other connections, and the polling ends with the stall.

@@ -153,3 +153,13 @@ added `--server-wide-grace` through a wrapper script in `--build-directory`.
 
 An earlier run with server-wide grace, at 79cce59 with seed 21, passed too (315,704 calls). The simulator
 passed 20,000 schedules with one server and 5,000 with a group at 59ca187.
+
+## Check at c5337e2
+
+One run each with seed 43, by a reviewer who wrote none of the code, with the checker unchanged.
+
+| Topology | Calls | Granted locks | Checked writes | Checked reads | Revoked locks | Result |
+|---|---|---|---|---|---|---|
+| `single` | 407,728 | 79,942 | 78,284 | 139,835 | 18 | Passed |
+| `group` | 545,560 | 108,238 | 105,396 | 182,518 | 16 | Passed |
+| `cluster` | 1,366,075 | 264,877 | 270,939 | 474,174 | 57 | Passed |
