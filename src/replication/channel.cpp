@@ -13,7 +13,7 @@ NetResult<void> Channel::start_tls(const TlsContext& context, Duration timeout) 
   return stream_.start_tls(context, {}, BootClock::now() + timeout);
 }
 
-NetResult<void> Channel::send_message(MessageType type, std::string_view payload,
+NetResult<void> Channel::send_message(PeerMessageType type, std::string_view payload,
                                       Duration timeout) {
   const std::lock_guard lock(send_mutex_);
   output_(type, payload);

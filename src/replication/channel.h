@@ -12,7 +12,7 @@
 namespace rangefs {
 
 struct Message {
-  MessageType type = MessageType::kHello;
+  PeerMessageType type = PeerMessageType::kHello;
   std::string_view payload;  ///< Valid until the next `receive_message`.
 };
 
@@ -23,9 +23,9 @@ class Channel {
   explicit Channel(UniqueFd socket) : stream_(std::move(socket)) {}
 
   NetResult<void> start_tls(const TlsContext& context, Duration timeout);
-  NetResult<void> send_message(MessageType type, std::string_view payload, Duration timeout);
+  NetResult<void> send_message(PeerMessageType type, std::string_view payload, Duration timeout);
   template <typename Value>
-  NetResult<void> send_value(MessageType type, const Value& value, Duration timeout) {
+  NetResult<void> send_value(PeerMessageType type, const Value& value, Duration timeout) {
     const std::lock_guard lock(send_mutex_);
     output_(type);
     const size_t size_offset = output_.reserve_word();
@@ -38,7 +38,7 @@ class Channel {
 
   /// Receives a message that must have `type` and hold an XDR-encoded `Value`.
   template <typename Value>
-  NetResult<Value> receive_value(MessageType type, Duration timeout) {
+  NetResult<Value> receive_value(PeerMessageType type, Duration timeout) {
     return receive_message(timeout).and_then([&](const Message& message) -> NetResult<Value> {
       Value value{};
       if (message.type != type || !XdrReader(message.payload)(value)) return reject(message);

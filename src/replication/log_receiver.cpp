@@ -24,7 +24,7 @@ NetResult<std::optional<LogPosition>> receive_log(const std::shared_ptr<Channel>
                                                   LogStore& store, bool can_rewind,
                                                   Duration timeout) {
   const LogRequest request{store.get_last_cursor(), can_rewind};
-  RANGEFS_RETURN_IF_ERROR(channel->send_value(MessageType::kLogRequest, request, timeout));
+  RANGEFS_RETURN_IF_ERROR(channel->send_value(PeerMessageType::kLogRequest, request, timeout));
   // One sync can cover several batches, and then needs only one acknowledgement.
   const auto acknowledged_position = std::make_shared<std::atomic<LogPosition>>(0);
   LogPosition position = request.cursor.position;
@@ -32,10 +32,11 @@ NetResult<std::optional<LogPosition>> receive_log(const std::shared_ptr<Channel>
     const auto message = channel->receive_message(timeout);
     RANGEFS_RETURN_IF_ERROR(message);
     XdrReader reader(message->payload);
-    if (message->type == MessageType::kSnapshotRequired) return std::nullopt;
-    if (message->type == MessageType::kRewind && reader(position)) return position;
+    if (message->type == PeerMessageType::kSnapshotRequired) return std::nullopt;
+    if (message->type == PeerMessageType::kRewind && reader(position)) return position;
     StreamBatch batch;
-    if (message->type != MessageType::kBatch || !reader(batch)) return Channel::reject(*message);
+    if (message->type != PeerMessageType::kBatch || !reader(batch))
+      return Channel::reject(*message);
     const bool is_keepalive = batch.bytes.empty();
     if (!is_keepalive) {
       const IoResult<LogPosition> appended = append_batch(store, batch.bytes);
@@ -47,7 +48,7 @@ NetResult<std::optional<LogPosition>> receive_log(const std::shared_ptr<Channel>
       const LogPosition durable = store.get_local_durable_position();
       if (acknowledged_position->exchange(durable) == durable && !is_keepalive) return;
       // A failure shuts the channel down, which the receiving thread notices.
-      static_cast<void>(channel->send_value(MessageType::kAcknowledgement, durable, timeout));
+      static_cast<void>(channel->send_value(PeerMessageType::kAcknowledgement, durable, timeout));
     });
   }
 }
@@ -56,11 +57,11 @@ NetResult<void> receive_snapshot(const LogReceiver& receiver, Channel& channel) 
   const auto convert_error = [](const IoError& error) { return NetError{EIO, error.message}; };
   const auto installer = receiver.disk.create_installer().map_error(convert_error);
   RANGEFS_RETURN_IF_ERROR(installer);
-  RANGEFS_RETURN_IF_ERROR(channel.send_message(MessageType::kSnapshotRequest,
+  RANGEFS_RETURN_IF_ERROR(channel.send_message(PeerMessageType::kSnapshotRequest,
                                                (*installer)->get_manifest(), kTransferTimeout));
   for (bool is_first_chunk = true;; is_first_chunk = false) {
     const auto chunk =
-        channel.receive_value<SnapshotChunk>(MessageType::kSnapshotChunk, kTransferTimeout);
+        channel.receive_value<SnapshotMessage>(PeerMessageType::kSnapshotChunk, kTransferTimeout);
     RANGEFS_RETURN_IF_ERROR(chunk);
     if (is_first_chunk) {
       RANGEFS_RETURN_IF_ERROR(receiver.disk.discard_identity().map_error(convert_error));

@@ -72,11 +72,12 @@ NetResult<void> LogSender::answer_requests(Subscriber& subscriber) {
   while (true) {
     const auto request = channel.receive_message(kTransferTimeout);
     RANGEFS_RETURN_IF_ERROR(request);
-    if (request->type == MessageType::kSnapshotRequest) {
+    if (request->type == PeerMessageType::kSnapshotRequest) {
       return send_snapshot(subscriber, request->payload);
     }
     LogRequest log_request;
-    if (request->type != MessageType::kLogRequest || !XdrReader(request->payload)(log_request)) {
+    if (request->type != PeerMessageType::kLogRequest ||
+        !XdrReader(request->payload)(log_request)) {
       return Channel::reject(*request);
     }
     IoResult<LogBatch> batch = store_.read_batch(log_request.cursor);
@@ -84,7 +85,7 @@ NetResult<void> LogSender::answer_requests(Subscriber& subscriber) {
     if (batch.error().kind != IoErrorKind::kNotInLog) return convert_error(batch.error());
     const std::optional<LogPosition> fork = store_.find_fork_position(log_request.cursor.position);
     if (fork && log_request.can_rewind) {
-      RANGEFS_RETURN_IF_ERROR(channel.send_value(MessageType::kRewind, *fork, timing_.lease));
+      RANGEFS_RETURN_IF_ERROR(channel.send_value(PeerMessageType::kRewind, *fork, timing_.lease));
       continue;
     }
     coordinator_.update_member([&](GroupMember& member, TimePoint) {
@@ -96,7 +97,7 @@ NetResult<void> LogSender::answer_requests(Subscriber& subscriber) {
       return make_net_error(EAGAIN, "it needs a snapshot, but must first leave the in-sync set");
     }
     RANGEFS_RETURN_IF_ERROR(
-        channel.send_message(MessageType::kSnapshotRequired, {}, timing_.lease));
+        channel.send_message(PeerMessageType::kSnapshotRequired, {}, timing_.lease));
   }
 }
 
@@ -110,7 +111,7 @@ NetResult<void> LogSender::send_snapshot(Subscriber& subscriber, std::string_vie
     const SnapshotProgress progress = (*reader)->get_progress();
     coordinator_.report_catch_up(subscriber.replica.name, &progress);
     RANGEFS_RETURN_IF_ERROR(subscriber.channel->send_value(
-        MessageType::kSnapshotChunk, SnapshotChunk{progress, *chunk}, kTransferTimeout));
+        PeerMessageType::kSnapshotChunk, SnapshotMessage{progress, *chunk}, kTransferTimeout));
   }
 }
 
@@ -121,7 +122,7 @@ NetResult<void> LogSender::send_log(Subscriber& subscriber, LogBatch batch) {
     const LogPosition commit_position =
         std::min(coordinator_.get_commit_position(), store_.get_local_durable_position());
     result = subscriber.channel->send_value(
-        MessageType::kBatch, StreamBatch{commit_position, batch.bytes}, kTransferTimeout);
+        PeerMessageType::kBatch, StreamBatch{commit_position, batch.bytes}, kTransferTimeout);
     if (!result) break;
     IoResult<LogBatch> next = wait_for_batch(subscriber, batch.last);
     if (next) {
@@ -163,7 +164,7 @@ IoResult<LogBatch> LogSender::wait_for_batch(Subscriber& subscriber, const LogCu
 
 void LogSender::receive_acknowledgements(Subscriber& subscriber) {
   while (const auto position = subscriber.channel->receive_value<LogPosition>(
-             MessageType::kAcknowledgement, kTransferTimeout)) {
+             PeerMessageType::kAcknowledgement, kTransferTimeout)) {
     coordinator_.record_acknowledgement(epoch_, subscriber.replica, *position);
     const std::lock_guard lock(mutex_);
     subscriber.acknowledged_position = *position;

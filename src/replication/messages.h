@@ -18,7 +18,7 @@ inline constexpr uint32_t kReplicationFormatVersion = 1;
 /// How long a snapshot or a catch-up may wait for either disk.
 inline constexpr std::chrono::seconds kTransferTimeout{120};
 
-enum class MessageType : uint32_t {
+enum class PeerMessageType : uint32_t {
   kHello = 1,        ///< Hello: the first message of every connection.
   kHeartbeat,        ///< Heartbeat: only on a connection whose Hello has epoch 0.
   kLogRequest,       ///< LogRequest. Answered with kBatch, kRewind or kSnapshotRequired.
@@ -27,7 +27,7 @@ enum class MessageType : uint32_t {
   kRewind,           ///< The position after which the standby must discard its log.
   kSnapshotRequired,
   kSnapshotRequest,  ///< The manifest.
-  kSnapshotChunk,    ///< SnapshotChunk.
+  kSnapshotChunk,    ///< SnapshotMessage.
 };
 
 struct Hello {
@@ -48,7 +48,7 @@ struct StreamBatch {
   std::string_view bytes;  ///< Empty in a keepalive.
 };
 
-struct SnapshotChunk {
+struct SnapshotMessage {
   SnapshotProgress progress;
   std::string_view bytes;
 };

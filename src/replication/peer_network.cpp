@@ -64,7 +64,7 @@ NetResult<std::shared_ptr<Channel>> PeerNetwork::open_channel(const std::string&
   const Hello hello{
       .group = config_.name, .sender = {name_, disk_id}, .recipient = recipient, .epoch = epoch};
   return channel->start_tls(client_context_, timeout)
-      .and_then([&] { return channel->send_value(MessageType::kHello, hello, timeout); })
+      .and_then([&] { return channel->send_value(PeerMessageType::kHello, hello, timeout); })
       .map([&] { return channel; });
 }
 
@@ -83,7 +83,7 @@ void PeerNetwork::send_heartbeats(const std::stop_token& stop_token, const std::
     lock.unlock();
     if (channel) {
       logged_error_number = 0;
-      const auto sent = (*channel)->send_message(MessageType::kHeartbeat,
+      const auto sent = (*channel)->send_message(PeerMessageType::kHeartbeat,
                                                  encode_heartbeat(heartbeat), config_.timing.lease);
       if (!sent) channel = tl::make_unexpected(sent.error());
     } else if (const NetError& error = channel.error(); error.error_number != logged_error_number) {
@@ -134,7 +134,7 @@ NetResult<void> PeerNetwork::serve_connection(Connection& connection) {
   Channel& channel = *connection.channel;
   const Duration timeout = config_.timing.lease;
   const auto hello = channel.start_tls(server_context_, timeout).and_then([&] {
-    return channel.receive_value<Hello>(MessageType::kHello, timeout);
+    return channel.receive_value<Hello>(PeerMessageType::kHello, timeout);
   });
   if (!hello) return tl::make_unexpected(hello.error());
   if (hello->format_version != kReplicationFormatVersion || hello->group != config_.name ||
