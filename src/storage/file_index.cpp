@@ -10,18 +10,23 @@ uint64_t get_end_offset(const Operation& operation) {
 
 }  // namespace
 
-void FileIndex::Directory::erase_entry(uint64_t cookie) {
-  const auto entry = entries_by_cookie.find(cookie);
+void FileIndex::Directory::erase_entry(const MetadataKey& key, LinkIndex& links) {
+  const auto entry = entries_by_cookie.find(key.child_id);
   if (entry == entries_by_cookie.end()) return;
+  links.remove_link(entry->second.file_id, key.id, entry->second.name);
   entries_by_name.erase(entry->second.name);
   entries_by_cookie.erase(entry);
 }
 
-bool FileIndex::Directory::put_entry(uint64_t cookie, const EntryRow& row) {
-  erase_entry(cookie);
-  const auto entry = entries_by_cookie.emplace_hint(entries_by_cookie.end(), cookie,
+bool FileIndex::Directory::put_entry(const MetadataKey& key, const EntryRow& row,
+                                     LinkIndex& links) {
+  erase_entry(key, links);
+  const auto entry = entries_by_cookie.emplace_hint(entries_by_cookie.end(), key.child_id,
                                                     Entry{std::string{row.name}, row.file_id});
-  if (entries_by_name.emplace(entry->second.name, entry).second) return true;
+  if (entries_by_name.emplace(entry->second.name, entry).second) {
+    links.add_link(row.file_id, key.id, row.name);
+    return true;
+  }
   entries_by_cookie.erase(entry);
   return false;
 }
@@ -53,7 +58,7 @@ bool FileIndex::put_row(Shard& shard, const MetadataKey& key, std::string_view v
   }
   EntryRow row;
   return inode->second.directory && decode_value(value, row) &&
-         inode->second.directory->put_entry(key.child_id, row);
+         inode->second.directory->put_entry(key, row, links_);
 }
 
 void FileIndex::erase_row(Shard& shard, const MetadataKey& key) {
@@ -63,7 +68,7 @@ void FileIndex::erase_row(Shard& shard, const MetadataKey& key) {
     shard.inodes.erase(inode);
     --file_count_;
   } else if (inode->second.directory) {
-    inode->second.directory->erase_entry(key.child_id);
+    inode->second.directory->erase_entry(key, links_);
   }
 }
 

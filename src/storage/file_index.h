@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "storage/format.h"
+#include "storage/link_index.h"
 
 namespace rangefs {
 
@@ -41,6 +42,7 @@ class FileIndex {
                                                                      uint64_t cookie,
                                                                      size_t max_count) const;
   [[nodiscard]] StoreResult<std::string> read_symlink(FileId file_id) const;
+  [[nodiscard]] const LinkIndex& get_links() const { return links_; }
   /// Fills `output` except for the returned extents, whose data file contents are current.
   [[nodiscard]] StoreResult<ReadPlan> read_buffered_data(FileId file_id, uint64_t offset,
                                                          std::span<char> output) const;
@@ -59,8 +61,8 @@ class FileIndex {
     };
     using Entries = std::map<uint64_t, Entry>;
 
-    void erase_entry(uint64_t cookie);
-    [[nodiscard]] bool put_entry(uint64_t cookie, const EntryRow& row);
+    void erase_entry(const MetadataKey& key, LinkIndex& links);
+    [[nodiscard]] bool put_entry(const MetadataKey& key, const EntryRow& row, LinkIndex& links);
 
     Entries entries_by_cookie;
     absl::flat_hash_map<std::string_view, Entries::const_iterator> entries_by_name;
@@ -96,6 +98,7 @@ class FileIndex {
   StoreResult<T> read_inode(FileId file_id, const Reader& reader) const;
 
   std::array<Shard, kShardCount> shards_;
+  LinkIndex links_;
   std::atomic<uint64_t> file_count_ = 0;
 };
 

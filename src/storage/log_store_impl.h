@@ -63,6 +63,9 @@ class LogStoreImpl final : public LogStore {
   [[nodiscard]] StoreResult<std::string> read_symlink(FileId file_id) const override {
     return state_.files.read_symlink(file_id);
   }
+  [[nodiscard]] std::vector<std::string> list_paths(FileId file_id) const override {
+    return state_.files.get_links().list_paths(file_id);
+  }
 
   [[nodiscard]] SpaceUsage get_space_usage() const override { return pipeline_->get_space_usage(); }
   [[nodiscard]] StoreStatistics get_statistics() const override {

@@ -156,6 +156,9 @@ class Store {
   [[nodiscard]] virtual StoreResult<std::vector<StoredEntry>> list_directory(
       FileId directory_id, uint64_t cookie, size_t max_count) const = 0;
   [[nodiscard]] virtual StoreResult<std::string> read_symlink(FileId file_id) const = 0;
+  /// The path of each link of the file, such as "/a/b"; "/" for the root. Empty for an orphan or an
+  /// unknown file. Takes no store-wide lock, so a concurrent rename may show under both names.
+  [[nodiscard]] virtual std::vector<std::string> list_paths(FileId file_id) const = 0;
 
   virtual StoreResult<CreatedFile> create_file(FileId directory_id, std::string_view name,
                                                const NewFile& file) = 0;

@@ -43,6 +43,20 @@ TEST_F(NamespaceTest, RenameChecksTypesAndAncestry) {
   EXPECT_EQ(store_->get_last_position(), position);
 }
 
+TEST_F(NamespaceTest, ListsThePathOfEachLink) {
+  const FileId directory_id = create_file(*store_, "clients", FileType::kDirectory);
+  const FileId file_id = create_file(*store_, "acme", FileType::kRegular, directory_id);
+  const FileId other_id = create_file(*store_, "other");
+  ASSERT_TRUE(store_->link_file(file_id, kRootFileId, "link"));
+  ASSERT_TRUE(store_->rename_entry(kRootFileId, "clients", kRootFileId, "archive"));
+  EXPECT_THAT(store_->list_paths(kRootFileId), ElementsAre("/"));
+  EXPECT_THAT(store_->list_paths(file_id), ElementsAre("/archive/acme", "/link"));
+  ASSERT_TRUE(store_->rename_entry(kRootFileId, "other", directory_id, "acme"));
+  EXPECT_THAT(store_->list_paths(other_id), ElementsAre("/archive/acme"));
+  ASSERT_TRUE(store_->remove_entry(kRootFileId, "link"));
+  EXPECT_THAT(store_->list_paths(file_id), ElementsAre());
+}
+
 TEST_F(NamespaceTest, MovingADirectoryUpdatesItsParentAndLinkCounts) {
   const FileId source_id = create_file(*store_, "source", FileType::kDirectory);
   const FileId target_id = create_file(*store_, "target", FileType::kDirectory);
