@@ -2,10 +2,10 @@
 
 #include "admin/admin_command.h"
 #include "cli/serve_command.h"
-#include "cluster/cluster_command.h"
+#include "cli/cluster_command.h"
 #include "mount/mount_command.h"
-#include "replication/group_command.h"
-#include "transfer/transfer_commands.h"
+#include "cli/group_command.h"
+#include "cli/transfer_commands.h"
 
 int main(int argc, char** argv) try {
   CLI::App app{"An NFSv4.1 file server whose clients take byte-range locks locally", "rangefs"};

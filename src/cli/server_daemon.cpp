@@ -5,8 +5,8 @@
 
 #include <cstdlib>
 
-#include "replication/replica_disk.h"
-#include "replication/replication_admin.h"
+#include "replication/driver/replica_disk.h"
+#include "replication/driver/replication_admin.h"
 
 namespace rangefs {
 namespace {

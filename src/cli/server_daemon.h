@@ -12,7 +12,7 @@
 #include "cli/nfs_service.h"
 #include "cli/serve_config.h"
 #include "cluster/volume_service.h"
-#include "replication/replica_node.h"
+#include "replication/driver/replica_node.h"
 #include "transfer/backup_service.h"
 
 namespace rangefs {

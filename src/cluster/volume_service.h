@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "cluster/volume_map.h"
-#include "replication/group_config.h"
+#include "replication/driver/group_config.h"
 #include "state/nfs_server.h"
 
 namespace rangefs {

@@ -1,9 +1,2 @@
-find_package(CLI11 REQUIRED)
-find_package(nlohmann_json REQUIRED)
-find_package(tomlplusplus REQUIRED)
-pkg_check_modules(HTTPLIB REQUIRED IMPORTED_TARGET cpp-httplib)
-
-rangefs_add_library(replication rangefs_admin rangefs_net rangefs_storage rangefs_wire
-                    nlohmann_json::nlohmann_json spdlog::spdlog)
-target_link_libraries(rangefs_replication PRIVATE CLI11::CLI11 PkgConfig::HTTPLIB absl::strings
-                                                  tomlplusplus::tomlplusplus)
+add_subdirectory(core)
+add_subdirectory(driver)

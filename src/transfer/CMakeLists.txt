@@ -1,3 +1,2 @@
-find_package(CLI11 REQUIRED)
-rangefs_add_library(transfer rangefs_admin rangefs_net rangefs_replication rangefs_storage
-                    CLI11::CLI11 absl::strings)
+rangefs_add_library(transfer rangefs_admin rangefs_net rangefs_replication_driver rangefs_storage
+                    absl::strings)

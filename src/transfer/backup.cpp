@@ -10,7 +10,7 @@
 
 #include "admin/admin_client.h"
 #include "net/socket.h"
-#include "replication/replica_disk.h"
+#include "replication/driver/replica_disk.h"
 #include "storage/disk_update.h"
 #include "transfer/backup_service.h"
 #include "transfer/backup_stream.h"

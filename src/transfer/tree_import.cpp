@@ -13,7 +13,7 @@
 #include <mutex>
 
 #include "base/unique_fd.h"
-#include "replication/replica_disk.h"
+#include "replication/driver/replica_disk.h"
 #include "state/server_options.h"
 #include "storage/file_io.h"
 #include "transfer/store_access.h"

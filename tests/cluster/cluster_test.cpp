@@ -8,7 +8,7 @@
 #include <csignal>
 
 #include "cluster/cluster_admin.h"
-#include "replication/local_group.h"
+#include "replication/driver/local_group.h"
 #include "support/child_process.h"
 #include "support/cluster_process.h"
 #include "support/files.h"

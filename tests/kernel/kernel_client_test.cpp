@@ -6,7 +6,7 @@
 #include "kernel/guest.h"
 #include "mount/support/mount_fixture.h"
 #include "rangefs/client.h"
-#include "replication/local_group.h"
+#include "replication/driver/local_group.h"
 #include "support/tcp_proxy.h"
 
 namespace rangefs {

@@ -1,8 +1,8 @@
-#include "replication/etcd_client.h"
+#include "replication/driver/etcd_client.h"
 
 #include <gmock/gmock.h>
 
-#include "replication/local_group.h"
+#include "replication/driver/local_group.h"
 #include "replication/test_group.h"
 #include "support/certificates.h"
 

@@ -4,9 +4,9 @@
 
 #include <csignal>
 
-#include "replication/etcd_client.h"
+#include "replication/driver/etcd_client.h"
 #include "replication/ledger_clients.h"
-#include "replication/messages.h"
+#include "replication/driver/messages.h"
 #include "replication/test_group.h"
 
 namespace rangefs {

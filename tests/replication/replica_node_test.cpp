@@ -1,4 +1,4 @@
-#include "replication/replica_node.h"
+#include "replication/driver/replica_node.h"
 
 #include <gtest/gtest.h>
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "replication/messages.h"
+#include "replication/driver/messages.h"
 
 namespace rangefs {
 namespace {
@@ -119,7 +119,7 @@ void SimulatedGroup::advance_node(Node& node) {
   Disk& disk = node.disk;
   const uint64_t position = get_position(disk.log, disk.log.size());
   const GroupEffects effects =
-      node.member->advance({.is_ready = true,
+      node.member->run_timers({.is_ready = true,
                             .store_id = disk.store_id,
                             .disk_id = disk.disk_id,
                             .tail = {get_epoch(position), position},
@@ -275,7 +275,7 @@ std::string SimulatedGroup::describe_nodes() const {
         fmt::format("\n{}: disk_id {}, position {:x}, old image {}, complete {}: {}", node.name,
                     node.disk.disk_id, get_position(node.disk.log, node.disk.log.size()),
                     node.disk.is_old_image, holds_acknowledged_entries(node.disk),
-                    node.member ? node.member->describe_obstacle(get_local_time(node)) : "down");
+                    node.member ? node.member->describe_unavailability(get_local_time(node)) : "down");
   }
   return text;
 }

@@ -6,7 +6,7 @@
 #include <random>
 #include <set>
 
-#include "replication/group_member.h"
+#include "replication/core/group_member.h"
 
 namespace rangefs {
 

@@ -4,8 +4,8 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "replication/etcd_client.h"
-#include "replication/local_group.h"
+#include "replication/driver/etcd_client.h"
+#include "replication/driver/local_group.h"
 
 namespace rangefs {
 

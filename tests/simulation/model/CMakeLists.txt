@@ -1,2 +1,2 @@
-rangefs_add_library(simulation_model rangefs_client rangefs_state rangefs_replication rangefs_memory_disk)
+rangefs_add_library(simulation_model rangefs_client rangefs_state rangefs_replication_core rangefs_memory_disk)
 target_include_directories(rangefs_simulation_model PUBLIC ${PROJECT_SOURCE_DIR}/tests)

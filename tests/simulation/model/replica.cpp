@@ -93,7 +93,7 @@ void ReplicaHost::run_timer() {
 }
 
 void ReplicaHost::advance_member() {
-  GroupEffects effects = member_->advance(get_disk_state(), host_.read_clock());
+  GroupEffects effects = member_->run_timers(get_disk_state(), host_.read_clock());
   if (effects.etcd_request) request_etcd(*effects.etcd_request);
   for (Heartbeat& heartbeat : effects.heartbeats) {
     ReplicaHost& peer = *group_.replicas.at(heartbeat.recipient);

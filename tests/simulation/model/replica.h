@@ -1,6 +1,6 @@
 #pragma once
 
-#include "replication/group_member.h"
+#include "replication/core/group_member.h"
 #include "simulation/model/frontend.h"
 #include "simulation/model/stepped_store.h"
 

@@ -1,0 +1,113 @@
+#include "cli/transfer_commands.h"
+
+#include <CLI/CLI.hpp>
+
+#include "transfer/backup.h"
+#include "transfer/store_check.h"
+#include "transfer/tree_export.h"
+#include "transfer/tree_import.h"
+
+namespace rangefs {
+namespace {
+
+struct Arguments {
+  std::filesystem::path data_directory;
+  std::filesystem::path path;  ///< Outside the store.
+  std::string store_path = "/";
+  bool overwrites_files = false;
+  bool salvages = false;
+  bool skips_data = false;
+};
+
+using Command = IoResult<> (*)(const Arguments&, TransferReport&);
+
+CLI::App* add_command(CLI::App& app, const std::shared_ptr<Arguments>& arguments, const char* name,
+                      const char* description, const char* action, Command run_command) {
+  CLI::App* command = app.add_subcommand(name, description);
+  command->add_option("--data-dir", arguments->data_directory, "Data directory of the server")
+      ->type_name("DIR")
+      ->required();
+  return command->callback([=] {
+    TransferReport report{action};
+    if (const auto result = run_command(*arguments, report); !result) {
+      const bool is_locked = result.error().kind == IoErrorKind::kLocked;
+      TransferReport::print_message(result.error().message + (is_locked ? "; stop it first" : ""));
+      throw CLI::RuntimeError{1};
+    }
+    fmt::print(stderr, "{}\n", report.format_summary());
+    if (report.get_problem_count() > 0) throw CLI::RuntimeError{1};
+  });
+}
+
+IoResult<> run_import(const Arguments& arguments, TransferReport& report) {
+  return import_tree(
+      {arguments.path, arguments.data_directory, arguments.store_path, arguments.overwrites_files},
+      report);
+}
+
+IoResult<> run_export(const Arguments& arguments, TransferReport& report) {
+  return export_tree(
+      {arguments.data_directory, arguments.path, arguments.store_path, arguments.salvages}, report);
+}
+
+IoResult<> run_backup(const Arguments& arguments, TransferReport& report) {
+  return create_backup(arguments.data_directory, arguments.path, report);
+}
+
+IoResult<> run_restore(const Arguments& arguments, TransferReport& report) {
+  return restore_backup(arguments.path, arguments.data_directory, report);
+}
+
+IoResult<> run_check(const Arguments& arguments, TransferReport& report) {
+  if (!arguments.path.empty()) return verify_backup(arguments.path, report);
+  return check_store(arguments.data_directory, !arguments.skips_data, report);
+}
+
+}  // namespace
+
+void add_transfer_commands(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  const auto add_path = [&](CLI::App* command, const char* name, const char* description) {
+    command->add_option(name, arguments->path, description)->type_name("")->required();
+  };
+
+  CLI::App* command = add_command(app, arguments, "import",
+                                  "Copy a tree into a stopped server's store; repeat it to resume",
+                                  "imported", run_import);
+  add_path(command, "SOURCE", "Directory whose contents are copied");
+  command->add_option("--into", arguments->store_path, "Directory within the store")
+      ->type_name("PATH")
+      ->capture_default_str();
+  command->add_flag("--overwrite", arguments->overwrites_files,
+                    "Replace files whose size or modification time differs");
+
+  command = add_command(app, arguments, "export", "Write a stopped server's files as a plain tree",
+                        "exported", run_export);
+  add_path(command, "OUTPUT", "Empty or new directory");
+  command->add_option("--from", arguments->store_path, "Directory within the store")
+      ->type_name("PATH")
+      ->capture_default_str();
+  command->add_flag("--salvage", arguments->salvages,
+                    "If the log is corrupt, export without the changes from the damage on");
+
+  command = add_command(app, arguments, "backup",
+                        "Write a consistent backup of a running or stopped server", "backed up",
+                        run_backup);
+  add_path(command, "FILE", "Backup file, or - for standard output");
+
+  command = add_command(app, arguments, "restore", "Fill an empty data directory from a backup",
+                        "restored", run_restore);
+  add_path(command, "FILE", "Backup file, or - for standard input");
+
+  command = add_command(app, arguments, "check", "Verify a stopped server's store, or a backup",
+                        "checked", run_check);
+  CLI::Option* data_directory = command->get_option("--data-dir")->required(false);
+  command->add_option("--backup", arguments->path, "Backup file, or - for standard input")
+      ->type_name("FILE")
+      ->excludes(data_directory);
+  command->add_flag("--skip-data", arguments->skips_data, "Do not read the contents of files")
+      ->needs(data_directory);
+  command->require_option(1, 2);
+}
+
+}  // namespace rangefs

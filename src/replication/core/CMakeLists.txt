@@ -1,0 +1,1 @@
+rangefs_add_library(replication_core fmt::fmt)

@@ -1,0 +1,257 @@
+#include "replication/core/group_member.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace rangefs {
+
+GroupMember::GroupMember(GroupMemberOptions options, TimePoint now)
+    : options_(std::move(options)),
+      // The previous process may have granted a lease just before it ended.
+      election_not_before_(now + options_.timing.lease),
+      next_heartbeat_time_(now),
+      timer_run_time_(now),
+      resume_time_(now) {
+  RANGEFS_CHECK(options_.members.size() >= 2 && options_.process_id != 0);
+  RANGEFS_CHECK(std::count(options_.members.begin(), options_.members.end(), options_.name) == 1);
+}
+
+GroupEffects GroupMember::run_timers(const DiskState& disk, TimePoint now) {
+  const GroupTiming& timing = options_.timing;
+  if (now - timer_run_time_ > timing.standby_timeout / 2) resume_time_ = now;
+  timer_run_time_ = now;
+
+  if (disk.disk_id != disk_.disk_id) {
+    is_disk_verified_ = false;
+    step_down({}, now);  // A snapshot of the previous role began just as a claim took effect.
+  }
+  if (primary_ && disk.durable_position > disk_.durable_position) {
+    primary_->disk_progress_time = now;
+  }
+  const bool was_ready = disk_.is_ready;
+  disk_ = disk;
+  if (disk_.is_promoted && !primary_) disk_.is_ready = false;
+  if (disk_.is_ready != was_ready) next_heartbeat_time_ = now;
+  if (verification_target_ && disk_.is_ready && disk_.tail.epoch == verification_target_->epoch &&
+      disk_.durable_position >= verification_target_->position) {
+    is_disk_verified_ = true;
+  }
+
+  if (may_promote(now)) promote(now);
+  std::optional<GroupState> desired;
+  if (primary_) {
+    desired = run_primary_timers(now);
+  } else if (is_state_confirmed_) {
+    desired = state_ ? plan_claim(now) : plan_bootstrap(now);
+  }
+
+  GroupEffects effects;
+  const bool is_urgent = desired || !is_state_confirmed_ || !is_etcd_available_;
+  const Duration poll_interval = is_urgent ? timing.get_heartbeat_interval() : timing.lease;
+  if (!is_etcd_request_pending_) {
+    const bool is_poll_due = now >= etcd_reply_time_ + poll_interval;
+    if (desired && (is_etcd_available_ || is_poll_due)) {
+      effects.etcd_request = EtcdRequest{.expected = state_, .desired = std::move(desired)};
+      if (primary_ && primary_->joining) {
+        const std::vector<Replica>& in_sync = effects.etcd_request->desired->in_sync;
+        primary_->is_join_proposed |=
+            std::count(in_sync.begin(), in_sync.end(), *primary_->joining) > 0;
+      }
+    } else if (is_poll_due) {
+      effects.etcd_request = EtcdRequest{};
+    }
+    is_etcd_request_pending_ = effects.etcd_request.has_value();
+  }
+  if (now >= next_heartbeat_time_) effects.heartbeats = make_heartbeats(now);
+  return effects;
+}
+
+std::vector<Heartbeat> GroupMember::make_heartbeats(TimePoint now) {
+  next_heartbeat_time_ = now + options_.timing.get_heartbeat_interval();
+  Heartbeat heartbeat{.sender = options_.name,
+                      .process_id = options_.process_id,
+                      .sequence = ++heartbeat_sequence_,
+                      .send_time = now,
+                      .state = state_,
+                      .disk = disk_,
+                      .is_primary = primary_.has_value(),
+                      .is_etcd_available = is_etcd_available_,
+                      .lease_epoch = lease_epoch_,
+                      .lease_expiry = lease_expiry_,
+                      .released_epoch = own_released_epoch_,
+                      .successor = successor_};
+  std::vector<Heartbeat> heartbeats;
+  for (const std::string& name : options_.members) {
+    if (name == options_.name) continue;
+    const auto peer = peers_.find(name);
+    heartbeat.recipient = name;
+    heartbeat.echo_process_id = peer == peers_.end() ? 0 : peer->second.process_id;
+    heartbeat.echo_time = peer == peers_.end() ? TimePoint{} : peer->second.send_time;
+    heartbeats.push_back(heartbeat);
+  }
+  return heartbeats;
+}
+
+void GroupMember::receive_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
+  const std::vector<std::string>& members = options_.members;
+  if (heartbeat.recipient != options_.name || heartbeat.sender == options_.name ||
+      std::count(members.begin(), members.end(), heartbeat.sender) == 0) {
+    return;
+  }
+  Heartbeat& latest = peers_[heartbeat.sender];
+  if (latest.process_id != heartbeat.process_id) {
+    next_heartbeat_time_ = now;
+  } else if (heartbeat.sequence <= latest.sequence) {
+    return;
+  }
+  latest = heartbeat;
+  if (heartbeat.state) adopt_state(*heartbeat.state, now);
+  if (!state_) return;
+
+  // Without etcd, all the other members together know every epoch that has served.
+  is_state_confirmed_ |= std::all_of(members.begin(), members.end(), [&](const std::string& name) {
+    const Heartbeat* peer = find_reachable_peer(name, now);
+    return name == options_.name || (peer != nullptr && peer->state);
+  });
+
+  if (heartbeat.released_epoch == state_->epoch && released_epoch_ < state_->epoch) {
+    released_epoch_ = state_->epoch;
+    successor_ = heartbeat.successor;
+    election_not_before_ = now;
+  }
+  if (primary_ && heartbeat.lease_epoch == state_->epoch) {
+    Standby* standby = find_or_reset_standby({heartbeat.sender, heartbeat.disk.disk_id}, now);
+    if (heartbeat.lease_expiry > standby->lease_expiry) {
+      standby->lease_expiry = heartbeat.lease_expiry;
+      standby->lease_renewal_time = now;
+      advance_commit_position(now);
+    }
+  } else if (heartbeat.is_primary && heartbeat.state && heartbeat.state->epoch == state_->epoch) {
+    grant_lease(heartbeat, now);
+  }
+}
+
+void GroupMember::grant_lease(const Heartbeat& heartbeat, TimePoint now) {
+  // A primary that cannot receive heartbeats cannot serve, so it must not delay the election.
+  if (!is_state_usable() || released_epoch_ == state_->epoch ||
+      find_reachable_peer(heartbeat.sender, now) == nullptr) {
+    return;
+  }
+  const Duration lease = options_.timing.lease;
+  election_not_before_ = now + lease;
+  lease_epoch_ = state_->epoch;
+  lease_expiry_ = heartbeat.send_time + lease * 9 / 10;
+  next_heartbeat_time_ = now;
+  // This heartbeat was sent after this process started, so its tail covers every entry that an
+  // earlier process acknowledged.
+  if (!verification_target_ && heartbeat.disk.tail.epoch == state_->epoch) {
+    verification_target_ = heartbeat.disk.tail;
+  }
+}
+
+void GroupMember::receive_etcd_reply(const EtcdReply& reply, TimePoint now) {
+  is_etcd_request_pending_ = false;
+  etcd_reply_time_ = now;
+  // A key that disappeared allows no change, like an outage.
+  is_etcd_available_ = reply.is_available && (reply.state || !state_);
+  is_state_confirmed_ |= is_etcd_available_;
+  if (is_etcd_available_ && reply.state) adopt_state(*reply.state, now);
+}
+
+void GroupMember::adopt_state(const GroupState& state, TimePoint now) {
+  if (state_ && state.version <= state_->version) return;
+  if (!state_ || state.epoch != state_->epoch) {
+    primary_.reset();
+    verification_target_.reset();
+    if (state.primary_process_id != options_.process_id) {
+      election_not_before_ = now + options_.timing.lease;
+    }
+  } else if (primary_ && primary_->is_join_proposed) {
+    // The proposal compared with an older version, so it has either succeeded or never will.
+    primary_->joining.reset();
+    primary_->is_join_proposed = false;
+  }
+  state_ = state;
+  next_heartbeat_time_ = now;
+  if (primary_) advance_commit_position(now);
+}
+
+const Heartbeat* GroupMember::find_reachable_peer(const std::string& name, TimePoint now) const {
+  const auto peer = peers_.find(name);
+  const bool is_reachable = peer != peers_.end() &&
+                            peer->second.echo_process_id == options_.process_id &&
+                            now - peer->second.echo_time < options_.timing.lease * 3 / 4;
+  return is_reachable ? &peer->second : nullptr;
+}
+
+bool GroupMember::is_in_sync(const std::string& name, const DiskState& disk) const {
+  const std::vector<Replica>& in_sync = state_->in_sync;
+  return disk.is_ready && disk.store_id == state_->store_id &&
+         std::count(in_sync.begin(), in_sync.end(), Replica{name, disk.disk_id}) > 0;
+}
+
+bool GroupMember::is_state_usable() const {
+  if (!state_ || !is_state_confirmed_ || state_->epoch < disk_.tail.epoch) return false;
+  if (disk_.is_standalone) return is_in_sync(options_.name, disk_);
+  return disk_.is_empty() || disk_.store_id == state_->store_id;
+}
+
+Role GroupMember::get_role() const {
+  if (primary_) return {Role::Kind::kPrimary, state_->epoch, options_.name};
+  if (!is_state_usable() || state_->primary == options_.name) return {};
+  return {Role::Kind::kStandby, state_->epoch, state_->primary};
+}
+
+std::string GroupMember::describe_unavailability(TimePoint now) const {
+  if (!is_state_confirmed_) return "etcd is unreachable";
+  std::vector<std::string> unreachable;
+  std::vector<std::string> with_store;
+  for (const std::string& name : options_.members) {
+    const Heartbeat* peer = find_reachable_peer(name, now);
+    if (name != options_.name && peer == nullptr) {
+      unreachable.push_back(name);
+    } else if (!(peer != nullptr ? peer->disk : disk_).is_empty()) {
+      with_store.push_back(name);
+    }
+  }
+  if (!state_) {
+    if (!unreachable.empty()) {
+      return fmt::format("a new group needs all its members; unreachable: {}",
+                         fmt::join(unreachable, ", "));
+    }
+    return fmt::format("a new group needs exactly one store; members with a store: [{}]",
+                       fmt::join(with_store, ", "));
+  }
+  if (disk_.is_standalone && !is_in_sync(options_.name, disk_)) {
+    return "the group already has data, and so has this data directory; use an empty directory";
+  }
+  if (!disk_.is_empty() && disk_.store_id != state_->store_id) {
+    return fmt::format("the data directory holds store {}, but the group has store {}",
+                       disk_.store_id, state_->store_id);
+  }
+  if (state_->epoch < disk_.tail.epoch) {
+    return fmt::format("etcd has epoch {}, but the log has epoch {}", state_->epoch,
+                       disk_.tail.epoch);
+  }
+  if (primary_ ? now < get_lease_deadline() : now < election_not_before_) return {};
+  for (const std::string& name : options_.members) {
+    const Heartbeat* peer = find_reachable_peer(name, now);
+    if (primary_ && peer != nullptr && is_in_sync(name, peer->disk) &&
+        find_standby({name, peer->disk.disk_id}) != nullptr &&
+        find_standby({name, peer->disk.disk_id})->has_stream_failed && !is_established()) {
+      return fmt::format(
+          "{0} cannot continue this log, and may hold the only other copy; start another member, "
+          "or restart {0} with an empty data directory",
+          name);
+    }
+  }
+  if (!is_etcd_available_) return "the in-sync set or primary must change, but etcd is unavailable";
+  return fmt::format("{}; unreachable members: [{}]",
+                     primary_ ? "waiting for an in-sync standby" : "waiting for a primary",
+                     fmt::join(unreachable, ", "));
+}
+
+}  // namespace rangefs

@@ -1,0 +1,188 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <tl/expected.hpp>
+#include <vector>
+
+#include "replication/core/group_types.h"
+
+namespace rangefs {
+
+struct GroupTiming {
+  /// How long a standby refrains from becoming primary after a heartbeat from the primary.
+  Duration lease = std::chrono::milliseconds{1000};
+  /// A standby that is silent or lags for this long leaves the in-sync set. Below `lease`.
+  Duration standby_timeout = std::chrono::milliseconds{400};
+  /// A primary whose own disk makes no progress for this long hands over.
+  Duration disk_timeout = std::chrono::seconds{10};
+
+  [[nodiscard]] Duration get_heartbeat_interval() const { return standby_timeout / 8; }
+};
+
+struct GroupMemberOptions {
+  std::string name;
+  std::vector<std::string> members;  ///< At least two, including `name`.
+  uint64_t process_id = 0;           ///< Random and not 0.
+  GroupTiming timing;
+};
+
+/// What the driver must do with its store.
+///
+/// kPrimary: stop appending received entries, log an epoch record, call `set_epoch_start`, and
+/// stream the log to the standbys that connect for `epoch`. Start the NFS server when
+/// `is_established`. On leaving this role, destroy the NFS server and reopen the store.
+///
+/// kStandby: if the log of `primary` does not continue this one, discard the end of this one
+/// (`rewind_store`), or else install a snapshot (once the
+/// primary `may_overwrite` it) under a new disk ID. Then append its stream and acknowledge durable
+/// positions.
+struct Role {
+  enum class Kind : uint8_t { kIdle, kStandby, kPrimary };
+  Kind kind = Kind::kIdle;
+  Epoch epoch = 0;
+  std::string primary;
+  bool operator==(const Role&) const = default;
+};
+
+struct GroupEffects {
+  std::vector<Heartbeat> heartbeats;
+  /// Answer with exactly one `receive_etcd_reply`. No further request is made until then.
+  std::optional<EtcdRequest> etcd_request;
+};
+
+/// One process's part in primary-backup replication: who is primary, which entries are committed,
+/// and until when the primary may reply. Performs no I/O. Not thread-safe.
+///
+/// An entry is committed when it is durable on every in-sync replica, of which there are at least
+/// two. Any in-sync replica may therefore claim the next epoch in etcd, but only after the lease
+/// that it granted has expired, and the primary needs a lease from all of them. Clock rates may
+/// differ by up to 10%.
+class GroupMember {
+ public:
+  GroupMember(GroupMemberOptions options, TimePoint now);
+
+  /// Runs the timers. Call it after the other mutators, except `record_acknowledgement`, and at
+  /// least once per heartbeat interval. `disk` must be current: its tail covers every entry that
+  /// was sent or acknowledged.
+  [[nodiscard]] GroupEffects run_timers(const DiskState& disk, TimePoint now);
+
+  void receive_heartbeat(const Heartbeat& heartbeat, TimePoint now);
+  void receive_etcd_reply(const EtcdReply& reply, TimePoint now);
+
+  /// The primary's inputs. Each does nothing unless this is the primary of `epoch`.
+  void set_epoch_start(Epoch epoch, uint64_t position);
+  /// The log of `replica` is a prefix of this one, and durable up to `position`.
+  void record_acknowledgement(Epoch epoch, const Replica& replica, uint64_t position,
+                              TimePoint now);
+  /// The stream to `name` broke: remove it from the in-sync set without waiting for the timeout.
+  void record_stream_failure(Epoch epoch, const std::string& name);
+
+  /// Whether this primary may overwrite `replica` with a snapshot now. An in-sync replica can be
+  /// the only other copy of committed entries, so it must first leave the set.
+  [[nodiscard]] bool may_overwrite(const Replica& replica) const;
+
+  /// The healthy in-sync standby called `name` (if that is empty, the one with the longest log),
+  /// or the reason why a switchover is impossible.
+  [[nodiscard]] tl::expected<std::string, std::string> find_successor(const std::string& name,
+                                                                      TimePoint now) const;
+  /// Stops serving and lets `successor` claim the next epoch at once. Does nothing on a standby.
+  /// The driver must publish the new `get_lease_deadline` before it sends the next heartbeats.
+  void step_down(const std::string& successor, TimePoint now);
+
+  [[nodiscard]] Role get_role() const;
+  /// Whether every in-sync standby has this primary's epoch record.
+  [[nodiscard]] bool is_established() const;
+  /// Entries up to here are committed once they are durable on the local disk too. 0 unless
+  /// `is_established`.
+  [[nodiscard]] uint64_t get_commit_position() const;
+  /// The NFS server may reply only before this time. In the past unless `is_established`.
+  [[nodiscard]] TimePoint get_lease_deadline() const;
+
+  [[nodiscard]] const std::optional<GroupState>& get_state() const { return state_; }
+  [[nodiscard]] bool is_etcd_available() const { return is_etcd_available_; }
+  /// The latest heartbeat of `name`, or null unless messages currently pass in both directions.
+  [[nodiscard]] const Heartbeat* find_reachable_peer(const std::string& name, TimePoint now) const;
+  /// Why the group cannot serve, as far as this member knows. Empty if it knows no reason.
+  [[nodiscard]] std::string describe_unavailability(TimePoint now) const;
+
+ private:
+  struct Standby {
+    uint64_t disk_id = 0;
+    uint64_t acknowledged_position = 0;
+    TimePoint lease_expiry = TimePoint::min();
+    TimePoint lease_renewal_time;
+    /// Lag is the time that the standby takes to reach what was durable here at `target_time`.
+    uint64_t target_position = 0;
+    TimePoint target_time;
+    Duration last_lag = Duration::max();
+    bool has_stream_failed = false;
+  };
+
+  struct Primary {
+    std::optional<uint64_t> epoch_start;
+    uint64_t commit_position = 0;
+    TimePoint disk_progress_time;
+    TimePoint serving_time;  ///< When this primary last held the lease.
+    std::map<std::string, Standby> standbys;
+    /// Counts as in sync already, because etcd may list it before the reply arrives.
+    std::optional<Replica> joining;
+    bool is_join_proposed = false;
+  };
+
+  void adopt_state(const GroupState& state, TimePoint now);
+  void grant_lease(const Heartbeat& heartbeat, TimePoint now);
+  [[nodiscard]] std::vector<Heartbeat> make_heartbeats(TimePoint now);
+  [[nodiscard]] bool is_in_sync(const std::string& name, const DiskState& disk) const;
+  [[nodiscard]] bool is_state_usable() const;
+
+  // group_member_election.cpp
+  [[nodiscard]] std::optional<GroupState> plan_bootstrap(TimePoint now) const;
+  [[nodiscard]] std::optional<GroupState> plan_claim(TimePoint now) const;
+  [[nodiscard]] bool is_log_confirmed_by_peer(TimePoint now) const;
+  [[nodiscard]] bool is_elected() const;
+  [[nodiscard]] bool may_promote(TimePoint now) const;
+
+  // group_member_primary.cpp
+  void promote(TimePoint now);
+  [[nodiscard]] std::optional<std::string> plan_handover(TimePoint now) const;
+  [[nodiscard]] std::optional<GroupState> run_primary_timers(TimePoint now);
+  [[nodiscard]] std::optional<GroupState> plan_in_sync_change(TimePoint now);
+  [[nodiscard]] Standby* find_or_reset_standby(const Replica& replica, TimePoint now);
+  [[nodiscard]] const Standby* find_standby(const Replica& replica) const;
+  [[nodiscard]] bool is_healthy(const Replica& replica, TimePoint now) const;
+  /// The least acknowledged position and lease expiry over the standbys that must take part.
+  [[nodiscard]] std::pair<uint64_t, TimePoint> get_standby_minimum() const;
+  void advance_commit_position(TimePoint now);
+
+  GroupMemberOptions options_;
+  DiskState disk_;
+  std::optional<GroupState> state_;
+  std::map<std::string, Heartbeat> peers_;
+  std::optional<Primary> primary_;
+
+  /// The state is known to be at least as recent as the start of this process.
+  bool is_state_confirmed_ = false;
+  /// The disk is known not to be an older image of itself.
+  bool is_disk_verified_ = false;
+  std::optional<LogTail> verification_target_;
+
+  TimePoint election_not_before_;  ///< This member may not become primary before this time.
+  Epoch lease_epoch_ = 0;
+  TimePoint lease_expiry_;
+  Epoch released_epoch_ = 0;  ///< Released by any member.
+  Epoch own_released_epoch_ = 0;
+  std::string successor_;
+
+  bool is_etcd_request_pending_ = false;
+  bool is_etcd_available_ = false;
+  TimePoint etcd_reply_time_ = TimePoint::min();
+
+  uint64_t heartbeat_sequence_ = 0;
+  TimePoint next_heartbeat_time_;
+  TimePoint timer_run_time_;
+  TimePoint resume_time_;  ///< When this process last resumed from a stall.
+};
+
+}  // namespace rangefs

@@ -1,0 +1,111 @@
+// How a GroupMember becomes primary. etcd's compare-and-swap decides between candidates.
+
+#include <algorithm>
+
+#include "replication/core/group_member.h"
+
+namespace rangefs {
+
+std::optional<GroupState> GroupMember::plan_bootstrap(TimePoint now) const {
+  if (!disk_.is_ready || disk_.store_id.empty()) return std::nullopt;
+  // Any member might hold the only copy of the data, so all of them must report.
+  for (const std::string& name : options_.members) {
+    if (name == options_.name) continue;
+    const Heartbeat* peer = find_reachable_peer(name, now);
+    if (peer == nullptr || !peer->disk.is_ready) return std::nullopt;
+    const DiskState& disk = peer->disk;
+    if (disk.is_empty()) {
+      if (disk_.is_empty() && name < options_.name) return std::nullopt;
+      continue;
+    }
+    // Copies of one store are comparable only if a group wrote them.
+    if (disk.store_id != disk_.store_id || disk_.is_standalone || disk.is_standalone ||
+        std::tie(disk.tail, options_.name) > std::tie(disk_.tail, name)) {
+      return std::nullopt;
+    }
+  }
+  return GroupState{.version = 1,
+                    .epoch = disk_.tail.epoch + 1,
+                    .primary = options_.name,
+                    .primary_process_id = options_.process_id,
+                    .store_id = disk_.store_id,
+                    .in_sync = {{options_.name, disk_.disk_id}}};
+}
+
+std::optional<GroupState> GroupMember::plan_claim(TimePoint now) const {
+  if (now < election_not_before_ || !is_state_usable() || !is_in_sync(options_.name, disk_) ||
+      !(is_disk_verified_ || is_log_confirmed_by_peer(now))) {
+    return std::nullopt;
+  }
+  std::vector<Replica> in_sync = {{options_.name, disk_.disk_id}};
+  bool has_reachable_peer = false;
+  bool is_preferred = true;
+  const Heartbeat* longest = nullptr;  // Among the logs that are longer than this one.
+  for (const std::string& name : options_.members) {
+    const Heartbeat* peer = find_reachable_peer(name, now);
+    if (peer == nullptr) continue;
+    has_reachable_peer = true;
+    if (!is_in_sync(name, peer->disk) || peer->is_primary) continue;
+    in_sync.push_back({name, peer->disk.disk_id});
+    if (peer->disk.tail > (longest != nullptr ? longest->disk : disk_).tail) longest = peer;
+    if (peer->disk.tail == disk_.tail && name < options_.name) is_preferred = false;
+  }
+  if (released_epoch_ == state_->epoch) is_preferred = successor_ == options_.name;
+  const Duration delay =
+      is_preferred && longest == nullptr ? Duration{} : options_.timing.lease / 4;
+  if (!has_reachable_peer || now < election_not_before_ + delay ||
+      (is_elected() && longest == nullptr)) {
+    return std::nullopt;
+  }
+
+  // Any in-sync replica is safe, but a replica that is ahead of the primary needs a snapshot. The
+  // claim is made on its behalf, because it may be unable to reach etcd.
+  GroupState state = *state_;
+  ++state.version;
+  ++state.epoch;
+  state.primary = longest != nullptr ? longest->sender : options_.name;
+  state.primary_process_id = longest != nullptr ? longest->process_id : options_.process_id;
+  // A set of one would make this disk the only one that can recover the group.
+  if (in_sync.size() >= 2) state.in_sync = std::move(in_sync);
+  return state;
+}
+
+// A restarted process cannot tell whether its disk was restored from an older image. It compares
+// its log with another in-sync replica, as that was after the last commit could have happened.
+bool GroupMember::is_log_confirmed_by_peer(TimePoint now) const {
+  bool has_intact_peer = false;
+  bool have_all_reported = true;
+  for (const Replica& replica : state_->in_sync) {
+    if (replica.name == options_.name) continue;
+    const Heartbeat* peer = find_reachable_peer(replica.name, now);
+    if (peer == nullptr || peer->echo_time < election_not_before_ || !peer->disk.is_ready) {
+      have_all_reported = false;
+    } else if (is_in_sync(replica.name, peer->disk)) {
+      if (peer->disk.tail > disk_.tail) return false;
+      has_intact_peer = true;
+    }
+  }
+  return has_intact_peer || have_all_reported;
+}
+
+bool GroupMember::is_elected() const {
+  return state_ && state_->primary_process_id == options_.process_id &&
+         released_epoch_ < state_->epoch && is_in_sync(options_.name, disk_);
+}
+
+bool GroupMember::may_promote(TimePoint now) const {
+  // A claim can take effect long after it was sent, and a lease may have been granted in between.
+  if (primary_ || !is_elected() || now < election_not_before_) return false;
+  // The epoch record makes every longer log diverge, and an in-sync replica cannot be overwritten.
+  // So it is written only once a member that has left the previous epoch is able to follow.
+  return std::any_of(options_.members.begin(), options_.members.end(), [&](const auto& name) {
+    const Heartbeat* peer = find_reachable_peer(name, now);
+    if (peer == nullptr || !peer->state || peer->state->epoch != state_->epoch) return false;
+    const DiskState& disk = peer->disk;
+    if (is_in_sync(name, disk)) return disk.tail <= disk_.tail;
+    return disk.is_ready && !disk.is_standalone &&
+           (disk.is_empty() || disk.store_id == state_->store_id);
+  });
+}
+
+}  // namespace rangefs

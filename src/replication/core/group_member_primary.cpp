@@ -1,0 +1,213 @@
+// What a GroupMember does as primary: commit position, serving lease and in-sync set.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "replication/core/group_member.h"
+
+namespace rangefs {
+
+void GroupMember::promote(TimePoint now) {
+  primary_.emplace(Primary{.disk_progress_time = now, .serving_time = now});
+  for (const Replica& replica : state_->in_sync) {
+    if (replica.name != options_.name) static_cast<void>(find_or_reset_standby(replica, now));
+  }
+  is_disk_verified_ = true;
+  next_heartbeat_time_ = now;
+}
+
+bool GroupMember::may_overwrite(const Replica& replica) const {
+  // An in-sync replica that has acknowledged this epoch and then needs a snapshot has lost entries.
+  // In a group of two, no third member can ever take its place.
+  return primary_ && (is_established() || options_.members.size() == 2 ||
+                      std::count(state_->in_sync.begin(), state_->in_sync.end(), replica) == 0);
+}
+
+tl::expected<std::string, std::string> GroupMember::find_successor(const std::string& name,
+                                                                   TimePoint now) const {
+  if (!primary_) return tl::make_unexpected(fmt::format("{} is not the primary", options_.name));
+  const Replica* successor = nullptr;
+  for (const Replica& replica : state_->in_sync) {
+    if ((name.empty() || name == replica.name) && is_healthy(replica, now) &&
+        (successor == nullptr || find_standby(replica)->acknowledged_position >
+                                     find_standby(*successor)->acknowledged_position)) {
+      successor = &replica;
+    }
+  }
+  if (successor == nullptr) {
+    return tl::make_unexpected(name.empty() ? "no standby is in sync"
+                                            : fmt::format("{} is not an in-sync standby", name));
+  }
+  const Heartbeat* peer = find_reachable_peer(successor->name, now);
+  if (peer == nullptr || !peer->is_etcd_available) {
+    return tl::make_unexpected(fmt::format("{} cannot reach etcd", successor->name));
+  }
+  return successor->name;
+}
+
+// Standbys keep renewing the lease of a primary that they can reach, even if it cannot serve.
+std::optional<std::string> GroupMember::plan_handover(TimePoint now) const {
+  const GroupTiming& timing = options_.timing;
+  const bool is_disk_stalled =
+      now - std::max(primary_->disk_progress_time, resume_time_) > timing.disk_timeout;
+  const bool needs_etcd = !is_etcd_available_ && now - primary_->serving_time > timing.lease;
+  if (!is_disk_stalled && !needs_etcd) return std::nullopt;
+  auto successor = find_successor({}, now);
+  return successor ? std::optional{std::move(*successor)} : std::nullopt;
+}
+
+void GroupMember::step_down(const std::string& successor, TimePoint now) {
+  if (!primary_) return;
+  primary_.reset();
+  released_epoch_ = own_released_epoch_ = state_->epoch;
+  successor_ = successor;
+  election_not_before_ = now + options_.timing.lease;  // Lets the other members claim first.
+  next_heartbeat_time_ = now;
+}
+
+std::optional<GroupState> GroupMember::run_primary_timers(TimePoint now) {
+  if (disk_.durable_position >= disk_.tail.position) primary_->disk_progress_time = now;
+  if (now < get_lease_deadline()) primary_->serving_time = now;
+  if (const std::optional<std::string> successor = plan_handover(now)) {
+    step_down(*successor, now);
+    return std::nullopt;
+  }
+  if (!primary_->epoch_start) return std::nullopt;
+  for (auto& [name, standby] : primary_->standbys) {
+    if (standby.acknowledged_position < standby.target_position) continue;
+    // Reaching the initial target of 0 says nothing about the lag.
+    if (standby.target_position != 0) standby.last_lag = now - standby.target_time;
+    standby.target_position = std::max(disk_.durable_position, *primary_->epoch_start);
+    standby.target_time = now;
+  }
+  return plan_in_sync_change(now);
+}
+
+std::optional<GroupState> GroupMember::plan_in_sync_change(TimePoint now) {
+  std::optional<Replica>& joining = primary_->joining;
+  const std::vector<Replica>& current = state_->in_sync;
+  if (joining && !primary_->is_join_proposed &&
+      (!is_healthy(*joining, now) || !is_etcd_available_)) {
+    joining.reset();
+    advance_commit_position(now);
+  }
+  for (const auto& [name, standby] : primary_->standbys) {
+    Replica replica{name, standby.disk_id};
+    if (!joining && is_etcd_available_ && is_healthy(replica, now) && now < standby.lease_expiry &&
+        standby.last_lag < options_.timing.standby_timeout / 2 &&
+        std::count(current.begin(), current.end(), replica) == 0) {
+      joining = std::move(replica);
+    }
+  }
+
+  std::vector<Replica> in_sync;
+  std::copy_if(current.begin(), current.end(), std::back_inserter(in_sync),
+               [&](const Replica& replica) {
+                 return replica.name == options_.name || is_healthy(replica, now);
+               });
+  if (joining && is_healthy(*joining, now) &&
+      find_standby(*joining)->acknowledged_position >=
+          std::max(primary_->commit_position, *primary_->epoch_start)) {
+    in_sync.push_back(*joining);
+  }
+  if (in_sync.size() < 2 && !is_established()) {
+    // If no in-sync standby can follow, one keeps its copy so that the others may be overwritten.
+    const auto kept = std::find_if(current.begin(), current.end(), [&](const Replica& replica) {
+      const Heartbeat* peer = find_reachable_peer(replica.name, now);
+      return peer != nullptr && is_in_sync(replica.name, peer->disk) &&
+             find_standby(replica) != nullptr && find_standby(replica)->has_stream_failed;
+    });
+    if (kept != current.end()) in_sync.push_back(*kept);
+  }
+  if (in_sync.size() < 2) in_sync = current;
+  // Only a newer version settles a proposal whose outcome is unknown.
+  if (in_sync == current && !primary_->is_join_proposed) return std::nullopt;
+  GroupState state = *state_;
+  ++state.version;
+  state.in_sync = std::move(in_sync);
+  return state;
+}
+
+GroupMember::Standby* GroupMember::find_or_reset_standby(const Replica& replica, TimePoint now) {
+  const auto [entry, is_new] = primary_->standbys.try_emplace(replica.name);
+  if (is_new || entry->second.disk_id != replica.disk_id) {
+    entry->second = {.disk_id = replica.disk_id, .lease_renewal_time = now, .target_time = now};
+  }
+  return &entry->second;
+}
+
+const GroupMember::Standby* GroupMember::find_standby(const Replica& replica) const {
+  const auto entry = primary_->standbys.find(replica.name);
+  const bool is_found =
+      entry != primary_->standbys.end() && entry->second.disk_id == replica.disk_id;
+  return is_found ? &entry->second : nullptr;
+}
+
+bool GroupMember::is_healthy(const Replica& replica, TimePoint now) const {
+  const Standby* standby = find_standby(replica);
+  if (standby == nullptr || standby->has_stream_failed) return false;
+  const TimePoint oldest_time = std::min(standby->lease_renewal_time, standby->target_time);
+  if (now - oldest_time < options_.timing.standby_timeout) return true;
+  // A stall of this process is not the standby's fault.
+  return now - resume_time_ < options_.timing.standby_timeout / 2;
+}
+
+std::pair<uint64_t, TimePoint> GroupMember::get_standby_minimum() const {
+  if (state_->in_sync.size() < 2) return {0, TimePoint::min()};
+  uint64_t position = UINT64_MAX;
+  TimePoint lease_expiry = TimePoint::max();
+  const auto include_replica = [&](const Replica& replica) {
+    const Standby* standby = find_standby(replica);
+    position = std::min(position, standby != nullptr ? standby->acknowledged_position : 0);
+    lease_expiry =
+        std::min(lease_expiry, standby != nullptr ? standby->lease_expiry : TimePoint::min());
+  };
+  for (const Replica& replica : state_->in_sync) {
+    if (replica.name != options_.name) include_replica(replica);
+  }
+  if (primary_->joining) include_replica(*primary_->joining);
+  return {position, lease_expiry};
+}
+
+void GroupMember::advance_commit_position(TimePoint now) {
+  const auto [position, lease_expiry] = get_standby_minimum();
+  // Entries of earlier epochs commit only with the epoch record, which orders this log after the
+  // logs of all earlier primaries. `is_log_confirmed_by_peer` relies on commits happening under the lease.
+  if (primary_->epoch_start && position >= *primary_->epoch_start && now < lease_expiry) {
+    primary_->commit_position = std::max(primary_->commit_position, position);
+  }
+}
+
+void GroupMember::set_epoch_start(Epoch epoch, uint64_t position) {
+  if (primary_ && state_->epoch == epoch) primary_->epoch_start = position;
+}
+
+void GroupMember::record_acknowledgement(Epoch epoch, const Replica& replica, uint64_t position,
+                                         TimePoint now) {
+  if (!primary_ || state_->epoch != epoch) return;
+  Standby* standby = find_or_reset_standby(replica, now);
+  standby->acknowledged_position = position;
+  standby->has_stream_failed = false;
+  advance_commit_position(now);
+}
+
+void GroupMember::record_stream_failure(Epoch epoch, const std::string& name) {
+  if (!primary_ || state_->epoch != epoch) return;
+  if (const auto entry = primary_->standbys.find(name); entry != primary_->standbys.end()) {
+    entry->second.has_stream_failed = true;
+    entry->second.last_lag = Duration::max();
+  }
+}
+
+bool GroupMember::is_established() const { return get_commit_position() != 0; }
+
+uint64_t GroupMember::get_commit_position() const {
+  return primary_ ? primary_->commit_position : 0;
+}
+
+TimePoint GroupMember::get_lease_deadline() const {
+  return is_established() ? get_standby_minimum().second : TimePoint::min();
+}
+
+}  // namespace rangefs

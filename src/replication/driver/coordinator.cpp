@@ -1,0 +1,215 @@
+#include "replication/driver/coordinator.h"
+
+#include <spdlog/spdlog.h>
+
+namespace rangefs {
+namespace {
+
+GroupMemberOptions make_member_options(const GroupConfig& config, const std::string& name) {
+  GroupMemberOptions options{
+      .name = name, .process_id = generate_random_id(), .timing = config.timing};
+  for (const MemberConfig& member : config.members) options.members.push_back(member.name);
+  return options;
+}
+
+tl::expected<EtcdReply, std::string> execute_request(EtcdClient& etcd, const std::string& key,
+                                                     const EtcdRequest& request) {
+  EtcdClient::Value expected;
+  if (request.expected) expected = encode_group_state(*request.expected);
+  const auto value =
+      request.desired ? etcd.compare_and_swap(key, expected, encode_group_state(*request.desired))
+                      : etcd.get_value(key);
+  if (!value) return tl::make_unexpected(value.error());
+  if (!*value) return EtcdReply{.is_available = true};
+  std::optional<GroupState> state = decode_group_state(**value);
+  if (!state) {
+    return tl::make_unexpected(fmt::format("etcd key {} is not a group state of format version {}",
+                                           key, kReplicationFormatVersion));
+  }
+  return EtcdReply{.is_available = true, .state = std::move(state)};
+}
+
+}  // namespace
+
+Coordinator::Coordinator(const GroupConfig& config, std::string name, const ReplicaDisk& disk)
+    : config_(config),
+      name_(std::move(name)),
+      disk_(disk),
+      member_(make_member_options(config, name_), BootClock::now()) {}
+
+void Coordinator::start(PeerNetwork& network) {
+  update_member([&](GroupMember&, TimePoint) { network_ = &network; });
+  for (const std::string& endpoint : config_.etcd.endpoints) {
+    etcd_threads_.emplace_back(
+        [this, &endpoint](const std::stop_token& token) { run_etcd_requests(token, endpoint); });
+  }
+  timer_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      std::this_thread::sleep_for(config_.timing.get_heartbeat_interval() / 4);
+      update_member([](GroupMember&, TimePoint) {});
+    }
+  });
+}
+
+void Coordinator::stop() {
+  update_member([&](GroupMember&, TimePoint) { network_ = nullptr; });
+  for (std::jthread& thread : etcd_threads_) thread.request_stop();
+  etcd_threads_.clear();
+  timer_thread_ = {};
+}
+
+void Coordinator::update_member(Action action) {
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = BootClock::now();
+  action(member_, now);
+  GroupEffects effects = member_.run_timers(disk_.get_state(), now);
+  publish_commit();
+  if (Role role = member_.get_role(); role != role_) {
+    role_ = std::move(role);
+    std::exchange(role_source_, {}).request_stop();
+  }
+  if (effects.etcd_request) {
+    etcd_request_ = std::make_shared<PendingRequest>(
+        PendingRequest{std::move(*effects.etcd_request), now + config_.timing.standby_timeout});
+    etcd_condition_.notify_all();
+  }
+  for (Heartbeat& heartbeat : effects.heartbeats) {
+    if (network_ != nullptr) network_->post_heartbeat(std::move(heartbeat));
+  }
+  member_condition_.notify_all();
+  log_changes(now);
+}
+
+void Coordinator::record_acknowledgement(Epoch epoch, const Replica& replica,
+                                         LogPosition position) {
+  const std::lock_guard lock(mutex_);
+  const bool was_established = member_.is_established();
+  member_.record_acknowledgement(epoch, replica, position, BootClock::now());
+  publish_commit();
+  if (!was_established) member_condition_.notify_all();
+}
+
+void Coordinator::publish_commit() {
+  const bool is_current = member_.is_established() && primary_store_ != nullptr &&
+                          member_.get_state()->epoch == primary_epoch_;
+  // Every reply reads this cache line, so it is written only when it changes.
+  const TimePoint deadline = is_current ? member_.get_lease_deadline() : TimePoint::min();
+  if (deadline != lease_deadline_.load()) lease_deadline_ = deadline;
+  if (is_current && member_.get_commit_position() > published_position_) {
+    published_position_ = member_.get_commit_position();
+    primary_store_->set_replicated_position(published_position_);
+  }
+}
+
+void Coordinator::log_changes(TimePoint now) {
+  if (const auto& state = member_.get_state(); state && state->version != logged_version_) {
+    logged_version_ = state->version;
+    std::vector<std::string> names;
+    for (const Replica& replica : state->in_sync) names.push_back(replica.name);
+    spdlog::info("group {}: epoch {}, primary {}, in sync: {}", config_.name, state->epoch,
+                 state->primary, fmt::join(names, ", "));
+  }
+  if (now < unavailability_log_time_) return;
+  unavailability_log_time_ = now + config_.timing.lease;
+  std::string unavailability_reason = member_.describe_unavailability(now);
+  // Every change of the primary is a brief outage, so only a reason that persists is logged.
+  unavailability_sample_count_ = unavailability_reason == sampled_unavailability_reason_ ? unavailability_sample_count_ + 1 : 1;
+  if (!unavailability_reason.empty() && unavailability_sample_count_ == 2) {
+    spdlog::warn("group {}: {}", config_.name, unavailability_reason);
+  }
+  sampled_unavailability_reason_ = std::move(unavailability_reason);
+}
+
+// Each request goes to every endpoint, and the first answer counts: a request often follows the
+// loss of a machine that also ran etcd. A repeated compare-and-swap only reads the new value.
+void Coordinator::run_etcd_requests(const std::stop_token& stop_token,
+                                    const std::string& endpoint) {
+  EtcdOptions options = config_.etcd;
+  options.endpoints = {endpoint};
+  EtcdClient etcd(std::move(options), config_.timing.standby_timeout);
+  std::shared_ptr<PendingRequest> pending;
+  bool was_available = true;
+  while (true) {
+    std::unique_lock lock(mutex_);
+    etcd_condition_.wait(lock, stop_token,
+                         [&] { return etcd_request_ && etcd_request_ != pending; });
+    if (stop_token.stop_requested()) return;
+    pending = etcd_request_;
+    lock.unlock();
+    const auto reply = execute_request(etcd, config_.get_state_key(), pending->request);
+    if (std::exchange(was_available, reply.has_value()) != reply.has_value()) {
+      reply ? spdlog::info("etcd at {} is available", endpoint) : spdlog::warn("{}", reply.error());
+    }
+    update_member([&](GroupMember& member, TimePoint now) {
+      const bool may_still_succeed = !reply &&
+                                     ++pending->failure_count < config_.etcd.endpoints.size() &&
+                                     now < pending->deadline;
+      if (etcd_request_ != pending || may_still_succeed) return;
+      etcd_request_.reset();
+      member.receive_etcd_reply(reply.value_or(EtcdReply{}), now);
+    });
+  }
+}
+
+bool Coordinator::wait_until(const std::stop_token& stop_token, Duration timeout,
+                             Predicate predicate) {
+  std::unique_lock lock(mutex_);
+  return member_condition_.wait_for(lock, stop_token, timeout, [&] { return predicate(member_); });
+}
+
+std::pair<Role, std::stop_source> Coordinator::get_role() {
+  update_member([](GroupMember&, TimePoint) {});  // The caller may have changed the disk.
+  const std::lock_guard lock(mutex_);
+  if (role_source_.stop_requested()) role_source_ = {};
+  return {role_, role_source_};
+}
+
+void Coordinator::set_primary_store(Epoch epoch, LogStore* store) {
+  const std::lock_guard lock(mutex_);
+  lease_deadline_ = TimePoint::min();
+  primary_epoch_ = epoch;
+  primary_store_ = store;
+  published_position_ = 0;
+  publish_commit();
+}
+
+void Coordinator::report_catch_up(const std::string& member, const SnapshotProgress* progress) {
+  const std::lock_guard lock(mutex_);
+  std::string& text = catch_up_[member];
+  if (progress == nullptr) return text.clear();
+  text = fmt::format("snapshot: {} of {} files, {} MiB", progress->copied_file_count,
+                     progress->total_file_count, progress->byte_count >> 20);
+  if (const TimePoint now = BootClock::now(); now >= next_catch_up_log_time_) {
+    next_catch_up_log_time_ = now + std::chrono::seconds{1};
+    spdlog::info("member {} is catching up: {}", member, text);
+  }
+}
+
+GroupStatus Coordinator::get_status() {
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = BootClock::now();
+  const GroupState state = member_.get_state().value_or(GroupState{});
+  const DiskState own_disk = disk_.get_state();
+  GroupStatus status{.group = config_.name,
+                     .node = name_,
+                     .epoch = state.epoch,
+                     .primary = state.primary,
+                     .is_serving = may_reply(state.epoch),
+                     .is_etcd_available = member_.is_etcd_available(),
+                     .unavailability_reason = member_.describe_unavailability(now)};
+  for (const MemberConfig& config : config_.members) {
+    const Heartbeat* peer = member_.find_reachable_peer(config.name, now);
+    const DiskState* disk = config.name == name_ ? &own_disk : peer ? &peer->disk : nullptr;
+    const bool is_in_sync =
+        std::any_of(state.in_sync.begin(), state.in_sync.end(), [&](const Replica& replica) {
+          return replica.name == config.name &&
+                 (disk == nullptr ||
+                  (disk->disk_id == replica.disk_id && disk->store_id == state.store_id));
+        });
+    status.members.push_back({config.name, disk != nullptr, is_in_sync,
+                              disk != nullptr ? disk->tail : LogTail{}, catch_up_[config.name]});
+  }
+  return status;
+}
+
+}  // namespace rangefs

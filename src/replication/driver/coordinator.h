@@ -1,0 +1,111 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "replication/driver/group_config.h"
+#include "replication/driver/peer_network.h"
+#include "replication/driver/replica_disk.h"
+
+namespace rangefs {
+
+struct MemberStatus {
+  std::string name;
+  bool is_reachable = false;
+  bool is_in_sync = false;
+  LogTail tail;
+  std::string catch_up;  ///< The progress of a snapshot to or from this process, or empty.
+};
+
+/// The group as one member sees it.
+struct GroupStatus {
+  std::string group;
+  std::string node;
+  Epoch epoch = 0;
+  std::string primary;
+  bool is_serving = false;
+  bool is_etcd_available = false;
+  std::string unavailability_reason;  ///< See GroupMember::describe_unavailability.
+  std::vector<MemberStatus> members;
+};
+
+/// Drives a GroupMember with the clock, etcd and the peer network. Thread-safe.
+class Coordinator {
+ public:
+  using Action = absl::FunctionRef<void(GroupMember&, TimePoint now)>;
+  using Predicate = absl::FunctionRef<bool(const GroupMember&)>;
+
+  /// The arguments must outlive this object.
+  Coordinator(const GroupConfig& config, std::string name, const ReplicaDisk& disk);
+
+  /// Starts the threads. `network` must stay valid until `stop` returns.
+  void start(PeerNetwork& network);
+  void stop();
+
+  /// Runs `action` under the mutex, then the member's timers and effects.
+  void update_member(Action action);
+  /// The commit path: runs no timers.
+  void record_acknowledgement(Epoch epoch, const Replica& replica, LogPosition position);
+  /// Returns false if `stop_token` or the timeout ends the wait.
+  bool wait_until(const std::stop_token& stop_token, Duration timeout, Predicate predicate);
+
+  /// The current role, and a source that is stopped when the role changes.
+  std::pair<Role, std::stop_source> get_role();
+  /// Until the next call, `store` (which may be null) receives the commit positions of `epoch`.
+  void set_primary_store(Epoch epoch, LogStore* store);
+  /// The last position passed to that store, or 0.
+  [[nodiscard]] LogPosition get_commit_position() const { return published_position_; }
+  /// Whether the primary of `epoch` holds its lease. Takes no mutex.
+  [[nodiscard]] bool may_reply(Epoch epoch) const {
+    // The deadline is loaded first: a later epoch is published before its deadline.
+    const TimePoint deadline = lease_deadline_.load();
+    return primary_epoch_.load() == epoch && BootClock::now() < deadline;
+  }
+
+  /// Shows `progress` in the status and, once a second, in the log. Null ends the report.
+  void report_catch_up(const std::string& member, const SnapshotProgress* progress);
+  [[nodiscard]] GroupStatus get_status();
+
+ private:
+  struct PendingRequest {
+    EtcdRequest request;
+    TimePoint deadline;
+    size_t failure_count = 0;
+  };
+
+  void publish_commit();
+  void log_changes(TimePoint now);
+  void run_etcd_requests(const std::stop_token& stop_token, const std::string& endpoint);
+
+  const GroupConfig& config_;
+  const std::string name_;
+  const ReplicaDisk& disk_;
+  std::atomic<TimePoint> lease_deadline_ = TimePoint::min();
+  std::atomic<Epoch> primary_epoch_ = 0;
+  alignas(64) std::atomic<LogPosition> published_position_ = 0;
+
+  std::mutex mutex_;
+  std::condition_variable_any member_condition_;
+  std::condition_variable_any etcd_condition_;
+  GroupMember member_;
+  PeerNetwork* network_ = nullptr;
+  LogStore* primary_store_ = nullptr;
+  Role role_;
+  std::stop_source role_source_;
+  std::shared_ptr<PendingRequest> etcd_request_;  ///< Null once it is answered.
+  std::map<std::string, std::string> catch_up_;
+  TimePoint next_catch_up_log_time_;
+  uint64_t logged_version_ = 0;
+  std::string sampled_unavailability_reason_;
+  size_t unavailability_sample_count_ = 0;
+  TimePoint unavailability_log_time_;
+
+  std::jthread timer_thread_;
+  std::vector<std::jthread> etcd_threads_;
+};
+
+}  // namespace rangefs

@@ -1,0 +1,121 @@
+#include "replication/driver/log_receiver.h"
+
+#include <spdlog/spdlog.h>
+
+#include <future>
+
+namespace rangefs {
+namespace {
+
+/// Waits for room in the write buffer if necessary.
+IoResult<LogPosition> append_batch(LogStore& store, std::string_view bytes) {
+  while (true) {
+    IoResult<LogPosition> position = store.append_batch(bytes);
+    if (position || position.error().kind != IoErrorKind::kWouldBlock) return position;
+    auto writable = std::make_shared<std::promise<void>>();
+    const std::future<void> future = writable->get_future();
+    store.call_when_writable([writable = std::move(writable)] { writable->set_value(); });
+    future.wait();
+  }
+}
+
+/// Returns the position to rewind to, or nothing if a snapshot is required.
+NetResult<std::optional<LogPosition>> receive_log(const std::shared_ptr<Channel>& channel,
+                                                  LogStore& store, bool can_rewind,
+                                                  Duration timeout) {
+  const LogRequest request{store.get_last_cursor(), can_rewind};
+  RANGEFS_RETURN_IF_ERROR(channel->send_value(PeerMessageType::kLogRequest, request, timeout));
+  // One sync can cover several batches, and then needs only one acknowledgement.
+  const auto acknowledged_position = std::make_shared<std::atomic<LogPosition>>(0);
+  LogPosition position = request.cursor.position;
+  while (true) {
+    const auto message = channel->receive_message(timeout);
+    RANGEFS_RETURN_IF_ERROR(message);
+    XdrReader reader(message->payload);
+    if (message->type == PeerMessageType::kSnapshotRequired) return std::nullopt;
+    if (message->type == PeerMessageType::kRewind && reader(position)) return position;
+    StreamBatch batch;
+    if (message->type != PeerMessageType::kBatch || !reader(batch))
+      return Channel::reject(*message);
+    const bool is_keepalive = batch.bytes.empty();
+    if (!is_keepalive) {
+      const IoResult<LogPosition> appended = append_batch(store, batch.bytes);
+      if (!appended) return make_net_error(EIO, appended.error().message);
+      position = *appended;
+    }
+    store.set_replicated_position(batch.commit_position);
+    store.call_when_durable(position, [=, &store] {
+      const LogPosition durable = store.get_local_durable_position();
+      if (acknowledged_position->exchange(durable) == durable && !is_keepalive) return;
+      // A failure shuts the channel down, which the receiving thread notices.
+      static_cast<void>(channel->send_value(PeerMessageType::kAcknowledgement, durable, timeout));
+    });
+  }
+}
+
+NetResult<void> receive_snapshot(const LogReceiver& receiver, Channel& channel) {
+  const auto convert_error = [](const IoError& error) { return NetError{EIO, error.message}; };
+  const auto installer = receiver.disk.create_installer().map_error(convert_error);
+  RANGEFS_RETURN_IF_ERROR(installer);
+  RANGEFS_RETURN_IF_ERROR(channel.send_message(PeerMessageType::kSnapshotRequest,
+                                               (*installer)->get_manifest(), kTransferTimeout));
+  for (bool is_first_chunk = true;; is_first_chunk = false) {
+    const auto chunk =
+        channel.receive_value<SnapshotMessage>(PeerMessageType::kSnapshotChunk, kTransferTimeout);
+    RANGEFS_RETURN_IF_ERROR(chunk);
+    if (is_first_chunk) {
+      RANGEFS_RETURN_IF_ERROR(receiver.disk.discard_identity().map_error(convert_error));
+    }
+    receiver.coordinator.report_catch_up(receiver.name, &chunk->progress);
+    const auto is_complete = (*installer)->install_chunk(chunk->bytes).map_error(convert_error);
+    RANGEFS_RETURN_IF_ERROR(is_complete);
+    if (*is_complete) {
+      spdlog::info("installed a snapshot of {} files and {} MiB", chunk->progress.copied_file_count,
+                   chunk->progress.byte_count >> 20);
+      return {};
+    }
+  }
+}
+
+}  // namespace
+
+IoResult<> LogReceiver::follow_primary(const Role& role, const std::stop_token& stop_token) const {
+  std::string logged_message;
+  // A new primary accepts streams a moment after it is announced.
+  constexpr Duration kMinRetryDelay = std::chrono::milliseconds{2};
+  Duration retry_delay = kMinRetryDelay;
+  while (!stop_token.stop_requested()) {
+    const TimePoint start_time = BootClock::now();
+    const auto channel = network.open_channel(role.primary, role.epoch, disk.get_state().disk_id);
+    NetResult<void> result = channel.map([](const auto&) {});
+    if (channel) {
+      const std::stop_callback on_stop(stop_token, [&] { (*channel)->shut_down(); });
+      // An empty store has its own store ID, so the log alone cannot make it a copy.
+      for (bool can_rewind = true; !disk.get_state().is_empty();) {
+        const auto fork = receive_log(*channel, *disk.get_store(), can_rewind, 2 * timing.lease);
+        if (!fork) result = tl::make_unexpected(fork.error());
+        if (!fork || !*fork) break;
+        const IoResult<bool> is_rewound = disk.rewind_log(**fork);
+        RANGEFS_RETURN_IF_ERROR(is_rewound);
+        can_rewind = *is_rewound;
+      }
+      if (result) {
+        result = receive_snapshot(*this, **channel);
+        coordinator.report_catch_up(name, nullptr);
+        RANGEFS_RETURN_IF_ERROR(disk.reopen_store());
+      }
+      (*channel)->shut_down();
+    }
+    if (result || BootClock::now() - start_time > timing.lease) retry_delay = kMinRetryDelay;
+    if (result) continue;
+    if (retry_delay == timing.standby_timeout && result.error().message != logged_message) {
+      logged_message = result.error().message;
+      spdlog::warn("cannot follow the primary {}: {}", role.primary, logged_message);
+    }
+    coordinator.wait_until(stop_token, retry_delay, [](const GroupMember&) { return false; });
+    retry_delay = std::min(2 * retry_delay, timing.standby_timeout);
+  }
+  return {};
+}
+
+}  // namespace rangefs

@@ -1,0 +1,195 @@
+#include "replication/driver/log_sender.h"
+
+#include <spdlog/spdlog.h>
+
+namespace rangefs {
+namespace {
+
+/// Each may pin a buffer of the store. Older batches are read from the log.
+constexpr size_t kMaxRecentBatchCount = 32;
+
+tl::unexpected<NetError> convert_error(const IoError& error) {
+  return make_net_error(EIO, error.message);
+}
+
+}  // namespace
+
+LogSender::LogSender(Epoch epoch, LogStore& store, Coordinator& coordinator, GroupTiming timing)
+    : epoch_(epoch), store_(store), coordinator_(coordinator), timing_(timing) {
+  store_.set_batch_listener([this](const LogBatch& batch) { publish_batch(batch); });
+}
+
+void LogSender::publish_batch(const LogBatch& batch) {
+  const std::lock_guard lock(mutex_);
+  last_position_ = batch.last.position;
+  for (Subscriber& subscriber : subscribers_) {
+    if (subscriber.recent_batches.size() == kMaxRecentBatchCount) {
+      subscriber.recent_batches.pop_front();
+    }
+    subscriber.recent_batches.push_back(batch);
+    subscriber.condition.notify_one();
+  }
+}
+
+void LogSender::close_subscriber(Subscriber& subscriber) {
+  subscriber.is_closed = true;
+  subscriber.channel->shut_down();
+  subscriber.condition.notify_one();
+  progress_condition_.notify_all();
+}
+
+void LogSender::serve_standby(const std::shared_ptr<Channel>& channel, const Hello& hello) {
+  const std::string& name = hello.sender.name;
+  const auto is_same_standby = [&](const Subscriber& other) { return other.replica.name == name; };
+  std::unique_lock lock(mutex_);
+  if (hello.epoch != epoch_) return;
+  // One stream at a time keeps a standby's acknowledgements and failures in order.
+  for (Subscriber& other : subscribers_) {
+    if (is_same_standby(other)) close_subscriber(other);
+  }
+  progress_condition_.wait(lock, [&] {
+    return std::none_of(subscribers_.begin(), subscribers_.end(), is_same_standby);
+  });
+  if (is_stopped_) return;
+  const auto subscriber = subscribers_.emplace(subscribers_.end());
+  subscriber->replica = hello.sender;
+  subscriber->channel = channel;
+  lock.unlock();
+
+  if (const NetResult<void> result = answer_requests(*subscriber); !result) {
+    spdlog::info("the stream to {} ended: {}", name, result.error().message);
+  }
+  coordinator_.report_catch_up(name, nullptr);
+  coordinator_.update_member(
+      [&](GroupMember& member, TimePoint) { member.record_stream_failure(epoch_, name); });
+  lock.lock();
+  subscribers_.erase(subscriber);
+  progress_condition_.notify_all();
+}
+
+NetResult<void> LogSender::answer_requests(Subscriber& subscriber) {
+  Channel& channel = *subscriber.channel;
+  while (true) {
+    const auto request = channel.receive_message(kTransferTimeout);
+    RANGEFS_RETURN_IF_ERROR(request);
+    if (request->type == PeerMessageType::kSnapshotRequest) {
+      return send_snapshot(subscriber, request->payload);
+    }
+    LogRequest log_request;
+    if (request->type != PeerMessageType::kLogRequest ||
+        !XdrReader(request->payload)(log_request)) {
+      return Channel::reject(*request);
+    }
+    IoResult<LogBatch> batch = store_.read_batch(log_request.cursor);
+    if (batch) return send_log(subscriber, std::move(*batch));
+    if (batch.error().kind != IoErrorKind::kNotInLog) return convert_error(batch.error());
+    const std::optional<LogPosition> fork = store_.find_fork_position(log_request.cursor.position);
+    if (fork && log_request.can_rewind) {
+      RANGEFS_RETURN_IF_ERROR(channel.send_value(PeerMessageType::kRewind, *fork, timing_.lease));
+      continue;
+    }
+    coordinator_.update_member([&](GroupMember& member, TimePoint) {
+      member.record_stream_failure(epoch_, subscriber.replica.name);
+    });
+    if (!coordinator_.wait_until({}, timing_.standby_timeout, [&](const GroupMember& member) {
+          return member.may_overwrite(subscriber.replica);
+        })) {
+      return make_net_error(EAGAIN, "it needs a snapshot, but must first leave the in-sync set");
+    }
+    RANGEFS_RETURN_IF_ERROR(
+        channel.send_message(PeerMessageType::kSnapshotRequired, {}, timing_.lease));
+  }
+}
+
+NetResult<void> LogSender::send_snapshot(Subscriber& subscriber, std::string_view manifest) {
+  const auto reader = store_.create_snapshot(manifest);
+  if (!reader) return convert_error(reader.error());
+  while (true) {
+    const IoResult<std::string> chunk = (*reader)->read_chunk();
+    if (!chunk) return convert_error(chunk.error());
+    if (chunk->empty()) return {};
+    const SnapshotProgress progress = (*reader)->get_progress();
+    coordinator_.report_catch_up(subscriber.replica.name, &progress);
+    RANGEFS_RETURN_IF_ERROR(subscriber.channel->send_value(
+        PeerMessageType::kSnapshotChunk, SnapshotMessage{progress, *chunk}, kTransferTimeout));
+  }
+}
+
+NetResult<void> LogSender::send_log(Subscriber& subscriber, LogBatch batch) {
+  const std::jthread receiver([&] { receive_acknowledgements(subscriber); });
+  NetResult<void> result;
+  while (result) {
+    const LogPosition commit_position =
+        std::min(coordinator_.get_commit_position(), store_.get_local_durable_position());
+    result = subscriber.channel->send_value(
+        PeerMessageType::kBatch, StreamBatch{commit_position, batch.bytes}, kTransferTimeout);
+    if (!result) break;
+    IoResult<LogBatch> next = wait_for_batch(subscriber, batch.last);
+    if (next) {
+      batch = std::move(*next);
+    } else {
+      result = convert_error(next.error());
+    }
+  }
+  subscriber.channel->shut_down();
+  return result;
+}
+
+// Returns an empty batch when a keepalive is due.
+IoResult<LogBatch> LogSender::wait_for_batch(Subscriber& subscriber, const LogCursor& cursor) {
+  std::deque<LogBatch>& recent = subscriber.recent_batches;
+  std::unique_lock lock(mutex_);
+  const auto has_recent_batch = [&] {
+    while (!recent.empty() && recent.front().last.position <= cursor.position) recent.pop_front();
+    return !recent.empty();
+  };
+  if (subscriber.is_caught_up && !subscriber.condition.wait_for(lock, timing_.lease / 4, [&] {
+        return subscriber.is_closed || has_recent_batch();
+      })) {
+    return LogBatch{.previous = cursor, .last = cursor};
+  }
+  if (subscriber.is_closed) return make_io_error(IoErrorKind::kIo, "the connection was closed");
+  subscriber.is_caught_up = has_recent_batch() && recent.front().previous == cursor;
+  if (subscriber.is_caught_up) {
+    LogBatch batch = std::move(recent.front());
+    recent.pop_front();
+    return batch;
+  }
+  lock.unlock();
+  IoResult<LogBatch> batch = store_.read_batch(cursor);
+  lock.lock();
+  subscriber.is_caught_up = batch && batch->bytes.empty();
+  return batch;
+}
+
+void LogSender::receive_acknowledgements(Subscriber& subscriber) {
+  while (const auto position = subscriber.channel->receive_value<LogPosition>(
+             PeerMessageType::kAcknowledgement, kTransferTimeout)) {
+    coordinator_.record_acknowledgement(epoch_, subscriber.replica, *position);
+    const std::lock_guard lock(mutex_);
+    subscriber.acknowledged_position = *position;
+    progress_condition_.notify_all();
+  }
+  const std::lock_guard lock(mutex_);
+  close_subscriber(subscriber);
+}
+
+void LogSender::wait_for_acknowledgements(Duration timeout) {
+  std::unique_lock lock(mutex_);
+  progress_condition_.wait_for(lock, timeout, [&] {
+    return std::all_of(subscribers_.begin(), subscribers_.end(), [&](const Subscriber& entry) {
+      return entry.is_closed || entry.acknowledged_position == 0 ||
+             entry.acknowledged_position >= last_position_;
+    });
+  });
+}
+
+void LogSender::stop() {
+  store_.set_batch_listener({});
+  std::unique_lock lock(mutex_);
+  is_stopped_ = true;
+  for (Subscriber& subscriber : subscribers_) close_subscriber(subscriber);
+  progress_condition_.wait(lock, [&] { return subscribers_.empty(); });
+}
+
+}  // namespace rangefs

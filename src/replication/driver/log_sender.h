@@ -1,0 +1,58 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <list>
+#include <mutex>
+
+#include "replication/driver/coordinator.h"
+
+namespace rangefs {
+
+/// The primary's end of the log streams of one epoch. Thread-safe.
+///
+/// A standby that keeps up gets each batch from memory while the primary writes it to its own disk.
+/// One that falls behind reads the log, and one that is beyond the log gets a snapshot.
+class LogSender {
+ public:
+  /// Becomes the batch listener of `store`, which must stay valid until `stop` returns.
+  LogSender(Epoch epoch, LogStore& store, Coordinator& coordinator, GroupTiming timing);
+
+  /// Serves one connection until it fails, or until the same standby connects again.
+  void serve_standby(const std::shared_ptr<Channel>& channel, const Hello& hello);
+  /// Waits until each standby that keeps up has acknowledged every batch so far.
+  void wait_for_acknowledgements(Duration timeout);
+  /// Ends all streams, and refuses new ones.
+  void stop();
+
+ private:
+  struct Subscriber {
+    Replica replica;
+    std::shared_ptr<Channel> channel;
+    std::deque<LogBatch> recent_batches;
+    std::condition_variable condition;
+    bool is_caught_up = false;
+    bool is_closed = false;
+    LogPosition acknowledged_position = 0;
+  };
+
+  void publish_batch(const LogBatch& batch);
+  void close_subscriber(Subscriber& subscriber);
+  NetResult<void> answer_requests(Subscriber& subscriber);
+  NetResult<void> send_snapshot(Subscriber& subscriber, std::string_view manifest);
+  NetResult<void> send_log(Subscriber& subscriber, LogBatch batch);
+  IoResult<LogBatch> wait_for_batch(Subscriber& subscriber, const LogCursor& cursor);
+  void receive_acknowledgements(Subscriber& subscriber);
+
+  const Epoch epoch_;
+  LogStore& store_;
+  Coordinator& coordinator_;
+  const GroupTiming timing_;
+  std::mutex mutex_;
+  std::condition_variable progress_condition_;
+  std::list<Subscriber> subscribers_;
+  LogPosition last_position_ = 0;
+  bool is_stopped_ = false;
+};
+
+}  // namespace rangefs

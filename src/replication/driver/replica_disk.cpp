@@ -1,0 +1,186 @@
+#include "replication/driver/replica_disk.h"
+
+#include <absl/strings/escaping.h>
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "base/unique_fd.h"
+#include "wire/xdr.h"
+
+namespace rangefs {
+namespace {
+
+constexpr const char* kIdentityFileName = "replica.json";
+constexpr uint32_t kIdentityFormatVersion = 1;
+
+struct Identity {
+  uint32_t format_version = kIdentityFormatVersion;
+  std::string group;
+  uint64_t disk_id = 0;
+  bool has_joined = false;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Identity, format_version, group, disk_id, has_joined)
+
+/// The default Identity if the file does not exist.
+IoResult<Identity> read_identity(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kIdentityFileName;
+  std::ifstream file(path);
+  if (!file && (errno == ENOENT || errno == ENOTDIR)) return Identity{};
+  if (!file) return make_system_error(errno, "open", path.string());
+  try {
+    auto identity = nlohmann::json::parse(file).get<Identity>();
+    if (identity.format_version == kIdentityFormatVersion) return identity;
+    return make_io_error(IoErrorKind::kInvalid, "{} has format_version {}; expected {}",
+                         path.string(), identity.format_version, kIdentityFormatVersion);
+  } catch (const nlohmann::json::exception& error) {
+    return make_io_error(IoErrorKind::kCorrupt, "{} is damaged: {}", path.string(), error.what());
+  }
+}
+
+}  // namespace
+
+uint64_t generate_random_id() {
+  std::random_device device;
+  // JSON readers that use doubles represent integers up to 2^53 exactly.
+  return std::uniform_int_distribution<uint64_t>(1, uint64_t{1} << 53)(device);
+}
+
+IoResult<std::unique_ptr<ReplicaDisk>> ReplicaDisk::open(const std::filesystem::path& directory,
+                                                         const std::string& group,
+                                                         StoreOptions options) {
+  auto disk = open_data_directory(directory);
+  RANGEFS_RETURN_IF_ERROR(disk);
+  const auto identity = read_identity(directory);
+  RANGEFS_RETURN_IF_ERROR(identity);
+  if (identity->has_joined && identity->group != group) {
+    return make_io_error(IoErrorKind::kInvalid, "{} belongs to group {}, not to group {}",
+                         directory.string(), identity->group, group);
+  }
+  std::unique_ptr<ReplicaDisk> replica(new ReplicaDisk);
+  replica->directory_ = directory;
+  replica->group_ = group;
+  replica->options_ = std::move(options);
+  replica->options_.role = StoreRole::kStandby;
+  replica->disk_ = std::move(*disk);
+  replica->state_.disk_id = identity->disk_id;
+  replica->has_joined_ = identity->has_joined;
+  RANGEFS_RETURN_IF_ERROR(replica->reopen_store());
+  if (identity->disk_id == 0) {
+    RANGEFS_RETURN_IF_ERROR(replica->write_identity(generate_random_id(), false));
+  }
+  return replica;
+}
+
+DiskState ReplicaDisk::get_state() const {
+  const std::lock_guard lock(mutex_);
+  DiskState state = state_;
+  if (store_) {
+    state.durable_position = store_->get_local_durable_position();
+    const LogPosition position = store_->get_last_position();
+    state.tail = {get_epoch(position), position};
+    state.is_promoted = is_promoted_;
+    state.is_standalone = !has_joined_ && !state.is_empty();
+  }
+  return state;
+}
+
+void ReplicaDisk::close_store() {
+  std::unique_ptr<LogStore> store;  // Destroyed without the mutex.
+  DiskState state = get_state();
+  state.is_ready = false;
+  const std::lock_guard lock(mutex_);
+  state_ = std::move(state);
+  store = std::move(store_);
+  is_promoted_ = false;
+}
+
+IoResult<> ReplicaDisk::reopen_store() {
+  close_store();
+  auto store = LogStore::open(disk_, options_);
+  if (!store) {
+    const IoErrorKind kind = store.error().kind;
+    if (!has_joined_ ||
+        (kind != IoErrorKind::kIncompleteSnapshot && kind != IoErrorKind::kCorrupt)) {
+      return tl::make_unexpected(store.error());
+    }
+    if (!is_store_unusable_) {
+      spdlog::warn("{}; this member needs a snapshot from the primary", store.error().message);
+    }
+  }
+  is_store_unusable_ = !store;
+  const std::lock_guard lock(mutex_);
+  state_ = {.is_ready = true, .disk_id = state_.disk_id};
+  if (store) {
+    store_ = std::move(*store);
+    state_.store_id = absl::BytesToHexString(std::string{view_bytes(store_->get_store_id())});
+  }
+  return {};
+}
+
+IoResult<> ReplicaDisk::promote_store(Epoch epoch) {
+  if (!has_joined_) RANGEFS_RETURN_IF_ERROR(write_identity(state_.disk_id, true));
+  const std::lock_guard lock(mutex_);
+  is_promoted_ = true;
+  return store_->promote(epoch);
+}
+
+IoResult<bool> ReplicaDisk::rewind_log(LogPosition position) {
+  close_store();
+  const IoResult<> rewound = rewind_store(*disk_, position, options_);
+  if (rewound) {
+    spdlog::info("discarded the uncommitted end of the log");
+  } else {
+    spdlog::warn("cannot discard the uncommitted end of the log: {}", rewound.error().message);
+  }
+  return reopen_store().map([&] { return rewound.has_value(); });
+}
+
+IoResult<std::unique_ptr<SnapshotInstaller>> ReplicaDisk::create_installer() {
+  close_store();
+  return SnapshotInstaller::create(disk_, options_);
+}
+
+IoResult<> ReplicaDisk::discard_identity() {
+  RANGEFS_RETURN_IF_ERROR(write_identity(generate_random_id(), true));
+  const std::lock_guard lock(mutex_);
+  state_ = {.is_ready = true, .disk_id = state_.disk_id};
+  return {};
+}
+
+IoResult<> ReplicaDisk::write_identity(uint64_t disk_id, bool has_joined) {
+  const std::string path = directory_ / kIdentityFileName;
+  const std::string temporary_path = path + ".new";
+  const Identity identity{.group = group_, .disk_id = disk_id, .has_joined = has_joined};
+  const std::string text = nlohmann::json(identity).dump() + "\n";
+  const UniqueFd file(
+      ::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  if (!file || write(file.get(), text.data(), text.size()) != std::ssize(text) ||
+      fsync(file.get()) != 0 || rename(temporary_path.c_str(), path.c_str()) != 0) {
+    return make_system_error(errno, "write", path);
+  }
+  const UniqueFd directory(::open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory || fsync(directory.get()) != 0) {
+    return make_system_error(errno, "sync", directory_.string());
+  }
+  const std::lock_guard lock(mutex_);
+  state_.disk_id = disk_id;
+  has_joined_ = has_joined;
+  return {};
+}
+
+tl::expected<void, std::string> check_not_group_member(
+    const std::filesystem::path& data_directory) {
+  const auto identity = read_identity(data_directory);
+  if (!identity) return tl::make_unexpected(identity.error().message);
+  if (!identity->has_joined) return {};
+  return tl::make_unexpected(fmt::format(
+      "{} belongs to the replica group {}: pass --group-config and --node. To serve it alone "
+      "instead, stop the whole group, check that this copy was in sync, and delete {}",
+      data_directory.string(), identity->group, (data_directory / kIdentityFileName).string()));
+}
+
+}  // namespace rangefs

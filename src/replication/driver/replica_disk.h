@@ -1,0 +1,60 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <mutex>
+
+#include "replication/core/group_types.h"
+#include "storage/log_store.h"
+
+namespace rangefs {
+
+/// A random number other than 0.
+uint64_t generate_random_id();
+
+/// The data directory of a group member: its store, and its identity in the file replica.json.
+/// `get_state` is thread-safe; one thread makes all other calls.
+class ReplicaDisk {
+ public:
+  /// Locks the directory and opens or initializes its store.
+  static IoResult<std::unique_ptr<ReplicaDisk>> open(const std::filesystem::path& directory,
+                                                     const std::string& group,
+                                                     StoreOptions options);
+
+  [[nodiscard]] DiskState get_state() const;
+  /// Null if the directory holds an incomplete snapshot or a corrupt store.
+  [[nodiscard]] LogStore* get_store() { return store_.get(); }
+
+  /// Opens the store as a standby, closing it first if necessary.
+  IoResult<> reopen_store();
+  /// Records that the store belongs to the group from now on, and makes it the primary.
+  IoResult<> promote_store(Epoch epoch);
+  /// Discards the log after `position`, and reopens the store. Returns false if that is impossible.
+  IoResult<bool> rewind_log(LogPosition position);
+  /// Closes the store. Call `discard_identity` before the first chunk, and `reopen_store` after
+  /// destroying the installer.
+  IoResult<std::unique_ptr<SnapshotInstaller>> create_installer();
+  /// Durably selects a new disk ID, so that no in-sync set includes this copy.
+  IoResult<> discard_identity();
+
+ private:
+  ReplicaDisk() = default;
+  void close_store();
+  IoResult<> write_identity(uint64_t disk_id, bool has_joined);
+
+  std::filesystem::path directory_;
+  std::string group_;
+  StoreOptions options_;
+  std::shared_ptr<Disk> disk_;
+  mutable std::mutex mutex_;
+  std::unique_ptr<LogStore> store_;
+  DiskState state_;  ///< Without the positions while `store_` is open.
+  bool has_joined_ = false;
+  bool is_promoted_ = false;
+  bool is_store_unusable_ = false;
+};
+
+/// Fails if `data_directory` belongs to a group: serving it alone would fork the group's history.
+tl::expected<void, std::string> check_not_group_member(const std::filesystem::path& data_directory);
+
+}  // namespace rangefs

@@ -1,0 +1,177 @@
+#include "replication/driver/replica_node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "net/socket.h"
+#include "replication/driver/log_receiver.h"
+
+namespace rangefs {
+namespace {
+
+void wait_for_stop(const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait(lock, stop_token, [] { return false; });
+}
+
+}  // namespace
+
+tl::expected<std::unique_ptr<ReplicaNode>, std::string> ReplicaNode::start(
+    ReplicaNodeOptions options, ReplicaNodeHooks hooks) {
+  auto config = load_group_config(options.group_config_path);
+  RANGEFS_RETURN_IF_ERROR(config);
+  const MemberConfig* member = config->find_member(options.node_name);
+  if (member == nullptr) {
+    return tl::make_unexpected(fmt::format("{} has no [[member]] with name=\"{}\"",
+                                           options.group_config_path.string(), options.node_name));
+  }
+  options.store_options.on_failure = [on_failure = hooks.on_failure](const IoError& error) {
+    on_failure(error.message);
+  };
+  auto disk =
+      ReplicaDisk::open(options.data_directory, config->name, std::move(options.store_options));
+  if (!disk) return tl::make_unexpected(disk.error().message);
+  auto listener = listen_on(member->listen_address);
+  if (!listener) return tl::make_unexpected("replication: " + listener.error().message);
+
+  std::unique_ptr<ReplicaNode> node(new ReplicaNode);
+  node->config_ = std::move(*config);
+  node->name_ = std::move(options.node_name);
+  node->hooks_ = std::move(hooks);
+  node->listener_ = std::move(*listener);
+  node->disk_ = std::move(*disk);
+  node->coordinator_ = std::make_unique<Coordinator>(node->config_, node->name_, *node->disk_);
+  return node;
+}
+
+void ReplicaNode::run() {
+  spdlog::info("starting as member {} of group {}, replicating on {}", name_, config_.name,
+               format_endpoint(get_local_endpoint(listener_.get())));
+  PeerNetwork::Handlers handlers;
+  handlers.receive_heartbeat = [this](const Heartbeat& heartbeat) {
+    coordinator_->update_member(
+        [&](GroupMember& member, TimePoint now) { member.receive_heartbeat(heartbeat, now); });
+  };
+  handlers.serve_standby = std::bind_front(&ReplicaNode::serve_standby, this);
+  network_ =
+      std::make_unique<PeerNetwork>(config_, name_, std::move(listener_), std::move(handlers));
+  coordinator_->start(*network_);
+  role_thread_ = std::jthread([this](const std::stop_token& token) { run_roles(token); });
+}
+
+void ReplicaNode::stop() {
+  if (!network_) return;
+  is_stopping_ = true;
+  static_cast<void>(switch_over({}));  // Fails on a standby, or if nobody can take over.
+  role_thread_ = {};
+  coordinator_->stop();
+  network_.reset();
+}
+
+void ReplicaNode::serve_standby(const std::shared_ptr<Channel>& channel, const Hello& hello) {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<LogSender> sender = sender_;
+  lock.unlock();
+  if (sender) sender->serve_standby(channel, hello);
+}
+
+void ReplicaNode::run_roles(const std::stop_token& stop_token) {
+  const LogReceiver receiver{name_, config_.timing, *network_, *coordinator_, *disk_};
+  while (!stop_token.stop_requested()) {
+    std::pair<Role, std::stop_source> current = coordinator_->get_role();
+    const std::stop_callback on_stop(stop_token, [&] { current.second.request_stop(); });
+    const Role& role = current.first;
+    const std::stop_token role_token = current.second.get_token();
+    IoResult<> result;
+    if (role.kind == Role::Kind::kPrimary) {
+      result = run_primary(role.epoch, role_token);
+      if (is_stopping_) return;
+      if (result) result = disk_->reopen_store();
+    } else if (role.kind == Role::Kind::kStandby) {
+      result = receiver.follow_primary(role, role_token);
+    } else {
+      wait_for_stop(role_token);
+    }
+    if (!result) return hooks_.on_failure(result.error().message);
+  }
+}
+
+IoResult<> ReplicaNode::run_primary(Epoch epoch, const std::stop_token& stop_token) {
+  LogStore& store = *disk_->get_store();
+  const auto sender = std::make_shared<LogSender>(epoch, store, *coordinator_, config_.timing);
+  IoResult<> result = disk_->promote_store(epoch);
+  bool is_serving = false;
+  if (result) {
+    coordinator_->set_primary_store(epoch, &store);
+    coordinator_->update_member([&](GroupMember& member, TimePoint) {
+      member.set_epoch_start(epoch, store.get_last_position());
+    });
+    std::unique_lock lock(mutex_);
+    sender_ = sender;
+    lock.unlock();
+    while (!is_serving && !stop_token.stop_requested()) {
+      is_serving = coordinator_->wait_until(stop_token, config_.timing.lease,
+                                            std::mem_fn(&GroupMember::is_established));
+    }
+  }
+  if (is_serving) {
+    const auto started =
+        hooks_.start_service(store, [this, epoch] { return coordinator_->may_reply(epoch); });
+    is_serving = started.has_value();
+    if (started) {
+      spdlog::info("serving as the primary of epoch {}", epoch);
+      wait_for_stop(stop_token);
+    } else {
+      result = make_io_error(IoErrorKind::kIo, "{}", started.error());
+    }
+  }
+
+  // Replies end first. The NFS server is destroyed last, so that no successor waits for that.
+  coordinator_->set_primary_store(0, nullptr);
+  store.stop();
+  std::unique_lock lock(mutex_);
+  const std::string successor = std::exchange(successor_, {});
+  sender_.reset();
+  lock.unlock();
+  // With equal logs, nobody needs a snapshot afterwards.
+  if (!successor.empty()) sender->wait_for_acknowledgements(config_.timing.standby_timeout / 2);
+  coordinator_->update_member([&](GroupMember& member, TimePoint now) {
+    if (member.get_role().epoch == epoch) member.step_down(successor, now);
+  });
+  if (is_serving) hooks_.stop_service();
+  sender->stop();
+  spdlog::info("no longer the primary of epoch {}", epoch);
+  return result;
+}
+
+tl::expected<std::string, std::string> ReplicaNode::switch_over(const std::string& successor) {
+  std::pair<Role, std::stop_source> current = coordinator_->get_role();
+  const Role& role = current.first;
+  if (role.kind != Role::Kind::kPrimary) {
+    return tl::make_unexpected(
+        fmt::format("{} is not the primary{}", name_,
+                    role.primary.empty() ? "" : "; run this on " + role.primary));
+  }
+  tl::expected<std::string, std::string> selected;
+  coordinator_->update_member([&](GroupMember& member, TimePoint now) {
+    selected = member.find_successor(successor, now);
+  });
+  RANGEFS_RETURN_IF_ERROR(selected);
+  {
+    const std::lock_guard lock(mutex_);
+    successor_ = *selected;
+  }
+  current.second.request_stop();
+  std::string primary;
+  const Duration timeout = 3 * config_.timing.lease;
+  if (!coordinator_->wait_until({}, timeout, [&](const GroupMember& member) {
+        primary = member.get_state()->primary;
+        return member.get_state()->epoch > role.epoch;
+      })) {
+    return tl::make_unexpected(fmt::format("{} stepped down, but no member took over within {} ms",
+                                           name_, timeout / std::chrono::milliseconds{1}));
+  }
+  return primary;
+}
+
+}  // namespace rangefs

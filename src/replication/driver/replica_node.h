@@ -1,0 +1,74 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <thread>
+#include <tl/expected.hpp>
+
+#include "replication/driver/coordinator.h"
+#include "replication/driver/log_sender.h"
+
+namespace rangefs {
+
+struct ReplicaNodeOptions {
+  std::filesystem::path group_config_path;
+  std::string node_name;
+  std::filesystem::path data_directory;
+  StoreOptions store_options;  ///< `role` and `on_failure` are replaced.
+};
+
+/// `start_service` and `stop_service` alternate, on the node's thread.
+struct ReplicaNodeHooks {
+  /// Starts a new NFS server instance, which may send a message only while `may_reply` is true.
+  /// Both arguments stay valid until `stop_service` returns.
+  std::function<tl::expected<void, std::string>(LogStore& store, std::function<bool()> may_reply)>
+      start_service;
+  /// Destroys that instance. `may_reply` is already false and the store is already stopped.
+  std::function<void()> stop_service;
+  /// The node cannot continue, and the process should exit. Runs on any thread; must not block.
+  std::function<void(const std::string& message)> on_failure;
+};
+
+/// One member of a replica group: a standby, or the primary with its NFS service. Thread-safe.
+class ReplicaNode {
+ public:
+  /// Loads the configuration, opens the data directory and binds the replication address.
+  static tl::expected<std::unique_ptr<ReplicaNode>, std::string> start(ReplicaNodeOptions options,
+                                                                       ReplicaNodeHooks hooks);
+  ~ReplicaNode() { stop(); }
+
+  /// Starts the threads and returns. No hook runs before this call.
+  void run();
+  /// A primary hands over first, if it can. Idempotent. Calls must not overlap.
+  void stop();
+
+  /// Hands over to the standby `successor` (if empty, to any), and waits until another member has
+  /// claimed the next epoch. Returns that member.
+  tl::expected<std::string, std::string> switch_over(const std::string& successor);
+  [[nodiscard]] GroupStatus get_status() { return coordinator_->get_status(); }
+  [[nodiscard]] const GroupConfig& get_config() const { return config_; }
+
+ private:
+  ReplicaNode() = default;
+  void run_roles(const std::stop_token& stop_token);
+  IoResult<> run_primary(Epoch epoch, const std::stop_token& stop_token);
+  void serve_standby(const std::shared_ptr<Channel>& channel, const Hello& hello);
+
+  GroupConfig config_;
+  std::string name_;
+  ReplicaNodeHooks hooks_;
+  UniqueFd listener_;
+  std::unique_ptr<ReplicaDisk> disk_;
+  std::unique_ptr<Coordinator> coordinator_;
+  std::unique_ptr<PeerNetwork> network_;
+
+  std::mutex mutex_;
+  std::shared_ptr<LogSender> sender_;
+  std::string successor_;
+  std::atomic<bool> is_stopping_ = false;
+  std::jthread role_thread_;
+};
+
+}  // namespace rangefs

@@ -1,0 +1,68 @@
+#include "replication/driver/replication_admin.h"
+
+#include <fmt/format.h>
+
+namespace rangefs {
+namespace {
+
+AdminJson describe_group(const GroupStatus& status) {
+  AdminJson members = AdminJson::array();
+  for (const MemberStatus& member : status.members) {
+    const uint64_t index = member.tail.position - (member.tail.epoch << kEpochShift);
+    members.push_back({{"name", member.name},
+                       {"role", member.name == status.primary ? "primary" : "standby"},
+                       {"reachable", member.is_reachable},
+                       {"in_sync", member.is_in_sync},
+                       {"log_position",
+                        member.is_reachable ? fmt::format("{}:{}", member.tail.epoch, index) : ""},
+                       {"catch_up", member.catch_up}});
+  }
+  AdminJson result = {{"group", status.group},        {"node", status.node},
+                      {"epoch", status.epoch},        {"primary", status.primary},
+                      {"serving", status.is_serving}, {"etcd_available", status.is_etcd_available}};
+  if (!status.unavailability_reason.empty()) result["unavailability_reason"] = status.unavailability_reason;
+  result["members"] = std::move(members);
+  return result;
+}
+
+std::vector<MetricSample> collect_metrics(const GroupStatus& status) {
+  std::vector<MetricSample> samples = {
+      {"replication_epoch", "The group's epoch, which increases with each new primary.",
+       static_cast<double>(status.epoch)},
+      {"replication_serving", "1 if this member is the primary and holds its lease.",
+       static_cast<double>(status.is_serving)},
+      {"replication_etcd_available", "1 if this member's last etcd request succeeded.",
+       static_cast<double>(status.is_etcd_available)}};
+  for (const MemberStatus& member : status.members) {
+    samples.push_back({"replication_in_sync",
+                       "1 if the member holds every committed entry.",
+                       static_cast<double>(member.is_in_sync),
+                       {{"member", member.name}}});
+  }
+  return samples;
+}
+
+std::optional<std::string> check_health(const GroupStatus& status) {
+  if (!status.unavailability_reason.empty()) return status.unavailability_reason;
+  for (const MemberStatus& member : status.members) {
+    if (!member.is_in_sync) return fmt::format("member {} is not in sync", member.name);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void add_replication_admin(AdminService& admin, ReplicaNode& node) {
+  admin.add_command("group", AdminAccess::kReadOnly, [&node](const AdminRequest&) -> AdminResult {
+    return describe_group(node.get_status());
+  });
+  admin.add_command("switchover", AdminAccess::kPrivileged, [&node](const AdminRequest& request) {
+    return node.switch_over(request.arguments.value("to", "")).map([](const std::string& primary) {
+      return AdminJson{{"primary", primary}};
+    });
+  });
+  admin.add_metrics([&node] { return collect_metrics(node.get_status()); });
+  admin.add_health_check([&node] { return check_health(node.get_status()); });
+}
+
+}  // namespace rangefs
