@@ -8,39 +8,18 @@
 #include <filesystem>
 #include <memory>
 
-#include "storage/io_error.h"
-#include "storage/store.h"
+#include "storage/store_view.h"
 
 namespace rangefs {
 
 /// The alignment of every log offset, length and buffer address passed to a Disk.
 inline constexpr size_t kLogBlockSize = 4096;
 
-enum class MetadataTable : uint8_t { kControl = 1, kSettings = 2, kFiles = 3, kClients = 4 };
-
-/// Names a metadata row. A row with `child_id` 0 owns the other rows of its `table` and `id`.
-struct MetadataKey {
-  MetadataTable table = MetadataTable::kControl;
-  uint64_t id = 0;
-  uint64_t child_id = 0;
-
-  auto operator<=>(const MetadataKey&) const = default;
-  /// Whether erasing this key erases `other`.
-  [[nodiscard]] bool covers(const MetadataKey& other) const {
-    return table == other.table && id == other.id && (child_id == 0 || child_id == other.child_id);
-  }
-};
-
 /// One transaction: first the erasures, then `rows`.
 struct MetadataDelta {
   bool erases_all_rows = false;
   absl::btree_set<MetadataKey> erased_keys;  ///< Each erases every row that it covers.
   absl::btree_map<MetadataKey, std::string> rows;
-};
-
-struct DataExtent {
-  uint64_t offset = 0;
-  uint64_t length = 0;
 };
 
 enum class ReadMode : uint8_t { kBlocking, kCachedOnly };

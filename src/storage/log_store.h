@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "storage/disk.h"
-#include "storage/store.h"
+#include "storage/store_view.h"
 
 namespace rangefs {
 
@@ -12,13 +12,6 @@ namespace rangefs {
 inline constexpr int kEpochShift = 40;
 inline constexpr uint64_t kMaxEpoch = (uint64_t{1} << 23) - 1;
 constexpr uint64_t get_epoch(LogPosition position) { return position >> kEpochShift; }
-
-/// Identifies a log prefix. Two stores with equal cursors have equal contents.
-struct LogCursor {
-  LogPosition position = 0;
-  uint64_t history_hash = 0;  ///< Chained over every mutation up to `position`.
-  bool operator==(const LogCursor&) const = default;
-};
 
 /// Consecutive mutations: self-delimiting and checksummed. Consecutive batches can be concatenated.
 struct LogBatch {
@@ -102,6 +95,8 @@ class SnapshotReader {
   [[nodiscard]] virtual SnapshotProgress get_progress() const = 0;
 };
 
+using RepairSource = std::function<IoResult<std::string>(std::string_view request)>;
+
 /// The production Store. See docs/storage.md. Thread-safe.
 ///
 /// The destructor of a store with threads makes every mutation locally durable, and joins them.
@@ -134,6 +129,31 @@ class LogStore : public Store {
   virtual bool run_task(StoreTask task) = 0;
   /// Only without threads. Runs tasks until none has work, and returns whether any had.
   bool run_pending_tasks();
+
+  // Named snapshots. They are mutations, so they are durable and replicated like any other.
+
+  /// Takes constant time. Fails with kExists if the name is in use.
+  virtual StoreResult<NamedSnapshot> create_named_snapshot(std::string_view name) = 0;
+  /// Fails with kNotFound. Open views of it stay valid; its space is freed in the background.
+  virtual StoreResult<LogPosition> delete_named_snapshot(std::string_view name) = 0;
+  /// Oldest first.
+  [[nodiscard]] virtual std::vector<NamedSnapshot> list_named_snapshots() const = 0;
+  /// The view of a named snapshot or, without a name, of a position that includes every earlier
+  /// mutation; that logs nothing and works on a standby. Waits until those mutations are applied;
+  /// without threads, runs the necessary tasks. Fails with kInvalid for an unknown name.
+  virtual IoResult<std::unique_ptr<StoreView>> open_view(
+      std::optional<std::string_view> snapshot_name = std::nullopt) = 0;
+
+  // Repair.
+
+  /// `source` runs on a store thread, or in a blocking read, when a block is damaged and before the
+  /// read fails. It may block. It passes `request`, of under 100 bytes, to `read_repair_data` of
+  /// other replicas, and returns the first successful result. After this call the previous one
+  /// never runs.
+  virtual void set_repair_source(RepairSource source) = 0;
+  /// Answers another replica with at most 1 MiB and 100 bytes of verified data. Never calls the
+  /// repair source. Waits for the disk.
+  virtual IoResult<std::string> read_repair_data(std::string_view request) = 0;
 
   // Replication. Only `read_batch` and snapshots wait for the disk.
 

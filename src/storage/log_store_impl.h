@@ -43,6 +43,36 @@ class LogStoreImpl final : public LogStore {
   LogPosition add_client_file(uint64_t record_id, FileId file_id) override;
   LogPosition remove_client_file(uint64_t record_id, FileId file_id) override;
 
+  // The in-place layout has no versions of a block.
+  StoreResult<LogPosition> deallocate_range(FileId, DataExtent) override {
+    return tl::make_unexpected(StoreError::kInvalid);
+  }
+  StoreResult<DataExtent> find_data_range(FileId file_id, uint64_t offset) override {
+    return get_metadata(file_id).map([&](const FileMetadata& file) {
+      return DataExtent{offset, file.size - std::min(file.size, offset)};
+    });
+  }
+  StoreResult<std::vector<DataExtent>> list_changed_ranges(FileId file_id, uint64_t since_change,
+                                                           size_t) override {
+    return get_metadata(file_id).map([&](const FileMetadata& file) {
+      return std::vector<DataExtent>(file.change != since_change && file.size > 0, {0, file.size});
+    });
+  }
+  StoreResult<NamedSnapshot> create_named_snapshot(std::string_view) override {
+    return tl::make_unexpected(StoreError::kInvalid);
+  }
+  StoreResult<LogPosition> delete_named_snapshot(std::string_view) override {
+    return tl::make_unexpected(StoreError::kNotFound);
+  }
+  [[nodiscard]] std::vector<NamedSnapshot> list_named_snapshots() const override { return {}; }
+  IoResult<std::unique_ptr<StoreView>> open_view(std::optional<std::string_view>) override {
+    return make_io_error(IoErrorKind::kInvalid, "format version 1 has no views");
+  }
+  void set_repair_source(RepairSource) override {}
+  IoResult<std::string> read_repair_data(std::string_view) override {
+    return make_io_error(IoErrorKind::kInvalid, "format version 1 has no checksums");
+  }
+
   // snapshot_reader.cpp
   IoResult<std::unique_ptr<SnapshotReader>> create_snapshot(std::string_view manifest) override;
 

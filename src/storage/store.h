@@ -106,6 +106,12 @@ struct StoredEntry {
   FileId file_id = 0;
 };
 
+struct DataExtent {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  bool operator==(const DataExtent&) const = default;
+};
+
 struct ReadOutcome {
   size_t byte_count = 0;
   bool is_end_of_file = false;
@@ -188,6 +194,20 @@ class Store {
                                               std::string_view data) = 0;
   /// Runs `callback` once, on a store thread, when a retry of the write can make progress.
   virtual void call_when_writable(std::function<void()> callback) = 0;
+  /// Makes the part of the range that is within the file a hole. Accepted on a full disk.
+  virtual StoreResult<LogPosition> deallocate_range(FileId file_id, DataExtent range) = 0;
+  /// The first range of 4 KiB blocks at or after `offset` that may hold data, clipped to the file
+  /// and to `offset`. A hole or the end of the file follows it. Its length is 0 if there is none.
+  /// A hole counts as data if only the disk could tell.
+  virtual StoreResult<DataExtent> find_data_range(FileId file_id, uint64_t offset) = 0;
+  /// At most `max_count` ascending disjoint ranges within the file that cover every byte that
+  /// differs from the file when it had the change attribute `since_change`; bytes past its end at
+  /// that time count as zeros. Exact to 4 KiB blocks, also across restarts and failovers, but may
+  /// cover more: the whole file if `since_change` was lost in a crash. `max_count` must be
+  /// positive.
+  virtual StoreResult<std::vector<DataExtent>> list_changed_ranges(FileId file_id,
+                                                                   uint64_t since_change,
+                                                                   size_t max_count) = 0;
 
   /// Recovery records. These calls are accepted even when writes get kNoSpace or kWouldBlock.
   [[nodiscard]] virtual RecoveryRecords get_recovery_records() const = 0;
