@@ -5,7 +5,7 @@
 #include <string>
 
 #include "admin/admin_request.h"
-#include "state/inspection.h"
+#include "state/model/inspection.h"
 
 namespace rangefs {
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "server/transport_options.h"
-#include "state/server_options.h"
+#include "state/model/server_options.h"
 #include "storage/log_store.h"
 
 namespace rangefs {

@@ -1,2 +1,4 @@
-rangefs_add_library(client rangefs_wire rangefs_locks rangefs_net absl::btree absl::flat_hash_map
-                    absl::inlined_vector absl::strings)
+foreach(directory session cache model data authority locking core driver)
+  add_subdirectory(${directory})
+endforeach()
+rangefs_add_library(client rangefs_client_driver)

@@ -3,11 +3,11 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
-#include "client/errors.h"
-#include "client/namespace_requests.h"
-#include "client/open_file.h"
-#include "client/open_request.h"
-#include "client/referrals.h"
+#include "client/core/namespace_requests.h"
+#include "client/core/open_request.h"
+#include "client/driver/open_file.h"
+#include "client/driver/referrals.h"
+#include "client/session/errors.h"
 
 namespace rangefs::client {
 namespace {

@@ -1,6 +1,6 @@
-#include "client/file_state.h"
-#include "client/namespace_requests.h"
-#include "client/open_file.h"
+#include "client/core/namespace_requests.h"
+#include "client/driver/open_file.h"
+#include "client/model/file_state.h"
 #include "rangefs/client.h"
 
 namespace rangefs::client {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "net/address.h"
-#include "state/result.h"
+#include "state/model/result.h"
 
 namespace rangefs {
 namespace {

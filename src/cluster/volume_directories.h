@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/volume_map.h"
-#include "state/server_options.h"
+#include "state/model/server_options.h"
 
 namespace rangefs {
 

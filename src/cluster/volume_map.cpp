@@ -5,7 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "state/filehandles.h"
+#include "state/model/filehandles.h"
 
 namespace rangefs {
 

@@ -10,7 +10,7 @@
 #include "base/time.h"
 #include "net/address.h"
 #include "net/tls.h"
-#include "state/connection.h"
+#include "state/model/connection.h"
 
 namespace rangefs {
 

@@ -1,2 +1,5 @@
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
-rangefs_add_library(state rangefs_wire rangefs_locks absl::btree PkgConfig::xxhash)
+foreach(directory model session linux_compat recovery locking delegation arbitration operations)
+  add_subdirectory(${directory})
+endforeach()
+rangefs_add_library(state rangefs_state_operations)

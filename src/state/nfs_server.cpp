@@ -1,14 +1,33 @@
 #include "state/nfs_server.h"
 
-#include "state/callbacks.h"
-#include "state/delegations.h"
-#include "state/grace.h"
-#include "state/leases.h"
+#include "state/arbitration/conflicts.h"
+#include "state/arbitration/holders.h"
+#include "state/delegation/delegations.h"
+#include "state/model/file_waits.h"
+#include "state/operations/compound_runner.h"
+#include "state/recovery/grace.h"
+#include "state/session/callbacks.h"
+#include "state/session/leases.h"
 
 namespace rangefs {
+namespace {
+
+void run_deferred_work(EventContext& context) {
+  while (!context.revoked_clients.empty() || !context.woken_compounds.empty()) {
+    for (const RevokedClient& revoked : std::exchange(context.revoked_clients, {})) {
+      release_revoked_client(context, revoked);
+    }
+    for (const auto& compound : std::exchange(context.woken_compounds, {})) {
+      run_compound(context, compound);
+    }
+  }
+}
+
+}  // namespace
 
 NfsServer::NfsServer(Store& store, NfsServerOptions options, TimePoint now)
-    : state_(std::make_unique<ServerState>(store, std::move(options), now)) {
+    : state_(std::make_unique<ServerState>(store, std::move(options),
+                                           EventHandlers{run_deferred_work, check_file}, now)) {
   start_grace(*state_);
 }
 

@@ -5,9 +5,10 @@
 #include <vector>
 
 #include "base/time.h"
-#include "state/connection.h"
-#include "state/inspection.h"
-#include "state/server_options.h"
+#include "state/model/connection.h"
+#include "state/model/inspection.h"
+#include "state/model/server_options.h"
+#include "state/model/timer_queue.h"
 #include "storage/store.h"
 
 namespace rangefs {
@@ -23,9 +24,8 @@ struct ServerState;
 class NfsServer {
  public:
   /// How often to call `advance_time`.
-  static constexpr Duration kTickInterval = std::chrono::milliseconds{10};
-  /// The part of a gap between ticks above this is a server stall, and consumes no lease.
-  static constexpr Duration kMaxTickGap = std::chrono::milliseconds{100};
+  static constexpr Duration kTickInterval = rangefs::kTickInterval;
+  static constexpr Duration kMaxTickGap = rangefs::kMaxTickGap;
 
   NfsServer(Store& store, NfsServerOptions options, TimePoint now);
   NfsServer(const NfsServer&) = delete;

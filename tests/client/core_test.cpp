@@ -1,8 +1,8 @@
 // Drives a ClientCore by hand against a real server, to control its clock and the order of records.
 
 #include "base/check.h"
-#include "client/client_core.h"
 #include "client/client_fixture.h"
+#include "client/core/client_core.h"
 #include "net/socket.h"
 #include "net/stream.h"
 #include "wire/session_types.h"

@@ -1,5 +1,5 @@
-#include "client/addresses.h"
 #include "client/client_fixture.h"
+#include "client/driver/addresses.h"
 #include "support/cluster_process.h"
 
 namespace rangefs::client {

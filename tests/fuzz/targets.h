@@ -4,7 +4,7 @@
 
 #include <string_view>
 
-#include "state/inspection.h"
+#include "state/model/inspection.h"
 
 namespace rangefs {
 

@@ -1,4 +1,4 @@
-#include "state/timer_queue.h"
+#include "state/model/timer_queue.h"
 
 #include <gtest/gtest.h>
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
-#include "client/file_state.h"
-#include "client/namespace_requests.h"
+#include "client/core/namespace_requests.h"
+#include "client/model/file_state.h"
 #include "wire/status.h"
 
 namespace rangefs::simulation {

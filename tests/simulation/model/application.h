@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/client_core.h"
+#include "client/core/client_core.h"
 #include "simulation/model/world.h"
 
 namespace rangefs::simulation {

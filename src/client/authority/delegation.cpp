@@ -1,0 +1,295 @@
+#include "client/authority/delegation.h"
+
+#include "client/authority/lock_changes.h"
+#include "client/data/uncommitted_writes.h"
+#include "client/session/errors.h"
+
+namespace rangefs::client {
+namespace {
+
+using namespace std::chrono_literals;
+using nfs::Status;
+
+constexpr Duration kDelegationRequestInterval = 500ms;
+constexpr size_t kMaxUnknownDelegationCount = 256;
+/// About 25 s of retries while this client's own closing state denies a transferred lock.
+constexpr uint32_t kMaxTransferRetryCount = 200;
+
+class ReturnRequest final : public Request {
+ public:
+  ReturnRequest(Session& session, std::string handle, const nfs::Stateid& stateid)
+      : session_(session), handle_(std::move(handle)), stateid_(stateid) {
+    priority = Priority::kUrgent;
+  }
+  bool encode(nfs::CompoundBuilder& builder) override {
+    builder.add_operations(nfs::PutFhArgs{handle_}, nfs::DelegReturnArgs{stateid_});
+    return epoch_ == session_.get_epoch();
+  }
+  void handle_reply(Reply& reply) override {
+    reply.skip_results(2);
+    if (is_transient(reply.get_status())) session_.retry_later(shared_from_this());
+  }
+  void handle_failure(const Error& /*error*/) override {}
+
+ private:
+  Session& session_;
+  std::string handle_;
+  nfs::Stateid stateid_;
+  uint64_t epoch_ = session_.get_epoch();
+};
+
+/// A request on behalf of a file's delegation. One is pending at a time, and a restart cancels it.
+class DelegationRequest : public Request {
+ public:
+  DelegationRequest(CoreState& core, FileState& file)
+      : core_(core), file_(file.shared_from_this()) {
+    credentials = file.credentials;
+    priority = Priority::kUrgent;
+    file.is_delegation_busy = true;
+  }
+  bool encode(nfs::CompoundBuilder& builder) final {
+    if (file_->final_error || epoch_ != core_.session.get_epoch()) return false;
+    builder.add_operations(nfs::PutFhArgs{file_->handle});
+    encode_operations(builder);
+    return true;
+  }
+  void handle_reply(Reply& reply) final {
+    reply.skip_results(1);
+    if (!file_->final_error) handle_results(reply);
+  }
+  void handle_failure(const Error& error) final {
+    core_.lose_file(*file_, static_cast<Status>(error.nfs_status));
+  }
+
+ protected:
+  virtual void encode_operations(nfs::CompoundBuilder& builder) = 0;
+  virtual void handle_results(Reply& reply) = 0;
+
+  void finish() {
+    file_->is_delegation_busy = false;
+    core_.schedule_advance(*file_);
+  }
+  void retry_or_lose_file(Status status) {
+    if (is_transient(status)) return core_.session.retry_later(shared_from_this());
+    core_.lose_file(*file_, status);
+  }
+
+  CoreState& core_;
+  FileReference file_;
+
+ private:
+  uint64_t epoch_ = core_.session.get_epoch();
+};
+
+/// Checks a delegation from a reply that may have been replayed from the server's cache, long
+/// after the delegation was revoked (RFC 8881 section 2.10.6.1.1).
+class ValidationRequest final : public DelegationRequest {
+ public:
+  using DelegationRequest::DelegationRequest;
+
+ private:
+  void encode_operations(nfs::CompoundBuilder& builder) override {
+    builder.add_operations(nfs::TestStateidArgs{{file_->delegation_stateid}});
+  }
+  void handle_results(Reply& reply) override {
+    std::vector<Status> statuses;
+    if (!reply.take_result(statuses) || statuses != std::vector{Status::kOk}) {
+      file_->is_recalled = true;
+    }
+    finish();
+  }
+};
+
+/// Releases the server's locks, which a new delegation supersedes (RFC 8881 section 10.4.7). They
+/// would otherwise outlive a local unlock, and a handoff then needs to send only LOCKs.
+class CleanupRequest final : public DelegationRequest {
+ public:
+  CleanupRequest(CoreState& core, FileState& file) : DelegationRequest(core, file) {
+    const LockTable& table = file.locks.take_contents().table;
+    for (const auto& [owner, state] : file.owners) {
+      if (table.has_locks(owner)) changes_.add_change({owner, {}, LockAction::kUnlock});
+      changes_.add_change({owner, {}, LockAction::kFreeStateid});
+    }
+  }
+
+ private:
+  void encode_operations(nfs::CompoundBuilder& builder) override {
+    changes_.encode(core_, *file_, builder);
+  }
+  void handle_results(Reply& reply) override {
+    if (!changes_.decode(*file_, reply)) return retry_or_lose_file(reply.get_status());
+    if (!changes_.is_complete()) return core_.session.submit(shared_from_this());
+    file_->owners.clear();
+    finish();
+  }
+
+  LockChangeList changes_;
+};
+
+/// Transfers the local locks to the server, then returns the delegation (RFC 8881 section 10.4.4).
+class HandoffRequest final : public DelegationRequest {
+ public:
+  HandoffRequest(CoreState& core, FileState& file) : DelegationRequest(core, file) {
+    changes_.add_locks(file.locks.take_contents().table);
+  }
+
+ private:
+  void encode_operations(nfs::CompoundBuilder& builder) override {
+    is_return_encoded_ = changes_.encode(core_, *file_, builder);
+    if (is_return_encoded_) builder.add_operations(nfs::DelegReturnArgs{file_->delegation_stateid});
+  }
+
+  void handle_results(Reply& reply) override {
+    if (!changes_.decode(*file_, reply)) {
+      if (is_denied_by_this_client(reply)) return core_.session.retry_later(shared_from_this());
+      return retry_or_lose_file(reply.get_status());
+    }
+    if (!is_return_encoded_) return core_.session.submit(shared_from_this());
+    if (!reply.take_result() && !(may_have_executed && reply.get_status() == Status::kBadStateid)) {
+      return retry_or_lose_file(reply.get_status());
+    }
+    file_->delegation = DelegationState::kNone;
+    file_->is_recalled = false;
+    file_->next_delegation_request_time = core_.now + kDelegationRequestInterval;
+    ++core_.statistics.handoff_count;
+    core_.statistics.transferred_lock_count += changes_.get_completed_count();
+    finish();
+  }
+
+  /// True for a conflict with another open of this file, whose CLOSE is on its way.
+  bool is_denied_by_this_client(Reply& reply) const {
+    return reply.get_status() == Status::kDenied && retry_count < kMaxTransferRetryCount &&
+           reply.get_reader().read_value<nfs::LockDenied>().owner.client_id ==
+               core_.session.get_client_id();
+  }
+
+  LockChangeList changes_;
+  bool is_return_encoded_ = false;
+};
+
+void start_handoff(CoreState& core, FileState& file) {
+  file.delegation = DelegationState::kReturning;
+  core.session.submit(std::make_shared<HandoffRequest>(core, file));
+}
+
+/// Unlocking under a delegation does not commit, so the handoff must.
+void commit_then_start_handoff(CoreState& core, FileState& file) {
+  file.is_delegation_busy = true;
+  call_when_committed(
+      core, file, [&core, reference = file.shared_from_this(), epoch = core.session.get_epoch()] {
+        if (reference->final_error || epoch != core.session.get_epoch()) return;
+        start_handoff(core, *reference);
+      });
+}
+
+void mark_recalled(CoreState& core, FileState& file) {
+  if (std::exchange(file.is_recalled, true)) return;
+  ++core.statistics.recall_count;
+  file.locks.disable_fast_path();
+  core.schedule_advance(file);
+}
+
+}  // namespace
+
+void accept_delegation(CoreState& core, std::string_view handle,
+                       const nfs::OpenDelegation& delegation, const Reply& reply) {
+  if (delegation.type != nfs::DelegationType::kWrite &&
+      delegation.type != nfs::DelegationType::kRead) {
+    return;
+  }
+  const nfs::Stateid stateid = make_unversioned(delegation.stateid);
+  FileState* file = core.find_file(handle);
+  const bool has_delegation = file != nullptr && file->delegation != DelegationState::kNone;
+
+  if ((has_delegation && file->delegation_stateid == stateid) ||
+      was_returned_early(core, stateid)) {
+    return;
+  }
+  // RFC 8881 section 10.4.2: a read delegation does not allow local locks.
+  if (file == nullptr || has_delegation || file->is_delegation_busy ||
+      delegation.type == nfs::DelegationType::kRead || !core.options.use_delegations) {
+    return return_delegation(core, std::string{handle}, stateid);
+  }
+  ++core.statistics.delegation_count;
+  file->delegation = DelegationState::kPending;
+  file->delegation_stateid = stateid;
+  if (delegation.is_recalled) mark_recalled(core, *file);
+  if (reply.is_retransmitted) core.session.submit(std::make_shared<ValidationRequest>(core, *file));
+  core.schedule_advance(*file);
+}
+
+bool is_delegation_request_due(const CoreState& core, const FileState& file) {
+  return file.wants_delegation && core.now >= file.next_delegation_request_time &&
+         file.delegation == DelegationState::kNone && core.server_supports_want_delegation &&
+         file.open_count > 0;
+}
+
+void request_delegation(CoreState& core, FileState& file, nfs::CompoundBuilder& builder) {
+  file.next_delegation_request_time = core.now + kDelegationRequestInterval;
+  builder.add_operations(nfs::WantDelegationArgs{});
+}
+
+void handle_delegation_result(CoreState& core, FileState& file, Reply& reply) {
+  nfs::OpenDelegation delegation;
+  if (reply.take_result(delegation)) return accept_delegation(core, file.handle, delegation, reply);
+  if (reply.get_status() == Status::kNotSupp || reply.get_status() == Status::kOpIllegal) {
+    core.server_supports_want_delegation = false;
+  }
+}
+
+void recall_delegation(CoreState& core, std::string_view handle, const nfs::Stateid& stateid,
+                       const std::vector<nfs::ReferringCallList>& referring_calls) {
+  const nfs::Stateid recalled = make_unversioned(stateid);
+  FileState* file = core.find_file(handle);
+  if (file != nullptr && file->delegation != DelegationState::kNone &&
+      file->delegation_stateid == recalled) {
+    return mark_recalled(core, *file);
+  }
+  // The recall overtook the reply with the grant (RFC 8881 section 2.10.6.3).
+  const auto recall_again = [&core, name = std::string{handle}, recalled] {
+    recall_delegation(core, name, recalled, {});
+  };
+  if (core.session.defer_until_reply(referring_calls, recall_again)) {
+    ++core.statistics.recall_race_count;
+    return;
+  }
+  // Some servers send no referring calls.
+  if (core.unknown_delegations.size() == kMaxUnknownDelegationCount) {
+    core.unknown_delegations.pop_front();
+  }
+  core.unknown_delegations.push_back(recalled);
+  return_delegation(core, std::string{handle}, recalled);
+}
+
+bool was_returned_early(const CoreState& core, const nfs::Stateid& stateid) {
+  const auto& returned = core.unknown_delegations;
+  return std::find(returned.begin(), returned.end(), make_unversioned(stateid)) != returned.end();
+}
+
+void return_delegation(CoreState& core, std::string handle, const nfs::Stateid& stateid,
+                       EncodedCredentials credentials) {
+  auto request = std::make_shared<ReturnRequest>(core.session, std::move(handle), stateid);
+  request->credentials = std::move(credentials);
+  core.session.submit(std::move(request));
+}
+
+void advance_delegation(CoreState& core, FileState& file) {
+  // Until the file is reclaimed, its delegation stateid is that of the previous server instance.
+  if (file.is_delegation_busy || file.open_epoch != core.session.get_epoch()) return;
+  if (file.delegation == DelegationState::kActive && file.is_recalled) {
+    return commit_then_start_handoff(core, file);
+  }
+  if (file.delegation != DelegationState::kPending) return;
+  if (file.is_recalled) {
+    file.delegation = DelegationState::kNone;
+    file.is_recalled = false;
+    ++core.statistics.handoff_count;
+    return_delegation(core, file.handle, file.delegation_stateid, file.credentials);
+  } else if (file.submitted_lock_operations.empty()) {
+    file.delegation = DelegationState::kActive;
+    absl::erase_if(file.owners, [](const auto& entry) { return !entry.second.stateid; });
+    if (!file.owners.empty()) core.session.submit(std::make_shared<CleanupRequest>(core, file));
+  }
+}
+
+}  // namespace rangefs::client

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "client/model/file_state.h"
+
+namespace rangefs::client {
+
+/// Installs the delegation in the reply to OPEN or WANT_DELEGATION, if there is one. It is returned
+/// at once if the file is not open or cannot use it.
+void accept_delegation(CoreState& core, std::string_view handle,
+                       const nfs::OpenDelegation& delegation, const Reply& reply);
+
+[[nodiscard]] bool is_delegation_request_due(const CoreState& core, const FileState& file);
+/// Appends WANT_DELEGATION.
+void request_delegation(CoreState& core, FileState& file, nfs::CompoundBuilder& builder);
+void handle_delegation_result(CoreState& core, FileState& file, Reply& reply);
+
+/// Handles CB_RECALL. Idempotent.
+void recall_delegation(CoreState& core, std::string_view handle, const nfs::Stateid& stateid,
+                       const std::vector<nfs::ReferringCallList>& referring_calls);
+
+/// True if `stateid` was recalled and returned before the reply with its grant arrived.
+[[nodiscard]] bool was_returned_early(const CoreState& core, const nfs::Stateid& stateid);
+
+/// Sends DELEGRETURN for a delegation under which no lock is held.
+void return_delegation(CoreState& core, std::string handle, const nfs::Stateid& stateid,
+                       EncodedCredentials credentials = nullptr);
+
+/// Activates a pending delegation, or takes the next step of a handoff.
+void advance_delegation(CoreState& core, FileState& file);
+
+}  // namespace rangefs::client

@@ -1,0 +1,224 @@
+#include "client/core/client_core.h"
+
+#include "client/core/callback_service.h"
+#include "client/core/file_lifecycle.h"
+#include "client/core/open_request.h"
+#include "client/core/recovery.h"
+#include "client/data/io_requests.h"
+#include "client/locking/lock_operation.h"
+#include "client/locking/lock_requests.h"
+
+namespace rangefs::client {
+namespace {
+
+/// Connects the state to the modules that act on it.
+struct Core final : CoreState {
+  using CoreState::CoreState;
+
+  void advance_file(FileState& file) override { client::advance_file(*this, file); }
+  void lose_file(FileState& file, nfs::Status status) override {
+    client::lose_file(*this, file, status);
+  }
+  void start_reclaim() override { client::start_reclaim(*this); }
+  void handle_revocation() override {
+    for (const FileReference& file : list_files()) lose_file(*file, nfs::Status::kExpired);
+  }
+  void handle_fatal_error(const Error& error) override {
+    final_error = error;
+    if (error.code != ErrorCode::kShutDown) handle_revocation();
+    for (const FileReference& file : list_files()) retire_file(*this, *file, error);
+    session.abort(error);
+  }
+};
+
+}  // namespace
+
+ClientCore::ClientCore(CoreOptions options, CoreEffects& effects)
+    : state_(std::make_unique<Core>(std::move(options), effects)) {}
+
+ClientCore::~ClientCore() = default;
+
+void ClientCore::execute(TimePoint now, absl::FunctionRef<void(CoreState&)> action) {
+  // A referral can lead from a callback of this core back to it.
+  if (std::exchange(state_->is_executing, true)) return action(*state_);
+  state_->now = now;
+  action(*state_);
+  state_->run_pending_work();
+  state_->is_executing = false;
+}
+
+void ClientCore::handle_connect(TimePoint now) {
+  execute(now, [](CoreState& core) { core.session.handle_connect(); });
+}
+
+void ClientCore::handle_disconnect(TimePoint now) {
+  execute(now, [](CoreState& core) { core.session.handle_disconnect(); });
+}
+
+void ClientCore::handle_record(std::span<const std::byte> record, TimePoint now) {
+  execute(now, [&](CoreState& core) {
+    XdrReader reader{{reinterpret_cast<const char*>(record.data()), record.size()}};
+    MessagePrefix prefix;
+    if (!reader(prefix) || prefix.type > MessageType::kReply) return core.session.drop_connection();
+    core.session.note_received_record();
+    if (prefix.type == MessageType::kCall) return handle_callback(core, prefix.xid, reader);
+    core.session.handle_reply(prefix.xid, reader);
+  });
+}
+
+void ClientCore::handle_timer(TimePoint now) {
+  execute(now, [](CoreState& core) {
+    core.timers.run_expired_timers(core.now);
+    core.session.handle_timer();
+  });
+}
+
+TimePoint ClientCore::get_next_deadline() const {
+  return std::min(state_->timers.get_next_deadline(), state_->session.get_next_deadline());
+}
+
+void ClientCore::open(RequestId id, Location location, const OpenOptions& options, TimePoint now,
+                      Callback<OpenReference> callback) {
+  execute(now, [&](CoreState& core) {
+    open_file(core, id, std::move(location), options, std::move(callback));
+  });
+}
+
+bool ClientCore::try_local_lock(OpenInstance& file, const LockRequest& request, TimePoint now) {
+  const auto range = LockRange::from_length(request.range.offset, request.range.length);
+  if (!range || (file.share_access & get_required_access(request.type)) == 0) return false;
+  FileState& state = *file.file;
+  const HeldLock lock{file.resolve_owner(request.owner), *range,
+                      request.type == LockType::kShared ? LockKind::kShared : LockKind::kExclusive};
+  return state.locks.try_fast_path([&](LocalLocks::Contents& contents) {
+    if (now >= state.lease.get_deadline() || file.is_closed.load(std::memory_order_relaxed) ||
+        !contents.table.acquire_lock(lock)) {
+      return false;
+    }
+    if (request.owner.process_id != 0) {
+      contents.process_ids.try_emplace(lock.owner, request.owner.process_id);
+    }
+    state.locks.count_local_grant();
+    return true;
+  });
+}
+
+bool ClientCore::try_local_unlock(OpenInstance& file, Range range, LockOwner owner) {
+  const auto lock_range = LockRange::from_length(range.offset, range.length);
+  return lock_range && file.file->locks.try_fast_path([&](LocalLocks::Contents& contents) {
+    if (file.is_closed.load(std::memory_order_relaxed)) return false;
+    contents.table.release_lock(file.resolve_owner(owner), *lock_range);
+    return true;
+  });
+}
+
+void ClientCore::lock(RequestId id, const OpenReference& file, const LockRequest& request,
+                      TimePoint now, Callback<Grantor> callback) {
+  if (try_local_lock(*file, request, now)) return callback(Grantor::kLocal);
+  execute(now,
+          [&](CoreState& core) { acquire_lock(core, id, file, request, std::move(callback)); });
+}
+
+void ClientCore::cancel(RequestId id, TimePoint now) {
+  execute(now, [&](CoreState& core) {
+    if (auto node = core.cancellable_requests.extract(id)) {
+      node.mapped()({.code = ErrorCode::kCancelled});
+    }
+  });
+}
+
+void ClientCore::unlock(const OpenReference& file, Range range, LockOwner owner, TimePoint now,
+                        Callback<void> callback) {
+  if (try_local_unlock(*file, range, owner)) return callback({});
+  execute(now, [&](CoreState& core) {
+    const auto lock_range = check_open(core, *file).and_then([&] { return convert_range(range); });
+    if (!lock_range) return callback(tl::make_unexpected(lock_range.error()));
+    release_locks(core, file, file->resolve_owner(owner), *lock_range, std::move(callback));
+  });
+}
+
+void ClientCore::unlock_all(const OpenReference& file, LockOwner owner, TimePoint now,
+                            Callback<void> callback) {
+  execute(now, [&](CoreState& core) {
+    if (auto usable = check_open(core, *file); !usable) return callback(std::move(usable));
+    release_locks(core, file, file->resolve_owner(owner), std::nullopt, std::move(callback));
+  });
+}
+
+void ClientCore::test_lock(const OpenReference& file, const LockRequest& request, TimePoint now,
+                           Callback<std::optional<ConflictingLock>> callback) {
+  execute(now,
+          [&](CoreState& core) { client::test_lock(core, file, request, std::move(callback)); });
+}
+
+void ClientCore::read(const OpenReference& file, uint64_t offset, std::span<std::byte> buffer,
+                      TimePoint now, Callback<size_t> callback) {
+  execute(now,
+          [&](CoreState& core) { read_file(core, file, offset, buffer, std::move(callback)); });
+}
+
+void ClientCore::write(const OpenReference& file, uint64_t offset, std::span<const std::byte> data,
+                       Stability stability, TimePoint now, Callback<void> callback) {
+  execute(now, [&](CoreState& core) {
+    write_file(core, file, offset, data, stability, std::move(callback));
+  });
+}
+
+void ClientCore::commit(const OpenReference& file, TimePoint now, Callback<void> callback) {
+  execute(now, [&](CoreState& core) { commit_file(core, file, std::move(callback)); });
+}
+
+void ClientCore::close(const OpenReference& file, TimePoint now, Callback<void> callback) {
+  execute(now, [&](CoreState& core) { close_open(core, file, std::move(callback)); });
+}
+
+void ClientCore::shut_down(TimePoint now, Callback<void> callback) {
+  execute(now, [&](CoreState& core) {
+    if (core.final_error) return callback({});
+    core.final_error = Error{.code = ErrorCode::kShutDown};
+    for (const FileReference& file : core.list_files()) {
+      file->locks.disable_fast_path();
+      file->open_count = 0;
+      cancel_lock_waits(core, *file, nullptr, *core.final_error);
+    }
+    core.session.destroy_when_idle([callback = std::move(callback)] { callback({}); });
+  });
+}
+
+void ClientCore::abort(const Error& error) {
+  execute(state_->now, [&](CoreState& core) { core.handle_fatal_error(error); });
+}
+
+void ClientCore::set_idle_timeout(Duration timeout) { state_->session.set_idle_timeout(timeout); }
+
+bool ClientCore::needs_connection() const { return state_->session.needs_connection(); }
+
+bool ClientCore::has_open_files() const { return state_->has_open_files(); }
+
+bool ClientCore::has_calls_in_flight() const { return state_->session.has_calls_in_flight(); }
+
+bool ClientCore::is_ready() const { return state_->session.is_ready(); }
+
+std::optional<Error> ClientCore::get_final_error() const { return state_->final_error; }
+
+Statistics ClientCore::get_statistics() const {
+  Statistics statistics = state_->statistics;
+  for (const auto& [handle, file] : state_->files) {
+    statistics.local_lock_count += file->locks.get_local_grant_count();
+  }
+  return statistics;
+}
+
+const Node& ClientCore::get_node(const OpenInstance& file) { return file.node; }
+
+bool ClientCore::is_delegated(const OpenInstance& file) { return file.file->is_delegated; }
+
+bool ClientCore::is_lost(const OpenInstance& file) { return file.file->is_lost; }
+
+TimePoint ClientCore::get_lease_deadline(const OpenInstance& file) {
+  // In this order: a file is retired before the lease that no longer covers it is renewed.
+  const TimePoint deadline = file.file->lease.get_deadline();
+  return std::min(deadline, file.file->final_deadline.load());
+}
+
+}  // namespace rangefs::client

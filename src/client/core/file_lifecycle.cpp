@@ -1,0 +1,179 @@
+#include "client/core/file_lifecycle.h"
+
+#include "client/authority/delegation.h"
+#include "client/authority/lock_changes.h"
+#include "client/data/uncommitted_writes.h"
+#include "client/locking/lock_operation.h"
+#include "client/locking/lock_requests.h"
+#include "client/session/errors.h"
+
+namespace rangefs::client {
+namespace {
+
+class CloseRequest : public Request {
+ public:
+  CloseRequest(CoreState& core, FileReference file, Callback<void> callback)
+      : core_(core), file_(std::move(file)), callback_(std::move(callback)) {
+    credentials = file_->credentials;
+    priority = Priority::kUrgent;
+    // RFC 8881 section 18.2.3: a server may refuse to close an open that has locks.
+    const LockTable& table = file_->locks.take_contents().table;
+    for (const auto& [owner, state] : file_->owners) {
+      if (table.has_locks(owner) || !state.busy_ranges.empty()) {
+        unlocks_.add_change({owner, {}, LockAction::kUnlock});
+      }
+    }
+  }
+
+  bool encode(nfs::CompoundBuilder& builder) override {
+    if (file_->open_epoch != core_.session.get_epoch()) {
+      finish({});
+      return false;
+    }
+    builder.add_operations(nfs::PutFhArgs{file_->handle});
+    is_close_encoded_ = unlocks_.encode(core_, *file_, builder);
+    if (is_close_encoded_) builder.add_operations(nfs::CloseArgs{.stateid = file_->open_stateid});
+    is_return_encoded_ = unlocks_.is_complete() && file_->delegation != DelegationState::kNone;
+    if (is_return_encoded_) builder.add_operations(nfs::DelegReturnArgs{file_->delegation_stateid});
+    return true;
+  }
+
+  void handle_reply(Reply& reply) override {
+    nfs::Stateid closed_stateid;
+    if (reply.skip_results(1) && !unlocks_.decode(*file_, reply)) {
+      if (!is_transient(reply.get_status())) unlocks_.skip_change();
+      return core_.session.retry_later(shared_from_this());
+    }
+    if (!is_close_encoded_ && reply.get_status() == nfs::Status::kOk) {
+      return core_.session.submit(shared_from_this());
+    }
+    const bool is_closed = reply.take_result(closed_stateid);
+    if (!is_closed && is_transient(reply.get_status())) {
+      return core_.session.retry_later(shared_from_this());
+    }
+    if (file_->delegation != DelegationState::kNone &&
+        !(is_return_encoded_ && reply.take_result())) {
+      return_delegation(core_, file_->handle, file_->delegation_stateid, credentials);
+    }
+    // Any other error means that the server no longer has the open.
+    finish({});
+  }
+
+  void handle_failure(const Error& error) override { finish(tl::make_unexpected(error)); }
+
+ private:
+  void finish(Result<void> result) { complete_once(callback_, std::move(result)); }
+
+  CoreState& core_;
+  FileReference file_;
+  Callback<void> callback_;
+  LockChangeList unlocks_;
+  bool is_close_encoded_ = false;
+  bool is_return_encoded_ = false;
+};
+
+void complete_closes(FileState& file, const Result<void>& result) {
+  for (const auto& callback : std::exchange(file.close_callbacks, {})) callback(result);
+}
+
+bool is_unused(const FileState& file) {
+  return file.open_count == 0 && file.pending_request_count == 0 && !file.is_delegation_busy &&
+         !file.has_lock_operations();
+}
+
+void close_unused_file(CoreState& core, FileState& file) {
+  if (!file.uncommitted.is_clean()) {
+    return start_commit(core, file);
+  }
+  Result<void> commit_result = take_commit_result(file);
+  auto callbacks = std::exchange(file.close_callbacks, {});
+  retire_file(core, file, {.code = ErrorCode::kBadFile, .detail = "the file is closed"});
+  close_at_server(core, file.shared_from_this(),
+                  [callbacks = std::move(callbacks),
+                   commit_result = std::move(commit_result)](const Result<void>& result) {
+                    for (const auto& callback : callbacks) {
+                      callback(commit_result ? result : commit_result);
+                    }
+                  });
+}
+
+}  // namespace
+
+void advance_file(CoreState& core, FileState& file) {
+  if (file.final_error) return;
+  advance_delegation(core, file);
+  advance_lock_operations(core, file);
+  if (file.final_error) return;
+  const bool is_delegated = file.delegation == DelegationState::kActive && !file.is_recalled;
+  if (file.is_delegated != is_delegated) {
+    file.is_delegated = is_delegated;
+    file.cache.clear();
+  }
+  if (is_unused(file)) return close_unused_file(core, file);
+  if (is_delegated && !file.has_lock_operations() && !core.final_error) {
+    file.locks.enable_fast_path();
+  }
+}
+
+void close_open(CoreState& core, const OpenReference& open, Callback<void> callback) {
+  FileState& file = *open->file;
+  const Result<void> usable = check_open(core, *open);
+  if (open->is_closed.exchange(true) || !usable) return callback(usable);
+  cancel_lock_waits(core, file, open.get(), {.code = ErrorCode::kCancelled});
+  core.schedule_advance(file);
+  if (--file.open_count == 0 && file.pending_request_count == 0 && !file.has_lock_operations()) {
+    // No later open may keep the locks alive, so the state ends in this call or after its commit.
+    if (!file.is_delegation_busy && file.uncommitted.is_clean()) {
+      file.close_callbacks.push_back(std::move(callback));
+      return close_unused_file(core, file);
+    }
+  }
+  call_when_committed(
+      core, file,
+      [&core, open, callback = std::move(callback), pin = FilePin{core, open->file}]() mutable {
+        const Result<void> commit_result = take_commit_result(*open->file);
+        auto finish = [open, commit_result, callback](const Result<void>& result) {
+          FileState& closing_file = *open->file;
+          if (!result || !commit_result) return callback(result ? commit_result : result);
+          if (closing_file.open_count > 0) return callback({});
+          closing_file.close_callbacks.push_back(callback);
+        };
+        release_locks(core, open, open->private_owner, std::nullopt, std::move(finish));
+        pin.release();
+      });
+}
+
+void close_at_server(CoreState& core, const FileReference& file, Callback<void> callback) {
+  core.session.submit(std::make_shared<CloseRequest>(core, file, std::move(callback)));
+}
+
+void retire_file(CoreState& core, FileState& file, const Error& error) {
+  if (file.final_error) return;
+  const FileReference reference = file.shared_from_this();
+  file.final_error = error;
+  file.locks.disable_fast_path();
+  file.is_delegated = false;
+  file.cache.clear();
+  file.final_deadline = std::min(core.now, file.lease.get_deadline());
+  core.statistics.local_lock_count += file.locks.get_local_grant_count();
+  core.files.erase(file.handle);
+  fail_lock_operations(file, error);
+  discard_uncommitted_writes(core, file, error);
+  complete_closes(file, tl::make_unexpected(error));
+}
+
+void lose_file(CoreState& core, FileState& file, nfs::Status status) {
+  if (file.final_error) return;
+  const FileReference reference = file.shared_from_this();
+  const size_t lock_count = file.locks.take_contents().table.get_lock_count();
+  file.is_lost = true;
+  core.statistics.lost_lock_count += lock_count;
+  core.effects.report_event({.type = EventType::kLocksLost,
+                             .file = {file.handle, core.options.group_index},
+                             .lock_count = lock_count});
+  retire_file(core, file,
+              {.code = ErrorCode::kLockLost, .nfs_status = static_cast<uint32_t>(status)});
+  close_at_server(core, reference, nullptr);
+}
+
+}  // namespace rangefs::client

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "client/model/file_state.h"
+
+namespace rangefs::client {
+
+/// Implements `CoreState::advance_file`.
+void advance_file(CoreState& core, FileState& file);
+
+void close_open(CoreState& core, const OpenReference& open, Callback<void> callback);
+
+/// Releases the locks, delegation and open that the server has for `file`, which must not be in
+/// `core.files`.
+void close_at_server(CoreState& core, const FileReference& file, Callback<void> callback);
+
+/// Implements `CoreState::lose_file`.
+void lose_file(CoreState& core, FileState& file, nfs::Status status);
+
+/// Ends `file` and fails its pending and later calls with `error`.
+void retire_file(CoreState& core, FileState& file, const Error& error);
+
+}  // namespace rangefs::client

@@ -1,0 +1,376 @@
+#include "client/core/namespace_requests.h"
+
+#include <unistd.h>
+
+#include "client/core/attribute_conversion.h"
+#include "client/core/file_lifecycle.h"
+#include "client/core/simple_request.h"
+
+namespace rangefs::client {
+namespace {
+
+using nfs::Attr;
+using nfs::CompoundBuilder;
+using nfs::PutFhArgs;
+using nfs::Status;
+
+constexpr uint32_t kMinDirectoryReplySize = 1024;
+
+nfs::GetAttrArgs make_getattr() { return {get_attribute_mask()}; }
+
+Attributes take_attributes(Reply& reply) {
+  nfs::Attributes attributes;
+  reply.take_result(attributes);
+  return convert_attributes(attributes);
+}
+
+/// Reads the results of GETFH and GETATTR.
+Node take_node(const CoreState& core, Reply& reply) {
+  Node node{.handle = {.group_index = core.options.group_index}};
+  reply.take_result(node.handle.bytes);
+  node.attributes = take_attributes(reply);
+  return node;
+}
+
+void submit_getattr(CoreState& core, const std::string& handle,
+                    const EncodedCredentials& credentials, bool requires_open,
+                    Callback<Attributes> callback) {
+  FileState* file = core.find_file(handle);
+  if (file != nullptr && core.may_cache(*file) && file->cache.attributes &&
+      file->cache.attributes->namespace_version == core.namespace_version) {
+    return callback(file->cache.attributes->attributes);
+  }
+  auto& request = submit_request<Attributes>(
+      core, credentials, Effect::kReadOnly,
+      [handle](CompoundBuilder& builder) {
+        builder.add_operations(PutFhArgs{handle}, make_getattr());
+      },
+      [&core, file, namespace_version = core.namespace_version,
+       cache_version = file != nullptr ? file->cache.get_version() : 0](Reply& reply) {
+        reply.skip_results(1);
+        const Attributes attributes = take_attributes(reply);
+        if (file != nullptr && reply.get_status() == Status::kOk && core.may_cache(*file) &&
+            cache_version == file->cache.get_version()) {
+          file->cache.attributes = {attributes, namespace_version};
+        }
+        return attributes;
+      },
+      std::move(callback));
+  request.requires_open = requires_open;
+  if (file != nullptr) request.bind_to_file(*file);
+}
+
+/// `open` may be null; a size change then needs write permission instead of write access.
+void submit_setattr(CoreState& core, const std::string& handle, const OpenReference& open,
+                    const AttributeChanges& changes, const EncodedCredentials& credentials,
+                    Callback<Attributes> callback) {
+  FileState* file = core.find_file(handle);
+  FilePin pin = file != nullptr ? FilePin{core, file->shared_from_this()} : FilePin{};
+  auto submit = [&core, handle, open, credentials, pin, values = AttributeValues{changes},
+                 callback = std::move(callback)]() mutable {
+    auto& request = submit_request<Attributes>(
+        core, credentials, Effect::kModifies,
+        [handle, open, values](CompoundBuilder& builder) {
+          const nfs::Stateid stateid = open ? open->file->open_stateid : nfs::kAnonymousStateid;
+          builder.add_operations(PutFhArgs{handle}, nfs::SetAttrArgs{stateid, values.get_view()},
+                                 make_getattr());
+        },
+        [&core, handle](Reply& reply) {
+          if (FileState* changed_file = core.find_file(handle)) changed_file->cache.clear();
+          nfs::Bitmap attributes_set;
+          reply.skip_results(1);
+          reply.take_result(attributes_set);
+          return take_attributes(reply);
+        },
+        std::move(callback));
+    request.requires_open = open != nullptr;
+    if (pin.get() != nullptr) request.bind_to_file(*pin);
+    pin.release();
+  };
+  // Resending an earlier write after a crash would undo a truncation.
+  if (file != nullptr && changes.size) return call_when_committed(core, *file, std::move(submit));
+  submit();
+}
+
+Result<DirectoryPage> decode_directory(const CoreState& core, Reply& reply) {
+  DirectoryPage page;
+  nfs::Verifier verifier;
+  reply.skip_results(1);
+  if (!reply.take_result(verifier)) return page;
+  XdrReader& reader = reply.get_reader();
+  while (reader.read_value<bool>()) {
+    const auto entry = reader.read_value<nfs::DirectoryEntry>();
+    Node node{{entry.attributes.filehandle, core.options.group_index},
+              convert_attributes(entry.attributes)};
+    if (entry.attributes.rdattr_error == Status::kMoved || node.handle.bytes.empty()) {
+      node.handle.bytes.clear();
+      node.attributes.file_id = entry.attributes.mounted_on_fileid;
+      if (entry.attributes.rdattr_error == Status::kMoved)
+        node.attributes.type = FileType::kDirectory;
+    }
+    page.entries.push_back({std::string{entry.name}, entry.cookie, std::move(node)});
+  }
+  if (!reader(page.is_last)) return tl::make_unexpected(convert_status(Status::kBadXdr));
+  return page;
+}
+
+}  // namespace
+
+void encode_location(CompoundBuilder& builder, const Location& location, size_t component_count) {
+  if (location.base.bytes.empty()) {
+    builder.add_operations(nfs::PutRootFhArgs{});
+  } else {
+    builder.add_operations(PutFhArgs{location.base.bytes});
+  }
+  for (const std::string& name : std::span{location.components}.first(component_count)) {
+    if (name == "..") {
+      builder.add_operations(nfs::LookupPArgs{});
+    } else {
+      builder.add_operations(nfs::LookupArgs{name});
+    }
+  }
+}
+
+void find_referral(CoreState& core, RequestId id, Timeout timeout, Location location,
+                   const Caller& caller, Callback<Referral> callback) {
+  const size_t component_count = location.components.size();
+  // GETATTR with fs_locations succeeds in an absent file system, and the next operation fails.
+  submit_request<Referral>(
+      core, core.session.encode_credentials(caller), Effect::kReadOnly,
+      [location = std::move(location)](CompoundBuilder& builder) {
+        encode_location(builder, location, 0);
+        for (const std::string& name : location.components) {
+          builder.add_operations(nfs::LookupArgs{name}, nfs::GetAttrArgs{{Attr::kFsLocations}},
+                                 nfs::GetFhArgs{});
+        }
+      },
+      [component_count](Reply& reply) -> Result<Referral> {
+        reply.skip_results(1);
+        for (size_t count = 1; count <= component_count; ++count) {
+          nfs::Attributes attributes;
+          std::string_view handle;
+          reply.skip_results(1);
+          if (!reply.take_result(attributes)) break;
+          auto& locations = attributes.fs_locations.locations;
+          Reply lookahead = reply;
+          if (!lookahead.take_result(handle) && lookahead.get_status() == Status::kMoved &&
+              !locations.empty()) {
+            Referral referral{.component_count = count, .root_path = locations.front().root_path};
+            for (const nfs::FsLocation& replica : locations) {
+              if (replica.root_path != referral.root_path) continue;
+              referral.servers.insert(referral.servers.end(), replica.servers.begin(),
+                                      replica.servers.end());
+            }
+            return referral;
+          }
+          reply = lookahead;
+        }
+        return tl::make_unexpected(make_errno_error(EREMOTE, "the server gave no location"));
+      },
+      std::move(callback))
+      .set_interruption(id, timeout);
+}
+
+void lookup_node(CoreState& core, Location location, const Caller& caller,
+                 Callback<Node> callback) {
+  const size_t component_count = location.components.size();
+  submit_request<Node>(
+      core, core.session.encode_credentials(caller), Effect::kReadOnly,
+      [location = std::move(location)](CompoundBuilder& builder) {
+        encode_location(builder, location, location.components.size());
+        builder.add_operations(nfs::GetFhArgs{}, make_getattr());
+      },
+      [&core, component_count](Reply& reply) {
+        reply.skip_results(component_count + 1);
+        return take_node(core, reply);
+      },
+      std::move(callback));
+}
+
+void get_attributes(CoreState& core, const Handle& handle, const Caller& caller,
+                    Callback<Attributes> callback) {
+  submit_getattr(core, handle.bytes, core.session.encode_credentials(caller), false,
+                 std::move(callback));
+}
+
+void get_attributes(CoreState& core, const OpenReference& open, Callback<Attributes> callback) {
+  if (const auto usable = check_open(core, *open); !usable) {
+    return callback(tl::make_unexpected(usable.error()));
+  }
+  submit_getattr(core, open->file->handle, open->credentials, true, std::move(callback));
+}
+
+void set_attributes(CoreState& core, const Handle& handle, const AttributeChanges& changes,
+                    const Caller& caller, Callback<Attributes> callback) {
+  submit_setattr(core, handle.bytes, nullptr, changes, core.session.encode_credentials(caller),
+                 std::move(callback));
+}
+
+void set_attributes(CoreState& core, const OpenReference& open, const AttributeChanges& changes,
+                    Callback<Attributes> callback) {
+  if (const auto usable = check_open(core, *open, changes.size ? nfs::kShareWrite : 0); !usable) {
+    return callback(tl::make_unexpected(usable.error()));
+  }
+  submit_setattr(core, open->file->handle, open, changes, open->credentials, std::move(callback));
+}
+
+void check_access(CoreState& core, const Handle& handle, int mask, const Caller& caller,
+                  Callback<void> callback) {
+  // The server grants LOOKUP only on directories, and EXECUTE only on other nodes.
+  static constexpr std::pair<int, uint32_t> kAccessBits[] = {
+      {R_OK, nfs::kAccessRead},
+      {W_OK, nfs::kAccessModify},
+      {X_OK, nfs::kAccessLookup | nfs::kAccessExecute}};
+  submit_request<void>(
+      core, core.session.encode_credentials(caller), Effect::kReadOnly,
+      [handle](CompoundBuilder& builder) {
+        uint32_t all_bits = 0;
+        for (const auto& [permission, bits] : kAccessBits) all_bits |= bits;
+        builder.add_operations(PutFhArgs{handle.bytes}, nfs::AccessArgs{all_bits});
+      },
+      [mask](Reply& reply) -> Result<void> {
+        nfs::AccessResult result;
+        reply.skip_results(1);
+        reply.take_result(result);
+        for (const auto& [permission, bits] : kAccessBits) {
+          if ((mask & permission) != 0 && (result.access & bits) == 0) {
+            return tl::make_unexpected(make_errno_error(EACCES));
+          }
+        }
+        return {};
+      },
+      std::move(callback));
+}
+
+void read_directory(CoreState& core, const Handle& directory, uint64_t cookie, uint32_t max_bytes,
+                    const Caller& caller, Callback<DirectoryPage> callback) {
+  submit_request<DirectoryPage>(
+      core, core.session.encode_credentials(caller), Effect::kReadOnly,
+      [&core, directory, cookie, max_bytes](CompoundBuilder& builder) {
+        const uint32_t size =
+            std::clamp(max_bytes, kMinDirectoryReplySize, core.session.get_max_io_size());
+        const nfs::Bitmap extra_mask{Attr::kFilehandle, Attr::kRdattrError, Attr::kMountedOnFileid};
+        builder.add_operations(PutFhArgs{directory.bytes},
+                               nfs::ReadDirArgs{.cookie = cookie,
+                                                .directory_size_hint = size,
+                                                .max_size = size,
+                                                .mask = get_attribute_mask() | extra_mask});
+      },
+      [&core](Reply& reply) { return decode_directory(core, reply); }, std::move(callback));
+}
+
+void create_node(CoreState& core, const Handle& directory, std::string name,
+                 const NodeSpecification& specification, const Caller& caller,
+                 Callback<Node> callback) {
+  submit_request<Node>(
+      core, core.session.encode_credentials(caller), Effect::kModifies,
+      [directory, name = std::move(name), specification](CompoundBuilder& builder) {
+        const AttributeValues values{{.mode = specification.mode}};
+        builder.add_operations(
+            PutFhArgs{directory.bytes},
+            nfs::CreateArgs{.type = nfs::convert_file_type<nfs::FileKind>(specification.type),
+                            .symlink_target = specification.link_target,
+                            .device = {specification.device_major, specification.device_minor},
+                            .name = name,
+                            .attributes = values.get_view()},
+            nfs::GetFhArgs{}, make_getattr());
+      },
+      [&core](Reply& reply) {
+        nfs::CreateResult result;
+        reply.skip_results(1);
+        reply.take_result(result);
+        return take_node(core, reply);
+      },
+      std::move(callback));
+}
+
+void read_link(CoreState& core, const Handle& link, const Caller& caller,
+               Callback<std::string> callback) {
+  submit_request<std::string>(
+      core, core.session.encode_credentials(caller), Effect::kReadOnly,
+      [link](CompoundBuilder& builder) {
+        builder.add_operations(PutFhArgs{link.bytes}, nfs::ReadLinkArgs{});
+      },
+      [](Reply& reply) {
+        std::string target;
+        reply.skip_results(1);
+        reply.take_result(target);
+        return target;
+      },
+      std::move(callback));
+}
+
+void create_link(CoreState& core, const Handle& file, const Handle& directory, std::string name,
+                 const Caller& caller, Callback<Node> callback) {
+  submit_request<Node>(
+      core, core.session.encode_credentials(caller), Effect::kModifies,
+      [file, directory, name = std::move(name)](CompoundBuilder& builder) {
+        builder.add_operations(PutFhArgs{file.bytes}, nfs::SaveFhArgs{}, PutFhArgs{directory.bytes},
+                               nfs::LinkArgs{name}, nfs::RestoreFhArgs{}, make_getattr());
+      },
+      [file](Reply& reply) {
+        nfs::ChangeInfo change_info;
+        reply.skip_results(3);
+        reply.take_result(change_info);
+        reply.skip_results(1);
+        return Node{file, take_attributes(reply)};
+      },
+      std::move(callback));
+}
+
+void remove_entry(CoreState& core, const Handle& directory, std::string name, const Caller& caller,
+                  Callback<void> callback) {
+  submit_request<void>(
+      core, core.session.encode_credentials(caller), Effect::kModifies,
+      [directory, name = std::move(name)](CompoundBuilder& builder) {
+        builder.add_operations(PutFhArgs{directory.bytes}, nfs::RemoveArgs{name});
+      },
+      [](Reply& reply) {
+        reply.skip_results(2);
+        return Result<void>{};
+      },
+      std::move(callback))
+      .status_after_repeat = Status::kNoEnt;
+}
+
+void rename_entry(CoreState& core, const Handle& source_directory, std::string source_name,
+                  const Handle& target_directory, std::string target_name, const Caller& caller,
+                  Callback<void> callback) {
+  submit_request<void>(
+      core, core.session.encode_credentials(caller), Effect::kModifies,
+      [source_directory, source_name = std::move(source_name), target_directory,
+       target_name = std::move(target_name)](CompoundBuilder& builder) {
+        builder.add_operations(PutFhArgs{source_directory.bytes}, nfs::SaveFhArgs{},
+                               PutFhArgs{target_directory.bytes},
+                               nfs::RenameArgs{source_name, target_name});
+      },
+      [](Reply& reply) {
+        reply.skip_results(4);
+        return Result<void>{};
+      },
+      std::move(callback));
+}
+
+void get_usage(CoreState& core, const Handle& handle, const Caller& caller,
+               Callback<FileSystemUsage> callback) {
+  submit_request<FileSystemUsage>(
+      core, core.session.encode_credentials(caller), Effect::kReadOnly,
+      [handle](CompoundBuilder& builder) {
+        builder.add_operations(
+            PutFhArgs{handle.bytes},
+            nfs::GetAttrArgs{{Attr::kSpaceTotal, Attr::kSpaceFree, Attr::kSpaceAvail,
+                              Attr::kFilesTotal, Attr::kFilesFree, Attr::kFilesAvail,
+                              Attr::kMaxName}});
+      },
+      [](Reply& reply) {
+        nfs::Attributes usage;
+        reply.skip_results(1);
+        reply.take_result(usage);
+        return FileSystemUsage{usage.space_total, usage.space_free, usage.space_avail,
+                               usage.files_total, usage.files_free, usage.files_avail,
+                               usage.max_name};
+      },
+      std::move(callback));
+}
+
+}  // namespace rangefs::client

@@ -1,0 +1,295 @@
+#include "client/core/open_request.h"
+
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <bit>
+
+#include "client/authority/delegation.h"
+#include "client/authority/lock_changes.h"
+#include "client/core/attribute_conversion.h"
+#include "client/core/file_lifecycle.h"
+#include "client/core/namespace_requests.h"
+#include "client/locking/lock_requests.h"
+#include "client/session/errors.h"
+
+namespace rangefs::client {
+namespace {
+
+using nfs::Status;
+
+/// Private owners are this plus a serial number, far from the small IDs that applications choose.
+constexpr uint64_t kPrivateOwnerBase = 0xf11e'0000'0000'0000;
+
+/// Opens a file, then truncates and locks it as the options ask.
+///
+/// The file behind a name is unknown until the reply, and a CLOSE of it may be in flight. So OPEN
+/// uses a new open-owner, whose state no other call can change. If the file turns out to be open
+/// already, that redundant open is closed again.
+class OpenRequest final : public Request {
+ public:
+  OpenRequest(CoreState& core, Location location, const OpenOptions& options,
+              Callback<OpenReference> callback)
+      : core_(core),
+        location_(std::move(location)),
+        options_(options),
+        callback_(std::move(callback)),
+        open_(std::make_shared<OpenInstance>()),
+        has_explicit_lock_owner_(options.first_lock && options.first_lock->owner.id != 0) {
+    credentials = core.session.encode_credentials(options.caller);
+    open_->credentials = credentials;
+    open_->share_access = static_cast<uint32_t>(options.access);
+    open_->private_owner = OwnerId{kPrivateOwnerBase + core.next_serial++};
+  }
+
+  void start(RequestId id) {
+    if (const auto valid = check_options(); !valid) return handle_failure(valid.error());
+    Timeout timeout = options_.timeout;
+    if (options_.first_lock && options_.first_lock->timeout > kNoWait) {
+      const Timeout lock_timeout = std::exchange(options_.first_lock->timeout, kWaitForever);
+      timeout = timeout > kNoWait ? std::min(timeout, lock_timeout) : lock_timeout;
+    }
+    if (Interruption::is_needed(id, timeout)) {
+      interruption_.arm(core_, id, timeout,
+                        [self = share(this)](const Error& error) { self->fail_call(error); });
+    }
+    core_.session.submit(shared_from_this());
+  }
+
+  bool encode(nfs::CompoundBuilder& builder) override {
+    if (core_.final_error) handle_failure(*core_.final_error);
+    pin_.release();
+    if (!callback_) return false;
+    select_file_state();
+    const size_t name_count = location_.components.empty() ? 0 : 1;
+    encode_location(builder, location_, location_.components.size() - name_count);
+
+    const std::string owner_name = format_open_owner(file_->serial);
+    nfs::OpenArgs args{
+        .share_access = open_->share_access |
+                        (wants_delegation() ? nfs::kWantWriteDelegation : nfs::kWantNoDelegation),
+        .owner = {core_.session.get_client_id(), owner_name}};
+    if (name_count > 0) args.claim = {nfs::ClaimType::kName, location_.components.back()};
+    std::optional<AttributeValues> values;
+    if (options_.creation != Creation::kOpenExisting) {
+      // The verifier identifies this creation if the call is repeated after a server restart.
+      const uint64_t verifier =
+          core_.options.verifier + static_cast<uint64_t>(open_->private_owner);
+      args.create = {options_.creation == Creation::kCreateNew ? nfs::CreateMode::kExclusive41
+                                                               : nfs::CreateMode::kUnchecked,
+                     std::bit_cast<nfs::Verifier>(verifier),
+                     values.emplace(AttributeChanges{.mode = options_.mode}).get_view()};
+    }
+    builder.add_operations(args, nfs::GetFhArgs{}, nfs::GetAttrArgs{get_attribute_mask()});
+    encode_first_lock(builder);
+    return true;
+  }
+
+  void handle_reply(Reply& reply) override {
+    nfs::OpenResult result;
+    std::string_view handle;
+    reply.skip_results(std::max<size_t>(location_.components.size(), 1));
+    if (!reply.take_result(result) || !reply.take_result(handle)) {
+      return retry_or_fail(reply.get_status());
+    }
+    nfs::Attributes attributes;
+    reply.take_result(attributes);
+    const Status status = reply.get_status();
+    open_->node = {{std::string{handle}, core_.options.group_index},
+                   convert_attributes(attributes)};
+    // RFC 8881 section 18.16.4: the server may have stored the verifier in the file's times.
+    needs_time_reset_ = needs_time_reset_ || (options_.creation == Creation::kCreateNew &&
+                                              result.attributes_set.has(nfs::Attr::kTimeModify));
+    if (core_.final_error) fail_call(*core_.final_error);
+    if (pin_.get() != nullptr) return handle_shared_open(reply, result, status);
+
+    file_->handle = handle;
+    file_->open_stateid = make_unversioned(result.stateid);
+    file_->open_epoch = core_.session.get_epoch();
+    file_->server_notifies_waiters = (result.flags & nfs::kOpenResultMayNotifyLock) != 0;
+    const bool is_locked = first_lock_ && lock_changes_.decode(*file_, reply) &&
+                           file_->locks.take_contents().table.acquire_lock(*first_lock_);
+    const bool is_usable = callback_ && status == Status::kOk && core_.find_file(handle) == nullptr;
+    if (is_usable) core_.files.emplace(file_->handle, file_);
+    accept_delegation(core_, handle, result.delegation, reply);
+    if (!is_usable) return handle_redundant_open(status);
+    if (is_locked) {
+      options_.first_lock.reset();
+      ++core_.statistics.server_lock_count;
+    }
+    attach_to_file(*file_);
+    finish_open();
+  }
+
+  void handle_failure(const Error& error) override {
+    pin_.release();
+    fail_call(error);
+  }
+
+ private:
+  /// May be called while an attempt is in flight; its reply is then undone.
+  void fail_call(const Error& error) {
+    if (!callback_) return;
+    interruption_.disarm(core_);
+    complete_once(callback_, tl::make_unexpected(error));
+    if (open_->file) close_open(core_, open_, [](const Result<void>&) {});
+  }
+
+  [[nodiscard]] Result<void> check_options() const {
+    if (location_.components.empty() && options_.creation != Creation::kOpenExisting) {
+      return tl::make_unexpected(make_errno_error(EINVAL, "creation requires a name"));
+    }
+    uint32_t required_access = options_.truncate ? nfs::kShareWrite : 0;
+    if (options_.first_lock) {
+      required_access |= get_required_access(options_.first_lock->type);
+      const Result<LockRange> range = convert_range(options_.first_lock->range);
+      if (!range) return tl::make_unexpected(range.error());
+    }
+    if ((required_access & ~open_->share_access) == 0) return {};
+    return tl::make_unexpected(Error{.code = ErrorCode::kBadFile,
+                                     .detail = "access does not permit truncate or first_lock"});
+  }
+
+  [[nodiscard]] bool wants_delegation() const {
+    return core_.options.use_delegations && options_.want_delegation &&
+           (open_->share_access & nfs::kShareWrite) != 0;
+  }
+
+  void select_file_state() {
+    FileState* known_file =
+        location_.components.empty() ? core_.find_file(location_.base.bytes) : nullptr;
+    if (known_file != nullptr) {
+      file_ = known_file->shared_from_this();
+      pin_ = FilePin{core_, file_};
+      return;
+    }
+    // A repeated attempt keeps its open-owner, so that it cannot leave a second open behind.
+    if (file_ && file_->handle.empty()) return;
+    file_ = std::make_shared<FileState>(core_);
+    file_->serial = core_.next_serial++;
+    file_->credentials = credentials;
+    file_->share_access = open_->share_access;
+    file_->open_stateid = nfs::kCurrentStateid;
+  }
+
+  void encode_first_lock(nfs::CompoundBuilder& builder) {
+    first_lock_.reset();
+    if (!options_.first_lock || options_.truncate || pin_.get() != nullptr) return;
+    first_lock_ = *convert_lock_request(*open_, *options_.first_lock);
+    if (const uint32_t process_id = options_.first_lock->owner.process_id; process_id != 0) {
+      file_->locks.take_contents().process_ids[first_lock_->owner] = process_id;
+    }
+    lock_changes_.clear();
+    lock_changes_.is_blocking = options_.first_lock->timeout > kNoWait;
+    lock_changes_.add_change(
+        {first_lock_->owner, first_lock_->range, get_lock_action(first_lock_->kind)});
+    lock_changes_.encode(core_, *file_, builder);
+  }
+
+  void retry_or_fail(Status status) {
+    pin_.release();
+    if (is_transient(status)) return core_.session.retry_later(shared_from_this());
+    handle_failure(convert_status(status));
+  }
+
+  /// The OPEN used the open-owner of a file that is open already.
+  void handle_shared_open(const Reply& reply, const nfs::OpenResult& result, Status status) {
+    accept_delegation(core_, file_->handle, result.delegation, reply);
+    if (file_->final_error) return retry_or_fail(Status::kDelay);
+    if (!callback_ || status != Status::kOk) return retry_or_fail(status);
+    attach_to_file(*file_);
+    pin_.release();
+    finish_open();
+  }
+
+  void handle_redundant_open(Status status) {
+    FileState* known_file = core_.find_file(file_->handle);
+    location_ = {open_->node.handle};
+    options_.creation = Creation::kOpenExisting;
+    if (!callback_ || status != Status::kOk) {
+      close_at_server(core_, file_, nullptr);
+      return retry_or_fail(status);
+    }
+    if ((open_->share_access & ~known_file->share_access) != 0) {
+      // Widen the open that stays.
+      return close_at_server(core_, file_, [self = share(this)](const Result<void>&) {
+        self->core_.session.submit(self);
+      });
+    }
+    attach_to_file(*known_file);
+    if (!first_lock_) {
+      close_at_server(core_, file_, nullptr);
+      return finish_open();
+    }
+    // The lock under the redundant open would conflict with the real one.
+    close_at_server(core_, file_,
+                    [self = share(this)](const Result<void>&) { self->finish_open(); });
+  }
+
+  void attach_to_file(FileState& file) {
+    if ((open_->share_access & ~file.share_access) != 0) file.credentials = credentials;
+    file.share_access |= open_->share_access;
+    file.wants_delegation = file.wants_delegation || wants_delegation();
+    ++file.open_count;
+    // The closes that waited for this state to end are complete: it lives on for this open.
+    for (const auto& callback : std::exchange(file.close_callbacks, {})) callback({});
+    open_->file = file.shared_from_this();
+    core_.schedule_advance(file);
+  }
+
+  /// Performs the next step that follows OPEN.
+  void finish_open() {
+    if (!callback_) return;
+    const auto continue_after = [self = share(this)](const auto& result) {
+      if (!result) return self->handle_failure(result.error());
+      if constexpr (std::is_same_v<decltype(*result), const Attributes&>) {
+        self->open_->node.attributes = *result;
+      }
+      self->finish_open();
+    };
+    if (std::exchange(needs_time_reset_, false)) {
+      const timespec now{.tv_nsec = UTIME_NOW};
+      return set_attributes(core_, open_, {.access_time = now, .modify_time = now}, continue_after);
+    }
+    if (std::exchange(options_.truncate, false) &&
+        (open_->node.attributes.size > 0 || !open_->file->uncommitted.is_clean())) {
+      return set_attributes(core_, open_, {.size = 0}, continue_after);
+    }
+    if (const auto request = std::exchange(options_.first_lock, std::nullopt)) {
+      return acquire_lock(core_, RequestId{}, open_, *request, continue_after);
+    }
+    // A failure closes the open, which would not release the lock of an explicit owner.
+    if (has_explicit_lock_owner_) interruption_.disarm(core_);
+    core_.session.call_when_lease_valid([self = share(this)] {
+      self->interruption_.disarm(self->core_);
+      const auto& error = self->open_->file->final_error;
+      if (error) return self->handle_failure(*error);
+      complete_once(self->callback_, self->open_);
+    });
+  }
+
+  CoreState& core_;
+  Location location_;
+  OpenOptions options_;               // The steps that are done are removed from it.
+  Callback<OpenReference> callback_;  // Empty once the call is complete or abandoned.
+  OpenReference open_;
+  bool has_explicit_lock_owner_;
+  Interruption interruption_;
+  FileReference file_;                  // Whose open-owner the latest attempt used.
+  FilePin pin_;                         // Set if `file_` was open before that attempt.
+  std::optional<HeldLock> first_lock_;  // Set if it is part of that attempt.
+  LockChangeList lock_changes_;
+  bool needs_time_reset_ = false;
+};
+
+}  // namespace
+
+std::string format_open_owner(uint64_t serial) { return fmt::format("open {:x}", serial); }
+
+void open_file(CoreState& core, RequestId id, Location location, const OpenOptions& options,
+               Callback<OpenReference> callback) {
+  if (core.final_error) return callback(tl::make_unexpected(*core.final_error));
+  std::make_shared<OpenRequest>(core, std::move(location), options, std::move(callback))->start(id);
+}
+
+}  // namespace rangefs::client

@@ -1,0 +1,187 @@
+#include "client/core/recovery.h"
+
+#include <map>
+
+#include "client/authority/delegation.h"
+#include "client/authority/lock_changes.h"
+#include "client/core/open_request.h"
+#include "client/data/uncommitted_writes.h"
+#include "client/session/errors.h"
+
+namespace rangefs::client {
+namespace {
+
+using nfs::Status;
+
+constexpr size_t kFilesPerBatch = 128;
+/// Upper bounds for PUTFH and OPEN, averaged over the two.
+constexpr size_t kOpenArgumentSize = 112;
+constexpr size_t kOpenResultSize = 96;
+/// A PUTFH costs as much as this many lock changes.
+constexpr size_t kPutFhCost = 2;
+
+/// Reclaims the opens and delegations of files that share credentials, then their locks.
+class ReclaimBatch final : public Request {
+ public:
+  ReclaimBatch(CoreState& core, std::span<const FileReference> files,
+               std::shared_ptr<size_t> pending_batch_count)
+      : core_(core), pending_batch_count_(std::move(pending_batch_count)) {
+    credentials = files.front()->credentials;
+    priority = Priority::kRecovery;
+    for (const FileReference& file : files) files_to_open_.push_back(file);
+    ++*pending_batch_count_;
+  }
+
+  bool encode(nfs::CompoundBuilder& builder) override {
+    std::erase_if(files_to_open_, [](const auto& file) { return file->final_error.has_value(); });
+    std::erase_if(files_to_lock_,
+                  [](const auto& entry) { return entry.file->final_error.has_value(); });
+    encoded_count_ = 0;
+    if (!files_to_open_.empty()) {
+      encode_opens(builder);
+    } else {
+      encode_locks(builder);
+    }
+    if (encoded_count_ == 0 && --*pending_batch_count_ == 0) core_.session.complete_reclaim();
+    return encoded_count_ > 0;
+  }
+
+  void handle_reply(Reply& reply) override {
+    FileState* failed_file = files_to_open_.empty() ? decode_locks(reply) : decode_opens(reply);
+    if (is_transient(reply.get_status())) return core_.session.retry_later(shared_from_this());
+    if (failed_file != nullptr) core_.lose_file(*failed_file, reply.get_status());
+    core_.session.submit(shared_from_this());
+  }
+
+  void handle_failure(const Error& error) override {
+    const auto status = static_cast<Status>(error.nfs_status);
+    for (const FileReference& file : files_to_open_) core_.lose_file(*file, status);
+    for (const FileLocks& entry : files_to_lock_) core_.lose_file(*entry.file, status);
+    if (--*pending_batch_count_ == 0) core_.session.complete_reclaim();
+  }
+
+ private:
+  struct FileLocks {
+    FileReference file;
+    LockChangeList changes;
+  };
+
+  void encode_opens(nfs::CompoundBuilder& builder) {
+    const size_t budget = core_.session.get_operation_budget(kOpenArgumentSize, kOpenResultSize);
+    encoded_count_ = std::min(files_to_open_.size(), std::max<size_t>(budget / 2, 1));
+    for (size_t index = 0; index < encoded_count_; ++index) {
+      const FileState& file = *files_to_open_[index];
+      const bool is_delegated = file.delegation == DelegationState::kActive;
+      const std::string owner_name = format_open_owner(file.serial);
+      builder.add_operations(
+          nfs::PutFhArgs{file.handle},
+          nfs::OpenArgs{
+              .share_access = file.share_access | (is_delegated ? 0 : nfs::kWantNoDelegation),
+              .owner = {core_.session.get_client_id(), owner_name},
+              .claim = {.type = nfs::ClaimType::kPrevious,
+                        .previous_delegation = is_delegated ? nfs::DelegationType::kWrite
+                                                            : nfs::DelegationType::kNone}});
+    }
+  }
+
+  /// Returns the file whose reclaim failed, if any.
+  FileState* decode_opens(Reply& reply) {
+    for (size_t index = 0; index < encoded_count_; ++index) {
+      nfs::OpenResult result;
+      reply.skip_results(1);
+      if (!reply.take_result(result)) return files_to_open_.front().get();
+      restore_open(files_to_open_.front(), result);
+      files_to_open_.pop_front();
+    }
+    return nullptr;
+  }
+
+  void restore_open(const FileReference& file, const nfs::OpenResult& result) {
+    file->open_stateid = make_unversioned(result.stateid);
+    file->open_epoch = core_.session.get_epoch();
+    const nfs::OpenDelegation& delegation = result.delegation;
+    const LockTable& table = file->locks.take_contents().table;
+    core_.schedule_advance(*file);
+    if (file->delegation == DelegationState::kActive &&
+        delegation.type == nfs::DelegationType::kWrite &&
+        !was_returned_early(core_, delegation.stateid)) {
+      file->delegation_stateid = make_unversioned(delegation.stateid);
+      file->is_recalled = file->is_recalled || delegation.is_recalled;
+      core_.statistics.reclaimed_lock_count += table.get_lock_count();
+      return;
+    }
+    if (delegation.type == nfs::DelegationType::kWrite ||
+        delegation.type == nfs::DelegationType::kRead) {
+      return_delegation(core_, file->handle, delegation.stateid, credentials);
+    }
+    file->delegation = DelegationState::kNone;
+    file->is_recalled = false;
+    if (table.get_lock_count() == 0) return;
+    FileLocks& entry = files_to_lock_.emplace_back(FileLocks{.file = file});
+    entry.changes.is_reclaim = true;
+    entry.changes.add_locks(table);
+  }
+
+  void encode_locks(nfs::CompoundBuilder& builder) {
+    size_t budget = core_.session.get_operation_budget(LockChangeList::kArgumentSize,
+                                                       LockChangeList::kResultSize);
+    for (auto& [file, changes] : files_to_lock_) {
+      builder.add_operations(nfs::PutFhArgs{file->handle});
+      changes.encode(core_, *file, builder, budget);
+      ++encoded_count_;
+      if (changes.get_encoded_count() + kPutFhCost >= budget) return;
+      budget -= changes.get_encoded_count() + kPutFhCost;
+    }
+  }
+
+  FileState* decode_locks(Reply& reply) {
+    for (size_t index = 0; index < encoded_count_; ++index) {
+      auto& [file, changes] = files_to_lock_.front();
+      if (!reply.skip_results(1) || !changes.decode(*file, reply)) return file.get();
+      if (!changes.is_complete()) break;
+      core_.statistics.reclaimed_lock_count += changes.get_completed_count();
+      files_to_lock_.pop_front();
+    }
+    return nullptr;
+  }
+
+  CoreState& core_;
+  std::shared_ptr<size_t> pending_batch_count_;
+  std::deque<FileReference> files_to_open_;
+  std::deque<FileLocks> files_to_lock_;
+  size_t encoded_count_ = 0;  // Files in the compound in flight.
+};
+
+void forget_server_state(CoreState& core, FileState& file) {
+  // Once DELEGRETURN may have been executed, another client may hold locks that it will reclaim.
+  if (file.delegation != DelegationState::kActive) {
+    file.delegation = DelegationState::kNone;
+    file.is_recalled = false;
+  }
+  file.is_delegation_busy = false;
+  for (auto& [owner, state] : file.owners) state.stateid.reset();
+  resend_uncommitted_writes(core, file);
+}
+
+}  // namespace
+
+void start_reclaim(CoreState& core) {
+  core.unknown_delegations.clear();
+  core.server_supports_want_delegation = true;
+  std::map<std::string_view, std::vector<FileReference>> files_by_credentials;
+  for (const auto& [handle, file] : core.files) {
+    forget_server_state(core, *file);
+    files_by_credentials[*file->credentials].push_back(file);
+  }
+  if (core.files.empty()) return core.session.complete_reclaim();
+  const auto pending_batch_count = std::make_shared<size_t>(0);
+  for (const auto& [credentials, group] : files_by_credentials) {
+    for (size_t first = 0; first < group.size(); first += kFilesPerBatch) {
+      const auto batch =
+          std::span{group}.subspan(first, std::min(kFilesPerBatch, group.size() - first));
+      core.session.submit(std::make_shared<ReclaimBatch>(core, batch, pending_batch_count));
+    }
+  }
+}
+
+}  // namespace rangefs::client

@@ -1,0 +1,90 @@
+#pragma once
+
+#include "client/data/uncommitted_writes.h"
+#include "client/model/file_state.h"
+#include "client/session/errors.h"
+
+namespace rangefs::client {
+
+/// One compound that creates no state. It is retried after NFS4ERR_DELAY and NFS4ERR_GRACE.
+template <typename T>
+class SimpleRequest final : public Request {
+ public:
+  using Encoder = std::function<void(nfs::CompoundBuilder&)>;
+  /// Its value is ignored if it leaves the reply with a failed status.
+  using Decoder = std::function<Result<T>(Reply&)>;
+
+  SimpleRequest(CoreState& core, Encoder encoder, Decoder decoder, Callback<T> callback)
+      : core_(core),
+        encoder_(std::move(encoder)),
+        decoder_(std::move(decoder)),
+        callback_(std::move(callback)) {}
+
+  /// Orders the request after a resend of the uncommitted writes to `file`, and fails it if the
+  /// file's state is lost.
+  void bind_to_file(FileState& file) { pin_ = FilePin{core_, file.shared_from_this()}; }
+
+  void set_interruption(RequestId id, Timeout timeout) {
+    interruption_.arm(core_, id, timeout,
+                      [self = share(this)](const Error& error) { self->handle_failure(error); });
+  }
+
+  bool encode(nfs::CompoundBuilder& builder) override {
+    if (core_.final_error) handle_failure(*core_.final_error);
+    if (pin_.get() != nullptr && pin_->final_error && requires_open) {
+      handle_failure(*pin_->final_error);
+    }
+    if (!callback_ || (pin_.get() != nullptr && defer_during_resend(*pin_, *this))) return false;
+    encoder_(builder);
+    return true;
+  }
+
+  void handle_reply(Reply& reply) override {
+    if (!is_idempotent) ++core_.namespace_version;
+    Result<T> result = decoder_(reply);
+    const nfs::Status status = reply.get_status();
+    if (is_transient(status)) return core_.session.retry_later(shared_from_this());
+    if (status == nfs::Status::kOk) return finish(std::move(result));
+    if constexpr (std::is_void_v<T>) {
+      if (may_have_executed && status == status_after_repeat) return finish({});
+    }
+    handle_failure(convert_status(status));
+  }
+
+  void handle_failure(const Error& error) override { finish(tl::make_unexpected(error)); }
+
+  bool requires_open = false;
+  /// The status that means success if an earlier attempt may have been executed before a restart.
+  std::optional<nfs::Status> status_after_repeat;
+
+ private:
+  void finish(Result<T> result) {
+    interruption_.disarm(core_);
+    pin_.release();
+    complete_once(callback_, std::move(result));
+  }
+
+  CoreState& core_;
+  Encoder encoder_;
+  Decoder decoder_;
+  Callback<T> callback_;
+  FilePin pin_;
+  Interruption interruption_;
+};
+
+enum class Effect : bool { kReadOnly, kModifies };
+
+/// Submits a SimpleRequest and returns it, so that the caller can configure it further.
+template <typename T>
+SimpleRequest<T>& submit_request(CoreState& core, const EncodedCredentials& credentials,
+                                 Effect effect, typename SimpleRequest<T>::Encoder encoder,
+                                 typename SimpleRequest<T>::Decoder decoder, Callback<T> callback) {
+  const auto request = std::make_shared<SimpleRequest<T>>(core, std::move(encoder),
+                                                          std::move(decoder), std::move(callback));
+  request->credentials = credentials;
+  request->is_idempotent = effect == Effect::kReadOnly;
+  core.session.submit(request);
+  return *request;
+}
+
+}  // namespace rangefs::client

@@ -1,0 +1,237 @@
+#include "client/data/uncommitted_writes.h"
+
+#include "client/session/errors.h"
+
+namespace rangefs::client {
+namespace {
+
+using namespace std::chrono_literals;
+using Extent = UncommittedWrites::Extent;
+
+constexpr Duration kCommitDelay = 1s;
+constexpr size_t kCommitThresholdBytes = size_t{16} << 20;
+constexpr size_t kMaxUncommittedBytes = size_t{128} << 20;
+/// A server whose verifier keeps changing without a restart cannot store the data.
+constexpr int kMaxMismatchCount = 3;
+
+size_t get_memory_size(const Extent& extent) { return sizeof(Extent) + extent.data.size(); }
+
+void add_extent(CoreState& core, UncommittedWrites& state, Extent extent) {
+  state.byte_count += get_memory_size(extent);
+  core.uncommitted_byte_count += get_memory_size(extent);
+  const uint64_t end = extent.offset + extent.data.size();
+  state.extents.emplace(end, std::move(extent));
+}
+
+void release_memory(CoreState& core, UncommittedWrites& state, const Extent& extent) {
+  state.byte_count -= get_memory_size(extent);
+  core.uncommitted_byte_count -= get_memory_size(extent);
+}
+
+void erase_range(CoreState& core, UncommittedWrites& state, uint64_t offset, uint64_t end) {
+  for (auto entry = state.extents.upper_bound(offset);
+       entry != state.extents.end() && entry->second.offset < end;
+       entry = state.extents.upper_bound(offset)) {
+    const uint64_t old_end = entry->first;
+    const Extent old = std::move(entry->second);
+    state.extents.erase(entry);
+    release_memory(core, state, old);
+    if (old.offset < offset) {
+      add_extent(core, state, {old.offset, old.data.substr(0, offset - old.offset), old.serial});
+    }
+    if (old_end > end)
+      add_extent(core, state, {end, old.data.substr(end - old.offset), old.serial});
+  }
+}
+
+void note_verifier(UncommittedWrites& state, const nfs::Verifier& verifier) {
+  if (state.verifier && state.verifier != verifier) state.has_verifier_changed = true;
+  state.verifier = verifier;
+}
+
+void start_resend(UncommittedWrites& state) {
+  state.resend_offset = 0;
+  state.verifier.reset();
+  state.has_verifier_changed = false;
+}
+
+void schedule_commit(CoreState& core, FileState& file) {
+  UncommittedWrites& state = file.uncommitted;
+  if (!state.waiters.empty() || state.byte_count >= kCommitThresholdBytes) {
+    return start_commit(core, file);
+  }
+  if (state.extents.empty() || state.commit_timer != TimerQueue::Key{}) return;
+  state.commit_timer =
+      core.timers.add_timer(core.now + kCommitDelay, [&core, reference = file.shared_from_this()] {
+        reference->uncommitted.commit_timer = {};
+        start_commit(core, *reference);
+      });
+}
+
+/// Forgets the writes up to `last_serial`, and wakes whatever waited for them.
+void finish_commit(CoreState& core, FileState& file, uint64_t last_serial) {
+  UncommittedWrites& state = file.uncommitted;
+  absl::erase_if(state.extents, [&](const auto& entry) {
+    if (entry.second.serial > last_serial) return false;
+    release_memory(core, state, entry.second);
+    return true;
+  });
+  state.is_commit_pending = false;
+  state.resend_offset.reset();
+  state.waiting_resend.reset();
+  core.timers.cancel_timer(state.commit_timer);
+  for (auto& request : std::exchange(state.blocked_requests, {})) {
+    core.session.submit(std::move(request));
+  }
+  for (auto& waiter : std::exchange(state.waiters, {})) {
+    if (waiter.last_serial <= last_serial || state.extents.empty()) {
+      waiter.action();
+    } else {
+      state.waiters.push_back(std::move(waiter));
+    }
+  }
+  schedule_commit(core, file);
+  core.schedule_advance(file);
+}
+
+/// Resends the extents if that is due, then commits and compares verifiers (RFC 8881 section
+/// 18.3.4).
+class CommitRequest final : public Request {
+ public:
+  CommitRequest(CoreState& core, FileState& file)
+      : core_(core), file_(file.shared_from_this()), state_(file.uncommitted) {
+    credentials = file.credentials;
+    priority = Priority::kStorage;
+  }
+
+  bool encode(nfs::CompoundBuilder& builder) override {
+    if (file_->final_error) return false;
+    if (state_.resend_offset && state_.write_in_flight_count > 0) {
+      // A resent extent must not overtake a newer write.
+      state_.waiting_resend = shared_from_this();
+      return false;
+    }
+    builder.add_operations(nfs::PutFhArgs{file_->handle});
+    const auto next = state_.resend_offset ? state_.extents.upper_bound(*state_.resend_offset)
+                                           : state_.extents.end();
+    if (next == state_.extents.end()) {
+      resent_size_ = 0;
+      covered_serial_ = state_.last_serial;
+      builder.add_operations(nfs::CommitArgs{});
+      return true;
+    }
+    const Extent& extent = next->second;
+    resent_offset_ = std::max(extent.offset, *state_.resend_offset);
+    const auto data = std::string_view{extent.data}.substr(resent_offset_ - extent.offset,
+                                                           core_.session.get_max_io_size());
+    resent_size_ = data.size();
+    builder.add_operations(
+        nfs::WriteArgs{file_->open_stateid, resent_offset_, nfs::Stability::kUnstable, data});
+    return true;
+  }
+
+  void handle_reply(Reply& reply) override {
+    if (file_->final_error) return;
+    nfs::WriteResult result;
+    reply.skip_results(1);
+    if (!(resent_size_ > 0 ? reply.take_result(result) : reply.take_result(result.verifier))) {
+      if (is_transient(reply.get_status())) return core_.session.retry_later(shared_from_this());
+      return handle_failure(handle_file_status(core_, *file_, reply.get_status()));
+    }
+    note_verifier(state_, result.verifier);
+    if (resent_size_ > 0) {
+      if (result.count == 0 || result.count > resent_size_)
+        return handle_failure(make_errno_error(EIO));
+      state_.resend_offset = resent_offset_ + result.count;
+    } else if (state_.has_verifier_changed) {
+      if (++mismatch_count_ > kMaxMismatchCount) return handle_failure(make_errno_error(EIO));
+      start_resend(state_);
+    } else {
+      return finish_commit(core_, *file_, covered_serial_);
+    }
+    core_.session.submit(shared_from_this());
+  }
+
+  void handle_failure(const Error& error) override {
+    discard_uncommitted_writes(core_, *file_, error);
+  }
+
+ private:
+  CoreState& core_;
+  FileReference file_;
+  UncommittedWrites& state_;
+  uint64_t covered_serial_ = 0;
+  uint64_t resent_offset_ = 0;
+  size_t resent_size_ = 0;  // 0 if the call in flight is COMMIT.
+  int mismatch_count_ = 0;
+};
+
+}  // namespace
+
+void end_write_attempt(CoreState& core, FileState& file) {
+  UncommittedWrites& state = file.uncommitted;
+  if (--state.write_in_flight_count == 0 && state.waiting_resend) {
+    core.session.submit(std::exchange(state.waiting_resend, nullptr));
+  }
+}
+
+void record_write(CoreState& core, FileState& file, uint64_t offset, std::string_view data,
+                  const nfs::WriteResult& result) {
+  UncommittedWrites& state = file.uncommitted;
+  if (state.is_clean()) {
+    state.verifier.reset();
+    state.has_verifier_changed = false;
+  }
+  // Only the newest bytes are kept: a resend that stops halfway must not roll a write back.
+  erase_range(core, state, offset, offset + data.size());
+  if (result.committed != nfs::Stability::kUnstable) return;
+  note_verifier(state, result.verifier);
+  add_extent(core, state, {offset, std::string{data}, ++state.last_serial});
+  schedule_commit(core, file);
+}
+
+bool may_write_unstable(const CoreState& core) {
+  return core.uncommitted_byte_count < kMaxUncommittedBytes;
+}
+
+void start_commit(CoreState& core, FileState& file) {
+  UncommittedWrites& state = file.uncommitted;
+  if (state.extents.empty() || std::exchange(state.is_commit_pending, true)) return;
+  core.session.submit(std::make_shared<CommitRequest>(core, file));
+}
+
+void call_when_committed(CoreState& core, FileState& file, std::function<void()> action) {
+  UncommittedWrites& state = file.uncommitted;
+  if (state.is_clean()) return action();
+  state.waiters.push_back({state.last_serial, std::move(action)});
+  start_commit(core, file);
+}
+
+Result<void> take_commit_result(FileState& file) {
+  if (file.final_error) return tl::make_unexpected(*file.final_error);
+  if (auto error = std::exchange(file.uncommitted.error, std::nullopt)) {
+    return tl::make_unexpected(std::move(*error));
+  }
+  return {};
+}
+
+void resend_uncommitted_writes(CoreState& core, FileState& file) {
+  if (file.uncommitted.is_clean()) return;
+  start_resend(file.uncommitted);
+  start_commit(core, file);
+}
+
+bool defer_during_resend(FileState& file, Request& request) {
+  if (!file.uncommitted.resend_offset) return false;
+  file.uncommitted.blocked_requests.push_back(request.shared_from_this());
+  return true;
+}
+
+void discard_uncommitted_writes(CoreState& core, FileState& file, const Error& error) {
+  if (file.uncommitted.is_clean()) return;
+  file.uncommitted.error = error;
+  file.cache.clear();
+  finish_commit(core, file, file.uncommitted.last_serial);
+}
+
+}  // namespace rangefs::client

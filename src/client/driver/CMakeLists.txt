@@ -1,0 +1,1 @@
+rangefs_add_library(client_driver rangefs_client_core rangefs_net absl::strings)

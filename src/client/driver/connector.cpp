@@ -1,0 +1,135 @@
+#include "client/driver/connector.h"
+
+#include <random>
+#include <set>
+
+#include "net/socket.h"
+#include "wire/rpc.h"
+
+namespace rangefs::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The timeout of one attempt doubles from the minimum each time that it elapses.
+constexpr Duration kMinAttemptTimeout = 400ms;
+constexpr Duration kMaxAttemptTimeout = 3200ms;
+/// The pause after a round is a tenth of the outage so far, so that a restarted server is found
+/// at once and a long outage costs little.
+constexpr int kOutageDivisor = 10;
+constexpr Duration kMinPause = 10ms;
+constexpr Duration kMaxPause = 250ms;
+/// Without state: the attempt outlasts one SYN retransmission, and the pause after a round in which
+/// a server was silent or closed the connection doubles between these bounds.
+constexpr Duration kMinStatelessAttemptTimeout = 1200ms;
+constexpr Duration kMinOverloadPause = 200ms;
+constexpr Duration kMaxOverloadPause = 3s;
+/// Limits the rate of connections to a server that closes each one at once.
+constexpr Duration kMinConnectInterval = 20ms;
+
+/// Calls the NULL procedure. The kernel of a paused server still accepts connections.
+NetResult<void> ping_server(Stream& stream, TimePoint deadline) {
+  XdrWriter writer;
+  begin_record(writer, 0, MessageType::kCall);
+  writer(CallHeader{.procedure = kNullProcedure});
+  if (auto sent = stream.write_all(finish_record(writer), deadline); !sent) return sent;
+  RecordAssembler assembler;
+  std::array<char, 512> buffer{};
+  while (true) {
+    const NetResult<size_t> size = stream.read_some(buffer, deadline);
+    if (!size) return tl::make_unexpected(size.error());
+    std::string_view input{buffer.data(), *size};
+    std::string_view record;
+    const auto outcome = assembler.take_record(input, record);
+    if (outcome == RecordAssembler::Outcome::kRecord) return {};
+    if (outcome == RecordAssembler::Outcome::kTooLarge) {
+      return make_net_error(EPROTO, "the peer is not an NFS server");
+    }
+  }
+}
+
+}  // namespace
+
+Connector::Connector(std::vector<Endpoint> endpoints, std::optional<TlsSettings> tls)
+    : endpoints_(std::move(endpoints)), tls_(std::move(tls)) {}
+
+NetResult<Stream> Connector::connect_once(const Endpoint& endpoint, TimePoint deadline) {
+  NetResult<UniqueFd> socket = connect_to(endpoint, deadline - BootClock::now());
+  if (!socket) return tl::make_unexpected(socket.error());
+  Stream stream{std::move(*socket)};
+  NetResult<void> result;
+  if (tls_ && !endpoint.is_unix()) {
+    result = stream.start_rpc_tls(
+        tls_->context, tls_->server_name.empty() ? endpoint.host : tls_->server_name, deadline);
+  }
+  if (result) result = ping_server(stream, deadline);
+  if (result) return stream;
+  return make_net_error(result.error().error_number,
+                        fmt::format("{}: {}", format_endpoint(endpoint), result.error().message));
+}
+
+Result<Stream> Connector::connect(
+    TimePoint deadline, bool has_state,
+    const std::function<void(const std::string&)>& on_protocol_error) {
+  const TimePoint start_time = BootClock::now();
+  std::minstd_rand random{static_cast<uint32_t>(start_time.time_since_epoch().count())};
+  Duration attempt_timeout = has_state ? kMinAttemptTimeout : kMinStatelessAttemptTimeout;
+  if (endpoints_.size() == 1) attempt_timeout = kMaxAttemptTimeout;
+  Duration overload_pause = kMinOverloadPause;
+  bool is_overloaded = false;
+  const auto draw_duration = [&](Duration low, Duration high) {
+    return Duration{std::uniform_int_distribution{low.count(), high.count()}(random)};
+  };
+  Duration pause = last_connect_time_ + kMinConnectInterval - start_time;
+  Error error{.code = ErrorCode::kConnectionFailed};
+  std::set<std::string> reported_messages;
+  for (size_t attempt_count = 1; sleep_for(pause); ++attempt_count) {
+    const Endpoint& endpoint = endpoints_[next_index_];
+    next_index_ = (next_index_ + 1) % endpoints_.size();
+    NetResult<Stream> stream =
+        connect_once(endpoint, std::min(deadline, BootClock::now() + attempt_timeout));
+    const TimePoint now = BootClock::now();
+    if (stream) {
+      last_connect_time_ = now;
+      return std::move(*stream);
+    }
+    const int error_number = stream.error().error_number;
+    if (error.detail.empty() || now < deadline) error.detail = stream.error().message;
+    if (now >= deadline || (error_number == EPROTO && deadline != TimePoint::max())) break;
+    if (error_number == EPROTO && on_protocol_error &&
+        reported_messages.insert(error.detail).second) {
+      on_protocol_error(error.detail);
+    }
+    if (error_number == ETIMEDOUT) {
+      attempt_timeout = std::min(2 * attempt_timeout, kMaxAttemptTimeout);
+    }
+    is_overloaded = is_overloaded || error_number == ETIMEDOUT || error_number == ECONNRESET ||
+                    error_number == EPIPE;
+    pause = {};
+    if (attempt_count % endpoints_.size() != 0) continue;
+    const Duration limit = std::clamp((now - start_time) / kOutageDivisor, kMinPause, kMaxPause);
+    pause = draw_duration(limit / 2, limit);
+    if (std::exchange(is_overloaded, false) && !has_state) {
+      pause = draw_duration({}, overload_pause);
+      overload_pause = std::min(2 * overload_pause, kMaxOverloadPause);
+    }
+    pause = std::min(pause, deadline - now);
+  }
+  return tl::make_unexpected(std::move(error));
+}
+
+bool Connector::sleep_for(Duration duration) {
+  std::unique_lock lock{mutex_};
+  if (duration > Duration::zero()) {
+    cancellation_.wait_for(lock, duration, [this] { return is_cancelled_; });
+  }
+  return !is_cancelled_;
+}
+
+void Connector::cancel() {
+  const std::lock_guard lock{mutex_};
+  is_cancelled_ = true;
+  cancellation_.notify_all();
+}
+
+}  // namespace rangefs::client

@@ -1,0 +1,531 @@
+#include "client/driver/driver.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
+
+#include <boost/pfr/core.hpp>
+#include <csignal>
+#include <random>
+
+#include "base/check.h"
+#include "client/driver/addresses.h"
+#include "client/session/errors.h"
+#include "wire/rpc.h"
+
+namespace rangefs::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// With several addresses: how long the server may be silent before the others are tried.
+constexpr Duration kFailoverTimeout = 1400ms;
+constexpr Duration kShutdownTimeout = 2s;
+/// With several groups: how long an unused one stays connected. Every client starts at the first
+/// group, which could not hold all their connections.
+constexpr Duration kFirstGroupIdleTimeout = 1s;
+constexpr Duration kOtherGroupIdleTimeout = 60s;
+/// Room for the largest record behind the start of another. Only the pages in use are resident.
+constexpr size_t kReceiveBufferSize = 2 * (kRecordMarkerSize + kMaxRecordSize);
+constexpr size_t kMaxReceiveSize = kReceiveBufferSize / 2;
+constexpr size_t kMaxNameSize = 256;
+/// Keeps a steady stream of callbacks from capturing an application's thread.
+constexpr int kMaxCallerBatchCount = 4;
+
+/// An epoll event's data is a group index, or one of these.
+constexpr uint32_t kTimerEvent = 0xffffffff;
+constexpr uint32_t kWakeupEvent = 0xfffffffe;
+
+bool watch_descriptor(const UniqueFd& epoll, int descriptor, uint32_t events, uint32_t data) {
+  epoll_event event{.events = events, .data = {.u32 = data}};
+  return epoll_ctl(epoll.get(), EPOLL_CTL_ADD, descriptor, &event) == 0;
+}
+
+void unwatch_descriptor(const UniqueFd& epoll, int descriptor) {
+  epoll_ctl(epoll.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+}
+
+/// Returns the size of the complete fragments at the start of `input`. An oversized one counts as
+/// complete, so that the assembler rejects it.
+size_t get_complete_size(std::string_view input) {
+  constexpr uint32_t kSizeMask = 0x7fffffff;
+  size_t size = 0;
+  for (uint32_t marker = 0; XdrReader{input.substr(size)}(marker);) {
+    if ((marker & kSizeMask) > kMaxRecordSize) return input.size();
+    const size_t end = size + kRecordMarkerSize + (marker & kSizeMask);
+    if (end > input.size()) break;
+    size = end;
+  }
+  return size;
+}
+
+/// Starts a thread on which none of the application's signals is delivered.
+std::thread start_thread(std::function<void()> body) {
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  std::thread thread{std::move(body)};
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  return thread;
+}
+
+Credentials get_process_credentials() {
+  std::vector<gid_t> groups(std::max(getgroups(0, nullptr), 0));
+  groups.resize(std::max(getgroups(static_cast<int>(groups.size()), groups.data()), 0));
+  return {geteuid(), getegid(), std::move(groups)};
+}
+
+CoreOptions make_core_options(const ClientOptions& options) {
+  std::array<char, HOST_NAME_MAX + 1> host_name{};
+  gethostname(host_name.data(), host_name.size() - 1);
+  std::random_device device;
+  const uint64_t instance_id = std::uniform_int_distribution<uint64_t>{}(device);
+  const std::string_view name =
+      options.name.empty() ? program_invocation_short_name : options.name.c_str();
+  return {.client_owner = fmt::format("{} on {} pid {} {:016x}", name.substr(0, kMaxNameSize),
+                                      host_name.data(), getpid(), instance_id),
+          .verifier = instance_id,
+          .machine_name = host_name.data(),
+          .process_id = static_cast<uint32_t>(getpid()),
+          .credentials = options.credentials.value_or(get_process_credentials()),
+          .use_delegations = options.use_delegations};
+}
+
+}  // namespace
+
+struct Driver::Connection {
+  explicit Connection(Stream connected_stream) : stream(std::move(connected_stream)) {}
+
+  Stream stream;
+
+  std::mutex receive_mutex;  // Guards the next three members. Taken before the driver's mutex.
+  RecordAssembler assembler;
+  std::unique_ptr<char[]> input = std::make_unique_for_overwrite<char[]>(kReceiveBufferSize);
+
+  size_t input_size = 0;  // Of an incomplete fragment, which is completed in place without a copy.
+
+  std::string output;
+  bool is_sending = false;  // A thread owns the next two members, without the mutex.
+  std::string unsent_output;
+  size_t sent_size = 0;
+  /// While the socket is full, a duplicate of it that is watched for EPOLLOUT.
+  UniqueFd blocked_socket;
+};
+
+struct Driver::Channel final : CoreEffects {
+  Channel(Driver& owner, const CoreOptions& options, std::vector<Endpoint> endpoints)
+      : driver(owner),
+        index(options.group_index),
+        connector(std::move(endpoints), owner.tls_),
+        core(options, *this) {}
+
+  void send_record(std::span<const std::byte> record) override {
+    if (connection)
+      connection->output.append(reinterpret_cast<const char*>(record.data()), record.size());
+  }
+  void drop_connection() override { driver.detach_connection(*this); }
+  void report_event(const Event& event) override {
+    if (!driver.options_.on_event) return;
+    driver.defer_action([&on_event = driver.options_.on_event, event] { on_event(event); });
+  }
+
+  Driver& driver;
+  uint32_t index;
+  Connector connector;
+  std::thread connector_thread;
+  bool is_connecting = false;
+  std::shared_ptr<Connection> connection;
+  ClientCore core;
+};
+
+Driver::Driver(ClientOptions options)
+    : options_(std::move(options)), core_options_(make_core_options(options_)) {
+  static std::once_flag registration_flag;
+  std::call_once(registration_flag,
+                 [] { pthread_atfork(nullptr, nullptr, [] { ++fork_count_; }); });
+}
+
+tl::unexpected<Error> Driver::make_inherited_error() {
+  return tl::make_unexpected(
+      Error{.code = ErrorCode::kShutDown, .detail = "the client was inherited through fork"});
+}
+
+Driver::~Driver() = default;
+
+Result<std::shared_ptr<Driver>> Driver::create(ClientOptions options) {
+  // A forked child cannot destroy the parent's threads, so it leaves the object alone.
+  std::shared_ptr<Driver> driver{new Driver{std::move(options)}, [](Driver* unused) {
+                                   if (!unused->is_inherited()) delete unused;
+                                 }};
+  if (auto started = driver->start(); !started) {
+    driver->shut_down();
+    return tl::make_unexpected(std::move(started.error()));
+  }
+  return driver;
+}
+
+Result<void> Driver::start() {
+  auto endpoints = parse_addresses(options_.addresses);
+  if (!endpoints) return tl::make_unexpected(endpoints.error());
+  if (const auto& tls = options_.tls) {
+    auto context =
+        TlsContext::create(TlsRole::kClient, {tls->certificate_file, tls->key_file, tls->ca_file});
+    if (!context) return tl::make_unexpected(make_errno_error(EINVAL, context.error().message));
+    tls_ = {std::move(*context), tls->server_name};
+  }
+  caller_epoll_.reset(epoll_create1(EPOLL_CLOEXEC));
+  background_epoll_.reset(epoll_create1(EPOLL_CLOEXEC));
+  caller_wakeup_.reset(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  timer_.reset(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK));
+  // Both are edge-triggered, so neither needs to be read.
+  if (!caller_epoll_ || !background_epoll_ || !caller_wakeup_ || !timer_ ||
+      !watch_descriptor(caller_epoll_, caller_wakeup_.get(), EPOLLIN | EPOLLET, kWakeupEvent) ||
+      !watch_descriptor(background_epoll_, timer_.get(), EPOLLIN | EPOLLET, kTimerEvent)) {
+    return tl::make_unexpected(make_errno_error(errno, "creating the client's descriptors"));
+  }
+
+  const TimePoint now = BootClock::now();
+  const TimePoint deadline = now + std::min<Duration>(options_.connect_timeout, 24h * 365);
+  Channel& channel = add_channel(std::move(*endpoints));
+  Result<Stream> stream = channel.connector.connect(deadline, /*has_state=*/false);
+  if (!stream) return tl::make_unexpected(stream.error());
+
+  Lock lock{mutex_};
+  background_thread_ = start_thread([this] { run_background_thread(); });
+  attach_connection(channel, std::move(*stream));
+  std::optional<Error> error;
+  wait_until(
+      lock,
+      [&] {
+        error = channel.core.get_final_error();
+        return error || channel.core.is_ready();
+      },
+      [&] { return deadline; });
+  if (channel.core.is_ready()) return {};
+  Error result = error.value_or(Error{.code = ErrorCode::kConnectionFailed});
+  result.detail = fmt::format("{}: creating a session", fmt::join(options_.addresses, ","));
+  channel.core.abort(result);
+  return tl::make_unexpected(std::move(result));
+}
+
+void Driver::shut_down() {
+  if (is_inherited()) return;
+  std::call_once(shutdown_flag_, [this] {
+    Lock lock{mutex_};
+    const TimePoint start_time = BootClock::now();
+    is_shutting_down_ = true;
+    size_t pending_count = channels_.size();
+    if (background_thread_.joinable()) {
+      for (const auto& channel : channels_) {
+        channel->core.shut_down(start_time, [&](const Result<void>&) { --pending_count; });
+      }
+      wait_until(
+          lock, [&] { return pending_count == 0; },
+          [&] { return std::max(start_time, last_receive_time_) + kShutdownTimeout; });
+    }
+    is_stopping_ = true;
+    for (const auto& channel : channels_) {
+      channel->core.abort({.code = ErrorCode::kShutDown});
+      channel->connector.cancel();
+      detach_connection(*channel);
+    }
+    apply_effects(lock);
+    if (timer_) arm_timer(start_time);
+    lock.unlock();
+    if (background_thread_.joinable()) background_thread_.join();
+    for (const auto& channel : channels_) {
+      if (channel->connector_thread.joinable()) channel->connector_thread.join();
+    }
+  });
+}
+
+bool Driver::wait_until(Lock& lock, absl::FunctionRef<bool()> is_done,
+                        absl::FunctionRef<TimePoint()> get_deadline) {
+  apply_effects(lock);
+  while (!is_done()) {
+    const Duration remaining = get_deadline() - BootClock::now();
+    if (remaining <= Duration::zero()) return false;
+    progress_.wait_for(lock, remaining);
+  }
+  return true;
+}
+
+Driver::Channel& Driver::add_channel(std::vector<Endpoint> endpoints) {
+  CoreOptions options = core_options_;
+  options.group_index = static_cast<uint32_t>(channels_.size());
+  // Two groups may turn out to be one server, where each core must still be its own client.
+  if (options.group_index > 0) options.client_owner += fmt::format(".{}", options.group_index);
+  if (endpoints.size() > 1) options.failover_timeout = kFailoverTimeout;
+  return *channels_.emplace_back(std::make_unique<Channel>(*this, options, std::move(endpoints)));
+}
+
+ClientCore& Driver::get_core(uint32_t group_index) {
+  return channels_[group_index < channels_.size() ? group_index : 0]->core;
+}
+
+Result<uint32_t> Driver::find_or_add_group(const std::vector<std::string>& servers) {
+  auto endpoints = parse_location_servers(servers);
+  if (!endpoints) return tl::make_unexpected(endpoints.error());
+  for (const auto& channel : channels_) {
+    const std::vector<Endpoint>& known = channel->connector.get_endpoints();
+    if (std::find_first_of(known.begin(), known.end(), endpoints->begin(), endpoints->end()) !=
+        known.end()) {
+      return channel->index;
+    }
+  }
+  if (is_shutting_down_) return tl::make_unexpected(Error{.code = ErrorCode::kShutDown});
+  Channel& channel = add_channel(std::move(*endpoints));
+  channel.core.set_idle_timeout(kOtherGroupIdleTimeout);
+  channels_.front()->core.set_idle_timeout(kFirstGroupIdleTimeout);
+  return channel.index;
+}
+
+void Driver::cancel(RequestId id) {
+  call_async([&](TimePoint now) {
+    for (const auto& channel : channels_) channel->core.cancel(id, now);
+  });
+}
+
+Statistics Driver::get_statistics() {
+  if (is_inherited()) return {};
+  const Lock lock{mutex_};
+  Statistics total;
+  for (const auto& channel : channels_) {
+    std::array<uint64_t, boost::pfr::tuple_size_v<Statistics>> counts{};
+    boost::pfr::for_each_field(channel->core.get_statistics(),
+                               [&](uint64_t count, size_t index) { counts[index] = count; });
+    boost::pfr::for_each_field(total, [&](uint64_t& sum, size_t index) { sum += counts[index]; });
+  }
+  return total;
+}
+
+void Driver::attach_connection(Channel& channel, Stream stream) {
+  channel.connection = std::make_shared<Connection>(std::move(stream));
+  const int socket = channel.connection->stream.get_descriptor();
+  // The kernel offers an exclusive event to the sets in this order.
+  for (const UniqueFd* epoll : {&caller_epoll_, &background_epoll_}) {
+    if (!watch_descriptor(*epoll, socket, EPOLLIN | EPOLLEXCLUSIVE, channel.index)) {
+      return detach_connection(channel);
+    }
+  }
+  channel.core.handle_connect(BootClock::now());
+}
+
+void Driver::detach_connection(Channel& channel) {
+  const std::shared_ptr<Connection> connection = std::move(channel.connection);
+  if (!connection) return;
+  unwatch_descriptor(caller_epoll_, connection->stream.get_descriptor());
+  unwatch_descriptor(background_epoll_, connection->stream.get_descriptor());
+  if (connection->blocked_socket) {
+    unwatch_descriptor(background_epoll_, connection->blocked_socket.get());
+  }
+  connection->stream.shut_down();
+}
+
+void Driver::start_reconnect(Channel& channel) {
+  channel.is_connecting = true;
+  // Connecting blocks, so it has a thread of its own, which also outlives its predecessor.
+  auto previous = std::make_shared<std::thread>(std::move(channel.connector_thread));
+  channel.connector_thread =
+      start_thread([this, &channel, previous, has_state = channel.core.has_open_files()] {
+        if (previous->joinable()) previous->join();
+        const auto report_error = [&](const std::string& message) {
+          Lock lock{mutex_};
+          if (is_stopping_) return;
+          channel.report_event({.file = {.group_index = channel.index}, .detail = message});
+          // The background thread runs the event, so that this one keeps trying.
+          arm_timer(TimePoint{});
+        };
+        Result<Stream> stream =
+            channel.connector.connect(TimePoint::max(), has_state, report_error);
+        Lock lock{mutex_};
+        channel.is_connecting = false;
+        if (!stream || is_stopping_) return;
+        attach_connection(channel, std::move(*stream));
+        apply_effects(lock);
+      });
+}
+
+void Driver::wait_for_completion(Lock& lock, Waiter& waiter) {
+  RANGEFS_CHECK(dispatching_thread_ != std::this_thread::get_id() &&
+                "a callback must not make a blocking call");
+  apply_effects(lock);
+  if (waiter.is_done) return;
+  if (polling_waiter_ != nullptr) {
+    std::condition_variable condition;
+    waiter.condition = &condition;
+    condition.wait(lock, [&] { return waiter.is_done; });
+    return;
+  }
+  polling_waiter_ = &waiter;
+  polling_thread_ = std::this_thread::get_id();
+  while (!waiter.is_done) poll_events(lock, caller_epoll_.get());
+  polling_waiter_ = nullptr;
+}
+
+void Driver::wake_waiter(Waiter& waiter) {
+  waiter.is_done = true;
+  if (waiter.condition != nullptr) {
+    waiter.condition->notify_one();
+  } else if (&waiter == polling_waiter_ && polling_thread_ != std::this_thread::get_id()) {
+    eventfd_write(caller_wakeup_.get(), 1);
+  }
+}
+
+void Driver::run_background_thread() {
+  pthread_setname_np(pthread_self(), "rangefs-client");
+  Lock lock{mutex_};
+  while (!is_stopping_) poll_events(lock, background_epoll_.get());
+}
+
+void Driver::poll_events(Lock& lock, int epoll) {
+  std::array<epoll_event, 32> events;
+  lock.unlock();
+  const int event_count = epoll_wait(epoll, events.data(), events.size(), -1);
+  lock.lock();
+  bool is_timer_due = false;
+  for (const epoll_event& event : std::span{events}.first(std::max(event_count, 0))) {
+    const uint32_t index = event.data.u32;
+    is_timer_due = is_timer_due || index == kTimerEvent;
+    if (index >= channels_.size()) continue;
+    Channel& channel = *channels_[index];
+    if ((event.events & EPOLLOUT) != 0 && channel.connection &&
+        channel.connection->blocked_socket) {
+      unwatch_descriptor(background_epoll_, channel.connection->blocked_socket.get());
+      channel.connection->blocked_socket.reset();
+    }
+    if (event.events != EPOLLOUT) receive_records(lock, channel);
+  }
+  // After the sockets, so that a process that was paused does not take the server for silent.
+  if (is_timer_due) {
+    timer_deadline_ = TimePoint::max();
+    for (size_t index = 0; index < channels_.size(); ++index) {
+      channels_[index]->core.handle_timer(BootClock::now());
+    }
+  }
+  apply_effects(lock);
+  progress_.notify_all();
+}
+
+bool Driver::poll_replies() {
+  if (is_inherited()) return false;
+  Lock lock{mutex_};
+  bool was_waiting = false;
+  // Not through an epoll set: that could take an edge that is meant for another thread.
+  for (size_t index = 0; index < channels_.size(); ++index) {
+    if (!channels_[index]->core.has_calls_in_flight()) continue;
+    was_waiting = true;
+    receive_records(lock, *channels_[index]);
+  }
+  if (!was_waiting) return false;
+  apply_effects(lock);
+  progress_.notify_all();
+  return true;
+}
+
+void Driver::receive_records(Lock& lock, Channel& channel) {
+  const std::shared_ptr<Connection> connection = channel.connection;
+  // An exclusive event is reported once, so the socket must be drained.
+  for (bool has_more = connection != nullptr; has_more;) {
+    lock.unlock();
+    const std::lock_guard receive_lock{connection->receive_mutex};
+    char* const buffer = connection->input.get();
+    const auto size =
+        connection->stream.read_some({buffer + connection->input_size, kMaxReceiveSize});
+    const size_t input_size = connection->input_size + size.value_or(0);
+    const size_t complete_size = get_complete_size({buffer, input_size});
+    std::string_view input{buffer, complete_size};
+    std::string_view record;
+    auto outcome = connection->assembler.take_record(input, record);
+    lock.lock();
+    const TimePoint now = BootClock::now();
+    if (size.value_or(0) > 0) last_receive_time_ = now;
+    while (outcome == RecordAssembler::Outcome::kRecord && channel.connection == connection) {
+      channel.core.handle_record(std::as_bytes(std::span{record}), now);
+      outcome = connection->assembler.take_record(input, record);
+    }
+    if (channel.connection != connection) return;
+    if (!size || outcome == RecordAssembler::Outcome::kTooLarge) {
+      detach_connection(channel);
+      return channel.core.handle_disconnect(now);
+    }
+    connection->input_size = input_size - complete_size;
+    if (complete_size > 0) std::memmove(buffer, buffer + complete_size, connection->input_size);
+    has_more = *size == kMaxReceiveSize;
+  }
+}
+
+void Driver::send_output(Lock& lock, Channel& channel) {
+  if (!channel.connection || channel.connection->is_sending) return;
+  const std::shared_ptr<Connection> reference = channel.connection;
+  Connection& connection = *reference;
+  while (!connection.blocked_socket) {
+    if (connection.sent_size == connection.unsent_output.size()) {
+      if (connection.output.empty() && !connection.stream.has_buffered_output()) return;
+      connection.unsent_output.clear();
+      connection.unsent_output.swap(connection.output);
+      connection.sent_size = 0;
+    }
+    const auto bytes = std::string_view{connection.unsent_output}.substr(connection.sent_size);
+    connection.is_sending = true;
+    lock.unlock();
+    const NetResult<size_t> size = connection.stream.write_some(bytes);
+    lock.lock();
+    connection.is_sending = false;
+    if (channel.connection != reference) return;
+    bool is_usable = size.has_value();
+    connection.sent_size += size.value_or(0);
+    if (is_usable && (*size < bytes.size() || connection.stream.has_buffered_output())) {
+      connection.blocked_socket.reset(
+          fcntl(connection.stream.get_descriptor(), F_DUPFD_CLOEXEC, 0));
+      is_usable = watch_descriptor(background_epoll_, connection.blocked_socket.get(), EPOLLOUT,
+                                   channel.index);
+    }
+    if (!is_usable) {
+      detach_connection(channel);
+      return channel.core.handle_disconnect(BootClock::now());
+    }
+  }
+}
+
+void Driver::apply_effects(Lock& lock) {
+  // Calls made from callbacks are sent together, after the last callback.
+  if (dispatching_thread_ == std::this_thread::get_id()) return;
+  for (int batch_count = 0;; ++batch_count) {
+    for (size_t index = 0; index < channels_.size(); ++index) send_output(lock, *channels_[index]);
+    if (deferred_actions_.empty() || dispatching_thread_ != std::thread::id{}) break;
+    if (batch_count >= kMaxCallerBatchCount && !is_stopping_ &&
+        std::this_thread::get_id() != background_thread_.get_id()) {
+      arm_timer(TimePoint{});  // The background thread takes over.
+      break;
+    }
+    dispatching_thread_ = std::this_thread::get_id();
+    auto actions = std::exchange(deferred_actions_, {});
+    lock.unlock();
+    for (auto& action : actions) std::exchange(action, nullptr)();
+    lock.lock();
+    dispatching_thread_ = {};
+  }
+  if (is_stopping_) return;
+  TimePoint deadline = TimePoint::max();
+  for (const auto& channel : channels_) {
+    if (!channel->connection && !channel->is_connecting && channel->core.needs_connection()) {
+      start_reconnect(*channel);
+    }
+    deadline = std::min(deadline, channel->core.get_next_deadline());
+  }
+  // A timer that is too early only causes a spurious wakeup, and saves a system call per request.
+  if (deadline < timer_deadline_) arm_timer(deadline);
+}
+
+void Driver::arm_timer(TimePoint deadline) {
+  timer_deadline_ = deadline;
+  const auto nanoseconds = std::max<int64_t>(deadline.time_since_epoch().count(), 1);
+  const itimerspec value{.it_value = {nanoseconds / std::nano::den, nanoseconds % std::nano::den}};
+  RANGEFS_CHECK(timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &value, nullptr) == 0);
+}
+
+}  // namespace rangefs::client

@@ -1,0 +1,163 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "client/core/client_core.h"
+#include "client/driver/connector.h"
+
+namespace rangefs::client {
+
+/// Runs one ClientCore for each replica group in use, with its socket and timers. Thread-safe.
+///
+/// A blocking call sends on its own thread and then waits for the sockets itself, so that a round
+/// trip wakes no other thread. Each socket is in two epoll sets with EPOLLEXCLUSIVE: the kernel
+/// wakes the caller if one is waiting, and the background thread otherwise.
+class Driver {
+ public:
+  /// Connects to the first group and starts the background thread.
+  [[nodiscard]] static Result<std::shared_ptr<Driver>> create(ClientOptions options);
+  explicit Driver(ClientOptions options);
+  ~Driver();
+
+  /// See `Client::shut_down`. Joins all threads.
+  void shut_down();
+
+  /// Calls `start(now, callback)` under the mutex, and blocks until `callback` is called.
+  template <typename T, typename Start>
+  Result<T> call_blocking(const Start& start) {
+    struct Call {
+      Waiter waiter;
+      std::optional<Result<T>> result;
+    } call;
+    if (is_inherited()) return make_inherited_error();
+    Lock lock{mutex_};
+    start(BootClock::now(), Callback<T>{[this, &call](Result<T> result) {
+            call.result.emplace(std::move(result));
+            wake_waiter(call.waiter);
+          }});
+    wait_for_completion(lock, call.waiter);
+    return std::move(*call.result);
+  }
+
+  /// Calls `start(now)` under the mutex, then sends what it produced.
+  template <typename Start>
+  void call_async(const Start& start) {
+    if (is_inherited()) return;
+    Lock lock{mutex_};
+    start(BootClock::now());
+    if (batching_thread_ != std::this_thread::get_id()) apply_effects(lock);
+  }
+
+  /// See `Client::begin_batch`.
+  void begin_batch() { batching_thread_ = std::this_thread::get_id(); }
+  void end_batch() {
+    auto thread_id = std::this_thread::get_id();
+    batching_thread_.compare_exchange_strong(thread_id, {});
+    call_async([](TimePoint /*now*/) {});
+  }
+
+  /// See `Client::poll_replies`.
+  bool poll_replies();
+
+  /// Calls `start(now, done)` under the mutex. `done` must be moved, not copied: it arranges for
+  /// `callback` to run, and to be destroyed, without the mutex.
+  template <typename T, typename Start>
+  void call_async(Callback<T> callback, const Start& start) {
+    if (is_inherited()) return callback ? callback(make_inherited_error()) : void();
+    Callback<T> done = [this, callback = std::move(callback)](Result<T> result) mutable {
+      defer_action(
+          [callback = std::exchange(callback, nullptr), result = std::move(result)]() mutable {
+            if (callback) callback(std::move(result));
+          });
+    };
+    call_async([&](TimePoint now) { start(now, std::move(done)); });
+  }
+
+  /// True in a child of the process that created this object. The child has neither the thread nor
+  /// the lease, and shares the parent's socket, so it must not touch the driver.
+  [[nodiscard]] bool is_inherited() const {
+    return fork_count_.load(std::memory_order_relaxed) != initial_fork_count_;
+  }
+
+  [[nodiscard]] RequestId allocate_request_id() { return RequestId{++request_serial_}; }
+  void cancel(RequestId id);
+  [[nodiscard]] Statistics get_statistics();
+
+  /// These require the mutex.
+  void defer_action(std::function<void()> action) {
+    deferred_actions_.push_back(std::move(action));
+  }
+  /// An index that is no group's gives the first group, which rejects the foreign handle.
+  [[nodiscard]] ClientCore& get_core(uint32_t group_index);
+  /// Returns the index of the group with these servers, connecting to it if it is new.
+  [[nodiscard]] Result<uint32_t> find_or_add_group(const std::vector<std::string>& servers);
+
+  /// Referrals seen so far, by the location of the referring directory. Requires the mutex.
+  std::map<std::tuple<uint32_t, std::string, std::vector<std::string>>, Location> referrals;
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+  struct Connection;
+  struct Channel;
+
+  struct Waiter {
+    bool is_done = false;
+    std::condition_variable* condition = nullptr;  ///< Set while it waits without the sockets.
+  };
+
+  static tl::unexpected<Error> make_inherited_error();
+  Result<void> start();
+  Channel& add_channel(std::vector<Endpoint> endpoints);
+  void attach_connection(Channel& channel, Stream stream);
+  void detach_connection(Channel& channel);
+  void start_reconnect(Channel& channel);
+
+  void wait_for_completion(Lock& lock, Waiter& waiter);
+  void wake_waiter(Waiter& waiter);
+  void run_background_thread();
+  /// Waits for the events of `epoll` without the mutex, and handles them.
+  void poll_events(Lock& lock, int epoll);
+  void receive_records(Lock& lock, Channel& channel);
+  void send_output(Lock& lock, Channel& channel);
+  /// Sends output, runs deferred actions and arms the timer. May release the mutex meanwhile.
+  void apply_effects(Lock& lock);
+  void arm_timer(TimePoint deadline);
+  /// Runs the cores until `is_done`. Returns false if `get_deadline()` passes first.
+  bool wait_until(Lock& lock, absl::FunctionRef<bool()> is_done,
+                  absl::FunctionRef<TimePoint()> get_deadline);
+
+  static inline std::atomic<uint32_t> fork_count_{0};
+  const uint32_t initial_fork_count_ = fork_count_;
+
+  ClientOptions options_;
+  CoreOptions core_options_;
+  std::optional<TlsSettings> tls_;
+  std::atomic<uint64_t> request_serial_{0};
+  std::atomic<std::thread::id> batching_thread_;
+
+  UniqueFd caller_epoll_;
+  UniqueFd background_epoll_;
+  UniqueFd caller_wakeup_;
+  UniqueFd timer_;
+  std::thread background_thread_;
+  std::once_flag shutdown_flag_;
+
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<Channel>> channels_;
+  std::vector<std::function<void()>> deferred_actions_;
+  std::thread::id
+      dispatching_thread_;  // Runs `deferred_actions_`; one at a time keeps their order.
+  Waiter* polling_waiter_ = nullptr;
+  std::thread::id polling_thread_;
+  TimePoint timer_deadline_ = TimePoint::max();
+  TimePoint last_receive_time_;
+  std::condition_variable progress_;
+  bool is_shutting_down_ = false;
+  bool is_stopping_ = false;
+};
+
+}  // namespace rangefs::client

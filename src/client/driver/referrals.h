@@ -1,0 +1,83 @@
+#pragma once
+
+#include "client/core/namespace_requests.h"
+#include "client/driver/driver.h"
+
+namespace rangefs::client {
+
+/// Replaces each prefix of `location` that is a known referral. Requires the driver's mutex.
+void apply_known_referrals(Driver& driver, Location& location);
+
+/// Records where `referral` leads, and starts connecting to that group. Requires the mutex.
+[[nodiscard]] Result<void> add_referral(Driver& driver, const Location& location,
+                                        const Referral& referral);
+
+/// A call on a path, repeated on the next replica group each time that it meets a referral.
+template <typename T>
+class RoutedCall : public std::enable_shared_from_this<RoutedCall<T>> {
+ public:
+  /// Starts the call on the core of `location.base`, with the part of the timeout that is left.
+  using Attempt = std::function<void(CoreState&, const Location&, Timeout, Callback<T>)>;
+
+  struct Parameters {
+    Location location;
+    Caller caller;
+    RequestId id{};
+    Timeout timeout = kWaitForever;
+    Attempt attempt;
+    Callback<T> callback;
+  };
+
+  RoutedCall(Driver& driver, TimePoint now, Parameters parameters)
+      : driver_(driver), start_time_(now), parameters_(std::move(parameters)) {}
+
+  /// Requires the driver's mutex. The callback runs under it.
+  static void start(Driver& driver, TimePoint now, Parameters parameters) {
+    std::make_shared<RoutedCall>(driver, now, std::move(parameters))->start_attempt(now);
+  }
+
+ private:
+  static constexpr int kMaxReferralCount = 16;
+
+  [[nodiscard]] Timeout get_remaining_timeout(TimePoint now) const {
+    const Timeout timeout = parameters_.timeout;
+    if (timeout == kWaitForever || timeout <= kNoWait) return timeout;
+    return std::max(timeout - (now - start_time_), Timeout{1});
+  }
+
+  void start_attempt(TimePoint now) {
+    Location& location = parameters_.location;
+    apply_known_referrals(driver_, location);
+    driver_.get_core(location.base.group_index).execute(now, [&](CoreState& core) {
+      parameters_.attempt(core, location, get_remaining_timeout(now),
+                          [self = this->shared_from_this(), &core](Result<T> result) {
+                            self->handle_result(core, std::move(result));
+                          });
+    });
+  }
+
+  void handle_result(CoreState& core, Result<T> result) {
+    if (result || !is_referral(result.error()) || ++referral_count_ > kMaxReferralCount) {
+      return parameters_.callback(std::move(result));
+    }
+    find_referral(core, parameters_.id, get_remaining_timeout(BootClock::now()),
+                  parameters_.location, parameters_.caller,
+                  [self = this->shared_from_this()](const Result<Referral>& referral) {
+                    self->follow_referral(referral);
+                  });
+  }
+
+  void follow_referral(const Result<Referral>& referral) {
+    const Result<void> added = referral.and_then(
+        [&](const Referral& value) { return add_referral(driver_, parameters_.location, value); });
+    if (!added) return parameters_.callback(tl::make_unexpected(added.error()));
+    start_attempt(BootClock::now());
+  }
+
+  Driver& driver_;
+  TimePoint start_time_;
+  Parameters parameters_;
+  int referral_count_ = 0;
+};
+
+}  // namespace rangefs::client

@@ -1,0 +1,1 @@
+rangefs_add_library(client_locking rangefs_client_authority)

@@ -1,0 +1,337 @@
+// The state machine of one lock call.
+
+#include "client/authority/delegation.h"
+#include "client/locking/lock_operation.h"
+#include "client/locking/lock_requests.h"
+#include "client/session/errors.h"
+
+namespace rangefs::client {
+namespace {
+
+using namespace std::chrono_literals;
+using nfs::Status;
+
+/// Bounds on the time between two polls for a denied lock (RFC 8881 section 9.6).
+constexpr Duration kMinPollInterval = 250us;
+constexpr Duration kMinNotifiedPollInterval = 50ms;
+constexpr Duration kMaxPollInterval = 400ms;
+/// How long a grantable local request yields to an earlier waiter. POSIX would grant it, so an
+/// unbounded wait could deadlock a correct program.
+constexpr Duration kMaxYieldTime = 1s;
+
+/// The parts of `range` outside `locks`, which are disjoint, ascending and overlap it.
+std::vector<LockRange> find_gaps(LockRange range, const std::vector<HeldLock>& locks) {
+  std::vector<LockRange> gaps;
+  for (const HeldLock& lock : locks) {
+    if (lock.range.first > range.first) gaps.push_back({range.first, lock.range.first - 1});
+    if (lock.range.last >= range.last) return gaps;
+    range.first = lock.range.last + 1;
+  }
+  gaps.push_back(range);
+  return gaps;
+}
+
+class AcquireOperation final : public LockOperation {
+ public:
+  AcquireOperation(CoreState& core, const OpenReference& open, const HeldLock& lock,
+                   Callback<Grantor> callback)
+      : LockOperation(core, open, lock), callback_(std::move(callback)) {}
+
+  void start(RequestId id, Timeout timeout) {
+    is_blocking_ = timeout > kNoWait;
+    if (!Interruption::is_needed(id, timeout)) return;
+    interruption_.arm(core_, id, timeout,
+                      [self = share(this)](const Error& error) { self->interrupt(error); });
+  }
+
+  void run_locally() override {
+    if (!callback_) return set_state(State::kDone);
+    if (!core_.session.is_lease_valid() || yields_to_earlier_waiter()) return;
+    if (get_table().acquire_lock(lock_)) {
+      file_.locks.count_local_grant();
+      finish(Grantor::kLocal);
+    } else if (!is_blocking_) {
+      finish(tl::make_unexpected(Error{.code = ErrorCode::kWouldBlock}));
+    }
+  }
+
+  bool prepare_for_server() override {
+    if (!callback_ && !is_queued_at_server_) {
+      set_state(State::kDone);
+      return false;
+    }
+    // A server grants no delegation while a request is parked, so owners that contend only with
+    // each other would never get one. Until it has been asked for, they wait for each other here.
+    if (is_blocking_ && callback_ && !is_queued_at_server_ &&
+        is_delegation_request_due(core_, file_) &&
+        (get_table().find_conflict(lock_) || overlaps_submitted_operation())) {
+      return false;
+    }
+    return !is_downgrade() || require_commit();
+  }
+
+  void fail_call(const Error& error) override { complete_call(tl::make_unexpected(error)); }
+
+  void interrupt(const Error& error) override {
+    if (phase_ == Phase::kDowngrade || get_state() == State::kDone) return;
+    const bool may_be_parked = callback_ && is_in_flight_ && changes_.is_blocking;
+    fail_call(error);
+    if (may_be_parked && !is_downgrade()) {
+      is_withdrawal_pending_ = true;
+      core_.session.submit(std::make_shared<Withdrawal>(share(this)));
+    }
+    poll_now();
+    core_.schedule_advance(file_);
+  }
+
+  [[nodiscard]] bool is_blocking() const override { return is_blocking_; }
+
+  void poll_now() override {
+    is_notified_ = true;
+    if (poll_timer_ == TimerQueue::Key{}) return;
+    core_.timers.cancel_timer(poll_timer_);
+    set_state(State::kQueued);
+  }
+
+ private:
+  enum class Phase : uint8_t {
+    kAcquire,    ///< Asks for the bytes and the strength that the owner does not hold yet.
+    kDowngrade,  ///< The table has the lock; weakens the server's, which cannot be denied.
+    kRestore,    ///< Undoes a grant that the caller will not get.
+  };
+
+  /// The nonblocking form of an abandoned request. It makes the server answer the parked original
+  /// now, so that the owner's next call on the range need not wait for the parking timeout.
+  class Withdrawal final : public Request {
+   public:
+    explicit Withdrawal(std::shared_ptr<AcquireOperation> original)
+        : original_(std::move(original)) {
+      credentials = original_->credentials;
+      priority = Priority::kUrgent;
+      const HeldLock& lock = original_->lock_;
+      changes_.add_change({lock.owner, lock.range, get_lock_action(lock.kind)});
+    }
+    bool encode(nfs::CompoundBuilder& builder) override {
+      if (!original_->is_in_flight_ || original_->file_.final_error ||
+          original_->epoch_ != original_->core_.session.get_epoch()) {
+        original_->finish_withdrawal(may_have_executed);
+        return false;
+      }
+      builder.add_operations(nfs::PutFhArgs{original_->file_.handle});
+      changes_.encode(original_->core_, original_->file_, builder);
+      return true;
+    }
+    void handle_reply(Reply& reply) override {
+      reply.skip_results(1);
+      original_->finish_withdrawal(changes_.decode(original_->file_, reply));
+    }
+    void handle_failure(const Error& /*error*/) override { original_->finish_withdrawal(false); }
+
+   private:
+    std::shared_ptr<AcquireOperation> original_;
+    LockChangeList changes_;
+  };
+
+  void finish_withdrawal(bool is_granted) {
+    is_withdrawal_pending_ = false;
+    needs_restore_ = needs_restore_ || is_granted;
+    if (std::exchange(awaits_withdrawal_, false) && !file_.final_error) end_failed_attempt();
+  }
+
+  /// Undoes whatever the attempt was granted, then waits for the next one.
+  void end_failed_attempt() {
+    awaits_withdrawal_ = is_withdrawal_pending_;
+    if (awaits_withdrawal_) return;
+    if (std::exchange(needs_restore_, false)) return submit_phase(Phase::kRestore);
+    wait_for_next_poll();
+  }
+
+  /// Keeps a stream of shared locks from starving an exclusive one.
+  bool yields_to_earlier_waiter() {
+    if (!is_blocking_ || get_table().find_conflict(lock_) || get_table().has_locks(lock_.owner)) {
+      return false;
+    }
+    const auto& operations = file_.lock_operations;
+    const auto first = std::find_if(operations.begin(), operations.end(), [&](const auto& other) {
+      return other.get() == this || (other->is_blocking() && other->get_state() == State::kQueued &&
+                                     other->get_lock().conflicts_with(lock_));
+    });
+    if (first->get() == this) return false;
+    if (!yield_deadline_) {
+      yield_deadline_ = core_.now + kMaxYieldTime;
+      core_.timers.add_timer(*yield_deadline_,
+                             [&core = core_, file = open_->file] { core.schedule_advance(*file); });
+    }
+    return core_.now < *yield_deadline_;
+  }
+
+  [[nodiscard]] bool is_downgrade() const {
+    if (lock_.kind != LockKind::kShared) return false;
+    const auto held = get_table().list_locks(lock_.owner, lock_.range);
+    return std::any_of(held.begin(), held.end(),
+                       [](const HeldLock& lock) { return lock.kind == LockKind::kExclusive; });
+  }
+
+  void enter_phase(Phase phase) {
+    phase_ = phase;
+    epoch_ = core_.session.get_epoch();
+    changes_.clear();
+    // RFC 8881 section 9.6: a nonblocking request ends an abandoned wait.
+    changes_.is_blocking = phase == Phase::kAcquire && is_blocking_ && callback_;
+    if (phase == Phase::kDowngrade || (phase == Phase::kAcquire && !is_downgrade())) {
+      return changes_.add_change({lock_.owner, lock_.range, get_lock_action(lock_.kind)});
+    }
+    const std::vector<HeldLock> held = get_table().list_locks(lock_.owner, lock_.range);
+    const LockAction action =
+        phase == Phase::kAcquire ? LockAction::kLockShared : LockAction::kUnlock;
+    for (const LockRange gap : find_gaps(lock_.range, held)) {
+      changes_.add_change({lock_.owner, gap, action});
+    }
+    if (phase == Phase::kAcquire || lock_.kind == LockKind::kShared) return;
+    for (const HeldLock& lock : held) {
+      if (lock.kind == LockKind::kExclusive) continue;
+      const LockRange overlap{std::max(lock.range.first, lock_.range.first),
+                              std::min(lock.range.last, lock_.range.last)};
+      changes_.add_change({lock_.owner, overlap, LockAction::kLockShared});
+    }
+  }
+
+  bool encode_operations(nfs::CompoundBuilder& builder) override {
+    is_in_flight_ = false;
+    const bool is_new_epoch = epoch_ != core_.session.get_epoch();
+    if (is_new_epoch) is_queued_at_server_ = false;
+    if (phase_ != Phase::kAcquire) {
+      // After a restart, the server has exactly what the table had.
+      if (is_new_epoch) changes_.clear();
+    } else if (is_new_epoch || changes_.get_completed_count() == 0) {
+      const bool is_abandoned = !callback_ && !is_queued_at_server_;
+      const bool may_be_granted = may_have_executed && !is_new_epoch;
+      if ((is_abandoned || file_.delegation != DelegationState::kNone) && !may_be_granted) {
+        end_failed_attempt();
+        return false;
+      }
+      enter_phase(Phase::kAcquire);
+    }
+    is_notified_ = false;
+    is_in_flight_ = encode_changes(builder);
+    if (is_in_flight_) return true;
+    handle_phase_end();
+    return false;
+  }
+
+  void handle_results(Reply& reply) override {
+    may_have_executed = is_in_flight_ = false;
+    if (decode_changes(reply)) {
+      if (changes_.is_complete()) return handle_phase_end();
+      return core_.session.submit(shared_from_this());
+    }
+    const Status status = reply.get_status();
+    if (phase_ != Phase::kAcquire) {
+      if (is_transient(status)) return core_.session.retry_later(shared_from_this());
+      return core_.lose_file(file_, status);
+    }
+    if (is_state_lost(status)) return core_.lose_file(file_, status);
+    if (status == Status::kDenied) is_queued_at_server_ = changes_.is_blocking;
+    const bool keeps_waiting =
+        status == Status::kDelay ||
+        (is_blocking_ && (status == Status::kGrace || status == Status::kDenied));
+    if (!keeps_waiting) fail_call(convert_status(status));
+    if (status != Status::kDenied && !callback_) is_queued_at_server_ = false;
+    is_notification_expected_ = status == Status::kDenied && file_.server_notifies_waiters;
+    needs_restore_ = needs_restore_ || changes_.get_completed_count() > 0;
+    end_failed_attempt();
+  }
+
+  void submit_phase(Phase phase) {
+    enter_phase(phase);
+    core_.session.submit(shared_from_this());
+  }
+
+  void handle_phase_end() {
+    if (phase_ == Phase::kRestore) return wait_for_next_poll();
+    is_queued_at_server_ = false;
+    if (phase_ == Phase::kAcquire) {
+      if (!callback_) {
+        needs_restore_ = true;
+        return end_failed_attempt();
+      }
+      if (!core_.session.is_lease_valid()) return withhold_grant();
+      const bool needs_downgrade = is_downgrade();
+      if (!get_table().acquire_lock(lock_)) return core_.lose_file(file_, Status::kServerFault);
+      if (needs_downgrade) return submit_phase(Phase::kDowngrade);
+    }
+    ++core_.statistics.server_lock_count;
+    if (core_.session.is_lease_valid()) return finish(Grantor::kServer);
+    // A downgrade cannot be undone, so this wait is not interruptible.
+    set_state(State::kDone);
+    core_.session.call_when_lease_valid([self = share(this)] {
+      if (self->file_.final_error) return self->fail_call(*self->file_.final_error);
+      self->complete_call(Grantor::kServer);
+    });
+  }
+
+  /// The reply is so late that the lock may have been revoked since. It stays out of the table, so
+  /// the call can still fail. After a renewal, `encode_operations` ends the phase again, or repeats
+  /// the request if the server has restarted.
+  void withhold_grant() {
+    core_.session.call_when_lease_valid([self = share(this)] { self->core_.session.submit(self); });
+  }
+
+  void wait_for_next_poll() {
+    phase_ = Phase::kAcquire;
+    changes_.clear();
+
+    const Duration interval =
+        (is_notification_expected_ ? kMinNotifiedPollInterval : kMinPollInterval) *
+        (1 << std::min(retry_count++, 16U));
+    const TimePoint poll_time = send_time + std::min(interval, kMaxPollInterval);
+    if (!callback_ || is_notified_ || poll_time <= core_.now) return set_state(State::kQueued);
+    set_state(State::kSleeping);
+    poll_timer_ = core_.timers.add_timer(poll_time, [self = share(this)] { self->poll_now(); });
+  }
+
+  void complete_call(Result<Grantor> result) {
+    interruption_.disarm(core_);
+    complete_once(callback_, std::move(result));
+  }
+
+  void finish(Result<Grantor> result) {
+    set_state(State::kDone);
+    complete_call(std::move(result));
+  }
+
+  Callback<Grantor> callback_;  // Empty once the call is complete or abandoned.
+  Interruption interruption_;
+  TimerQueue::Key poll_timer_;
+  Phase phase_ = Phase::kAcquire;
+  uint64_t epoch_ = 0;  // In which `changes_` was planned.
+  bool is_blocking_ = false;
+  std::optional<TimePoint> yield_deadline_;
+  bool is_in_flight_ = false;
+  bool is_withdrawal_pending_ = false;
+  bool awaits_withdrawal_ = false;
+  bool needs_restore_ = false;
+  bool is_queued_at_server_ = false;
+  bool is_notified_ = false;
+  bool is_notification_expected_ = false;
+};
+
+}  // namespace
+
+void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,
+                  const LockRequest& request, Callback<Grantor> callback) {
+  const Result<HeldLock> lock =
+      check_open(core, *open, get_required_access(request.type)).and_then([&] {
+        return convert_lock_request(*open, request);
+      });
+  if (!lock) return callback(tl::make_unexpected(lock.error()));
+  if (request.owner.process_id != 0) {
+    open->file->locks.take_contents().process_ids.try_emplace(lock->owner,
+                                                              request.owner.process_id);
+  }
+  auto operation = std::make_shared<AcquireOperation>(core, open, *lock, std::move(callback));
+  operation->start(id, request.timeout);
+  enqueue_operation(core, *open->file, std::move(operation));
+}
+
+}  // namespace rangefs::client

@@ -1,0 +1,201 @@
+// What lock operations have in common, and their scheduling on a file.
+
+#include "client/locking/lock_operation.h"
+
+#include "client/authority/delegation.h"
+#include "client/data/uncommitted_writes.h"
+
+namespace rangefs::client {
+namespace {
+
+using State = LockOperation::State;
+
+/// True if the operation must wait for another one of its owner that is with the session.
+bool is_owner_busy(const FileState& file, const HeldLock& lock) {
+  const auto entry = file.owners.find(lock.owner);
+  if (entry == file.owners.end() || entry->second.busy_ranges.empty()) return false;
+  const OwnerState& owner = entry->second;
+  const auto next = owner.busy_ranges.lower_bound(lock.range.first);
+  return !owner.stateid || (next != owner.busy_ranges.end() && next->second <= lock.range.last);
+}
+
+void advance_local_operations(CoreState& core, FileState& file) {
+  for (const auto& operation : file.lock_operations) {
+    operation->poll_now();
+    // A sleeping operation awaits a commit, which local arbitration does not need. If it were
+    // skipped, an unlock would run after its owner's next lock, and release it.
+    if (operation->get_state() != State::kDone) operation->run_locally();
+  }
+  if (core.session.is_lease_valid() || std::exchange(file.is_waiting_for_lease, true)) return;
+  core.session.call_when_lease_valid([&core, reference = file.shared_from_this()] {
+    reference->is_waiting_for_lease = false;
+    core.schedule_advance(*reference);
+  });
+}
+
+/// A call that does not wait must not overtake an unlock that could change its answer.
+bool depends_on_other_unlocks(const LockOperation& operation) {
+  return !operation.is_release() && !operation.is_blocking();
+}
+
+bool overlaps_submitted_unlock(const FileState& file, LockRange range) {
+  const LockOperationList& submitted = file.submitted_lock_operations;
+  return file.submitted_release_count > 0 &&
+         std::any_of(submitted.begin(), submitted.end(), [&](const auto& other) {
+           return other->is_unlocking() && other->get_lock().range.overlaps(range);
+         });
+}
+
+void advance_server_operations(FileState& file) {
+  std::vector<HeldLock> delayed_unlocks;
+  for (auto next = file.lock_operations.begin(); next != file.lock_operations.end();) {
+    const auto position = next++;
+    LockOperation& operation = **position;
+    const HeldLock& lock = operation.get_lock();
+    const auto must_follow = [&](const HeldLock& unlock) {
+      return unlock.range.overlaps(lock.range) &&
+             (unlock.owner == lock.owner || depends_on_other_unlocks(operation));
+    };
+    // Releases go on while a new delegation waits for the calls in flight, which may wait for them.
+    if (operation.get_state() == State::kQueued &&
+        (file.delegation == DelegationState::kNone || operation.is_release()) &&
+        std::none_of(delayed_unlocks.begin(), delayed_unlocks.end(), must_follow) &&
+        !(depends_on_other_unlocks(operation) && overlaps_submitted_unlock(file, lock.range)) &&
+        operation.prepare_for_server() && !is_owner_busy(file, lock)) {
+      operation.submit_to_session(position);
+    } else if (operation.is_unlocking()) {
+      delayed_unlocks.push_back(lock);
+    }
+  }
+}
+
+/// A copy, because acting on an operation can move it between the lists.
+std::vector<std::shared_ptr<LockOperation>> list_operations(const FileState& file) {
+  std::vector operations(file.submitted_lock_operations.begin(),
+                         file.submitted_lock_operations.end());
+  operations.insert(operations.end(), file.lock_operations.begin(), file.lock_operations.end());
+  return operations;
+}
+
+}  // namespace
+
+LockOperation::LockOperation(CoreState& core, OpenReference open, const HeldLock& lock)
+    : core_(core), open_(std::move(open)), file_(*open_->file), lock_(lock) {
+  credentials = open_->credentials;
+}
+
+void LockOperation::submit_to_session(LockOperationList::iterator position) {
+  state_ = State::kSubmitted;
+  position_ = position;
+  file_.submitted_lock_operations.splice(file_.submitted_lock_operations.end(),
+                                         file_.lock_operations, position_);
+  if (is_release()) ++file_.submitted_release_count;
+  get_or_add_owner(core_, file_, lock_.owner)
+      .busy_ranges.emplace(lock_.range.last, lock_.range.first);
+  core_.session.submit(shared_from_this());
+}
+
+void LockOperation::set_state(State state) {
+  if (std::exchange(state_, state) == State::kSubmitted && !file_.final_error) {
+    file_.lock_operations.splice(file_.lock_operations.end(), file_.submitted_lock_operations,
+                                 position_);
+    if (is_release()) --file_.submitted_release_count;
+    const auto owner = file_.owners.find(lock_.owner);
+    auto& ranges = owner->second.busy_ranges;
+    ranges.erase(lock_.range.last);
+    if (ranges.empty() && !owner->second.stateid && state == State::kDone &&
+        !get_table().has_locks(lock_.owner)) {
+      file_.owners.erase(owner);
+    }
+  }
+  core_.schedule_advance(file_);
+}
+
+bool LockOperation::require_commit() {
+  if (file_.uncommitted.is_clean() || std::exchange(is_commit_requested_, true)) return true;
+  set_state(State::kSleeping);
+  call_when_committed(core_, file_, [self = share(this)] {
+    if (self->state_ == State::kSleeping) self->set_state(State::kQueued);
+  });
+  return false;
+}
+
+bool LockOperation::encode(nfs::CompoundBuilder& builder) {
+  if (file_.final_error) return false;
+  builder.add_operations(nfs::PutFhArgs{file_.handle});
+  return encode_operations(builder);
+}
+
+void LockOperation::handle_reply(Reply& reply) {
+  reply.skip_results(1);
+  if (!file_.final_error) handle_results(reply);
+}
+
+void LockOperation::handle_failure(const Error& error) {
+  // The server may now hold something else than the table does.
+  core_.lose_file(file_, static_cast<nfs::Status>(error.nfs_status));
+}
+
+bool LockOperation::encode_changes(nfs::CompoundBuilder& builder) {
+  const bool is_last_compound = changes_.encode(core_, file_, builder);
+  if (changes_.get_encoded_count() == 0) return false;
+  is_delegation_requested_ = is_last_compound && is_delegation_request_due(core_, file_) &&
+                             !overlaps_submitted_operation();
+  if (is_delegation_requested_) request_delegation(core_, file_, builder);
+  return true;
+}
+
+bool LockOperation::overlaps_submitted_operation() const {
+  return std::any_of(file_.submitted_lock_operations.begin(), file_.submitted_lock_operations.end(),
+                     [&](const auto& other) {
+                       return other.get() != this && other->lock_.range.overlaps(lock_.range);
+                     });
+}
+
+bool LockOperation::decode_changes(Reply& reply) {
+  if (!changes_.decode(file_, reply)) return false;
+  if (is_delegation_requested_) handle_delegation_result(core_, file_, reply);
+  return true;
+}
+
+void enqueue_operation(CoreState& core, FileState& file, std::shared_ptr<LockOperation> operation) {
+  file.locks.disable_fast_path();
+  file.lock_operations.push_back(std::move(operation));
+  core.schedule_advance(file);
+}
+
+void advance_lock_operations(CoreState& core, FileState& file) {
+  if (file.lock_operations.empty()) return;
+  if (file.delegation == DelegationState::kNone || file.delegation == DelegationState::kPending) {
+    advance_server_operations(file);
+  } else if (file.delegation == DelegationState::kActive && !file.is_recalled) {
+    advance_local_operations(core, file);
+  }
+  file.lock_operations.remove_if(
+      [](const auto& operation) { return operation->get_state() == State::kDone; });
+}
+
+void cancel_lock_waits(CoreState& core, FileState& file, const OpenInstance* open,
+                       const Error& error) {
+  for (const auto& operation : list_operations(file)) {
+    if (open == nullptr || operation->get_open() == open) operation->interrupt(error);
+  }
+  core.schedule_advance(file);
+}
+
+void fail_lock_operations(FileState& file, const Error& error) {
+  const auto operations = list_operations(file);
+  file.lock_operations.clear();
+  file.submitted_lock_operations.clear();
+  for (const auto& operation : operations) operation->fail_call(error);
+}
+
+void notify_lock_waiters(CoreState& core, FileState& file, std::string_view owner_name) {
+  for (const auto& operation : list_operations(file)) {
+    const auto owner = file.owners.find(operation->get_lock().owner);
+    if (owner != file.owners.end() && owner->second.name == owner_name) operation->poll_now();
+  }
+  core.schedule_advance(file);
+}
+
+}  // namespace rangefs::client

@@ -1,0 +1,94 @@
+#pragma once
+
+#include "client/authority/lock_changes.h"
+
+namespace rangefs::client {
+
+/// One lock, unlock or test call. It stays in one of the file's two lists until it is done, and
+/// moves between local and server arbitration as the delegation comes and goes.
+///
+/// The file's lock table never holds more than the server does: a lock enters it after the reply,
+/// and leaves it before LOCKU or a downgrade is sent. So the table is what a restart reclaims.
+class LockOperation : public Request {
+ public:
+  enum class State : uint8_t {
+    kQueued,
+    kSubmitted,  ///< With the session.
+    kSleeping,   ///< Until a timer, a notification or a commit.
+    kDone,
+  };
+
+  LockOperation(CoreState& core, OpenReference open, const HeldLock& lock);
+
+  /// Makes whatever progress needs no server. Called under a delegation.
+  virtual void run_locally() = 0;
+  /// Called in kQueued without a delegation. Returns true if the operation needs the server next.
+  virtual bool prepare_for_server() = 0;
+  /// Completes the call, unless it is complete, with `error`.
+  virtual void fail_call(const Error& error) = 0;
+  /// Gives up a wait. Operations that do not wait for a lock ignore this.
+  virtual void interrupt(const Error& /*error*/) {}
+  /// Retries a denied request now.
+  virtual void poll_now() {}
+  [[nodiscard]] virtual bool is_release() const { return false; }
+  /// True while the operation has locks to release at the server.
+  [[nodiscard]] virtual bool is_unlocking() const { return false; }
+  /// True if a conflict makes the operation wait instead of ending it.
+  [[nodiscard]] virtual bool is_blocking() const { return false; }
+
+  /// `position` is this operation's in `FileState::lock_operations`.
+  void submit_to_session(LockOperationList::iterator position);
+  void handle_failure(const Error& error) final;
+  bool encode(nfs::CompoundBuilder& builder) final;
+  void handle_reply(Reply& reply) final;
+
+  [[nodiscard]] State get_state() const { return state_; }
+  [[nodiscard]] const HeldLock& get_lock() const { return lock_; }
+  [[nodiscard]] const OpenInstance* get_open() const { return open_.get(); }
+
+ protected:
+  /// As the methods of Request, for a live file, after PUTFH.
+  virtual bool encode_operations(nfs::CompoundBuilder& builder) = 0;
+  virtual void handle_results(Reply& reply) = 0;
+
+  /// Leaving kSubmitted puts the operation behind the waiting ones, so that its owner's other
+  /// operations on the range take their turn.
+  void set_state(State state);
+  /// Returns true if the writes completed before this call are committed. Otherwise sleeps until
+  /// they are: resending them after a crash would overwrite the next holder's data.
+  bool require_commit();
+  [[nodiscard]] bool overlaps_submitted_operation() const;
+  /// Encodes `changes_`, and a request for a delegation if one is due.
+  bool encode_changes(nfs::CompoundBuilder& builder);
+  bool decode_changes(Reply& reply);
+  [[nodiscard]] LockTable& get_table() const { return file_.locks.take_contents().table; }
+
+  CoreState& core_;
+  OpenReference open_;
+  FileState& file_;
+  HeldLock lock_;
+  LockChangeList changes_;
+
+ private:
+  State state_ = State::kQueued;
+  LockOperationList::iterator position_;  // Valid in kSubmitted.
+  bool is_commit_requested_ = false;
+  bool is_delegation_requested_ = false;
+};
+
+void enqueue_operation(CoreState& core, FileState& file, std::shared_ptr<LockOperation> operation);
+
+/// Grants, sends or keeps waiting each lock operation of `file`, in order of arrival.
+void advance_lock_operations(CoreState& core, FileState& file);
+
+/// Fails the lock waits that were started through `open`, or all of them if it is null.
+void cancel_lock_waits(CoreState& core, FileState& file, const OpenInstance* open,
+                       const Error& error);
+
+/// Fails and removes all lock operations of a retired file.
+void fail_lock_operations(FileState& file, const Error& error);
+
+/// Handles CB_NOTIFY_LOCK: the waits of that owner poll the server now.
+void notify_lock_waiters(CoreState& core, FileState& file, std::string_view owner_name);
+
+}  // namespace rangefs::client

@@ -1,0 +1,185 @@
+#include "client/locking/lock_requests.h"
+
+#include <fmt/core.h>
+
+#include "client/locking/lock_operation.h"
+#include "client/session/errors.h"
+
+namespace rangefs::client {
+namespace {
+
+using nfs::Status;
+
+/// An unlock. If it only has to free the owner's stateid, the call completes first; it must then
+/// not release a lock that the owner is granted afterwards.
+class ReleaseOperation final : public LockOperation {
+ public:
+  ReleaseOperation(CoreState& core, const OpenReference& open, OwnerId owner,
+                   std::optional<LockRange> range, Callback<void> callback)
+      : LockOperation(core, open, {owner, range.value_or(LockRange{})}),
+        callback_(std::move(callback)),
+        frees_owner_(!range) {
+    priority = Priority::kUrgent;
+  }
+
+  void run_locally() override {
+    if (callback_) get_table().release_lock(lock_.owner, lock_.range);
+    finish();
+  }
+
+  bool prepare_for_server() override {
+    if (holds_locks()) return require_commit();
+    if (!frees_owner_ || !file_.owners.contains(lock_.owner)) {
+      finish();
+      return false;
+    }
+    complete_once(callback_, {});
+    return true;
+  }
+
+  void fail_call(const Error& error) override {
+    complete_once(callback_, tl::make_unexpected(error));
+  }
+  [[nodiscard]] bool is_release() const override { return true; }
+  [[nodiscard]] bool is_unlocking() const override { return callback_ != nullptr; }
+
+ private:
+  [[nodiscard]] bool holds_locks() const {
+    // A lock of any other owner finds the overlap without allocating a list.
+    const OwnerId other_owner{~static_cast<uint64_t>(lock_.owner)};
+    const auto overlap =
+        get_table().find_conflict({other_owner, lock_.range, LockKind::kExclusive});
+    return (overlap && overlap->owner == lock_.owner) ||
+           !get_table().list_locks(lock_.owner, lock_.range).empty();
+  }
+
+  bool encode_operations(nfs::CompoundBuilder& builder) override {
+    if (!std::exchange(is_planned_, true)) {
+      if (!callback_ && holds_locks()) {
+        set_state(State::kDone);
+        return false;
+      }
+      if (callback_) changes_.add_change({lock_.owner, lock_.range, LockAction::kUnlock});
+      if (frees_owner_) changes_.add_change({lock_.owner, {}, LockAction::kFreeStateid});
+      get_table().release_lock(lock_.owner, lock_.range);
+    }
+    if (encode_changes(builder)) return true;
+    finish();
+    return false;
+  }
+
+  void handle_results(Reply& reply) override {
+    if (decode_changes(reply)) {
+      return changes_.is_complete() ? finish() : core_.session.submit(shared_from_this());
+    }
+    if (is_transient(reply.get_status())) return core_.session.retry_later(shared_from_this());
+    const bool is_unlocked = !callback_ || changes_.get_completed_count() > 0;
+    if (!is_unlocked) return core_.lose_file(file_, reply.get_status());
+    if (is_state_lost(reply.get_status())) file_.owners.at(lock_.owner).stateid.reset();
+    finish();
+  }
+
+  void finish() {
+    if (frees_owner_) file_.locks.take_contents().process_ids.erase(lock_.owner);
+    set_state(State::kDone);
+    complete_once(callback_, {});
+  }
+
+  Callback<void> callback_;
+  bool frees_owner_;
+  bool is_planned_ = false;
+};
+
+class TestOperation final : public LockOperation {
+ public:
+  TestOperation(CoreState& core, const OpenReference& open, const HeldLock& lock,
+                Callback<std::optional<ConflictingLock>> callback)
+      : LockOperation(core, open, lock), callback_(std::move(callback)) {}
+
+  void run_locally() override {
+    if (!core_.session.is_lease_valid()) return;
+    const std::optional<HeldLock> conflict = get_table().find_conflict(lock_);
+    if (!conflict) return finish(std::nullopt);
+    finish(describe_conflict({conflict->range.first, conflict->range.get_length()},
+                             conflict->kind == LockKind::kShared, true,
+                             get_owner_name(core_, file_, conflict->owner)));
+  }
+
+  bool prepare_for_server() override { return true; }
+  void fail_call(const Error& error) override {
+    complete_once(callback_, tl::make_unexpected(error));
+  }
+
+ private:
+  static ConflictingLock describe_conflict(Range range, bool is_shared, bool is_same_client,
+                                           std::string_view owner_name) {
+    return {range, is_shared ? LockType::kShared : LockType::kExclusive, is_same_client,
+            parse_process_id(owner_name), std::string{owner_name}};
+  }
+
+  bool encode_operations(nfs::CompoundBuilder& builder) override {
+    ++core_.statistics.lock_message_count;
+    builder.add_operations(nfs::LockTArgs{
+        .type = lock_.kind == LockKind::kShared ? nfs::LockType::kRead : nfs::LockType::kWrite,
+        .offset = lock_.range.first,
+        .length = lock_.range.get_length(),
+        .owner = {core_.session.get_client_id(), file_.owners.at(lock_.owner).name}});
+    return true;
+  }
+
+  void handle_results(Reply& reply) override {
+    if (reply.take_result()) return finish(std::nullopt);
+    const Status status = reply.get_status();
+    if (is_transient(status)) return core_.session.retry_later(shared_from_this());
+    nfs::LockDenied denied;
+    if (status != Status::kDenied || !reply.get_reader()(denied)) {
+      return finish(tl::make_unexpected(convert_status(status)));
+    }
+    finish(describe_conflict(
+        {denied.offset, denied.length},
+        denied.type == nfs::LockType::kRead || denied.type == nfs::LockType::kBlockingRead,
+        denied.owner.client_id == core_.session.get_client_id(), denied.owner.name));
+  }
+
+  void finish(Result<std::optional<ConflictingLock>> result) {
+    set_state(State::kDone);
+    complete_once(callback_, std::move(result));
+  }
+
+  Callback<std::optional<ConflictingLock>> callback_;
+};
+
+}  // namespace
+
+Result<LockRange> convert_range(Range range) {
+  if (const auto converted = LockRange::from_length(range.offset, range.length)) return *converted;
+  return tl::make_unexpected(
+      make_errno_error(EINVAL, fmt::format("lock range offset={} length={} is empty or overflows",
+                                           range.offset, range.length)));
+}
+
+Result<HeldLock> convert_lock_request(const OpenInstance& open, const LockRequest& request) {
+  return convert_range(request.range).map([&](LockRange range) {
+    return HeldLock{open.resolve_owner(request.owner), range,
+                    request.type == LockType::kShared ? LockKind::kShared : LockKind::kExclusive};
+  });
+}
+
+void release_locks(CoreState& core, const OpenReference& open, OwnerId owner,
+                   std::optional<LockRange> range, Callback<void> callback) {
+  if (open->file->final_error) return callback(tl::make_unexpected(*open->file->final_error));
+  enqueue_operation(
+      core, *open->file,
+      std::make_shared<ReleaseOperation>(core, open, owner, range, std::move(callback)));
+}
+
+void test_lock(CoreState& core, const OpenReference& open, const LockRequest& request,
+               Callback<std::optional<ConflictingLock>> callback) {
+  const Result<HeldLock> lock =
+      check_open(core, *open).and_then([&] { return convert_lock_request(*open, request); });
+  if (!lock) return callback(tl::make_unexpected(lock.error()));
+  enqueue_operation(core, *open->file,
+                    std::make_shared<TestOperation>(core, open, *lock, std::move(callback)));
+}
+
+}  // namespace rangefs::client

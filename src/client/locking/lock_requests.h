@@ -1,0 +1,27 @@
+#pragma once
+
+// Byte-range locking. lock_acquisition.cpp has `acquire_lock`, and lock_requests.cpp the rest.
+
+#include "client/model/file_state.h"
+
+namespace rangefs::client {
+
+/// Checks `request` against `open` and converts it.
+[[nodiscard]] Result<HeldLock> convert_lock_request(const OpenInstance& open,
+                                                    const LockRequest& request);
+[[nodiscard]] Result<LockRange> convert_range(Range range);
+[[nodiscard]] inline uint32_t get_required_access(LockType type) {
+  return type == LockType::kShared ? nfs::kShareRead : nfs::kShareWrite;
+}
+
+void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,
+                  const LockRequest& request, Callback<Grantor> callback);
+
+/// Without a `range`, releases all locks of `owner` and its state at the server.
+void release_locks(CoreState& core, const OpenReference& open, OwnerId owner,
+                   std::optional<LockRange> range, Callback<void> callback);
+
+void test_lock(CoreState& core, const OpenReference& open, const LockRequest& request,
+               Callback<std::optional<ConflictingLock>> callback);
+
+}  // namespace rangefs::client

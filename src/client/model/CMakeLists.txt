@@ -1,0 +1,1 @@
+rangefs_add_library(client_model rangefs_client_session rangefs_client_cache rangefs_locks absl::flat_hash_map)

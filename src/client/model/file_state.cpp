@@ -1,0 +1,96 @@
+#include "client/model/file_state.h"
+
+#include "client/session/errors.h"
+
+namespace rangefs::client {
+
+FileState::FileState(CoreState& core)
+    : cache(core.cached_byte_count), lease(core.session.get_lease()) {}
+
+void Interruption::arm(CoreState& core, RequestId id, Timeout timeout,
+                       const std::function<void(Error)>& interrupt) {
+  if (timeout > kNoWait && timeout < TimePoint::max() - core.now) {
+    timer_ = core.timers.add_timer(core.now + timeout,
+                                   [interrupt] { interrupt({.code = ErrorCode::kTimedOut}); });
+  }
+  id_ = id;
+  if (id != RequestId{}) core.cancellable_requests.emplace(id, interrupt);
+}
+
+void Interruption::disarm(CoreState& core) {
+  core.timers.cancel_timer(timer_);
+  if (id_ != RequestId{}) core.cancellable_requests.erase(std::exchange(id_, RequestId{}));
+}
+
+CoreState::CoreState(CoreOptions core_options, CoreEffects& core_effects)
+    : CoreContext{std::move(core_options), core_effects}, session(*this, *this) {}
+
+CoreState::~CoreState() {
+  // Pending work refers back to its file.
+  for (const auto& [handle, file] : files) {
+    file->lock_operations.clear();
+    file->submitted_lock_operations.clear();
+    file->close_callbacks.clear();
+    file->uncommitted = {};
+  }
+}
+
+void CoreState::schedule_advance(FileState& file) {
+  if (!std::exchange(file.needs_advance, true)) files_to_advance.push_back(file.shared_from_this());
+}
+
+void CoreState::run_pending_work() {
+  do {
+    for (size_t index = 0; index < files_to_advance.size(); ++index) {
+      const FileReference file = std::move(files_to_advance[index]);
+      file->needs_advance = false;
+      advance_file(*file);
+    }
+    files_to_advance.clear();
+    session.dispatch_requests();
+  } while (!files_to_advance.empty());
+  if (files.empty()) session.destroy_if_idle();
+}
+
+FileState* CoreState::find_file(std::string_view handle) const {
+  const auto entry = files.find(absl::string_view{handle.data(), handle.size()});
+  return entry == files.end() ? nullptr : entry->second.get();
+}
+
+std::vector<FileReference> CoreState::list_files() const {
+  std::vector<FileReference> list;
+  list.reserve(files.size());
+  for (const auto& [handle, file] : files) list.push_back(file);
+  return list;
+}
+
+FilePin::FilePin(CoreState& core, FileReference file) : core_(&core), file_(std::move(file)) {
+  ++file_->pending_request_count;
+}
+
+void FilePin::release() {
+  if (!file_) return;
+  if (--file_->pending_request_count == 0 && file_->open_count == 0) {
+    core_->schedule_advance(*file_);
+  }
+  file_.reset();
+}
+
+Result<void> check_open(const CoreState& core, const OpenInstance& open, uint32_t share_access) {
+  const auto make_bad_file_error = [](const char* detail) {
+    return tl::make_unexpected(Error{.code = ErrorCode::kBadFile, .detail = detail});
+  };
+  if (open.is_closed) return make_bad_file_error("the file is closed");
+  if (core.final_error) return tl::make_unexpected(*core.final_error);
+  if (open.file->final_error) return tl::make_unexpected(*open.file->final_error);
+  if ((share_access & ~open.share_access) == 0) return {};
+  return make_bad_file_error(share_access == nfs::kShareRead ? "the file is not open for reading"
+                                                             : "the file is not open for writing");
+}
+
+Error handle_file_status(CoreState& core, FileState& file, nfs::Status status) {
+  if (is_state_lost(status)) core.lose_file(file, status);
+  return convert_status(status);
+}
+
+}  // namespace rangefs::client

@@ -1,0 +1,224 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <list>
+
+#include "client/cache/file_cache.h"
+#include "client/model/local_locks.h"
+#include "client/model/location.h"
+#include "client/session/session.h"
+
+namespace rangefs::client {
+
+class LockOperation;
+using LockOperationList = std::list<std::shared_ptr<LockOperation>>;
+
+enum class DelegationState : uint8_t {
+  kNone,       ///< The server arbitrates.
+  kPending,    ///< Granted, but lock calls are in flight; the server's locks are still exact.
+  kActive,     ///< This client arbitrates, until `is_recalled`.
+  kReturning,  ///< Locks are being transferred, and DELEGRETURN may have been sent.
+};
+
+/// A lock owner that the server knows, or is being told about.
+struct OwnerState {
+  std::string name;
+  std::optional<nfs::Stateid> stateid;
+  /// Of the owner's operations that are with the session. Overlapping ones are never in flight
+  /// together, so replies cannot be applied in a different order than the server's.
+  absl::btree_map<uint64_t, uint64_t> busy_ranges;  ///< First offset by last offset.
+};
+
+/// Writes that the server acknowledged but could lose in a crash (RFC 8881 section 18.32.3).
+struct UncommittedWrites {
+  struct Extent {
+    uint64_t offset = 0;
+    std::string data;
+    uint64_t serial = 0;  ///< Of the write, in order of acknowledgement.
+  };
+  struct Waiter {
+    uint64_t last_serial = 0;
+    std::function<void()> action;
+  };
+
+  [[nodiscard]] bool is_clean() const { return extents.empty() && !is_commit_pending; }
+
+  absl::btree_map<uint64_t, Extent> extents;  ///< Disjoint, by end offset.
+  size_t byte_count = 0;
+  uint64_t last_serial = 0;
+  std::optional<nfs::Verifier> verifier;
+  bool has_verifier_changed = false;
+  std::vector<Waiter> waiters;
+  bool is_commit_pending = false;
+  TimerQueue::Key commit_timer;
+  /// Set while the extents are sent again: the bytes below it have been.
+  std::optional<uint64_t> resend_offset;
+  size_t write_in_flight_count = 0;
+  std::shared_ptr<Request> waiting_resend;  ///< Until no write is in flight.
+  /// Requests that must not see or change the file before the resend is complete.
+  std::vector<std::shared_ptr<Request>> blocked_requests;
+  /// A failure to commit, kept for the next `commit` or `close`.
+  std::optional<Error> error;
+};
+
+/// The client's state for one open file, shared by all its opens. The server sees one open-owner.
+struct FileState : std::enable_shared_from_this<FileState> {
+  explicit FileState(CoreState& core);
+
+  [[nodiscard]] bool has_lock_operations() const {
+    return !lock_operations.empty() || !submitted_lock_operations.empty();
+  }
+
+  std::string handle;
+  /// Names the open-owner and is part of each lock owner's name, so that state that is being
+  /// closed never merges with the state of a later open of the same file.
+  uint64_t serial = 0;
+  /// Of the latest open that widened `share_access`. Used for calls that no caller is behind.
+  EncodedCredentials credentials;
+  uint32_t share_access = 0;
+  /// All stateids have seqid 0, which means the current one (RFC 8881 section 8.2.2).
+  nfs::Stateid open_stateid;
+  uint64_t open_epoch = 0;
+  bool server_notifies_waiters = false;
+
+  size_t open_count = 0;
+  size_t pending_request_count = 0;  ///< Requests other than lock operations that need the open.
+  std::vector<Callback<void>> close_callbacks;
+  bool needs_advance = false;
+
+  DelegationState delegation = DelegationState::kNone;
+  nfs::Stateid delegation_stateid;
+  bool is_recalled = false;
+  bool is_delegation_busy = false;  ///< A request or commit on behalf of the delegation is pending.
+  bool wants_delegation = false;
+  TimePoint next_delegation_request_time;
+
+  LocalLocks locks;
+  absl::btree_map<OwnerId, OwnerState> owners;
+  /// Operations that are not with the session, in order of arrival.
+  LockOperationList lock_operations;
+  /// The others. They are kept apart so that scheduling does not visit them.
+  LockOperationList submitted_lock_operations;
+  size_t submitted_release_count = 0;
+  bool is_waiting_for_lease = false;
+
+  UncommittedWrites uncommitted;
+  FileCache cache;
+
+  /// Set once the file has left `CoreState::files`: the result of every later call.
+  std::optional<Error> final_error;
+
+  /// Any thread may read these.
+  const Lease& lease;
+  std::atomic<bool> is_delegated{false};
+  std::atomic<bool> is_lost{false};
+  std::atomic<TimePoint> final_deadline{TimePoint::max()};
+};
+
+using FileReference = std::shared_ptr<FileState>;
+
+struct OpenInstance {
+  FileReference file;
+  Node node;
+  uint32_t share_access = 0;
+  EncodedCredentials credentials;
+  OwnerId private_owner{};
+  std::atomic<bool> is_closed{false};
+
+  [[nodiscard]] OwnerId resolve_owner(LockOwner owner) const {
+    return owner.id == 0 ? private_owner : OwnerId{owner.id};
+  }
+};
+
+/// Keeps the server's open of a file while a request needs it.
+class FilePin {
+ public:
+  FilePin() = default;
+  FilePin(CoreState& core, FileReference file);
+  /// Must be called before destruction, unless the whole core is being destroyed.
+  void release();
+  [[nodiscard]] FileState* get() const { return file_.get(); }
+  FileState* operator->() const { return file_.get(); }
+  FileState& operator*() const { return *file_; }
+
+ private:
+  CoreState* core_ = nullptr;
+  FileReference file_;
+};
+
+/// The timeout and the cancellation of one call.
+class Interruption {
+ public:
+  /// Calls `interrupt` when `id` is cancelled or a positive `timeout` elapses, until `disarm`.
+  void arm(CoreState& core, RequestId id, Timeout timeout,
+           const std::function<void(Error)>& interrupt);
+  void disarm(CoreState& core);
+  [[nodiscard]] static bool is_needed(RequestId id, Timeout timeout) {
+    return id != RequestId{} || (timeout > kNoWait && timeout != kWaitForever);
+  }
+
+ private:
+  RequestId id_{};
+  TimerQueue::Key timer_;
+};
+
+/// Everything behind ClientCore. Functions that change a file call `schedule_advance`, and
+/// `run_pending_work` ends each call of the core, so that no state machine is reentered.
+struct CoreState : CoreContext, SessionListener {
+  CoreState(CoreOptions core_options, CoreEffects& core_effects);
+  ~CoreState() override;
+
+  void schedule_advance(FileState& file);
+  void run_pending_work();
+  /// Returns the live state for `handle`, or null.
+  [[nodiscard]] FileState* find_file(std::string_view handle) const;
+  [[nodiscard]] std::vector<FileReference> list_files() const;
+  /// True while no other client can have changed `file`, so that its cache is exact.
+  [[nodiscard]] bool may_cache(const FileState& file) const {
+    return file.is_delegated && session.is_lease_valid();
+  }
+
+  /// Starts whatever work the state of `file` now permits.
+  virtual void advance_file(FileState& file) = 0;
+  /// Ends `file` because the server revoked or refused its state, and reports the loss.
+  virtual void lose_file(FileState& file, nfs::Status status) = 0;
+  [[nodiscard]] bool has_open_files() const override { return !files.empty(); }
+
+  Session session;
+  absl::btree_map<std::string, FileReference> files;
+  std::vector<FileReference> files_to_advance;
+  absl::flat_hash_map<RequestId, std::function<void(Error)>> cancellable_requests;
+  bool is_executing = false;
+  uint64_t next_serial = 1;
+  size_t uncommitted_byte_count = 0;
+  size_t cached_byte_count = 0;
+  /// Counts this client's links, removals and renames, which change attributes without a recall.
+  uint64_t namespace_version = 0;
+  bool server_supports_want_delegation = true;
+  /// Delegations returned without having been seen, in case their grant is still in flight.
+  std::deque<nfs::Stateid> unknown_delegations;
+  /// Set by shutdown and abort: the result of every later call.
+  std::optional<Error> final_error;
+};
+
+/// `stateid` with seqid 0.
+[[nodiscard]] inline nfs::Stateid make_unversioned(nfs::Stateid stateid) {
+  stateid.seqid = 0;
+  return stateid;
+}
+
+/// Calls `callback` unless it has been called, and leaves it empty.
+template <typename T>
+void complete_once(Callback<T>& callback, std::type_identity_t<Result<T>> result) {
+  if (callback) std::exchange(callback, nullptr)(std::move(result));
+}
+
+/// Fails unless `open` is usable and has all of `share_access`.
+[[nodiscard]] Result<void> check_open(const CoreState& core, const OpenInstance& open,
+                                      uint32_t share_access = 0);
+
+/// Converts the failure of a call that used a stateid of `file`, losing the file if it is revoked.
+[[nodiscard]] Error handle_file_status(CoreState& core, FileState& file, nfs::Status status);
+
+}  // namespace rangefs::client

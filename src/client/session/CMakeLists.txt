@@ -1,0 +1,1 @@
+rangefs_add_library(client_session rangefs_wire absl::btree)

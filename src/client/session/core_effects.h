@@ -1,0 +1,37 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "base/time.h"
+#include "rangefs/error.h"
+#include "rangefs/types.h"
+
+namespace rangefs::client {
+
+/// The effects of a ClientCore. No method may call back into the core.
+class CoreEffects {
+ public:
+  virtual ~CoreEffects() = default;
+  /// Sends one RPC record, which starts with its 4-byte record mark, on the current connection.
+  virtual void send_record(std::span<const std::byte> record) = 0;
+  /// Closes the current connection because the server is silent, sent an invalid record or is not
+  /// needed. The core is then disconnected, as after `handle_disconnect`.
+  virtual void drop_connection() = 0;
+  virtual void report_event(const Event& event) = 0;
+};
+
+struct CoreOptions {
+  std::string client_owner;  ///< Unique among the server's clients.
+  uint64_t verifier = 0;     ///< Differs between instances with the same `client_owner`.
+  std::string machine_name;
+  uint32_t process_id = 0;
+  Credentials credentials;
+  uint32_t group_index = 0;  ///< Copied into every Handle.
+  bool use_delegations = true;
+  /// If positive, the core probes the server after half this much silence, and drops the
+  /// connection after all of it, so that the caller can try another address.
+  Duration failover_timeout{};
+};
+
+}  // namespace rangefs::client

@@ -1,0 +1,384 @@
+#include "client/session/session.h"
+
+#include <cerrno>
+
+#include "client/session/errors.h"
+
+namespace rangefs::client {
+namespace {
+
+using namespace std::chrono_literals;
+using nfs::Status;
+
+constexpr uint32_t kRevocationFlags =
+    nfs::kSequenceExpiredAllStateRevoked | nfs::kSequenceExpiredSomeStateRevoked |
+    nfs::kSequenceAdminStateRevoked | nfs::kSequenceRecallableStateRevoked;
+constexpr uint32_t kBackchannelFlags = nfs::kSequenceCbPathDown | nfs::kSequenceCbPathDownSession;
+
+constexpr Duration kMaxRetryDelay = 128ms;
+constexpr Duration kInProgressRetryDelay = 20ms;
+constexpr Duration kMinRebindInterval = 1s;
+constexpr int kMaxSilenceFactor = 16;
+/// Slots from this index on are rarely used, and do not keep the buffer of a large call.
+constexpr uint32_t kFirstColdSlotIndex = 8;
+constexpr size_t kLargeCallSize = 16384;
+/// Upper bounds on the RPC header, SEQUENCE, PUTFH and one final operation.
+constexpr size_t kCallOverhead = 1024;
+constexpr size_t kReplyOverhead = 256;
+
+}  // namespace
+
+/// A lone SEQUENCE: renews the lease and shows that the server is alive.
+class Session::Probe : public Request {
+ public:
+  explicit Probe(Session& session) : session_(session) { priority = Priority::kRecovery; }
+  bool encode(nfs::CompoundBuilder& /*builder*/) override { return true; }
+  void handle_reply(Reply& /*reply*/) override {
+    session_.probe_start_time_.reset();
+    session_.silence_factor_ = 1;
+  }
+  // The probe stays outstanding, so the connection is dropped at the silence deadline.
+  void handle_failure(const Error& /*error*/) override {}
+
+ private:
+  Session& session_;
+};
+
+Session::Session(CoreContext& context, SessionListener& listener)
+    : context_(context), listener_(listener), verifier_(context.options.verifier) {
+  default_credentials_ = encode_credentials(context.options.credentials);
+}
+
+EncodedCredentials Session::encode_credentials(const Caller& caller) const {
+  if (!caller) return default_credentials_;
+  AuthSys body{
+      .machine_name = context_.options.machine_name, .uid = caller->uid, .gid = caller->gid};
+  const size_t group_count = std::min(caller->groups.size(), AuthSys::kMaxGroupCount);
+  body.groups.assign(caller->groups.begin(), caller->groups.begin() + group_count);
+  return std::make_shared<const std::string>(encode_xdr(body));
+}
+
+size_t Session::get_operation_budget(size_t argument_size, size_t result_size) const {
+  const auto divide = [](size_t limit, size_t overhead, size_t size) {
+    return limit > overhead + size ? (limit - overhead) / size : 1;
+  };
+  return std::min({divide(limits_.max_operations, 3, 1),
+                   divide(limits_.max_request_size, kCallOverhead, argument_size),
+                   divide(limits_.max_cached_response_size, kReplyOverhead, result_size)});
+}
+
+void Session::handle_connect() {
+  if (phase_ == Phase::kAborted) return;
+  is_dormant_ = false;
+  last_receive_time_ = last_activity_time_ = context_.now;
+  if (was_ever_ready_) ++context_.statistics.reconnect_count;
+  start_setup();
+}
+
+void Session::handle_disconnect() {
+  if (phase_ == Phase::kAborted) return;
+  phase_ = Phase::kDisconnected;
+  setup_handler_ = nullptr;
+  probe_start_time_.reset();
+  context_.timers.cancel_timer(setup_timer_);
+  for (Slot& slot : slots_) context_.timers.cancel_timer(slot.resend_timer);
+  if (is_destroying_) return finish_destruction();
+  if (was_ever_ready_ && !std::exchange(is_outage_reported_, true)) {
+    context_.report_event(EventType::kDisconnected);
+  }
+}
+
+void Session::drop_connection() {
+  context_.effects.drop_connection();
+  handle_disconnect();
+}
+
+void Session::submit(std::shared_ptr<Request> request) {
+  auto& queue = queues_[static_cast<size_t>(request->priority)];
+  queue.push_back(std::move(request));
+}
+
+void Session::retry_later(std::shared_ptr<Request> request) {
+  // The time for which the server parked the request counts toward the backoff.
+  const Duration backoff = 1ms * (1 << std::min(request->retry_count++, 10U));
+  const TimePoint retry_time = request->send_time + std::min(backoff, kMaxRetryDelay);
+  if (retry_time <= context_.now) return submit(std::move(request));
+  delayed_requests_.emplace(++delay_serial_, std::move(request));
+  context_.timers.add_timer(retry_time, [this, serial = delay_serial_] {
+    if (auto node = delayed_requests_.extract(serial)) submit(std::move(node.mapped()));
+  });
+}
+
+bool Session::may_send(Priority priority) const {
+  if (is_destroying_ || !(priority == Priority::kRecovery ? phase_ == Phase::kBound : is_ready())) {
+    return false;
+  }
+  if (priority == Priority::kStorage && 2 * storage_request_count_ >= limits_.max_requests)
+    return false;
+  // One slot is kept for lease renewal and one for returns, which parked requests must not block.
+  const size_t reserved_count = std::min<size_t>(static_cast<size_t>(priority), 2);
+  const size_t busy_count = get_busy_slot_count();
+  return busy_count == 0 || busy_count + reserved_count < limits_.max_requests;
+}
+
+void Session::dispatch_requests() {
+  for (uint32_t priority = 0; priority < queues_.size();) {
+    auto& queue = queues_[priority];
+    if (queue.empty() || !(abort_error_ || may_send(static_cast<Priority>(priority)))) {
+      ++priority;
+      continue;
+    }
+    std::shared_ptr<Request> request = std::move(queue.front());
+    queue.pop_front();
+    if (abort_error_) {
+      request->handle_failure(*abort_error_);
+    } else {
+      send_request(std::move(request));
+    }
+    priority = 0;
+  }
+}
+
+void Session::begin_call(nfs::CompoundBuilder& builder, uint32_t xid,
+                         const EncodedCredentials& caller) {
+  builder.begin_call(xid, {AuthFlavor::kSys, *(caller ? caller : default_credentials_)});
+}
+
+void Session::send_request(std::shared_ptr<Request> request) {
+  if (free_slot_indexes_.empty()) {
+    free_slot_indexes_.push(slots_.size());
+    slots_.emplace_back();
+  }
+  const uint32_t slot_index = free_slot_indexes_.top();
+  Slot& slot = slots_[slot_index];
+  highest_busy_index_ = std::max(highest_busy_index_, slot_index);
+  slot.xid = allocate_xid(slot_index);
+  begin_call(slot.call, slot.xid, request->credentials);
+  slot.call.add_operations(nfs::SequenceArgs{.session_id = *session_id_,
+                                             .sequence_id = slot.sequence_id,
+                                             .slot_id = slot_index,
+                                             .highest_slot_id = highest_busy_index_,
+                                             .cache_this = !request->is_idempotent});
+  if (!request->encode(slot.call)) return;
+  // A server may close the connection instead of answering, and the call would be resent forever.
+  if (slot.call.get_size() - kRecordMarkerSize > limits_.max_request_size) {
+    return request->handle_failure(convert_status(Status::kReqTooBig));
+  }
+  free_slot_indexes_.pop();
+  if (request->priority == Priority::kStorage) ++storage_request_count_;
+  request->send_time = context_.now;
+  slot.request = std::move(request);
+  slot.is_retransmitted = false;
+  ++context_.statistics.message_count;
+  context_.effects.send_record(std::as_bytes(std::span{slot.call.finish_call()}));
+}
+
+void Session::retransmit_call(Slot& slot) {
+  // RFC 8881 section 2.10.6.2: the same slot, sequence ID and arguments.
+  slot.is_retransmitted = true;
+  ++context_.statistics.retransmission_count;
+  context_.effects.send_record(std::as_bytes(std::span{slot.call.finish_call()}));
+}
+
+std::shared_ptr<Request> Session::release_slot(uint32_t slot_index) {
+  Slot& slot = slots_[slot_index];
+  free_slot_indexes_.push(slot_index);
+  if (slot.request->priority == Priority::kStorage) --storage_request_count_;
+  context_.timers.cancel_timer(slot.resend_timer);
+  if (slot_index >= kFirstColdSlotIndex && slot.call.get_size() > kLargeCallSize) {
+    std::exchange(slot.call, {});
+  }
+  std::shared_ptr<Request> request = std::move(slot.request);
+  while (highest_busy_index_ > 0 && !slots_[highest_busy_index_].request) --highest_busy_index_;
+  return request;
+}
+
+void Session::handle_reply(uint32_t xid, XdrReader& reader) {
+  const uint32_t index = xid % kXidIndexCount;
+  const bool is_setup_reply = setup_handler_ != nullptr && xid == setup_xid_;
+  if (!is_setup_reply && (index >= slots_.size() || !slots_[index].request ||
+                          slots_[index].xid != xid || phase_ != Phase::kBound)) {
+    return;
+  }
+  const auto header = reader.read_value<ReplyHeader>();
+  Status status = Status::kBadXdr;
+  if (header.is_success()) {
+    status = reader.read_value<nfs::CompoundReplyHeader>().status;
+  } else if (header.status == ReplyStatus::kDenied) {
+    status = header.auth_status == AuthStatus::kTooWeak ? Status::kWrongSec : Status::kAccess;
+  }
+  if (!reader.is_valid()) return drop_connection();
+  Reply reply{reader};
+  if (is_setup_reply) return handle_setup_reply(status, reply);
+  if (reader.get_remaining().empty()) return handle_sequence_error(index, status);
+  handle_slot_reply(index, status, reply);
+}
+
+void Session::handle_slot_reply(uint32_t slot_index, Status status, Reply& reply) {
+  nfs::SequenceResult sequence;
+  if (!reply.take_result(sequence)) return handle_sequence_error(slot_index, reply.get_status());
+  if ((sequence.status_flags & kRevocationFlags) != 0 && !needs_reclaim_) {
+    // A new verifier makes the server release whatever remains (RFC 8881 section 8.4.1).
+    ++verifier_;
+    listener_.handle_revocation();
+    discard_session();
+    return start_setup();
+  }
+
+  Slot& slot = slots_[slot_index];
+  ++slot.sequence_id;
+  reply.is_retransmitted = slot.is_retransmitted;
+  const auto deferred_actions = std::move(slot.deferred_actions);
+  const std::shared_ptr<Request> request = release_slot(slot_index);
+  if (request->priority != Priority::kRecovery) last_activity_time_ = context_.now;
+  // A restarted server can still refuse a reclaim, so its replies do not extend the old locks.
+  if (!needs_reclaim_) lease_.renew(request->send_time);
+  if (status == Status::kRetryUncachedRep) {
+    submit(request);
+  } else {
+    request->handle_reply(reply);
+  }
+  for (const auto& action : deferred_actions) action();
+  update_lease_state();
+  if ((sequence.status_flags & kBackchannelFlags) != 0 && is_ready() && setup_handler_ == nullptr &&
+      context_.now >= last_bind_time_ + kMinRebindInterval) {
+    bind_connection();
+  }
+}
+
+void Session::handle_sequence_error(uint32_t slot_index, Status status) {
+  switch (status) {
+    case Status::kDelay: {  // The original of a retransmitted call is still executing.
+      Slot& slot = slots_[slot_index];
+      context_.timers.cancel_timer(slot.resend_timer);
+      slot.resend_timer = context_.timers.add_timer(context_.now + kInProgressRetryDelay,
+                                                    [this, &slot] { retransmit_call(slot); });
+      return;
+    }
+    case Status::kConnNotBoundToSession:
+      return drop_connection();
+    case Status::kBadSession:
+    case Status::kDeadSession:
+    case Status::kStaleClientid:
+    case Status::kExpired:
+    case Status::kSeqMisordered:
+    case Status::kSeqFalseRetry:
+    case Status::kBadSlot:
+    case Status::kBadHighSlot:
+      discard_session();
+      return start_setup();
+    default:  // The slot's sequence ID did not advance (RFC 8881 section 2.10.6.1.2).
+      slots_[slot_index].deferred_actions.clear();
+      release_slot(slot_index)->handle_failure(convert_status(status));
+  }
+}
+
+void Session::discard_session() {
+  std::vector<std::shared_ptr<Request>> requests;
+  for (uint32_t index = 0; index < slots_.size(); ++index) {
+    if (slots_[index].request) requests.push_back(release_slot(index));
+  }
+  std::stable_sort(requests.begin(), requests.end(), [](const auto& left, const auto& right) {
+    return left->send_time > right->send_time;
+  });
+  for (auto& request : requests) {
+    request->may_have_executed = true;
+    auto& queue = queues_[static_cast<size_t>(request->priority)];
+    queue.push_front(std::move(request));
+  }
+  queues_[static_cast<size_t>(Priority::kRecovery)].clear();
+  absl::erase_if(delayed_requests_,
+                 [](const auto& entry) { return entry.second->priority == Priority::kRecovery; });
+  slots_.clear();
+  free_slot_indexes_ = {};
+  highest_busy_index_ = 0;
+  session_id_.reset();
+  probe_start_time_.reset();
+}
+
+bool Session::defer_until_reply(const std::vector<nfs::ReferringCallList>& calls,
+                                std::function<void()> action) {
+  for (const nfs::ReferringCallList& list : calls) {
+    if (list.session_id != session_id_) continue;
+    for (const nfs::ReferringCall& call : list.calls) {
+      if (call.slot_id >= slots_.size()) continue;
+      Slot& slot = slots_[call.slot_id];
+      if (!slot.request || slot.sequence_id != call.sequence_id) continue;
+      slot.deferred_actions.push_back(std::move(action));
+      return true;
+    }
+  }
+  return false;
+}
+
+Status Session::check_callback_session(const nfs::SessionId& session_id) const {
+  if (session_id == session_id_) return Status::kOk;
+  // The callback can overtake the reply to CREATE_SESSION.
+  return setup_handler_ == &Session::handle_create_reply ? Status::kDelay : Status::kBadSession;
+}
+
+bool Session::is_lease_valid() const { return context_.now < lease_.get_deadline(); }
+
+void Session::call_when_lease_valid(std::function<void()> action) {
+  if (is_lease_valid() || abort_error_) return action();
+  lease_waiters_.push_back(std::move(action));
+}
+
+void Session::update_lease_state() {
+  if (!was_ever_ready_ || abort_error_) return;
+  const bool is_expired = context_.now >= lease_.get_deadline();
+  if (std::exchange(is_expiry_reported_, is_expired) != is_expired) {
+    context_.report_event(is_expired ? EventType::kLeaseExpired : EventType::kLeaseRestored);
+  }
+  if (is_expired || lease_waiters_.empty()) return;
+  for (const auto& action : std::exchange(lease_waiters_, {})) action();
+}
+
+TimePoint Session::get_probe_time() const {
+  if (!is_ready() || probe_start_time_ || is_destroying_) return TimePoint::max();
+  const Duration failover_timeout = context_.options.failover_timeout;
+  if (failover_timeout <= Duration::zero()) return lease_.get_next_renewal_time();
+  return std::min(lease_.get_next_renewal_time(), last_receive_time_ + failover_timeout / 2);
+}
+
+TimePoint Session::get_silence_deadline() const {
+  if (phase_ == Phase::kDisconnected || phase_ == Phase::kAborted) return TimePoint::max();
+  if (is_ready() && !probe_start_time_ && !is_destroying_) return TimePoint::max();
+  Duration timeout = context_.options.failover_timeout / (probe_start_time_ ? 2 : 1);
+  if (timeout <= Duration::zero()) timeout = lease_.get_renewal_interval();
+  return std::max(last_receive_time_, probe_start_time_.value_or(TimePoint{})) +
+         timeout * silence_factor_;
+}
+
+TimePoint Session::get_next_deadline() const {
+  const bool awaits_expiry = was_ever_ready_ && !is_expiry_reported_ && !abort_error_;
+  return std::min({get_probe_time(), get_silence_deadline(), get_idle_deadline(),
+                   awaits_expiry ? lease_.get_deadline() : TimePoint::max()});
+}
+
+void Session::handle_timer() {
+  update_lease_state();
+  if (context_.now >= get_silence_deadline()) {
+    silence_factor_ = std::min(2 * silence_factor_, kMaxSilenceFactor);
+    drop_connection();
+  } else if (context_.now >= get_idle_deadline()) {
+    start_destruction();
+  } else if (context_.now >= get_probe_time()) {
+    probe_start_time_ = context_.now;
+    submit(std::make_shared<Probe>(*this));
+  }
+}
+
+void Session::abort(const Error& error) {
+  if (abort_error_) return;
+  discard_session();
+  abort_error_ = error;
+  phase_ = Phase::kAborted;
+  setup_handler_ = nullptr;
+  context_.timers.cancel_timer(setup_timer_);
+  for (auto& [serial, request] : std::exchange(delayed_requests_, {})) submit(std::move(request));
+  for (const auto& action : std::exchange(lease_waiters_, {})) action();
+  if (on_destroyed_) std::exchange(on_destroyed_, nullptr)();
+}
+
+}  // namespace rangefs::client

@@ -1,0 +1,200 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <optional>
+#include <queue>
+
+#include "client/session/core_effects.h"
+#include "client/session/lease.h"
+#include "client/session/request.h"
+#include "client/session/timer_queue.h"
+
+namespace rangefs::client {
+
+/// What the session and the file state above it share.
+struct CoreContext {
+  CoreOptions options;
+  CoreEffects& effects;
+  TimePoint now;
+  TimerQueue timers;
+  Statistics statistics;
+
+  void report_event(EventType type) {
+    effects.report_event({.type = type, .file = {.group_index = options.group_index}});
+  }
+};
+
+class SessionListener {
+ public:
+  virtual ~SessionListener() = default;
+  /// The server has no state for this client. Reclaim it with kRecovery requests, then call
+  /// `Session::complete_reclaim`.
+  virtual void start_reclaim() = 0;
+  /// The client's state is revoked and cannot be reclaimed.
+  virtual void handle_revocation() = 0;
+  [[nodiscard]] virtual bool has_open_files() const = 0;
+  /// No session can be established with this server.
+  virtual void handle_fatal_error(const Error& error) = 0;
+};
+
+/// The client ID, session, slots, retransmission and lease of RFC 8881 sections 2.10 and 8.3.
+/// Not thread-safe. session.cpp has the slots; session_setup.cpp has the calls outside a session.
+class Session {
+ public:
+  Session(CoreContext& context, SessionListener& listener);
+
+  void handle_connect();
+  void handle_disconnect();
+  /// `reader` is positioned after the message prefix.
+  void handle_reply(uint32_t xid, XdrReader& reader);
+  void note_received_record() { last_receive_time_ = context_.now; }
+  void drop_connection();
+  void handle_timer();
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+  /// Queues `request`. Only `dispatch_requests` calls into it.
+  void submit(std::shared_ptr<Request> request);
+  /// Submits `request` again after NFS4ERR_DELAY or NFS4ERR_GRACE, with backoff.
+  void retry_later(std::shared_ptr<Request> request);
+  /// Encodes and sends queued requests while slots are free.
+  void dispatch_requests();
+  void complete_reclaim();
+
+  /// If one of `calls` awaits its reply, arranges for `action` to run after that reply is
+  /// processed, and returns true (RFC 8881 section 2.10.6.3).
+  bool defer_until_reply(const std::vector<nfs::ReferringCallList>& calls,
+                         std::function<void()> action);
+  /// The status for a CB_SEQUENCE that names `session_id`.
+  [[nodiscard]] nfs::Status check_callback_session(const nfs::SessionId& session_id) const;
+
+  [[nodiscard]] bool is_lease_valid() const;
+  /// Runs `action` once the lease is valid, or the session is aborted; at once if it is now.
+  void call_when_lease_valid(std::function<void()> action);
+  [[nodiscard]] const Lease& get_lease() const { return lease_; }
+
+  /// Destroys the session and the client ID once no request is pending, then calls `on_done`.
+  void destroy_when_idle(std::function<void()> on_done);
+  /// Starts that destruction if it is due. Call it when no other work is left to do.
+  void destroy_if_idle();
+  void abort(const Error& error);
+  /// See ClientCore.
+  [[nodiscard]] bool has_calls_in_flight() const { return get_busy_slot_count() > 0; }
+  void set_idle_timeout(Duration timeout) { idle_timeout_ = timeout; }
+  [[nodiscard]] bool needs_connection() const;
+
+  [[nodiscard]] bool is_ready() const { return phase_ == Phase::kBound && !needs_reclaim_; }
+  /// Changes when the server loses the client's state. Stateids of other epochs are invalid.
+  [[nodiscard]] uint64_t get_epoch() const { return epoch_; }
+  [[nodiscard]] nfs::ClientId get_client_id() const { return client_id_; }
+  /// How many operations of the given encoded sizes fit one compound, with room for SEQUENCE,
+  /// PUTFH and one final operation. At least 1.
+  [[nodiscard]] size_t get_operation_budget(size_t argument_size, size_t result_size) const;
+  [[nodiscard]] uint32_t get_max_io_size() const { return max_io_size_; }
+  [[nodiscard]] EncodedCredentials encode_credentials(const Caller& caller) const;
+
+  static constexpr uint32_t kCallbackProgram = 0x40000000;
+  static constexpr uint32_t kCallbackSlotCount = 64;
+  static constexpr uint32_t kMaxCallbackOperationCount = 64;
+
+ private:
+  class Probe;
+  class ReclaimCompletion;
+
+  enum class Phase : uint8_t { kDisconnected, kSettingUp, kBound, kAborted };
+
+  struct Slot {
+    uint32_t sequence_id = 1;  // Of the call in flight, or of the next one.
+    uint32_t xid = 0;
+    bool is_retransmitted = false;
+    std::shared_ptr<Request> request;
+    nfs::CompoundBuilder call;
+    TimerQueue::Key resend_timer;
+    std::vector<std::function<void()>> deferred_actions;
+  };
+
+  static constexpr uint32_t kMaxSlotCount = 1024;
+  /// The low bits of an XID are its slot index, or kMaxSlotCount for a call outside the session.
+  static constexpr uint32_t kXidIndexCount = 2 * kMaxSlotCount;
+
+  uint32_t allocate_xid(uint32_t index) { return ++xid_serial_ * kXidIndexCount + index; }
+  void begin_call(nfs::CompoundBuilder& builder, uint32_t xid, const EncodedCredentials& caller);
+  [[nodiscard]] size_t get_busy_slot_count() const {
+    return slots_.size() - free_slot_indexes_.size();
+  }
+  [[nodiscard]] bool may_send(Priority priority) const;
+  void send_request(std::shared_ptr<Request> request);
+  void retransmit_call(Slot& slot);
+  void handle_slot_reply(uint32_t slot_index, nfs::Status status, Reply& reply);
+  void handle_sequence_error(uint32_t slot_index, nfs::Status status);
+  std::shared_ptr<Request> release_slot(uint32_t slot_index);
+  void discard_session();
+  void update_lease_state();
+  [[nodiscard]] TimePoint get_probe_time() const;
+  [[nodiscard]] TimePoint get_silence_deadline() const;
+
+  template <typename Args>
+  void send_setup_call(const Args& args, void (Session::*handler)(Reply&));
+  void handle_setup_reply(nfs::Status status, Reply& reply);
+  void start_setup();
+  void retry_setup(nfs::Status status);
+  void bind_connection();
+  void handle_bind_reply(Reply& reply);
+  void handle_exchange_reply(Reply& reply);
+  void handle_create_reply(Reply& reply);
+  void handle_destroy_session_reply(Reply& reply);
+  void handle_destroy_client_reply(Reply& reply);
+  void enter_ready_state();
+  [[nodiscard]] bool has_requests() const;
+  [[nodiscard]] TimePoint get_idle_deadline() const;
+  void start_destruction();
+  void finish_destruction();
+
+  CoreContext& context_;
+  SessionListener& listener_;
+  EncodedCredentials default_credentials_;
+  Phase phase_ = Phase::kDisconnected;
+  std::optional<Error> abort_error_;
+
+  uint64_t verifier_;
+  nfs::ClientId client_id_ = 0;
+  std::string server_scope_;
+  uint64_t epoch_ = 0;
+  bool needs_reclaim_ = true;
+  bool was_ever_ready_ = false;
+  bool is_outage_reported_ = false;
+  std::optional<nfs::SessionId> session_id_;
+  nfs::ChannelAttributes limits_;
+  uint32_t max_io_size_ = kMaxIoSize;
+
+  uint32_t xid_serial_ = 0;
+  uint32_t setup_xid_ = 0;
+  void (Session::*setup_handler_)(Reply&) = nullptr;
+  TimerQueue::Key setup_timer_;
+  TimePoint last_bind_time_;
+  std::function<void()> on_destroyed_;
+  bool is_destroying_ = false;
+  std::optional<Duration> idle_timeout_;
+  TimePoint last_activity_time_;
+  bool is_dormant_ = false;  // The client ID was destroyed, and no connection has been made since.
+
+  std::deque<Slot> slots_;  // Grows on demand.
+  /// The lowest free slot is used first, which keeps `slots_` and the server's reply cache small.
+  std::priority_queue<uint32_t, std::vector<uint32_t>, std::greater<>> free_slot_indexes_;
+  uint32_t highest_busy_index_ = 0;
+  uint32_t storage_request_count_ = 0;                          // In flight.
+  std::array<std::deque<std::shared_ptr<Request>>, 4> queues_;  // Indexed by Priority.
+  /// Requests in `retry_later`, in the order of that call.
+  absl::btree_map<uint64_t, std::shared_ptr<Request>> delayed_requests_;
+  uint64_t delay_serial_ = 0;
+
+  Lease lease_;
+  bool is_expiry_reported_ = false;
+  std::vector<std::function<void()>> lease_waiters_;
+  TimePoint last_receive_time_;
+  std::optional<TimePoint> probe_start_time_;
+  /// Doubles with each drop, so that a slow network or server is not mistaken for a dead one twice.
+  int silence_factor_ = 1;
+};
+
+}  // namespace rangefs::client

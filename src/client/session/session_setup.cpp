@@ -1,0 +1,231 @@
+// The calls of Session that create, bind and destroy the client ID and the session.
+
+#include <bit>
+
+#include "client/session/errors.h"
+#include "client/session/session.h"
+
+namespace rangefs::client {
+namespace {
+
+using namespace std::chrono_literals;
+using nfs::Attr;
+using nfs::Status;
+
+constexpr Duration kSetupRetryDelay = 50ms;
+constexpr uint32_t kMaxOperationCount = 1024;
+constexpr uint32_t kMaxCachedReplySize = 32768;
+constexpr uint32_t kMaxCallbackSize = 16384;
+/// Upper bound on the rest of a READ or WRITE message.
+constexpr uint32_t kIoOverhead = 1024;
+constexpr uint32_t kIoAlignment = 4096;
+
+}  // namespace
+
+/// Ends reclaim (RFC 8881 section 18.51) and fetches the lease period and the I/O limits.
+class Session::ReclaimCompletion : public Request {
+ public:
+  explicit ReclaimCompletion(Session& session) : session_(session) {
+    priority = Priority::kRecovery;
+  }
+
+  bool encode(nfs::CompoundBuilder& builder) override {
+    builder.add_operations(nfs::PutRootFhArgs{},
+                           nfs::GetAttrArgs{{Attr::kLeaseTime, Attr::kMaxRead, Attr::kMaxWrite}},
+                           nfs::ReclaimCompleteArgs{});
+    return true;
+  }
+
+  void handle_reply(Reply& reply) override {
+    nfs::Attributes root;
+    reply.skip_results(1);
+    reply.take_result(root);
+    if (!reply.take_result() && reply.get_status() != Status::kCompleteAlready) {
+      if (is_transient(reply.get_status())) return session_.retry_later(shared_from_this());
+      return handle_failure(convert_status(reply.get_status()));
+    }
+    const nfs::ChannelAttributes& limits = session_.limits_;
+    const uint32_t message_size = std::min(limits.max_request_size, limits.max_response_size);
+    if (root.lease_time == 0 || message_size < kIoOverhead + kIoAlignment) {
+      return handle_failure(make_errno_error(EPROTO, "lease_time or message size is too small"));
+    }
+    uint64_t io_size = std::min(kMaxIoSize, message_size - kIoOverhead);
+    for (const uint64_t limit : {root.max_read, root.max_write}) {
+      if (limit >= kIoAlignment) io_size = std::min(io_size, limit);
+    }
+    session_.max_io_size_ = io_size / kIoAlignment * kIoAlignment;
+    session_.lease_.restart(send_time, std::chrono::seconds{root.lease_time});
+    session_.needs_reclaim_ = false;
+    if (session_.was_ever_ready_) ++session_.context_.statistics.recovery_count;
+    session_.enter_ready_state();
+  }
+
+  void handle_failure(const Error& error) override { session_.listener_.handle_fatal_error(error); }
+
+ private:
+  Session& session_;
+};
+
+template <typename Args>
+void Session::send_setup_call(const Args& args, void (Session::*handler)(Reply&)) {
+  nfs::CompoundBuilder builder;
+  setup_xid_ = allocate_xid(kMaxSlotCount);
+  setup_handler_ = handler;
+  begin_call(builder, setup_xid_, nullptr);
+  builder.add_operations(args);
+  ++context_.statistics.message_count;
+  context_.effects.send_record(std::as_bytes(std::span{builder.finish_call()}));
+}
+
+void Session::handle_setup_reply(Status status, Reply& reply) {
+  const auto handler = std::exchange(setup_handler_, nullptr);
+  if (reply.get_reader().get_remaining().empty()) return retry_setup(status);
+  (this->*handler)(reply);
+}
+
+void Session::start_setup() {
+  phase_ = Phase::kSettingUp;
+  context_.timers.cancel_timer(setup_timer_);
+  if (session_id_) return bind_connection();
+  // The name declares that this client writes through, so the server sends no CB_GETATTR.
+  send_setup_call(
+      nfs::ExchangeIdArgs{.verifier = std::bit_cast<nfs::Verifier>(verifier_),
+                          .owner = context_.options.client_owner,
+                          .flags = nfs::kExchangeSupportsReferrals | nfs::kExchangeUseNonPnfs,
+                          .implementation = nfs::ImplementationId{.name = "rangefs"}},
+      &Session::handle_exchange_reply);
+}
+
+void Session::retry_setup(Status status) {
+  const bool may_succeed_later =
+      is_transient(status) || status == Status::kStaleClientid || status == Status::kSeqMisordered;
+  // A client that holds state outlasts any error: the server may be repaired within the lease.
+  if (!may_succeed_later && !was_ever_ready_) {
+    return listener_.handle_fatal_error(convert_status(status));
+  }
+  if (is_ready()) return;
+  setup_timer_ =
+      context_.timers.add_timer(context_.now + kSetupRetryDelay, [this] { start_setup(); });
+}
+
+void Session::bind_connection() {
+  // RFC 8881 section 2.10.3.1: SEQUENCE alone would not bind the backchannel.
+  last_bind_time_ = context_.now;
+  send_setup_call(nfs::BindConnToSessionArgs{.session_id = *session_id_},
+                  &Session::handle_bind_reply);
+}
+
+void Session::handle_bind_reply(Reply& reply) {
+  if (!reply.take_result()) {
+    if (is_transient(reply.get_status())) return retry_setup(reply.get_status());
+    discard_session();
+    return start_setup();
+  }
+  if (phase_ == Phase::kBound) return;
+  phase_ = Phase::kBound;
+  for (Slot& slot : slots_) {
+    if (slot.request) retransmit_call(slot);
+  }
+  if (!needs_reclaim_) enter_ready_state();
+}
+
+void Session::handle_exchange_reply(Reply& reply) {
+  nfs::ExchangeIdResult result;
+  if (!reply.take_result(result)) return retry_setup(reply.get_status());
+  // RFC 8881 section 8.4.2.1: state can be reclaimed only within one server scope.
+  if (epoch_ != 0 && result.server_scope != server_scope_) listener_.handle_revocation();
+  server_scope_ = result.server_scope;
+  if ((result.flags & nfs::kExchangeConfirmed) == 0 || result.client_id != client_id_) {
+    needs_reclaim_ = true;
+  }
+  client_id_ = result.client_id;
+
+  const nfs::ChannelAttributes fore_channel{.max_request_size = kMaxRecordSize,
+                                            .max_response_size = kMaxRecordSize,
+                                            .max_cached_response_size = kMaxCachedReplySize,
+                                            .max_operations = kMaxOperationCount,
+                                            .max_requests = kMaxSlotCount};
+  const nfs::ChannelAttributes back_channel{.max_request_size = kMaxCallbackSize,
+                                            .max_response_size = kMaxCallbackSize,
+                                            .max_operations = kMaxCallbackOperationCount,
+                                            .max_requests = kCallbackSlotCount};
+  send_setup_call(nfs::CreateSessionArgs{.client_id = client_id_,
+                                         .sequence_id = result.sequence_id,
+                                         .flags = nfs::kSessionBindBackchannel,
+                                         .fore_channel = fore_channel,
+                                         .back_channel = back_channel,
+                                         .callback_program = kCallbackProgram,
+                                         .callback_security = {nfs::CallbackSecurity{}}},
+                  &Session::handle_create_reply);
+}
+
+void Session::handle_create_reply(Reply& reply) {
+  nfs::CreateSessionResult result;
+  if (!reply.take_result(result)) return retry_setup(reply.get_status());
+  session_id_ = result.session_id;
+  limits_ = result.fore_channel;
+  limits_.max_requests = std::min(limits_.max_requests, kMaxSlotCount);
+  phase_ = Phase::kBound;
+  silence_factor_ = 1;
+  if (!needs_reclaim_) return enter_ready_state();
+  ++epoch_;
+  listener_.start_reclaim();
+}
+
+void Session::complete_reclaim() { submit(std::make_shared<ReclaimCompletion>(*this)); }
+
+void Session::enter_ready_state() {
+  was_ever_ready_ = true;
+  if (std::exchange(is_outage_reported_, false)) context_.report_event(EventType::kRecovered);
+}
+
+void Session::destroy_when_idle(std::function<void()> on_done) {
+  if (abort_error_) return on_done();
+  on_destroyed_ = std::move(on_done);
+}
+
+bool Session::has_requests() const {
+  const auto has_entries = [](const auto& queue) { return !queue.empty(); };
+  return get_busy_slot_count() > 0 || !delayed_requests_.empty() ||
+         std::any_of(queues_.begin(), queues_.end(), has_entries);
+}
+
+bool Session::needs_connection() const {
+  return phase_ != Phase::kAborted && (!is_dormant_ || has_requests());
+}
+
+TimePoint Session::get_idle_deadline() const {
+  if (!idle_timeout_ || !is_ready() || is_destroying_ || listener_.has_open_files() ||
+      has_requests()) {
+    return TimePoint::max();
+  }
+  return last_activity_time_ + *idle_timeout_;
+}
+
+void Session::destroy_if_idle() {
+  if (!on_destroyed_ || is_destroying_ || has_requests()) return;
+  // Without a connection, the client ID is left to expire: it holds no state.
+  if (!is_ready()) return std::exchange(on_destroyed_, nullptr)();
+  start_destruction();
+}
+
+void Session::start_destruction() {
+  is_destroying_ = true;
+  last_receive_time_ = context_.now;
+  send_setup_call(nfs::DestroySessionArgs{*session_id_}, &Session::handle_destroy_session_reply);
+}
+
+void Session::finish_destruction() {
+  discard_session();
+  ++verifier_;
+  is_dormant_ = needs_reclaim_ = true;
+  is_destroying_ = was_ever_ready_ = false;
+}
+
+void Session::handle_destroy_session_reply(Reply& /*reply*/) {
+  send_setup_call(nfs::DestroyClientidArgs{client_id_}, &Session::handle_destroy_client_reply);
+}
+
+void Session::handle_destroy_client_reply(Reply& /*reply*/) { drop_connection(); }
+
+}  // namespace rangefs::client

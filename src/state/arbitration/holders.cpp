@@ -1,0 +1,168 @@
+#include "state/arbitration/holders.h"
+
+#include "state/delegation/delegations.h"
+#include "state/linux_compat/stale_page_guard.h"
+#include "state/locking/lock_queue.h"
+#include "state/recovery/grace.h"
+#include "state/session/leases.h"
+#include "state/session/sessions.h"
+
+namespace rangefs {
+namespace {
+
+Holder* find_share_conflict(const FileState& file, const Client& client, uint32_t access,
+                            uint32_t deny, std::optional<uint64_t> ignored_serial) {
+  if (deny == 0 && file.denying_open_count == 0) return nullptr;
+  for (const auto& [client_serial, holder] : file.holders) {
+    for (const auto& [serial, open] : holder->opens) {
+      const bool is_ignored = client_serial == client.serial && serial == ignored_serial;
+      if (!is_ignored && ((open.deny & access) != 0 || (open.access & deny) != 0)) {
+        return holder.get();
+      }
+    }
+  }
+  return nullptr;
+}
+
+/// Undoes one lock stateid's use of its owner. Returns whether that released locks.
+bool release_lock_owner(ServerState& server, FileState& file, Holder& holder, OwnerId owner_id) {
+  --holder.client->stateid_count;
+  LockOwner& owner = file.lock_owners.at(owner_id);
+  if (--owner.stateid_count > 0) return false;
+  holder.lock_owner_ids.erase(owner.name);
+  file.lock_owners.erase(owner_id);
+  if (file.stale_pages) file.stale_pages->unflushed_owners.erase(owner_id);
+  if (!file.locks.has_locks(owner_id)) return false;
+  change_locks(server, file, *holder.client,
+               [&](LockTable& locks) { locks.release_owner(owner_id); });
+  return true;
+}
+
+/// Destroys the lock stateids from `first_serial` on that satisfy `matches`. Shifts the array and
+/// scans the waiters once, however many there are.
+void drop_lock_states(EventContext& context, FileState& file, Holder& holder, uint64_t first_serial,
+                      auto matches) {
+  auto& states = holder.lock_states;
+  const auto first = states.lower_bound(first_serial);
+  const auto is_dropped = [&](const auto& entry) { return matches(entry.second); };
+  bool has_released_locks = false;
+  for (auto entry = first; entry != states.end(); ++entry) {
+    if (!is_dropped(*entry)) continue;
+    has_released_locks |= release_lock_owner(context.server, file, holder, entry->second.owner_id);
+  }
+  states.erase(std::remove_if(first, states.end(), is_dropped), states.end());
+  if (has_released_locks) wake_lock_waiters(context, file, LockRange{});
+}
+
+}  // namespace
+
+NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file,
+                                  const FileMetadata& metadata) {
+  Client& client = compound.get_client();
+  Holder* holder = file.find_holder(client);
+  if (holder == nullptr) {
+    const std::scoped_lock lock{client.mutex};
+    if (client.is_revoked) return Failure{Status::kExpired};
+    client.file_ids.insert(file.id);
+    file.generation = metadata.generation;
+    holder = (file.holders[client.serial] = std::make_unique<Holder>()).get();
+    holder->client = compound.session->client;
+    holder->record_position = record_client_file(compound.get_server(), client, file.id);
+  }
+  compound.require_durable(holder->record_position);
+  return holder;
+}
+
+void release_holder_if_unused(EventContext& context, FileState& file, Holder& holder) {
+  const std::shared_ptr<Client> client = holder.client;
+  if (!holder.opens.empty() || file.is_delegated_to(*client)) return;
+  end_stale_page_guard(context.server, file, client->record_id);
+  {
+    const std::scoped_lock lock{client->mutex};
+    client->file_ids.erase(file.id);
+    file.release_position =
+        std::max(file.release_position, erase_client_file(context.server, *client, file.id));
+  }
+  file.holders.erase(client->serial);
+  if (!file.holders.empty()) file.contention_time = context.server.get_lease_time();
+  remove_lock_waiters(context, file, *client);
+}
+
+void drop_holder(EventContext& context, FileState& file, Holder& holder) {
+  drop_lock_states(context, file, holder, 0, [](const LockState&) { return true; });
+  // From the back, so that the array of opens is not shifted each time.
+  while (!holder.opens.empty()) {
+    drop_open_state(context, file, holder, holder.opens.rbegin()->first);
+  }
+  if (file.is_delegated_to(*holder.client)) end_delegation(context, file);
+  release_holder_if_unused(context, file, holder);
+}
+
+bool drop_holder_if_expired(EventContext& context, FileState& file, Holder& holder) {
+  if (!revoke_if_expired(context, holder.client)) return false;
+  drop_holder(context, file, holder);
+  return true;
+}
+
+void drop_open_state(EventContext& context, FileState& file, Holder& holder, uint64_t serial) {
+  OpenState& open = holder.opens.at(serial);
+  drop_lock_states(context, file, holder, serial,
+                   [&](const LockState& state) { return state.open_serial == serial; });
+  set_share_mode(file, open, 0, 0);
+  holder.open_serials.erase(open.owner);
+  holder.opens.erase(serial);
+  --holder.client->stateid_count;
+  context.server.statistics.add(&ServerStatistics::open_states, -1);
+}
+
+void drop_lock_state(EventContext& context, FileState& file, Holder& holder, uint64_t serial) {
+  const LockState& dropped = holder.lock_states.at(serial);
+  holder.opens.at(dropped.open_serial).lock_serials.erase(dropped.owner_id);
+  drop_lock_states(context, file, holder, serial,
+                   [&](const LockState& state) { return state.version.serial == serial; });
+}
+
+void set_share_mode(FileState& file, OpenState& open, uint32_t access, uint32_t deny) {
+  if (open.deny != 0) --file.denying_open_count;
+  if (deny != 0) ++file.denying_open_count;
+  open.access = access;
+  open.deny = deny;
+}
+
+bool has_share_conflict(Compound& compound, FileState& file, uint32_t access, uint32_t deny,
+                        std::optional<uint64_t> ignored_serial) {
+  const Client& client = compound.get_client();
+  while (Holder* holder = find_share_conflict(file, client, access, deny, ignored_serial)) {
+    if (holder->client.get() == &client ||
+        !drop_holder_if_expired(*compound.context, file, *holder)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void release_revoked_client(EventContext& context, const RevokedClient& revoked) {
+  ServerState& server = context.server;
+  Client& client = *revoked.client;
+  unregister_client(server, revoked.client);
+
+  std::vector<FileId> file_ids;
+  std::unique_ptr<Recovery> recovery;
+  {
+    const std::scoped_lock lock{client.mutex};
+    file_ids.assign(client.file_ids.begin(), client.file_ids.end());
+    recovery = std::move(client.recovery);
+    client.callback_queue.clear();
+  }
+  for (const FileId file_id : file_ids) {
+    const LockedFile file = server.files.lock_file(file_id);
+    if (Holder* holder = file->find_holder(client)) drop_holder(context, *file, *holder);
+  }
+  if (recovery) resolve_recovery(context, *recovery, nullptr);
+  if (revoked.revocation) {
+    server.statistics.add(&ServerStatistics::revocations);
+    server.observer.record_revocation(*revoked.revocation);
+  }
+}
+
+}  // namespace rangefs

@@ -1,0 +1,48 @@
+#pragma once
+
+// Creation and release of a client's state on a file. Every function requires the file's mutex.
+
+#include "state/model/compound.h"
+
+namespace rangefs {
+
+/// Returns the holder for the compound's client, creating it if needed, and makes the reply wait
+/// for its recovery record. The caller must add state to it.
+NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file,
+                                  const FileMetadata& metadata);
+
+/// Destroys `holder` if it has no open and no delegation.
+void release_holder_if_unused(EventContext& context, FileState& file, Holder& holder);
+
+/// Destroys `holder` with all its state.
+void drop_holder(EventContext& context, FileState& file, Holder& holder);
+
+/// Destroys `holder` with all its state if its client is revoked or its lease has expired.
+bool drop_holder_if_expired(EventContext& context, FileState& file, Holder& holder);
+
+/// Destroys an open stateid and its lock stateids.
+void drop_open_state(EventContext& context, FileState& file, Holder& holder, uint64_t serial);
+
+/// Destroys a lock stateid, and the owner's locks if it was the owner's last one.
+void drop_lock_state(EventContext& context, FileState& file, Holder& holder, uint64_t serial);
+
+void set_share_mode(FileState& file, OpenState& open, uint32_t access, uint32_t deny);
+
+/// Whether an open other than `ignored_serial` of the compound's client conflicts with `access` or
+/// `deny` (RFC 8881 section 9.7). Drops conflicting holders whose lease has expired.
+bool has_share_conflict(Compound& compound, FileState& file, uint32_t access, uint32_t deny,
+                        std::optional<uint64_t> ignored_serial = std::nullopt);
+
+/// Runs `change` on the lock table and keeps the lock counts of `client` and the server.
+void change_locks(ServerState& server, FileState& file, Client& client, auto change) {
+  const size_t previous_count = file.locks.get_lock_count();
+  change(file.locks);
+  const auto difference = static_cast<int64_t>(file.locks.get_lock_count() - previous_count);
+  client.lock_count += difference;
+  server.statistics.add(&ServerStatistics::locks, difference);
+}
+
+/// The deferred part of a revocation. No mutex may be held.
+void release_revoked_client(EventContext& context, const RevokedClient& revoked);
+
+}  // namespace rangefs

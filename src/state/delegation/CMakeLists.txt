@@ -1,0 +1,1 @@
+rangefs_add_library(state_delegation rangefs_state_locking)

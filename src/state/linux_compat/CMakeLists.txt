@@ -1,0 +1,1 @@
+rangefs_add_library(state_linux_compat rangefs_state_session PkgConfig::xxhash)

@@ -1,0 +1,274 @@
+#include "state/linux_compat/stale_page_guard.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace rangefs {
+namespace {
+
+/// The page sizes of Linux clients. A write into a large folio is extended only to its pages.
+constexpr std::array<uint64_t, 3> kPageSizes{4 << 10, 16 << 10, 64 << 10};
+constexpr uint64_t kMinPageSize = kPageSizes.front();
+constexpr uint64_t kMaxPageSize = kPageSizes.back();
+
+/// The `identity` of a ClientRecord without files. One for the guard, with an empty `span`, and
+/// one for each extent. Part of the on-disk format.
+struct StoredGuard {
+  /// Distinct from every version of a client's identity.
+  static constexpr uint32_t kVersion = 0x10001;
+
+  uint32_t version = kVersion;
+  FileId file_id = 0;
+  uint64_t client_record_id = 0;
+  uint64_t returned_size = 0;
+  ByteSpan span;
+  uint64_t previous_hash = 0;
+};
+
+ByteSpan get_page(uint64_t offset, uint64_t page_size) {
+  const uint64_t start = offset - offset % page_size;
+  return {start, start + page_size};
+}
+
+uint64_t compute_hash(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+/// The first extent that ends after `offset`.
+auto find_extent(StalePageGuard& guard, uint64_t offset) {
+  const auto next = guard.extents.upper_bound(offset);
+  const bool is_inside = next != guard.extents.begin() && std::prev(next)->second.end > offset;
+  return is_inside ? std::prev(next) : next;
+}
+
+bool is_former_holder(const Compound& compound, const FileState& file) {
+  if (!file.stale_pages) return false;
+  // A client's record ID is constant while it has a holder.
+  const Holder* holder = file.find_holder(compound.get_client());
+  return holder != nullptr && holder->client->record_id == file.stale_pages->client_record_id;
+}
+
+/// The log is ordered, so the record is durable no later than the write that follows it.
+LogPosition put_record(ServerState& server, const FileState& file, uint64_t record_id,
+                       ByteSpan span = {}, uint64_t previous_hash = 0) {
+  return server.store.put_client_record(
+      record_id, encode_xdr(StoredGuard{.file_id = file.id,
+                                        .client_record_id = file.stale_pages->client_record_id,
+                                        .returned_size = file.stale_pages->returned_size,
+                                        .span = span,
+                                        .previous_hash = previous_hash}));
+}
+
+/// Past the limit, only pages with a lock of the former holder get more extents.
+bool may_add_extents(const ServerState& server, const FileState& file, ByteSpan page) {
+  const auto& owners = file.stale_pages->unflushed_owners;
+  const bool are_locks_unknown = file.grace_count > 0 || file.delegation;
+  return server.guarded_extent_count < server.options.limits.max_guarded_extents ||
+         are_locks_unknown || std::any_of(owners.begin(), owners.end(), [&](OwnerId owner_id) {
+           return !file.locks.list_locks(owner_id, {page.offset, page.end - 1}).empty();
+         });
+}
+
+/// Adds extents for the bytes of `span` that have none. `span` lies inside one largest page.
+Status add_extents(Compound& compound, FileState& file, ByteSpan span) {
+  ServerState& server = compound.get_server();
+  StalePageGuard& guard = *file.stale_pages;
+  for (uint64_t offset = span.offset; offset < span.end;) {
+    const auto next = find_extent(guard, offset);
+    if (next != guard.extents.end() && next->first <= offset) {
+      offset = next->second.end;
+      continue;
+    }
+    const uint64_t end =
+        std::min({span.end, get_page(offset, kMinPageSize).end,
+                  next != guard.extents.end() ? next->first : UINT64_MAX,
+                  offset < guard.returned_size ? guard.returned_size : UINT64_MAX});
+    std::string previous(end - offset, 0);  // A cached page has zeros past the end of the file.
+    const auto result = server.store.read_file(file.id, offset, previous);
+    if (!result && result.error() == StoreError::kWouldBlock) {
+      if (!try_reserve_memory(compound)) return Status::kDelay;
+      server.store.prefetch_range(file.id, offset, span.end - offset, make_wake_callback(compound));
+      return kSuspended;
+    }
+    if (!result) return convert_error(result.error());
+    const StalePageGuard::Extent extent{end, compute_hash(previous), server.next_record_id++};
+    put_record(server, file, extent.record_id, {offset, end}, extent.previous_hash);
+    guard.extents.emplace(offset, extent);
+    ++server.guarded_extent_count;
+    offset = end;
+  }
+  return Status::kOk;
+}
+
+/// A page that is overwritten whole has no bytes of the former holder that could be kept.
+Status guard_partial_pages(Compound& compound, FileState& file, ByteSpan span) {
+  for (const uint64_t offset : {span.offset, span.end - 1}) {
+    const ByteSpan page = get_page(offset, kMaxPageSize);
+    const ByteSpan part{std::max(span.offset, page.offset), std::min(span.end, page.end)};
+    if (part.end - part.offset < kMaxPageSize &&
+        may_add_extents(compound.get_server(), file, page)) {
+      RANGEFS_RETURN_IF_ERROR(add_extents(compound, file, part));
+    }
+  }
+  return Status::kOk;
+}
+
+/// Whether `write` can be the flush of a page that contains `offset` and that was dirty for bytes
+/// outside `restored`, which is sorted.
+bool is_page_flush(const StalePageGuard& guard, ByteSpan write,
+                   const std::vector<ByteSpan>& restored, uint64_t offset) {
+  return std::any_of(kPageSizes.begin(), kPageSizes.end(), [&](uint64_t page_size) {
+    const ByteSpan page = get_page(offset, page_size);
+    if (write.offset > page.offset || write.end < std::min(page.end, guard.returned_size)) {
+      return false;
+    }
+    uint64_t restored_end = page.offset;
+    auto span = std::partition_point(restored.begin(), restored.end(),
+                                     [&](ByteSpan other) { return other.offset < page.offset; });
+    for (; span != restored.end() && span->offset == restored_end && span->end <= page.end;
+         ++span) {
+      restored_end = span->end;
+    }
+    return restored_end < std::min(page.end, write.end);
+  });
+}
+
+/// Whether the owner of `lock`, which may be null, holds all of `span` exclusively. Linux flushed
+/// before it took a lock on bytes that another client had written.
+bool is_locked_exclusively(const FileState& file, const LockState* lock, ByteSpan span) {
+  if (lock == nullptr) return false;
+  const auto locks = file.locks.list_locks(lock->owner_id, {span.offset, span.end - 1});
+  return !locks.empty() && locks.front().kind == LockKind::kExclusive &&
+         locks.front().range.first <= span.offset && locks.front().range.last >= span.end - 1;
+}
+
+std::vector<ByteSpan> skip_stale_extents(const FileState& file, const LockState* lock,
+                                         ByteSpan write, std::string_view data) {
+  const StalePageGuard& guard = *file.stale_pages;
+  std::vector<ByteSpan> restored;
+  for (auto entry = guard.extents.lower_bound(write.offset);
+       entry != guard.extents.end() && entry->second.end <= write.end; ++entry) {
+    const auto& [offset, extent] = *entry;
+    if (compute_hash(data.substr(offset - write.offset, extent.end - offset)) ==
+            extent.previous_hash &&
+        !is_locked_exclusively(file, lock, {offset, extent.end})) {
+      restored.push_back({offset, extent.end});
+    }
+  }
+  std::vector<ByteSpan> parts{write};
+  for (const ByteSpan span : restored) {
+    if (!is_page_flush(guard, write, restored, span.offset)) continue;
+    parts.back().end = span.offset;
+    parts.push_back({span.end, write.end});
+  }
+  std::erase_if(parts, [](ByteSpan part) { return part.offset == part.end; });
+  return parts;
+}
+
+}  // namespace
+
+void start_stale_page_guard(Compound& compound, FileState& file, const Holder& holder) {
+  if (holder.client->is_write_through) return;
+  ServerState& server = compound.get_server();
+  for (const auto& [name, owner_id] : holder.lock_owner_ids) {
+    if (!file.locks.has_locks(owner_id)) continue;
+    // A guard exists already if the client reclaimed a delegation that it had returned.
+    if (!file.stale_pages) {
+      file.stale_pages = std::make_unique<StalePageGuard>(StalePageGuard{
+          .record_id = server.next_record_id++,
+          .client_record_id = holder.client->record_id,
+          .returned_size = server.store.get_metadata(file.id).value_or(FileMetadata{}).size});
+      // After the reply the client no longer reclaims the delegation, which would restore a guard.
+      compound.require_durable(put_record(server, file, file.stale_pages->record_id));
+    }
+    if (is_former_holder(compound, file)) file.stale_pages->unflushed_owners.insert(owner_id);
+  }
+}
+
+void record_lock_request(Compound& compound, FileState& file, OwnerId owner_id, bool is_reclaim) {
+  const Client& client = compound.get_client();
+  // Under a delegation, a LOCK is a transfer, which no flush precedes.
+  if (!is_former_holder(compound, file) || file.is_delegated_to(client)) return;
+  StalePageGuard& guard = *file.stale_pages;
+  if (is_reclaim) {
+    guard.unflushed_owners.insert(owner_id);
+    return;
+  }
+  guard.unflushed_owners.erase(owner_id);
+  if (guard.unflushed_owners.empty() && client.is_reclaim_complete) {
+    compound.require_durable(
+        end_stale_page_guard(compound.get_server(), file, guard.client_record_id));
+  }
+}
+
+LogPosition end_stale_page_guard(ServerState& server, FileState& file, uint64_t client_record_id) {
+  if (!file.stale_pages || file.stale_pages->client_record_id != client_record_id) return 0;
+  const std::unique_ptr<StalePageGuard> guard = std::move(file.stale_pages);
+  LogPosition position = 0;
+  for (const auto& [offset, extent] : guard->extents) {
+    position = server.store.erase_client_record(extent.record_id);
+  }
+  server.guarded_extent_count -= guard->extents.size();
+  server.store.erase_client_record(guard->record_id);
+  return position;
+}
+
+NfsResult<std::vector<ByteSpan>> guard_write(Compound& compound, FileState& file,
+                                             const LockState* lock, uint64_t offset,
+                                             std::string_view data) {
+  if (offset > Store::kMaxFileSize - data.size())
+    return Failure{convert_error(StoreError::kFileTooLarge)};
+  const ByteSpan write{offset, offset + data.size()};
+  StalePageGuard& guard = *file.stale_pages;
+  if (!is_former_holder(compound, file)) {
+    RANGEFS_RETURN_IF_ERROR(guard_partial_pages(compound, file, write));
+  } else if (lock == nullptr || guard.unflushed_owners.contains(lock->owner_id)) {
+    return skip_stale_extents(file, lock, write, data);
+  }
+  return std::vector{write};
+}
+
+Status guard_truncation(Compound& compound, FileState& file, uint64_t old_size, uint64_t new_size) {
+  if (is_former_holder(compound, file)) {
+    // Linux flushes before it truncates. An extent can lie past `old_size`.
+    forget_extents(compound, file, {new_size, UINT64_MAX});
+    return Status::kOk;
+  }
+  if (!file.stale_pages || new_size >= old_size) return Status::kOk;
+  return guard_partial_pages(compound, file,
+                             {new_size, std::min(old_size, get_page(new_size, kMaxPageSize).end)});
+}
+
+void forget_extents(Compound& compound, FileState& file, ByteSpan span) {
+  if (span.offset == span.end || !is_former_holder(compound, file)) return;
+  StalePageGuard& guard = *file.stale_pages;
+  for (auto entry = find_extent(guard, span.offset);
+       entry != guard.extents.end() && entry->first < span.end;) {
+    compound.require_durable(compound.get_store().erase_client_record(entry->second.record_id));
+    --compound.get_server().guarded_extent_count;
+    entry = guard.extents.erase(entry);
+  }
+}
+
+bool load_guard_record(ServerState& server, const ClientRecord& record,
+                       const RecordedFilePredicate& is_recorded) {
+  StoredGuard stored;
+  if (!XdrReader{record.identity}(stored) || stored.version != StoredGuard::kVersion ||
+      !is_recorded(stored.client_record_id, stored.file_id)) {
+    return false;
+  }
+  const LockedFile file = server.files.lock_file(stored.file_id);
+  if (!file->stale_pages) {
+    file->stale_pages = std::make_unique<StalePageGuard>(StalePageGuard{
+        .client_record_id = stored.client_record_id, .returned_size = stored.returned_size});
+  }
+  if (stored.span.end == 0) {
+    file->stale_pages->record_id = record.record_id;
+  } else {
+    file->stale_pages->extents[stored.span.offset] = {stored.span.end, stored.previous_hash,
+                                                      record.record_id};
+    ++server.guarded_extent_count;
+  }
+  return true;
+}
+
+}  // namespace rangefs

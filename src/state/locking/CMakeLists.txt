@@ -1,0 +1,1 @@
+rangefs_add_library(state_locking rangefs_state_session)

@@ -1,0 +1,191 @@
+#include "state/locking/lock_queue.h"
+
+#include "state/model/file_waits.h"
+#include "state/model/filehandles.h"
+#include "state/session/callbacks.h"
+
+namespace rangefs {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// How long a waiter that is not parked keeps its priority after a reply or a notification. Short,
+/// because Linux does not tell the server when it stops waiting.
+constexpr Duration kPriorityDuration = 250ms;
+/// Linux polls every 30 s when it expects a notification.
+constexpr Duration kWaiterLifetime = 35s;
+constexpr Duration kCheckInterval = 250ms;
+/// Further requests are answered without a position in the queue.
+constexpr size_t kMaxWaiterCount = 4096;
+
+LockRequest get_request(const FileState& file, const LockWaiter& waiter) {
+  return {waiter.owner,
+          {find_owner_id(file, *waiter.client, waiter.owner), waiter.range, waiter.kind}};
+}
+
+void notify_waiter(ServerState& server, FileState& file, LockWaiter& waiter) {
+  waiter.is_notified = true;
+  waiter.expiry = waiter.priority_end = server.get_lease_time() + kPriorityDuration;
+
+  auto callback = std::make_shared<Callback>();
+  callback->op = nfs::CallbackOp::kNotifyLock;
+  callback->arguments =
+      encode_xdr(nfs::CallbackNotifyLockArgs{encode_filehandle(server, file.id, file.generation),
+                                             {waiter.client->name.client_id, waiter.owner}});
+  send_callback(server, *waiter.client, std::move(callback));
+}
+
+/// Returns whether any waiter matched.
+bool erase_waiters(EventContext& context, FileState& file, auto matches) {
+  const size_t previous_count = file.lock_waiters.size();
+  for (auto position = file.lock_waiters.begin(); position != file.lock_waiters.end();) {
+    const auto current = position++;
+    if (matches(*current)) erase_lock_waiter(context, file, current);
+  }
+  return file.lock_waiters.size() != previous_count;
+}
+
+}  // namespace
+
+OwnerId find_owner_id(const FileState& file, const Client& client, std::string_view owner) {
+  const Holder* holder = file.find_holder(client);
+  if (holder == nullptr) return kUnknownOwner;
+  const auto iterator = holder->lock_owner_ids.find(absl::string_view{owner.data(), owner.size()});
+  return iterator == holder->lock_owner_ids.end() ? kUnknownOwner : iterator->second;
+}
+
+WaiterPosition find_lock_waiter(FileState& file, const Client& client, const LockRequest& request) {
+  return std::find_if(
+      file.lock_waiters.begin(), file.lock_waiters.end(), [&](const LockWaiter& waiter) {
+        return waiter.client.get() == &client && waiter.range == request.lock.range &&
+               waiter.kind == request.lock.kind && waiter.owner == request.owner;
+      });
+}
+
+const LockWaiter* find_earlier_waiter(const ServerState& server, const FileState& file,
+                                      WaiterPosition position, const Client& client,
+                                      const LockRequest& request) {
+  if (position == file.lock_waiters.begin()) return nullptr;
+  const LeaseTime now = server.get_lease_time();
+  const bool yields_to_blocked =
+      !file.locks.has_locks(request.lock.owner) &&
+      (position == file.lock_waiters.end() || now < position->deferral_end);
+  for (auto earlier = file.lock_waiters.begin(); earlier != position; ++earlier) {
+    if (now >= earlier->priority_end || !earlier->range.overlaps(request.lock.range) ||
+        (earlier->kind == LockKind::kShared && request.lock.kind == LockKind::kShared) ||
+        (earlier->client.get() == &client && earlier->owner == request.owner)) {
+      continue;
+    }
+    if (yields_to_blocked || !file.locks.find_conflict(get_request(file, *earlier).lock)) {
+      return &*earlier;
+    }
+  }
+  return nullptr;
+}
+
+bool has_unblocked_writer(const FileState& file, LockRange range, const Client* only_client) {
+  return std::ranges::any_of(file.lock_waiters, [&](const LockWaiter& waiter) {
+    return waiter.kind == LockKind::kExclusive && waiter.range.overlaps(range) &&
+           (only_client == nullptr || waiter.client.get() == only_client) &&
+           !file.locks.find_conflict(get_request(file, waiter).lock);
+  });
+}
+
+bool wait_for_lock(Compound& compound, FileState& file, WaiterPosition position,
+                   const LockRequest& request) {
+  ServerState& server = compound.get_server();
+  const LeaseTime now = server.get_lease_time();
+  if (position == file.lock_waiters.end()) {
+    Client& client = compound.get_client();
+    if (compound.is_wait_cancelled || file.lock_waiters.size() >= kMaxWaiterCount ||
+        client.lock_waiter_count >= server.options.limits.max_lock_waiters_per_client) {
+      return false;
+    }
+    ++client.lock_waiter_count;
+    position =
+        file.lock_waiters.insert(position, {.client = compound.session->client,
+                                            .owner = std::string{request.owner},
+                                            .range = request.lock.range,
+                                            .kind = request.lock.kind,
+                                            .start_time = compound.context->now,
+                                            .deferral_end = now + server.options.park_timeout});
+  }
+  LockWaiter& waiter = *position;
+  if (waiter.parked_compound && waiter.parked_compound.get() != &compound) return false;
+  const bool is_parked = try_park(compound);
+  waiter.parked_compound = is_parked ? compound.shared_from_this() : nullptr;
+  waiter.is_notified = false;
+  waiter.priority_end = (is_parked ? compound.park_deadline : now) + kPriorityDuration;
+  waiter.expiry = now + kWaiterLifetime;
+  schedule_file_check(server, file, now + kCheckInterval);
+  return is_parked;
+}
+
+void erase_lock_waiter(EventContext& context, FileState& file, WaiterPosition position) {
+  if (position->parked_compound) {
+    position->parked_compound->is_wait_cancelled = true;
+    wake_compound(context, std::move(position->parked_compound));
+  }
+  --position->client->lock_waiter_count;
+  file.lock_waiters.erase(position);
+}
+
+void cancel_lock_waiter(EventContext& context, FileState& file, WaiterPosition position) {
+  const LockRange range = position->range;
+  erase_lock_waiter(context, file, position);
+  wake_lock_waiters(context, file, range);
+}
+
+void remove_lock_waiters(EventContext& context, FileState& file, const Client& client) {
+  if (erase_waiters(context, file,
+                    [&](const LockWaiter& waiter) { return waiter.client.get() == &client; })) {
+    wake_lock_waiters(context, file, LockRange{});
+  }
+}
+
+void wake_lock_waiters(EventContext& context, FileState& file, LockRange range,
+                       const Client* only_client) {
+  ServerState& server = context.server;
+  for (auto position = file.lock_waiters.begin(); position != file.lock_waiters.end(); ++position) {
+    LockWaiter& waiter = *position;
+    if (!waiter.range.overlaps(range)) continue;
+    if (only_client != nullptr && waiter.client.get() != only_client) continue;
+    const LockRequest request = get_request(file, waiter);
+    if (file.locks.find_conflict(request.lock) ||
+        find_earlier_waiter(server, file, position, *waiter.client, request) != nullptr) {
+      continue;
+    }
+    if (waiter.parked_compound) {
+      // The waiter keeps the compound, and so its position, until the request has run again.
+      wake_compound(context, waiter.parked_compound);
+    } else if (!waiter.is_notified) {
+      notify_waiter(server, file, waiter);
+    }
+    // Every other waiter for part of the range must now yield to this waiter.
+    if (waiter.kind == LockKind::kExclusive && waiter.range.first <= range.first &&
+        waiter.range.last >= range.last) {
+      return;
+    }
+  }
+}
+
+void check_lock_waiters(
+    EventContext& context, FileState& file,
+    absl::FunctionRef<void(const Client&, const HeldLock&)> drop_expired_blockers) {
+  const LeaseTime now = context.server.get_lease_time();
+  erase_waiters(context, file, [&](const LockWaiter& waiter) { return now >= waiter.expiry; });
+  // Copied, because dropping a holder changes the queue.
+  std::vector<std::pair<std::shared_ptr<Client>, HeldLock>> requests;
+  for (LockWaiter& waiter : file.lock_waiters) {
+    // A request that failed after it was woken has left its compound here.
+    if (now >= waiter.priority_end && waiter.parked_compound) {
+      wake_compound(context, std::exchange(waiter.parked_compound, nullptr));
+    }
+    requests.emplace_back(waiter.client, get_request(file, waiter).lock);
+  }
+  for (const auto& [client, lock] : requests) drop_expired_blockers(*client, lock);
+  wake_lock_waiters(context, file, LockRange{});
+  if (!file.lock_waiters.empty()) schedule_file_check(context.server, file, now + kCheckInterval);
+}
+
+}  // namespace rangefs

@@ -1,0 +1,1 @@
+rangefs_add_library(state_model rangefs_wire rangefs_locks absl::btree)

@@ -1,0 +1,129 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <atomic>
+#include <list>
+#include <memory>
+#include <mutex>
+
+#include "state/model/connection.h"
+#include "state/model/inspection.h"
+#include "state/model/timer_queue.h"
+#include "wire/state_types.h"
+
+namespace rangefs {
+
+struct Client;
+struct AttributeQuery;
+
+/// The request that granted a delegation (RFC 8881 section 2.10.6.3).
+struct GrantingCall {
+  nfs::SessionId session_id{};
+  nfs::ReferringCall call;
+};
+
+/// A callback that is queued or unanswered. Constant once queued, except `is_cancelled`.
+struct Callback {
+  nfs::CallbackOp op = nfs::CallbackOp::kRecall;
+  FileId file_id = 0;
+  std::string arguments;  ///< Encoded.
+  std::optional<GrantingCall> granting_call;
+  std::shared_ptr<AttributeQuery> query;
+  /// `reader` is at the result, or null if the callback failed. No mutex is held. May be null.
+  void (*handle_reply)(EventContext& context, const Client& client, const Callback& callback,
+                       XdrReader* reader) = nullptr;
+  std::atomic<bool> is_cancelled = false;
+};
+
+struct CallbackSlot {
+  uint32_t sequence_id = 1;  ///< Of the unanswered callback, or else of the next one.
+  uint32_t xid = 0;
+  std::shared_ptr<Callback> callback;
+};
+
+struct Slot {
+  uint32_t sequence_id = 0;
+  uint32_t uid = 0;
+  bool is_used = false;
+  bool is_executing = false;
+  std::string cached_results;  ///< The COMPOUND4res, or empty if it was not cached.
+};
+
+struct Session {
+  nfs::SessionId id{};
+  std::shared_ptr<Client> client;
+  nfs::ChannelAttributes fore_channel;
+  nfs::ChannelAttributes back_channel;
+  uint32_t minor_version = 1;
+
+  // Guarded by `client->mutex`.
+  bool is_destroyed = false;
+  std::vector<Slot> slots;  ///< Grows to the highest slot used.
+  size_t parked_count = 0;
+
+  std::shared_ptr<Connection> backchannel;
+  bool has_backchannel_fault = false;
+  uint32_t callback_program = 0;
+  AuthFlavor callback_flavor = AuthFlavor::kNone;
+  std::string callback_credential;
+  std::vector<CallbackSlot> callback_slots;
+};
+
+/// Who established a client ID. Only the same principal may replace it or reclaim its state.
+struct Principal {
+  uint32_t uid = 0;
+  std::string peer_identity;
+  auto operator<=>(const Principal&) const = default;
+};
+
+/// Files that a client may have held state on before the restart. Each stays in its grace period
+/// until this is resolved.
+struct Recovery {
+  uint64_t record_id = 0;
+  ClientName name;
+  absl::btree_set<FileId> file_ids;
+};
+
+/// One client ID and its lease.
+struct Client {
+  ClientName name;
+  uint64_t serial = 0;  ///< Unlike the client ID, not a secret.
+  nfs::Verifier verifier{};
+  Principal principal;
+  bool is_write_through = false;
+
+  // Guarded by `ServerState::registry_mutex`.
+  bool is_confirmed = false;
+  uint32_t create_sequence_id = 0;
+  std::optional<nfs::CreateSessionResult> cached_create_result;
+
+  std::mutex mutex;
+  // Written under `mutex`; atomic so that conflict checks can read them without it.
+  std::atomic<LeaseTime> lease_expiry{};
+  std::atomic<bool> is_revoked = false;
+  std::atomic<bool> is_reclaim_complete = false;
+  // Guarded by `mutex`.
+  bool is_fenced = false;
+  LeaseTime contact_time{};      ///< When the last message that renewed the lease arrived.
+  LeaseTime renewal_time{};      ///< `contact_time`, or the time of a later reply.
+  LeaseTime min_lease_expiry{};  ///< The lease from before a restart may be the longer one.
+  size_t executing_count = 0;
+  std::vector<std::shared_ptr<Session>> sessions;
+  std::list<std::shared_ptr<Callback>> callback_queue;
+  absl::btree_set<FileId> file_ids;  ///< Files with a Holder for this client.
+  uint64_t record_id = 0;            ///< 0 until the client has a recovery record.
+  std::unique_ptr<Recovery> recovery;
+
+  Duration longest_recall{};
+
+  std::atomic<uint64_t> next_stateid_serial = 0;
+  std::atomic<size_t> reserved_bytes = 0;
+  std::atomic<size_t> lock_waiter_count = 0;
+  std::atomic<int64_t> stateid_count = 0;
+  std::atomic<int64_t> lock_count = 0;
+  std::atomic<int64_t> delegation_count = 0;
+  std::atomic<int64_t> overdue_recall_count = 0;
+};
+
+}  // namespace rangefs

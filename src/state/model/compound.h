@@ -1,0 +1,95 @@
+#pragma once
+
+#include "state/model/permissions.h"
+#include "state/model/server_state.h"
+#include "wire/file_types.h"
+
+namespace rangefs {
+
+/// The current or saved filehandle and stateid. `file_id` is 0 if there is none.
+struct CurrentFile {
+  FileId file_id = 0;
+  uint64_t generation = 0;
+  FileType type = FileType::kRegular;
+  bool is_referral = false;
+  std::optional<nfs::Stateid> stateid;
+};
+
+/// One COMPOUND request. One thread at a time runs it, not always the same one. An operation that
+/// must wait returns kSuspended and runs again from its start, so a spurious wake-up is harmless.
+struct Compound : std::enable_shared_from_this<Compound> {
+  enum class RunState : uint8_t { kRunning, kSuspended, kWoken };
+
+  /// Valid only while the compound runs.
+  EventContext* context = nullptr;
+  std::shared_ptr<Connection> connection;
+  Credentials caller;
+  uint32_t principal_uid = Credentials::kNobody;  ///< Before root squashing.
+  std::string_view machine_name;                  ///< Empty after a suspension.
+  TimePoint arrival_time;
+
+  size_t request_size = 0;
+  uint32_t minor_version = 0;
+  uint32_t operation_count = 0;
+  uint32_t operation_index = 0;
+  std::string_view remaining_operations;
+  std::string retained_operations;  ///< Backs `remaining_operations` after a suspension.
+
+  XdrWriter reply;
+  size_t results_offset = 0;  ///< Of the COMPOUND4res in `reply`.
+  size_t result_count_offset = 0;
+  bool is_replay = false;
+  LogPosition required_position = 0;  ///< The reply waits until this is durable.
+
+  /// Set by a successful SEQUENCE.
+  std::shared_ptr<Session> session;
+  nfs::ReferringCall call;
+  bool cache_this = false;
+
+  CurrentFile current;
+  CurrentFile saved;
+
+  std::atomic<RunState> run_state = RunState::kRunning;
+  std::atomic<bool> is_wait_cancelled = false;
+  LeaseTime park_deadline = kNever;  ///< kNever until the compound is first parked.
+  bool has_waited_for_recall = false;
+  /// The client is returning a recalled delegation, and needs this reply for its next step.
+  bool is_step_of_return = false;
+  size_t reserved_bytes = 0;
+  /// What the current operation did before it was suspended.
+  struct Progress {
+    FileId created_file_id = 0;
+    FileId parked_file_id = 0;
+    std::shared_ptr<AttributeQuery> attribute_query;
+  } progress;
+
+  [[nodiscard]] ServerState& get_server() const { return context->server; }
+  [[nodiscard]] Store& get_store() const { return context->server.store; }
+  [[nodiscard]] Client& get_client() const { return *session->client; }
+  void add_statistic(ShardedStatistics::Field field, int64_t amount = 1) const {
+    context->server.statistics.add(field, amount);
+  }
+  void require_durable(LogPosition position) {
+    required_position = std::max(required_position, position);
+  }
+  /// Bytes that the session still allows in the reply.
+  [[nodiscard]] size_t get_reply_space() const;
+};
+
+/// Makes a suspended compound run again. Any mutex may be held.
+void wake_compound(EventContext& context, std::shared_ptr<Compound> compound);
+
+/// Returns whether the current operation may wait for another client, and if so arranges a wake-up
+/// at the park timeout. Parking never uses a session's last slots, which its own delegation returns
+/// need (RFC 8881 section 15.1.1.3). The caller must keep the compound alive until it is woken.
+bool try_park(Compound& compound);
+
+/// Counts a large request and its reply, grown by `reply_growth`, against the limits on waiting
+/// bytes until the compound finishes. Returns false if it does not fit. Small ones are bounded by
+/// their slots, and always fit.
+bool try_reserve_memory(Compound& compound, size_t reply_growth = 0);
+
+/// A store callback that wakes `compound`.
+std::function<void()> make_wake_callback(Compound& compound);
+
+}  // namespace rangefs

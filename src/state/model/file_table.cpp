@@ -1,0 +1,55 @@
+#include "state/model/file_table.h"
+
+namespace rangefs {
+
+LockedFile::~LockedFile() {
+  if (!file_) return;
+  if (file_->is_idle()) table_->remove_file(*file_);
+  file_->mutex.unlock();
+}
+
+LockedFile FileTable::find_and_lock(FileId file_id, bool may_create) {
+  Shard& shard = get_shard(file_id);
+  while (true) {
+    std::shared_ptr<FileState> file;
+    {
+      const std::scoped_lock lock{shard.mutex};
+      if (const auto iterator = shard.files.find(file_id); iterator != shard.files.end()) {
+        file = iterator->second;
+      } else if (may_create) {
+        file = std::make_shared<FileState>();
+        file->id = file_id;
+        shard.files.emplace(file_id, file);
+      } else {
+        return {};
+      }
+    }
+    file->mutex.lock();
+    if (!file->is_removed) return {*this, std::move(file)};
+    file->mutex.unlock();
+  }
+}
+
+void FileTable::remove_file(FileState& file) {
+  if (file.is_orphan) store_.delete_orphan(file.id);
+  file.is_removed = true;
+  Shard& shard = get_shard(file.id);
+  const std::scoped_lock lock{shard.mutex};
+  shard.files.erase(file.id);
+}
+
+void FileTable::visit_files(const std::function<void(FileState&)>& visit) {
+  std::vector<FileId> file_ids;
+  for (Shard& shard : shards_) {
+    file_ids.clear();
+    {
+      const std::scoped_lock lock{shard.mutex};
+      for (const auto& [file_id, file] : shard.files) file_ids.push_back(file_id);
+    }
+    for (const FileId file_id : file_ids) {
+      if (const LockedFile file = lock_file_if_present(file_id)) visit(*file);
+    }
+  }
+}
+
+}  // namespace rangefs

@@ -1,0 +1,35 @@
+#include "state/model/server_state.h"
+
+namespace rangefs {
+
+ServerState::ServerState(Store& store, NfsServerOptions options, EventHandlers handlers,
+                         TimePoint now)
+    : store(store),
+      options(std::move(options)),
+      handlers(handlers),
+      observer(this->options.observer != nullptr ? *this->options.observer : default_observer),
+      store_id(store.get_store_id()),
+      write_verifier(generate_random<nfs::Verifier>()),
+      lifetime(std::make_shared<ServerLifetime>()),
+      last_tick_time(now),
+      files(store) {
+  lifetime->server = this;
+}
+
+void ServerState::raise_barrier(LogPosition position) {
+  LogPosition current = barrier_position.load();
+  while (current < position && !barrier_position.compare_exchange_weak(current, position)) {
+  }
+}
+
+std::function<void()> ServerState::make_store_callback(std::function<void(EventContext&)> action) {
+  return [lifetime = lifetime, action = std::move(action)] {
+    const std::shared_lock lock{lifetime->mutex};
+    if (lifetime->server == nullptr) return;
+    EventContext context{*lifetime->server, lifetime->server->options.read_clock()};
+    action(context);
+    context.run_deferred_work();
+  };
+}
+
+}  // namespace rangefs

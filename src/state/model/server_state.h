@@ -1,0 +1,120 @@
+#pragma once
+
+// Mutex order: namespace, file, client; and registry, client. Only a holder of the namespace mutex
+// locks two files. The volume, timer, file table and connection mutexes come last. Work that would
+// break the order goes through EventContext.
+
+#include <map>
+#include <shared_mutex>
+
+#include "state/model/file_table.h"
+#include "state/model/server_options.h"
+#include "state/model/statistics.h"
+
+namespace rangefs {
+
+struct ServerState;
+
+/// Lets a store callback outlive the server. `server` is null once destruction has begun.
+struct ServerLifetime {
+  std::shared_mutex mutex;
+  ServerState* server = nullptr;
+};
+
+struct OwnerRecord {
+  std::shared_ptr<Client> confirmed;
+  std::shared_ptr<Client> unconfirmed;
+  /// An earlier client ID of the same client instance, which may be granting local locks until its
+  /// successor's RECLAIM_COMPLETE shows that it knows of the loss.
+  std::shared_ptr<Client> fenced;
+};
+
+/// The work that a timer or a store callback starts, which is implemented above this directory.
+struct EventHandlers {
+  /// Runs the work that `context` has collected and all that follows from it. No mutex may be held.
+  void (*run_deferred_work)(EventContext& context);
+  /// Handles the deadlines of `schedule_file_check`. The file's mutex is held.
+  void (*check_file)(EventContext& context, FileState& file);
+};
+
+/// Everything that one server instance knows.
+struct ServerState {
+  ServerState(Store& store, NfsServerOptions options, EventHandlers handlers, TimePoint now);
+
+  template <typename T>
+  T generate_random() const {
+    T value{};
+    options.fill_random({reinterpret_cast<uint8_t*>(&value), sizeof value});
+    return value;
+  }
+  [[nodiscard]] LeaseTime get_lease_time() const { return lease_time.load(); }
+  [[nodiscard]] bool may_reply() const { return !options.may_reply || options.may_reply(); }
+  /// Makes every later reply wait until `position` is durable.
+  void raise_barrier(LogPosition position);
+  /// Wraps `action` for the store: it runs as an event, unless the server is gone by then.
+  std::function<void()> make_store_callback(std::function<void(EventContext&)> action);
+
+  Store& store;
+  const NfsServerOptions options;
+  const EventHandlers handlers;
+  ServerObserver default_observer;
+  ServerObserver& observer;
+  const std::array<uint8_t, 16> store_id;
+  const nfs::Verifier write_verifier;
+  const std::shared_ptr<ServerLifetime> lifetime;
+
+  alignas(64) std::atomic<LeaseTime> lease_time{};
+  /// A revocation is durable before any conflicting grant is reported (RFC 8881 section 8.4.3).
+  std::atomic<LogPosition> barrier_position = 0;
+  /// Only with `options.has_server_wide_grace`. Never becomes true after the start.
+  std::atomic<bool> is_in_server_wide_grace = false;
+  TimePoint last_tick_time;
+
+  alignas(64) std::atomic<uint32_t> next_callback_xid = 1;
+  std::atomic<uint64_t> next_record_id = 1;
+  std::atomic<size_t> reserved_bytes = 0;
+  std::atomic<size_t> guarded_extent_count = 0;
+  TimerQueue timers;
+  ShardedStatistics statistics;
+  FileTable files;
+  /// Keeps a name bound to one file from its lookup to its removal or creation.
+  std::mutex namespace_mutex;
+
+  std::shared_mutex volume_mutex;
+  std::map<uint32_t, RemoteVolume> remote_volumes;
+  absl::btree_set<FileId> referral_ancestor_ids;
+
+  std::mutex registry_mutex;
+  // Guarded by `registry_mutex`.
+  uint64_t last_client_serial = 0;
+  std::map<nfs::ClientId, std::shared_ptr<Client>> clients;
+  std::map<std::string, OwnerRecord, std::less<>> owners;
+  std::map<nfs::SessionId, std::shared_ptr<Session>> sessions;
+  /// Clients of the previous instance that have not returned, by owner and principal.
+  std::multimap<std::pair<std::string, Principal>, std::unique_ptr<Recovery>> absent_clients;
+  /// By record ID: clients that have sent RECLAIM_COMPLETE during a server-wide grace period. They
+  /// keep their Recovery until it ends.
+  std::map<uint64_t, std::shared_ptr<Client>> completed_clients;
+  size_t recorded_client_count = 0;
+  size_t unresolved_recovery_count = 0;
+  LeaseTime grace_end{};
+};
+
+struct RevokedClient {
+  std::shared_ptr<Client> client;
+  std::optional<Revocation> revocation;  ///< Absent if the client lost no state.
+};
+
+/// One event in progress: a record, a tick or a store callback. Collects work that must run after
+/// the current mutexes are released. Used by one thread.
+struct EventContext {
+  ServerState& server;
+  TimePoint now;
+  std::vector<std::shared_ptr<Compound>> woken_compounds;
+  std::vector<RevokedClient> revoked_clients;
+
+  /// No mutex may be held.
+  void run_deferred_work() { server.handlers.run_deferred_work(*this); }
+};
+
+}  // namespace rangefs

@@ -1,0 +1,73 @@
+#include "state/model/stateids.h"
+
+namespace rangefs {
+namespace {
+
+Status check_seqid(uint32_t seqid, StateVersion version) {
+  const auto difference = static_cast<int32_t>(seqid - version.seqid);
+  if (seqid == 0 || difference == 0) return Status::kOk;
+  return difference < 0 ? Status::kOldStateid : Status::kBadStateid;
+}
+
+}  // namespace
+
+nfs::Stateid encode_stateid(FileId file_id, StateVersion version) {
+  nfs::Stateid stateid{.seqid = version.seqid};
+  boost::endian::store_big_u48(stateid.other.data(), file_id);
+  boost::endian::store_big_u48(stateid.other.data() + 6, version.serial);
+  return stateid;
+}
+
+FileId get_file_id(const nfs::Stateid& stateid) {
+  return boost::endian::load_big_u48(stateid.other.data());
+}
+
+StateVersion allocate_stateid(Client& client) {
+  ++client.stateid_count;
+  return {.serial = client.next_stateid_serial++};
+}
+
+Status check_client_limit(int64_t count, size_t limit, bool is_transfer) {
+  const size_t effective_limit = is_transfer ? limit * StateLimits::kTransferFactor : limit;
+  return static_cast<size_t>(count) < effective_limit ? Status::kOk : Status::kNoSpc;
+}
+
+nfs::Stateid resolve_current_stateid(const Compound& compound, const nfs::Stateid& stateid,
+                                     bool keep_seqid) {
+  if (stateid != nfs::kCurrentStateid) return stateid;
+  if (!compound.current.stateid) return nfs::kInvalidStateid;
+  return {keep_seqid ? compound.current.stateid->seqid : 0, compound.current.stateid->other};
+}
+
+NfsResult<NamedState> find_state(Compound& compound, FileState& file, const nfs::Stateid& stateid) {
+  // The client may have been revoked while this compound was executing.
+  if (compound.get_client().is_revoked) return Failure{Status::kExpired};
+  Holder* holder = file.find_holder(compound.get_client());
+  if (holder == nullptr || get_file_id(stateid) != file.id) return Failure{Status::kBadStateid};
+  const uint64_t serial = boost::endian::load_big_u48(stateid.other.data() + 6);
+  if (file.delegation && file.delegation->recall && file.delegation->holder == holder) {
+    compound.is_step_of_return = true;
+  }
+
+  if (const auto lock = holder->lock_states.find(serial); lock != holder->lock_states.end()) {
+    RANGEFS_RETURN_IF_ERROR(check_seqid(stateid.seqid, lock->second.version));
+    return NamedState{holder, &holder->opens.at(lock->second.open_serial), &lock->second};
+  }
+  if (const auto open = holder->opens.find(serial); open != holder->opens.end()) {
+    RANGEFS_RETURN_IF_ERROR(check_seqid(stateid.seqid, open->second.version));
+    return NamedState{holder, &open->second};
+  }
+  if (file.delegation && file.delegation->holder == holder &&
+      file.delegation->version.serial == serial) {
+    RANGEFS_RETURN_IF_ERROR(check_seqid(stateid.seqid, file.delegation->version));
+    return NamedState{holder};
+  }
+  return Failure{Status::kBadStateid};
+}
+
+void reply_stateid(Compound& compound, StateVersion version) {
+  compound.current.stateid = encode_stateid(compound.current.file_id, version);
+  compound.reply(*compound.current.stateid);
+}
+
+}  // namespace rangefs

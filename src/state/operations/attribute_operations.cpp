@@ -1,0 +1,96 @@
+// GETATTR, VERIFY, NVERIFY, SETATTR and ACCESS.
+
+#include "state/arbitration/conflicts.h"
+#include "state/arbitration/io_access.h"
+#include "state/linux_compat/attribute_queries.h"
+#include "state/linux_compat/stale_page_guard.h"
+#include "state/operations/attributes.h"
+#include "state/operations/operations.h"
+
+namespace rangefs {
+namespace {
+
+using nfs::Attr;
+using nfs::Bitmap;
+
+/// The current file as other clients see it, which may need a query of its delegation holder.
+NfsResult<nfs::Attributes> query_current_attributes(Compound& compound, const Bitmap& mask) {
+  RANGEFS_RETURN_IF_ERROR(check_readable(mask));
+  RANGEFS_ASSIGN_OR_RETURN(file, compound.get_store().get_metadata(compound.current.file_id));
+  RANGEFS_RETURN_IF_ERROR(query_delegation_holders(compound, mask, {&file, 1}));
+  return get_attributes(compound.get_server(), file, mask);
+}
+
+NfsResult<bool> compare_attributes(Compound& compound, const nfs::EncodedAttributes& expected) {
+  if ((expected.mask - nfs::get_known_attributes()).has_any()) return Failure{Status::kAttrNotSupp};
+  if (expected.mask.has(Attr::kRdattrError)) return Failure{Status::kInval};
+  RANGEFS_ASSIGN_OR_RETURN(attributes, query_current_attributes(compound, expected.mask));
+  return nfs::encode_attribute_values(attributes) == expected.values;
+}
+
+}  // namespace
+
+Status execute_operation(Compound& compound, const nfs::GetAttrArgs& args) {
+  if (compound.current.file_id == 0) return Status::kNoFileHandle;
+  if (compound.current.is_referral && !is_referral_request(args.mask)) return Status::kMoved;
+  RANGEFS_ASSIGN_OR_RETURN(attributes, query_current_attributes(compound, args.mask));
+  RANGEFS_RETURN_IF_ERROR(attributes.rdattr_error);
+  compound.reply(attributes);
+  return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::VerifyArgs& args) {
+  RANGEFS_ASSIGN_OR_RETURN(is_same, compare_attributes(compound, args.attributes));
+  return is_same ? Status::kOk : Status::kNotSame;
+}
+
+Status execute_operation(Compound& compound, const nfs::NVerifyArgs& args) {
+  RANGEFS_ASSIGN_OR_RETURN(is_same, compare_attributes(compound, args.attributes));
+  return is_same ? Status::kSame : Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::SetAttrArgs& args) {
+  Store& store = compound.get_store();
+  RANGEFS_ASSIGN_OR_RETURN(requested, decode_update(store, args.attributes));
+  // An empty update needs no permission, so it must not start a recall.
+  if (!args.attributes.mask.has_any()) {
+    compound.reply(args.attributes.mask);
+    return Status::kOk;
+  }
+  MetadataUpdate& update = requested.update;
+  const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
+  RANGEFS_ASSIGN_OR_RETURN(metadata, store.get_metadata(file->id));
+
+  RANGEFS_RETURN_IF_ERROR(authorize_update(compound.caller, metadata, update));
+  if ((update.access_time || update.modify_time) && !compound.caller.is_owner_of(metadata)) {
+    if (requested.has_client_time) return Status::kPerm;
+    RANGEFS_RETURN_IF_ERROR(check_permissions(compound.caller, metadata, kMayWrite));
+  }
+  RANGEFS_RETURN_IF_ERROR(
+      update.size ? authorize_io(compound, *file, metadata, args.stateid, nfs::kShareWrite)
+                  : wait_for_grace_and_recall(compound, *file));
+  if (update.size) {
+    RANGEFS_RETURN_IF_ERROR(guard_truncation(compound, *file, metadata.size, *update.size));
+  }
+  RANGEFS_ASSIGN_OR_RETURN(position, store.update_metadata(file->id, update));
+  compound.require_durable(position);
+  compound.reply(args.attributes.mask);
+  return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::AccessArgs& args) {
+  RANGEFS_ASSIGN_OR_RETURN(file, compound.get_store().get_metadata(compound.current.file_id));
+  const bool is_directory = file.type == FileType::kDirectory;
+  const uint32_t search = is_directory ? nfs::kAccessLookup : nfs::kAccessExecute;
+  const uint32_t modify =
+      nfs::kAccessModify | nfs::kAccessExtend | (is_directory ? nfs::kAccessDelete : 0);
+  const uint32_t permissions = get_permissions(compound.caller, file);
+  const uint32_t allowed = ((permissions & kMayRead) != 0 ? nfs::kAccessRead : 0) |
+                           ((permissions & kMayWrite) != 0 ? modify : 0) |
+                           ((permissions & kMayExecute) != 0 ? search : 0);
+  compound.reply(
+      nfs::AccessResult{args.access & (nfs::kAccessRead | modify | search), args.access & allowed});
+  return Status::kOk;
+}
+
+}  // namespace rangefs

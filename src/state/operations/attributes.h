@@ -1,0 +1,26 @@
+#pragma once
+
+// Conversion between stored metadata and NFS attributes.
+
+#include "state/model/compound.h"
+
+namespace rangefs {
+
+/// The attributes of `file` that are both in `mask` and readable.
+nfs::Attributes get_attributes(ServerState& server, const FileMetadata& file,
+                               const nfs::Bitmap& mask);
+
+/// Fails with kInval if `mask` names a write-only attribute.
+Status check_readable(const nfs::Bitmap& mask);
+
+/// Whether `mask` asks a referral only for what it has (RFC 8881 section 11.4.1).
+bool is_referral_request(const nfs::Bitmap& mask);
+
+struct RequestedUpdate {
+  MetadataUpdate update;
+  bool has_client_time = false;  ///< Setting a time other than the present requires ownership.
+};
+
+NfsResult<RequestedUpdate> decode_update(Store& store, const nfs::EncodedAttributes& encoded);
+
+}  // namespace rangefs

@@ -1,0 +1,243 @@
+#include "state/operations/compound_runner.h"
+
+#include "state/model/file_waits.h"
+#include "state/model/filehandles.h"
+#include "state/operations/operations.h"
+
+namespace rangefs {
+namespace {
+
+using nfs::Op;
+using RunState = Compound::RunState;
+
+constexpr size_t kMaxTagSize = 1024;
+
+template <typename Args>
+Status decode_and_execute(Compound& compound, XdrReader& reader, bool needs_file) {
+  Args args;
+  if (!reader(args)) return Status::kBadXdr;
+  if (needs_file && compound.current.file_id == 0) return Status::kNoFileHandle;
+  if (needs_file && compound.current.is_referral) return Status::kMoved;
+  return execute_operation(compound, args);
+}
+
+bool is_legal(Op op, uint32_t minor_version) {
+  return op >= Op::kAccess &&
+         op <= (minor_version == 1 ? Op::kReclaimComplete : Op::kLastOfMinorVersion2);
+}
+
+/// RFC 8881 sections 18.34.3 and 18.46.3.
+Status check_position(const Compound& compound, Op op) {
+  if (compound.operation_index > 0) {
+    if (op == Op::kSequence) return Status::kSequencePos;
+    return op == Op::kBindConnToSession ? Status::kNotOnlyOp : Status::kOk;
+  }
+  switch (op) {
+    case Op::kSequence:
+      return Status::kOk;
+    case Op::kExchangeId:
+    case Op::kCreateSession:
+    case Op::kDestroySession:
+    case Op::kBindConnToSession:
+    case Op::kDestroyClientid:
+      return compound.operation_count == 1 ? Status::kOk : Status::kNotOnlyOp;
+    default:
+      return Status::kOpNotInSession;
+  }
+}
+
+Status dispatch_operation(Compound& compound, Op op, XdrReader& reader) {
+  if (!reader.is_valid()) return Status::kBadXdr;
+  if (op == Op::kIllegal) return Status::kOpIllegal;
+  RANGEFS_RETURN_IF_ERROR(check_position(compound, op));
+  if (compound.is_replay) return Status::kRetryUncachedRep;
+  switch (op) {
+#define RANGEFS_DISPATCH_WITHOUT_FILE(Args) \
+  case nfs::Args::kOp:                      \
+    return decode_and_execute<nfs::Args>(compound, reader, false);
+#define RANGEFS_DISPATCH_ON_FILE(Args) \
+  case nfs::Args::kOp:                 \
+    return decode_and_execute<nfs::Args>(compound, reader, true);
+    RANGEFS_OPERATIONS_WITHOUT_FILE(RANGEFS_DISPATCH_WITHOUT_FILE)
+    RANGEFS_OPERATIONS_ON_FILE(RANGEFS_DISPATCH_ON_FILE)
+    case Op::kPutPubFh:
+      return execute_operation(compound, nfs::PutRootFhArgs{});
+    case Op::kSetSsv:
+      return Status::kInval;  // No client ID uses SP4_SSV (RFC 8881 section 18.47.3).
+    default:
+      return Status::kNotSupp;
+  }
+}
+
+Status check_reply_size(const Compound& compound) {
+  if (!compound.session) return Status::kOk;
+  const nfs::ChannelAttributes& channel = compound.session->fore_channel;
+  const size_t size = compound.reply.get_size() - kRecordMarkerSize;
+  if (size > channel.max_response_size) return Status::kRepTooBig;
+  if (compound.cache_this && size > channel.max_cached_response_size) {
+    return Status::kRepTooBigToCache;
+  }
+  return Status::kOk;
+}
+
+/// Appends one result, unless the operation is suspended.
+Status execute_next_operation(Compound& compound) {
+  XdrReader reader{compound.remaining_operations};
+  auto op = reader.read_value<Op>();
+  if (!is_legal(op, compound.minor_version)) op = Op::kIllegal;
+  XdrWriter& reply = compound.reply;
+  const size_t result_offset = reply.get_size();
+  reply(op, Status::kOk);
+
+  if (compound.progress.parked_file_id != 0) leave_parked_file(compound);
+  Status status = dispatch_operation(compound, op, reader);
+  if (status == kSuspended) {
+    reply.truncate(result_offset);
+    return status;
+  }
+  if (status == Status::kOk) status = check_reply_size(compound);
+  if (status != Status::kOk) {
+    if (status != Status::kDenied) reply.truncate(result_offset + 8);
+    reply.set_word(result_offset + 4, static_cast<uint32_t>(status));
+    if (op == Op::kSetAttr) reply(nfs::Bitmap{});
+    if (status == Status::kDelay || status == Status::kGrace) {
+      compound.add_statistic(&ServerStatistics::retry_replies);
+    }
+  }
+  compound.remaining_operations = reader.get_remaining();
+  compound.progress = {};
+  ++compound.operation_index;
+  return status;
+}
+
+/// Returns false if the compound was woken in the meantime and must continue.
+bool suspend_compound(Compound& compound) {
+  if (compound.retained_operations.empty()) {
+    compound.retained_operations = compound.remaining_operations;
+    compound.remaining_operations = compound.retained_operations;
+    compound.machine_name = {};
+  }
+  RunState expected = RunState::kRunning;
+  return compound.run_state.compare_exchange_strong(expected, RunState::kSuspended);
+}
+
+void send_reply(ServerState& server, Connection& connection, XdrWriter& reply) {
+  if (!server.may_reply()) return connection.close_connection();
+  connection.send_record(finish_record(reply));
+}
+
+void complete_compound(EventContext& context, Compound& compound) {
+  compound.context = &context;
+  if (compound.session) release_slot(compound);
+  if (compound.reserved_bytes > 0) {
+    compound.get_client().reserved_bytes -= compound.reserved_bytes;
+    context.server.reserved_bytes -= compound.reserved_bytes;
+  }
+  if (compound.has_waited_for_recall) {
+    context.server.observer.record_wait(WaitKind::kHandoff,
+                                        std::max(context.now - compound.arrival_time, Duration{}));
+  }
+  if (compound.is_step_of_return) compound.connection->prioritize_next_record();
+  send_reply(context.server, *compound.connection, compound.reply);
+}
+
+void finish_compound(EventContext& context, const std::shared_ptr<Compound>& compound) {
+  ServerState& server = context.server;
+  compound->require_durable(server.barrier_position);
+  // A request without a slot grants nothing, and nothing would bound how many of them wait.
+  if (!compound->session || compound->required_position <= server.store.get_durable_position()) {
+    return complete_compound(context, *compound);
+  }
+  server.store.call_when_durable(compound->required_position,
+                                 server.make_store_callback([compound](EventContext& later) {
+                                   complete_compound(later, *compound);
+                                 }));
+}
+
+/// Returns the reply header for `call`, and sets the caller's identity in `compound`.
+ReplyHeader authenticate_call(const CallHeader& call, Compound& compound, bool squash_root) {
+  if (call.rpc_version != kRpcVersion) {
+    return {.status = ReplyStatus::kDenied,
+            .reject_status = RejectStatus::kRpcMismatch,
+            .lowest_version = kRpcVersion,
+            .highest_version = kRpcVersion};
+  }
+  if (call.credential.flavor != AuthFlavor::kNone) {
+    AuthSys credential;
+    if (call.credential.flavor != AuthFlavor::kSys ||
+        !XdrReader{call.credential.body}(credential)) {
+      return {.status = ReplyStatus::kDenied, .auth_status = AuthStatus::kBadCredential};
+    }
+    compound.caller = make_credentials(credential, squash_root);
+    compound.principal_uid = credential.uid;
+    compound.machine_name = credential.machine_name;
+  }
+  if (call.program != kNfsProgram) return {.accept_status = AcceptStatus::kProgramUnavailable};
+  if (call.version != kNfsVersion) {
+    return {.accept_status = AcceptStatus::kProgramMismatch,
+            .lowest_version = kNfsVersion,
+            .highest_version = kNfsVersion};
+  }
+  if (call.procedure > kCompoundProcedure) {
+    return {.accept_status = AcceptStatus::kProcedureUnavailable};
+  }
+  return {};
+}
+
+}  // namespace
+
+void handle_call(EventContext& context, const std::shared_ptr<Connection>& connection, uint32_t xid,
+                 XdrReader& reader, size_t request_size) {
+  ServerState& server = context.server;
+  CallHeader call;
+  if (!reader(call)) return connection->close_connection();
+
+  const auto compound = std::make_shared<Compound>();
+  ReplyHeader reply_header = authenticate_call(call, *compound, server.options.squash_root);
+  const bool is_compound = reply_header.is_success() && call.procedure == kCompoundProcedure;
+  nfs::CompoundHeader header;
+  if (is_compound && (!reader(header) || header.tag.size() > kMaxTagSize)) {
+    reply_header.accept_status = AcceptStatus::kGarbageArguments;
+  }
+  XdrWriter& reply = compound->reply;
+  begin_record(reply, xid, MessageType::kReply);
+  reply(reply_header);
+  if (!is_compound || !reply_header.is_success()) return send_reply(server, *connection, reply);
+
+  server.statistics.add(&ServerStatistics::compounds);
+  Status status = is_valid_utf8(header.tag) ? Status::kOk : Status::kInval;
+  if (header.minor_version != 1 && header.minor_version != 2) status = Status::kMinorVersMismatch;
+  compound->results_offset = reply.get_size();
+  reply(nfs::CompoundReplyHeader{.status = status, .tag = header.tag});
+  if (status != Status::kOk) return send_reply(server, *connection, reply);
+
+  compound->result_count_offset = reply.get_size() - 4;
+  compound->connection = connection;
+  compound->arrival_time = context.now;
+  compound->request_size = request_size;
+  compound->minor_version = header.minor_version;
+  compound->operation_count = header.operation_count;
+  compound->remaining_operations = reader.get_remaining();
+  run_compound(context, compound);
+}
+
+void run_compound(EventContext& context, const std::shared_ptr<Compound>& compound) {
+  compound->context = &context;
+  Status status = Status::kOk;
+  while (status == Status::kOk && compound->operation_index < compound->operation_count) {
+    if (compound->run_state != RunState::kRunning) compound->run_state = RunState::kRunning;
+    status = execute_next_operation(*compound);
+    if (compound->is_replay && compound->operation_count == 0) {
+      return finish_compound(context, compound);  // SEQUENCE copied the cached reply.
+    }
+    if (status == kSuspended) {
+      if (suspend_compound(*compound)) return;
+      status = Status::kOk;
+    }
+  }
+  compound->reply.set_word(compound->results_offset, static_cast<uint32_t>(status));
+  compound->reply.set_word(compound->result_count_offset, compound->operation_index);
+  finish_compound(context, compound);
+}
+
+}  // namespace rangefs

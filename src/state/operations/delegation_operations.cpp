@@ -1,0 +1,86 @@
+// WANT_DELEGATION and DELEGRETURN (RFC 8881 sections 18.49 and 18.6).
+
+#include "state/arbitration/holders.h"
+#include "state/delegation/delegations.h"
+#include "state/linux_compat/stale_page_guard.h"
+#include "state/model/stateids.h"
+#include "state/operations/operations.h"
+#include "state/recovery/grace.h"
+
+namespace rangefs {
+namespace {
+
+using nfs::DelegationType;
+
+/// Drops the other clients' holders, which prevent a delegation, up to the first unexpired one.
+void drop_expired_holders(Compound& compound, FileState& file) {
+  while (true) {
+    const auto other = std::find_if(
+        file.holders.begin(), file.holders.end(),
+        [&](const auto& entry) { return entry.first != compound.get_client().serial; });
+    if (other == file.holders.end() ||
+        !drop_holder_if_expired(*compound.context, file, *other->second)) {
+      return;
+    }
+  }
+}
+
+/// If a restart interrupts its DELEGRETURN, Linux reclaims the delegation and the locks, and then
+/// sends that DELEGRETURN again with the old stateid. It neither uses nor returns the new one.
+bool is_return_from_before_restart(const Client& client, const FileState& file,
+                                   const nfs::Stateid& stateid) {
+  return file.is_delegated_to(client) && file.delegation->is_reclaimed &&
+         client.is_reclaim_complete && !client.is_write_through && get_file_id(stateid) == file.id;
+}
+
+}  // namespace
+
+Status execute_operation(Compound& compound, const nfs::WantDelegationArgs& args) {
+  const uint32_t want = args.want & nfs::kWantMask;
+  const bool is_reclaim = args.claim.type == nfs::ClaimType::kPrevious;
+  if (compound.current.type != FileType::kRegular) return Status::kWrongType;
+  if (want > nfs::kWantCancel || (!is_reclaim && args.claim.type != nfs::ClaimType::kFilehandle)) {
+    return Status::kInval;
+  }
+  Client& client = compound.get_client();
+  const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
+  RANGEFS_ASSIGN_OR_RETURN(metadata, compound.get_store().get_metadata(file->id));
+  RANGEFS_RETURN_IF_ERROR(check_io_permissions(compound.caller, metadata, nfs::kShareBoth));
+
+  if (is_reclaim) {
+    if (!may_reclaim(client, file->id)) return Status::kNoGrace;
+    if (args.claim.previous_delegation != DelegationType::kWrite) return Status::kReclaimBad;
+    if (file->delegation && !file->is_delegated_to(client)) return Status::kReclaimConflict;
+  } else {
+    if (!client.is_reclaim_complete) return Status::kGrace;
+    drop_expired_holders(compound, *file);
+    if (const auto refusal = find_delegation_refusal(compound, *file, want)) {
+      compound.reply(*refusal);
+      return Status::kOk;
+    }
+  }
+  RANGEFS_ASSIGN_OR_RETURN(holder, acquire_holder(compound, *file, metadata));
+  compound.reply(is_reclaim ? reclaim_delegation(compound, *file, *holder, metadata)
+                            : grant_delegation(compound, *file, *holder, metadata));
+  return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::DelegReturnArgs& args) {
+  const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
+  const nfs::Stateid stateid = resolve_current_stateid(compound, args.stateid);
+  auto found = find_state(compound, *file, stateid);
+  if (!found && found.error() == Status::kBadStateid &&
+      is_return_from_before_restart(compound.get_client(), *file, stateid)) {
+    found = NamedState{file->delegation->holder};
+  }
+  RANGEFS_ASSIGN_OR_RETURN(state, found);
+  if (state.open != nullptr) return Status::kBadStateid;
+  compound.is_step_of_return = false;
+  compound.add_statistic(&ServerStatistics::delegations_returned);
+  start_stale_page_guard(compound, *file, *state.holder);
+  end_delegation(*compound.context, *file);
+  release_holder_if_unused(*compound.context, *file, *state.holder);
+  return Status::kOk;
+}
+
+}  // namespace rangefs

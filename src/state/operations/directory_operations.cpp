@@ -1,0 +1,229 @@
+// CREATE, LINK, REMOVE, RENAME, READDIR and READLINK.
+
+#include "state/arbitration/conflicts.h"
+#include "state/arbitration/holders.h"
+#include "state/linux_compat/attribute_queries.h"
+#include "state/model/filehandles.h"
+#include "state/operations/attributes.h"
+#include "state/operations/operations.h"
+
+namespace rangefs {
+namespace {
+
+constexpr size_t kMaxSymlinkSize = 4095;
+/// The smallest encoded directory entry with attributes, and the most entries in one reply.
+constexpr size_t kMinEntrySize = 28;
+constexpr size_t kMaxEntryCount = 512;
+
+/// `directory` must have been read under the namespace mutex. A concurrent SETATTR can still come
+/// in between, so the change is not reported as atomic.
+nfs::ChangeInfo get_change_info(Compound& compound, const FileMetadata& directory) {
+  return {false, directory.change,
+          compound.get_store().get_metadata(directory.file_id).value_or(directory).change};
+}
+
+/// Locks a file whose name is about to change, once no delegation of it can remain.
+NfsResult<LockedFile> lock_for_name_change(Compound& compound, const FileMetadata& metadata) {
+  LockedFile file = compound.get_server().files.lock_file(metadata.file_id);
+  RANGEFS_RETURN_IF_ERROR(wait_for_grace_and_recall(compound, *file));
+  return file;
+}
+
+/// Like `lock_for_name_change`, for a name that will be removed.
+NfsResult<LockedFile> lock_for_unlink(Compound& compound, const FileMetadata& directory,
+                                      const FileMetadata& metadata) {
+  RANGEFS_RETURN_IF_ERROR(check_unlink_permissions(compound.caller, directory, metadata));
+  // Only the administrator changes the volume map.
+  if (metadata.volume_id != directory.volume_id) return Failure{Status::kXDev};
+  if (metadata.type == FileType::kDirectory) {
+    ServerState& server = compound.get_server();
+    const std::shared_lock lock{server.volume_mutex};
+    if (server.referral_ancestor_ids.contains(metadata.file_id)) return Failure{Status::kPerm};
+  }
+  return lock_for_name_change(compound, metadata);
+}
+
+/// A file without a name is deleted when its last state is released.
+void mark_if_orphan(Store& store, FileState& file) {
+  const auto metadata = store.get_metadata(file.id);
+  file.is_orphan = metadata && metadata->link_count == 0;
+}
+
+Status check_saved_file(const Compound& compound) {
+  return compound.saved.file_id == 0 ? Status::kNoFileHandle : Status::kOk;
+}
+
+/// CREATE, LINK, REMOVE and RENAME have no NFS4ERR_SYMLINK.
+NfsResult<FileMetadata> get_modified_directory(Compound& compound, const CurrentFile& directory,
+                                               std::string_view name) {
+  if (directory.type != FileType::kDirectory) return Failure{Status::kNotDir};
+  return get_parent_directory(compound, directory, name);
+}
+
+}  // namespace
+
+Status execute_operation(Compound& compound, const nfs::CreateArgs& args) {
+  if (args.type <= nfs::FileKind::kRegular || args.type > nfs::FileKind::kFifo) {
+    return Status::kBadType;
+  }
+  if (args.type == nfs::FileKind::kSymlink) {
+    if (args.symlink_target.empty() || args.symlink_target.find('\0') != std::string_view::npos) {
+      return Status::kInval;
+    }
+    if (args.symlink_target.size() > kMaxSymlinkSize) return Status::kNameTooLong;
+  }
+  Store& store = compound.get_store();
+  RANGEFS_ASSIGN_OR_RETURN(requested, decode_update(store, args.attributes));
+  if (requested.update.size) return Status::kInval;
+  NewFile file{.type = nfs::convert_file_type<FileType>(args.type),
+               .metadata = requested.update,
+               .symlink_target = args.symlink_target,
+               .device_major = args.device.major_number,
+               .device_minor = args.device.minor_number};
+
+  const std::scoped_lock lock{compound.get_server().namespace_mutex};
+  RANGEFS_ASSIGN_OR_RETURN(directory,
+                           get_modified_directory(compound, compound.current, args.name));
+  if (store.lookup_name(directory.file_id, args.name)) return Status::kExist;
+  RANGEFS_RETURN_IF_ERROR(authorize_creation(compound.caller, directory, file));
+  RANGEFS_ASSIGN_OR_RETURN(created, store.create_file(directory.file_id, args.name, file));
+  compound.require_durable(created.position);
+  compound.reply(nfs::CreateResult{get_change_info(compound, directory), args.attributes.mask});
+  set_current_file(compound, created.metadata);
+  return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::LinkArgs& args) {
+  RANGEFS_RETURN_IF_ERROR(check_saved_file(compound));
+  Store& store = compound.get_store();
+  const std::scoped_lock lock{compound.get_server().namespace_mutex};
+  RANGEFS_ASSIGN_OR_RETURN(directory,
+                           get_modified_directory(compound, compound.current, args.name));
+  RANGEFS_ASSIGN_OR_RETURN(source, store.get_metadata(compound.saved.file_id));
+  if (source.type == FileType::kDirectory) return Status::kIsDir;
+  if (source.link_count == 0) return Status::kNoEnt;
+  RANGEFS_RETURN_IF_ERROR(check_permissions(compound.caller, directory, kMayWrite));
+  RANGEFS_RETURN_IF_ERROR(check_io_permissions(compound.caller, source, nfs::kShareBoth));
+  RANGEFS_ASSIGN_OR_RETURN(file, lock_for_name_change(compound, source));
+  RANGEFS_ASSIGN_OR_RETURN(position, store.link_file(file->id, directory.file_id, args.name));
+  compound.require_durable(position);
+  compound.reply(get_change_info(compound, directory));
+  return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::RemoveArgs& args) {
+  Store& store = compound.get_store();
+  const std::scoped_lock lock{compound.get_server().namespace_mutex};
+  RANGEFS_ASSIGN_OR_RETURN(directory,
+                           get_modified_directory(compound, compound.current, args.name));
+  RANGEFS_ASSIGN_OR_RETURN(metadata, lookup_child(compound, directory.file_id, args.name));
+  RANGEFS_ASSIGN_OR_RETURN(file, lock_for_unlink(compound, directory, metadata));
+  if (has_share_conflict(compound, *file, nfs::kShareWrite, 0)) return Status::kFileOpen;
+  RANGEFS_ASSIGN_OR_RETURN(position, store.remove_entry(directory.file_id, args.name));
+  mark_if_orphan(store, *file);
+  compound.require_durable(position);
+  compound.reply(get_change_info(compound, directory));
+  return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::RenameArgs& args) {
+  RANGEFS_RETURN_IF_ERROR(check_saved_file(compound));
+  Store& store = compound.get_store();
+  const std::scoped_lock lock{compound.get_server().namespace_mutex};
+  RANGEFS_ASSIGN_OR_RETURN(source_directory,
+                           get_modified_directory(compound, compound.saved, args.source_name));
+  RANGEFS_ASSIGN_OR_RETURN(target_directory,
+                           get_modified_directory(compound, compound.current, args.target_name));
+  if (source_directory.volume_id != target_directory.volume_id) return Status::kXDev;
+  RANGEFS_ASSIGN_OR_RETURN(source,
+                           lookup_child(compound, source_directory.file_id, args.source_name));
+  const auto target = lookup_child(compound, target_directory.file_id, args.target_name);
+  RANGEFS_RETURN_IF_ERROR(check_permissions(compound.caller, target_directory, kMayWrite));
+  if (source.type == FileType::kDirectory && source_directory.file_id != target_directory.file_id) {
+    RANGEFS_RETURN_IF_ERROR(check_permissions(compound.caller, source, kMayWrite));
+  }
+
+  // RFC 8881 section 18.26.3: renaming a file onto itself does nothing.
+  if (!target || target->file_id != source.file_id) {
+    RANGEFS_ASSIGN_OR_RETURN(source_file, lock_for_unlink(compound, source_directory, source));
+    RANGEFS_ASSIGN_OR_RETURN(
+        target_file, target ? lock_for_unlink(compound, target_directory, *target) : LockedFile{});
+    for (const LockedFile* file : {&source_file, &target_file}) {
+      if (*file && has_share_conflict(compound, **file, nfs::kShareWrite, 0)) {
+        return Status::kFileOpen;
+      }
+    }
+    RANGEFS_ASSIGN_OR_RETURN(position,
+                             store.rename_entry(source_directory.file_id, args.source_name,
+                                                target_directory.file_id, args.target_name));
+    if (target_file) mark_if_orphan(store, *target_file);
+    compound.require_durable(position);
+  }
+  compound.reply(nfs::RenameResult{get_change_info(compound, source_directory),
+                                   get_change_info(compound, target_directory)});
+  return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::ReadDirArgs& args) {
+  if (compound.current.type != FileType::kDirectory) return Status::kNotDir;
+  if (args.cookie == 1 || args.cookie == 2) return Status::kBadCookie;
+  RANGEFS_RETURN_IF_ERROR(check_readable(args.mask));
+  Store& store = compound.get_store();
+  RANGEFS_ASSIGN_OR_RETURN(directory, store.get_metadata(compound.current.file_id));
+  RANGEFS_RETURN_IF_ERROR(check_permissions(compound.caller, directory, kMayRead));
+  // Attributes include filehandles, which only search permission may reveal.
+  const bool may_search = check_permissions(compound.caller, directory, kMayExecute) == Status::kOk;
+  const nfs::Bitmap mask = may_search
+                               ? args.mask
+                               : args.mask & nfs::Bitmap{nfs::Attr::kType, nfs::Attr::kFileid,
+                                                         nfs::Attr::kMountedOnFileid};
+
+  const size_t max_size = std::min<size_t>(args.max_size, compound.get_reply_space());
+  if (!try_reserve_memory(compound, max_size)) return Status::kDelay;
+  const size_t max_count =
+      std::min(max_size / (kMinEntrySize + 4 * mask.bits.count()) + 1, kMaxEntryCount);
+  RANGEFS_ASSIGN_OR_RETURN(entries,
+                           store.list_directory(directory.file_id, args.cookie, max_count));
+  bool is_complete = entries.size() < max_count;
+  std::vector<FileMetadata> files;
+  std::vector<const StoredEntry*> listed_entries;
+  for (const StoredEntry& entry : entries) {
+    if (const auto metadata = store.get_metadata(entry.file_id)) {
+      files.push_back(*metadata);
+      listed_entries.push_back(&entry);
+    }
+  }
+  RANGEFS_RETURN_IF_ERROR(query_delegation_holders(compound, mask, files));
+
+  XdrWriter& reply = compound.reply;
+  const size_t end_offset = reply.get_size() + max_size;
+  const Status overflow_status = max_size < args.max_size ? Status::kRepTooBig : Status::kTooSmall;
+  reply(nfs::Verifier{});
+  if (reply.get_size() + 8 > end_offset) return overflow_status;
+  for (size_t index = 0; index < files.size(); ++index) {
+    const nfs::Attributes attributes = get_attributes(compound.get_server(), files[index], mask);
+    if (attributes.rdattr_error != Status::kOk && mask.has_any() &&
+        !mask.has(nfs::Attr::kRdattrError)) {
+      return attributes.rdattr_error;
+    }
+    const size_t entry_offset = reply.get_size();
+    reply(true, listed_entries[index]->cookie, listed_entries[index]->name, attributes);
+    if (reply.get_size() + 8 > end_offset) {
+      if (index == 0) return overflow_status;
+      reply.truncate(entry_offset);
+      is_complete = false;
+      break;
+    }
+  }
+  reply(false, is_complete);
+  return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::ReadLinkArgs& /*args*/) {
+  if (compound.current.type != FileType::kSymlink) return Status::kWrongType;
+  RANGEFS_ASSIGN_OR_RETURN(target, compound.get_store().read_symlink(compound.current.file_id));
+  compound.reply(target);
+  return Status::kOk;
+}
+
+}  // namespace rangefs

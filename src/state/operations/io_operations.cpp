@@ -1,0 +1,109 @@
+// READ, WRITE and COMMIT (RFC 8881 sections 18.22, 18.32 and 18.3).
+
+#include "state/arbitration/io_access.h"
+#include "state/linux_compat/stale_page_guard.h"
+#include "state/model/filehandles.h"
+#include "state/model/stateids.h"
+#include "state/operations/operations.h"
+
+namespace rangefs {
+namespace {
+
+Status store_data(Compound& compound, FileId file_id, uint64_t offset, std::string_view data,
+                  bool is_stable) {
+  Store& store = compound.get_store();
+  const auto position = store.write_file(file_id, offset, data);
+  if (!position && position.error() == StoreError::kWouldBlock) {
+    if (!try_reserve_memory(compound)) return Status::kDelay;
+    store.call_when_writable(make_wake_callback(compound));
+    return kSuspended;
+  }
+  if (!position) return convert_error(position.error());
+  if (is_stable) compound.require_durable(*position);
+  return Status::kOk;
+}
+
+Status store_guarded_data(Compound& compound, FileState& file, const nfs::WriteArgs& args,
+                          std::string_view data, bool is_stable) {
+  const auto state = find_state(compound, file, resolve_current_stateid(compound, args.stateid));
+  RANGEFS_ASSIGN_OR_RETURN(
+      parts, guard_write(compound, file, state ? state->lock : nullptr, args.offset, data));
+  for (const ByteSpan part : parts) {
+    RANGEFS_RETURN_IF_ERROR(
+        store_data(compound, file.id, part.offset,
+                   data.substr(part.offset - args.offset, part.end - part.offset), is_stable));
+  }
+  for (const ByteSpan part : parts) forget_extents(compound, file, part);
+  return Status::kOk;
+}
+
+}  // namespace
+
+Status execute_operation(Compound& compound, const nfs::ReadArgs& args) {
+  Store& store = compound.get_store();
+  const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
+  RANGEFS_ASSIGN_OR_RETURN(metadata, store.get_metadata(file->id));
+  RANGEFS_RETURN_IF_ERROR(authorize_io(compound, *file, metadata, args.stateid, nfs::kShareRead));
+
+  XdrWriter& reply = compound.reply;
+  const size_t header_offset = reply.get_size();
+  reply(nfs::ReadResult{});
+  const size_t count = std::min<uint64_t>(
+      {args.count, kMaxIoSize, metadata.size - std::min(args.offset, metadata.size)});
+  if (count > compound.get_reply_space()) return Status::kRepTooBig;
+  if (!try_reserve_memory(compound, count)) return Status::kDelay;
+  ReadOutcome outcome{.is_end_of_file = args.offset >= metadata.size};
+  if (count > 0) {
+    const auto result = store.read_file(file->id, args.offset, {reply.extend(count), count});
+    if (!result && result.error() == StoreError::kWouldBlock) {
+      store.prefetch_range(file->id, args.offset, count, make_wake_callback(compound));
+      return kSuspended;
+    }
+    if (!result) return convert_error(result.error());
+    outcome = *result;
+    forget_extents(compound, *file, {args.offset, args.offset + outcome.byte_count});
+  }
+  reply.truncate(header_offset + 8 + outcome.byte_count);
+  const size_t padding_size = get_padded_size(outcome.byte_count) - outcome.byte_count;
+  std::fill_n(reply.extend(padding_size), padding_size, 0);
+  reply.set_word(header_offset, outcome.is_end_of_file ? 1 : 0);
+  reply.set_word(header_offset + 4, outcome.byte_count);
+  compound.add_statistic(&ServerStatistics::read_bytes, outcome.byte_count);
+  return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::WriteArgs& args) {
+  if (args.stability > nfs::Stability::kFileSync) return Status::kBadXdr;
+  Store& store = compound.get_store();
+  const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
+  RANGEFS_ASSIGN_OR_RETURN(metadata, store.get_metadata(file->id));
+  RANGEFS_RETURN_IF_ERROR(authorize_io(compound, *file, metadata, args.stateid, nfs::kShareWrite));
+
+  const std::string_view data = args.data.substr(0, kMaxIoSize);
+  const bool is_stable = args.stability != nfs::Stability::kUnstable;
+  if (!data.empty()) {
+    if (const auto mode = get_mode_after_write(compound.caller, metadata)) {
+      if (const auto result = store.update_metadata(file->id, {.mode = mode}); !result) {
+        return convert_error(result.error());
+      }
+    }
+    RANGEFS_RETURN_IF_ERROR(file->stale_pages
+                                ? store_guarded_data(compound, *file, args, data, is_stable)
+                                : store_data(compound, file->id, args.offset, data, is_stable));
+  }
+  compound.reply(nfs::WriteResult{static_cast<uint32_t>(data.size()),
+                                  is_stable ? nfs::Stability::kFileSync : nfs::Stability::kUnstable,
+                                  compound.get_server().write_verifier});
+  compound.add_statistic(&ServerStatistics::written_bytes, data.size());
+  return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::CommitArgs& args) {
+  RANGEFS_RETURN_IF_ERROR(check_regular_file(compound.current.type));
+  if (args.count > UINT64_MAX - args.offset) return Status::kInval;
+  compound.require_durable(compound.get_store().get_last_position());
+  compound.reply(compound.get_server().write_verifier);
+  return Status::kOk;
+}
+
+}  // namespace rangefs

@@ -1,0 +1,232 @@
+// LOCK, LOCKT and LOCKU (RFC 8881 sections 18.10 to 18.12).
+
+#include "base/check.h"
+#include "state/arbitration/conflicts.h"
+#include "state/arbitration/holders.h"
+#include "state/linux_compat/stale_page_guard.h"
+#include "state/locking/lock_queue.h"
+#include "state/model/filehandles.h"
+#include "state/model/stateids.h"
+#include "state/operations/operations.h"
+#include "state/recovery/grace.h"
+
+namespace rangefs {
+namespace {
+
+using nfs::LockType;
+
+/// The lock that the arguments describe, for an owner that is not yet known.
+NfsResult<HeldLock> decode_lock(const Compound& compound, const auto& args) {
+  compound.add_statistic(&ServerStatistics::lock_requests);
+  RANGEFS_RETURN_IF_ERROR(check_regular_file(compound.current.type));
+  if (args.type < LockType::kRead || args.type > LockType::kBlockingWrite) {
+    return Failure{Status::kBadXdr};
+  }
+  const auto range = LockRange::from_length(args.offset, args.length);
+  if (!range) return Failure{Status::kInval};
+  const bool is_shared = args.type == LockType::kRead || args.type == LockType::kBlockingRead;
+  return HeldLock{kUnknownOwner, *range, is_shared ? LockKind::kShared : LockKind::kExclusive};
+}
+
+/// Another client's ID would let the caller create a session for it, so its serial stands in.
+Status reply_denied(Compound& compound, const Client& holder, std::string_view owner,
+                    LockRange range, LockKind kind) {
+  const nfs::ClientId client_id =
+      &holder == &compound.get_client() ? holder.name.client_id : holder.serial;
+  compound.reply(nfs::LockDenied{range.first,
+                                 range.get_length(),
+                                 kind == LockKind::kShared ? LockType::kRead : LockType::kWrite,
+                                 {client_id, owner}});
+  return Status::kDenied;
+}
+
+Status reply_denied(Compound& compound, const FileState& file, const HeldLock& conflict) {
+  const LockOwner& owner = file.lock_owners.at(conflict.owner);
+  return reply_denied(compound, *owner.holder->client, owner.name, conflict.range, conflict.kind);
+}
+
+/// Returns kOk if the request may be granted now, and then takes it off the queue.
+Status arbitrate_lock(Compound& compound, FileState& file, const nfs::LockArgs& args,
+                      const LockRequest& request) {
+  EventContext& context = *compound.context;
+  Client& client = compound.get_client();
+  const auto conflict = find_live_conflict(context, file, client, request.lock);
+  if (args.is_reclaim) return conflict ? Status::kReclaimConflict : Status::kOk;
+
+  const auto position = find_lock_waiter(file, client, request);
+  const bool is_queued = position != file.lock_waiters.end();
+  const bool is_blocking = args.type >= LockType::kBlockingRead && !file.is_delegated_to(client);
+  const LockWaiter* earlier =
+      is_blocking && !conflict
+          ? find_earlier_waiter(context.server, file, position, client, request)
+          : nullptr;
+  if (!conflict && earlier == nullptr && !compound.is_wait_cancelled) {
+    if (!is_queued) return Status::kOk;
+    context.server.observer.record_wait(WaitKind::kLock,
+                                        std::max(context.now - position->start_time, Duration{}));
+    if (position->parked_compound.get() == &compound) position->parked_compound = nullptr;
+    erase_lock_waiter(context, file, position);
+    return Status::kOk;
+  }
+
+  if (!is_queued) ++file.lock_conflict_count;
+  if (is_blocking && wait_for_lock(compound, file, position, request)) return kSuspended;
+  compound.add_statistic(&ServerStatistics::locks_denied);
+  if (conflict) {
+    reply_denied(compound, file, *conflict);
+  } else if (earlier != nullptr) {
+    reply_denied(compound, *earlier->client, earlier->owner, earlier->range, earlier->kind);
+  } else {
+    return Status::kDelay;  // The wait was cancelled, so the client no longer expects a grant.
+  }
+  // RFC 8881 section 9.6: a denied non-blocking request ends the owner's wait.
+  if (!is_blocking && is_queued) cancel_lock_waiter(context, file, position);
+  return Status::kDenied;
+}
+
+/// The lock stateid of `owner` under `open`, with its seqid advanced if it existed.
+LockState& update_lock_state(FileState& file, Holder& holder, OpenState& open,
+                             const LockRequest& request) {
+  OwnerId owner_id = request.lock.owner;
+  if (owner_id == kUnknownOwner) {
+    owner_id = OwnerId{++file.last_owner_id};
+    file.lock_owners[owner_id] = {.holder = &holder, .name = std::string{request.owner}};
+    holder.lock_owner_ids.emplace(request.owner, owner_id);
+  }
+  if (const auto existing = open.lock_serials.find(owner_id); existing != open.lock_serials.end()) {
+    LockState& state = holder.lock_states.at(existing->second);
+    state.version.increment_seqid();
+    return state;
+  }
+  const StateVersion version = allocate_stateid(*holder.client);
+  open.lock_serials[owner_id] = version.serial;
+  LockOwner& owner = file.lock_owners.at(owner_id);
+  ++owner.stateid_count;
+  return holder.lock_states[version.serial] = {version, open.version.serial, owner_id, owner.name};
+}
+
+Status check_lock_limits(const Compound& compound, const FileState& file,
+                         const nfs::LockArgs& args) {
+  const Client& client = compound.get_client();
+  const StateLimits& limits = compound.get_server().options.limits;
+  const bool is_transfer = args.is_reclaim || file.is_delegated_to(client);
+  if (args.locker.is_new_owner) {
+    RANGEFS_RETURN_IF_ERROR(
+        check_client_limit(client.stateid_count, limits.max_stateids_per_client, is_transfer));
+  }
+  return check_client_limit(client.lock_count, limits.max_locks_per_client, is_transfer);
+}
+
+/// An unlock inside a range adds a lock. It has the limit of a transfer, so that a client at the
+/// ordinary limit can still unlock.
+Status check_unlock_limit(const Compound& compound, const FileState& file, OwnerId owner_id,
+                          LockRange range) {
+  const size_t limit = compound.get_server().options.limits.max_locks_per_client;
+  if (check_client_limit(compound.get_client().lock_count, limit, true) == Status::kOk) {
+    return Status::kOk;
+  }
+  const auto held = file.locks.list_locks(owner_id, {range.first, range.first});
+  const bool splits_range = !held.empty() && held.front().range.first < range.first &&
+                            held.front().range.last > range.last;
+  return splits_range ? Status::kLockRange : Status::kOk;
+}
+
+/// A client with a lock on all of `range`, or null. That lock blocks every other client's waiter
+/// that a shared lock on `range` would block.
+const Client* find_remaining_reader(const FileState& file, LockRange range) {
+  const auto held = file.locks.find_conflict({kUnknownOwner, range, LockKind::kExclusive});
+  if (!held || held->range.first > range.first || held->range.last < range.last) return nullptr;
+  return file.lock_owners.at(held->owner).holder->client.get();
+}
+
+}  // namespace
+
+Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
+  RANGEFS_ASSIGN_OR_RETURN(lock, decode_lock(compound, args));
+  if (args.locker.owner.name.size() > nfs::kMaxOwnerSize) return Status::kBadXdr;
+  ServerState& server = compound.get_server();
+  Client& client = compound.get_client();
+  const LockedFile file = server.files.lock_file(compound.current.file_id);
+  ++file->lock_request_count;
+  RANGEFS_ASSIGN_OR_RETURN(
+      state, find_state(compound, *file, resolve_current_stateid(compound, args.locker.stateid)));
+  if (state.open == nullptr || (state.lock == nullptr) != args.locker.is_new_owner) {
+    return Status::kBadStateid;
+  }
+  const uint32_t required_access =
+      lock.kind == LockKind::kShared ? nfs::kShareRead : nfs::kShareWrite;
+  if ((state.open->access & required_access) == 0) return Status::kOpenMode;
+
+  if (args.is_reclaim) {
+    if (!may_reclaim(client, file->id)) return Status::kNoGrace;
+  } else {
+    if (!client.is_reclaim_complete && !file->is_delegated_to(client)) return Status::kGrace;
+    RANGEFS_RETURN_IF_ERROR(wait_for_grace_and_recall(compound, *file));
+  }
+  RANGEFS_RETURN_IF_ERROR(check_lock_limits(compound, *file, args));
+
+  const bool is_new_owner = state.lock == nullptr;
+  const std::string_view owner = is_new_owner ? args.locker.owner.name : state.lock->owner_name;
+  lock.owner = is_new_owner ? find_owner_id(*file, client, owner) : state.lock->owner_id;
+  const LockRequest request{owner, lock};
+  RANGEFS_RETURN_IF_ERROR(arbitrate_lock(compound, *file, args, request));
+
+  if (!is_new_owner) state.lock->version.increment_seqid();
+  const LockState& lock_state =
+      is_new_owner ? update_lock_state(*file, *state.holder, *state.open, request) : *state.lock;
+  lock.owner = lock_state.owner_id;
+  const bool may_unblock = lock.kind == LockKind::kShared && !file->lock_waiters.empty();
+  // The lock may be a downgrade, or block a writer to which other waiters have yielded.
+  const bool may_unblock_others =
+      may_unblock &&
+      (file->locks.has_locks(lock.owner) ||
+       has_unblocked_writer(*file, lock.range, find_remaining_reader(*file, lock.range)));
+  change_locks(server, *file, client,
+               [&](LockTable& locks) { RANGEFS_CHECK(locks.acquire_lock(lock).has_value()); });
+  reply_stateid(compound, lock_state.version);
+  if (file->stale_pages) record_lock_request(compound, *file, lock.owner, args.is_reclaim);
+  compound.add_statistic(&ServerStatistics::locks_granted);
+  if (args.is_reclaim) compound.add_statistic(&ServerStatistics::locks_reclaimed);
+  if (may_unblock) {
+    // The owner's own waiters yield to fewer others once it has a lock.
+    wake_lock_waiters(*compound.context, *file, lock.range, may_unblock_others ? nullptr : &client);
+  }
+  return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::LockTArgs& args) {
+  RANGEFS_ASSIGN_OR_RETURN(lock, decode_lock(compound, args));
+  Client& client = compound.get_client();
+  const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
+  RANGEFS_ASSIGN_OR_RETURN(metadata, compound.get_store().get_metadata(file->id));
+  if (file->find_holder(client) == nullptr && get_permissions(compound.caller, metadata) == 0 &&
+      !compound.caller.is_owner_of(metadata)) {
+    return Status::kAccess;
+  }
+  RANGEFS_RETURN_IF_ERROR(wait_for_grace_and_recall(compound, *file));
+  lock.owner = find_owner_id(*file, client, args.owner.name);
+  const auto conflict = find_live_conflict(*compound.context, *file, client, lock);
+  return conflict ? reply_denied(compound, *file, *conflict) : Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::LockUArgs& args) {
+  RANGEFS_ASSIGN_OR_RETURN(lock, decode_lock(compound, args));
+  ServerState& server = compound.get_server();
+  const LockedFile file = server.files.lock_file(compound.current.file_id);
+  RANGEFS_ASSIGN_OR_RETURN(
+      state, find_state(compound, *file, resolve_current_stateid(compound, args.stateid)));
+  if (state.lock == nullptr) return Status::kBadStateid;
+  RANGEFS_RETURN_IF_ERROR(check_unlock_limit(compound, *file, state.lock->owner_id, lock.range));
+  change_locks(server, *file, compound.get_client(),
+               [&](LockTable& locks) { locks.release_lock(state.lock->owner_id, lock.range); });
+  state.lock->version.increment_seqid();
+  reply_stateid(compound, state.lock->version);
+  if (file->stale_pages) record_lock_request(compound, *file, state.lock->owner_id, false);
+  if (!file->lock_waiters.empty()) {
+    wake_lock_waiters(*compound.context, *file, lock.range,
+                      find_remaining_reader(*file, lock.range));
+  }
+  return Status::kOk;
+}
+
+}  // namespace rangefs

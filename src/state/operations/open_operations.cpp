@@ -1,0 +1,251 @@
+// OPEN, OPEN_DOWNGRADE and CLOSE (RFC 8881 sections 18.16, 18.18 and 18.2).
+
+#include "state/arbitration/conflicts.h"
+#include "state/arbitration/holders.h"
+#include "state/delegation/delegations.h"
+#include "state/linux_compat/stale_page_guard.h"
+#include "state/model/filehandles.h"
+#include "state/model/stateids.h"
+#include "state/operations/attributes.h"
+#include "state/operations/operations.h"
+#include "state/recovery/grace.h"
+
+namespace rangefs {
+namespace {
+
+using nfs::ClaimType;
+using nfs::CreateMode;
+
+struct OpenTarget {
+  FileId file_id = 0;
+  bool is_created = false;  ///< By this request, or by the one that it repeats.
+  bool must_truncate = false;
+  nfs::ChangeInfo change_info;
+};
+
+uint64_t get_create_verifier(const nfs::CreateHow& create) {
+  if (create.mode < CreateMode::kExclusive) return 0;
+  return std::max(boost::endian::load_big_u64(create.verifier.data()), uint64_t{1});
+}
+
+NfsResult<OpenTarget> create_or_find_file(Compound& compound, const FileMetadata& directory,
+                                          std::string_view name, const nfs::CreateHow& create) {
+  Store& store = compound.get_store();
+  RANGEFS_ASSIGN_OR_RETURN(requested, decode_update(store, create.attributes));
+  NewFile new_file{.metadata = requested.update, .create_verifier = get_create_verifier(create)};
+  const std::scoped_lock lock{compound.get_server().namespace_mutex};
+  const auto existing = lookup_child(compound, directory.file_id, name);
+  if (existing) {
+    const bool is_repeated = new_file.create_verifier != 0 &&
+                             existing->create_verifier == new_file.create_verifier &&
+                             compound.caller.is_owner_of(*existing);
+    if (is_repeated || existing->file_id == compound.progress.created_file_id) {
+      compound.require_durable(store.get_last_position());
+      return OpenTarget{.file_id = existing->file_id, .is_created = true};
+    }
+    if (create.mode != CreateMode::kUnchecked) return Failure{Status::kExist};
+    return OpenTarget{.file_id = existing->file_id, .must_truncate = requested.update.size == 0};
+  }
+  if (existing.error() != Status::kNoEnt) return Failure{existing.error()};
+  RANGEFS_RETURN_IF_ERROR(authorize_creation(compound.caller, directory, new_file));
+  RANGEFS_ASSIGN_OR_RETURN(created, store.create_file(directory.file_id, name, new_file));
+  compound.require_durable(created.position);
+  compound.progress.created_file_id = created.metadata.file_id;
+  return OpenTarget{.file_id = created.metadata.file_id, .is_created = true};
+}
+
+NfsResult<OpenTarget> find_target(Compound& compound, const nfs::OpenArgs& args) {
+  if (!args.claim.has_name()) return OpenTarget{.file_id = compound.current.file_id};
+  RANGEFS_ASSIGN_OR_RETURN(directory,
+                           get_parent_directory(compound, compound.current, args.claim.name));
+  Store& store = compound.get_store();
+  if (!args.create) {
+    RANGEFS_ASSIGN_OR_RETURN(file_id, store.lookup_name(directory.file_id, args.claim.name));
+    return OpenTarget{.file_id = file_id,
+                      .change_info = {true, directory.change, directory.change}};
+  }
+  RANGEFS_ASSIGN_OR_RETURN(target,
+                           create_or_find_file(compound, directory, args.claim.name, *args.create));
+  target.change_info = {false, directory.change,
+                        store.get_metadata(directory.file_id).value_or(directory).change};
+  return target;
+}
+
+Status check_open_arguments(const Compound& compound, const nfs::OpenArgs& args) {
+  const ClaimType claim = args.claim.type;
+  if (args.owner.name.size() > nfs::kMaxOwnerSize) return Status::kBadXdr;
+  if ((args.share_access & nfs::kShareBoth) == 0 || args.share_deny > nfs::kShareBoth ||
+      (args.share_access & ~(nfs::kShareBoth | nfs::kWantMask | nfs::kWantSignalMask)) != 0 ||
+      (args.share_access & nfs::kWantMask) > nfs::kWantCancel ||
+      (args.create && claim != ClaimType::kName)) {
+    return Status::kInval;
+  }
+  if (claim == ClaimType::kDelegatePrevious || claim == ClaimType::kDelegatePreviousFilehandle) {
+    return Status::kNotSupp;
+  }
+  if (claim == ClaimType::kPrevious || args.claim.has_delegation_stateid()) return Status::kOk;
+  // RFC 8881 sections 18.51.3 and 8.4.2.1. Checked here so that no file is created.
+  return compound.get_client().is_reclaim_complete && !compound.get_server().is_in_server_wide_grace
+             ? Status::kOk
+             : Status::kGrace;
+}
+
+/// Checks the claim against permissions, the grace period and the delegation.
+Status admit_claim(Compound& compound, FileState& file, const FileMetadata& metadata,
+                   const nfs::OpenArgs& args, const OpenTarget& target) {
+  Client& client = compound.get_client();
+  const uint32_t access =
+      (args.share_access & nfs::kShareBoth) | (target.must_truncate ? nfs::kShareWrite : 0);
+  if (args.claim.has_delegation_stateid()) {
+    RANGEFS_ASSIGN_OR_RETURN(state, find_state(compound, file, args.claim.delegation_stateid));
+    if (state.open != nullptr) return Status::kBadStateid;
+    return check_io_permissions(compound.caller, metadata, access);
+  }
+  if (args.claim.type == ClaimType::kPrevious) {
+    if (!may_reclaim(client, file.id)) return Status::kNoGrace;
+    RANGEFS_RETURN_IF_ERROR(check_io_permissions(compound.caller, metadata, access));
+    if (!file.delegation || file.is_delegated_to(client)) return Status::kOk;
+    if (args.claim.previous_delegation == nfs::DelegationType::kWrite) {
+      return Status::kReclaimConflict;
+    }
+    // This client's record proves that the other one had returned the delegation that it reclaimed.
+    begin_recall(*compound.context, file);
+    return Status::kOk;
+  }
+  if (!target.is_created) {
+    RANGEFS_RETURN_IF_ERROR(check_open_permissions(compound.caller, metadata, access));
+  }
+  return wait_for_grace_and_recall(compound, file);
+}
+
+std::optional<uint64_t> find_open_serial(const FileState& file, const Client& client,
+                                         std::string_view owner) {
+  const Holder* holder = file.find_holder(client);
+  if (holder == nullptr) return std::nullopt;
+  const auto iterator = holder->open_serials.find(absl::string_view{owner.data(), owner.size()});
+  return iterator == holder->open_serials.end() ? std::nullopt : std::optional{iterator->second};
+}
+
+/// Creates the owner's open, or upgrades it (RFC 8881 section 9.9).
+StateVersion update_open_state(Compound& compound, FileState& file, Holder& holder,
+                               const nfs::OpenArgs& args, std::optional<uint64_t> serial) {
+  if (serial) {
+    holder.opens.at(*serial).version.increment_seqid();
+  } else {
+    const StateVersion version = allocate_stateid(*holder.client);
+    serial = version.serial;
+    holder.opens[version.serial] = {
+        .version = version, .uid = compound.caller.uid, .owner = std::string{args.owner.name}};
+    holder.open_serials.emplace(args.owner.name, version.serial);
+    compound.add_statistic(&ServerStatistics::open_states);
+  }
+  OpenState& open = holder.opens.at(*serial);
+  set_share_mode(file, open, open.access | (args.share_access & nfs::kShareBoth),
+                 open.deny | args.share_deny);
+  return open.version;
+}
+
+Status open_file(Compound& compound, FileState& file, const FileMetadata& metadata,
+                 const nfs::OpenArgs& args, const OpenTarget& target) {
+  Client& client = compound.get_client();
+  const bool is_reclaim = args.claim.type == ClaimType::kPrevious;
+  const bool is_transfer = is_reclaim || args.claim.has_delegation_stateid();
+  const uint32_t access = args.share_access & nfs::kShareBoth;
+  RANGEFS_RETURN_IF_ERROR(check_regular_file(metadata.type));
+  RANGEFS_RETURN_IF_ERROR(admit_claim(compound, file, metadata, args, target));
+  const auto serial = find_open_serial(file, client, args.owner.name);
+  if (has_share_conflict(compound, file, access | (target.must_truncate ? nfs::kShareWrite : 0),
+                         args.share_deny, serial)) {
+    return is_reclaim ? Status::kReclaimConflict : Status::kShareDenied;
+  }
+  RANGEFS_RETURN_IF_ERROR(check_client_limit(
+      client.stateid_count, compound.get_server().options.limits.max_stateids_per_client,
+      is_transfer));
+
+  nfs::OpenResult result{.change_info = target.change_info,
+                         .flags = nfs::kOpenResultPosixLocks | nfs::kOpenResultPreserveUnlinked |
+                                  nfs::kOpenResultMayNotifyLock};
+  FileMetadata opened = metadata;
+  if (target.must_truncate) {
+    RANGEFS_RETURN_IF_ERROR(guard_truncation(compound, file, metadata.size, 0));
+    Store& store = compound.get_store();
+    RANGEFS_ASSIGN_OR_RETURN(
+        position,
+        store.update_metadata(
+            file.id, {.mode = get_mode_after_write(compound.caller, metadata), .size = 0}));
+    compound.require_durable(position);
+    opened = store.get_metadata(file.id).value_or(metadata);
+    result.attributes_set = {nfs::Attr::kSize};
+  } else if (target.is_created && args.create) {
+    result.attributes_set = args.create->attributes.mask;
+  }
+
+  RANGEFS_ASSIGN_OR_RETURN(holder, acquire_holder(compound, file, opened));
+  result.stateid =
+      encode_stateid(file.id, update_open_state(compound, file, *holder, args, serial));
+  if (!is_transfer) {
+    result.delegation = offer_delegation(compound, file, *holder, opened, access,
+                                         args.share_access & nfs::kWantMask);
+  } else if (is_reclaim && args.claim.previous_delegation == nfs::DelegationType::kWrite) {
+    result.delegation = reclaim_delegation(compound, file, *holder, opened);
+  }
+  set_current_file(compound, opened);
+  compound.current.stateid = result.stateid;
+  compound.reply(result);
+  compound.add_statistic(&ServerStatistics::opens);
+  return Status::kOk;
+}
+
+NfsResult<NamedState> find_open_state(Compound& compound, FileState& file,
+                                      const nfs::Stateid& stateid) {
+  RANGEFS_ASSIGN_OR_RETURN(
+      state, find_state(compound, file, resolve_current_stateid(compound, stateid, true)));
+  if (state.open == nullptr || state.lock != nullptr) return Failure{Status::kBadStateid};
+  return state;
+}
+
+}  // namespace
+
+Status execute_operation(Compound& compound, const nfs::OpenArgs& args) {
+  RANGEFS_RETURN_IF_ERROR(check_open_arguments(compound, args));
+  FileId unlinked_file_id = 0;
+  while (true) {
+    RANGEFS_ASSIGN_OR_RETURN(target, find_target(compound, args));
+    const LockedFile file = compound.get_server().files.lock_file(target.file_id);
+    const auto metadata = compound.get_store().get_metadata(target.file_id);
+    // The name may have been removed or replaced before the file was locked.
+    const bool is_unlinked = !metadata || metadata->link_count == 0;
+    if (is_unlinked && args.claim.has_name() &&
+        std::exchange(unlinked_file_id, target.file_id) != target.file_id) {
+      continue;
+    }
+    return metadata ? open_file(compound, *file, *metadata, args, target)
+                    : convert_error(metadata.error());
+  }
+}
+
+Status execute_operation(Compound& compound, const nfs::OpenDowngradeArgs& args) {
+  const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
+  RANGEFS_ASSIGN_OR_RETURN(state, find_open_state(compound, *file, args.stateid));
+  OpenState& open = *state.open;
+  const uint32_t access = args.share_access & ~(nfs::kWantMask | nfs::kWantSignalMask);
+  if (access == 0 || (access & ~open.access) != 0 || (args.share_deny & ~open.deny) != 0) {
+    return Status::kInval;
+  }
+  set_share_mode(*file, open, access, args.share_deny);
+  open.version.increment_seqid();
+  reply_stateid(compound, open.version);
+  return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::CloseArgs& args) {
+  const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
+  RANGEFS_ASSIGN_OR_RETURN(state, find_open_state(compound, *file, args.stateid));
+  drop_open_state(*compound.context, *file, *state.holder, state.open->version.serial);
+  release_holder_if_unused(*compound.context, *file, *state.holder);
+  compound.current.stateid = nfs::kInvalidStateid;
+  compound.reply(nfs::kInvalidStateid);
+  return Status::kOk;
+}
+
+}  // namespace rangefs

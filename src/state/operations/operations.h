@@ -1,0 +1,66 @@
+#pragma once
+
+// The operations of RFC 8881 section 18. Each appends its result, without the opcode and status, to
+// `compound.reply`. All but the five that need no session run after a successful SEQUENCE. Those in
+// the second group also have a current filehandle that is not a referral.
+
+#include "state/model/compound.h"
+
+namespace rangefs {
+
+// X(argument type). GETATTR is in the first group because it accepts a referral.
+#define RANGEFS_OPERATIONS_WITHOUT_FILE(X) \
+  X(ExchangeIdArgs)                        \
+  X(CreateSessionArgs)                     \
+  X(DestroySessionArgs)                    \
+  X(BindConnToSessionArgs)                 \
+  X(DestroyClientidArgs)                   \
+  X(SequenceArgs)                          \
+  X(BackchannelCtlArgs)                    \
+  X(ReclaimCompleteArgs)                   \
+  X(TestStateidArgs)                       \
+  X(FreeStateidArgs)                       \
+  X(PutRootFhArgs)                         \
+  X(PutFhArgs)                             \
+  X(RestoreFhArgs)                         \
+  X(GetAttrArgs)
+
+#define RANGEFS_OPERATIONS_ON_FILE(X) \
+  X(GetFhArgs)                        \
+  X(SaveFhArgs)                       \
+  X(LookupArgs)                       \
+  X(LookupPArgs)                      \
+  X(SecInfoArgs)                      \
+  X(SecInfoNoNameArgs)                \
+  X(AccessArgs)                       \
+  X(SetAttrArgs)                      \
+  X(VerifyArgs)                       \
+  X(NVerifyArgs)                      \
+  X(ReadDirArgs)                      \
+  X(ReadLinkArgs)                     \
+  X(CreateArgs)                       \
+  X(LinkArgs)                         \
+  X(RemoveArgs)                       \
+  X(RenameArgs)                       \
+  X(OpenArgs)                         \
+  X(OpenDowngradeArgs)                \
+  X(CloseArgs)                        \
+  X(WantDelegationArgs)               \
+  X(DelegReturnArgs)                  \
+  X(LockArgs)                         \
+  X(LockTArgs)                        \
+  X(LockUArgs)                        \
+  X(ReadArgs)                         \
+  X(WriteArgs)                        \
+  X(CommitArgs)
+
+#define RANGEFS_DECLARE_OPERATION(Args) \
+  Status execute_operation(Compound& compound, const nfs::Args& args);
+RANGEFS_OPERATIONS_WITHOUT_FILE(RANGEFS_DECLARE_OPERATION)
+RANGEFS_OPERATIONS_ON_FILE(RANGEFS_DECLARE_OPERATION)
+#undef RANGEFS_DECLARE_OPERATION
+
+/// Frees the slot that SEQUENCE took, caches the reply and extends the lease.
+void release_slot(Compound& compound);
+
+}  // namespace rangefs

@@ -1,0 +1,257 @@
+// The operations that create, bind and destroy client IDs and sessions.
+
+#include "state/operations/operations.h"
+#include "state/recovery/grace.h"
+#include "state/session/callbacks.h"
+#include "state/session/leases.h"
+#include "state/session/sessions.h"
+
+namespace rangefs {
+namespace {
+
+constexpr std::string_view kImplementationName = "rangefs";
+/// Below these sizes a channel cannot carry a SEQUENCE.
+constexpr uint32_t kMinRequestSize = 88;
+constexpr uint32_t kMinResponseSize = 80;
+
+Principal get_principal(const Compound& compound) {
+  return {compound.principal_uid, compound.connection->peer_identity};
+}
+
+// The functions below require the registry mutex.
+
+std::shared_ptr<Client> find_client(const Compound& compound, nfs::ClientId client_id) {
+  const auto& clients = compound.get_server().clients;
+  const auto iterator = clients.find(client_id);
+  if (iterator == clients.end()) return nullptr;
+  const std::shared_ptr<Client>& client = iterator->second;
+  const std::scoped_lock lock{client->mutex};
+  const bool is_usable = !client->is_revoked && !client->is_fenced &&
+                         client->principal.peer_identity == compound.connection->peer_identity;
+  return is_usable ? client : nullptr;
+}
+
+bool has_state(Client& client) {
+  const std::scoped_lock lock{client.mutex};
+  return !client.sessions.empty() || !client.file_ids.empty();
+}
+
+bool is_fenced(Client& client) {
+  const std::scoped_lock lock{client.mutex};
+  return client.is_fenced;
+}
+
+std::shared_ptr<Client> create_client(Compound& compound, const nfs::ExchangeIdArgs& args) {
+  ServerState& server = compound.get_server();
+  auto client = std::make_shared<Client>();
+  client->name = {.owner = std::string{args.owner},
+                  .host = std::string{compound.machine_name},
+                  .address = compound.connection->peer_address};
+  do {
+    client->name.client_id = server.generate_random<nfs::ClientId>();
+  } while (client->name.client_id == 0 ||
+           !server.clients.emplace(client->name.client_id, client).second);
+  client->serial = ++server.last_client_serial;
+  client->verifier = args.verifier;
+  client->principal = get_principal(compound);
+  client->is_write_through =
+      args.implementation && args.implementation->name.starts_with(kImplementationName);
+  // A random start keeps the stateids of an earlier client ID from naming this one's state.
+  client->next_stateid_serial = server.generate_random<uint64_t>() >> 17;
+  renew_lease(server, *client);
+  start_lease_timer(server, client, client->lease_expiry);
+  return client;
+}
+
+/// The cases of RFC 8881 section 18.35.4.
+NfsResult<std::shared_ptr<Client>> select_client(Compound& compound,
+                                                 const nfs::ExchangeIdArgs& args) {
+  ServerState& server = compound.get_server();
+  const auto iterator = server.owners.find(args.owner);
+  std::shared_ptr<Client> confirmed =
+      iterator == server.owners.end() ? nullptr : iterator->second.confirmed;
+  if (confirmed && confirmed->is_revoked) confirmed = nullptr;
+  const bool is_same_principal = confirmed && confirmed->principal == get_principal(compound);
+
+  if ((args.flags & nfs::kExchangeUpdateConfirmed) != 0) {
+    if (!confirmed || is_fenced(*confirmed)) return Failure{Status::kNoEnt};
+    if (!is_same_principal) return Failure{Status::kPerm};
+    if (confirmed->verifier != args.verifier) return Failure{Status::kNotSame};
+    return confirmed;
+  }
+  if (is_same_principal) {
+    if (confirmed->verifier == args.verifier && !is_fenced(*confirmed)) return confirmed;
+  } else if (confirmed && !revoke_if_expired(*compound.context, confirmed)) {
+    if (has_state(*confirmed)) return Failure{Status::kClidInUse};
+    revoke_client(*compound.context, confirmed, RevocationReason::kClientRestarted);
+  }
+  const Client* fenced = iterator == server.owners.end() ? nullptr : iterator->second.fenced.get();
+  if (fenced != nullptr && !fenced->is_revoked && fenced->principal != get_principal(compound)) {
+    return Failure{Status::kClidInUse};
+  }
+  // The limit never keeps a client from reclaiming.
+  if (server.clients.size() >= server.options.limits.max_clients &&
+      !server.absent_clients.contains({std::string{args.owner}, get_principal(compound)})) {
+    return Failure{Status::kDelay};
+  }
+  OwnerRecord& record = server.owners[std::string{args.owner}];
+  if (record.unconfirmed) {
+    revoke_client(*compound.context, record.unconfirmed, RevocationReason::kClientRestarted);
+  }
+  record.unconfirmed = create_client(compound, args);
+  return record.unconfirmed;
+}
+
+void confirm_client(EventContext& context, const std::shared_ptr<Client>& client) {
+  OwnerRecord& record = context.server.owners.at(client->name.owner);
+  // A successor cannot get state while its predecessor exists, so only the oldest one matters.
+  if (!record.fenced || record.fenced->is_revoked) record.fenced = std::move(record.confirmed);
+  if (record.confirmed) revoke_client(context, record.confirmed, RevocationReason::kAdministrator);
+  if (record.fenced && record.fenced->verifier != client->verifier) {
+    revoke_client(context, record.fenced, RevocationReason::kClientRestarted);
+  }
+  record.confirmed = std::move(record.unconfirmed);
+  client->is_confirmed = true;
+  context.server.statistics.add(&ServerStatistics::clients);
+  adopt_recovery(context.server, client);
+}
+
+NfsResult<nfs::ChannelAttributes> negotiate_channel(const nfs::ChannelAttributes& requested,
+                                                    uint32_t max_slot_count) {
+  if (requested.max_request_size < kMinRequestSize ||
+      requested.max_response_size < kMinResponseSize) {
+    return Failure{Status::kTooSmall};
+  }
+  return nfs::ChannelAttributes{
+      .max_request_size = std::min(requested.max_request_size, kMaxRecordSize),
+      .max_response_size = std::min(requested.max_response_size, kMaxRecordSize),
+      .max_cached_response_size =
+          std::min(requested.max_cached_response_size, kMaxCachedResponseSize),
+      .max_operations = std::min(requested.max_operations, kMaxOperationCount),
+      .max_requests = std::min(requested.max_requests, max_slot_count)};
+}
+
+}  // namespace
+
+Status execute_operation(Compound& compound, const nfs::ExchangeIdArgs& args) {
+  if (args.owner.size() > nfs::kMaxOwnerSize) return Status::kBadXdr;
+  if (args.protection == nfs::StateProtection::kSsv) return Status::kEncrAlgUnsupp;
+  const uint32_t valid_flags = nfs::kExchangeValidRequestFlags |
+                               (compound.minor_version == 2 ? nfs::kExchangeSupportsFencing : 0);
+  if (args.owner.empty() || (args.flags & ~valid_flags) != 0 ||
+      args.protection != nfs::StateProtection::kNone) {
+    return Status::kInval;
+  }
+  ServerState& server = compound.get_server();
+  const std::scoped_lock lock{server.registry_mutex};
+  RANGEFS_ASSIGN_OR_RETURN(client, select_client(compound, args));
+  compound.reply(
+      nfs::ExchangeIdResult{.client_id = client->name.client_id,
+                            .sequence_id = client->create_sequence_id + 1,
+                            .flags = nfs::kExchangeUseNonPnfs | nfs::kExchangeSupportsReferrals |
+                                     (client->is_confirmed ? nfs::kExchangeConfirmed : 0),
+                            .server_major_id = view_bytes(server.store_id),
+                            .server_scope = view_bytes(server.store_id),
+                            .implementation = nfs::ImplementationId{.name = kImplementationName}});
+  return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::CreateSessionArgs& args) {
+  ServerState& server = compound.get_server();
+  const std::scoped_lock registry_lock{server.registry_mutex};
+  const auto client = find_client(compound, args.client_id);
+  if (!client) return Status::kStaleClientid;
+  if (!client->is_confirmed && client->principal != get_principal(compound)) {
+    return Status::kClidInUse;
+  }
+  if (args.sequence_id == client->create_sequence_id && client->cached_create_result) {
+    compound.reply(*client->cached_create_result);
+    return Status::kOk;
+  }
+  if (args.sequence_id != client->create_sequence_id + 1) return Status::kSeqMisordered;
+  if ((args.flags & ~nfs::kSessionValidFlags) != 0) return Status::kInval;
+  RANGEFS_ASSIGN_OR_RETURN(fore_channel, negotiate_channel(args.fore_channel, kMaxSlotCount));
+  RANGEFS_ASSIGN_OR_RETURN(back_channel,
+                           negotiate_channel(args.back_channel, kMaxCallbackSlotCount));
+  if (fore_channel.max_requests == 0 || fore_channel.max_operations == 0) return Status::kInval;
+  if (!client->is_confirmed) confirm_client(*compound.context, client);
+
+  const std::scoped_lock client_lock{client->mutex};
+  if (client->is_revoked) return Status::kStaleClientid;
+  if (client->sessions.size() >= server.options.limits.max_sessions_per_client) {
+    return Status::kNoSpc;
+  }
+  const auto session =
+      std::make_shared<Session>(Session{.id = server.generate_random<nfs::SessionId>(),
+                                        .client = client,
+                                        .fore_channel = fore_channel,
+                                        .back_channel = back_channel,
+                                        .minor_version = compound.minor_version});
+  server.sessions.emplace(session->id, session);
+  client->sessions.push_back(session);
+  server.statistics.add(&ServerStatistics::sessions);
+  renew_lease(server, *client);
+  set_callback_target(*session, args.callback_program, args.callback_security);
+  const uint32_t flags = args.flags & nfs::kSessionBindBackchannel;
+  if (flags != 0) bind_backchannel(compound, session);
+
+  client->create_sequence_id = args.sequence_id;
+  client->cached_create_result = {session->id, args.sequence_id, flags, fore_channel, back_channel};
+  compound.reply(*client->cached_create_result);
+  return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::DestroySessionArgs& args) {
+  ServerState& server = compound.get_server();
+  const auto session = find_session(server, args.session_id, *compound.connection);
+  if (!session) return Status::kBadSession;
+  if (session == compound.session && compound.operation_index + 1 != compound.operation_count) {
+    return Status::kNotOnlyOp;
+  }
+  const std::scoped_lock lock{server.registry_mutex, session->client->mutex};
+  destroy_session(server, session);
+  return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::DestroyClientidArgs& args) {
+  const std::scoped_lock lock{compound.get_server().registry_mutex};
+  const auto client = find_client(compound, args.client_id);
+  if (!client) return Status::kStaleClientid;
+  if (has_state(*client)) return Status::kClientidBusy;
+  revoke_client(*compound.context, client, RevocationReason::kClientRestarted);
+  return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::BindConnToSessionArgs& args) {
+  using nfs::ChannelDirection;
+  const auto session = find_session(compound.get_server(), args.session_id, *compound.connection);
+  if (!session) return Status::kBadSession;
+  const std::scoped_lock lock{session->client->mutex};
+  if (session->is_destroyed || session->client->is_revoked || session->client->is_fenced) {
+    return Status::kBadSession;
+  }
+  const ChannelDirection direction =
+      args.direction == ChannelDirection::kBackOrBoth ? ChannelDirection::kBoth : args.direction;
+  if (direction < ChannelDirection::kFore || direction > ChannelDirection::kBoth) {
+    return Status::kInval;
+  }
+  if (direction != ChannelDirection::kFore) bind_backchannel(compound, session);
+  compound.reply(nfs::BindConnToSessionResult{.session_id = session->id, .direction = direction});
+  return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::BackchannelCtlArgs& args) {
+  const std::scoped_lock lock{compound.get_client().mutex};
+  set_callback_target(*compound.session, args.callback_program, args.callback_security);
+  return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::ReclaimCompleteArgs& args) {
+  // The per-file-system form only follows a migration (RFC 8881 section 18.51.3).
+  if (args.is_one_file_system) {
+    return compound.current.file_id == 0 ? Status::kNoFileHandle : Status::kOk;
+  }
+  return complete_reclaim(compound);
+}
+
+}  // namespace rangefs

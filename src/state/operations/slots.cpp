@@ -1,0 +1,105 @@
+// SEQUENCE and the reply cache (RFC 8881 section 2.10.6).
+
+#include "state/operations/operations.h"
+#include "state/session/callbacks.h"
+#include "state/session/leases.h"
+#include "state/session/sessions.h"
+
+namespace rangefs {
+namespace {
+
+/// Replies up to this size are cached even if the client did not ask for it.
+constexpr size_t kAlwaysCachedSize = 512;
+constexpr size_t kSequenceResultSize = 36;
+
+Status check_channel_limits(const Compound& compound, const Session& session,
+                            const nfs::SequenceArgs& args) {
+  const nfs::ChannelAttributes& channel = session.fore_channel;
+  const size_t reply_size = compound.reply.get_size() - kRecordMarkerSize + kSequenceResultSize;
+  if (args.slot_id >= channel.max_requests) return Status::kBadSlot;
+  if (compound.operation_count > channel.max_operations) return Status::kTooManyOps;
+  if (compound.request_size > channel.max_request_size) return Status::kReqTooBig;
+  if (reply_size > channel.max_response_size) return Status::kRepTooBig;
+  if (args.cache_this && reply_size > channel.max_cached_response_size) {
+    return Status::kRepTooBigToCache;
+  }
+  return Status::kOk;
+}
+
+/// Replaces the reply with `cached_results`, with current status flags, and ends the compound.
+void copy_cached_reply(Compound& compound, std::string_view cached_results, uint32_t status_flags) {
+  XdrReader reader{cached_results};
+  reader.read_value<nfs::CompoundReplyHeader>();
+  reader.read_value<nfs::ResultHeader>();
+  reader.read_value<nfs::SequenceResult>();
+  compound.reply.truncate(compound.results_offset);
+  compound.reply.append_bytes(cached_results);
+  compound.reply.set_word(compound.reply.get_size() - reader.get_remaining().size() - 4,
+                          status_flags);
+  compound.operation_count = 0;
+}
+
+}  // namespace
+
+Status execute_operation(Compound& compound, const nfs::SequenceArgs& args) {
+  ServerState& server = compound.get_server();
+  std::shared_ptr<Session>& session = compound.connection->core_state.last_session;
+  if (!session || session->id != args.session_id) {
+    session = find_session(server, args.session_id, *compound.connection);
+    if (!session) return Status::kBadSession;
+  }
+  Client& client = *session->client;
+  const std::scoped_lock lock{client.mutex};
+  if (session->is_destroyed || client.is_revoked || client.is_fenced) return Status::kBadSession;
+  RANGEFS_RETURN_IF_ERROR(check_channel_limits(compound, *session, args));
+  if (args.slot_id >= session->slots.size()) session->slots.resize(args.slot_id + 1);
+  Slot& slot = session->slots[args.slot_id];
+
+  const bool is_replay = slot.is_used && args.sequence_id == slot.sequence_id;
+  if (!is_replay && args.sequence_id != slot.sequence_id + 1) return Status::kSeqMisordered;
+  if (slot.is_executing) return is_replay ? Status::kDelay : Status::kSeqMisordered;
+  if (is_replay && slot.uid != compound.principal_uid) return Status::kSeqFalseRetry;
+
+  renew_lease(server, client);
+  const uint32_t highest_slot_id = session->fore_channel.max_requests - 1;
+  const uint32_t status_flags = get_backchannel_flags(*session);
+  compound.reply(nfs::SequenceResult{session->id, args.sequence_id, args.slot_id, highest_slot_id,
+                                     highest_slot_id, status_flags});
+  if (is_replay) {
+    compound.is_replay = true;
+    compound.add_statistic(&ServerStatistics::replays);
+    if (!slot.cached_results.empty()) {
+      copy_cached_reply(compound, slot.cached_results, status_flags);
+    }
+    return Status::kOk;
+  }
+  slot.sequence_id = args.sequence_id;
+  slot.uid = compound.principal_uid;
+  slot.is_used = slot.is_executing = true;
+  ++client.executing_count;
+  compound.session = session;
+  compound.call = {args.sequence_id, args.slot_id};
+  compound.cache_this = args.cache_this;
+  return Status::kOk;
+}
+
+void release_slot(Compound& compound) {
+  Session& session = *compound.session;
+  Client& client = *session.client;
+  const std::string_view results = compound.reply.get_bytes().substr(compound.results_offset);
+  const std::scoped_lock lock{client.mutex};
+  Slot& slot = session.slots[compound.call.slot_id];
+  slot.is_executing = false;
+  if (slot.cached_results.capacity() > 2 * kAlwaysCachedSize) {
+    std::string{}.swap(slot.cached_results);
+  }
+  slot.cached_results = compound.cache_this || results.size() <= kAlwaysCachedSize ? results : "";
+  if (compound.park_deadline != kNever) {
+    --session.parked_count;
+    compound.add_statistic(&ServerStatistics::waiting_requests, -1);
+  }
+  --client.executing_count;
+  extend_lease(compound.get_server(), client);  // RFC 8881 section 8.3.
+}
+
+}  // namespace rangefs

@@ -1,0 +1,1 @@
+rangefs_add_library(state_recovery rangefs_state_linux_compat)

@@ -1,0 +1,38 @@
+#pragma once
+
+// Recovery records and the per-file grace period (RFC 8881 sections 8.4.2.1 and 8.4.3).
+//
+// A durable record names each file on which a client may hold state. After a restart, a file is in
+// grace until every client recorded for it has completed its reclaims or has been revoked. A client
+// that returns keeps its record, so reclaims write nothing and a second restart starts over.
+//
+// With a server-wide grace period, clients without files are recorded too, and no record loses a
+// file until the last client has completed.
+
+#include "state/model/compound.h"
+
+namespace rangefs {
+
+/// Loads the recovery records. Called once, before any request.
+void start_grace(ServerState& server);
+
+/// Gives a newly confirmed client its state from before the restart, if it had any. The registry
+/// mutex must be held.
+void adopt_recovery(ServerState& server, const std::shared_ptr<Client>& client);
+
+/// Whether the client may reclaim state on the file.
+bool may_reclaim(Client& client, FileId file_id);
+
+/// RECLAIM_COMPLETE for all file systems. No mutex may be held.
+Status complete_reclaim(Compound& compound);
+
+/// Ends the grace period that `recovery` imposes. `client` keeps the records of the files that it
+/// reclaimed; if it is null, the whole record must already be erased. No mutex may be held.
+void resolve_recovery(EventContext& context, const Recovery& recovery, Client* client);
+
+/// These two maintain the record as the client's holders come and go, and return the position to
+/// wait for, or 0. `client.mutex` must be held.
+LogPosition record_client_file(ServerState& server, Client& client, FileId file_id);
+LogPosition erase_client_file(ServerState& server, Client& client, FileId file_id);
+
+}  // namespace rangefs

@@ -1,0 +1,1 @@
+rangefs_add_library(state_session rangefs_state_model)

@@ -1,0 +1,214 @@
+#include "state/session/callbacks.h"
+
+#include "state/session/leases.h"
+
+namespace rangefs {
+namespace {
+
+constexpr size_t kMaxBacklog = 1024;
+
+bool is_backchannel_usable(const Session& session) {
+  return session.backchannel && !session.has_backchannel_fault &&
+         session.back_channel.max_requests > 0 && session.back_channel.max_operations >= 2;
+}
+
+bool has_usable_backchannel(const Client& client) {
+  return std::any_of(client.sessions.begin(), client.sessions.end(),
+                     [](const auto& session) { return is_backchannel_usable(*session); });
+}
+
+void transmit_callback(ServerState& server, Session& session, uint32_t slot_id) {
+  CallbackSlot& slot = session.callback_slots[slot_id];
+  const Callback& callback = *slot.callback;
+  nfs::CallbackSequenceArgs sequence{
+      .session_id = session.id,
+      .sequence_id = slot.sequence_id,
+      .slot_id = slot_id,
+      .highest_slot_id = static_cast<uint32_t>(session.callback_slots.size() - 1)};
+  if (callback.granting_call) {
+    sequence.referring_calls.push_back(
+        {callback.granting_call->session_id, {callback.granting_call->call}});
+  }
+  slot.xid = server.next_callback_xid++;
+  XdrWriter writer;
+  begin_record(writer, slot.xid, MessageType::kCall);
+  writer(CallHeader{.program = session.callback_program,
+                    .version = kCallbackVersion,
+                    .credential = {session.callback_flavor, session.callback_credential}},
+         nfs::CallbackHeader{.minor_version = session.minor_version, .operation_count = 2},
+         nfs::CallbackOp::kSequence, sequence, callback.op);
+  writer.append_bytes(callback.arguments);
+  if (callback.op == nfs::CallbackOp::kRecall) session.backchannel->expect_bulk_requests();
+  session.backchannel->send_record(finish_record(writer));
+  server.statistics.add(&ServerStatistics::callbacks_sent);
+}
+
+void fill_callback_slots(ServerState& server, Client& client) {
+  auto& queue = client.callback_queue;
+  for (const auto& session : client.sessions) {
+    if (!is_backchannel_usable(*session)) continue;
+    auto& slots = session->callback_slots;
+    for (uint32_t slot_id = 0; slot_id < session->back_channel.max_requests; ++slot_id) {
+      while (!queue.empty() && queue.front()->is_cancelled) queue.pop_front();
+      if (queue.empty()) return;
+      if (slot_id == slots.size()) slots.emplace_back();
+      if (slots[slot_id].callback) continue;
+      slots[slot_id].callback = std::move(queue.front());
+      queue.pop_front();
+      transmit_callback(server, *session, slot_id);
+    }
+  }
+}
+
+/// RFC 8881 section 2.10.6.2: an unanswered callback is sent again with its slot and sequence ID.
+void resume_backchannel(EventContext& context, const std::shared_ptr<Session>& bound_session) {
+  ServerState& server = context.server;
+  Session& session = *bound_session;
+  const std::scoped_lock lock{session.client->mutex};
+  if (!session.backchannel) return;
+  for (uint32_t slot_id = 0; slot_id < session.callback_slots.size(); ++slot_id) {
+    const CallbackSlot& slot = session.callback_slots[slot_id];
+    if (slot.callback && slot.xid == 0) transmit_callback(server, session, slot_id);
+  }
+  fill_callback_slots(server, *session.client);
+}
+
+std::vector<std::shared_ptr<Session>> list_backchannel_sessions(Connection& connection) {
+  const std::scoped_lock lock{connection.core_state.mutex};
+  std::vector<std::shared_ptr<Session>> sessions;
+  for (const auto& weak : connection.core_state.backchannel_sessions) {
+    if (auto session = weak.lock()) sessions.push_back(std::move(session));
+  }
+  return sessions;
+}
+
+/// Decodes a reply up to the result of CB_SEQUENCE, and returns its status.
+Status decode_sequence_status(XdrReader& reader) {
+  if (!reader.read_value<ReplyHeader>().is_success()) return Status::kServerFault;
+  const auto header = reader.read_value<nfs::CompoundReplyHeader>();
+  if (header.result_count == 0) return Status::kServerFault;
+  const Status status = reader.read_value<nfs::CallbackResultHeader>().status;
+  if (status == Status::kOk) reader.read_value<nfs::CallbackSequenceResult>();
+  return reader.is_valid() ? status : Status::kBadXdr;
+}
+
+/// Frees the slot that awaits `xid`, if this session has one, and returns its callback.
+std::shared_ptr<Callback> release_callback_slot(ServerState& server, Session& session,
+                                                const Connection& connection, uint32_t xid,
+                                                Status sequence_status) {
+  Client& client = *session.client;
+  const std::scoped_lock lock{client.mutex};
+  if (session.backchannel.get() != &connection) return nullptr;
+  for (CallbackSlot& slot : session.callback_slots) {
+    if (!slot.callback || slot.xid != xid) continue;
+    if (sequence_status == Status::kOk || sequence_status == Status::kRetryUncachedRep) {
+      ++slot.sequence_id;
+      if (!client.is_fenced) renew_lease(server, client);  // RFC 8881 section 20.9.3.
+    } else if (sequence_status == Status::kSeqMisordered || sequence_status == Status::kBadSlot) {
+      session.has_backchannel_fault = true;
+    }
+    auto callback = std::move(slot.callback);
+    fill_callback_slots(server, client);
+    return callback;
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+bool send_callback(ServerState& server, Client& client, std::shared_ptr<Callback> callback) {
+  const std::scoped_lock lock{client.mutex};
+  if (client.is_revoked) return false;
+  if (callback->op != nfs::CallbackOp::kRecall &&
+      (client.callback_queue.size() >= kMaxBacklog || !has_usable_backchannel(client))) {
+    return false;
+  }
+  client.callback_queue.push_back(std::move(callback));
+  fill_callback_slots(server, client);
+  return true;
+}
+
+bool can_receive_callbacks(Client& client) {
+  const std::scoped_lock lock{client.mutex};
+  return client.callback_queue.size() < kMaxBacklog && has_usable_backchannel(client);
+}
+
+void handle_callback_reply(EventContext& context, Connection& connection, uint32_t xid,
+                           XdrReader& reader) {
+  const Status sequence_status = decode_sequence_status(reader);
+  for (const auto& session : list_backchannel_sessions(connection)) {
+    const auto callback =
+        release_callback_slot(context.server, *session, connection, xid, sequence_status);
+    if (!callback) continue;
+    const bool is_success = sequence_status == Status::kOk &&
+                            reader.read_value<nfs::CallbackResultHeader>().status == Status::kOk &&
+                            reader.is_valid();
+    if (callback->handle_reply != nullptr) {
+      callback->handle_reply(context, *session->client, *callback, is_success ? &reader : nullptr);
+    }
+    return;
+  }
+}
+
+void unbind_connection(ServerState& server, Connection& connection) {
+  {
+    const std::scoped_lock lock{connection.core_state.mutex};
+    connection.core_state.is_disconnected = true;
+  }
+  for (const auto& session : list_backchannel_sessions(connection)) {
+    const std::scoped_lock lock{session->client->mutex};
+    if (session->backchannel.get() != &connection) continue;
+    session->backchannel = nullptr;
+    fill_callback_slots(server, *session->client);
+  }
+  connection.core_state.last_session = nullptr;
+}
+
+void set_callback_target(Session& session, uint32_t program,
+                         const std::vector<nfs::CallbackSecurity>& security) {
+  session.callback_program = program;
+  const auto choice = std::find_if(security.begin(), security.end(), [](const auto& option) {
+    return option.flavor != AuthFlavor::kGss;
+  });
+  session.callback_flavor = choice == security.end() ? AuthFlavor::kNone : choice->flavor;
+  session.callback_credential =
+      session.callback_flavor == AuthFlavor::kSys ? encode_xdr(choice->sys) : "";
+}
+
+void bind_backchannel(Compound& compound, const std::shared_ptr<Session>& session) {
+  if (session->backchannel == compound.connection) return;
+  {
+    Connection::CoreState& state = compound.connection->core_state;
+    const std::scoped_lock lock{state.mutex};
+    if (state.is_disconnected) return;
+    std::erase_if(state.backchannel_sessions, [&](const auto& weak) {
+      return weak.expired() || (!weak.owner_before(session) && !session.owner_before(weak));
+    });
+    state.backchannel_sessions.push_back(session);
+  }
+  session->backchannel = compound.connection;
+  for (CallbackSlot& slot : session->callback_slots) slot.xid = 0;
+  compound.get_server().timers.add_timer({}, session, resume_backchannel);
+}
+
+void close_backchannel(ServerState& server, Session& session) {
+  session.backchannel = nullptr;
+  for (CallbackSlot& slot : std::exchange(session.callback_slots, {})) {
+    if (slot.callback) session.client->callback_queue.push_front(std::move(slot.callback));
+  }
+  fill_callback_slots(server, *session.client);
+}
+
+uint32_t get_backchannel_flags(const Session& session) {
+  if (session.has_backchannel_fault) return nfs::kSequenceBackchannelFault;
+  if (session.backchannel) return 0;
+  if (!has_usable_backchannel(*session.client)) {
+    return nfs::kSequenceCbPathDown | nfs::kSequenceCbPathDownSession;
+  }
+  const bool has_unanswered =
+      std::any_of(session.callback_slots.begin(), session.callback_slots.end(),
+                  [](const CallbackSlot& slot) { return slot.callback != nullptr; });
+  return has_unanswered ? nfs::kSequenceCbPathDownSession : 0;
+}
+
+}  // namespace rangefs
