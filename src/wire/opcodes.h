@@ -64,7 +64,14 @@ enum class Op : uint32_t {
   kReclaimComplete = 58,
   kLastOfMinorVersion2 = 75,  ///< REMOVEXATTR (RFC 8276).
   kIllegal = 10044,
+
+  // Private operations: see extensions.h.
+  kExtensions = 0x52460000,
 };
+
+[[nodiscard]] constexpr bool is_private(Op op) {
+  return static_cast<uint32_t>(op) >> 8 == static_cast<uint32_t>(Op::kExtensions) >> 8;
+}
 
 /// nfs_cb_opnum4 (RFC 8881 section 19.2.1).
 enum class CallbackOp : uint32_t {

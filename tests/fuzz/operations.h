@@ -2,6 +2,7 @@
 
 #include <boost/mp11.hpp>
 
+#include "wire/extensions.h"
 #include "wire/file_types.h"
 
 namespace rangefs::nfs {
@@ -46,9 +47,9 @@ using Operations = boost::mp11::mp_push_back<
     Operation<GetAttrArgs, Attributes>, Operation<SetAttrArgs, Bitmap>, Operation<VerifyArgs>,
     Operation<NVerifyArgs>, Operation<CommitArgs, Verifier>,
     Operation<TestStateidArgs, std::vector<Status>>, Operation<ReclaimCompleteArgs>,
-    Operation<SequenceArgs, SequenceResult>, Operation<ExchangeIdArgs, ExchangeIdResult>,
-    Operation<CreateSessionArgs, CreateSessionResult>, Operation<DestroySessionArgs>,
-    Operation<DestroyClientidArgs>, Operation<BackchannelCtlArgs>,
+    Operation<ExtensionsArgs, Features>, Operation<SequenceArgs, SequenceResult>,
+    Operation<ExchangeIdArgs, ExchangeIdResult>, Operation<CreateSessionArgs, CreateSessionResult>,
+    Operation<DestroySessionArgs>, Operation<DestroyClientidArgs>, Operation<BackchannelCtlArgs>,
     Operation<BindConnToSessionArgs, BindConnToSessionResult>>;
 
 }  // namespace rangefs::nfs

@@ -19,6 +19,7 @@ struct Core final : CoreState {
   void lose_file(FileState& file, nfs::Status status) override {
     client::lose_file(*this, file, status);
   }
+  void forget_server_state() override { client::forget_server_state(*this); }
   void start_reclaim() override { client::start_reclaim(*this); }
   void handle_revocation() override {
     for (const FileReference& file : list_files()) lose_file(*file, nfs::Status::kExpired);

@@ -152,7 +152,7 @@ class ReclaimBatch final : public Request {
   size_t encoded_count_ = 0;  // Files in the compound in flight.
 };
 
-void forget_server_state(CoreState& core, FileState& file) {
+void forget_file_state(CoreState& core, FileState& file) {
   // Once DELEGRETURN may have been executed, another client may hold locks that it will reclaim.
   if (file.delegation != DelegationState::kActive) {
     file.delegation = DelegationState::kNone;
@@ -165,12 +165,15 @@ void forget_server_state(CoreState& core, FileState& file) {
 
 }  // namespace
 
-void start_reclaim(CoreState& core) {
+void forget_server_state(CoreState& core) {
   core.unknown_delegations.clear();
   core.server_supports_want_delegation = true;
+  for (const auto& [handle, file] : core.files) forget_file_state(core, *file);
+}
+
+void start_reclaim(CoreState& core) {
   std::map<std::string_view, std::vector<FileReference>> files_by_credentials;
   for (const auto& [handle, file] : core.files) {
-    forget_server_state(core, *file);
     files_by_credentials[*file->credentials].push_back(file);
   }
   if (core.files.empty()) return core.session.complete_reclaim();

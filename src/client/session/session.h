@@ -9,6 +9,7 @@
 #include "client/session/lease.h"
 #include "client/session/request.h"
 #include "client/session/timer_queue.h"
+#include "wire/extensions.h"
 
 namespace rangefs::client {
 
@@ -28,7 +29,9 @@ struct CoreContext {
 class SessionListener {
  public:
   virtual ~SessionListener() = default;
-  /// The server has no state for this client. Reclaim it with kRecovery requests, then call
+  /// The server has no state for this client: a new epoch has begun.
+  virtual void forget_server_state() = 0;
+  /// Follows `forget_server_state`. Reclaim the state with kRecovery requests, then call
   /// `Session::complete_reclaim`.
   virtual void start_reclaim() = 0;
   /// The client's state is revoked and cannot be reclaimed.
@@ -86,6 +89,8 @@ class Session {
   [[nodiscard]] bool is_ready() const { return phase_ == Phase::kBound && !needs_reclaim_; }
   /// Changes when the server loses the client's state. Stateids of other epochs are invalid.
   [[nodiscard]] uint64_t get_epoch() const { return epoch_; }
+  /// Whether the server has this private extension. Known before reclaim starts.
+  [[nodiscard]] bool has_feature(nfs::Features feature) const { return (features_ & feature) != 0; }
   [[nodiscard]] nfs::ClientId get_client_id() const { return client_id_; }
   /// How many operations of the given encoded sizes fit one compound, with room for SEQUENCE,
   /// PUTFH and one final operation. At least 1.
@@ -98,6 +103,7 @@ class Session {
   static constexpr uint32_t kMaxCallbackOperationCount = 64;
 
  private:
+  class Negotiation;
   class Probe;
   class ReclaimCompletion;
 
@@ -159,6 +165,8 @@ class Session {
   uint64_t verifier_;
   nfs::ClientId client_id_ = 0;
   std::string server_scope_;
+  bool is_server_rangefs_ = false;
+  nfs::Features features_ = 0;
   uint64_t epoch_ = 0;
   bool needs_reclaim_ = true;
   bool was_ever_ready_ = false;

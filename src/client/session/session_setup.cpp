@@ -22,6 +22,26 @@ constexpr uint32_t kIoAlignment = 4096;
 
 }  // namespace
 
+/// Asks for the private extensions, then starts reclaim. A server without them answers
+/// NFS4ERR_OP_ILLEGAL.
+class Session::Negotiation : public Request {
+ public:
+  explicit Negotiation(Session& session) : session_(session) { priority = Priority::kRecovery; }
+
+  bool encode(nfs::CompoundBuilder& builder) override {
+    builder.add_operations(nfs::ExtensionsArgs{});
+    return true;
+  }
+  void handle_reply(Reply& reply) override {
+    reply.take_result(session_.features_);
+    session_.listener_.start_reclaim();
+  }
+  void handle_failure(const Error& /*error*/) override { session_.listener_.start_reclaim(); }
+
+ private:
+  Session& session_;
+};
+
 /// Ends reclaim (RFC 8881 section 18.51) and fetches the lease period and the I/O limits.
 class Session::ReclaimCompletion : public Request {
  public:
@@ -89,10 +109,11 @@ void Session::start_setup() {
   if (session_id_) return bind_connection();
   // The name declares that this client writes through, so the server sends no CB_GETATTR.
   send_setup_call(
-      nfs::ExchangeIdArgs{.verifier = std::bit_cast<nfs::Verifier>(verifier_),
-                          .owner = context_.options.client_owner,
-                          .flags = nfs::kExchangeSupportsReferrals | nfs::kExchangeUseNonPnfs,
-                          .implementation = nfs::ImplementationId{.name = "rangefs"}},
+      nfs::ExchangeIdArgs{
+          .verifier = std::bit_cast<nfs::Verifier>(verifier_),
+          .owner = context_.options.client_owner,
+          .flags = nfs::kExchangeSupportsReferrals | nfs::kExchangeUseNonPnfs,
+          .implementation = nfs::ImplementationId{.name = nfs::kImplementationName}},
       &Session::handle_exchange_reply);
 }
 
@@ -135,6 +156,8 @@ void Session::handle_exchange_reply(Reply& reply) {
   // RFC 8881 section 8.4.2.1: state can be reclaimed only within one server scope.
   if (epoch_ != 0 && result.server_scope != server_scope_) listener_.handle_revocation();
   server_scope_ = result.server_scope;
+  is_server_rangefs_ =
+      result.implementation && result.implementation->name == nfs::kImplementationName;
   if ((result.flags & nfs::kExchangeConfirmed) == 0 || result.client_id != client_id_) {
     needs_reclaim_ = true;
   }
@@ -169,7 +192,10 @@ void Session::handle_create_reply(Reply& reply) {
   silence_factor_ = 1;
   if (!needs_reclaim_) return enter_ready_state();
   ++epoch_;
-  listener_.start_reclaim();
+  features_ = 0;
+  listener_.forget_server_state();
+  if (!is_server_rangefs_) return listener_.start_reclaim();
+  submit(std::make_shared<Negotiation>(*this));
 }
 
 void Session::complete_reclaim() { submit(std::make_shared<ReclaimCompletion>(*this)); }

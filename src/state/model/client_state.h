@@ -10,6 +10,7 @@
 #include "state/model/connection.h"
 #include "state/model/inspection.h"
 #include "state/model/timer_queue.h"
+#include "wire/extensions.h"
 #include "wire/state_types.h"
 
 namespace rangefs {
@@ -92,6 +93,7 @@ struct Client {
   nfs::Verifier verifier{};
   Principal principal;
   bool is_write_through = false;
+  std::atomic<nfs::Features> features = 0;  ///< The private extensions that the client knows.
 
   // Guarded by `ServerState::registry_mutex`.
   bool is_confirmed = false;

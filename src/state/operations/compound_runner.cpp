@@ -22,6 +22,7 @@ Status decode_and_execute(Compound& compound, XdrReader& reader, bool needs_file
 }
 
 bool is_legal(Op op, uint32_t minor_version) {
+  if (is_private(op)) return true;
   return op >= Op::kAccess &&
          op <= (minor_version == 1 ? Op::kReclaimComplete : Op::kLastOfMinorVersion2);
 }

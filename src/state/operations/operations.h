@@ -5,6 +5,7 @@
 // the second group also have a current filehandle that is not a referral.
 
 #include "state/model/compound.h"
+#include "wire/extensions.h"
 
 namespace rangefs {
 
@@ -15,6 +16,7 @@ namespace rangefs {
   X(DestroySessionArgs)                    \
   X(BindConnToSessionArgs)                 \
   X(DestroyClientidArgs)                   \
+  X(ExtensionsArgs)                        \
   X(SequenceArgs)                          \
   X(BackchannelCtlArgs)                    \
   X(ReclaimCompleteArgs)                   \

@@ -9,7 +9,6 @@
 namespace rangefs {
 namespace {
 
-constexpr std::string_view kImplementationName = "rangefs";
 /// Below these sizes a channel cannot carry a SEQUENCE.
 constexpr uint32_t kMinRequestSize = 88;
 constexpr uint32_t kMinResponseSize = 80;
@@ -55,7 +54,7 @@ std::shared_ptr<Client> create_client(Compound& compound, const nfs::ExchangeIdA
   client->verifier = args.verifier;
   client->principal = get_principal(compound);
   client->is_write_through =
-      args.implementation && args.implementation->name.starts_with(kImplementationName);
+      args.implementation && args.implementation->name.starts_with(nfs::kImplementationName);
   // A random start keeps the stateids of an earlier client ID from naming this one's state.
   client->next_stateid_serial = server.generate_random<uint64_t>() >> 17;
   renew_lease(server, *client);
@@ -145,14 +144,14 @@ Status execute_operation(Compound& compound, const nfs::ExchangeIdArgs& args) {
   ServerState& server = compound.get_server();
   const std::scoped_lock lock{server.registry_mutex};
   RANGEFS_ASSIGN_OR_RETURN(client, select_client(compound, args));
-  compound.reply(
-      nfs::ExchangeIdResult{.client_id = client->name.client_id,
-                            .sequence_id = client->create_sequence_id + 1,
-                            .flags = nfs::kExchangeUseNonPnfs | nfs::kExchangeSupportsReferrals |
-                                     (client->is_confirmed ? nfs::kExchangeConfirmed : 0),
-                            .server_major_id = view_bytes(server.store_id),
-                            .server_scope = view_bytes(server.store_id),
-                            .implementation = nfs::ImplementationId{.name = kImplementationName}});
+  compound.reply(nfs::ExchangeIdResult{
+      .client_id = client->name.client_id,
+      .sequence_id = client->create_sequence_id + 1,
+      .flags = nfs::kExchangeUseNonPnfs | nfs::kExchangeSupportsReferrals |
+               (client->is_confirmed ? nfs::kExchangeConfirmed : 0),
+      .server_major_id = view_bytes(server.store_id),
+      .server_scope = view_bytes(server.store_id),
+      .implementation = nfs::ImplementationId{.name = nfs::kImplementationName}});
   return Status::kOk;
 }
 
@@ -252,6 +251,13 @@ Status execute_operation(Compound& compound, const nfs::ReclaimCompleteArgs& arg
     return compound.current.file_id == 0 ? Status::kNoFileHandle : Status::kOk;
   }
   return complete_reclaim(compound);
+}
+
+Status execute_operation(Compound& compound, const nfs::ExtensionsArgs& args) {
+  const nfs::Features features = args.features & nfs::kAllFeatures;
+  compound.get_client().features = features;
+  compound.reply(features);
+  return Status::kOk;
 }
 
 }  // namespace rangefs

@@ -1,0 +1,27 @@
+#pragma once
+
+// Negotiation of the private operations (docs/protocol.md). A client sends one only after the
+// server has named its feature, and the server sends a private callback only to a client that has.
+
+#include <string_view>
+
+#include "wire/opcodes.h"
+
+namespace rangefs::nfs {
+
+/// The nfs_impl_id4 name of this project's client and server.
+inline constexpr std::string_view kImplementationName = "rangefs";
+
+/// A set of kFeature* bits.
+using Features = uint64_t;
+
+/// All that this build implements.
+inline constexpr Features kAllFeatures = 0;
+
+/// Sent once for each client ID. The result is the Features that both sides have.
+struct ExtensionsArgs {
+  static constexpr Op kOp = Op::kExtensions;
+  Features features = kAllFeatures;
+};
+
+}  // namespace rangefs::nfs
