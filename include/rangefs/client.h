@@ -56,10 +56,13 @@ class File {
   RequestId lock_async(const LockRequest& request, Callback<Grantor> callback) const;
   void unlock_async(Range range, LockOwner owner, Callback<void> callback) const;
   void unlock_all_async(LockOwner owner, Callback<void> callback) const;
+  void test_lock_async(const LockRequest& request,
+                       Callback<std::optional<ConflictingLock>> callback) const;
   void read_async(uint64_t offset, std::span<std::byte> buffer, Callback<size_t> callback) const;
   void write_async(uint64_t offset, std::span<const std::byte> data, Stability stability,
                    Callback<void> callback) const;
   void commit_async(Callback<void> callback) const;
+  void set_size_async(uint64_t size, Callback<Attributes> callback) const;
   void close_async(Callback<void> callback) const;
 
   /// The handle, and the attributes at the time of the open. Precondition: not default-constructed.
@@ -122,15 +125,9 @@ class Client {
   [[nodiscard]] Result<Node> lookup(const Handle& directory, std::string_view name,
                                     const Caller& caller = {});
   [[nodiscard]] Result<Attributes> get_attributes(const Handle& handle, const Caller& caller = {});
-  void lookup_async(const Handle& directory, std::string_view name, const Caller& caller,
-                    Callback<Node> callback);
-  void get_attributes_async(const Handle& handle, const Caller& caller,
-                            Callback<Attributes> callback);
   [[nodiscard]] Result<Attributes> set_attributes(const Handle& handle,
                                                   const AttributeChanges& changes,
                                                   const Caller& caller = {});
-  void set_attributes_async(const Handle& handle, const AttributeChanges& changes,
-                            const Caller& caller, Callback<Attributes> callback);
   /// `mask` combines R_OK, W_OK and X_OK. Fails with EACCES unless all are permitted.
   [[nodiscard]] Result<void> check_access(const Handle& handle, int mask,
                                           const Caller& caller = {});
@@ -153,6 +150,31 @@ class Client {
                                     const Handle& target_directory, std::string_view target_name,
                                     const Caller& caller = {});
   [[nodiscard]] Result<FileSystemUsage> get_usage(const Handle& handle, const Caller& caller = {});
+
+  /// Asynchronous forms.
+  void lookup_async(const Handle& directory, std::string_view name, const Caller& caller,
+                    Callback<Node> callback);
+  void get_attributes_async(const Handle& handle, const Caller& caller,
+                            Callback<Attributes> callback);
+  void set_attributes_async(const Handle& handle, const AttributeChanges& changes,
+                            const Caller& caller, Callback<Attributes> callback);
+  void check_access_async(const Handle& handle, int mask, const Caller& caller,
+                          Callback<void> callback);
+  void read_directory_async(const Handle& directory, uint64_t cookie, uint32_t max_bytes,
+                            const Caller& caller, Callback<DirectoryPage> callback);
+  void create_node_async(const Handle& directory, std::string_view name,
+                         const NodeSpecification& specification, const Caller& caller,
+                         Callback<Node> callback);
+  void read_link_async(const Handle& link, const Caller& caller, Callback<std::string> callback);
+  void create_link_async(const Handle& file, const Handle& directory, std::string_view name,
+                         const Caller& caller, Callback<Node> callback);
+  void remove_async(const Handle& directory, std::string_view name, const Caller& caller,
+                    Callback<void> callback);
+  void rename_async(const Handle& source_directory, std::string_view source_name,
+                    const Handle& target_directory, std::string_view target_name,
+                    const Caller& caller, Callback<void> callback);
+  void get_usage_async(const Handle& handle, const Caller& caller,
+                       Callback<FileSystemUsage> callback);
 
   [[nodiscard]] Statistics get_statistics() const;
 

@@ -54,6 +54,17 @@ Result<T> call_on_handle(Driver& driver, const Handle& handle, const Start& star
   });
 }
 
+/// As `call_on_handle`, without waiting.
+template <typename T, typename Start>
+void start_on_handle(Driver& driver, const Handle& handle, Callback<T> callback,
+                     const Start& start) {
+  driver.call_async(std::move(callback), [&](TimePoint now, Callback<T> done) {
+    driver.get_core(handle.group_index).execute(now, [&](CoreState& core) {
+      start(core, std::move(done));
+    });
+  });
+}
+
 /// As `call_on_handle`, for a call on the entry `name` of `directory`.
 template <typename T, typename Start>
 Result<T> call_on_entry(Driver& driver, const Handle& directory, std::string_view name,
@@ -202,10 +213,8 @@ void Client::lookup_async(const Handle& directory, std::string_view name, const 
 
 void Client::get_attributes_async(const Handle& handle, const Caller& caller,
                                   Callback<Attributes> callback) {
-  driver_->call_async(std::move(callback), [&](TimePoint now, Callback<Attributes> done) {
-    driver_->get_core(handle.group_index).execute(now, [&](CoreState& core) {
-      client::get_attributes(core, handle, caller, std::move(done));
-    });
+  start_on_handle(*driver_, handle, std::move(callback), [&](CoreState& core, auto done) {
+    client::get_attributes(core, handle, caller, std::move(done));
   });
 }
 
@@ -224,10 +233,8 @@ Result<Attributes> Client::set_attributes(const Handle& handle, const AttributeC
 
 void Client::set_attributes_async(const Handle& handle, const AttributeChanges& changes,
                                   const Caller& caller, Callback<Attributes> callback) {
-  driver_->call_async(std::move(callback), [&](TimePoint now, Callback<Attributes> done) {
-    driver_->get_core(handle.group_index).execute(now, [&](CoreState& core) {
-      client::set_attributes(core, handle, changes, caller, std::move(done));
-    });
+  start_on_handle(*driver_, handle, std::move(callback), [&](CoreState& core, auto done) {
+    client::set_attributes(core, handle, changes, caller, std::move(done));
   });
 }
 
@@ -287,6 +294,69 @@ Result<void> Client::rename(const Handle& source_directory, std::string_view sou
 
 Result<FileSystemUsage> Client::get_usage(const Handle& handle, const Caller& caller) {
   return call_on_handle<FileSystemUsage>(*driver_, handle, [&](CoreState& core, auto done) {
+    client::get_usage(core, handle, caller, std::move(done));
+  });
+}
+
+void Client::check_access_async(const Handle& handle, int mask, const Caller& caller,
+                                Callback<void> callback) {
+  start_on_handle(*driver_, handle, std::move(callback), [&](CoreState& core, auto done) {
+    client::check_access(core, handle, mask, caller, std::move(done));
+  });
+}
+
+void Client::read_directory_async(const Handle& directory, uint64_t cookie, uint32_t max_bytes,
+                                  const Caller& caller, Callback<DirectoryPage> callback) {
+  start_on_handle(*driver_, directory, std::move(callback), [&](CoreState& core, auto done) {
+    client::read_directory(core, directory, cookie, max_bytes, caller, std::move(done));
+  });
+}
+
+void Client::create_node_async(const Handle& directory, std::string_view name,
+                               const NodeSpecification& specification, const Caller& caller,
+                               Callback<Node> callback) {
+  start_on_handle(*driver_, directory, std::move(callback), [&](CoreState& core, auto done) {
+    client::create_node(core, directory, std::string{name}, specification, caller, std::move(done));
+  });
+}
+
+void Client::read_link_async(const Handle& link, const Caller& caller,
+                             Callback<std::string> callback) {
+  start_on_handle(*driver_, link, std::move(callback), [&](CoreState& core, auto done) {
+    client::read_link(core, link, caller, std::move(done));
+  });
+}
+
+void Client::create_link_async(const Handle& file, const Handle& directory, std::string_view name,
+                               const Caller& caller, Callback<Node> callback) {
+  start_on_handle(*driver_, directory, std::move(callback), [&](CoreState& core, auto done) {
+    if (file.group_index != directory.group_index) return done(make_cross_volume_error(name));
+    client::create_link(core, file, directory, std::string{name}, caller, std::move(done));
+  });
+}
+
+void Client::remove_async(const Handle& directory, std::string_view name, const Caller& caller,
+                          Callback<void> callback) {
+  start_on_handle(*driver_, directory, std::move(callback), [&](CoreState& core, auto done) {
+    remove_entry(core, directory, std::string{name}, caller, std::move(done));
+  });
+}
+
+void Client::rename_async(const Handle& source_directory, std::string_view source_name,
+                          const Handle& target_directory, std::string_view target_name,
+                          const Caller& caller, Callback<void> callback) {
+  start_on_handle(*driver_, source_directory, std::move(callback), [&](CoreState& core, auto done) {
+    if (source_directory.group_index != target_directory.group_index) {
+      return done(make_cross_volume_error(source_name));
+    }
+    rename_entry(core, source_directory, std::string{source_name}, target_directory,
+                 std::string{target_name}, caller, std::move(done));
+  });
+}
+
+void Client::get_usage_async(const Handle& handle, const Caller& caller,
+                             Callback<FileSystemUsage> callback) {
+  start_on_handle(*driver_, handle, std::move(callback), [&](CoreState& core, auto done) {
     client::get_usage(core, handle, caller, std::move(done));
   });
 }

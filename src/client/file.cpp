@@ -106,6 +106,13 @@ Result<std::optional<ConflictingLock>> File::test_lock(const LockRequest& reques
       });
 }
 
+void File::test_lock_async(const LockRequest& request,
+                           Callback<std::optional<ConflictingLock>> callback) const {
+  call_async(open_file_, std::move(callback), [&](ClientCore& core, TimePoint now, auto done) {
+    core.test_lock(open_file_->open, request, now, std::move(done));
+  });
+}
+
 Result<size_t> File::read(uint64_t offset, std::span<std::byte> buffer) const {
   return call_blocking<size_t>(open_file_, [&](ClientCore& core, TimePoint now, auto done) {
     core.read(open_file_->open, offset, buffer, now, std::move(done));
@@ -167,6 +174,14 @@ Result<Attributes> File::get_attributes() const {
 
 Result<Attributes> File::set_size(uint64_t size) const {
   return call_blocking<Attributes>(open_file_, [&](ClientCore& core, TimePoint now, auto done) {
+    core.execute(now, [&](CoreState& state) {
+      set_attributes(state, open_file_->open, {.size = size}, std::move(done));
+    });
+  });
+}
+
+void File::set_size_async(uint64_t size, Callback<Attributes> callback) const {
+  call_async(open_file_, std::move(callback), [&](ClientCore& core, TimePoint now, auto done) {
     core.execute(now, [&](CoreState& state) {
       set_attributes(state, open_file_->open, {.size = size}, std::move(done));
     });
