@@ -29,7 +29,7 @@ TEST(SimulationTest, OneServerKeepsEveryPromise) {
       false, kSeedCount,
       {"local_grants", "server_grants", "recalls_before_grant", "replays", "revocations",
        "superseded_holders", "writes_after_revocation", "writes_with_old_seqid", "locks_reclaimed",
-       "power_losses", "checkpoints", "checked_reads", "waits_for_silent_holders"});
+       "power_losses", "checkpoints", "checked_reads", "waits_for_silent_holders", "cached_reads"});
 }
 
 TEST(SimulationTest, ReplicaGroupKeepsEveryPromise) {

@@ -1,89 +1,133 @@
 #pragma once
 
-#include "client/core/client_core.h"
-#include "simulation/model/world.h"
+#include "simulation/model/process_context.h"
 
 namespace rangefs::simulation {
 
-/// What an application needs from its process.
-struct ProcessContext {
-  World& world;
-  Host& host;
-  const Time& fault_end;
-  client::ClientCore& core;
-  /// Must run after each call of the core.
-  Action finish_core_call;
+enum class Role : uint8_t {
+  kRandom,   ///< Any call, on any ledger.
+  kBusy,     ///< Mostly short transactions on single records of one ledger, without a pause.
+  kVisitor,  ///< The same on any ledger, with long pauses between transactions.
+  kReader,   ///< As `kBusy`, with a read-only open.
+  kAuditor,  ///< Locks and reads each whole ledger, and waits for its delegation.
 };
 
-/// One thread with one lock owner. It makes random calls on one open file at a time,
-/// and reports each result to the oracle. Like most programs, it never checks the lease deadline.
-///
-/// An auditor instead locks and reads each whole file, and waits for its delegation.
+struct ApplicationOptions {
+  Role role = Role::kRandom;
+  uint64_t owner_id = 0;
+  /// Threads that share `owner_id` must have disjoint records.
+  RecordRange records;
+};
+
+/// The oracle's view of an application's two opens.
+struct ApplicationHolders {
+  Holder& lock_file;
+  Holder& data_file;
+};
+
+/// One thread with one lock owner. It makes random calls on one ledger at a time, and reports
+/// each result to the oracle. Like most programs, it never checks the lease deadline.
 class Application {
  public:
-  /// Threads that share `owner_id` must have disjoint `records`.
-  Application(ProcessContext& process, Holder& holder, uint64_t owner_id, RecordRange records,
-              bool is_auditor);
+  Application(ProcessContext& process, ApplicationHolders holders, ApplicationOptions options);
   /// The process has been killed.
   ~Application();
   Application(const Application&) = delete;
   Application& operator=(const Application&) = delete;
 
-  /// Reports the file's current deadline or loss to the oracle.
-  void observe_file();
+  /// Reports the current deadline or the loss of each open file to the oracle.
+  void observe_files();
   [[nodiscard]] std::string describe_pending_work() const;
 
  private:
   template <typename T>
   using ResultHandler = std::function<void(const client::Result<T>&)>;
 
+  struct OpenFile {
+    Holder& holder;
+    client::OpenReference reference;
+    bool is_lost = false;
+  };
+
+  // application.cpp: the choice of the next call, and the checks of every call.
+  void observe_file(OpenFile& file);
   void schedule_step();
   void run_step();
+  void run_random_step();
+  void run_transaction_step();
   void run_audit_step();
   /// `has_bounded_wait`: only a recall can delay the call. `handler` gets every result.
   template <typename T>
-  client::Callback<T> begin_call(std::string description, bool has_bounded_wait,
+  client::Callback<T> begin_call(OpenFile& file, std::string description, bool has_bounded_wait,
                                  ResultHandler<T> handler);
-  /// Sometimes lets the next call start before this one completes, as the mount does.
-  client::Callback<void> begin_unlock(std::string description);
+  [[nodiscard]] bool must_fail(const OpenFile& file) const;
+  void check_result(const OpenFile& file, const client::Error* error, bool is_fenced);
   void check_error(const client::Error& error);
   void check_wait(Time start_time);
+  void open_ledger(size_t file_index);
+  void open_data_file();
+  void open_file(OpenFile& file, size_t file_index, client::OpenOptions options,
+                 std::optional<RecordRange> first_lock);
+  void close_file(OpenFile& file);
 
-  void open_file(size_t file_index);
-  void close_file();
+  // application_locks.cpp
   void lock_range(RecordRange range, Mode mode, client::Timeout timeout);
+  void lock_random_range(RecordRange range, size_t exclusive_percent);
+  /// Sometimes lets the next call start before this one completes, as the mount does.
+  client::Callback<void> begin_unlock(std::string description);
   void unlock_range(RecordRange range);
   void unlock_all();
   void test_lock();
+  [[nodiscard]] RecordRange draw_range(size_t single_record_percent = 60);
+  [[nodiscard]] client::Timeout draw_timeout();
+  [[nodiscard]] std::optional<size_t> draw_locked_record(Mode minimum_mode);
+  [[nodiscard]] bool has_locks() const;
+  [[nodiscard]] client::Range convert_range(RecordRange range) const;
+  [[nodiscard]] client::LockRequest make_request(RecordRange range, Mode mode,
+                                                 client::Timeout timeout) const;
+  /// Sometimes cancels the request after a random delay.
+  client::RequestId make_request_id(const OpenFile& file);
+
+  // application_data.cpp
+  void access_unlocked_record();
   void read_record(size_t record_index);
   void write_record(size_t record_index);
   void truncate_file();
   void check_size();
   void commit_writes();
+  [[nodiscard]] RecordAccess make_access(size_t record_index);
 
-  [[nodiscard]] RecordRange draw_range();
-  [[nodiscard]] client::Timeout draw_timeout();
-  [[nodiscard]] std::optional<size_t> draw_locked_record(Mode minimum_mode);
-  [[nodiscard]] client::Range convert_range(RecordRange range) const;
-  [[nodiscard]] client::LockRequest make_request(RecordRange range, Mode mode,
-                                                 client::Timeout timeout) const;
-  /// Sometimes cancels the request after a random delay.
-  client::RequestId make_request_id();
+  [[nodiscard]] bool has_data_file() const {
+    const size_t file_index = lock_file_.holder.file_index;
+    return parameters_.files[file_index].data_file_index != file_index;
+  }
+  [[nodiscard]] OpenFile& get_record_file() { return has_data_file() ? data_file_ : lock_file_; }
+  [[nodiscard]] client::ClientCore& get_core(const OpenFile& file) const {
+    return process_.get_core(file.holder.file_index);
+  }
+  [[nodiscard]] bool may_read() const { return access_ != client::Access::kWrite; }
+  [[nodiscard]] bool may_write() const { return access_ != client::Access::kRead; }
   [[nodiscard]] TimePoint read_clock() const { return process_.host.read_clock(); }
 
   ProcessContext& process_;
   World& world_;
+  const Parameters& parameters_;
   Scheduler& scheduler_;
   Oracle& oracle_;
-  Holder& holder_;
+  Role role_;
   client::LockOwner owner_;
   RecordRange records_;
-  bool is_auditor_;
-  client::OpenReference file_;
-  bool is_lost_ = false;
+  OpenFile lock_file_;
+  OpenFile data_file_;
+  Holder& holder_ = lock_file_.holder;
+  client::Access access_ = client::Access::kReadWrite;
+  client::Caller caller_;
+  /// A lock was lost while `data_file_` was open.
+  bool is_data_file_fenced_ = false;
   bool is_finished_ = false;
   std::string pending_call_;
   size_t pending_unlock_count_ = 0;
+  /// Of the latest grant.
   std::vector<size_t> unread_records_;
   /// Implied by the latest call, if that was a read or write.
   uint64_t minimum_size_ = 0;
@@ -91,5 +135,21 @@ class Application {
   client::Grantor last_grantor_ = client::Grantor::kServer;
   std::vector<std::byte> buffer_;
 };
+
+template <typename T>
+client::Callback<T> Application::begin_call(OpenFile& file, std::string description,
+                                            bool has_bounded_wait, ResultHandler<T> handler) {
+  scheduler_.trace("{} calls {}", file.holder.name, description);
+  pending_call_ = std::move(description);
+  minimum_size_ = 0;
+  return [=, this, &file, is_fenced = must_fail(file),
+          start_time = scheduler_.get_time()](const client::Result<T>& result) {
+    if (has_bounded_wait) check_wait(start_time);
+    check_result(file, result ? nullptr : &result.error(), is_fenced);
+    handler(result);
+    pending_call_.clear();
+    schedule_step();
+  };
+}
 
 }  // namespace rangefs::simulation

@@ -1,14 +1,13 @@
 #pragma once
 
-#include "simulation/model/frontend.h"
+#include "simulation/model/client_connection.h"
 
 namespace rangefs::simulation {
 
-/// A client machine. It keeps one connection, trying the servers in turn, and checks the recalls
-/// that pass over it.
+/// A client machine, with one connection to each of the first `volume_count` volumes.
 class ClientHost {
  public:
-  ClientHost(World& world, size_t client_index);
+  ClientHost(World& world, size_t client_index, size_t volume_count);
   virtual ~ClientHost() = default;
 
   void start_process();
@@ -21,14 +20,11 @@ class ClientHost {
   virtual void handle_start() = 0;
   /// The process has been killed.
   virtual void handle_kill() = 0;
-  virtual void handle_connect() = 0;
-  virtual void handle_disconnect() = 0;
-  virtual void handle_record(std::string_view record) = 0;
+  virtual void handle_connect(size_t volume_index) = 0;
+  virtual void handle_disconnect(size_t volume_index) = 0;
+  virtual void handle_record(size_t volume_index, std::string_view record) = 0;
 
-  /// `record` starts with its record marker.
-  void transmit_record(std::string_view record);
-  /// Closes the connection without calling `handle_disconnect`.
-  void reconnect();
+  ClientConnection& get_connection(size_t volume_index) { return connections_[volume_index]; }
 
   World& world_;
   Scheduler& scheduler_;
@@ -38,20 +34,7 @@ class ClientHost {
   Time fault_end_{};
 
  private:
-  void connect_to_server();
-  void receive_record(std::string_view record);
-  void check_received_record(std::string_view record);
-
-  size_t server_index_ = 0;
-  std::shared_ptr<Link> link_;
-  RecordHandler send_to_server_;
-  Time callback_delay_end_{};
-  Time reply_delay_end_{};
-  /// All replies to this process: a stateid is known to it if the bytes occur here.
-  std::string received_replies_;
-  /// By transaction ID: the stateids of recalls that arrived before their grant.
-  std::map<uint32_t, std::string> early_recalls_;
-  std::set<std::string> rejected_states_;
+  std::deque<ClientConnection> connections_;
 };
 
 }  // namespace rangefs::simulation

@@ -6,7 +6,7 @@
 
 namespace rangefs::simulation {
 
-/// The production ClientCore with up to three applications, or with one auditor.
+/// A production ClientCore for each volume, with up to three applications or with one auditor.
 std::unique_ptr<ClientHost> make_library_client(World& world, size_t client_index, bool is_auditor);
 
 /// A minimal NFS client that leaves all fencing to the server. It takes no delegation, reclaims

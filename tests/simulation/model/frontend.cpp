@@ -90,7 +90,7 @@ Frontend::Frontend(World& world, ServerAddress& address, Store& store,
       host_(*address.host),
       may_reply_(std::move(may_reply)),
       on_activity_(std::move(on_activity)),
-      activities_(get_client_count(world.parameters), {get_running_time(), get_running_time()}) {
+      activities_(world.parameters.get_client_count(), {get_running_time(), get_running_time()}) {
   const Parameters& parameters = world.parameters;
   NfsServerOptions options{.lease = parameters.lease,
                            .squash_root = false,
@@ -103,7 +103,7 @@ Frontend::Frontend(World& world, ServerAddress& address, Store& store,
   };
   world.scheduler.trace("{} starts serving", host_.get_name());
   world.scheduler.count_event("server_starts");
-  world.oracle.record_server_start();
+  world.oracle.record_server_start(address.volume_index);
   server_ = std::make_shared<NfsServer>(store, std::move(options), host_.read_clock());
   address_.frontend = this;
   run_tick();
@@ -112,12 +112,9 @@ Frontend::Frontend(World& world, ServerAddress& address, Store& store,
 Frontend::~Frontend() {
   address_.frontend = nullptr;
   const ServerStatistics statistics = server_->get_statistics();
-  Scheduler& scheduler = world_.scheduler;
-  scheduler.count_event("recalls", statistics.recalls);
-  scheduler.count_event("recalls_racing_grant", statistics.recalls_racing_grant);
-  scheduler.count_event("replays", statistics.replays);
-  scheduler.count_event("revocations", statistics.revocations);
-  scheduler.count_event("locks_reclaimed", statistics.locks_reclaimed);
+#define RANGEFS_COUNT_EVENT(name, description) world_.scheduler.count_event(#name, statistics.name);
+  RANGEFS_SERVER_COUNTERS(RANGEFS_COUNT_EVENT)
+#undef RANGEFS_COUNT_EVENT
   for (const auto& connection : connections_) connection->close_link();
   server_.reset();
 }
@@ -170,7 +167,7 @@ void Frontend::run_tick() {
   if (may_reply_ && !may_reply_()) refusal_duration_ += tick_gap;
   for (size_t index = 0; index < activities_.size(); ++index) {
     if (get_serving_time() - activities_[index].renewal_time >= full_silence) {
-      world_.oracle.permit_revocation(index, scheduler.get_time() + NfsServer::kMaxTickGap);
+      world_.oracle.permit_revocation(index, address_.volume_index, scheduler.get_time() + NfsServer::kMaxTickGap);
     }
   }
   server_->advance_time(host_.read_clock());
@@ -190,14 +187,14 @@ void Frontend::revoke_random_client() {
   const ClientName& name = clients[world_.scheduler.draw_index(clients.size())].name;
   if (name.address.empty() || !server_->revoke_client(name.client_id)) return;
   world_.scheduler.trace("an administrator revokes c{}", name.address);
-  world_.oracle.permit_revocation(std::stoul(name.address),
+  world_.oracle.permit_revocation(std::stoul(name.address), address_.volume_index,
                                   world_.scheduler.get_time() + world_.parameters.lease);
   on_activity_();
 }
 
 void Frontend::recall_random_file() {
   const FileId file_id =
-      kRootFileId + 1 + world_.scheduler.draw_index(world_.parameters.file_count);
+      kRootFileId + 1 + world_.scheduler.draw_index(world_.parameters.files.size());
   server_->recall_file(file_id, 100ms, host_.read_clock());
   on_activity_();
 }

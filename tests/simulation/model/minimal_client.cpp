@@ -8,12 +8,12 @@ namespace {
 
 using namespace nfs;
 
-/// Repeats: open a file, lock one record, write it, unlock, write with the old stateid, close.
+/// Repeats: open a file of volume 0, lock one record, write it, unlock, write with the old stateid, close.
 /// After a disconnect or an error it starts again as a new instance of the client.
 class MinimalClient final : public ClientHost {
  public:
   MinimalClient(World& world, size_t client_index)
-      : ClientHost(world, client_index),
+      : ClientHost(world, client_index, 1),
         holder_(world.oracle.add_holder(host_.get_name(), client_index)) {}
 
   [[nodiscard]] std::string describe_pending_work() const override {
@@ -26,19 +26,19 @@ class MinimalClient final : public ClientHost {
 
   void handle_start() override { is_finished_ = false; }
   void handle_kill() override { abandon_state(); }
-  void handle_disconnect() override { abandon_state(); }
+  void handle_disconnect(size_t) override { abandon_state(); }
 
   void abandon_state() {
     ++request_number_;
-    world_.oracle.record_open(holder_, 0);
+    world_.oracle.record_close(holder_);
   }
 
   void restart_instance() {
     abandon_state();
-    reconnect();
+    get_connection(0).reconnect();
   }
 
-  void handle_connect() override {
+  void handle_connect(size_t) override {
     if (is_finished_) return;
     Verifier verifier{};
     for (uint8_t& byte : verifier) byte = scheduler_.draw_bits();
@@ -68,7 +68,11 @@ class MinimalClient final : public ClientHost {
   void open_file() {
     is_finished_ = world_.is_stopping;
     if (is_finished_) return;
-    world_.oracle.record_open(holder_, scheduler_.draw_index(world_.parameters.file_count));
+    const size_t file_index = scheduler_.draw_index(world_.parameters.ledger_count);
+    if (world_.parameters.files[file_index].volume_index != 0) {
+      return run_later([this] { open_file(); });
+    }
+    world_.oracle.record_open(holder_, file_index);
     const OpenArgs open{.share_access = kShareBoth | kWantNoDelegation, .owner = {.name = "open"}};
     call_on_file(open, [this](Status, XdrReader& reader) {
       open_stateid_ = reader.read_value<Stateid>();
@@ -92,10 +96,14 @@ class MinimalClient final : public ClientHost {
   }
 
   void write_record() {
-    const PendingWrite write = world_.oracle.begin_write(holder_, record_index_);
+    if (world_.parameters.files[holder_.file_index].data_file_index != holder_.file_index) {
+      return unlock_record();
+    }
+    const RecordAccess access{holder_, holder_, record_index_};
+    Write& write = world_.oracle.begin_write(access);
     scheduler_.trace("{} writes value {}", holder_.name, write.value);
-    send_write(write.value, [this, write](Status, XdrReader&) {
-      world_.oracle.record_write_success(holder_, write, true);
+    send_write(write.value, [this, access, &write](Status, XdrReader&) {
+      world_.oracle.end_write(access, write, WriteOutcome::kStable);
       run_later([this] { unlock_record(); });
     });
   }
@@ -158,13 +166,13 @@ class MinimalClient final : public ClientHost {
   void send_call(ReplyHandler handler) {
     reply_handler_ = std::move(handler);
     send_time_ = scheduler_.get_time();
-    transmit_record(builder_.finish_call());
+    get_connection(0).transmit_record(builder_.finish_call());
     host_.schedule(2 * world_.parameters.lease, [this, request_number = request_number_] {
       if (request_number == request_number_ && reply_handler_) restart_instance();
     });
   }
 
-  void handle_record(std::string_view record) override {
+  void handle_record(size_t, std::string_view record) override {
     XdrReader reader{record};
     if (reader.read_value<MessagePrefix>().type == MessageType::kCall) return;
     reader.read_value<ReplyHeader>();

@@ -12,19 +12,34 @@ bool are_conflicting(Mode first, Mode second) {
 
 }  // namespace
 
-Oracle::Oracle(Scheduler& scheduler, size_t client_count, size_t file_count)
-    : scheduler_(scheduler), files_(file_count), revocation_times_(client_count, Time::min()) {}
+Oracle::Oracle(Scheduler& scheduler, const Parameters& parameters)
+    : scheduler_(scheduler),
+      parameters_(parameters),
+      files_(parameters.files.size()),
+      volumes_(parameters.get_volume_count(),
+               {.revocation_times = std::vector(parameters.get_client_count(), Time::min())}) {}
 
 Holder& Oracle::add_holder(std::string name, size_t client_index) {
   return holders_.emplace_back(Holder{.name = std::move(name), .client_index = client_index});
 }
 
 void Oracle::record_open(Holder& holder, size_t file_index) {
-  record_release(holder, {}, Mode::kUnlocked);
+  record_close(holder);
   holder.file_index = file_index;
   holder.open_id = ++last_open_id_;
+}
+
+void Oracle::record_close(Holder& holder) {
+  record_release(holder, {}, Mode::kUnlocked);
   holder.deadline = {};
   holder.successor.clear();
+}
+
+bool Oracle::is_shared(const Holder& holder) const {
+  return std::ranges::any_of(holders_, [&](const Holder& other) {
+    return other.client_index != holder.client_index && other.file_index == holder.file_index &&
+           is_valid(other);
+  });
 }
 
 bool Oracle::is_valid(const Holder& holder) const {
@@ -68,6 +83,18 @@ void Oracle::check_exclusion(Holder& holder) {
       other.successor = holder.name;
     }
   }
+  fence_previous_writes(holder);
+}
+
+void Oracle::fence_previous_writes(const Holder& holder) {
+  auto& records = files_[parameters_.files[holder.file_index].data_file_index];
+  for (size_t index = 0; index < kRecordCount; ++index) {
+    if (holder.modes[index] == Mode::kUnlocked) continue;
+    for (Write& write : records[index].get_writes()) {
+      if (write.end_step != kUnboundedStep || write.guard_open_id == 0) continue;
+      if (write.guard_open_id != holder.open_id) write.end_step = advance_step();
+    }
+  }
 }
 
 const Holder* Oracle::find_conflict(const Holder& holder, RecordRange range, Mode mode) const {
@@ -82,96 +109,110 @@ const Holder* Oracle::find_conflict(const Holder& holder, RecordRange range, Mod
 
 void Oracle::record_loss(Holder& holder) {
   scheduler_.count_event("state_losses");
-  if (revocation_times_[holder.client_index] < holder.deadline) {
+  if (!may_be_revoked(holder.client_index, get_volume(holder), holder.deadline)) {
     scheduler_.report_violation("retention: {} lost file {} without a full lease of silence",
                                 holder.name, holder.file_index);
   }
-  record_release(holder, {}, Mode::kUnlocked);
-  holder.deadline = {};
+  record_close(holder);
 }
 
-PendingWrite Oracle::begin_write(const Holder& holder, size_t record_index, bool is_truncation) {
-  ++last_write_id_;
-  const PendingWrite write{.record_index = record_index,
-                           .id = last_write_id_,
-                           .value = is_truncation ? 0 : last_write_id_,
-                           .start_time = scheduler_.get_time(),
-                           .must_fail = !holder.successor.empty()};
-  if (write.must_fail) {
-    scheduler_.count_event("writes_after_revocation");
-    return write;
-  }
-  Record& record = files_[holder.file_index][record_index];
-  record.possible_values.insert(write.value);
-  if (record.unstable_write) record.unstable_write->previous_values.insert(write.value);
-  // An owner past its deadline may already have been revoked, unknown to the oracle.
-  record.pending_write = is_valid(holder) ? std::optional{write} : std::nullopt;
-  return write;
+Write& Oracle::begin_write(RecordAccess access, bool is_truncation) {
+  const auto& [file, guard, record_index] = access;
+  // No server knows of the locks on another volume.
+  const bool is_fenced =
+      guard.modes[record_index] == Mode::kExclusive && &get_volume(guard) == &get_volume(file);
+  const bool must_fail = !guard.successor.empty();
+  if (must_fail) scheduler_.count_event("writes_after_revocation");
+  return files_[file.file_index][record_index].add_write(
+      {.value = is_truncation ? 0 : ++last_value_,
+       .client_index = file.client_index,
+       .open_id = file.open_id,
+       .guard_open_id = is_fenced ? guard.open_id : 0,
+       .start_time = scheduler_.get_time(),
+       .start_step = advance_step(),
+       .must_fail = must_fail});
 }
 
-void Oracle::record_write_success(const Holder& holder, const PendingWrite& write, bool is_stable) {
-  if (write.must_fail || (is_stable && unapplied_write_ids_.contains(write.id))) {
+void Oracle::end_write(RecordAccess access, Write& write, WriteOutcome outcome) {
+  if (outcome == WriteOutcome::kAbandoned) return;
+  write.end_step = std::min(write.end_step, advance_step());
+  if (outcome == WriteOutcome::kRefused) return;
+  write.is_acknowledged = true;
+  write.is_stable = write.is_stable || outcome == WriteOutcome::kStable;
+  if (write.must_fail || (write.is_stable && write.is_missed)) {
     scheduler_.report_violation(
         "fencing: {} wrote value {} to record {} of file {} after another owner held it",
-        holder.name, write.value, write.record_index, holder.file_index);
+        access.guard.name, write.value, access.record_index, access.file.file_index);
   }
-  Record& record = files_[holder.file_index][write.record_index];
-  // After a late acknowledgement, a successor may already have overwritten the value.
-  const bool is_latest = record.pending_write && record.pending_write->id == write.id;
-  if (!is_latest && !holder.successor.empty()) return;
-  record.pending_write.reset();
-  std::set<uint64_t> previous_values = std::exchange(record.possible_values, {write.value});
-  if (is_stable) {
-    record.unstable_write.reset();
-    return;
-  }
-  Time start_time = write.start_time;
-  if (record.unstable_write) {
-    previous_values.merge(record.unstable_write->previous_values);
-    start_time = record.unstable_write->start_time;
-  }
-  record.unstable_write = {holder.client_index, holder.open_id, start_time, scheduler_.get_time(),
-                           std::move(previous_values)};
+  files_[access.file.file_index][access.record_index].record_content(
+      write, write.start_step, advance_step(), get_volume(access.file).start_count);
 }
 
-void Oracle::record_commit(const Holder& holder, Time start_time) {
-  for (Record& record : files_[holder.file_index]) {
-    const auto& write = record.unstable_write;
-    if (write && write->client_index == holder.client_index && write->end_time < start_time &&
-        (write->open_id == holder.open_id || !may_be_lost(*write))) {
-      record.unstable_write.reset();
+void Oracle::record_commit(const Holder& holder, Step start_step) {
+  for (RecordHistory& record : files_[holder.file_index]) {
+    for (Write& write : record.get_writes()) {
+      if (write.is_acknowledged && write.client_index == holder.client_index &&
+          write.end_step < start_step &&
+          (write.open_id == holder.open_id || !may_be_lost(write, get_volume(holder)))) {
+        write.is_stable = true;
+      }
     }
   }
 }
 
-bool Oracle::may_be_lost(const UnstableWrite& write) const {
-  return server_start_time_ >= write.start_time &&
-         revocation_times_[write.client_index] >= write.start_time;
-}
-
-void Oracle::record_read(const Holder& holder, size_t record_index, uint64_t value) {
-  if (!is_valid(holder)) return;
+void Oracle::record_read(RecordAccess access, Step start_step, uint64_t value) {
+  const auto& [file, guard, record_index] = access;
   scheduler_.count_event("checked_reads");
-  Record& record = files_[holder.file_index][record_index];
-  const auto& write = record.unstable_write;
-  if (!record.possible_values.contains(value) &&
-      !(write && may_be_lost(*write) && write->previous_values.contains(value))) {
-    scheduler_.report_violation("data: {} read {} from record {} of file {}; expected one of {}",
-                                holder.name, value, record_index, holder.file_index,
-                                fmt::join(record.possible_values, ", "));
+  const Volume& volume = get_volume(file);
+  RecordHistory& record = files_[file.file_index][record_index];
+  std::vector<Write*> candidates = record.find_visible_writes(
+      start_step, [&](const Write& write) { return may_be_lost(write, volume); });
+  std::vector<uint64_t> expected_values;
+  for (const Write* write : candidates) expected_values.push_back(write->value);
+  std::erase_if(candidates, [value](const Write* write) { return write->value != value; });
+  if (candidates.empty()) {
+    return scheduler_.report_violation(
+        "data: {} read {} from record {} of file {}; expected one of {}", guard.name, value,
+        record_index, file.file_index, fmt::join(expected_values, ", "));
   }
-  const auto pending_write = std::exchange(record.pending_write, std::nullopt);
-  if (pending_write && pending_write->value != value)
-    unapplied_write_ids_.insert(pending_write->id);
-  record.possible_values = {value};
-  // Another client has locked the record, so no later crash may undo the write.
-  if (write && write->client_index != holder.client_index) record.unstable_write.reset();
+  // Only truncations share a value. The one that can end last implies least about other writes.
+  Write& write = **std::ranges::max_element(candidates, {}, &Write::end_step);
+  if (write.read_step == kUnboundedStep && candidates.size() == 1) {
+    write.read_step = advance_step();
+    write.read_start_count = volume.start_count;
+  }
+  // The lock has passed to another client, so no later crash may undo the write.
+  if (write.guard_open_id != 0 && write.client_index != file.client_index && is_valid(guard) &&
+      guard.modes[record_index] != Mode::kUnlocked && candidates.size() == 1) {
+    write.is_stable = true;
+  }
+  record.record_content(write, start_step, advance_step(), volume.start_count);
 }
 
-void Oracle::permit_revocation(size_t client_index, Time time) {
-  revocation_times_[client_index] = std::max(revocation_times_[client_index], time);
+const Oracle::Volume& Oracle::get_volume(const Holder& holder) const {
+  return volumes_[parameters_.files[holder.file_index].volume_index];
 }
 
-void Oracle::record_server_start() { server_start_time_ = scheduler_.get_time(); }
+// A client that learns of a lost lock, which may be much later, is fenced on all volumes.
+bool Oracle::may_be_revoked(size_t client_index, const Volume& volume, Time time) const {
+  return std::ranges::any_of(volumes_, [&](const Volume& other) {
+    return other.revocation_times[client_index] >= (&other == &volume ? time : Time{});
+  });
+}
+
+bool Oracle::may_be_lost(const Write& write, const Volume& volume) const {
+  return !write.is_stable && volume.start_time >= write.start_time &&
+         (!write.is_acknowledged || may_be_revoked(write.client_index, volume, write.start_time));
+}
+
+void Oracle::permit_revocation(size_t client_index, size_t volume_index, Time time) {
+  Time& revocation_time = volumes_[volume_index].revocation_times[client_index];
+  revocation_time = std::max(revocation_time, time);
+}
+
+void Oracle::record_server_start(size_t volume_index) {
+  volumes_[volume_index].start_time = scheduler_.get_time();
+  ++volumes_[volume_index].start_count;
+}
 
 }  // namespace rangefs::simulation

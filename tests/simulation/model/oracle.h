@@ -3,9 +3,9 @@
 #include <array>
 #include <deque>
 #include <optional>
-#include <set>
 
-#include "simulation/model/scheduler.h"
+#include "simulation/model/parameters.h"
+#include "simulation/model/record_history.h"
 
 namespace rangefs::simulation {
 
@@ -37,23 +37,30 @@ struct Holder {
   uint64_t release_count = 0;
 };
 
-struct PendingWrite {
+/// A record of `file`'s open. `guard` is the open with the locks for it, which may be the same.
+struct RecordAccess {
+  const Holder& file;
+  const Holder& guard;
   size_t record_index = 0;
-  uint64_t id = 0;
-  uint64_t value = 0;  ///< Equal to `id`, or 0 for a truncation.
-  Time start_time{};
-  bool must_fail = false;
+};
+
+enum class WriteOutcome : uint8_t {
+  kStable,
+  kUnstable,
+  kRefused,    ///< It may have been applied, but cannot be any more.
+  kAbandoned,  ///< The client gave up, possibly with the request in flight.
 };
 
 /// Checks the promises against what applications observe. It keeps a mode for each record of each
-/// owner, and uses no lock, range or lease code of the product.
+/// owner and the writes to each record, and uses no lock, range or lease code of the product.
 class Oracle {
  public:
-  Oracle(Scheduler& scheduler, size_t client_count, size_t file_count);
+  Oracle(Scheduler& scheduler, const Parameters& parameters);
 
   /// The reference stays valid.
   Holder& add_holder(std::string name, size_t client_index);
   void record_open(Holder& holder, size_t file_index);
+  void record_close(Holder& holder);
   void record_deadline(Holder& holder, Time deadline);
   /// Call it when the grant is reported.
   void record_grant(Holder& holder, RecordRange range, Mode mode);
@@ -62,53 +69,47 @@ class Oracle {
   /// The holder was told that its state is gone.
   void record_loss(Holder& holder);
   [[nodiscard]] bool is_valid(const Holder& holder) const;
+  /// Whether another client has the holder's file open.
+  [[nodiscard]] bool is_shared(const Holder& holder) const;
   /// Another owner whose valid lock conflicts, or null.
   [[nodiscard]] const Holder* find_conflict(const Holder& holder, RecordRange range,
                                             Mode mode) const;
 
-  /// Precondition: `holder` has an exclusive lock on the record.
-  PendingWrite begin_write(const Holder& holder, size_t record_index, bool is_truncation = false);
-  void record_write_success(const Holder& holder, const PendingWrite& write, bool is_stable);
-  /// The client's writes to the file that completed before `start_time` are stable. Those of
+  Step advance_step() { return ++step_; }
+  /// The reference stays valid.
+  Write& begin_write(RecordAccess access, bool is_truncation = false);
+  void end_write(RecordAccess access, Write& write, WriteOutcome outcome);
+  /// The client's writes to the file that completed before `start_step` are stable. Those of
   /// another open are excepted if they may have been lost, because only that open is told.
-  void record_commit(const Holder& holder, Time start_time);
-  /// Precondition: `holder` held a lock on the record throughout the read.
-  void record_read(const Holder& holder, size_t record_index, uint64_t value);
+  void record_commit(const Holder& holder, Step start_step);
+  void record_read(RecordAccess access, Step start_step, uint64_t value);
 
-  /// The client's state may be revoked until `time`: it was silent for a full lease, its process
-  /// ended, or an administrator revoked it.
-  void permit_revocation(size_t client_index, Time time);
-  void record_server_start();
+  /// The client's state on a volume may be revoked until `time`: it was silent for a full lease,
+  /// its process ended, or an administrator revoked it.
+  void permit_revocation(size_t client_index, size_t volume_index, Time time);
+  void record_server_start(size_t volume_index);
 
  private:
-  /// An acknowledged write that the client must send again if the server loses it.
-  struct UnstableWrite {
-    size_t client_index = 0;
-    uint64_t open_id = 0;
+  struct Volume {
     Time start_time{};
-    Time end_time{};
-    std::set<uint64_t> previous_values;
-  };
-
-  struct Record {
-    std::set<uint64_t> possible_values = {0};
-    /// The latest write, until it is acknowledged or the record is read.
-    std::optional<PendingWrite> pending_write;
-    std::optional<UnstableWrite> unstable_write;
+    uint64_t start_count = 0;
+    std::vector<Time> revocation_times;  ///< By client index.
   };
 
   void check_exclusion(Holder& holder);
-  [[nodiscard]] bool may_be_lost(const UnstableWrite& write) const;
+  void fence_previous_writes(const Holder& holder);
+  [[nodiscard]] const Volume& get_volume(const Holder& holder) const;
+  [[nodiscard]] bool may_be_revoked(size_t client_index, const Volume& volume, Time time) const;
+  [[nodiscard]] bool may_be_lost(const Write& write, const Volume& volume) const;
 
   Scheduler& scheduler_;
+  const Parameters& parameters_;
   std::deque<Holder> holders_;
-  std::vector<std::array<Record, kRecordCount>> files_;
-  std::vector<Time> revocation_times_;
-  /// Writes that the next holder did not see, and that therefore must not succeed.
-  std::set<uint64_t> unapplied_write_ids_;
-  uint64_t last_write_id_ = 0;
+  std::vector<std::array<RecordHistory, kRecordCount>> files_;
+  std::vector<Volume> volumes_;
+  Step step_ = 0;
+  uint64_t last_value_ = 0;
   uint64_t last_open_id_ = 0;
-  Time server_start_time_{};
 };
 
 }  // namespace rangefs::simulation

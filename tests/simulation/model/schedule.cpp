@@ -8,31 +8,12 @@
 namespace rangefs::simulation {
 namespace {
 
-Parameters draw_parameters(Scheduler& scheduler, bool is_group) {
-  return {.lease = scheduler.draw_choice({4s, 5s, 8s}),
-          .library_client_count = 2 + scheduler.draw_index(3),
-          .file_count = 1 + scheduler.draw_index(4),
-          .record_size = scheduler.draw_choice<uint64_t>({8, 600, 4096}),
-          .max_latency = scheduler.draw_choice({1ms, 10ms, 40ms}),
-          .max_disk_latency = scheduler.draw_choice({1ms, 10ms, 40ms}),
-          .max_think_time = scheduler.draw_choice({200ms, 600ms, 2000ms}),
-          .max_delegation_holdoff = scheduler.draw_choice({30ms, 300ms, 3000ms}),
-          .log_bytes = scheduler.draw_choice<uint64_t>({128 << 10, 256 << 10}),
-          .stable_write_percent = scheduler.draw_choice<size_t>({20, 60, 100}),
-          .extra_write_percent = scheduler.draw_choice<size_t>({0, 0, 60}),
-          .close_percent = scheduler.draw_choice<size_t>({1, 4, 15}),
-          .request_fault_permille = scheduler.draw_choice<size_t>({0, 5, 30}),
-          .is_group = is_group};
-}
-
 class Schedule {
  public:
   Schedule(Scheduler& scheduler, const Parameters& parameters)
       : scheduler_(scheduler),
         lease_(parameters.lease),
-        world_{scheduler, parameters,
-               Oracle{scheduler, get_client_count(parameters), parameters.file_count}},
-        service_(parameters.is_group ? make_group(world_) : make_single_server(world_)),
+        world_{scheduler, parameters},
         mean_fault_gap_(lease_ / scheduler.draw_choice({1, 3, 10})),
         server_fault_percent_(scheduler.draw_choice({0, 15, 40, 80})) {
     world_.invite_fault = [this](size_t permille) {
@@ -42,7 +23,8 @@ class Schedule {
                             if (are_faults_enabled_) inject_fault();
                           });
     };
-    scheduler.trace("lease {}, record size {}", parameters.lease, parameters.record_size);
+    services_.push_back(parameters.is_group ? make_group(world_) : make_single_server(world_, 0));
+    if (parameters.features[kSecondVolume]) services_.push_back(make_single_server(world_, 1));
     while (clients_.size() < parameters.library_client_count) {
       clients_.push_back(make_library_client(world_, clients_.size(), false));
     }
@@ -63,8 +45,8 @@ class Schedule {
     wait_for_clients();
 
     world_.server_fault_end = scheduler_.get_time() + get_recovery_time();
-    service_->cut_all_power(10ms);
-    clients_.push_back(make_library_client(world_, get_client_count(world_.parameters) - 1, true));
+    for (const auto& service : services_) service->cut_all_power(10ms);
+    clients_.push_back(make_library_client(world_, world_.parameters.get_client_count() - 1, true));
     clients_.back()->start_process();
     wait_for_clients();
   }
@@ -113,7 +95,7 @@ class Schedule {
     fault_end_ = std::max(fault_end_, end);
     if (is_server_fault) {
       world_.server_fault_end = std::max(world_.server_fault_end, end + get_recovery_time());
-      service_->inject_fault(duration);
+      services_[scheduler_.draw_index(services_.size())]->inject_fault(duration);
     } else if (scheduler_.draw_percent(90)) {
       clients_[scheduler_.draw_index(clients_.size())]->inject_fault(duration);
     } else {
@@ -129,9 +111,9 @@ class Schedule {
   Scheduler& scheduler_;
   Duration lease_;
   World world_;
-  /// Declared before `service_`, which still refers to the clients' hosts when it is destroyed.
+  /// Declared before `services_`, which still refer to the clients' hosts when they are destroyed.
   std::vector<std::unique_ptr<ClientHost>> clients_;
-  std::unique_ptr<Service> service_;
+  std::vector<std::unique_ptr<Service>> services_;
   Duration mean_fault_gap_;
   size_t server_fault_percent_;
   bool are_faults_enabled_ = true;
@@ -143,7 +125,7 @@ class Schedule {
 ScheduleResult run_schedule(const ScheduleOptions& options) {
   spdlog::set_level(options.is_tracing ? spdlog::level::info : spdlog::level::off);
   Scheduler scheduler{options.seed, options.is_tracing};
-  Schedule{scheduler, draw_parameters(scheduler, options.is_group)}.run();
+  Schedule{scheduler, draw_parameters(scheduler, options.is_group, options.allowed_features)}.run();
   scheduler.count_event("simulated_milliseconds", scheduler.get_time() / 1ms);
   return {scheduler.get_violation(), scheduler.get_counters()};
 }

@@ -4,12 +4,15 @@
 #include <map>
 #include <string>
 
+#include "simulation/model/parameters.h"
+
 namespace rangefs::simulation {
 
 struct ScheduleOptions {
   uint64_t seed = 0;
   bool is_group = false;    ///< Three replicas instead of one server.
   bool is_tracing = false;  ///< Prints every fault, call and message.
+  FeatureSet allowed_features = 1 << kSecondVolume;
 };
 
 struct ScheduleResult {

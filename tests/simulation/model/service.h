@@ -6,7 +6,7 @@
 
 namespace rangefs::simulation {
 
-/// The server side of a schedule. It adds its hosts to `World::servers`.
+/// The servers of one volume. It adds its hosts to `World::servers`.
 class Service {
  public:
   virtual ~Service() = default;
@@ -16,8 +16,8 @@ class Service {
   virtual void cut_all_power(Duration duration) = 0;
 };
 
-std::unique_ptr<Service> make_single_server(World& world);
-/// Three replicas and etcd.
+std::unique_ptr<Service> make_single_server(World& world, size_t volume_index);
+/// Three replicas of volume 0, and etcd.
 std::unique_ptr<Service> make_group(World& world);
 
 }  // namespace rangefs::simulation

@@ -7,11 +7,11 @@ namespace {
 
 class SingleServer final : public Service {
  public:
-  explicit SingleServer(World& world)
+  SingleServer(World& world, size_t volume_index)
       : world_(world),
         scheduler_(world.scheduler),
-        host_(scheduler_, "server", world.parameters.max_latency),
-        address_(world.servers.emplace_back(ServerAddress{&host_})),
+        host_(scheduler_, fmt::format("volume{}", volume_index), world.parameters.max_latency),
+        address_(world.servers.emplace_back(ServerAddress{.host = &host_, .volume_index = volume_index})),
         store_(world, host_, nullptr) {
     start_process();
   }
@@ -20,21 +20,21 @@ class SingleServer final : public Service {
     if (!frontend_) return;
     switch (scheduler_.draw_index(6)) {
       case 0:
-        scheduler_.trace("fault: the server is killed for {}", duration);
+        scheduler_.trace("fault: {} is killed for {}", host_.get_name(), duration);
         end_process(duration);
         break;
       case 1:
-        scheduler_.trace("fault: the server is paused for {}", duration);
+        scheduler_.trace("fault: {} is paused for {}", host_.get_name(), duration);
         host_.pause_process(duration);
         break;
       case 2:
-        scheduler_.trace("fault: the disk stalls for {}", duration);
+        scheduler_.trace("fault: the disk of {} stalls for {}", host_.get_name(), duration);
         store_.stall_disk(duration);
         break;
       case 3: {
         // Widens the interval in which replies could precede the writes that they depend on.
         const Duration stall = scheduler_.draw_duration({}, duration);
-        scheduler_.trace("fault: the disk stalls for {}, until a power loss", stall);
+        scheduler_.trace("fault: the disk of {} stalls for {}, until a power loss", host_.get_name(), stall);
         store_.stall_disk(stall);
         scheduler_.schedule(stall, [this, rest = duration - stall] { cut_all_power(rest); });
         break;
@@ -46,7 +46,7 @@ class SingleServer final : public Service {
 
   void cut_all_power(Duration duration) override {
     if (!frontend_) return;
-    scheduler_.trace("fault: the server loses power for {}", duration);
+    scheduler_.trace("fault: {} loses power for {}", host_.get_name(), duration);
     scheduler_.count_event("power_losses");
     end_process(duration);
     store_.cut_power();
@@ -90,8 +90,8 @@ class SingleServer final : public Service {
 
 }  // namespace
 
-std::unique_ptr<Service> make_single_server(World& world) {
-  return std::make_unique<SingleServer>(world);
+std::unique_ptr<Service> make_single_server(World& world, size_t volume_index) {
+  return std::make_unique<SingleServer>(world, volume_index);
 }
 
 }  // namespace rangefs::simulation

@@ -62,6 +62,18 @@ int run_simulator(int argc, char** argv) {
   app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds");
   app.add_flag("--group", options.schedule.is_group, "Simulate three replicas");
   app.add_flag("--trace", options.schedule.is_tracing, "Print every fault, call and message");
+  app.add_option_function<std::vector<std::string>>(
+         "--features",
+         [&](const std::vector<std::string>& names) {
+           for (size_t feature = 0; feature < kFeatureCount; ++feature) {
+             options.schedule.allowed_features[feature] =
+                 std::ranges::count(names, kFeatureNames[feature]) + std::ranges::count(names, "all") > 0;
+           }
+         },
+         "The parts of the workload that a seed may turn on")
+      ->delimiter(',')
+      ->check(CLI::IsMember(std::vector<std::string>{kFeatureNames.begin(), kFeatureNames.end()}) |
+              CLI::IsMember({"all", "none"}));
   CLI11_PARSE(app, argc, argv);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
 

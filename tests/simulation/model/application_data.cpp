@@ -1,0 +1,120 @@
+// The calls of an Application that read and write records.
+
+#include <cstring>
+
+#include "client/model/file_state.h"
+#include "client/core/namespace_requests.h"
+#include "simulation/model/application.h"
+
+namespace rangefs::simulation {
+namespace {
+
+using client::Result;
+
+template <typename T>
+WriteOutcome get_outcome(const Result<T>& result, bool is_stable) {
+  if (result) return is_stable ? WriteOutcome::kStable : WriteOutcome::kUnstable;
+  return result.error().code == client::ErrorCode::kLockLost ? WriteOutcome::kAbandoned
+                                                             : WriteOutcome::kRefused;
+}
+
+}  // namespace
+
+RecordAccess Application::make_access(size_t record_index) {
+  return {get_record_file().holder, holder_, record_index};
+}
+
+void Application::access_unlocked_record() {
+  const size_t record_index = scheduler_.draw_index(kRecordCount);
+  if (may_read() && (!may_write() || scheduler_.draw_percent(60))) return read_record(record_index);
+  scheduler_.count_event("unlocked_writes");
+  write_record(record_index);
+}
+
+void Application::read_record(size_t record_index) {
+  OpenFile& file = get_record_file();
+  const uint64_t offset = record_index * parameters_.record_size;
+  buffer_.assign(scheduler_.draw_percent(50) ? sizeof(uint64_t) : parameters_.record_size, {});
+  const auto handle_result = [=, this, step = oracle_.advance_step()](const Result<size_t>& result) {
+    uint64_t value = 0;
+    if (!result) return;
+    std::memcpy(&value, buffer_.data(), std::min(*result, sizeof value));
+    scheduler_.trace("{} reads value {}", holder_.name, value);
+    oracle_.record_read(make_access(record_index), step, value);
+    if (value != 0) minimum_size_ = offset + sizeof value;
+  };
+  get_core(file).read(
+      file.reference, offset, buffer_, read_clock(),
+      begin_call<size_t>(file, fmt::format("read {}", record_index), true, handle_result));
+  if (!pending_call_.empty() || minimum_size_ == 0) return;
+  scheduler_.count_event(oracle_.is_shared(file.holder) ? "cached_reads_of_shared_files"
+                                                        : "cached_reads");
+}
+
+void Application::write_record(size_t record_index) {
+  OpenFile& file = get_record_file();
+  const RecordAccess access = make_access(record_index);
+  Write& write = oracle_.begin_write(access);
+  write.must_fail = write.must_fail || must_fail(file);
+  const bool is_stable = scheduler_.draw_percent(parameters_.stable_write_percent);
+  buffer_.assign(parameters_.record_size, std::byte{});
+  std::memcpy(buffer_.data(), &write.value, sizeof write.value);
+  const auto handle_result = [=, this, &write](const Result<void>& result) {
+    oracle_.end_write(access, write, get_outcome(result, is_stable));
+    if (!result) return;
+    minimum_size_ = (record_index + 1) * buffer_.size();
+    if (has_data_file()) scheduler_.count_event("guarded_writes");
+  };
+  get_core(file).write(file.reference, record_index * buffer_.size(), buffer_,
+                       is_stable ? client::Stability::kStable : client::Stability::kUnstable,
+                       read_clock(),
+                       begin_call<void>(file,
+                                        fmt::format("write {}, value {}, {}", record_index,
+                                                    write.value, is_stable ? "stable" : "unstable"),
+                                        true, handle_result));
+}
+
+void Application::truncate_file() {
+  OpenFile& file = get_record_file();
+  std::vector<std::pair<RecordAccess, Write*>> writes;
+  size_t record_count = kRecordCount;
+  while (record_count > 0 && holder_.modes[record_count - 1] == Mode::kExclusive) {
+    const RecordAccess access = make_access(--record_count);
+    writes.emplace_back(access, &oracle_.begin_write(access, true));
+  }
+  const auto handle_result = [this, writes](const Result<client::Attributes>& result) {
+    for (const auto& [access, write] : writes) {
+      oracle_.end_write(access, *write, get_outcome(result, true));
+    }
+  };
+  get_core(file).execute(read_clock(), [&](client::CoreState& core) {
+    client::set_attributes(
+        core, file.reference, {.size = record_count * parameters_.record_size},
+        begin_call<client::Attributes>(file, fmt::format("truncate to {} records", record_count),
+                                       true, handle_result));
+  });
+}
+
+void Application::check_size() {
+  OpenFile& file = get_record_file();
+  const auto handle_result = [this, minimum_size = minimum_size_](const auto& result) {
+    if (!result || !oracle_.is_valid(holder_) || result->size >= minimum_size) return;
+    scheduler_.report_violation("data: {} sees size {} of file {}; expected at least {}",
+                                holder_.name, result->size, holder_.file_index, minimum_size);
+  };
+  get_core(file).execute(read_clock(), [&](client::CoreState& core) {
+    client::get_attributes(core, file.reference,
+                           begin_call<client::Attributes>(file, "get size", true, handle_result));
+  });
+}
+
+void Application::commit_writes() {
+  OpenFile& file = get_record_file();
+  get_core(file).commit(
+      file.reference, read_clock(),
+      begin_call<void>(file, "commit", true, [this, &file, step = oracle_.advance_step()](auto& result) {
+        if (result) oracle_.record_commit(file.holder, step);
+      }));
+}
+
+}  // namespace rangefs::simulation

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <array>
+#include <bitset>
+
+#include "simulation/model/scheduler.h"
+
+namespace rangefs::simulation {
+
+/// A part of the workload that each seed turns on or off.
+enum Feature : uint8_t {
+  kGuardedData,     ///< Locks in one file guard the records of another.
+  kSecondVolume,    ///< Some files are on a second, independent server.
+  kUnlockedAccess,  ///< Reads and writes without a lock.
+  kUsers,           ///< Several users, while an administrator changes modes and owners.
+  kRenames,         ///< An administrator renames and links files that are in use.
+  kFeatureCount
+};
+inline constexpr std::array<std::string_view, kFeatureCount> kFeatureNames = {
+    "guarded_data", "second_volume", "unlocked_access", "users", "renames"};
+using FeatureSet = std::bitset<kFeatureCount>;
+
+/// How the library clients share the files.
+enum class Sharing : uint8_t {
+  kUniform,   ///< All applications behave alike.
+  kVisitors,  ///< Each ledger has one busy client. The others lock a record now and then.
+  kReaders,   ///< Busy readers, and one client that writes now and then.
+};
+
+struct FileLayout {
+  size_t volume_index = 0;
+  /// The file with the records that this file's locks guard.
+  size_t data_file_index = 0;
+};
+
+/// Drawn from the seed, so that schedules differ in kind as well as in order.
+struct Parameters {
+  std::chrono::seconds lease{};
+  size_t library_client_count = 0;
+  /// Applications lock the first `ledger_count` of `files`. The rest hold guarded records.
+  size_t ledger_count = 0;
+  uint64_t record_size = 0;
+  Duration max_latency{};
+  Duration max_disk_latency{};
+  Duration max_think_time{};
+  Duration max_delegation_holdoff{};
+  uint64_t log_bytes = 0;
+  size_t stable_write_percent = 0;
+  size_t extra_write_percent = 0;
+  size_t close_percent = 0;
+  size_t request_fault_permille = 0;
+  Sharing sharing = Sharing::kUniform;
+  bool is_group = false;  ///< Volume 0 has three replicas.
+  FeatureSet features;
+  std::vector<FileLayout> files;
+
+  /// The library clients, then one client without a lease deadline, then the auditor.
+  [[nodiscard]] size_t get_client_count() const { return library_client_count + 2; }
+  [[nodiscard]] size_t get_volume_count() const { return features[kSecondVolume] ? 2 : 1; }
+  /// If true, the administrator creates all files.
+  [[nodiscard]] bool has_administrator() const { return features[kUsers] || features[kRenames]; }
+};
+
+/// Turns on a random subset of `allowed_features`.
+Parameters draw_parameters(Scheduler& scheduler, bool is_group, FeatureSet allowed_features);
+
+inline std::string make_file_name(size_t file_index) { return fmt::format("file{}", file_index); }
+
+}  // namespace rangefs::simulation
