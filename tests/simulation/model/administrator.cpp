@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "client/model/file_state.h"
 #include "client/core/namespace_requests.h"
+#include "client/model/file_state.h"
 #include "wire/status.h"
 
 namespace rangefs::simulation {
@@ -78,7 +78,8 @@ client::Callback<T> Administrator::begin_call(std::string description,
       } else {
         handler(&*result);
       }
-    } else if (has_predecessor_ && (status == nfs::Status::kNoEnt || status == nfs::Status::kExist)) {
+    } else if (has_predecessor_ &&
+               (status == nfs::Status::kNoEnt || status == nfs::Status::kExist)) {
       handler(nullptr);
     } else if (status != nfs::Status::kIo && result.error().code != client::ErrorCode::kLockLost) {
       scheduler_.report_violation("error: the administrator failed in {}: {}", pending_call_,
@@ -107,10 +108,11 @@ void Administrator::find_or_create_file(size_t file_index) {
       process_.finish_core_call();
     });
   };
-  core.open({}, {.components = {make_file_name(file_index)}},
-            {.creation = client::Creation::kCreateIfMissing, .mode = 0666, .caller = kRoot},
-            process_.host.read_clock(),
-            begin_call<client::OpenReference>(fmt::format("create file {}", file_index), handle_open));
+  core.open(
+      {}, {.components = {make_file_name(file_index)}},
+      {.creation = client::Creation::kCreateIfMissing, .mode = 0666, .caller = kRoot},
+      process_.host.read_clock(),
+      begin_call<client::OpenReference>(fmt::format("create file {}", file_index), handle_open));
 }
 
 void Administrator::change_permissions(size_t file_index) {
@@ -143,8 +145,9 @@ void Administrator::rename_file(size_t file_index) {
     file.is_renamed = !file.is_renamed;
   };
   process_.get_core(file_index).execute(process_.host.read_clock(), [&](CoreState& core) {
-    client::rename_entry(core, file.directory.value(), source, file.directory.value(), target, kRoot,
-                         begin_call<void>(fmt::format("rename {} to {}", source, target), handle_result));
+    client::rename_entry(
+        core, file.directory.value(), source, file.directory.value(), target, kRoot,
+        begin_call<void>(fmt::format("rename {} to {}", source, target), handle_result));
   });
 }
 

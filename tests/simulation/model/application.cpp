@@ -52,7 +52,8 @@ void Application::observe_file(OpenFile& file) {
   file.is_lost = ClientCore::is_lost(*file.reference);
   if (!file.is_lost) {
     return oracle_.record_deadline(
-        file.holder, process_.host.convert_to_true_time(ClientCore::get_lease_deadline(*file.reference)));
+        file.holder,
+        process_.host.convert_to_true_time(ClientCore::get_lease_deadline(*file.reference)));
   }
   scheduler_.trace("{} loses file {}", file.holder.name, file.holder.file_index);
   if (&file == &lock_file_) is_data_file_fenced_ = has_locks() && data_file_.reference;
@@ -186,10 +187,9 @@ void Application::check_result(const OpenFile& file, const client::Error* error,
 
 void Application::check_error(const client::Error& error) {
   const nfs::Status status{error.nfs_status};
-  const bool is_refused_open =
-      pending_call_.starts_with("open") && role_ != Role::kAuditor &&
-      ((status == nfs::Status::kAccess && parameters_.features[kUsers]) ||
-       (status == nfs::Status::kNoEnt && parameters_.has_administrator()));
+  const bool is_refused_open = pending_call_.starts_with("open") && role_ != Role::kAuditor &&
+                               ((status == nfs::Status::kAccess && parameters_.features[kUsers]) ||
+                                (status == nfs::Status::kNoEnt && parameters_.has_administrator()));
   if (is_refused_open) {
     scheduler_.count_event("refused_opens");
   } else if (status == nfs::Status::kIo) {
@@ -246,15 +246,15 @@ void Application::open_file(OpenFile& file, size_t file_index, client::OpenOptio
   options.access = access_;
   options.caller = caller_;
   if (!parameters_.has_administrator()) options.creation = client::Creation::kCreateIfMissing;
-  const auto handle_result = [this, &file, first_lock](const Result<client::OpenReference>& result) {
+  const auto handle_result = [this, &file,
+                              first_lock](const Result<client::OpenReference>& result) {
     if (!result) return;
     file.reference = *result;
     observe_file(file);
     if (first_lock && !file.is_lost) oracle_.record_grant(holder_, *first_lock, Mode::kExclusive);
   };
-  std::string description =
-      fmt::format("open file {}, access {}, user {}", file_index, fmt::underlying(access_),
-                  caller_ ? caller_->uid : 0);
+  std::string description = fmt::format("open file {}, access {}, user {}", file_index,
+                                        fmt::underlying(access_), caller_ ? caller_->uid : 0);
   if (first_lock) description += fmt::format(", lock {}-{}", first_lock->first, first_lock->last);
   const client::RequestId id = make_request_id(file);
   get_core(file).open(
@@ -265,11 +265,11 @@ void Application::open_file(OpenFile& file, size_t file_index, client::OpenOptio
 void Application::close_file(OpenFile& file) {
   oracle_.record_close(file.holder);
   const client::OpenReference reference = std::exchange(file.reference, nullptr);
-  get_core(file).close(
-      reference, read_clock(),
-      begin_call<void>(file, "close", false, [this, &file, step = oracle_.advance_step()](auto& result) {
-        if (result) oracle_.record_commit(file.holder, step);
-      }));
+  get_core(file).close(reference, read_clock(),
+                       begin_call<void>(file, "close", false,
+                                        [this, &file, step = oracle_.advance_step()](auto& result) {
+                                          if (result) oracle_.record_commit(file.holder, step);
+                                        }));
 }
 
 }  // namespace rangefs::simulation

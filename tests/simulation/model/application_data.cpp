@@ -2,8 +2,8 @@
 
 #include <cstring>
 
-#include "client/model/file_state.h"
 #include "client/core/namespace_requests.h"
+#include "client/model/file_state.h"
 #include "simulation/model/application.h"
 
 namespace rangefs::simulation {
@@ -35,7 +35,8 @@ void Application::read_record(size_t record_index) {
   OpenFile& file = get_record_file();
   const uint64_t offset = record_index * parameters_.record_size;
   buffer_.assign(scheduler_.draw_percent(50) ? sizeof(uint64_t) : parameters_.record_size, {});
-  const auto handle_result = [=, this, step = oracle_.advance_step()](const Result<size_t>& result) {
+  const auto handle_result = [=, this,
+                              step = oracle_.advance_step()](const Result<size_t>& result) {
     uint64_t value = 0;
     if (!result) return;
     std::memcpy(&value, buffer_.data(), std::min(*result, sizeof value));
@@ -112,9 +113,10 @@ void Application::commit_writes() {
   OpenFile& file = get_record_file();
   get_core(file).commit(
       file.reference, read_clock(),
-      begin_call<void>(file, "commit", true, [this, &file, step = oracle_.advance_step()](auto& result) {
-        if (result) oracle_.record_commit(file.holder, step);
-      }));
+      begin_call<void>(file, "commit", true,
+                       [this, &file, step = oracle_.advance_step()](auto& result) {
+                         if (result) oracle_.record_commit(file.holder, step);
+                       }));
 }
 
 }  // namespace rangefs::simulation

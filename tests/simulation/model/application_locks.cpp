@@ -37,20 +37,23 @@ void Application::lock_range(RecordRange range, Mode mode, client::Timeout timeo
     }
     oracle_.record_grant(holder_, range, mode);
     if (*result == Grantor::kLocal && oracle_.is_shared(holder_)) {
-      scheduler_.count_event(may_write() ? "local_grants_on_shared_files" : "local_grants_to_readers");
+      scheduler_.count_event(may_write() ? "local_grants_on_shared_files"
+                                         : "local_grants_to_readers");
     }
     unread_records_.clear();
     for (size_t index = range.first; index <= range.last; ++index) unread_records_.push_back(index);
   };
   const client::RequestId id = make_request_id(lock_file_);
-  get_core(lock_file_).lock(
-      id, lock_file_.reference, make_request(range, mode, timeout), read_clock(),
-      begin_call<Grantor>(lock_file_, fmt::format("lock {}, timeout {}", describe_lock(range, mode), timeout),
-                          timeout == client::kNoWait, handle_result));
+  get_core(lock_file_)
+      .lock(id, lock_file_.reference, make_request(range, mode, timeout), read_clock(),
+            begin_call<Grantor>(
+                lock_file_, fmt::format("lock {}, timeout {}", describe_lock(range, mode), timeout),
+                timeout == client::kNoWait, handle_result));
 }
 
 void Application::lock_random_range(RecordRange range, size_t exclusive_percent) {
-  const bool is_exclusive = may_write() && (!may_read() || scheduler_.draw_percent(exclusive_percent));
+  const bool is_exclusive =
+      may_write() && (!may_read() || scheduler_.draw_percent(exclusive_percent));
   // Only an owner without locks waits indefinitely, so that owners cannot deadlock.
   const bool waits_forever = !has_locks() && scheduler_.draw_percent(40);
   lock_range(range, is_exclusive ? Mode::kExclusive : Mode::kShared,
@@ -73,14 +76,16 @@ client::Callback<void> Application::begin_unlock(std::string description) {
 
 void Application::unlock_range(RecordRange range) {
   oracle_.record_release(holder_, range, Mode::kUnlocked);
-  get_core(lock_file_).unlock(lock_file_.reference, convert_range(range), owner_, read_clock(),
-                       begin_unlock(fmt::format("unlock {}-{}", range.first, range.last)));
+  get_core(lock_file_)
+      .unlock(lock_file_.reference, convert_range(range), owner_, read_clock(),
+              begin_unlock(fmt::format("unlock {}-{}", range.first, range.last)));
 }
 
 void Application::unlock_all() {
   if (records_.last - records_.first + 1 < kRecordCount) return unlock_range(records_);
   oracle_.record_release(holder_, {}, Mode::kUnlocked);
-  get_core(lock_file_).unlock_all(lock_file_.reference, owner_, read_clock(), begin_unlock("unlock all"));
+  get_core(lock_file_)
+      .unlock_all(lock_file_.reference, owner_, read_clock(), begin_unlock("unlock all"));
 }
 
 void Application::test_lock() {
@@ -95,10 +100,10 @@ void Application::test_lock() {
                                   holder_.name, other->name);
     }
   };
-  get_core(lock_file_).test_lock(
-      lock_file_.reference, make_request(range, mode, client::kNoWait), read_clock(),
-      begin_call<std::optional<client::ConflictingLock>>(lock_file_, 
-          "test " + describe_lock(range, mode), true, handle_result));
+  get_core(lock_file_)
+      .test_lock(lock_file_.reference, make_request(range, mode, client::kNoWait), read_clock(),
+                 begin_call<std::optional<client::ConflictingLock>>(
+                     lock_file_, "test " + describe_lock(range, mode), true, handle_result));
 }
 
 RecordRange Application::draw_range(size_t single_record_percent) {
@@ -120,9 +125,7 @@ std::optional<size_t> Application::draw_locked_record(Mode minimum_mode) {
   return std::nullopt;
 }
 
-bool Application::has_locks() const {
-  return std::ranges::max(holder_.modes) != Mode::kUnlocked;
-}
+bool Application::has_locks() const { return std::ranges::max(holder_.modes) != Mode::kUnlocked; }
 
 client::Range Application::convert_range(RecordRange range) const {
   const uint64_t size = parameters_.record_size;
@@ -141,10 +144,11 @@ client::LockRequest Application::make_request(RecordRange range, Mode mode,
 client::RequestId Application::make_request_id(const OpenFile& file) {
   if (role_ == Role::kAuditor || !scheduler_.draw_percent(10)) return {};
   const client::RequestId id{scheduler_.draw_bits() | 1};
-  process_.host.schedule(scheduler_.draw_skewed_duration(500ms), [this, id, &core = get_core(file)] {
-    core.cancel(id, read_clock());
-    process_.finish_core_call();
-  });
+  process_.host.schedule(scheduler_.draw_skewed_duration(500ms),
+                         [this, id, &core = get_core(file)] {
+                           core.cancel(id, read_clock());
+                           process_.finish_core_call();
+                         });
   return id;
 }
 

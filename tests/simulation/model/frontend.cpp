@@ -167,7 +167,8 @@ void Frontend::run_tick() {
   if (may_reply_ && !may_reply_()) refusal_duration_ += tick_gap;
   for (size_t index = 0; index < activities_.size(); ++index) {
     if (get_serving_time() - activities_[index].renewal_time >= full_silence) {
-      world_.oracle.permit_revocation(index, address_.volume_index, scheduler.get_time() + NfsServer::kMaxTickGap);
+      world_.oracle.permit_revocation(index, address_.volume_index,
+                                      scheduler.get_time() + NfsServer::kMaxTickGap);
     }
   }
   server_->advance_time(host_.read_clock());

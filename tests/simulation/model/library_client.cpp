@@ -81,7 +81,8 @@ class LibraryClient final : public ClientHost {
     }
     for (size_t index = applications_.size(); index < holders_.size(); ++index) {
       // A busy client also visits other ledgers.
-      const Role role = role_ == Role::kBusy && index > 0 && scheduler_.draw_percent(50) ? Role::kVisitor : role_;
+      const Role role =
+          role_ == Role::kBusy && index > 0 && scheduler_.draw_percent(50) ? Role::kVisitor : role_;
       const uint64_t owner_id = scheduler_.draw_percent(50) ? 0 : index + 1;
       applications_.emplace_back(context_, holders_[index], ApplicationOptions{role, owner_id});
     }
@@ -95,14 +96,16 @@ class LibraryClient final : public ClientHost {
         .client_owner = fmt::format("{}/{}", host_.get_name(), owner_number_),
         .verifier = scheduler_.draw_bits(),
         .machine_name = host_.get_name(),
-        .use_delegations = role_ == Role::kAuditor || scheduler_.draw_percent(role_ == Role::kRandom ? 90 : 97)};
+        .use_delegations =
+            role_ == Role::kAuditor || scheduler_.draw_percent(role_ == Role::kRandom ? 90 : 97)};
     // The process of a mount has no access of its own to its users' files.
     if (world_.parameters.features[kUsers] && role_ != Role::kAuditor) {
       options.credentials = {.uid = kFirstUserId + kUserCount, .gid = kFirstGroupId + kGroupCount};
     }
     for (SimulatedEffects& effects : effects_) {
       options.group_index = context_.cores.size();
-      options.failover_timeout = world_.parameters.is_group && options.group_index == 0 ? 1400ms : 0ms;
+      options.failover_timeout =
+          world_.parameters.is_group && options.group_index == 0 ? 1400ms : 0ms;
       context_.cores.push_back(std::make_unique<client::ClientCore>(options, effects));
     }
   }
@@ -123,14 +126,16 @@ class LibraryClient final : public ClientHost {
   }
 
   void handle_record(size_t volume_index, std::string_view record) override {
-    context_.cores[volume_index]->handle_record(std::as_bytes(std::span{record}), host_.read_clock());
+    context_.cores[volume_index]->handle_record(std::as_bytes(std::span{record}),
+                                                host_.read_clock());
     finish_core_call();
   }
 
   void finish_core_call() {
     for (Application& application : applications_) application.observe_files();
     TimePoint deadline = TimePoint::max();
-    for (const auto& core : context_.cores) deadline = std::min(deadline, core->get_next_deadline());
+    for (const auto& core : context_.cores)
+      deadline = std::min(deadline, core->get_next_deadline());
     if (deadline == TimePoint::max()) return;
     const Time time = std::max(host_.convert_to_true_time(deadline), scheduler_.get_time());
     if (time >= timer_time_) return;

@@ -8,8 +8,8 @@ namespace {
 
 using namespace nfs;
 
-/// Repeats: open a file of volume 0, lock one record, write it, unlock, write with the old stateid, close.
-/// After a disconnect or an error it starts again as a new instance of the client.
+/// Repeats: open a file of volume 0, lock one record, write it, unlock, write with the old stateid,
+/// close. After a disconnect or an error it starts again as a new instance of the client.
 class MinimalClient final : public ClientHost {
  public:
   MinimalClient(World& world, size_t client_index)

@@ -11,7 +11,8 @@ class SingleServer final : public Service {
       : world_(world),
         scheduler_(world.scheduler),
         host_(scheduler_, fmt::format("volume{}", volume_index), world.parameters.max_latency),
-        address_(world.servers.emplace_back(ServerAddress{.host = &host_, .volume_index = volume_index})),
+        address_(world.servers.emplace_back(
+            ServerAddress{.host = &host_, .volume_index = volume_index})),
         store_(world, host_, nullptr) {
     start_process();
   }
@@ -34,7 +35,8 @@ class SingleServer final : public Service {
       case 3: {
         // Widens the interval in which replies could precede the writes that they depend on.
         const Duration stall = scheduler_.draw_duration({}, duration);
-        scheduler_.trace("fault: the disk of {} stalls for {}, until a power loss", host_.get_name(), stall);
+        scheduler_.trace("fault: the disk of {} stalls for {}, until a power loss",
+                         host_.get_name(), stall);
         store_.stall_disk(stall);
         scheduler_.schedule(stall, [this, rest = duration - stall] { cut_all_power(rest); });
         break;

@@ -67,7 +67,9 @@ int run_simulator(int argc, char** argv) {
          [&](const std::vector<std::string>& names) {
            for (size_t feature = 0; feature < kFeatureCount; ++feature) {
              options.schedule.allowed_features[feature] =
-                 std::ranges::count(names, kFeatureNames[feature]) + std::ranges::count(names, "all") > 0;
+                 std::ranges::count(names, kFeatureNames[feature]) +
+                     std::ranges::count(names, "all") >
+                 0;
            }
          },
          "The parts of the workload that a seed may turn on")
