@@ -102,7 +102,9 @@ Timestamp LogStoreImpl::get_current_time() const {
   return {now.tv_sec, static_cast<uint32_t>(now.tv_nsec)};
 }
 
-LogPosition LogStoreImpl::commit_operations(Lock& lock) {
+LogPosition LogStoreImpl::commit_operations(Lock& lock, const CallRecord* call) {
+  // A call record is the identity of a client row, so it is replicated but not backed up.
+  if (call != nullptr) operations_.put_value(make_client_key(call->record_id), *call);
   const LogPosition position =
       lock.is_primary() ? lock.append_mutation(operations_.get_bytes()) : UINT64_MAX;
   operations_.clear();
@@ -181,7 +183,7 @@ void LogStoreImpl::prefetch_range(FileId file_id, uint64_t offset, size_t length
 }
 
 StoreResult<LogPosition> LogStoreImpl::write_file(FileId file_id, uint64_t offset,
-                                                  std::string_view data) {
+                                                  std::string_view data, const CallRecord* call) {
   if (data.size() > pipeline_->get_max_write_size()) {
     return tl::make_unexpected(StoreError::kInvalid);
   }
@@ -206,13 +208,14 @@ StoreResult<LogPosition> LogStoreImpl::write_file(FileId file_id, uint64_t offse
   mark_modified(lock, get_current_time(), *file);
   operations_.write_data(file_id, offset, data);
   operations_.put_metadata(*file);
-  return commit_operations(lock);
+  return commit_operations(lock, call);
 }
 
 RecoveryRecords LogStoreImpl::get_recovery_records() const {
   const Lock lock{*pipeline_};
   RecoveryRecords records{state_.lease_seconds};
   for (const auto& [record_id, client] : state_.clients) {
+    if (record_id >= CallRecord::kIdFlag) break;
     records.clients.push_back(
         {record_id, client.identity, {client.file_ids.begin(), client.file_ids.end()}});
   }
@@ -250,6 +253,28 @@ LogPosition LogStoreImpl::remove_client_file(uint64_t record_id, FileId file_id)
   if (!state_.clients.contains(record_id) || file_id == UINT64_MAX) return get_last_position();
   operations_.erase_row(make_client_file_key(record_id, file_id));
   return commit_operations(lock);
+}
+
+std::optional<CallRecord> LogStoreImpl::find_call_record(uint64_t record_id) const {
+  const Lock lock{*pipeline_};
+  const auto row = state_.clients.find(record_id);
+  CallRecord call;
+  if (row == state_.clients.end() || !decode_value(row->second.identity, call)) return std::nullopt;
+  return call;
+}
+
+size_t LogStoreImpl::erase_call_records_before(int64_t time_seconds, size_t max_count) {
+  Lock lock{*pipeline_};
+  size_t count = 0;
+  for (auto row = state_.clients.lower_bound(CallRecord::kIdFlag);
+       row != state_.clients.end() && count < max_count; ++row) {
+    CallRecord call;
+    if (decode_value(row->second.identity, call) && call.time_seconds >= time_seconds) continue;
+    operations_.erase_row(make_client_key(row->first));
+    ++count;
+  }
+  if (count > 0) commit_operations(lock);
+  return count;
 }
 
 }  // namespace rangefs

@@ -15,15 +15,18 @@ class LogStoreImpl final : public LogStore {
 
   // namespace_mutations.cpp
   StoreResult<CreatedFile> create_file(FileId directory_id, std::string_view name,
-                                       const NewFile& file) override;
-  StoreResult<LogPosition> link_file(FileId file_id, FileId directory_id,
-                                     std::string_view name) override;
-  StoreResult<LogPosition> remove_entry(FileId directory_id, std::string_view name) override;
+                                       const NewFile& file,
+                                       const CallRecord* call = nullptr) override;
+  StoreResult<LogPosition> link_file(FileId file_id, FileId directory_id, std::string_view name,
+                                     const CallRecord* call = nullptr) override;
+  StoreResult<LogPosition> remove_entry(FileId directory_id, std::string_view name,
+                                        const CallRecord* call = nullptr) override;
   StoreResult<LogPosition> rename_entry(FileId source_directory_id, std::string_view source_name,
-                                        FileId target_directory_id,
-                                        std::string_view target_name) override;
+                                        FileId target_directory_id, std::string_view target_name,
+                                        const CallRecord* call = nullptr) override;
   void delete_orphan(FileId file_id) override;
-  StoreResult<LogPosition> update_metadata(FileId file_id, const MetadataUpdate& update) override;
+  StoreResult<LogPosition> update_metadata(FileId file_id, const MetadataUpdate& update,
+                                           const CallRecord* call = nullptr) override;
 
   // log_store.cpp
   [[nodiscard]] Timestamp get_current_time() const override;
@@ -34,14 +37,16 @@ class LogStoreImpl final : public LogStore {
   IoResult<DataExtent> find_data_extent(FileId file_id, uint64_t offset) override;
   void prefetch_range(FileId file_id, uint64_t offset, size_t length,
                       std::function<void()> callback) override;
-  StoreResult<LogPosition> write_file(FileId file_id, uint64_t offset,
-                                      std::string_view data) override;
+  StoreResult<LogPosition> write_file(FileId file_id, uint64_t offset, std::string_view data,
+                                      const CallRecord* call = nullptr) override;
   [[nodiscard]] RecoveryRecords get_recovery_records() const override;
   LogPosition put_lease_seconds(uint32_t lease_seconds) override;
   LogPosition put_client_record(uint64_t record_id, std::string_view identity) override;
   LogPosition erase_client_record(uint64_t record_id) override;
   LogPosition add_client_file(uint64_t record_id, FileId file_id) override;
   LogPosition remove_client_file(uint64_t record_id, FileId file_id) override;
+  [[nodiscard]] std::optional<CallRecord> find_call_record(uint64_t record_id) const override;
+  size_t erase_call_records_before(int64_t time_seconds, size_t max_count) override;
 
   // The in-place layout has no versions of a block.
   StoreResult<LogPosition> deallocate_range(FileId, DataExtent) override {
@@ -143,7 +148,7 @@ class LogStoreImpl final : public LogStore {
   IoResult<ControlRow> initialize_disk();
   /// Logs and clears `operations_`. Returns a position that never becomes durable if the store
   /// does not accept mutations.
-  LogPosition commit_operations(Lock& lock);
+  LogPosition commit_operations(Lock& lock, const CallRecord* call = nullptr);
   /// Marks `metadata` as changed by the next mutation.
   static void mark_changed(const Lock& lock, Timestamp now, FileMetadata& metadata);
   static void mark_modified(const Lock& lock, Timestamp now, FileMetadata& metadata);

@@ -67,7 +67,7 @@ void LogStoreImpl::unlink_file(const Lock& lock, Timestamp now, FileMetadata fil
 }
 
 StoreResult<CreatedFile> LogStoreImpl::create_file(FileId directory_id, std::string_view name,
-                                                   const NewFile& file) {
+                                                   const NewFile& file, const CallRecord* call) {
   RANGEFS_RETURN_IF_ERROR(check_size_update(file.type, file.metadata));
   if (name.size() + file.symlink_target.size() > pipeline_->get_max_write_size()) {
     return tl::make_unexpected(StoreError::kInvalid);
@@ -110,11 +110,13 @@ StoreResult<CreatedFile> LogStoreImpl::create_file(FileId directory_id, std::str
   operations_.put_value(make_file_key(directory_id, lock.get_next_position()),
                         EntryRow{metadata.file_id, name});
   operations_.put_metadata(*directory);
-  return CreatedFile{metadata, commit_operations(lock)};
+  CallRecord creation = call != nullptr ? *call : CallRecord{};
+  creation.result = metadata.file_id;
+  return CreatedFile{metadata, commit_operations(lock, call != nullptr ? &creation : nullptr)};
 }
 
 StoreResult<LogPosition> LogStoreImpl::link_file(FileId file_id, FileId directory_id,
-                                                 std::string_view name) {
+                                                 std::string_view name, const CallRecord* call) {
   Lock lock{*pipeline_};
   auto file = get_metadata(file_id);
   RANGEFS_RETURN_IF_ERROR(file);
@@ -133,10 +135,11 @@ StoreResult<LogPosition> LogStoreImpl::link_file(FileId file_id, FileId director
   operations_.put_value(make_file_key(directory_id, lock.get_next_position()),
                         EntryRow{file_id, name});
   operations_.put_metadata(*directory);
-  return commit_operations(lock);
+  return commit_operations(lock, call);
 }
 
-StoreResult<LogPosition> LogStoreImpl::remove_entry(FileId directory_id, std::string_view name) {
+StoreResult<LogPosition> LogStoreImpl::remove_entry(FileId directory_id, std::string_view name,
+                                                    const CallRecord* call) {
   Lock lock{*pipeline_};
   if (!lock.is_primary()) return tl::make_unexpected(StoreError::kIo);
   const auto link = state_.files.find_entry(directory_id, name);
@@ -150,13 +153,14 @@ StoreResult<LogPosition> LogStoreImpl::remove_entry(FileId directory_id, std::st
   operations_.erase_row(make_file_key(directory_id, link->cookie));
   unlink_file(lock, now, *file, directory);
   operations_.put_metadata(directory);
-  return commit_operations(lock);
+  return commit_operations(lock, call);
 }
 
 StoreResult<LogPosition> LogStoreImpl::rename_entry(FileId source_directory_id,
                                                     std::string_view source_name,
                                                     FileId target_directory_id,
-                                                    std::string_view target_name) {
+                                                    std::string_view target_name,
+                                                    const CallRecord* call) {
   Lock lock{*pipeline_};
   if (!lock.is_primary()) return tl::make_unexpected(StoreError::kIo);
   const auto target_link = state_.files.find_entry(target_directory_id, target_name);
@@ -214,7 +218,7 @@ StoreResult<LogPosition> LogStoreImpl::rename_entry(FileId source_directory_id,
   operations_.put_metadata(*file);
   operations_.put_metadata(source_directory);
   if (!is_same_directory) operations_.put_metadata(target_directory);
-  return commit_operations(lock);
+  return commit_operations(lock, call);
 }
 
 void LogStoreImpl::delete_orphan(FileId file_id) {
@@ -226,8 +230,8 @@ void LogStoreImpl::delete_orphan(FileId file_id) {
   commit_operations(lock);
 }
 
-StoreResult<LogPosition> LogStoreImpl::update_metadata(FileId file_id,
-                                                       const MetadataUpdate& update) {
+StoreResult<LogPosition> LogStoreImpl::update_metadata(FileId file_id, const MetadataUpdate& update,
+                                                       const CallRecord* call) {
   Lock lock{*pipeline_};
   if (!lock.is_primary()) return tl::make_unexpected(StoreError::kIo);
   auto file = get_metadata(file_id);
@@ -241,7 +245,7 @@ StoreResult<LogPosition> LogStoreImpl::update_metadata(FileId file_id,
   apply_update(update, *file);
   operations_.put_metadata(*file);
   if (is_resized) operations_.truncate_data(file_id, file->size);
-  return commit_operations(lock);
+  return commit_operations(lock, call);
 }
 
 }  // namespace rangefs

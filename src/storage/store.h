@@ -131,6 +131,18 @@ struct ClientRecord {
   std::vector<FileId> file_ids;
 };
 
+/// Proof that a client's call took effect. A mutation that is given one stores it atomically, in
+/// place of the earlier record with the same ID.
+struct CallRecord {
+  /// Set in every `record_id`, and in no ClientRecord's.
+  static constexpr uint64_t kIdFlag = uint64_t{1} << 63;
+
+  uint64_t record_id = kIdFlag;
+  uint64_t serial = 0;
+  uint64_t result = 0;  ///< `create_file` stores the new file's ID instead.
+  int64_t time_seconds = 0;
+};
+
 struct RecoveryRecords {
   uint32_t lease_seconds = 0;  ///< The last value of `put_lease_seconds`, or 0.
   std::vector<ClientRecord> clients;
@@ -167,21 +179,25 @@ class Store {
   [[nodiscard]] virtual std::vector<std::string> list_paths(FileId file_id) const = 0;
 
   virtual StoreResult<CreatedFile> create_file(FileId directory_id, std::string_view name,
-                                               const NewFile& file) = 0;
+                                               const NewFile& file,
+                                               const CallRecord* call = nullptr) = 0;
   virtual StoreResult<LogPosition> link_file(FileId file_id, FileId directory_id,
-                                             std::string_view name) = 0;
+                                             std::string_view name,
+                                             const CallRecord* call = nullptr) = 0;
   /// Removes a name or an empty directory. A regular file that loses its last name, here or in
   /// `rename_entry`, remains as an orphan with `link_count` 0 until `delete_orphan`.
-  virtual StoreResult<LogPosition> remove_entry(FileId directory_id, std::string_view name) = 0;
+  virtual StoreResult<LogPosition> remove_entry(FileId directory_id, std::string_view name,
+                                                const CallRecord* call = nullptr) = 0;
   virtual StoreResult<LogPosition> rename_entry(FileId source_directory_id,
                                                 std::string_view source_name,
                                                 FileId target_directory_id,
-                                                std::string_view target_name) = 0;
+                                                std::string_view target_name,
+                                                const CallRecord* call = nullptr) = 0;
   /// Does nothing unless the file is an orphan.
   virtual void delete_orphan(FileId file_id) = 0;
   [[nodiscard]] virtual std::vector<FileId> list_orphans() const = 0;
-  virtual StoreResult<LogPosition> update_metadata(FileId file_id,
-                                                   const MetadataUpdate& update) = 0;
+  virtual StoreResult<LogPosition> update_metadata(FileId file_id, const MetadataUpdate& update,
+                                                   const CallRecord* call = nullptr) = 0;
 
   /// Returns kWouldBlock if the data must come from the disk: call `prefetch_range` and retry.
   virtual StoreResult<ReadOutcome> read_file(FileId file_id, uint64_t offset,
@@ -191,7 +207,8 @@ class Store {
                               std::function<void()> callback) = 0;
   /// Returns kWouldBlock while the write buffer is full: call `call_when_writable` and retry.
   virtual StoreResult<LogPosition> write_file(FileId file_id, uint64_t offset,
-                                              std::string_view data) = 0;
+                                              std::string_view data,
+                                              const CallRecord* call = nullptr) = 0;
   /// Runs `callback` once, on a store thread, when a retry of the write can make progress.
   virtual void call_when_writable(std::function<void()> callback) = 0;
   /// Makes the part of the range that is within the file a hole. Accepted on a full disk.
@@ -219,6 +236,11 @@ class Store {
   /// These two do nothing if the client record does not exist. `file_id` need not exist.
   virtual LogPosition add_client_file(uint64_t record_id, FileId file_id) = 0;
   virtual LogPosition remove_client_file(uint64_t record_id, FileId file_id) = 0;
+
+  /// `erase_client_record` also erases a call record.
+  [[nodiscard]] virtual std::optional<CallRecord> find_call_record(uint64_t record_id) const = 0;
+  /// Erases up to `max_count` records with an earlier time, and returns their number.
+  virtual size_t erase_call_records_before(int64_t time_seconds, size_t max_count) = 0;
 
   /// The position of the latest mutation.
   [[nodiscard]] virtual LogPosition get_last_position() const = 0;
