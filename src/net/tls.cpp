@@ -5,8 +5,12 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
 
 #include "base/check.h"
 
@@ -17,22 +21,81 @@ struct TlsContext::State {
   TlsRole role = TlsRole::kClient;
   std::basic_string<unsigned char> alpn_list;
   std::array<unsigned char, SHA256_DIGEST_LENGTH> shared_key{};
+  TlsFiles files;  ///< Absolute paths, because the process may change its directory.
+  std::string file_contents;
+  TrustStore trust;
+  Expiry own_expiry;
 };
 
 namespace {
 
-/// Describes the oldest error of this thread's OpenSSL error queue, and empties the queue.
-std::string take_openssl_error() {
-  const unsigned long code = ERR_get_error();
-  ERR_clear_error();
-  if (ERR_SYSTEM_ERROR(code)) return std::generic_category().message(ERR_GET_REASON(code));
-  const char* reason = ERR_reason_error_string(code);
-  return reason != nullptr ? reason : "unknown error";
+/// Caught by `TlsContext::create`.
+struct LoadError : std::runtime_error {
+  LoadError(std::string_view description, const std::string& path, std::string_view reason)
+      : runtime_error(fmt::format("cannot load TLS {} \"{}\": {}", description, path, reason)) {}
+};
+
+/// Empty, with errno set, if the file cannot be opened.
+std::optional<std::string> read_file(const std::string& path) {
+  const std::ifstream file{path, std::ios::binary};
+  if (!file) return std::nullopt;
+  std::ostringstream text;
+  text << file.rdbuf();
+  return std::move(text).str();
 }
 
-tl::unexpected<NetError> make_file_error(std::string_view description, const std::string& path) {
-  return make_net_error(EINVAL, fmt::format("cannot load TLS {} \"{}\": {}", description, path,
-                                            take_openssl_error()));
+std::string concatenate_files(const TlsFiles& files) {
+  std::string text;
+  for (const auto* path :
+       {&files.certificate_file, &files.key_file, &files.ca_file, &files.crl_file}) {
+    text += read_file(*path).value_or("") + '\0';
+  }
+  return text;
+}
+
+PemObjects load_objects(std::string_view description, const std::string& path) {
+  const auto text = read_file(path);
+  if (!text) throw LoadError(description, path, std::generic_category().message(errno));
+  auto objects = PemObjects::parse(*text);
+  if (!objects) throw LoadError(description, path, objects.error().message);
+  return std::move(*objects);
+}
+
+PemObjects load_certificates(std::string_view description, const std::string& path) {
+  PemObjects objects = load_objects(description, path);
+  if (objects.certificates.empty()) throw LoadError(description, path, "it has no PEM certificate");
+  return objects;
+}
+
+TrustStore load_trust_store(const TlsFiles& files) {
+  PemObjects objects = load_certificates("certificate authority", files.ca_file);
+  if (!files.crl_file.empty()) {
+    const auto lists = load_objects("revocation list", files.crl_file).revocation_lists;
+    if (lists.empty()) throw LoadError("revocation list", files.crl_file, "it has no PEM X509 CRL");
+    objects.revocation_lists.insert(objects.revocation_lists.end(), lists.begin(), lists.end());
+  }
+  auto trust = TrustStore::create(std::move(objects));
+  if (trust) return std::move(*trust);
+  throw LoadError("revocation list", files.crl_file.empty() ? files.ca_file : files.crl_file,
+                  trust.error().message);
+}
+
+/// Returns the first expiry in the chain.
+Expiry load_own_certificate(SSL_CTX* context, const TlsFiles& files) {
+  const auto chain = load_certificates("certificate", files.certificate_file).certificates;
+  for (const Certificate& certificate : chain) {
+    if ((&certificate == &chain.front()
+             ? SSL_CTX_use_certificate(context, certificate.get())
+             : SSL_CTX_add1_chain_cert(context, certificate.get())) != 1) {
+      throw LoadError("certificate", files.certificate_file, take_openssl_error());
+    }
+  }
+  if (SSL_CTX_use_PrivateKey_file(context, files.key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context) != 1) {
+    throw LoadError("private key", files.key_file, take_openssl_error());
+  }
+  const Certificate& first = *std::ranges::min_element(chain, {}, &Certificate::get_expiry);
+  return {Expiry::Kind::kOwnCertificate, first.get_identity(), first.get_expiry()};
 }
 
 int select_alpn_protocol(SSL*, const unsigned char** selected, unsigned char* selected_length,
@@ -92,16 +155,28 @@ NetResult<TlsContext> TlsContext::create(TlsRole role, const TlsFiles& files,
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   // An encrypted key fails to load instead of prompting on the terminal.
   SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });
-  if (SSL_CTX_use_certificate_chain_file(context, files.certificate_file.c_str()) != 1) {
-    return make_file_error("certificate", files.certificate_file);
+  state->files = files;
+  for (auto* path : {&state->files.certificate_file, &state->files.key_file, &state->files.ca_file,
+                     &state->files.crl_file}) {
+    if (std::error_code error; !path->empty()) *path = std::filesystem::absolute(*path, error);
   }
-  if (SSL_CTX_use_PrivateKey_file(context, files.key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
-      SSL_CTX_check_private_key(context) != 1) {
-    return make_file_error("private key", files.key_file);
+  // Read first, so that `reload_files` notices a change during the loading.
+  state->file_contents = concatenate_files(files);
+  try {
+    state->own_expiry = load_own_certificate(context, files);
+    state->trust = load_trust_store(files);
+  } catch (const LoadError& error) {
+    return make_net_error(EINVAL, error.what());
   }
-  if (SSL_CTX_load_verify_file(context, files.ca_file.c_str()) != 1) {
-    return make_file_error("certificate authority", files.ca_file);
-  }
+  SSL_CTX_set1_cert_store(context, state->trust.get());
+  SSL_CTX_set_cert_verify_callback(
+      context,
+      [](X509_STORE_CTX* verification, void* argument) -> int {
+        const auto& self = *static_cast<const State*>(argument);
+        return self.trust.verify_peer(
+            verification, self.role == TlsRole::kServer ? TlsRole::kClient : TlsRole::kServer);
+      },
+      state.get());
   if (role == TlsRole::kServer) {
     SSL_CTX_set_alpn_select_cb(context, select_alpn_protocol, &state->alpn_list);
   } else {
@@ -111,6 +186,16 @@ NetResult<TlsContext> TlsContext::create(TlsRole role, const TlsFiles& files,
   result.state_ = std::move(state);
   return result;
 }
+
+NetResult<TlsContext> TlsContext::reload_files() const {
+  if (concatenate_files(state_->files) == state_->file_contents) return *this;
+  const std::string protocol{state_->alpn_list.begin() + 1, state_->alpn_list.end()};
+  return create(state_->role, state_->files, protocol);
+}
+
+const TrustStore& TlsContext::get_trust_store() const { return state_->trust; }
+
+const Expiry& TlsContext::get_own_expiry() const { return state_->own_expiry; }
 
 TlsContext TlsContext::create_with_shared_secret(TlsRole role, std::string_view secret) {
   auto state = std::make_shared<State>();
@@ -192,18 +277,8 @@ NetResult<void> TlsSession::encrypt(std::string_view plaintext, std::string& cip
 
 bool TlsSession::is_established() const { return SSL_is_init_finished(ssl_.get()) == 1; }
 
-std::string TlsSession::get_peer_subject() const {
-  const std::unique_ptr<BIO, decltype(&BIO_free)> text(BIO_new(BIO_s_mem()), BIO_free);
-  const X509* certificate = SSL_get0_peer_certificate(ssl_.get());
-  if (X509_NAME_print_ex(text.get(), X509_get_subject_name(certificate), 0, XN_FLAG_RFC2253) <= 0) {
-    // RFC 5280 section 4.1.2.6: a certificate without a subject has alternative names.
-    const int index = X509_get_ext_by_NID(certificate, NID_subject_alt_name, -1);
-    if (index < 0) return "(anonymous certificate)";
-    X509V3_EXT_print(text.get(), X509_get_ext(certificate, index), 0, 0);
-  }
-  char* data = nullptr;
-  const size_t size = BIO_get_mem_data(text.get(), &data);
-  return {data, size};
+Certificate TlsSession::get_peer_certificate() const {
+  return Certificate{SSL_get0_peer_certificate(ssl_.get())};
 }
 
 tl::unexpected<NetError> TlsSession::make_session_error() const {

@@ -4,21 +4,20 @@
 #include <string>
 #include <string_view>
 
-#include "net/error.h"
+#include "net/certificates.h"
 
 struct ssl_ctx_st;
 struct ssl_st;
 
 namespace rangefs {
 
-/// Paths of PEM files. All three are required.
+/// Paths of PEM files. All but the last are required.
 struct TlsFiles {
   std::string certificate_file;  ///< This side's certificate, followed by any intermediates.
   std::string key_file;          ///< Its unencrypted private key.
   std::string ca_file;           ///< The authorities that may sign the peer's certificate.
+  std::string crl_file;          ///< Their revocation lists.
 };
-
-enum class TlsRole { kClient, kServer };
 
 /// RFC 9289 section 7.2.
 inline constexpr std::string_view kRpcAlpnProtocol = "sunrpc";
@@ -31,8 +30,16 @@ class TlsContext {
   static NetResult<TlsContext> create(TlsRole role, const TlsFiles& files,
                                       std::string_view alpn_protocol = kRpcAlpnProtocol);
   /// Both sides prove knowledge of `secret` instead of presenting a certificate (RFC 8446 section
-  /// 2.2), so `TlsSession::get_peer_subject` must not be called. `secret` must be unguessable.
+  /// 2.2), so `TlsSession::get_peer_certificate` must not be called. `secret` must be unguessable.
   static TlsContext create_with_shared_secret(TlsRole role, std::string_view secret);
+
+  // For a context made by `create`.
+
+  /// A context from the files' current contents: this one if they are unchanged.
+  [[nodiscard]] NetResult<TlsContext> reload_files() const;
+  [[nodiscard]] const TrustStore& get_trust_store() const;
+  /// The first expiry in this side's certificate chain.
+  [[nodiscard]] const Expiry& get_own_expiry() const;
 
  private:
   friend class TlsSession;
@@ -56,9 +63,12 @@ class TlsSession {
   NetResult<void> encrypt(std::string_view plaintext, std::string& ciphertext_output);
 
   [[nodiscard]] bool is_established() const;
-  /// The RFC 2253 subject of the peer's verified certificate or, if that is empty, its alternative
-  /// names. Precondition: `is_established()`.
-  [[nodiscard]] std::string get_peer_subject() const;
+  /// Precondition: `is_established()`.
+  [[nodiscard]] Certificate get_peer_certificate() const;
+  [[nodiscard]] std::string get_peer_subject() const {
+    return get_peer_certificate().get_identity();
+  }
+  [[nodiscard]] const TlsContext& get_context() const { return context_; }
 
  private:
   struct Buffers {

@@ -59,6 +59,8 @@ NetResult<Stream> Connector::connect_once(const Endpoint& endpoint, TimePoint de
   Stream stream{std::move(*socket)};
   NetResult<void> result;
   if (tls_ && !endpoint.is_unix()) {
+    // A renewal replaces several files, so they may not fit together at this moment.
+    if (auto renewed = tls_->context.reload_files()) tls_->context = std::move(*renewed);
     result = stream.start_rpc_tls(
         tls_->context, tls_->server_name.empty() ? endpoint.host : tls_->server_name, deadline);
   }

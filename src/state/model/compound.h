@@ -25,7 +25,10 @@ struct Compound : std::enable_shared_from_this<Compound> {
   std::shared_ptr<Connection> connection;
   Credentials caller;
   uint32_t principal_uid = Credentials::kNobody;  ///< Before root squashing.
-  std::string_view machine_name;                  ///< Empty after a suspension.
+  bool has_full_access = true;                    ///< No client rule limits the caller.
+  bool is_user_refused = false;          ///< The client's rule does not list the claimed user.
+  const char* refusal_reason = nullptr;  ///< Set when a client rule refuses an operation.
+  std::string_view machine_name;         ///< Empty after a suspension.
   TimePoint arrival_time;
 
   size_t request_size = 0;

@@ -6,6 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include "state/model/client_access.h"
+
 namespace rangefs {
 
 struct Session;
@@ -32,6 +34,8 @@ class Connection {
   /// The subject of the verified TLS client certificate, or empty. A client ID is usable only over
   /// connections with the identity that created it. Constant from the first record on.
   std::string peer_identity;
+  /// Constant from the first record on.
+  ClientAccess access;
 
   /// Used only by the core.
   struct CoreState {

@@ -138,6 +138,33 @@ struct Revocation {
   size_t delegation_count = 0;
 };
 
+/// Who sent a request.
+struct Requester {
+  ClientName client;
+  std::string certificate_subject;
+  uint32_t claimed_uid = 0;
+  uint32_t uid = 0;  ///< After mapping and root squashing.
+};
+
+struct AccessRefusal {
+  Requester requester;
+  std::string operation;
+  std::string path;  ///< Empty if the whole request was refused.
+  std::string reason;
+};
+
+struct FileChange {
+  enum class Kind : uint8_t { kRemove, kRename, kTruncate, kPermissions };
+
+  Kind kind = Kind::kRemove;
+  Requester requester;
+  std::string path;
+  std::string new_path;        ///< For kRename.
+  bool replaces_file = false;  ///< For kRename.
+  FileMetadata previous;       ///< For kTruncate and kPermissions.
+  FileMetadata updated;
+};
+
 /// Called from any thread, possibly with core mutexes held: methods must not block or call the
 /// core.
 class ServerObserver {
@@ -146,6 +173,8 @@ class ServerObserver {
   virtual void record_wait(WaitKind /*kind*/, Duration /*wait*/) {}
   virtual void record_revocation(const Revocation& /*revocation*/) {}
   virtual void record_overdue_recall(const DelegationReport& /*delegation*/) {}
+  virtual void record_refusal(AccessRefusal&& /*refusal*/) {}
+  virtual void record_file_change(FileChange&& /*change*/) {}
   virtual void record_grace_end(Duration /*duration*/) {}
 };
 

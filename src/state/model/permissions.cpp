@@ -19,23 +19,23 @@ bool Credentials::is_in_group(uint32_t group) const {
   return group == gid || std::find(groups.begin(), groups.end(), group) != groups.end();
 }
 
-Credentials make_credentials(const AuthSys& credential, bool squash_root) {
-  Credentials caller{credential.uid, credential.gid, credential.groups};
-  if (squash_root) {
-    if (caller.uid == 0) caller.uid = Credentials::kNobody;
-    if (caller.gid == 0) caller.gid = Credentials::kNobody;
-    std::replace(caller.groups.begin(), caller.groups.end(), 0U, Credentials::kNobody);
-  }
-  return caller;
+Credentials make_credentials(const AuthSys& credential) {
+  return {credential.uid, credential.gid, credential.groups};
+}
+
+void squash_root(Credentials& caller) {
+  if (caller.uid == 0) caller.uid = Credentials::kNobody;
+  if (caller.gid == 0) caller.gid = Credentials::kNobody;
+  std::replace(caller.groups.begin(), caller.groups.end(), 0U, Credentials::kNobody);
 }
 
 uint32_t get_permissions(const Credentials& caller, const FileMetadata& file) {
   if (caller.is_root()) {
     const bool may_execute = file.type == FileType::kDirectory || (file.mode & 0111) != 0;
-    return kMayRead | kMayWrite | (may_execute ? kMayExecute : 0);
+    return (kMayRead | kMayWrite | (may_execute ? kMayExecute : 0)) & caller.permission_mask;
   }
-  if (caller.uid == file.uid) return file.mode >> 6 & 7;
-  return (caller.is_in_group(file.gid) ? file.mode >> 3 : file.mode) & 7;
+  if (caller.uid == file.uid) return file.mode >> 6 & caller.permission_mask;
+  return (caller.is_in_group(file.gid) ? file.mode >> 3 : file.mode) & caller.permission_mask;
 }
 
 Status check_permissions(const Credentials& caller, const FileMetadata& file, uint32_t required) {
@@ -53,6 +53,9 @@ Status check_open_permissions(const Credentials& caller, const FileMetadata& fil
 
 Status check_io_permissions(const Credentials& caller, const FileMetadata& file,
                             uint32_t share_access) {
+  if ((share_access & nfs::kShareWrite) != 0 && (caller.permission_mask & kMayWrite) == 0) {
+    return Status::kAccess;
+  }
   return caller.is_owner_of(file) ? Status::kOk
                                   : check_open_permissions(caller, file, share_access);
 }

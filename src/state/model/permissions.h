@@ -15,10 +15,13 @@ inline constexpr uint32_t kMayRead = 4;
 // NOLINTNEXTLINE(bugprone-exception-escape): a static_vector fits one of equal capacity.
 struct Credentials {
   static constexpr uint32_t kNobody = 65534;
+  static constexpr uint32_t kAllPermissions = kMayRead | kMayWrite | kMayExecute;
 
   uint32_t uid = kNobody;
   uint32_t gid = kNobody;
   decltype(AuthSys::groups) groups;
+  /// What the client's rule allows on the current file, even to root and to the file's owner.
+  uint32_t permission_mask = kAllPermissions;
 
   [[nodiscard]] bool is_root() const { return uid == 0; }
   [[nodiscard]] bool is_owner_of(const FileMetadata& file) const {
@@ -27,7 +30,9 @@ struct Credentials {
   [[nodiscard]] bool is_in_group(uint32_t group) const;
 };
 
-Credentials make_credentials(const AuthSys& credential, bool squash_root);
+Credentials make_credentials(const AuthSys& credential);
+/// Replaces user and group 0 with the anonymous ones.
+void squash_root(Credentials& caller);
 
 /// The kMay* bits that the caller has on `file`.
 uint32_t get_permissions(const Credentials& caller, const FileMetadata& file);

@@ -1,5 +1,6 @@
 // GETATTR, VERIFY, NVERIFY, SETATTR and ACCESS.
 
+#include "state/access/access_events.h"
 #include "state/arbitration/conflicts.h"
 #include "state/arbitration/io_access.h"
 #include "state/linux_compat/attribute_queries.h"
@@ -73,6 +74,7 @@ Status execute_operation(Compound& compound, const nfs::SetAttrArgs& args) {
     RANGEFS_RETURN_IF_ERROR(guard_truncation(compound, *file, metadata.size, *update.size));
   }
   RANGEFS_ASSIGN_OR_RETURN(position, store.update_metadata(file->id, update));
+  record_update(compound, metadata, update);
   compound.require_durable(position);
   compound.reply(args.attributes.mask);
   return Status::kOk;

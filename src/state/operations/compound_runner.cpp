@@ -1,5 +1,7 @@
 #include "state/operations/compound_runner.h"
 
+#include "state/access/access_events.h"
+#include "state/access/authorization.h"
 #include "state/model/file_waits.h"
 #include "state/model/filehandles.h"
 #include "state/operations/operations.h"
@@ -18,7 +20,12 @@ Status decode_and_execute(Compound& compound, XdrReader& reader, bool needs_file
   if (!reader(args)) return Status::kBadXdr;
   if (needs_file && compound.current.file_id == 0) return Status::kNoFileHandle;
   if (needs_file && compound.current.is_referral) return Status::kMoved;
-  return execute_operation(compound, args);
+  const bool uses_file = needs_file || (Args::kOp == Op::kGetAttr && compound.current.file_id != 0);
+  Status status =
+      uses_file && !compound.has_full_access ? authorize_operation(compound, args) : Status::kOk;
+  if (status == Status::kOk) status = execute_operation(compound, args);
+  if (status != Status::kOk) record_if_refused(compound, Args::kOp, status, get_entry_name(args));
+  return status;
 }
 
 bool is_legal(Op op, uint32_t minor_version) {
@@ -156,22 +163,20 @@ void finish_compound(EventContext& context, const std::shared_ptr<Compound>& com
 }
 
 /// Returns the reply header for `call`, and sets the caller's identity in `compound`.
-ReplyHeader authenticate_call(const CallHeader& call, Compound& compound, bool squash_root) {
+ReplyHeader authenticate_call(const CallHeader& call, Compound& compound) {
   if (call.rpc_version != kRpcVersion) {
     return {.status = ReplyStatus::kDenied,
             .reject_status = RejectStatus::kRpcMismatch,
             .lowest_version = kRpcVersion,
             .highest_version = kRpcVersion};
   }
-  if (call.credential.flavor != AuthFlavor::kNone) {
-    AuthSys credential;
-    if (call.credential.flavor != AuthFlavor::kSys ||
-        !XdrReader{call.credential.body}(credential)) {
-      return {.status = ReplyStatus::kDenied, .auth_status = AuthStatus::kBadCredential};
-    }
-    compound.caller = make_credentials(credential, squash_root);
-    compound.principal_uid = credential.uid;
-    compound.machine_name = credential.machine_name;
+  AuthSys credential;
+  const bool is_anonymous = call.credential.flavor == AuthFlavor::kNone;
+  const bool is_valid = is_anonymous || (call.credential.flavor == AuthFlavor::kSys &&
+                                         XdrReader{call.credential.body}(credential));
+  if (!is_valid || (call.procedure != kNullProcedure &&
+                    !authenticate_caller(compound, is_anonymous ? nullptr : &credential))) {
+    return {.status = ReplyStatus::kDenied, .auth_status = AuthStatus::kBadCredential};
   }
   if (call.program != kNfsProgram) return {.accept_status = AcceptStatus::kProgramUnavailable};
   if (call.version != kNfsVersion) {
@@ -194,7 +199,9 @@ void handle_call(EventContext& context, const std::shared_ptr<Connection>& conne
   if (!reader(call)) return connection->close_connection();
 
   const auto compound = std::make_shared<Compound>();
-  ReplyHeader reply_header = authenticate_call(call, *compound, server.options.squash_root);
+  compound->context = &context;
+  compound->connection = connection;
+  ReplyHeader reply_header = authenticate_call(call, *compound);
   const bool is_compound = reply_header.is_success() && call.procedure == kCompoundProcedure;
   nfs::CompoundHeader header;
   if (is_compound && (!reader(header) || header.tag.size() > kMaxTagSize)) {
@@ -213,7 +220,6 @@ void handle_call(EventContext& context, const std::shared_ptr<Connection>& conne
   if (status != Status::kOk) return send_reply(server, *connection, reply);
 
   compound->result_count_offset = reply.get_size() - 4;
-  compound->connection = connection;
   compound->arrival_time = context.now;
   compound->request_size = request_size;
   compound->minor_version = header.minor_version;

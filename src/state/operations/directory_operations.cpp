@@ -1,5 +1,7 @@
 // CREATE, LINK, REMOVE, RENAME, READDIR and READLINK.
 
+#include "state/access/access_events.h"
+#include "state/access/authorization.h"
 #include "state/arbitration/conflicts.h"
 #include "state/arbitration/holders.h"
 #include "state/linux_compat/attribute_queries.h"
@@ -120,6 +122,7 @@ Status execute_operation(Compound& compound, const nfs::RemoveArgs& args) {
   RANGEFS_ASSIGN_OR_RETURN(file, lock_for_unlink(compound, directory, metadata));
   if (has_share_conflict(compound, *file, nfs::kShareWrite, 0)) return Status::kFileOpen;
   RANGEFS_ASSIGN_OR_RETURN(position, store.remove_entry(directory.file_id, args.name));
+  record_removal(compound, directory.file_id, args.name);
   mark_if_orphan(store, *file);
   compound.require_durable(position);
   compound.reply(get_change_info(compound, directory));
@@ -156,6 +159,7 @@ Status execute_operation(Compound& compound, const nfs::RenameArgs& args) {
     RANGEFS_ASSIGN_OR_RETURN(position,
                              store.rename_entry(source_directory.file_id, args.source_name,
                                                 target_directory.file_id, args.target_name));
+    record_rename(compound, args, target.has_value());
     if (target_file) mark_if_orphan(store, *target_file);
     compound.require_durable(position);
   }
@@ -182,8 +186,8 @@ Status execute_operation(Compound& compound, const nfs::ReadDirArgs& args) {
   if (!try_reserve_memory(compound, max_size)) return Status::kDelay;
   const size_t max_count =
       std::min(max_size / (kMinEntrySize + 4 * mask.bits.count()) + 1, kMaxEntryCount);
-  RANGEFS_ASSIGN_OR_RETURN(entries,
-                           store.list_directory(directory.file_id, args.cookie, max_count));
+  RANGEFS_ASSIGN_OR_RETURN(
+      entries, list_visible_entries(compound, directory.file_id, args.cookie, max_count));
   bool is_complete = entries.size() < max_count;
   std::vector<FileMetadata> files;
   std::vector<const StoredEntry*> listed_entries;

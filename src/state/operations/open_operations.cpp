@@ -1,5 +1,6 @@
 // OPEN, OPEN_DOWNGRADE and CLOSE (RFC 8881 sections 18.16, 18.18 and 18.2).
 
+#include "state/access/access_events.h"
 #include "state/arbitration/conflicts.h"
 #include "state/arbitration/holders.h"
 #include "state/delegation/delegations.h"
@@ -174,6 +175,7 @@ Status open_file(Compound& compound, FileState& file, const FileMetadata& metada
         store.update_metadata(
             file.id, {.mode = get_mode_after_write(compound.caller, metadata), .size = 0}));
     compound.require_durable(position);
+    record_update(compound, metadata, {.size = 0});
     opened = store.get_metadata(file.id).value_or(metadata);
     result.attributes_set = {nfs::Attr::kSize};
   } else if (target.is_created && args.create) {

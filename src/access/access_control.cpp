@@ -1,0 +1,168 @@
+#include "access/access_control.h"
+
+#include <unistd.h>
+
+#include "access/user_database.h"
+#include "net/socket.h"
+
+namespace rangefs {
+namespace {
+
+constexpr Duration kGroupCacheTimeout = std::chrono::seconds{10};
+
+ClientAccess make_refusal(std::string reason) { return {.refusal = std::move(reason)}; }
+
+}  // namespace
+
+bool AccessPolicy::allows_network(const SocketAddress& address) const {
+  return is_local_address(address) ||
+         std::ranges::any_of(allowed_networks,
+                             [&](const IpNetwork& network) { return network.contains(address); });
+}
+
+bool AccessPolicy::is_trusted_user(const LocalPeer& peer) const {
+  return peer.uid && (peer.uid == 0U || peer.uid == geteuid() ||
+                      std::ranges::find(trusted_users, *peer.uid) != trusted_users.end());
+}
+
+AccessControl::AccessControl(AccessPolicy policy, RefusalHandler on_refusal)
+    : on_refusal_(std::move(on_refusal)),
+      policy_(std::make_shared<const AccessPolicy>(std::move(policy))) {}
+
+std::shared_ptr<const AccessPolicy> AccessControl::get_policy() const {
+  const std::lock_guard lock{mutex_};
+  return policy_;
+}
+
+UserIdentity AccessControl::describe_local_user(uint32_t uid, const LocalPeer& peer) {
+  if (peer.groups) return {uid, *peer.groups};
+  std::unique_lock lock{mutex_};
+  if (const CachedGroups& cached = groups_by_user_[uid]; BootClock::now() < cached.expiry) {
+    return {uid, cached.groups};
+  }
+  lock.unlock();
+  const std::vector<uint32_t> groups = list_user_groups(uid);
+  lock.lock();
+  groups_by_user_[uid] = {BootClock::now() + kGroupCacheTimeout, groups};
+  return {uid, groups};
+}
+
+AccessControl::Decision AccessControl::decide_access(const AccessPolicy& policy, const Peer& peer) {
+  const PeerIdentity& identity = peer.identity;
+  Decision decision;
+  if (!policy.allows_network(identity.address)) {
+    return {make_refusal("its network is not listed in allow_network")};
+  }
+  if (peer.certificate) {
+    if (!policy.tls) return {make_refusal("the server no longer offers TLS")};
+    const auto expiry = policy.tls->get_trust_store().verify_client(*peer.certificate);
+    if (!expiry) return {make_refusal("TLS: " + expiry.error().message)};
+    decision.client_expiry = *expiry;
+  } else if (policy.require_tls && identity.unix_path.empty()) {
+    return {make_refusal("require_tls is set")};
+  }
+  if (policy.rules.get_rule_count() > 0) {
+    const ClientRule* rule = policy.rules.find_rule(identity);
+    if (rule == nullptr) return {make_refusal("no client rule matches")};
+    decision.access = rule->access;
+  }
+  if (!decision.access.squash_root) decision.access.squash_root = policy.squash_root;
+  if (peer.local_peer && !policy.is_trusted_user(*peer.local_peer)) {
+    if (!peer.local_peer->uid) return {make_refusal("the kernel cannot name the socket's user")};
+    decision.access.local_user = describe_local_user(*peer.local_peer->uid, *peer.local_peer);
+  }
+  return decision;
+}
+
+void AccessControl::admit_connection(Connection& connection, int socket,
+                                     const SocketAddress& address, const TlsSession* tls) {
+  const auto peer = std::make_shared<Peer>(
+      Peer{.identity = {.address = address}, .local_peer = find_local_peer(socket, address)});
+  if (address.storage.ss_family == AF_UNIX) {
+    peer->identity.unix_path = get_local_endpoint(socket).unix_path;
+  }
+  if (tls != nullptr) {
+    peer->certificate = tls->get_peer_certificate();
+    peer->identity.certificate_subject = peer->certificate->get_identity();
+    peer->server_expiry = tls->get_context().get_own_expiry().time;
+  }
+  connection.peer_identity = peer->identity.certificate_subject;
+  while (true) {
+    const auto policy = get_policy();
+    Decision decision = decide_access(*policy, *peer);
+    const std::lock_guard lock{mutex_};
+    if (policy != policy_) continue;
+    connection.access = std::move(decision.access);
+    entries_[&connection] = {peer, decision.client_expiry};
+    return;
+  }
+}
+
+void AccessControl::release_connection(Connection& connection) {
+  const std::lock_guard lock{mutex_};
+  entries_.erase(&connection);
+}
+
+size_t AccessControl::replace_policy(AccessPolicy policy) {
+  const std::lock_guard replace_lock{replace_mutex_};
+  const auto replacement = std::make_shared<const AccessPolicy>(std::move(policy));
+  std::unique_lock lock{mutex_};
+  // Destroyed without the mutex.
+  const auto previous_policy = std::exchange(policy_, replacement);
+  groups_by_user_.clear();
+  const auto entries = entries_;
+  lock.unlock();
+
+  size_t closed_count = 0;
+  for (const auto& [connection, copied_entry] : entries) {
+    const Decision decision = decide_access(*replacement, *copied_entry.peer);
+    const std::lock_guard entry_lock{mutex_};
+    const auto entry = entries_.find(connection);
+    if (entry == entries_.end() || entry->second.peer != copied_entry.peer) continue;
+    entry->second.client_expiry = decision.client_expiry;
+    if (decision.access == connection->access) continue;
+    if (!decision.access.refusal.empty()) report_refusal(*connection, decision.access.refusal);
+    connection->close_connection();
+    entries_.erase(entry);
+    ++closed_count;
+  }
+  return closed_count;
+}
+
+void AccessControl::close_expired_connections(CalendarTime now) {
+  const std::lock_guard lock{mutex_};
+  absl::erase_if(entries_, [&](const auto& item) {
+    const auto& [connection, entry] = item;
+    if (now < std::min(entry.client_expiry, entry.peer->server_expiry)) return false;
+    // After the server's certificate has been renewed, the client only has to reconnect.
+    if (now >= entry.client_expiry) report_refusal(*connection, "TLS: certificate has expired");
+    connection->close_connection();
+    return true;
+  });
+}
+
+std::map<std::string, CalendarTime> AccessControl::list_client_expiries() const {
+  std::vector<Entry> entries;
+  std::unique_lock lock{mutex_};
+  for (const auto& [connection, entry] : entries_) {
+    if (entry.client_expiry != CalendarTime::max()) entries.push_back(entry);
+  }
+  lock.unlock();
+  std::map<std::string, CalendarTime> expiries;
+  for (const auto& [peer, client_expiry] : entries) {
+    CalendarTime& expiry =
+        expiries.try_emplace(peer->identity.certificate_subject, client_expiry).first->second;
+    expiry = std::min(expiry, client_expiry);
+  }
+  return expiries;
+}
+
+void AccessControl::report_refusal(const ConnectionRefusal& refusal) const {
+  if (on_refusal_) on_refusal_(refusal);
+}
+
+void AccessControl::report_refusal(const Connection& connection, const std::string& reason) const {
+  report_refusal({connection.peer_address, connection.peer_identity, reason});
+}
+
+}  // namespace rangefs

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <memory>
+#include <mutex>
+
+#include "access/client_rules.h"
+#include "base/time.h"
+#include "net/local_peer.h"
+#include "net/tls.h"
+#include "state/model/connection.h"
+
+namespace rangefs {
+
+/// The settings that decide who may do what. All of them can change while the server runs.
+struct AccessPolicy {
+  /// Loopback and Unix socket peers are always allowed.
+  std::vector<IpNetwork> allowed_networks;
+  /// If set, the server offers RPC-with-TLS.
+  std::optional<TlsContext> tls;
+  /// Rejects every call but NULL on TCP connections without TLS.
+  bool require_tls = false;
+  /// Users of this host who may claim any user, besides root and the server's own.
+  std::vector<uint32_t> trusted_users;
+  /// Further users of this host to whom the monitoring listener shows names.
+  std::vector<uint32_t> monitor_users;
+  /// For rules that do not set it.
+  std::optional<bool> squash_root;
+  /// If there are none, every peer has full access.
+  ClientRules rules;
+
+  [[nodiscard]] bool allows_network(const SocketAddress& address) const;
+  [[nodiscard]] bool is_trusted_user(const LocalPeer& peer) const;
+};
+
+/// A connection that was refused, or closed because it is no longer allowed.
+struct ConnectionRefusal {
+  std::string address;
+  std::string certificate_subject;
+  std::string reason;
+};
+
+/// Applies the current policy to new and to open connections. A connection's access is constant:
+/// if it would change, the connection is closed, and its client reconnects with its locks intact.
+/// Requests therefore never consult the policy. Thread-safe.
+class AccessControl {
+ public:
+  /// Must not block or call this object.
+  using RefusalHandler = std::function<void(const ConnectionRefusal&)>;
+
+  explicit AccessControl(AccessPolicy policy = {}, RefusalHandler on_refusal = {});
+
+  [[nodiscard]] std::shared_ptr<const AccessPolicy> get_policy() const;
+  /// Verifies the certificates of all connections on the calling thread. Returns the number of
+  /// connections that it closed.
+  size_t replace_policy(AccessPolicy policy);
+  void close_expired_connections(CalendarTime now);
+  /// The expiry of each connected client's certificate, by subject.
+  [[nodiscard]] std::map<std::string, CalendarTime> list_client_expiries() const;
+
+  /// Sets the identity and access of `connection`, before its first request. `tls` is null, or
+  /// established. The connection must stay valid until `release_connection`.
+  void admit_connection(Connection& connection, int socket, const SocketAddress& address,
+                        const TlsSession* tls);
+  /// Does nothing for a connection that was not admitted.
+  void release_connection(Connection& connection);
+  void report_refusal(const ConnectionRefusal& refusal) const;
+
+ private:
+  struct Peer {
+    PeerIdentity identity;
+    std::optional<LocalPeer> local_peer;
+    std::optional<Certificate> certificate;
+    CalendarTime server_expiry = CalendarTime::max();  ///< Of the certificate that the peer saw.
+  };
+  struct Decision {
+    ClientAccess access;
+    CalendarTime client_expiry = CalendarTime::max();
+  };
+  struct Entry {
+    std::shared_ptr<const Peer> peer;
+    CalendarTime client_expiry;
+  };
+  struct CachedGroups {
+    TimePoint expiry;
+    std::vector<uint32_t> groups;
+  };
+
+  Decision decide_access(const AccessPolicy& policy, const Peer& peer);
+  UserIdentity describe_local_user(uint32_t uid, const LocalPeer& peer);
+  void report_refusal(const Connection& connection, const std::string& reason) const;
+
+  const RefusalHandler on_refusal_;
+  std::mutex replace_mutex_;
+  mutable std::mutex mutex_;  ///< Guards the members below. Taken before a connection's mutex.
+  std::shared_ptr<const AccessPolicy> policy_;
+  absl::flat_hash_map<Connection*, Entry> entries_;
+  absl::flat_hash_map<uint32_t, CachedGroups> groups_by_user_;
+};
+
+}  // namespace rangefs

@@ -1,0 +1,238 @@
+#include "access/rule_parser.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include "access/user_database.h"
+
+namespace rangefs {
+namespace {
+
+constexpr std::array<std::string_view, 10> kRuleKeys{
+    "certificate",   "network", "users",           "groups",    "map_to_user",
+    "map_to_groups", "paths",   "read_only_paths", "read_only", "root_squash"};
+/// With the primary group, as many as an AUTH_SYS credential holds.
+constexpr size_t kMaxMappedGroupCount = 17;
+
+/// Caught by `parse_client_rules`.
+struct RuleError : std::runtime_error {
+  RuleError(const toml::node& node, std::string_view key, std::string_view reason)
+      : runtime_error(fmt::format("{}:{}: {}: {}", node.source().path ? *node.source().path : "",
+                                  node.source().begin.line, key, reason)) {}
+};
+
+using IdParser = tl::expected<uint32_t, std::string> (*)(const std::string&);
+
+std::optional<uint32_t> parse_number(const std::string& text) {
+  uint32_t id = 0;
+  return std::ranges::all_of(text, absl::ascii_isdigit) && absl::SimpleAtoi(text, &id)
+             ? std::optional{id}
+             : std::nullopt;
+}
+
+tl::expected<uint32_t, std::string> parse_id(const std::string& text, std::string_view kind,
+                                             auto find_id) {
+  if (const auto id = parse_number(text)) return *id;
+  if (const auto id = find_id(text)) return *id;
+  return tl::make_unexpected(
+      fmt::format("\"{}\" is neither a {} ID nor a {} of this host", text, kind, kind));
+}
+
+tl::expected<uint32_t, std::string> parse_group(const std::string& text) {
+  return parse_id(text, "group", find_group_id);
+}
+
+class RuleParser {
+ public:
+  explicit RuleParser(const toml::table& table) : table_(table) {}
+
+  ClientRule parse_rule() {
+    for (const auto& [key, node] : table_) {
+      if (std::ranges::find(kRuleKeys, key.str()) != kRuleKeys.end()) continue;
+      reject(key.str(), fmt::format("a [[client]] table has only the keys {}; write other "
+                                    "settings before the first table",
+                                    fmt::join(kRuleKeys, ", ")));
+    }
+    parse_peer();
+    parse_users();
+    parse_subtrees();
+    rule_.access.squash_root = read_flag("root_squash");
+    return std::move(rule_);
+  }
+
+ private:
+  [[noreturn]] void reject(std::string_view key, std::string_view reason) const {
+    const toml::node* node = table_.get(key);
+    throw RuleError(node != nullptr ? *node : table_, key, reason);
+  }
+
+  [[nodiscard]] std::optional<bool> read_flag(std::string_view key) const {
+    const auto value = table_[key].value_exact<bool>();
+    if (!value && table_.contains(key))
+      reject(key, "the value must be true or false, without quotes");
+    return value;
+  }
+
+  /// One string or integer, or an array of them. Empty only if the key is absent, because an empty
+  /// array could mean nothing or everything.
+  [[nodiscard]] std::vector<std::string> read_texts(std::string_view key) const {
+    std::vector<std::string> texts;
+    const auto append_text = [&](const toml::node& node) {
+      const auto number = node.value_exact<int64_t>();
+      texts.push_back(number ? std::to_string(*number) : node.value_or(std::string{}));
+      if (texts.back().empty()) reject(key, "each value must be an integer or a string of text");
+    };
+    if (const toml::array* array = table_[key].as_array()) {
+      if (array->empty()) reject(key, "the array is empty; remove the key, or the whole rule");
+      for (const toml::node& element : *array) append_text(element);
+    } else if (const toml::node* node = table_.get(key)) {
+      append_text(*node);
+    }
+    return texts;
+  }
+
+  [[nodiscard]] uint32_t convert_id(std::string_view key, const std::string& text,
+                                    IdParser parse) const {
+    const auto id = parse(text);
+    if (!id) reject(key, id.error());
+    return *id;
+  }
+
+  [[nodiscard]] std::optional<IdSet> read_ids(std::string_view key, IdParser parse) const {
+    if (!table_.contains(key)) return std::nullopt;
+    IdSet ids;
+    for (const std::string& text : read_texts(key)) {
+      const std::pair<std::string, std::string> bounds =
+          absl::StrSplit(text, absl::MaxSplits('-', 1));
+      const auto first = parse_number(bounds.first);
+      const auto last = parse_number(bounds.second);
+      if (text == "*") {
+        ids.ranges.emplace_back(0, UINT32_MAX);
+      } else if (first && last) {
+        if (*first > *last) reject(key, fmt::format("the range {} is empty", text));
+        ids.ranges.emplace_back(*first, *last);
+      } else {
+        const uint32_t id = convert_id(key, text, parse);
+        ids.ranges.emplace_back(id, id);
+      }
+    }
+    return ids;
+  }
+
+  void parse_peer() {
+    rule_.certificates = read_texts("certificate");
+    for (const std::string& subject : rule_.certificates) {
+      if (subject.find_first_of("=:*") != std::string::npos && !subject.starts_with('/') &&
+          subject.find(" = ") == std::string::npos) {
+        continue;
+      }
+      reject("certificate",
+             fmt::format("\"{}\" is not a subject such as \"CN=desktop-17,O=Firm\", as printed by "
+                         "`openssl x509 -noout -subject -nameopt RFC2253`",
+                         subject));
+    }
+    for (const std::string& text : read_texts("network")) {
+      if (text == "unix" || text.starts_with("unix:")) {
+        rule_.unix_paths.push_back(text.substr(std::min(text.size(), std::strlen("unix:"))));
+        continue;
+      }
+      const auto network = IpNetwork::parse(text);
+      if (!network) reject("network", network.error().message);
+      rule_.networks.push_back(*network);
+    }
+    if (!table_.contains("certificate") && !table_.contains("network")) {
+      reject("client", "a rule needs the key certificate or network");
+    }
+  }
+
+  void parse_users() {
+    ClientAccess& access = rule_.access;
+    access.users = read_ids("users", parse_user);
+    access.groups = read_ids("groups", parse_group);
+    const auto mapped_users = read_texts("map_to_user");
+    if (mapped_users.empty()) {
+      if (table_.contains("map_to_groups")) reject("map_to_groups", "also requires map_to_user");
+      if (access.users && !access.groups) {
+        reject("users",
+               "also requires groups, or the client could claim any group and read its files; "
+               "groups = \"*\" allows that");
+      }
+      return;
+    }
+    if (mapped_users.size() > 1) reject("map_to_user", "the value must be one user");
+    if (access.groups) reject("groups", "has no effect with map_to_user; use map_to_groups");
+    UserIdentity& mapped = access.mapped_user.emplace();
+    mapped.uid = convert_id("map_to_user", mapped_users.front(), parse_user);
+    for (const std::string& text : read_texts("map_to_groups")) {
+      mapped.groups.push_back(convert_id("map_to_groups", text, parse_group));
+    }
+    if (mapped.groups.empty()) mapped.groups = list_user_groups(mapped.uid);
+    if (mapped.groups.size() > kMaxMappedGroupCount) {
+      reject("map_to_groups", fmt::format("list at most {} of the user's {} groups",
+                                          kMaxMappedGroupCount, mapped.groups.size()));
+    }
+  }
+
+  [[nodiscard]] std::string normalize_path(std::string_view key, const std::string& text) const {
+    std::string path;
+    for (const auto name : absl::StrSplit(text, '/', absl::SkipEmpty())) {
+      if (name == "." || name == "..") reject(key, fmt::format("\"{}\" contains . or ..", text));
+      path.append("/").append(name.begin(), name.end());
+    }
+    if (text.find('*') != std::string::npos) {
+      reject(key,
+             fmt::format("\"{}\" contains *; a directory stands for all files below it", text));
+    }
+    return path;
+  }
+
+  void parse_subtrees() {
+    const bool is_read_only = read_flag("read_only").value_or(false);
+    auto paths = read_texts("paths");
+    const auto read_only_paths = read_texts("read_only_paths");
+    if (paths.empty() && read_only_paths.empty()) paths.emplace_back("/");
+    auto& subtrees = rule_.access.subtrees;
+    subtrees.clear();
+    for (const std::string& text : paths) {
+      subtrees[normalize_path("paths", text)] =
+          is_read_only ? AccessLevel::kRead : AccessLevel::kWrite;
+    }
+    for (const std::string& text : read_only_paths) {
+      const std::string path = normalize_path("read_only_paths", text);
+      for (const auto& [outer_path, level] : subtrees) {
+        if (level == AccessLevel::kWrite && (path + "/").starts_with(outer_path + "/")) {
+          reject(
+              "read_only_paths",
+              fmt::format("\"{}\" lies in \"{}/\", which the client may change", text, outer_path));
+        }
+      }
+      subtrees[path] = AccessLevel::kRead;
+    }
+  }
+
+  const toml::table& table_;
+  ClientRule rule_;
+};
+
+}  // namespace
+
+tl::expected<uint32_t, std::string> parse_user(const std::string& text) {
+  return parse_id(text, "user", find_user_id);
+}
+
+tl::expected<ClientRules, std::string> parse_client_rules(const toml::node& tables) try {
+  if (!tables.is_array_of_tables()) {
+    throw RuleError(tables, "client", "start each rule with a line [[client]]");
+  }
+  ClientRules rules;
+  for (const toml::node& table : *tables.as_array()) {
+    rules.append_rule(RuleParser{*table.as_table()}.parse_rule());
+  }
+  return rules;
+} catch (const RuleError& error) {
+  return tl::make_unexpected(error.what());
+}
+
+}  // namespace rangefs

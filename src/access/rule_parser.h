@@ -1,0 +1,16 @@
+#pragma once
+
+#include <toml++/toml.h>
+
+#include "access/client_rules.h"
+
+namespace rangefs {
+
+/// Converts the [[client]] tables of the settings file; see docs/security.md. An error names the
+/// file, line and key.
+tl::expected<ClientRules, std::string> parse_client_rules(const toml::node& tables);
+
+/// A decimal user ID, or a name in the host's user database.
+tl::expected<uint32_t, std::string> parse_user(const std::string& text);
+
+}  // namespace rangefs

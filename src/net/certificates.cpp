@@ -1,0 +1,202 @@
+#include "net/certificates.h"
+
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/check.h"
+
+namespace rangefs {
+namespace {
+
+using UniqueBio = std::unique_ptr<BIO, decltype(&BIO_free)>;
+
+std::string get_text(const UniqueBio& memory) {
+  char* data = nullptr;
+  const size_t size = BIO_get_mem_data(memory.get(), &data);
+  return {data, size};
+}
+
+std::string format_name(const X509_NAME* name) {
+  const UniqueBio text{BIO_new(BIO_s_mem()), BIO_free};
+  X509_NAME_print_ex(text.get(), name, 0, XN_FLAG_RFC2253);
+  return get_text(text);
+}
+
+CalendarTime convert_time(const ASN1_TIME* time) {
+  tm fields{};
+  ASN1_TIME_to_tm(time, &fields);
+  return CalendarTime{std::chrono::seconds{timegm(&fields)}};
+}
+
+/// Accepts the extended key usage of TLS and that of RPC-with-TLS (RFC 9289 section 5.2.1.1).
+bool has_extended_key_usage(X509* certificate, TlsRole role) {
+  const bool is_client = role == TlsRole::kClient;
+  // All bits are set if the certificate has no such extension.
+  if ((X509_get_extended_key_usage(certificate) & (is_client ? XKU_SSL_CLIENT : XKU_SSL_SERVER)) !=
+      0) {
+    return true;
+  }
+  const std::string_view rpc_usage = is_client ? "1.3.6.1.5.5.7.3.33" : "1.3.6.1.5.5.7.3.34";
+  const std::unique_ptr<EXTENDED_KEY_USAGE, decltype(&EXTENDED_KEY_USAGE_free)> usages{
+      static_cast<EXTENDED_KEY_USAGE*>(
+          X509_get_ext_d2i(certificate, NID_ext_key_usage, nullptr, nullptr)),
+      EXTENDED_KEY_USAGE_free};
+  for (int index = 0; index < sk_ASN1_OBJECT_num(usages.get()); ++index) {
+    std::array<char, 64> text{};
+    OBJ_obj2txt(text.data(), text.size(), sk_ASN1_OBJECT_value(usages.get(), index), 1);
+    if (text.data() == rpc_usage) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+CalendarTime get_calendar_time() {
+  return std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+}
+
+std::string take_openssl_error() {
+  const unsigned long code = ERR_get_error();
+  ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(code)) return std::generic_category().message(ERR_GET_REASON(code));
+  const char* reason = ERR_reason_error_string(code);
+  return reason != nullptr ? reason : "unknown error";
+}
+
+Certificate::Certificate(X509* certificate) : certificate_(certificate, X509_free) {
+  X509_up_ref(certificate);
+}
+
+std::string Certificate::get_identity() const {
+  if (std::string subject = format_name(X509_get_subject_name(get())); !subject.empty()) {
+    return subject;
+  }
+  // RFC 5280 section 4.1.2.6: a certificate without a subject has alternative names.
+  const int index = X509_get_ext_by_NID(get(), NID_subject_alt_name, -1);
+  if (index < 0) return "(anonymous certificate)";
+  const UniqueBio text{BIO_new(BIO_s_mem()), BIO_free};
+  X509V3_EXT_print(text.get(), X509_get_ext(get(), index), 0, 0);
+  return get_text(text);
+}
+
+CalendarTime Certificate::get_expiry() const { return convert_time(X509_get0_notAfter(get())); }
+
+NetResult<PemObjects> PemObjects::parse(std::string_view text) {
+  const UniqueBio input{BIO_new_mem_buf(text.data(), text.size()), BIO_free};
+  STACK_OF(X509_INFO)* entries = PEM_X509_INFO_read_bio(input.get(), nullptr, nullptr, nullptr);
+  if (entries == nullptr) return make_net_error(EINVAL, take_openssl_error());
+  PemObjects objects;
+  for (int index = 0; index < sk_X509_INFO_num(entries); ++index) {
+    X509_INFO* entry = sk_X509_INFO_value(entries, index);
+    if (entry->x509 != nullptr) objects.certificates.emplace_back(entry->x509);
+    if (entry->crl != nullptr) {
+      objects.revocation_lists.emplace_back(std::exchange(entry->crl, nullptr), X509_CRL_free);
+    }
+  }
+  sk_X509_INFO_pop_free(entries, X509_INFO_free);
+  return objects;
+}
+
+NetResult<TrustStore> TrustStore::create(PemObjects objects) {
+  for (const auto& list : objects.revocation_lists) {
+    const X509_NAME* issuer = X509_CRL_get_issuer(list.get());
+    bool has_issuer = false;
+    bool has_signature = false;
+    for (const Certificate& authority : objects.certificates) {
+      if (X509_NAME_cmp(issuer, X509_get_subject_name(authority.get())) != 0) continue;
+      has_issuer = true;
+      has_signature |= X509_CRL_verify(list.get(), X509_get0_pubkey(authority.get())) == 1;
+    }
+    ERR_clear_error();
+    if (has_issuer && !has_signature) {
+      return make_net_error(
+          EINVAL, fmt::format("the list is not signed by the authority {}", format_name(issuer)));
+    }
+  }
+  TrustStore trust;
+  trust.objects_ = std::move(objects);
+  trust.remove_revoked_authorities();
+  trust.store_.reset(X509_STORE_new(), X509_STORE_free);
+  for (const Certificate& authority : trust.objects_.certificates) {
+    RANGEFS_CHECK(X509_STORE_add_cert(trust.get(), authority.get()) == 1);
+  }
+  return trust;
+}
+
+/// Verification ends at the first authority, so it would not notice that one above is revoked.
+void TrustStore::remove_revoked_authorities() {
+  std::vector<Certificate> revoked;
+  const auto has_revoked_chain = [&](const Certificate& authority) {
+    return is_revoked(authority.get()) || std::ranges::any_of(revoked, [&](const auto& issuer) {
+             return X509_check_issued(issuer.get(), authority.get()) == X509_V_OK;
+           });
+  };
+  std::vector<Certificate>& authorities = objects_.certificates;
+  for (auto found = authorities.begin();
+       (found = std::ranges::find_if(authorities, has_revoked_chain)) != authorities.end();) {
+    revoked.push_back(*found);
+    authorities.erase(found);
+  }
+}
+
+bool TrustStore::is_revoked(X509* certificate) const {
+  return std::ranges::any_of(objects_.revocation_lists, [certificate](const auto& list) {
+    return X509_CRL_get0_by_cert(list.get(), nullptr, certificate) == 1;
+  });
+}
+
+bool TrustStore::verify_peer(X509_STORE_CTX* context, TlsRole peer_role) const {
+  if (peer_role == TlsRole::kClient) X509_STORE_CTX_set0_untrusted(context, nullptr);
+  X509_VERIFY_PARAM* parameters = X509_STORE_CTX_get0_param(context);
+  X509_VERIFY_PARAM_set_flags(parameters, X509_V_FLAG_PARTIAL_CHAIN);
+  X509_VERIFY_PARAM_set_purpose(parameters, X509_PURPOSE_ANY);
+  if (X509_verify_cert(context) != 1) return false;
+
+  const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(context);
+  int error = X509_V_OK;
+  for (int index = 0; index < sk_X509_num(chain); ++index) {
+    X509* certificate = sk_X509_value(chain, index);
+    if (!has_extended_key_usage(certificate, peer_role) ||
+        (index == 0 && (X509_get_key_usage(certificate) & KU_DIGITAL_SIGNATURE) == 0)) {
+      error = X509_V_ERR_INVALID_PURPOSE;
+    }
+    if (is_revoked(certificate)) error = X509_V_ERR_CERT_REVOKED;
+  }
+  X509_STORE_CTX_set_error(context, error);
+  return error == X509_V_OK;
+}
+
+NetResult<CalendarTime> TrustStore::verify_client(const Certificate& certificate) const {
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> context{
+      X509_STORE_CTX_new(), X509_STORE_CTX_free};
+  RANGEFS_CHECK(X509_STORE_CTX_init(context.get(), get(), certificate.get(), nullptr) == 1);
+  if (!verify_peer(context.get(), TlsRole::kClient)) {
+    ERR_clear_error();
+    return make_net_error(EPROTO,
+                          X509_verify_cert_error_string(X509_STORE_CTX_get_error(context.get())));
+  }
+  const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(context.get());
+  return std::min(certificate.get_expiry(),
+                  Certificate{sk_X509_value(chain, sk_X509_num(chain) - 1)}.get_expiry());
+}
+
+std::vector<Expiry> TrustStore::list_expiries() const {
+  std::vector<Expiry> expiries;
+  for (const Certificate& authority : objects_.certificates) {
+    expiries.push_back(
+        {Expiry::Kind::kAuthority, authority.get_identity(), authority.get_expiry()});
+  }
+  for (const auto& list : objects_.revocation_lists) {
+    if (const ASN1_TIME* time = X509_CRL_get0_nextUpdate(list.get())) {
+      expiries.push_back({Expiry::Kind::kRevocationList,
+                          format_name(X509_CRL_get_issuer(list.get())), convert_time(time)});
+    }
+  }
+  return expiries;
+}
+
+}  // namespace rangefs

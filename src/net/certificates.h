@@ -1,0 +1,88 @@
+#pragma once
+
+// X.509 certificates, and the authorities and revocation lists that they are checked against.
+
+#include <chrono>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "net/error.h"
+
+struct x509_st;
+struct x509_store_st;
+struct x509_store_ctx_st;
+struct X509_crl_st;
+
+namespace rangefs {
+
+/// Wall-clock time. Seconds, because nanoseconds cannot represent the year 9999.
+using CalendarTime = std::chrono::sys_seconds;
+
+CalendarTime get_calendar_time();
+
+enum class TlsRole { kClient, kServer };
+
+/// Thread-safe; copies share one OpenSSL object.
+class Certificate {
+ public:
+  /// Adds a reference to `certificate`.
+  explicit Certificate(x509_st* certificate);
+
+  [[nodiscard]] x509_st* get() const { return certificate_.get(); }
+  /// The RFC 2253 subject or, if that is empty, the alternative names.
+  [[nodiscard]] std::string get_identity() const;
+  [[nodiscard]] CalendarTime get_expiry() const;
+
+ private:
+  std::shared_ptr<x509_st> certificate_;
+};
+
+/// When a certificate or revocation list stops being valid.
+struct Expiry {
+  enum class Kind : uint8_t { kOwnCertificate, kAuthority, kRevocationList };
+
+  Kind kind = Kind::kOwnCertificate;
+  std::string name;  ///< The subject of a certificate, or the issuer of a list.
+  CalendarTime time;
+};
+
+/// The certificates and revocation lists of PEM text.
+struct PemObjects {
+  std::vector<Certificate> certificates;
+  std::vector<std::shared_ptr<X509_crl_st>> revocation_lists;
+
+  /// Fails if any object is damaged or truncated.
+  static NetResult<PemObjects> parse(std::string_view text);
+};
+
+/// Decides which peers' certificates are valid. Thread-safe.
+///
+/// Every authority is a trust anchor, an intermediate too. A revocation list applies even after its
+/// next update is due, and an authority need not have one.
+class TrustStore {
+ public:
+  /// Fails if a revocation list names one of the authorities but lacks its signature.
+  static NetResult<TrustStore> create(PemObjects objects);
+
+  [[nodiscard]] x509_store_st* get() const { return store_.get(); }
+  /// Verifies the peer of a handshake, or sets the error of `context`. A client's issuer must be
+  /// one of the authorities: otherwise the client could supply an intermediate that was removed.
+  bool verify_peer(x509_store_ctx_st* context, TlsRole peer_role) const;
+  /// Verifies a client's certificate again. Returns when it or its issuer expires.
+  [[nodiscard]] NetResult<CalendarTime> verify_client(const Certificate& certificate) const;
+  [[nodiscard]] std::vector<Expiry> list_expiries() const;
+
+ private:
+  [[nodiscard]] bool is_revoked(x509_st* certificate) const;
+  void remove_revoked_authorities();
+
+  PemObjects objects_;
+  std::shared_ptr<x509_store_st> store_;
+};
+
+/// Describes the oldest error of this thread's OpenSSL error queue, and empties the queue.
+std::string take_openssl_error();
+
+}  // namespace rangefs

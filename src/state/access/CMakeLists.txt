@@ -1,0 +1,1 @@
+rangefs_add_library(state_access rangefs_state_model)

@@ -1,0 +1,107 @@
+#include "state/access/access_events.h"
+
+#include <fmt/format.h>
+
+#include "state/model/filehandles.h"
+
+namespace rangefs {
+namespace {
+
+using nfs::Op;
+
+Requester describe_requester(const Compound& compound) {
+  Requester requester{.client = {.host = std::string{compound.machine_name}},
+                      .certificate_subject = compound.connection->peer_identity,
+                      .claimed_uid = compound.principal_uid,
+                      .uid = compound.caller.uid};
+  if (compound.session) requester.client = compound.get_client().name;
+  requester.client.address = compound.connection->peer_address;
+  return requester;
+}
+
+std::string format_path(const Compound& compound, FileId file_id, std::string_view name = {}) {
+  const auto paths = compound.get_store().list_paths(file_id);
+  std::string path = paths.empty() ? fmt::format("(deleted file {})", file_id) : paths.front();
+  if (name.empty()) return path;
+  return fmt::format("{}/{}", file_id == kRootFileId ? "" : path, name.substr(0, kMaxNameSize));
+}
+
+std::string format_operation(Op op) {
+  static constexpr std::pair<Op, const char*> kNames[] = {
+      {Op::kAccess, "access"}, {Op::kCreate, "create"},   {Op::kGetAttr, "getattr"},
+      {Op::kLink, "link"},     {Op::kLock, "lock"},       {Op::kLockT, "test_lock"},
+      {Op::kLookup, "lookup"}, {Op::kLookupP, "lookup"},  {Op::kOpen, "open"},
+      {Op::kRead, "read"},     {Op::kReadDir, "readdir"}, {Op::kReadLink, "readlink"},
+      {Op::kRemove, "remove"}, {Op::kRename, "rename"},   {Op::kSetAttr, "setattr"},
+      {Op::kWrite, "write"}};
+  for (const auto& [named_op, name] : kNames) {
+    if (named_op == op) return name;
+  }
+  return fmt::format("operation {}", static_cast<uint32_t>(op));
+}
+
+void record_change(const Compound& compound, FileChange change) {
+  change.requester = describe_requester(compound);
+  compound.get_server().observer.record_file_change(std::move(change));
+}
+
+}  // namespace
+
+void record_refused_request(const Compound& compound) {
+  const ClientAccess& access = compound.connection->access;
+  AccessRefusal refusal{
+      .requester = describe_requester(compound), .operation = "connect", .reason = access.refusal};
+  if (access.local_user) {
+    refusal.requester.uid = access.local_user->uid;
+    refusal.reason = fmt::format(
+        "user {} of the server host claimed user {}, but is not listed in trusted_users",
+        access.local_user->uid, compound.principal_uid);
+  }
+  compound.get_server().observer.record_refusal(std::move(refusal));
+}
+
+void record_if_refused(Compound& compound, Op op, Status status, std::string_view name) {
+  const char* reason = std::exchange(compound.refusal_reason, nullptr);
+  if (status != Status::kAccess && status != Status::kPerm && status != Status::kRoFs) return;
+  // The client asks for delegations by itself, and continues without.
+  if (op == Op::kWantDelegation || compound.current.file_id == 0) return;
+  compound.get_server().observer.record_refusal(
+      {.requester = describe_requester(compound),
+       .operation = format_operation(op),
+       .path = format_path(compound, compound.current.file_id, name),
+       .reason = reason != nullptr ? reason : "file permissions"});
+}
+
+void record_removal(const Compound& compound, FileId directory_id, std::string_view name) {
+  record_change(compound, {.kind = FileChange::Kind::kRemove,
+                           .path = format_path(compound, directory_id, name)});
+}
+
+void record_rename(const Compound& compound, const nfs::RenameArgs& args, bool replaces_file) {
+  record_change(compound,
+                {.kind = FileChange::Kind::kRename,
+                 .path = format_path(compound, compound.saved.file_id, args.source_name),
+                 .new_path = format_path(compound, compound.current.file_id, args.target_name),
+                 .replaces_file = replaces_file});
+}
+
+void record_update(const Compound& compound, const FileMetadata& previous,
+                   const MetadataUpdate& update) {
+  FileMetadata updated = previous;
+  updated.size = update.size.value_or(previous.size);
+  updated.mode = update.mode.value_or(previous.mode);
+  updated.uid = update.uid.value_or(previous.uid);
+  updated.gid = update.gid.value_or(previous.gid);
+  const auto record_kind = [&](FileChange::Kind kind) {
+    record_change(compound, {.kind = kind,
+                             .path = format_path(compound, previous.file_id),
+                             .previous = previous,
+                             .updated = updated});
+  };
+  if (updated.size < previous.size) record_kind(FileChange::Kind::kTruncate);
+  if (updated.mode != previous.mode || updated.uid != previous.uid || updated.gid != previous.gid) {
+    record_kind(FileChange::Kind::kPermissions);
+  }
+}
+
+}  // namespace rangefs

@@ -1,0 +1,240 @@
+#include "state/access/authorization.h"
+
+#include "state/access/access_events.h"
+
+namespace rangefs {
+namespace {
+
+using enum AccessLevel;
+using nfs::Op;
+
+constexpr size_t kScannedEntryCount = 512;
+
+AccessLevel get_root_level(const ClientAccess& access) {
+  const auto root = access.subtrees.find("");
+  return root == access.subtrees.end() ? kNone : root->second;
+}
+
+/// `path` has no final slash.
+AccessLevel get_path_level(const ClientAccess& access, const std::string& path) {
+  const std::string prefix = path + '/';
+  AccessLevel level = kNone;
+  for (size_t end = 0; end != std::string::npos; end = prefix.find('/', end + 1)) {
+    const auto subtree = access.subtrees.find(std::string_view{prefix}.substr(0, end));
+    if (subtree != access.subtrees.end()) level = std::max(level, subtree->second);
+  }
+  if (level != kNone) return level;
+  const auto below = access.subtrees.lower_bound(prefix);
+  return below != access.subtrees.end() && below->first.starts_with(prefix) ? kTraverse : kNone;
+}
+
+/// The level that the client's state gives it. A file that is open stays usable without a name.
+AccessLevel get_holder_level(Compound& compound, FileId file_id, bool is_orphan) {
+  const LockedFile file = compound.get_server().files.lock_file_if_present(file_id);
+  const Holder* holder = file ? file->find_holder(compound.get_client()) : nullptr;
+  if (holder == nullptr) return kNone;
+  if (!is_orphan) return kTraverse;
+  AccessLevel max_level = kNone;
+  for (const auto& [path, level] : compound.connection->access.subtrees) {
+    max_level = std::max(max_level, level);
+  }
+  const bool is_open_for_writing = std::ranges::any_of(holder->opens, [](const auto& entry) {
+    return (entry.second.access & nfs::kShareWrite) != 0;
+  });
+  return std::min(max_level, is_open_for_writing ? kWrite : kRead);
+}
+
+/// The highest level over the file's links. Stops once it reaches `required_level`.
+AccessLevel find_level(Compound& compound, FileId file_id, std::string_view name,
+                       AccessLevel required_level) {
+  const ClientAccess& access = compound.connection->access;
+  AccessLevel level = get_root_level(access);
+  if (level != kNone && access.subtrees.size() == 1) return level;
+  bool is_orphan = true;
+  const auto visit_paths = [&] {
+    for (std::string& path : compound.get_store().list_paths(file_id)) {
+      if (file_id == kRootFileId) path.clear();
+      if (!name.empty()) path.append("/").append(name);
+      level = std::max(level, get_path_level(access, path));
+      is_orphan = false;
+    }
+  };
+  visit_paths();
+  if (is_orphan) {
+    // The paths may have been read during a rename.
+    const std::scoped_lock lock{compound.get_server().namespace_mutex};
+    visit_paths();
+  }
+  if (level >= required_level || !name.empty()) return level;
+  return std::max(level, get_holder_level(compound, file_id, is_orphan));
+}
+
+Status require_file_access(Compound& compound, FileId file_id, AccessLevel required_level,
+                           std::string_view name = {}) {
+  compound.caller.permission_mask = Credentials::kAllPermissions;
+  if (required_level == kNone) return Status::kOk;
+  if (compound.is_user_refused && required_level > kTraverse) {
+    compound.refusal_reason = "the client's rule does not list this user";
+    return Status::kAccess;
+  }
+  const AccessLevel level = find_level(compound, file_id, name, required_level);
+  if (level < kWrite) compound.caller.permission_mask &= ~kMayWrite;
+  if (compound.is_user_refused) compound.caller.permission_mask = kMayExecute;
+  if (level >= required_level) return Status::kOk;
+  if (level == kRead) {
+    compound.refusal_reason = "the client's rule makes this path read-only";
+    return Status::kRoFs;
+  }
+  // A file that was deleted has no path, but its filehandle is stale, not forbidden.
+  const auto metadata = compound.get_store().get_metadata(file_id);
+  if (!metadata || metadata->link_count == 0) return Status::kStale;
+  compound.refusal_reason = "the client's rule does not include this path";
+  return Status::kAccess;
+}
+
+/// LINK and RENAME change their source as well as the current directory.
+Status require_write_access_to_both(Compound& compound) {
+  if (compound.saved.file_id == 0) return Status::kNoFileHandle;
+  RANGEFS_RETURN_IF_ERROR(require_file_access(compound, compound.saved.file_id, kWrite));
+  return require_access(compound, kWrite);
+}
+
+void remove_groups(Credentials& caller, const auto& is_allowed) {
+  if (!is_allowed(caller.gid)) caller.gid = Credentials::kNobody;
+  caller.groups.erase(std::remove_if(caller.groups.begin(), caller.groups.end(),
+                                     [&](uint32_t group) { return !is_allowed(group); }),
+                      caller.groups.end());
+}
+
+/// Returns false if the caller claims a user that the connection's rule does not list.
+bool restrict_credentials(const ClientAccess& access, Credentials& caller) {
+  if (access.local_user) {
+    const auto& groups = access.local_user->groups;
+    remove_groups(caller, [&](uint32_t id) { return std::ranges::count(groups, id) > 0; });
+  }
+  if (access.groups)
+    remove_groups(caller, [&](uint32_t id) { return access.groups->contains(id); });
+  return !access.users || access.users->contains(caller.uid);
+}
+
+}  // namespace
+
+bool authenticate_caller(Compound& compound, const AuthSys* credential) {
+  const ClientAccess& access = compound.connection->access;
+  Credentials& caller = compound.caller;
+  if (credential != nullptr) {
+    caller = make_credentials(*credential);
+    compound.principal_uid = credential->uid;
+    compound.machine_name = credential->machine_name;
+  }
+  if (!access.refusal.empty() || (access.local_user && access.local_user->uid != caller.uid)) {
+    record_refused_request(compound);
+    return false;
+  }
+  compound.is_user_refused = !restrict_credentials(access, caller);
+  compound.has_full_access = !compound.is_user_refused && get_root_level(access) == kWrite;
+  if (compound.is_user_refused) {
+    caller = {};
+  } else if (const auto& mapped = access.mapped_user) {
+    caller = {.uid = mapped->uid};
+    if (mapped->groups.empty()) return true;
+    caller.gid = mapped->groups.front();
+    caller.groups.assign(mapped->groups.begin() + 1, mapped->groups.end());
+  } else if (access.squash_root.value_or(compound.get_server().options.squash_root)) {
+    squash_root(caller);
+  }
+  return true;
+}
+
+Status require_access(Compound& compound, AccessLevel level, std::string_view name) {
+  return require_file_access(compound, compound.current.file_id, level, name);
+}
+
+AccessLevel get_required_level(Op op) {
+  switch (op) {
+    case Op::kGetFh:
+    case Op::kSaveFh:
+    case Op::kOpenDowngrade:
+    case Op::kClose:
+    case Op::kDelegReturn:
+    case Op::kLockU:
+    case Op::kCommit:
+      return kNone;
+    case Op::kLookup:
+    case Op::kLookupP:
+    case Op::kSecInfo:
+    case Op::kSecInfoNoName:
+    case Op::kAccess:
+    case Op::kGetAttr:
+    case Op::kVerify:
+    case Op::kNVerify:
+    case Op::kReadDir:
+      return kTraverse;
+    case Op::kReadLink:
+    case Op::kLockT:
+    case Op::kRead:
+      return kRead;
+    default:
+      return kWrite;
+  }
+}
+
+Status authorize_operation(Compound& compound, const nfs::OpenArgs& args) {
+  // These need a recovery record or a delegation, and neither create nor truncate.
+  if (args.claim.type == nfs::ClaimType::kPrevious ||
+      args.claim.type == nfs::ClaimType::kDelegateCurrentFilehandle) {
+    return require_access(compound, kNone);
+  }
+  const bool may_write = args.create || (args.share_access & nfs::kShareWrite) != 0;
+  return require_access(compound, may_write ? kWrite : kRead, args.claim.name);
+}
+
+Status authorize_operation(Compound& compound, const nfs::WantDelegationArgs& args) {
+  return require_access(compound, args.claim.type == nfs::ClaimType::kPrevious ? kNone : kRead);
+}
+
+Status authorize_operation(Compound& compound, const nfs::LockArgs& args) {
+  const bool is_shared =
+      args.type == nfs::LockType::kRead || args.type == nfs::LockType::kBlockingRead;
+  const Status status =
+      require_access(compound, args.is_reclaim ? kNone : (is_shared ? kRead : kWrite));
+  if (status == Status::kOk) return status;
+  const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
+  const bool is_transfer = file->is_delegated_to(compound.get_client());
+  return is_transfer ? require_access(compound, kNone) : status;
+}
+
+Status authorize_operation(Compound& compound, const nfs::LinkArgs& /*args*/) {
+  return require_write_access_to_both(compound);
+}
+
+Status authorize_operation(Compound& compound, const nfs::RenameArgs& /*args*/) {
+  return require_write_access_to_both(compound);
+}
+
+StoreResult<std::vector<StoredEntry>> list_visible_entries(const Compound& compound,
+                                                           FileId directory_id, uint64_t cookie,
+                                                           size_t max_count) {
+  const ClientAccess& access = compound.connection->access;
+  const Store& store = compound.get_store();
+  if (get_root_level(access) != kNone) return store.list_directory(directory_id, cookie, max_count);
+  const auto paths = store.list_paths(directory_id);
+  const std::string path = directory_id == kRootFileId || paths.empty() ? "" : paths.back();
+  if (get_path_level(access, path) >= kRead) {
+    return store.list_directory(directory_id, cookie, max_count);
+  }
+  std::vector<StoredEntry> visible_entries;
+  while (true) {
+    auto entries = store.list_directory(directory_id, cookie, kScannedEntryCount);
+    if (!entries) return entries;
+    if (entries->empty()) return visible_entries;
+    cookie = entries->back().cookie;
+    for (StoredEntry& entry : *entries) {
+      if (get_path_level(access, path + '/' + entry.name) == kNone) continue;
+      visible_entries.push_back(std::move(entry));
+      if (visible_entries.size() == max_count) return visible_entries;
+    }
+  }
+}
+
+}  // namespace rangefs

@@ -1,0 +1,54 @@
+#pragma once
+
+// Enforces a connection's ClientAccess. Rights follow a file's current paths, so a filehandle gives
+// none. Whatever its rights, a client can release, transfer and reclaim the state that it has.
+
+#include "state/model/compound.h"
+#include "wire/state_types.h"
+
+namespace rangefs {
+
+/// Sets the compound's caller to the user as whom it runs. `credential` is null for AUTH_NONE.
+/// Returns false, and reports why, if the request must be refused.
+bool authenticate_caller(Compound& compound, const AuthSys* credential);
+
+/// Checks that the caller has `level` on the current file or, with a `name`, on that entry of the
+/// current directory. Limits the caller's file permissions to its level. No mutex may be held.
+Status require_access(Compound& compound, AccessLevel level, std::string_view name = {});
+
+/// The level that an operation needs on the current file, or on the entry that it names. An
+/// operation that is not listed there needs kWrite.
+AccessLevel get_required_level(nfs::Op op);
+
+/// The directory entry that the operation names, or nothing.
+template <typename Args>
+std::string_view get_entry_name(const Args& args) {
+  if constexpr (requires { args.claim.name; }) {
+    return args.claim.name;
+  } else if constexpr (requires { args.target_name; }) {
+    return args.target_name;
+  } else if constexpr (requires { args.name; }) {
+    return args.name;
+  }
+  return {};
+}
+
+/// For an operation on the current file, unless `compound.has_full_access`. No mutex may be held.
+template <typename Args>
+Status authorize_operation(Compound& compound, const Args& args) {
+  const AccessLevel level = get_required_level(Args::kOp);
+  // Changing an entry changes its directory.
+  return require_access(compound, level, level == AccessLevel::kWrite ? "" : get_entry_name(args));
+}
+Status authorize_operation(Compound& compound, const nfs::OpenArgs& args);
+Status authorize_operation(Compound& compound, const nfs::WantDelegationArgs& args);
+Status authorize_operation(Compound& compound, const nfs::LockArgs& args);
+Status authorize_operation(Compound& compound, const nfs::LinkArgs& args);
+Status authorize_operation(Compound& compound, const nfs::RenameArgs& args);
+
+/// Like `Store::list_directory`, without the entries that the caller cannot reach.
+StoreResult<std::vector<StoredEntry>> list_visible_entries(const Compound& compound,
+                                                           FileId directory_id, uint64_t cookie,
+                                                           size_t max_count);
+
+}  // namespace rangefs
