@@ -25,6 +25,7 @@ Json run_workload(const std::string& name, const char* scale,
                                      "run",
                                      RANGEFS_WORKLOAD_DIRECTORY "/" + name + ".toml",
                                      "--quiet",
+                                     "--set=files.data_kib=64",
                                      "--scale",
                                      scale,
                                      "--output",
@@ -59,11 +60,11 @@ TEST(FailureUnderLoadTest, StoppedHoldersDelayOnlyTheirOwnFiles) {
 
 TEST(FailureUnderLoadTest, KillsDuringHandoffAndDuringGraceLoseNoLock) {
   // Paused desktops cannot reclaim, so the second and third kills fall inside a grace period.
-  const Json summary =
-      run_workload("restart", "0.01",
-                   {"duration_seconds=7", "close.duration_seconds=5",
-                    "close.batch_interface=library", "desktops.paused_fraction=0.1",
-                    "desktops.pause_seconds=2", "server.kill_at_seconds=[1.5,2,2.05,5]"});
+  const Json summary = run_workload(
+      "restart", "0.01",
+      {"duration_seconds=7", "close.duration_seconds=5", "desktops.locks_per_second=10",
+       "desktops.burst=1", "close.batch_interface=library", "desktops.paused_fraction=0.1",
+       "desktops.pause_seconds=2", "server.kill_at_seconds=[1.5,2,2.05,5]"});
   const Json& counters = summary["counters"];
   EXPECT_EQ(summary["restarts"].size(), 4);
   EXPECT_EQ(counters["lost_locks"], 0);

@@ -23,13 +23,16 @@ Arguments operator+(Arguments left, const Arguments& right) {
 /// 9 desktops, 120 files, 60 of them contended, and 450 held locks.
 Arguments make_close_arguments() {
   return {"--scale=0.003",
+          "--set=files.data_kib=64",
           "--set=duration_seconds=2.5",
           "--set=close.clerks=2",
           "--set=close.batch_interface=library",
           "--set=close.start_seconds=0.5",
           "--set=close.arrival_seconds=0.5",
           "--set=close.duration_seconds=1.5",
-          "--set=desktops.pause_seconds=0.7"};
+          "--set=desktops.pause_seconds=0.7",
+          "--set=desktops.late_pause_delay_seconds=0.8",
+          "--set=desktops.late_pause_seconds=0.5"};
 }
 
 class RunTest : public ::testing::Test {
@@ -58,7 +61,10 @@ class RunTest : public ::testing::Test {
 };
 
 TEST_F(RunTest, NormalDaySendsNoLockMessage) {
-  json summary = run_workload("normal-day", {"--scale=0.003", "--set=duration_seconds=1"});
+  json summary = run_workload(
+      "normal-day", {"--scale=0.003", "--set=duration_seconds=1", "--set=files.data_kib=256"});
+  EXPECT_LT(summary["requests_per_operation"]["measured"]["above_writes_and_cold_reads"], 0.05);
+  EXPECT_EQ(summary["phases"]["measured"]["metrics"]["desktop_operation"]["count"], 9 * 200);
   EXPECT_EQ(summary["counters"]["lock_messages"], 0);
   EXPECT_EQ(summary["counters"]["delegated_at_end"], 120);
   EXPECT_GT(summary["history"]["client_granted_holds"], 450);
@@ -71,7 +77,7 @@ TEST_F(RunTest, CloseHandsOverEveryContendedFile) {
   if (has_fuse) arguments.emplace_back("--set=close.batch_interface=mount");
   json summary = run_workload("close", arguments);
   int handoff_count = 0;
-  for (const char* holder : {"responsive", "slow", "paused", "non_reading"}) {
+  for (const char* holder : {"responsive", "slow", "paused", "non_reading", "late_paused"}) {
     handoff_count += summary["handoff"]["waits"][holder]["count"].get<int>();
   }
   EXPECT_EQ(handoff_count, 60);

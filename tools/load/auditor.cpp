@@ -15,7 +15,7 @@ void run_auditor(Worker& worker) {
   // Only desktops of this machine are known to hold their locks until the audit ends.
   const auto is_probed = [&](uint32_t file) {
     return file < plan.get_workload().files.count &&
-           file % plan.get_workload().desktops.count % context.part_count == context.part;
+           plan.get_file_part(file, context.part_count) == context.part;
   };
 
   std::map<uint32_t, std::set<uint32_t>> records_by_file;

@@ -20,6 +20,7 @@ using std::chrono::seconds;
 
 /// A slow desktop runs for this long between two stops.
 constexpr milliseconds kSlowRunTime{20};
+constexpr uint32_t kMaxPopulatorCount = 48;
 
 Duration get_unix_offset() {
   return std::chrono::system_clock::now().time_since_epoch() - BootClock::now().time_since_epoch();
@@ -32,9 +33,16 @@ uint64_t get_clock_id(uint32_t part) {
   return std::hash<std::string>{}(boot_id) + part;
 }
 
-std::string make_directory_name(const RunOptions& options) {
+/// The same on every machine of a run.
+std::string make_run_name(const RunOptions& options) {
   if (options.part_count > 1) return fmt::format("load-{:.0f}", options.start_at_unix_seconds);
   return fmt::format("load-{}-{}", std::time(nullptr), getpid());
+}
+
+/// Runs that keep their data share a directory if their files have the same layout.
+std::string make_directory_name(const Workload& workload, const RunOptions& options) {
+  if (options.data_directory.empty()) return make_run_name(options);
+  return fmt::format("load-{}mib-{}kib", workload.files.size_mib, workload.files.data_kib);
 }
 
 /// Throws if the run is interrupted.
@@ -47,7 +55,7 @@ class Controller {
   Controller(const Workload& workload, const RunOptions& options)
       : workload_(workload),
         options_(options),
-        plan_(workload, make_directory_name(options)),
+        plan_(workload, make_directory_name(workload, options)),
         processes_(plan_.get_processes(options.part, options.part_count)),
         shared_(workload.duration, plan_.get_arrivals().size()),
         deployment_(options, workload) {}
@@ -55,7 +63,7 @@ class Controller {
   ~Controller() {
     for (const Child& worker : workers_) worker.send_signal(SIGKILL);
     // A worker that is blocked in the mount exits only after the mount process does.
-    deployment_.stop_mount();
+    deployment_.stop_mounts();
   }
 
   Measurement run() {
@@ -72,9 +80,12 @@ class Controller {
   }
 
  private:
+  /// The desktops' files are populated and audited through the library, also if they use mounts.
   [[nodiscard]] bool uses_interface(Interface interface) const {
-    return std::any_of(processes_.begin(), processes_.end(),
-                       [&](const Process& process) { return process.interface == interface; });
+    return std::ranges::any_of(processes_, [&](const Process& process) {
+      return interface ==
+             (process.role == Role::kDesktop ? Interface::kLibrary : process.interface);
+    });
   }
 
   [[nodiscard]] Interface get_audit_interface() const {
@@ -85,20 +96,21 @@ class Controller {
   void set_up() {
     deployment_.start(uses_interface(Interface::kLibrary) || uses_interface(Interface::kWire),
                       uses_interface(Interface::kMount));
-    context_.emplace(
-        RunContext{.plan = plan_,
-                   .shared = shared_,
-                   .client_options = {.addresses = deployment_.get_addresses(),
-                                      .use_delegations = workload_.use_delegations,
-                                      .connect_timeout = seconds{30}},
-                   .mount_directory = deployment_.get_mount_directory(),
-                   .history_directory = options_.output_directory / "history",
-                   .history_header = {.clock_id = get_clock_id(options_.part),
-                                      .unix_offset = get_unix_offset().count(),
-                                      .may_lose_locks = options_.allows_lock_loss},
-                   .part = options_.part,
-                   .part_count = options_.part_count,
-                   .auditor_count = std::clamp<uint32_t>(processes_.size() / 8, 1, 64)});
+    context_.emplace(RunContext{
+        .plan = plan_,
+        .shared = shared_,
+        .client_options = {.addresses = deployment_.get_addresses(),
+                           .use_delegations = workload_.use_delegations,
+                           .connect_timeout = seconds{30}},
+        .mount_directory = deployment_.get_mount_directory(),
+        .history_directory = options_.output_directory / "history",
+        .history_header = {.clock_id = get_clock_id(options_.part),
+                           .unix_offset = get_unix_offset().count(),
+                           .may_lose_locks = options_.allows_lock_loss},
+        .run_id = static_cast<uint32_t>(std::hash<std::string>{}(make_run_name(options_))) | 1,
+        .part = options_.part,
+        .part_count = options_.part_count,
+        .auditor_count = std::clamp<uint32_t>(processes_.size() / 8, 1, 64)});
     if (!options_.tls.ca_file.empty()) context_->client_options.tls = options_.tls;
     std::filesystem::create_directory(context_->history_directory);
 
@@ -108,11 +120,26 @@ class Controller {
       if (uses_interface(Interface::kMount)) create_directories(Interface::kMount);
     });
     wait_for_exits("creating directories", creators);
+    populate_files();
     for (const Process& process : processes_) {
       start_process(process, workers_);
       sleep_for(convert_from_seconds(options_.ramp_seconds) / processes_.size());
     }
     wait_for_workers("setting up", shared_.get_totals().ready_count);
+    deployment_.sync_data();
+  }
+
+  void populate_files() {
+    const uint32_t count = std::min(workload_.desktops.count, kMaxPopulatorCount);
+    std::deque<Child> populators;
+    for (uint32_t index = 0; index < count; ++index) {
+      start_process({Role::kPopulator, options_.part * count + index}, populators);
+    }
+    const uint32_t file_count = workload_.files.count;
+    wait_for_stage("populating", file_count, "files", [&] {
+      const uint32_t next_file = shared_.get_totals().next_unpopulated_file;
+      return count_running(populators) + file_count - std::min(next_file, file_count);
+    });
   }
 
   void create_directories(Interface interface) const {
@@ -125,10 +152,14 @@ class Controller {
   }
 
   void start_process(const Process& process, std::deque<Child>& children) {
-    const bool uses_mount_cpus =
-        process.interface == Interface::kMount && !options_.mount_cpus.empty();
+    const bool is_mounted = process.interface == Interface::kMount;
+    const bool has_private_mount = is_mounted && process.role == Role::kDesktop;
+    const bool uses_mount_cpus = is_mounted && !has_private_mount && !options_.mount_cpus.empty();
+    const std::string mount_directory =
+        has_private_mount ? deployment_.start_private_mount() : context_->mount_directory;
     children.emplace_back(uses_mount_cpus ? options_.mount_cpus : options_.client_cpus, [&] {
       if (options_.spins_client_cpus && !uses_mount_cpus) disable_preemption();
+      context_->mount_directory = mount_directory;
       run_process(*context_, process);
     });
   }
@@ -191,8 +222,8 @@ class Controller {
     for (size_t index = 0; index < processes_.size(); ++index) {
       if (processes_[index].role != Role::kDesktop) continue;
       const Holder holder = plan_.get_holder(processes_[index].index);
-      if (holder == Holder::kPaused) {
-        add_stop(workers_[index], plan_.get_fault_start(), workload_.desktops.pause);
+      if (holder == Holder::kPaused || holder == Holder::kLatePaused) {
+        add_stop(workers_[index], plan_.get_pause(holder).start, plan_.get_pause(holder).length);
       } else if (holder == Holder::kSlow) {
         for (Duration time = plan_.get_fault_start() + slow_period * random.draw_index(100) / 100;
              time < close_end; time += slow_period) {
@@ -228,6 +259,7 @@ class Controller {
     for (const auto& [metric, label] : {std::pair{Metric::kLocalLock, "local locks"},
                                         {Metric::kServerLock, "server locks"},
                                         {Metric::kHandoff, "handoffs"},
+                                        {Metric::kScan, "scanned"},
                                         {Metric::kWrite, "updates"},
                                         {Metric::kOperation, "operations"}}) {
       uint64_t total = 0;
@@ -261,23 +293,31 @@ class Controller {
     return running_count;
   }
 
-  void wait_for_stage(std::string_view stage, size_t process_count,
+  /// Throws if `count_remaining` does not decrease for `options_.timeout`.
+  void wait_for_stage(std::string_view stage, size_t total_count, std::string_view unit,
                       const std::function<size_t()>& count_remaining) {
-    const TimePoint deadline = BootClock::now() + options_.timeout;
+    TimePoint deadline{};
+    size_t lowest_count = SIZE_MAX;
     while (!wait_until([&] { return count_remaining() == 0; }, seconds{1}, milliseconds{25})) {
+      const size_t count = count_remaining();
+      if (count < lowest_count) {
+        lowest_count = count;
+        deadline = BootClock::now() + options_.timeout;
+      }
       const std::string text =
-          fmt::format("{}: {} of {} processes remain", stage, count_remaining(), process_count);
+          fmt::format("{}: {} of {} {} remain", stage, count, total_count, unit);
       if (BootClock::now() > deadline) throw std::runtime_error("timed out " + text);
       print_progress(text);
     }
   }
 
   void wait_for_workers(std::string_view stage, const std::atomic<uint32_t>& done_count) {
-    wait_for_stage(stage, workers_.size(), [&] { return count_running(workers_) - done_count; });
+    wait_for_stage(stage, workers_.size(), "processes",
+                   [&] { return count_running(workers_) - done_count; });
   }
 
   void wait_for_exits(std::string_view stage, std::deque<Child>& children) {
-    wait_for_stage(stage, children.size(), [&] { return count_running(children); });
+    wait_for_stage(stage, children.size(), "processes", [&] { return count_running(children); });
   }
 
   const Workload& workload_;

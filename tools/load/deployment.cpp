@@ -1,10 +1,12 @@
 #include "load/deployment.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <netinet/in.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 
+#include <csignal>
 #include <fstream>
 #include <sstream>
 
@@ -33,8 +35,8 @@ bool is_mount_point(const std::filesystem::path& path) {
          status.st_dev != parent_status.st_dev;
 }
 
-void check_process(std::optional<Child>& child, const std::filesystem::path& log_path) {
-  const std::optional<int> exit_code = child ? child->poll_exit() : std::nullopt;
+void check_process(Child& child, const std::filesystem::path& log_path) {
+  const std::optional<int> exit_code = child.poll_exit();
   if (!exit_code) return;
   constexpr size_t kMaxLogSize = 4000;
   std::ostringstream log;
@@ -50,17 +52,21 @@ Deployment::Deployment(const RunOptions& options, const Workload& workload)
     : options_(options),
       lease_seconds_(workload.server.lease_seconds),
       addresses_(options.server_addresses) {
-  if (!addresses_.empty() && !workload.server.kill_times.empty()) {
-    throw std::runtime_error("server.kill_at_seconds cannot be used with --server");
+  const uint32_t memory_limit_mib = workload.server.memory_limit_mib;
+  if (!addresses_.empty() && (!workload.server.kill_times.empty() || memory_limit_mib > 0)) {
+    throw std::runtime_error(
+        "server.kill_at_seconds and server.memory_limit_mib cannot be used with --server");
   }
+  if (memory_limit_mib > 0) memory_cgroup_.emplace(memory_limit_mib);
 }
 
 Deployment::~Deployment() {
-  stop_mount();
+  stop_mounts();
   if (port_reservation_) {
     std::error_code error;
+    if (server_ && !options_.data_directory.empty()) server_->terminate();
     server_.reset();
-    std::filesystem::remove_all(options_.output_directory / "data", error);
+    if (options_.data_directory.empty()) std::filesystem::remove_all(get_data_directory(), error);
     std::filesystem::remove(options_.output_directory / "socket", error);
   }
 }
@@ -82,59 +88,82 @@ void Deployment::start(bool needs_server, bool needs_mount) {
     }
   }
   if (starts_mount) {
-    start_mount(server_ ? unix_address_ : fmt::format("{}", fmt::join(addresses_, ",")));
+    start_mount(server_ ? unix_address_ : fmt::format("{}", fmt::join(addresses_, ",")),
+                get_mount_directory(),
+                options_.mount_cpus.empty() ? options_.server_cpus : options_.mount_cpus);
   }
 }
 
+std::string Deployment::start_private_mount() {
+  std::string directory = options_.output_directory / fmt::format("mount-{}", mounts_.size());
+  start_mount(fmt::format("{}", fmt::join(addresses_, ",")), directory, options_.client_cpus);
+  return directory;
+}
+
+void Deployment::sync_data() const {
+  if (server_) syncfs(UniqueFd(open(get_data_directory().c_str(), O_RDONLY | O_CLOEXEC)).get());
+}
+
+std::filesystem::path Deployment::get_data_directory() const {
+  if (!options_.data_directory.empty()) return options_.data_directory;
+  return options_.output_directory / "data";
+}
+
 void Deployment::start_server() {
-  std::vector<std::string> arguments = {
-      options_.server_program,
-      "serve",
-      "--no-root-squash",
-      "--data-dir=" + (options_.output_directory / "data").string(),
-      "--listen=" + unix_address_,
-      "--listen=" + addresses_.front(),
-      fmt::format("--lease-seconds={}", lease_seconds_)};
+  std::vector<std::string> arguments = {options_.server_program,
+                                        "serve",
+                                        "--no-root-squash",
+                                        "--data-dir=" + get_data_directory().string(),
+                                        "--listen=" + unix_address_,
+                                        "--listen=" + addresses_.front(),
+                                        fmt::format("--lease-seconds={}", lease_seconds_)};
   arguments.insert(arguments.end(), options_.server_arguments.begin(),
                    options_.server_arguments.end());
   server_.emplace(options_.server_cpus, arguments, options_.output_directory / "server.log");
+  if (memory_cgroup_) memory_cgroup_->add_process(server_->get_pid());
 }
 
-void Deployment::start_mount(const std::string& address) {
-  std::filesystem::create_directory(get_mount_directory());
-  std::vector<std::string> arguments = {options_.server_program, "mount", address,
-                                        get_mount_directory()};
+void Deployment::start_mount(const std::string& address, const std::string& directory,
+                             const std::vector<int>& cpus) {
+  std::filesystem::create_directory(directory);
+  std::vector<std::string> arguments = {options_.server_program, "mount", address, directory};
   arguments.insert(arguments.end(), options_.mount_arguments.begin(),
                    options_.mount_arguments.end());
-  mount_.emplace(options_.mount_cpus.empty() ? options_.server_cpus : options_.mount_cpus,
-                 arguments, options_.output_directory / "mount.log");
+  mounts_.try_emplace(directory, cpus, arguments, directory + ".log");
   const auto is_mounted = [&] {
     check_processes();
-    return is_mount_point(get_mount_directory());
+    return is_mount_point(directory);
   };
   if (!wait_until(is_mounted, options_.timeout)) {
     throw std::runtime_error("timed out waiting for the mount");
   }
 }
 
-void Deployment::stop_mount() {
-  if (!mount_) return;
-  mount_->terminate();
-  mount_.reset();
-  umount2(get_mount_directory().c_str(), MNT_DETACH);  // In case the mount process crashed.
-  rmdir(get_mount_directory().c_str());
+void Deployment::stop_mounts() {
+  for (auto& [directory, mount] : mounts_) {
+    mount.terminate();
+    mount.send_signal(SIGKILL);
+    umount2(directory.c_str(), MNT_DETACH);  // In case the mount process crashed.
+    rmdir(directory.c_str());
+  }
+  mounts_.clear();
 }
 
 void Deployment::kill_server() { server_.reset(); }
 
 void Deployment::check_processes() {
-  check_process(server_, options_.output_directory / "server.log");
-  check_process(mount_, options_.output_directory / "mount.log");
+  if (server_) check_process(*server_, options_.output_directory / "server.log");
+  for (auto& [directory, mount] : mounts_) check_process(mount, directory + ".log");
 }
 
 std::string Deployment::get_mount_directory() const {
   if (!options_.mount_directory.empty()) return options_.mount_directory;
   return options_.output_directory / "mount";
+}
+
+pid_t Deployment::get_mount_pid() const {
+  const auto mount = mounts_.find(get_mount_directory());
+  return mount == mounts_.end() ? 0 : mount->second.get_pid();
 }
 
 pid_t Deployment::get_server_pid() const {

@@ -1,22 +1,28 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "load/child.h"
+#include "load/memory_cgroup.h"
 #include "load/run_options.h"
 #include "load/workload.h"
 
 namespace rangefs::load {
 
-/// The server and the mount that a run uses. Starts those that `options` does not name, with their
-/// data and logs in the output directory. The destructor stops them and removes the data.
+/// The server and the mounts that a run uses. Starts those that `options` does not name, with their
+/// data and logs in the output directory. The destructor stops them and removes that data.
 class Deployment {
  public:
   Deployment(const RunOptions& options, const Workload& workload);
   ~Deployment();
 
   void start(bool needs_server, bool needs_mount);
-  void stop_mount();
+  /// Starts a mount with its own connection on the clients' CPUs, and returns its directory.
+  std::string start_private_mount();
+  void stop_mounts();
+  /// Writes back the file system of a server that the run started.
+  void sync_data() const;
   /// Sends SIGKILL, and waits for the exit.
   void kill_server();
   /// Does not wait until the server listens.
@@ -28,18 +34,23 @@ class Deployment {
   [[nodiscard]] std::string get_mount_directory() const;
   /// 0 if unknown or not running.
   [[nodiscard]] pid_t get_server_pid() const;
-  [[nodiscard]] pid_t get_mount_pid() const { return mount_ ? mount_->get_pid() : 0; }
+  /// Of the shared mount.
+  [[nodiscard]] pid_t get_mount_pid() const;
 
  private:
-  void start_mount(const std::string& address);
+  void start_mount(const std::string& address, const std::string& directory,
+                   const std::vector<int>& cpus);
+  [[nodiscard]] std::filesystem::path get_data_directory() const;
 
   const RunOptions& options_;
   uint32_t lease_seconds_;
   std::vector<std::string> addresses_;
   std::string unix_address_;
   UniqueFd port_reservation_;
+  std::optional<MemoryCgroup> memory_cgroup_;
   std::optional<Child> server_;
-  std::optional<Child> mount_;
+  /// By directory.
+  std::map<std::string, Child> mounts_;
 };
 
 }  // namespace rangefs::load

@@ -1,4 +1,4 @@
-// A desktop: the only user of its files on a normal day.
+// A desktop: performs serial record operations on its files at a fixed rate.
 
 #include <algorithm>
 
@@ -7,51 +7,69 @@
 namespace rangefs::load {
 namespace {
 
+struct DesktopFile {
+  WorkFile file;
+  /// When the first conflicting request is scheduled; Duration::max() if there is none.
+  Duration contended_at{};
+  uint32_t cold_read_count = 0;
+};
+
 class Desktop {
  public:
   explicit Desktop(Worker& worker)
       : worker_(worker),
-        workload_(worker.get_plan().get_workload()),
-        is_responsive_(worker.get_plan().get_holder(worker.get_process().index) ==
-                       Holder::kResponsive),
-        random_(worker.make_random()) {}
+        plan_(worker.get_plan()),
+        workload_(plan_.get_workload()),
+        index_(worker.get_process().index),
+        is_responsive_(plan_.get_holder(index_) == Holder::kResponsive),
+        random_(worker.make_random()),
+        file_numbers_(plan_.get_desktop_files(index_)),
+        working_set_size_(plan_.get_working_set_size(file_numbers_.size())),
+        file_indexes_(file_numbers_.size(), workload_.desktops.file_skew),
+        record_ranks_(working_set_size_, workload_.files.record_skew) {}
 
-  void create_files() {
-    const Plan& plan = worker_.get_plan();
-    for (const uint32_t number : plan.get_desktop_files(worker_.get_process().index)) {
-      WorkFile& file = files_.emplace_back(worker_.create_file(number, true));
-      const auto result = file.handle->set_size(uint64_t{workload_.files.size_mib} << 20);
-      if (!result) throw std::runtime_error(result.error().message);
-      // A ledger is never empty.
-      if (const auto hold = worker_.acquire_lock(file, {.record = 0})) {
-        worker_.complete_hold(file, *hold, Access::kUpdate);
-      }
-      for (uint32_t index = 0; index < plan.get_held_lock_count(number); ++index) {
-        const auto hold = worker_.acquire_lock(file, {.record = plan.get_held_record(index)});
+  /// Opens the files, takes the long-held locks, and reads the working set once.
+  void set_up() {
+    for (const uint32_t number : file_numbers_) {
+      files_.push_back({worker_.create_file(number, true), plan_.get_contention_time(number)});
+      if (plan_.get_owner(number) != index_) continue;
+      for (uint32_t index = 0; index < plan_.get_held_lock_count(number); ++index) {
+        const auto hold =
+            worker_.acquire_lock(files_.back().file, {.record = plan_.get_held_record(index)});
         if (hold) held_locks_.emplace_back(files_.size() - 1, *hold);
       }
     }
     worker_.get_shared().add_count(Counter::kHeldLocks, held_locks_.size());
+    if (workload_.desktops.read_fraction == 0) return;
+    for (DesktopFile& entry : files_) {
+      for (uint32_t rank = 0; rank < working_set_size_; ++rank) {
+        const auto hold = worker_.acquire_lock(entry.file, {plan_.get_data_record(rank), false});
+        if (hold) worker_.complete_hold(entry.file, *hold, Access::kRead);
+      }
+    }
   }
 
   void count_delegations(Counter counter) const {
-    worker_.get_shared().add_count(
-        counter, std::count_if(files_.begin(), files_.end(),
-                               [](const WorkFile& file) { return file.handle->is_delegated(); }));
+    worker_.get_shared().add_count(counter,
+                                   std::ranges::count_if(files_, [](const DesktopFile& entry) {
+                                     return entry.file.handle->is_delegated();
+                                   }));
   }
 
-  /// Locks at a fixed rate. After a delay it catches up, until the end of the run.
-  void lock_records() {
+  /// After a delay it catches up. An operation that has not started when the run ends is sampled
+  /// with the time that it has waited until then.
+  void run_operations() {
     const auto& desktops = workload_.desktops;
     if (desktops.locks_per_second == 0) return;
-    const ZipfDistribution file_indexes(files_.size(), desktops.file_skew);
-    const double period_seconds = desktops.burst / desktops.locks_per_second;
-    for (Duration time = convert_from_seconds(period_seconds * random_.draw_fraction());
-         time < workload_.duration && worker_.wait_for_arrival(time) < workload_.duration;
-         time += convert_from_seconds(period_seconds)) {
-      for (uint32_t index = 0; index < desktops.burst; ++index) {
-        release_kept_lock();
-        lock_record(files_[file_indexes.draw_index(random_)], time);
+    const Duration period = convert_from_seconds(desktops.burst / desktops.locks_per_second);
+    message_count_ = worker_.get_message_count();
+    for (Duration time = convert_from_seconds(convert_to_seconds(period) * random_.draw_fraction());
+         time < workload_.duration; time += period) {
+      const Duration now = worker_.wait_for_arrival(time);
+      if (now < workload_.duration + kOverloadTimeout) {
+        run_burst(time);
+      } else {
+        worker_.add_unstarted_samples(get_operation_metric(), time, now, desktops.burst);
       }
     }
     release_kept_lock();
@@ -60,29 +78,81 @@ class Desktop {
 
   void release_held_locks() {
     for (const auto& [file_index, hold] : held_locks_) {
-      worker_.complete_hold(files_[file_index], hold, Access::kNone);
+      worker_.complete_hold(files_[file_index].file, hold, Access::kNone);
     }
   }
 
  private:
-  void lock_record(WorkFile& file, Duration scheduled_at) {
+  [[nodiscard]] Metric get_operation_metric() const {
+    return is_responsive_ ? Metric::kDesktopOperation : Metric::kStoppedDesktop;
+  }
+
+  /// Requests that the library sends between operations count as those of contended files.
+  void run_burst(Duration scheduled_at) {
+    Traffic traffic{.requests = take_request_count()};
+    for (uint32_t index = 0; index < workload_.desktops.burst; ++index) {
+      release_kept_lock();
+      DesktopFile& entry = choose_file(scheduled_at);
+      run_operation(entry, scheduled_at, traffic);
+      const uint32_t request_count = take_request_count();
+      ++traffic.operations;
+      traffic.requests += request_count;
+      if (scheduled_at < entry.contended_at) {
+        ++traffic.uncontended_operations;
+        traffic.uncontended_requests += request_count;
+      }
+    }
+    if (is_responsive_) worker_.get_shared().add_traffic(scheduled_at, traffic);
+  }
+
+  uint32_t take_request_count() {
+    const uint64_t previous_count = std::exchange(message_count_, worker_.get_message_count());
+    return message_count_ - previous_count;
+  }
+
+  DesktopFile& choose_file(Duration time) {
+    if (time >= next_file_switch_) {
+      file_index_ = file_indexes_.draw_index(random_);
+      const double seconds = convert_to_seconds(workload_.desktops.file_session);
+      if (seconds > 0) next_file_switch_ = time + random_.draw_interval(1 / seconds);
+    }
+    return files_[file_index_];
+  }
+
+  /// The records outside the working set in turn, from the least popular one.
+  uint32_t take_cold_rank(DesktopFile& entry) const {
+    const uint32_t record_count = plan_.get_data_record_count();
+    return record_count - 1 - entry.cold_read_count++ % (record_count - working_set_size_);
+  }
+
+  void run_operation(DesktopFile& entry, Duration scheduled_at, Traffic& traffic) {
     const auto& desktops = workload_.desktops;
     const bool is_update = random_.draw_flag(desktops.update_fraction);
-    const auto hold = worker_.acquire_lock(
-        file, {.record = worker_.get_plan().draw_record(random_),
-               .is_exclusive = is_update || !random_.draw_flag(desktops.shared_fraction)});
+    const bool reads = is_update || random_.draw_flag(desktops.read_fraction);
+    const bool is_cold = reads && random_.draw_flag(desktops.cold_read_fraction);
+    const uint32_t rank = is_cold ? take_cold_rank(entry) : record_ranks_.draw_index(random_);
+    const RecordLock lock{
+        .record = plan_.get_data_record(rank),
+        .is_exclusive = is_update || !random_.draw_flag(desktops.shared_fraction)};
+    const auto hold =
+        reads ? worker_.lock_and_read(entry.file, lock) : worker_.acquire_lock(entry.file, lock);
     if (!hold) return;
+    const Duration completed_at = worker_.get_time();
+    traffic.writes += is_update ? 1 : 0;
+    traffic.cold_reads += is_cold ? 1 : 0;
+    worker_.add_sample(get_operation_metric(), scheduled_at, completed_at);
     if (is_responsive_) {
       const bool is_local = hold->grantor == history::Grantor::kClient;
       const Duration granted_at = worker_.get_grant_time(*hold);
       worker_.add_sample(is_local ? Metric::kLocalLock : Metric::kServerLock, scheduled_at,
                          granted_at);
       if (!is_local) last_server_lock_ = granted_at;
+      if (is_cold) worker_.add_sample(Metric::kColdRead, scheduled_at, completed_at);
     }
     if (!is_update && random_.draw_flag(desktops.keep_fraction)) {
-      kept_lock_ = {&file, *hold};
+      kept_lock_ = {&entry.file, *hold};
     } else {
-      worker_.complete_hold(file, *hold, is_update ? Access::kUpdate : Access::kNone);
+      worker_.complete_hold(entry.file, *hold, is_update ? Access::kUpdate : Access::kNone);
     }
   }
 
@@ -93,25 +163,35 @@ class Desktop {
   }
 
   Worker& worker_;
+  const Plan& plan_;
   const Workload& workload_;
+  uint32_t index_;
   bool is_responsive_;
   Random random_;
-  std::vector<WorkFile> files_;
+  std::vector<uint32_t> file_numbers_;
+  /// Records of each file.
+  uint32_t working_set_size_;
+  ZipfDistribution file_indexes_;
+  ZipfDistribution record_ranks_;
+  std::vector<DesktopFile> files_;
+  size_t file_index_ = 0;
+  Duration next_file_switch_{};
   /// Held for the whole run, with indexes into `files_`.
   std::vector<std::pair<size_t, history::Hold>> held_locks_;
-  /// Held until the next lock is due.
+  /// Held until the next operation is due.
   std::optional<std::pair<WorkFile*, history::Hold>> kept_lock_;
   Duration last_server_lock_{};
+  uint64_t message_count_ = 0;
 };
 
 }  // namespace
 
 void run_desktop(Worker& worker) {
   Desktop desktop(worker);
-  desktop.create_files();
+  desktop.set_up();
   worker.wait_for_start();
   desktop.count_delegations(Counter::kDelegatedAtStart);
-  desktop.lock_records();
+  desktop.run_operations();
   worker.wait_for_arrival(worker.get_plan().get_workload().duration);
   desktop.count_delegations(Counter::kDelegatedAtEnd);
   worker.wait_for_exit();

@@ -38,8 +38,8 @@ class LedgerFile {
   virtual Outcome<void> unlock_record(uint32_t record) = 0;
   /// Leaves the bytes past the end of the file unchanged.
   virtual Outcome<void> read_record(uint32_t record, RecordBuffer buffer) = 0;
-  /// The record is on stable storage when this succeeds.
-  virtual Outcome<void> write_record(uint32_t record, RecordBuffer buffer) = 0;
+  /// `data` is on stable storage when this succeeds.
+  virtual Outcome<void> write_records(uint32_t record, std::span<const std::byte> data) = 0;
   virtual Outcome<void> set_size(uint64_t size) = 0;
   virtual Outcome<void> close() = 0;
   [[nodiscard]] virtual bool is_delegated() const { return false; }

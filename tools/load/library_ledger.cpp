@@ -42,8 +42,8 @@ class LibraryFile final : public LedgerFile {
   Outcome<void> read_record(uint32_t record, RecordBuffer buffer) override {
     return convert_status(file_.read(record * kRecordSize, buffer));
   }
-  Outcome<void> write_record(uint32_t record, RecordBuffer buffer) override {
-    return convert_status(file_.write(record * kRecordSize, buffer));
+  Outcome<void> write_records(uint32_t record, std::span<const std::byte> data) override {
+    return convert_status(file_.write(record * kRecordSize, data));
   }
   Outcome<void> set_size(uint64_t size) override { return convert_status(file_.set_size(size)); }
   Outcome<void> close() override { return convert_status(file_.close()); }

@@ -51,7 +51,8 @@ int report_run(const std::vector<fs::path>& directories, const ReportOptions& op
     fmt::print("{}", json_text);
     for (const std::string& example : check->examples) fmt::print(stderr, "{}\n", example);
   } else {
-    fmt::print("{}{}", format_summary(summary), history::format_result(*check));
+    fmt::print("{}{}{}", format_summary(summary), history::format_result(*check),
+               format_headline(summary));
   }
   return summary["passed"] == true ? 0 : 1;
 }
@@ -124,6 +125,10 @@ void add_run_options(CLI::App& command, RunArguments& arguments) {
   auto* server = add_list("--server", options.server_addresses,
                           "Addresses of a running server or group; default: start one")
                      ->delimiter(',');
+  command
+      .add_option("--data-dir", options.data_directory,
+                  "Keeps the server's data there, so that the next run need not populate the files")
+      ->excludes(server);
   command.add_option("--server-pid", options.server_pid, "Of --server, for CPU and memory figures");
   command
       .add_option("--mount", options.mount_directory, "A mount of the server; default: start one")
@@ -145,7 +150,7 @@ void add_run_options(CLI::App& command, RunArguments& arguments) {
   command.add_option("--ramp-seconds", options.ramp_seconds, "Spreads the starts of the processes")
       ->check(CLI::Range(0.0, 3600.0));
   command.add_option("--timeout-seconds", arguments.timeout_seconds,
-                     "Limit for each stage before and after the timed work");
+                     "Limit for a stage before or after the timed work that makes no progress");
   command.add_flag("--allow-lock-loss", options.allows_lock_loss,
                    "For runs that cut clients off for longer than the lease");
   command.add_flag("--spin", options.spins_client_cpus,

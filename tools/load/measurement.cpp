@@ -9,17 +9,19 @@ namespace rangefs::load {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Series, histograms, completed_counts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handoff, holder, interface, scheduled_at, started_at, locked_at)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Traffic, operations, writes, cold_reads, requests,
+                                   uncontended_operations, uncontended_requests)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Restart, killed_at, started_at)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Usage, time, server_cores, mount_cores, machine_cores,
                                    stolen_cores, server_mib)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurement, workload, parameters, interval, series, counters,
-                                   handoffs, activity, last_clerk_close, last_desktop_server_lock,
-                                   restarts, usage)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurement, workload, parameters, interval, series, traffic,
+                                   counters, handoffs, activity, last_clerk_close,
+                                   last_desktop_server_lock, restarts, usage)
 
 namespace {
 
 constexpr const char* kFileName = "measurement.json";
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
 
 std::map<std::string, double> collect_parameters(const Plan& plan, uint32_t part_count) {
   const Workload& workload = plan.get_workload();
@@ -35,6 +37,7 @@ std::map<std::string, double> collect_parameters(const Plan& plan, uint32_t part
       {"responsive_desktop_locks_per_second",
        responsive_count * workload.desktops.locks_per_second},
       {"files", workload.files.count},
+      {"data_kib", workload.files.data_kib},
       {"contended_files", workload.close.file_count},
       {"clerks", workload.close.clerks},
       {"batch_jobs", workload.close.batch_jobs},
@@ -80,6 +83,9 @@ void merge_measurement(const Measurement& part, Measurement& total) {
       }
     }
   }
+  for (size_t index = 0; index < total.traffic.size(); ++index) {
+    total.traffic[index].add_counts(part.traffic.at(index));
+  }
   for (const auto& [name, count] : part.counters) total.counters[name] += count;
   total.handoffs.insert(total.handoffs.end(), part.handoffs.begin(), part.handoffs.end());
   for (size_t index = 0; index < total.activity.size(); ++index) {
@@ -98,6 +104,7 @@ Measurement collect_measurement(const Plan& plan, const SharedState& shared, uin
       .workload = plan.get_workload().name,
       .parameters = collect_parameters(plan, part_count),
       .interval = convert_to_seconds(shared.get_interval()),
+      .traffic = {shared.get_traffic().begin(), shared.get_traffic().end()},
       .last_clerk_close = convert_to_seconds(totals.last_clerk_close),
       .last_desktop_server_lock = convert_to_seconds(totals.last_desktop_server_lock)};
   for (size_t index = 0; index < kMetricNames.size(); ++index) {

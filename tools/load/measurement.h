@@ -50,6 +50,8 @@ struct Measurement {
   std::map<std::string, double> parameters;
   double interval = 0;
   std::map<std::string, Series> series;
+  /// One element for each interval.
+  std::vector<Traffic> traffic;
   std::map<std::string, uint64_t> counters;
   /// Without the requests that failed.
   std::vector<Handoff> handoffs;

@@ -21,6 +21,13 @@ uint32_t get_work_record_count(const Workload& workload) {
                                                workload.files.count / workload.desktops.count);
 }
 
+/// Coprime with `count`, and near its golden section, so that its multiples spread evenly.
+uint32_t choose_stride(uint32_t count) {
+  auto stride = static_cast<uint32_t>(count * 0.382);
+  while (std::gcd(stride, count) != 1) ++stride;
+  return stride;
+}
+
 std::vector<uint32_t> make_permutation(uint32_t count, Random& random) {
   std::vector<uint32_t> values(count);
   std::iota(values.begin(), values.end(), 0);
@@ -36,15 +43,22 @@ Plan::Plan(Workload workload, std::string directory_name)
     : workload_(std::move(workload)),
       directory_name_(std::move(directory_name)),
       work_record_count_(get_work_record_count(workload_)),
+      data_record_count_(
+          std::min<uint32_t>(workload_.files.data_kib / (kRecordSize / 1024), work_record_count_)),
+      data_record_stride_(choose_stride(data_record_count_)),
+      data_record_ranks_(data_record_count_, workload_.files.record_skew),
       records_(work_record_count_, workload_.files.record_skew),
       volumes_(workload_.files.volumes.size(), workload_.files.volume_skew),
-      holders_(workload_.desktops.count) {
+      holders_(workload_.desktops.count),
+      contention_times_(workload_.files.count,
+                        workload_.desktops.users_per_file > 1 ? Duration{} : Duration::max()) {
   Random random(workload_.seed, 0);
   const auto& desktops = workload_.desktops;
   std::vector<uint32_t> unassigned = make_permutation(desktops.count, random);
   for (const auto& [holder, fraction] : {std::pair{Holder::kPaused, desktops.paused_fraction},
                                          {Holder::kSlow, desktops.slow_fraction},
-                                         {Holder::kNonReading, desktops.non_reading_fraction}}) {
+                                         {Holder::kNonReading, desktops.non_reading_fraction},
+                                         {Holder::kLatePaused, desktops.late_paused_fraction}}) {
     const auto count = static_cast<uint32_t>(std::ceil(fraction * desktops.count));
     for (uint32_t index = 0; index < count && !unassigned.empty(); ++index) {
       holders_[unassigned.back()] = holder;
@@ -58,6 +72,8 @@ Plan::Plan(Workload workload, std::string directory_name)
     const double delay_seconds = random.draw_fraction() * convert_to_seconds(close.arrival);
     arrivals_.push_back({files[index], index % (close.clerks + close.batch_jobs),
                          close.start + convert_from_seconds(delay_seconds)});
+    Duration& contention_time = contention_times_[files[index]];
+    contention_time = std::min(contention_time, arrivals_.back().time);
   }
 }
 
@@ -67,15 +83,15 @@ std::vector<Process> Plan::get_processes(uint32_t part, uint32_t part_count) con
   const auto add_processes = [&](Role role, uint32_t count, Interface interface) {
     uint32_t& index = next_indexes[static_cast<int>(role)];
     for (const uint32_t end = index + count; index < end; ++index) {
+      uint32_t group_size = role == Role::kDesktop ? workload_.desktops.users_per_file : 1;
       // The two processes of a race need one clock.
-      const bool is_paired =
-          role == Role::kThroughput && workload_.throughput.operation == Operation::kRace;
-      if ((is_paired ? index / 2 : index) % part_count == part) {
+      if (role == Role::kThroughput && workload_.throughput.is_paired()) group_size = 2;
+      if (index / group_size % part_count == part) {
         processes.push_back({role, index, interface});
       }
     }
   };
-  add_processes(Role::kDesktop, workload_.desktops.count, Interface::kLibrary);
+  add_processes(Role::kDesktop, workload_.desktops.count, workload_.desktops.interface);
   add_processes(Role::kClerk, workload_.close.clerks, Interface::kLibrary);
   add_processes(Role::kClerk, workload_.close.batch_jobs, workload_.close.batch_interface);
   add_processes(Role::kBystander, workload_.bystanders.count, Interface::kLibrary);
@@ -106,10 +122,21 @@ std::string Plan::get_path(uint32_t file) const {
 
 std::vector<uint32_t> Plan::get_desktop_files(uint32_t desktop) const {
   std::vector<uint32_t> files;
-  for (uint32_t file = desktop; file < workload_.files.count; file += workload_.desktops.count) {
-    files.push_back(file);
+  const auto& desktops = workload_.desktops;
+  const uint32_t first_user = desktop - desktop % desktops.users_per_file;
+  const uint32_t user_count = std::min(desktops.users_per_file, desktops.count - first_user);
+  for (uint32_t first = first_user; first < workload_.files.count; first += desktops.count) {
+    for (uint32_t file = first; file < std::min(first + user_count, workload_.files.count);
+         ++file) {
+      files.push_back(file);
+    }
   }
   return files;
+}
+
+uint32_t Plan::get_working_set_size(uint32_t file_count) const {
+  return std::min(divide_rounding_up(workload_.desktops.working_set_records, file_count),
+                  data_record_count_ - divide_rounding_up(data_record_count_, 4));
 }
 
 uint32_t Plan::get_bystander_file(uint32_t bystander) const {
@@ -143,6 +170,13 @@ uint32_t Plan::get_held_record(uint32_t index) const { return work_record_count_
 
 Duration Plan::get_fault_start() const {
   return std::max(workload_.close.start - std::chrono::milliseconds{50}, Duration{});
+}
+
+Pause Plan::get_pause(Holder holder) const {
+  const auto& desktops = workload_.desktops;
+  if (holder == Holder::kResponsive || holder == Holder::kSlow) return {};
+  if (holder != Holder::kLatePaused) return {get_fault_start(), desktops.pause};
+  return {workload_.close.start + desktops.late_pause_delay, desktops.late_pause};
 }
 
 }  // namespace rangefs::load

@@ -36,10 +36,9 @@ class PosixFile final : public LedgerFile {
     return convert_status(
         pread(descriptor_.get(), buffer.data(), buffer.size(), record * kRecordSize), "pread");
   }
-  Outcome<void> write_record(uint32_t record, RecordBuffer buffer) override {
-    const ssize_t size =
-        pwrite(descriptor_.get(), buffer.data(), buffer.size(), record * kRecordSize);
-    if (size >= 0 && size != kRecordSize) {
+  Outcome<void> write_records(uint32_t record, std::span<const std::byte> data) override {
+    const ssize_t size = pwrite(descriptor_.get(), data.data(), data.size(), record * kRecordSize);
+    if (size >= 0 && size != std::ssize(data)) {
       return tl::make_unexpected(Failure{.message = "pwrite: short write"});
     }
     return convert_status(size, "pwrite");

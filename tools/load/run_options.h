@@ -14,6 +14,7 @@ namespace rangefs::load {
 /// Where and how a workload runs. `rangefs-load run --help` describes each member.
 struct RunOptions {
   std::filesystem::path output_directory;
+  std::filesystem::path data_directory;
   std::filesystem::path server_program;
   std::vector<std::string> server_addresses;
   std::vector<std::string> server_arguments;

@@ -10,8 +10,11 @@ namespace rangefs::load {
 namespace {
 
 constexpr int kSubBucketBits = 4;
-constexpr std::chrono::milliseconds kMinInterval{100};
-constexpr int kMaxIntervalCount = 400;
+
+/// Long runs get longer intervals, because every process maps the samples of all of them.
+Duration choose_interval(Duration duration) {
+  return std::chrono::milliseconds{duration <= std::chrono::seconds{40} ? 100 : 1000};
+}
 
 }  // namespace
 
@@ -24,6 +27,14 @@ size_t get_bucket(Duration latency) {
 Duration get_bucket_limit(size_t bucket) {
   const size_t shift = std::max<size_t>(bucket >> kSubBucketBits, 1) - 1;
   return Duration{((bucket - (shift << kSubBucketBits) + 1) << shift) - 1};
+}
+
+void Traffic::add_counts(const Traffic& other) {
+  for (const auto member :
+       {&Traffic::operations, &Traffic::writes, &Traffic::cold_reads, &Traffic::requests,
+        &Traffic::uncontended_operations, &Traffic::uncontended_requests}) {
+    if (other.*member != 0) std::atomic_ref{this->*member} += other.*member;
+  }
 }
 
 void store_maximum(std::atomic<Duration>& target, Duration value) {
@@ -42,18 +53,19 @@ std::span<T> SharedState::map_array(size_t count) {
 }
 
 SharedState::SharedState(Duration duration, size_t arrival_count)
-    : interval_(kMinInterval * (duration / kMinInterval / kMaxIntervalCount + 1)),
+    : interval_(choose_interval(duration)),
       // The last interval takes everything after the timed work.
       interval_count_((duration - Duration{1}) / interval_ + 2),
       totals_(map_array<Totals>(1)),
       samples_(map_array<IntervalSamples>(kMetricNames.size() * interval_count_)),
+      traffic_(map_array<Traffic>(interval_count_)),
       handoffs_(map_array<HandoffTimes>(arrival_count)),
       activity_(map_array<std::atomic<uint8_t>>(duration / std::chrono::milliseconds{1})),
       updated_records_(map_array<UpdatedRecord>(1 << 26)) {}
 
 void SharedState::prefault_samples() const {
-  for (const auto bytes : {std::as_writable_bytes(samples_), std::as_writable_bytes(handoffs_),
-                           std::as_writable_bytes(activity_)}) {
+  for (const auto bytes : {std::as_writable_bytes(samples_), std::as_writable_bytes(traffic_),
+                           std::as_writable_bytes(handoffs_), std::as_writable_bytes(activity_)}) {
     madvise(bytes.data(), bytes.size(), MADV_POPULATE_READ);
   }
 }
@@ -66,6 +78,10 @@ void SharedState::add_samples(Metric metric, Duration scheduled_at, Duration com
   };
   get_samples_at(scheduled_at).buckets[get_bucket(latency)].fetch_add(count);
   get_samples_at(completed_at).completed_count.fetch_add(count);
+}
+
+void SharedState::add_traffic(Duration scheduled_at, const Traffic& traffic) const {
+  traffic_[scheduled_at / interval_].add_counts(traffic);
 }
 
 uint64_t SharedState::add_count(Counter counter, uint64_t count) const {

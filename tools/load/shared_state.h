@@ -11,25 +11,52 @@
 
 namespace rangefs::load {
 
-/// Latencies. All but kWrite count from the scheduled arrival.
+/// Latencies. All but the writes count from the scheduled arrival. Only the `kStopped` ones include
+/// desktops that stop, or requests on their files.
 enum class Metric : uint8_t {
-  kLocalLock,      ///< A responsive desktop's lock, granted under a delegation.
-  kServerLock,     ///< A responsive desktop's lock, granted by the server.
-  kHandoff,        ///< The first conflicting request on a responsive desktop's file.
-  kClerkLock,      ///< A later lock of a clerk.
-  kBatchLock,      ///< A later lock of a batch job.
-  kWrite,          ///< The call that writes a record durably.
-  kBystanderLock,  ///< Open and lock.
-  kBystander,      ///< Open, lock, read, durable write, unlock and close.
-  kOperation,      ///< One operation of a throughput process.
-  kWakeLag,        ///< How late a sleeping clerk, bystander or throughput thread woke.
+  kDesktopOperation,  ///< Until a desktop holds the lock and the record's data.
+  kColdRead,          ///< Those of them outside the working set.
+  kLocalLock,         ///< A desktop's lock alone, granted under a delegation.
+  kServerLock,        ///< A desktop's lock alone, granted by the server.
+  kDesktopWrite,      ///< A desktop's call that writes a record durably.
+  kHandoff,           ///< The first conflicting request on a file.
+  kClerkLock,         ///< A later lock of a clerk.
+  kBatchLock,         ///< A later lock of a batch job.
+  kScan,              ///< The lock and read of one record in a scan.
+  kWrite,             ///< Any process's call that writes a record durably.
+  kBystanderLock,     ///< Open and lock.
+  kBystander,         ///< Open, lock, read, durable write, unlock and close.
+  kOperation,         ///< One operation of a throughput process.
+  kWakeLag,           ///< How late a sleeping clerk, bystander or throughput thread woke.
+  kStoppedDesktop,    ///< As kDesktopOperation.
+  kStoppedHandoff,    ///< As kHandoff.
+  kStoppedFileLock,   ///< As kClerkLock and kBatchLock.
 };
 inline constexpr std::array kMetricNames = {
-    "desktop_local_lock", "desktop_server_lock", "handoff",   "clerk_lock", "batch_lock",
-    "durable_write",      "bystander_lock",      "bystander", "operation",  "generator_wake_lag"};
+    "desktop_operation",   "desktop_cold_read",  "desktop_local_lock",
+    "desktop_server_lock", "desktop_write",      "handoff",
+    "clerk_lock",          "batch_lock",         "batch_scan",
+    "durable_write",       "bystander_lock",     "bystander",
+    "operation",           "generator_wake_lag", "stopped_desktop",
+    "stopped_handoff",     "stopped_file_lock"};
+
+/// What responsive desktops did, and the requests that their libraries sent.
+struct Traffic {
+  uint64_t operations = 0;
+  uint64_t writes = 0;
+  uint64_t cold_reads = 0;
+  uint64_t requests = 0;
+  /// On files that have had no second user.
+  uint64_t uncontended_operations = 0;
+  uint64_t uncontended_requests = 0;
+
+  /// Atomic for each member.
+  void add_counts(const Traffic& other);
+};
 
 enum class Counter : uint8_t {
   kErrors,
+  kUnstartedOperations,
   kHeldLocks,
   kDelegatedAtStart,
   kDelegatedAtEnd,
@@ -45,11 +72,22 @@ enum class Counter : uint8_t {
   kReclaimedLocks,
   kLostLocks,
 };
-inline constexpr std::array kCounterNames = {
-    "errors",        "held_locks",      "delegated_at_start", "delegated_at_end",
-    "denied_probes", "audited_records", "messages",           "lock_messages",
-    "delegations",   "recalls",         "recall_races",       "transferred_locks",
-    "recoveries",    "reclaimed_locks", "lost_locks"};
+inline constexpr std::array kCounterNames = {"errors",
+                                             "unstarted_operations",
+                                             "held_locks",
+                                             "delegated_at_start",
+                                             "delegated_at_end",
+                                             "denied_probes",
+                                             "audited_records",
+                                             "messages",
+                                             "lock_messages",
+                                             "delegations",
+                                             "recalls",
+                                             "recall_races",
+                                             "transferred_locks",
+                                             "recoveries",
+                                             "reclaimed_locks",
+                                             "lost_locks"};
 
 /// Buckets of nanoseconds: 16 for each power of two, up to 73 minutes.
 inline constexpr size_t kBucketCount = 624;
@@ -86,6 +124,7 @@ class SharedState {
  public:
   struct Totals {
     std::atomic<TimePoint> start_time;
+    std::atomic<uint32_t> next_unpopulated_file;
     std::atomic<uint32_t> ready_count;
     std::atomic<uint32_t> finished_count;
     std::atomic<uint64_t> updated_record_count;
@@ -100,6 +139,7 @@ class SharedState {
   void prefault_samples() const;
   void add_samples(Metric metric, Duration scheduled_at, Duration completed_at, Duration latency,
                    uint32_t count = 1) const;
+  void add_traffic(Duration scheduled_at, const Traffic& traffic) const;
   /// Returns the previous value.
   uint64_t add_count(Counter counter, uint64_t count = 1) const;
   void mark_activity(uint8_t kind, Duration time) const;
@@ -109,6 +149,8 @@ class SharedState {
   [[nodiscard]] Totals& get_totals() const { return totals_[0]; }
   [[nodiscard]] Duration get_interval() const { return interval_; }
   [[nodiscard]] std::span<IntervalSamples> get_samples(Metric metric) const;
+  /// One element for each interval.
+  [[nodiscard]] std::span<const Traffic> get_traffic() const { return traffic_; }
   /// Indexed like Plan::get_arrivals.
   [[nodiscard]] std::span<HandoffTimes> get_handoffs() const { return handoffs_; }
   /// One element for each millisecond of the run.
@@ -124,6 +166,7 @@ class SharedState {
   size_t interval_count_;
   std::span<Totals> totals_;
   std::span<IntervalSamples> samples_;
+  std::span<Traffic> traffic_;
   std::span<HandoffTimes> handoffs_;
   std::span<std::atomic<uint8_t>> activity_;
   std::span<UpdatedRecord> updated_records_;

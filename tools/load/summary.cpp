@@ -11,6 +11,14 @@ namespace {
 constexpr std::array<std::pair<const char*, double>, 5> kQuantiles = {
     {{"p50_ms", 0.5}, {"p90_ms", 0.9}, {"p99_ms", 0.99}, {"p999_ms", 0.999}, {"max_ms", 1}}};
 
+/// The metrics of stopped desktops have names with this prefix, and no quantiles.
+constexpr std::string_view kStoppedPrefix = "stopped_";
+/// A request counts as blocked by a stopped desktop if it waits longer. Slow desktops stop for
+/// less.
+constexpr std::chrono::milliseconds kBlockedWait{200};
+/// How long the close's handoffs and the ranges that follow them get before traffic is counted.
+constexpr double kSettlingSeconds = 2;
+
 /// Seconds from time zero.
 struct Window {
   double start = 0;
@@ -66,9 +74,61 @@ Json describe_series(const Measurement& measurement, const Series& series, Windo
   return result;
 }
 
+/// Requests for each operation that was scheduled in `window`. Null if none were counted.
+Json describe_traffic(const Measurement& measurement, Window window) {
+  Traffic total;
+  for (int64_t index = std::llround(window.start / measurement.interval);
+       index < std::llround(window.end / measurement.interval); ++index) {
+    total.add_counts(measurement.traffic.at(index));
+  }
+  if (total.requests == 0) return {};
+  const auto divide = [](int64_t count, uint64_t operation_count) {
+    return static_cast<double>(count) / static_cast<double>(operation_count);
+  };
+  Json result = {{"all_files", divide(total.requests, total.operations)},
+                 {"above_writes_and_cold_reads",
+                  divide(total.requests - total.writes - total.cold_reads, total.operations)}};
+  if (total.operations > total.uncontended_operations) {
+    result["contended_files"] = divide(total.requests - total.uncontended_requests,
+                                       total.operations - total.uncontended_operations);
+  }
+  return result;
+}
+
+void add_stopped(const Measurement& measurement, Json& summary) {
+  for (const auto& [name, series] : measurement.series) {
+    if (!name.starts_with(kStoppedPrefix)) continue;
+    const Json figures =
+        describe_series(measurement, series, {0, measurement.parameters.at("duration")});
+    if (figures["count"] == 0) continue;
+    uint64_t blocked_count = 0;
+    for (const Histogram& histogram : series.histograms) {
+      for (const auto& [bucket, count] : histogram) {
+        if (bucket > get_bucket(kBlockedWait)) blocked_count += count;
+      }
+    }
+    summary["stopped"][name] = {{"count", figures["count"]},
+                                {"blocked_count", blocked_count},
+                                {"max_ms", figures["max_ms"]}};
+  }
+}
+
+/// The desktops' p99 in the phase where it is highest.
+void add_worst_desktop_phase(Json& summary) {
+  const Json::json_pointer key("/metrics/desktop_operation/p99_ms");
+  Json worst;
+  for (const auto& [name, phase] : summary["phases"].items()) {
+    if (phase.contains(key) && (worst.is_null() || phase[key] > worst["p99_ms"])) {
+      worst = {{"phase", name}, {"p99_ms", phase[key]}};
+    }
+  }
+  if (!worst.is_null()) summary["worst_desktop_phase"] = worst;
+}
+
 Json describe_phase(const Measurement& measurement, Window window) {
   Json phase = {{"start_seconds", window.start}, {"end_seconds", window.end}};
   for (const char* name : kMetricNames) {
+    if (std::string_view{name}.starts_with(kStoppedPrefix)) continue;
     Json figures = describe_series(measurement, measurement.series.at(name), window);
     if (figures["count"] != 0) phase["metrics"][name] = std::move(figures);
   }
@@ -76,7 +136,8 @@ Json describe_phase(const Measurement& measurement, Window window) {
 }
 
 Json describe_handoffs(const Measurement& measurement) {
-  constexpr std::array kHolderNames = {"responsive", "slow", "paused", "non_reading"};
+  constexpr std::array kHolderNames = {"responsive", "slow", "paused", "non_reading",
+                                       "late_paused"};
   std::map<std::string, std::vector<double>> values;
   double last_responsive_grant = 0;
   for (const Handoff& handoff : measurement.handoffs) {
@@ -147,12 +208,14 @@ void add_close(const Measurement& measurement, Json& summary) {
   const double close_end = start + parameters.at("close_duration");
   const double storm_end =
       std::min(start + std::max(parameters.at("close_arrival"), 1.0), close_end);
-  // The quiet phase omits the first and last tenth, where processes start and holders are paused.
   summary["phases"] = {
-      {"quiet", describe_phase(measurement, {start * 0.1, start * 0.9})},
+      {"quiet", describe_phase(measurement, {0, start})},
       {"storm", describe_phase(measurement, {start, storm_end})},
       {"close", describe_phase(measurement, {storm_end, close_end})},
       {"after", describe_phase(measurement, {close_end, parameters.at("duration")})}};
+  summary["requests_per_operation"] = {
+      {"quiet", describe_traffic(measurement, {0, start})},
+      {"close", describe_traffic(measurement, {start + kSettlingSeconds, close_end})}};
   summary["handoff"] = describe_handoffs(measurement);
   summary["last_close_seconds"] = measurement.last_clerk_close;
   // If a desktop locked at the server in the last half second, the resumption was not observed.
@@ -192,7 +255,15 @@ std::string format_figures(const Json& summary) {
       text += fmt::format(fmt::runtime(format), summary[key].get<double>()) + '\n';
     }
   };
-  add_line("/handoff/waits/responsive/p99_ms", "p99 handoff wait: {:.2f} ms");
+  for (const auto& [phase, label] : {std::pair{"measured", ""}, {"quiet", " before the close"}}) {
+    const std::string prefix = fmt::format("/requests_per_operation/{}/", phase);
+    add_line(prefix + "all_files",
+             fmt::format("Requests per desktop operation{}: {{:.4f}}", label));
+    add_line(prefix + "above_writes_and_cold_reads", "  above its writes and cold reads: {:.4f}");
+  }
+  add_line(
+      "/requests_per_operation/close/contended_files",
+      "Requests per desktop operation on contended files, after the close's first 2 s: {:.3f}");
   add_line("/handoff/responsive_done_seconds", "Responsive holders' files handed over in {:.3f} s");
   add_line("/last_close_seconds", "The last clerk or batch job closed its files at {:.1f} s");
   add_line("/local_locking_resumed_seconds", "Local locking resumed {:.2f} s after the last close");
@@ -211,7 +282,26 @@ std::string format_figures(const Json& summary) {
   return text;
 }
 
+std::string format_stopped(const Json& rows) {
+  std::string text =
+      fmt::format("\n{:<26}{:>10}{:>10}{:>10}\n", "desktops that stop", "count", "blocked", "max");
+  for (const auto& [name, row] : rows.items()) {
+    text += fmt::format("  {:<24}{:>10}{:>10}{:>10}\n", name, row["count"].dump(),
+                        row["blocked_count"].dump(), format_milliseconds(row["max_ms"]));
+  }
+  return text;
+}
+
 }  // namespace
+
+std::string format_headline(const Json& summary) {
+  const Json::json_pointer handoff_key("/handoff/waits/responsive/p99_ms");
+  if (!summary.contains(handoff_key) || !summary.contains("worst_desktop_phase")) return {};
+  const Json& worst = summary["worst_desktop_phase"];
+  return fmt::format("\nHandoff p99: {} | Desktops' p99: {} (worst phase: {})\n",
+                     format_milliseconds(summary[handoff_key]),
+                     format_milliseconds(worst["p99_ms"]), worst["phase"].get<std::string>());
+}
 
 Json summarize_run(const Measurement& measurement, const history::CheckResult& check) {
   const auto& parameters = measurement.parameters;
@@ -239,7 +329,11 @@ Json summarize_run(const Measurement& measurement, const history::CheckResult& c
   } else {
     const double start = parameters.at("throughput_processes") > 0 ? parameters.at("warmup") : 0;
     summary["phases"]["measured"] = describe_phase(measurement, {start, parameters.at("duration")});
+    summary["requests_per_operation"]["measured"] =
+        describe_traffic(measurement, {start, parameters.at("duration")});
   }
+  add_worst_desktop_phase(summary);
+  add_stopped(measurement, summary);
   add_availability(measurement, summary);
   for (const auto& [name, member] : {std::pair{"server_cores", &Usage::server_cores},
                                      {"mount_cores", &Usage::mount_cores},
@@ -277,8 +371,13 @@ std::string format_summary(const Json& summary) {
         phase["metrics"]);
   }
   if (summary.contains("handoff") && summary["handoff"].contains("waits")) {
-    text += format_table("handoff wait, by holder", summary["handoff"]["waits"]);
+    Json rows;
+    for (const auto& [name, row] : summary["handoff"]["waits"].items()) {
+      if (name.starts_with("responsive") || name == "start_lag") rows[name] = row;
+    }
+    text += format_table("handoff wait", rows);
   }
+  if (summary.contains("stopped")) text += format_stopped(summary["stopped"]);
   return text + format_figures(summary);
 }
 

@@ -16,6 +16,9 @@ Json summarize_run(const Measurement& measurement, const history::CheckResult& c
 /// The figures of `summary`, for people.
 std::string format_summary(const Json& summary);
 
+/// The handoff p99 beside the desktops' p99. Empty unless the run has both.
+std::string format_headline(const Json& summary);
+
 /// One row for each interval: rate, median and p99 of each metric.
 std::string format_timeline_csv(const Measurement& measurement);
 

@@ -9,7 +9,7 @@ namespace {
 
 /// Calls `operate` with the scheduled time of each Poisson arrival, or back to back if
 /// `operations_per_second` is 0.
-void repeat_operation(Worker& worker, double operations_per_second, Random random,
+void repeat_operation(Worker& worker, double operations_per_second, Random random, Metric metric,
                       const std::function<void(Duration)>& operate) {
   const Duration end = worker.get_plan().get_workload().duration;
   worker.wait_for_start();
@@ -20,7 +20,11 @@ void repeat_operation(Worker& worker, double operations_per_second, Random rando
       if (time >= end) break;
     } else {
       time += random.draw_interval(operations_per_second);
-      if (time >= end || worker.wait_for_arrival(time) >= end) break;
+      if (time >= end) break;
+      if (const Duration now = worker.wait_for_arrival(time); now >= end + kOverloadTimeout) {
+        worker.add_unstarted_samples(metric, time, now);
+        continue;
+      }
     }
     operate(time);
   }
@@ -53,7 +57,8 @@ class ThroughputProcess {
     for (uint32_t index = 0; index < load_.files_per_process; ++index) {
       WorkFile& file = files_.emplace_back();
       file.number = plan_.get_throughput_file(owner_index * load_.files_per_process + index);
-      if (owner_index == index_) file = worker_.create_file(file.number, stays_open);
+      const bool is_owner = owner_index == index_;
+      if (is_owner || stays_open) file = worker_.create_file(file.number, is_owner && stays_open);
       if (!stays_open) worker_.close_file(file);
     }
   }
@@ -95,6 +100,29 @@ class ThroughputProcess {
     worker_.add_sample(Metric::kOperation, scheduled_at, worker_.get_time());
   }
 
+  /// The first process of a pair is busy in the next file: its first lock makes the server grant
+  /// it ranges. At about that moment the second process asks for a record inside them. Both update
+  /// that record.
+  void race_for_range(Duration scheduled_at) {
+    constexpr uint32_t kBusyLockCount = 12;
+    constexpr uint32_t kContendedRecord = 2;
+    constexpr double kMaxOffsetSeconds = 300e-6;
+    WorkFile& file = files_[operation_count_++ % files_.size()];
+    const auto access_record = [&](uint32_t record) {
+      const auto hold = worker_.acquire_lock(file, {record});
+      const Access access = record == kContendedRecord ? Access::kUpdate : Access::kNone;
+      if (hold) worker_.complete_hold(file, *hold, access);
+    };
+    if (index_ % 2 == 0) {
+      for (uint32_t index = 0; index < kBusyLockCount; ++index) access_record(2 * index);
+    } else {
+      worker_.wait_for_arrival(scheduled_at +
+                               convert_from_seconds(kMaxOffsetSeconds * random_.draw_fraction()));
+      access_record(kContendedRecord);
+    }
+    worker_.add_sample(Metric::kOperation, scheduled_at, worker_.get_time());
+  }
+
  private:
   Worker& worker_;
   const Plan& plan_;
@@ -113,17 +141,20 @@ void run_throughput(Worker& worker) {
   ThroughputProcess process(worker);
   // The two processes of a race have the same files and the same schedule.
   const uint32_t index = worker.get_process().index;
-  const uint32_t leader_index = load.operation == Operation::kRace ? index & ~1U : index;
+  const uint32_t leader_index = load.is_paired() ? index & ~1U : index;
   auto operate = &ThroughputProcess::lock_record;
   if (load.operation == Operation::kLock || load.operation == Operation::kUpdate) {
     process.open_shared_files();
+  } else if (load.operation == Operation::kRangeRace) {
+    process.list_private_files(leader_index, true);
+    operate = &ThroughputProcess::race_for_range;
   } else {
     const bool is_local = load.operation == Operation::kLocalLock;
     process.list_private_files(leader_index, is_local);
     operate = is_local ? &ThroughputProcess::lock_privately : &ThroughputProcess::reopen_file;
   }
   repeat_operation(worker, load.operations_per_second / load.get_process_count(),
-                   Random(workload.seed, leader_index + 1),
+                   Random(workload.seed, leader_index + 1), Metric::kOperation,
                    [&](Duration scheduled_at) { (process.*operate)(scheduled_at); });
 }
 
@@ -133,7 +164,8 @@ void run_bystander(Worker& worker) {
   worker.close_file(file);
   Random random = worker.make_random();
   repeat_operation(worker, plan.get_workload().bystanders.operations_per_second,
-                   Random(plan.get_workload().seed, ~file.number), [&](Duration scheduled_at) {
+                   Random(plan.get_workload().seed, ~file.number), Metric::kBystander,
+                   [&](Duration scheduled_at) {
                      const auto hold = worker.acquire_lock(file, {plan.draw_record(random)});
                      if (!hold) return;
                      worker.complete_hold(file, *hold, Access::kUpdate);

@@ -163,16 +163,16 @@ class WireFile final : public LedgerFile {
                                                              buffer.size());
         });
   }
-  Outcome<void> write_record(uint32_t record, RecordBuffer buffer) override {
+  Outcome<void> write_records(uint32_t record, std::span<const std::byte> data) override {
     const Status status =
         call_server(nfs::WriteArgs{get_stateid(),
                                    record * kRecordSize,
                                    nfs::Stability::kDataSync,
-                                   {reinterpret_cast<const char*>(buffer.data()), buffer.size()}});
+                                   {reinterpret_cast<const char*>(data.data()), data.size()}});
     if (status != Status::kOk) return convert_status(status);
     const auto result = session_.read_result<nfs::WriteResult>(1);
     const bool is_durable =
-        result.count == kRecordSize && result.committed != nfs::Stability::kUnstable;
+        result.count == data.size() && result.committed != nfs::Stability::kUnstable;
     return convert_status(is_durable ? Status::kOk : Status::kIo);
   }
   Outcome<void> set_size(uint64_t size) override {

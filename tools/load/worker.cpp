@@ -5,35 +5,30 @@
 
 #include <list>
 
+#include "load/record.h"
 #include "load/relay.h"
 
 namespace rangefs::load {
 namespace {
 
-constexpr std::array kRoleNames = {"desktop", "clerk", "bystander", "throughput", "auditor"};
+constexpr std::array kRoleNames = {"desktop",    "clerk",   "bystander",
+                                   "throughput", "auditor", "populator"};
 constexpr uint64_t kMaxPrintedErrorCount = 20;
 
-using RecordWords = std::array<uint64_t, kRecordSize / sizeof(uint64_t)>;
+using RecordArray = std::array<uint64_t, RecordWords::extent>;
 
-/// Every word depends on the version and the location, so that a torn or misplaced record differs.
-RecordWords encode_record(const history::Hold& hold, history::RecordVersion version) {
-  RecordWords words{version.number, version.writer};
-  if (version == history::RecordVersion{}) return words;
-  const uint64_t pattern =
-      (version.number * 0x9e3779b97f4a7c15 + version.writer) ^ (hold.offset << 24) ^ hold.file;
-  for (size_t index = 2; index < words.size(); ++index) words[index] = pattern * (2 * index + 1);
-  return words;
+RecordLocation locate_record(const Plan& plan, const history::Hold& hold) {
+  const uint32_t record = hold.offset / kRecordSize;
+  return {hold.file, record, plan.is_populated(hold.file, record)};
 }
-
-RecordBuffer view_record(RecordWords& words) { return std::as_writable_bytes(std::span{words}); }
 
 history::Timestamp get_timestamp(TimePoint time) { return time.time_since_epoch().count(); }
 
 bool is_silenced_past_lease(const Plan& plan, const Process& process) {
   // The lease counts from the last renewal, which can precede the pause by up to half a lease.
-  const Workload& workload = plan.get_workload();
-  return process.role == Role::kDesktop && plan.get_holder(process.index) > Holder::kSlow &&
-         2 * workload.desktops.pause >= std::chrono::seconds{workload.server.lease_seconds};
+  return process.role == Role::kDesktop &&
+         2 * plan.get_pause(plan.get_holder(process.index)).length >=
+             std::chrono::seconds{plan.get_workload().server.lease_seconds};
 }
 
 history::Header make_header(history::Header header, uint32_t owner, bool may_lose_locks) {
@@ -104,6 +99,12 @@ Duration Worker::wait_for_arrival(Duration time) const {
   return now;
 }
 
+void Worker::add_unstarted_samples(Metric metric, Duration scheduled_at, Duration now,
+                                   uint32_t count) const {
+  get_shared().add_samples(metric, scheduled_at, Duration::max(), now - scheduled_at, count);
+  get_shared().add_count(Counter::kUnstartedOperations, count);
+}
+
 WorkFile Worker::create_file(uint32_t number, bool want_delegation) {
   const std::string path = get_plan().get_path(number);
   auto opened = ledger_->open_file(path, {.create = true, .want_delegation = want_delegation});
@@ -165,37 +166,54 @@ std::optional<history::Hold> Worker::acquire_lock(WorkFile& file, const RecordLo
   return hold;
 }
 
-Outcome<void> Worker::access_record(LedgerFile& file, history::Hold& hold, Access access) {
-  const uint32_t record = hold.offset / kRecordSize;
-  RecordWords words{};
-  if (auto result = file.read_record(record, view_record(words)); !result) return result;
-  hold.has_read = true;
-  hold.read_version = {words[0], static_cast<uint32_t>(words[1])};
-  if (words != encode_record(hold, hold.read_version)) {
-    hold.read_version = {history::kCorruptVersion, 0};
-    return {};
-  }
-  if (access == Access::kRead) return {};
+std::optional<history::Hold> Worker::lock_and_read(WorkFile& file, const RecordLock& lock) {
+  std::optional<history::Hold> hold = acquire_lock(file, lock);
+  if (!hold) return {};
+  Outcome<void> result = read_record(*file.handle, *hold);
+  if (result) return hold;
+  release_hold(file, *hold, std::move(result));
+  return {};
+}
 
-  words = encode_record(hold, {hold.read_version.number + 1, owner_});
+Outcome<void> Worker::read_record(LedgerFile& file, history::Hold& hold) const {
+  const RecordLocation location = locate_record(get_plan(), hold);
+  RecordArray words{};
+  return file.read_record(location.record, std::as_writable_bytes(std::span{words})).map([&] {
+    hold.has_read = true;
+    hold.read_version = decode_record(location, context_.run_id, words);
+  });
+}
+
+Outcome<void> Worker::update_record(LedgerFile& file, history::Hold& hold) {
+  if (hold.read_version.number == history::kCorruptVersion) return {};
+  const RecordLocation location = locate_record(get_plan(), hold);
+  RecordArray words;
+  encode_record(location, {hold.read_version.number + 1, owner_}, context_.run_id, words);
   const Duration started_at = get_time();
-  auto result = file.write_record(record, view_record(words));
+  auto result = file.write_records(location.record, std::as_bytes(std::span{words}));
   hold.write = result ? history::WriteOutcome::kAcknowledged : history::WriteOutcome::kUnknown;
   if (result) {
     const Duration now = get_time();
-    const bool is_stoppable = process_.role == Role::kDesktop &&
-                              get_plan().get_holder(process_.index) != Holder::kResponsive;
-    if (!is_stoppable) add_sample(Metric::kWrite, started_at, now);
+    const bool is_desktop = process_.role == Role::kDesktop;
+    if (!is_desktop || get_plan().get_holder(process_.index) == Holder::kResponsive) {
+      add_sample(Metric::kWrite, started_at, now);
+      if (is_desktop) add_sample(Metric::kDesktopWrite, started_at, now);
+    }
     get_shared().mark_activity(kWriteActivity, now);
     const std::lock_guard guard(history_mutex_);
-    updated_records_.push_back({hold.file, record});
+    updated_records_.push_back({hold.file, location.record});
   }
   return result;
 }
 
 void Worker::complete_hold(WorkFile& file, history::Hold hold, Access access) {
   Outcome<void> result;
-  if (access != Access::kNone) result = access_record(*file.handle, hold, access);
+  if (access != Access::kNone && !hold.has_read) result = read_record(*file.handle, hold);
+  if (access == Access::kUpdate && result) result = update_record(*file.handle, hold);
+  release_hold(file, hold, std::move(result));
+}
+
+void Worker::release_hold(WorkFile& file, history::Hold hold, Outcome<void> result) {
   hold.released_at = get_timestamp(BootClock::now());
   const std::optional<TimePoint> lease_deadline = file.handle->get_lease_deadline();
   if (auto unlocked = file.handle->unlock_record(hold.offset / kRecordSize); !unlocked && result) {
@@ -235,7 +253,9 @@ void run_process(RunContext& context, const Process& process) {
   context.start_gate.enter_child();
   context.exit_gate.enter_child();
   const char* role_name = kRoleNames[static_cast<int>(process.role)];
-  prctl(PR_SET_NAME, process.interface == Interface::kMount ? "batch-job" : role_name);
+  prctl(PR_SET_NAME, process.role == Role::kClerk && process.interface == Interface::kMount
+                         ? "batch-job"
+                         : role_name);
   context.client_options.name = fmt::format("{}-{}", role_name, process.index);
   context.client_options.on_event = [&shared = context.shared](const client::Event& event) {
     if (event.type != client::EventType::kRecovered) return;
@@ -260,8 +280,8 @@ void run_process(RunContext& context, const Process& process) {
   }
 
   Worker worker(context, process, connect_ledger(context, process.interface));
-  constexpr std::array kRoleFunctions = {run_desktop, run_clerk, run_bystander, run_throughput,
-                                         run_auditor};
+  constexpr std::array kRoleFunctions = {run_desktop,    run_clerk,   run_bystander,
+                                         run_throughput, run_auditor, run_populator};
   kRoleFunctions[static_cast<int>(process.role)](worker);
   worker.finish_history();
 }

@@ -10,6 +10,9 @@
 
 namespace rangefs::load {
 
+/// How long after the end of its phase an overloaded process still starts operations.
+inline constexpr std::chrono::seconds kOverloadTimeout{1};
+
 /// What every process of a run inherits from the controller.
 struct RunContext {
   const Plan& plan;
@@ -19,6 +22,8 @@ struct RunContext {
   std::filesystem::path history_directory;
   /// The clock fields, and `may_lose_locks` if it applies to every owner.
   history::Header history_header;
+  /// Positive. Tells this run's updates from those of earlier runs on the same files.
+  uint32_t run_id = 1;
   uint32_t part = 0;
   uint32_t part_count = 1;
   uint32_t auditor_count = 1;
@@ -64,6 +69,13 @@ class Worker {
   void add_sample(Metric metric, Duration scheduled_at, Duration completed_at) const {
     get_shared().add_samples(metric, scheduled_at, completed_at, completed_at - scheduled_at);
   }
+  /// For operations that an overloaded process gave up at `now`: their waits are at least that.
+  void add_unstarted_samples(Metric metric, Duration scheduled_at, Duration now,
+                             uint32_t count = 1) const;
+  /// The requests that the interface has sent; 0 if it does not count them.
+  [[nodiscard]] uint64_t get_message_count() const {
+    return ledger_->get_statistics().message_count;
+  }
 
   /// For set-up: throws on failure.
   WorkFile create_file(uint32_t number, bool want_delegation);
@@ -72,13 +84,18 @@ class Worker {
 
   /// Opens a closed `file`, without a delegation. Empty if the lock was denied or the call failed.
   std::optional<history::Hold> acquire_lock(WorkFile& file, const RecordLock& lock);
-  /// Performs `access` on the locked record, unlocks it and records the hold.
+  /// Also reads the record. Empty, with the record unlocked, if a call failed.
+  std::optional<history::Hold> lock_and_read(WorkFile& file, const RecordLock& lock);
+  /// Performs what remains of `access` on the locked record, unlocks it and records the hold.
   void complete_hold(WorkFile& file, history::Hold hold, Access access);
   /// Requests a record that its desktop holds. A grant appears in the history as an overlap.
   void probe_held_lock(WorkFile& file, uint32_t lock_index);
 
  private:
-  Outcome<void> access_record(LedgerFile& file, history::Hold& hold, Access access);
+  Outcome<void> read_record(LedgerFile& file, history::Hold& hold) const;
+  Outcome<void> update_record(LedgerFile& file, history::Hold& hold);
+  /// `result` is that of the accesses under the lock.
+  void release_hold(WorkFile& file, history::Hold hold, Outcome<void> result);
   void report_failure(uint32_t file, const Failure& failure) const;
 
   const RunContext& context_;
@@ -100,6 +117,8 @@ void run_bystander(Worker& worker);
 void run_throughput(Worker& worker);
 /// Runs after the timed work: probes every long-held lock, and reads every updated record.
 void run_auditor(Worker& worker);
+/// Runs before set-up: writes the initial records of the desktops' files.
+void run_populator(Worker& worker);
 
 /// The body of a child process.
 void run_process(RunContext& context, const Process& process);

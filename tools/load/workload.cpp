@@ -17,6 +17,7 @@ constexpr double kMaxSeconds = 3600;
 constexpr double kMaxSkew = 0.99;
 constexpr double kMaxProcessCount = 1e6;
 constexpr double kMaxFileCount = 1e7;
+constexpr int kMaxBaseCount = 8;
 
 /// The values of a workload by dotted key. Each `read_` function leaves `target` unchanged if the
 /// key is absent.
@@ -25,12 +26,7 @@ class Settings {
   Settings(const std::filesystem::path& path, const std::vector<std::string>& overrides,
            double scale)
       : scale_(scale) {
-    try {
-      add_values(documents_.emplace_back(toml::parse_file(path.string())), "");
-    } catch (const toml::parse_error& error) {
-      throw std::runtime_error(
-          fmt::format("{}:{}: {}", path.string(), error.source().begin.line, error.description()));
-    }
+    add_file(path, kMaxBaseCount);
     for (const std::string& text : overrides) add_override(text);
   }
 
@@ -96,6 +92,25 @@ class Settings {
   }
 
  private:
+  /// Adds the values of the file that the key `base` names, and then the file's own.
+  void add_file(const std::filesystem::path& path, int max_base_count) {
+    try {
+      toml::table& document = documents_.emplace_back(toml::parse_file(path.string()));
+      if (const auto base = document["base"].value<std::string>()) {
+        if (max_base_count == 0) {
+          throw std::runtime_error(
+              fmt::format("{}: base={} is nested too deeply", path.string(), *base));
+        }
+        add_file(path.parent_path() / *base, max_base_count - 1);
+        document.erase("base");
+      }
+      add_values(document, "");
+    } catch (const toml::parse_error& error) {
+      throw std::runtime_error(
+          fmt::format("{}:{}: {}", path.string(), error.source().begin.line, error.description()));
+    }
+  }
+
   void add_values(const toml::table& table, const std::string& prefix) {
     for (const auto& [name, node] : table) {
       const std::string key = prefix + std::string(name.str());
@@ -157,6 +172,7 @@ class Settings {
 void read_section(Settings& settings, Workload::Files& files) {
   settings.read_scaled("files.count", files.count, kMaxFileCount);
   settings.read_number("files.size_mib", files.size_mib, 1, 1 << 20);
+  settings.read_number("files.data_kib", files.data_kib, 8, 1 << 30);
   settings.read_number("files.record_skew", files.record_skew, 0, kMaxSkew);
   settings.read_list("files.volumes", files.volumes);
   settings.read_number("files.volume_skew", files.volume_skew, 0, kMaxSkew);
@@ -164,6 +180,12 @@ void read_section(Settings& settings, Workload::Files& files) {
 
 void read_section(Settings& settings, Workload::Desktops& desktops) {
   settings.read_scaled("desktops.count", desktops.count, kMaxProcessCount);
+  settings.read_choice("desktops.interface", desktops.interface, {"library", "mount"});
+  settings.read_number("desktops.users_per_file", desktops.users_per_file, 1, 100);
+  settings.read_seconds("desktops.file_session_seconds", desktops.file_session);
+  settings.read_number("desktops.working_set_records", desktops.working_set_records, 1, 1e8);
+  settings.read_number("desktops.read_fraction", desktops.read_fraction, 0, 1);
+  settings.read_number("desktops.cold_read_fraction", desktops.cold_read_fraction, 0, 1);
   settings.read_number("desktops.locks_per_second", desktops.locks_per_second, 0, 1e6);
   settings.read_number("desktops.burst", desktops.burst, 1, 1000);
   settings.read_number("desktops.held_locks", desktops.held_locks, 0, 1e6);
@@ -176,6 +198,9 @@ void read_section(Settings& settings, Workload::Desktops& desktops) {
   settings.read_number("desktops.non_reading_fraction", desktops.non_reading_fraction, 0, 1);
   settings.read_seconds("desktops.slow_stop_seconds", desktops.slow_stop, 0.01);
   settings.read_seconds("desktops.pause_seconds", desktops.pause);
+  settings.read_number("desktops.late_paused_fraction", desktops.late_paused_fraction, 0, 1);
+  settings.read_seconds("desktops.late_pause_delay_seconds", desktops.late_pause_delay);
+  settings.read_seconds("desktops.late_pause_seconds", desktops.late_pause);
 }
 
 void read_section(Settings& settings, Workload::Close& close) {
@@ -188,6 +213,7 @@ void read_section(Settings& settings, Workload::Close& close) {
   settings.read_seconds("close.duration_seconds", close.duration);
   settings.read_number("close.clerk_updates_per_second", close.clerk_updates_per_second, 0, 1e6);
   settings.read_number("close.batch_updates_per_second", close.batch_updates_per_second, 0, 1e6);
+  settings.read_number("close.scan_records_per_second", close.scan_records_per_second, 0, 1e6);
   settings.read_number("close.file_skew", close.file_skew, 0, kMaxSkew);
   settings.read_number("close.probe_fraction", close.probe_fraction, 0, 1);
   settings.read_number("close.threads", close.threads, 1, 256);
@@ -199,7 +225,7 @@ void read_section(Settings& settings, Workload::Throughput& load) {
   settings.read_scaled("throughput.wire_processes", load.wire_processes, kMaxProcessCount);
   settings.read_flag("throughput.polls_for_replies", load.polls_for_replies);
   settings.read_choice("throughput.operation", load.operation,
-                       {"lock", "local_lock", "update", "open", "race"});
+                       {"lock", "local_lock", "update", "open", "race", "range_race"});
   settings.read_number("throughput.operations_per_second", load.operations_per_second, 0, 1e8);
   settings.read_number("throughput.file_count", load.file_count, 1, kMaxFileCount);
   settings.read_number("throughput.files_per_process", load.files_per_process, 1, 2000);
@@ -233,6 +259,15 @@ void validate_workload(Workload& workload) {
     require_at_most("desktops.held_locks", desktops.held_locks,
                     "64 * files.size_mib * files per desktop",
                     64.0 * files.size_mib * files_per_desktop);
+    require_at_most("files.data_kib", files.data_kib, "1024 * files.size_mib",
+                    1024.0 * files.size_mib);
+    const double stopped_fraction = desktops.slow_fraction + desktops.paused_fraction +
+                                    desktops.non_reading_fraction + desktops.late_paused_fraction;
+    if (stopped_fraction > 0 &&
+        (desktops.users_per_file > 1 || desktops.interface == Interface::kMount)) {
+      throw std::runtime_error(
+          "desktops that stop need desktops.users_per_file=1 and desktops.interface=library");
+    }
   }
   require_at_most("close.file_count", close.file_count, "files.count", files.count);
   if (close.file_count > 0) {
@@ -273,6 +308,7 @@ Workload read_workload(const std::filesystem::path& path, const std::vector<std:
   settings.read_number("bystanders.operations_per_second",
                        workload.bystanders.operations_per_second, 0.1, 1e6);
   settings.read_number("server.lease_seconds", workload.server.lease_seconds, 1, kMaxSeconds);
+  settings.read_number("server.memory_limit_mib", workload.server.memory_limit_mib, 0, 1e8);
   settings.read_list("server.kill_at_seconds", workload.server.kill_times);
   settings.read_seconds("server.downtime_seconds", workload.server.downtime);
   settings.reject_unread_keys();

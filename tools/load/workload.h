@@ -16,7 +16,7 @@ inline constexpr uint64_t kRecordSize = 4096;
 /// How a process reaches the files.
 enum class Interface : uint8_t { kLibrary, kMount, kWire };
 
-enum class Operation : uint8_t { kLock, kLocalLock, kUpdate, kOpen, kRace };
+enum class Operation : uint8_t { kLock, kLocalLock, kUpdate, kOpen, kRace, kRangeRace };
 
 /// A workload file. docs/load-generator.md describes each key. Times count from the end of set-up.
 struct Workload {
@@ -28,6 +28,7 @@ struct Workload {
   struct Files {
     uint32_t count = 0;
     uint32_t size_mib = 50;
+    uint32_t data_kib = 1024;
     double record_skew = 0.8;
     std::vector<std::string> volumes = {""};
     double volume_skew = 0;
@@ -35,18 +36,27 @@ struct Workload {
 
   struct Desktops {
     uint32_t count = 0;
+    Interface interface = Interface::kLibrary;
+    uint32_t users_per_file = 1;
     double locks_per_second = 200;
     uint32_t burst = 1;
     uint32_t held_locks = 50;
     double file_skew = 0.5;
     double shared_fraction = 0.2;
-    double update_fraction = 0.001;
+    Duration file_session{};
+    uint32_t working_set_records = 512;
+    double read_fraction = 1;
+    double cold_read_fraction = 0.01;
+    double update_fraction = 0.02;
     double keep_fraction = 0.02;
     double slow_fraction = 0;
     double paused_fraction = 0;
     double non_reading_fraction = 0;
     Duration slow_stop = std::chrono::milliseconds{100};
     Duration pause = std::chrono::seconds{3};
+    double late_paused_fraction = 0;
+    Duration late_pause_delay = std::chrono::milliseconds{1500};
+    Duration late_pause = std::chrono::seconds{3};
   } desktops;
 
   struct Close {
@@ -59,6 +69,7 @@ struct Workload {
     Duration duration = std::chrono::seconds{5};
     double clerk_updates_per_second = 10;
     double batch_updates_per_second = 50;
+    double scan_records_per_second = 0;
     double file_skew = 0.8;
     double probe_fraction = 0.05;
     uint32_t threads = 8;
@@ -86,10 +97,16 @@ struct Workload {
     [[nodiscard]] uint32_t get_process_count() const {
       return library_processes + mount_processes + wire_processes;
     }
+    /// Whether processes 2n and 2n + 1 share their files and their schedule.
+    [[nodiscard]] bool is_paired() const {
+      return operation == Operation::kRace || operation == Operation::kRangeRace;
+    }
   } throughput;
 
   struct Server {
     uint32_t lease_seconds = 90;
+    /// 0 is unlimited.
+    uint32_t memory_limit_mib = 0;
     std::vector<Duration> kill_times;
     Duration downtime{};
   } server;

@@ -1,0 +1,59 @@
+// Writes the initial records of the desktops' files, before any desktop starts.
+
+#include "load/record.h"
+#include "load/worker.h"
+
+namespace rangefs::load {
+namespace {
+
+constexpr uint32_t kRecordsPerWrite = 256;
+
+void require_success(const Outcome<void>& result, const std::string& path) {
+  if (!result) throw std::runtime_error("cannot populate " + path + ": " + result.error().message);
+}
+
+void populate_file(Worker& worker, uint32_t number, std::span<uint64_t> buffer) {
+  const Plan& plan = worker.get_plan();
+  const std::string path = plan.get_path(number);
+  const uint32_t record_count = plan.get_data_record_count();
+  const auto get_words = [&](uint32_t index) {
+    return RecordWords{buffer.subspan(index * RecordWords::extent, RecordWords::extent)};
+  };
+  WorkFile file = worker.create_file(number, false);
+
+  // The last record is written last, so an earlier run has completed a file that has it.
+  std::ranges::fill(get_words(0), 0);
+  require_success(file.handle->read_record(record_count - 1, std::as_writable_bytes(get_words(0))),
+                  path);
+  if (decode_record({number, record_count - 1, true}, 0, get_words(0)).number ==
+      history::kCorruptVersion) {
+    require_success(file.handle->set_size(uint64_t{plan.get_workload().files.size_mib} << 20),
+                    path);
+    for (uint32_t first = 0; first < record_count; first += kRecordsPerWrite) {
+      const uint32_t count = std::min(kRecordsPerWrite, record_count - first);
+      for (uint32_t index = 0; index < count; ++index) {
+        encode_record({number, first + index}, {}, 0, get_words(index));
+      }
+      require_success(
+          file.handle->write_records(first, std::as_bytes(buffer).first(count * kRecordSize)),
+          path);
+    }
+  }
+  worker.close_file(file);
+}
+
+}  // namespace
+
+void run_populator(Worker& worker) {
+  const RunContext& context = worker.get_context();
+  const Plan& plan = worker.get_plan();
+  std::vector<uint64_t> buffer(kRecordsPerWrite * RecordWords::extent);
+  std::atomic<uint32_t>& next_file = worker.get_shared().get_totals().next_unpopulated_file;
+  for (uint32_t file = 0; (file = next_file++) < plan.get_workload().files.count;) {
+    if (plan.get_file_part(file, context.part_count) == context.part) {
+      populate_file(worker, file, buffer);
+    }
+  }
+}
+
+}  // namespace rangefs::load
