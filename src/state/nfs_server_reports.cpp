@@ -23,7 +23,7 @@ ClientReport describe_client(Client& client, LeaseTime now) {
                       .is_reclaiming = !client.is_reclaim_complete,
                       .is_fenced = client.is_fenced,
                       .session_count = client.sessions.size(),
-                      .file_count = client.file_ids.size(),
+                      .file_count = client.files.size(),
                       .lock_count = static_cast<size_t>(client.lock_count),
                       .delegation_count = static_cast<size_t>(client.delegation_count),
                       .queued_callback_count = client.callback_queue.size(),
@@ -75,9 +75,8 @@ FileReport NfsServer::describe_file(FileId file_id) const {
     report.locks.push_back({owner.holder->client->name, owner.name, lock.range, lock.kind});
   }
   for (const LockWaiter& waiter : file->lock_waiters) {
-    const LeaseTime start_time = waiter.deferral_end - state_->options.park_timeout;
     report.lock_waiters.push_back({waiter.client->name, waiter.owner, waiter.range, waiter.kind,
-                                   state_->get_lease_time() - start_time});
+                                   state_->get_lease_time() - waiter.start_lease_time});
   }
   for (const auto& compound : file->parked_compounds) {
     report.parked_clients.push_back(compound->get_client().name);

@@ -102,12 +102,14 @@ TEST_F(GraceTest, LastsThePreviousLeaseAfterTheLeaseIsShortened) {
   EXPECT_FALSE(server->get_grace_report().is_active);
 }
 
-TEST_F(GraceTest, ClientThatNeverCompletesIsFencedAndThenRevoked) {
+TEST_F(GraceTest, ClientThatReclaimsForEverIsFencedAndThenRevoked) {
   TestClient& holder = add_client("holder");
-  holder.open_file("ledger");
+  const OpenFile held = holder.open_file("ledger");
   restart_server();
   holder.establish_session();
-  advance_time(2 * kLease, {&holder});
+  for (const TimePoint end = now + 2 * kLease; now < end; advance_time(500ms)) {
+    ASSERT_EQ(holder.get_reply(holder.send_reclaim(held)).status, Status::kOk);
+  }
   advance_time(1s);
   EXPECT_EQ(holder.call_server().status, Status::kBadSession);
   EXPECT_TRUE(server->get_grace_report().is_active);

@@ -94,8 +94,9 @@ TEST_F(LockTest, ASharedLockThatBlocksANotifiedWriterWakesTheReaderThatYieldedTo
   const OpenFile held = holder.open_file("ledger", kUndelegated);
   const OpenFile read_file = reader.open_file("ledger");
   ASSERT_EQ(holder.lock_record(held, 0), Status::kOk);
-  // An owner with a lock yields only to waiters that can be granted.
+  // An owner that blocks a waiter yields only to waiters that can be granted.
   ASSERT_EQ(reader.lock_record(read_file, 5), Status::kOk);
+  holder.send_lock(held, 5, LockType::kBlockingWrite);
   writer.send_lock(writer.open_file("ledger"), 0, LockType::kBlockingWrite);
   advance_time(2s);
   const uint32_t read_xid = reader.send_lock(read_file, 0, LockType::kBlockingRead);

@@ -99,6 +99,14 @@ class TestClient {
            CallbackResultHeader{callback.op, status}, results...);
     deliver_record(finish_record(writer));
   }
+  /// Fails the callback's CB_SEQUENCE.
+  void refuse_callback(const ReceivedCallback& callback, Status status) {
+    XdrWriter writer;
+    begin_record(writer, callback.xid, MessageType::kReply);
+    writer(ReplyHeader{}, CompoundReplyHeader{.status = status, .result_count = 1},
+           CallbackResultHeader{CallbackOp::kSequence, status});
+    deliver_record(finish_record(writer));
+  }
   /// The callbacks received since the last call.
   std::vector<ReceivedCallback> take_callbacks();
   [[nodiscard]] size_t get_prioritized_reply_count() const;

@@ -95,8 +95,13 @@ TEST_F(SessionTest, RestartedClientReleasesItsPreviousState) {
 }
 
 TEST_F(SessionTest, AbandonedClientsAreRemoved) {
+  add_client("idle");
   add_client("client").open_file("ledger");
   advance_time(12 * kLease);
+  EXPECT_EQ(server->get_statistics().clients, 1);
+  for (const TimePoint end = now + std::chrono::days{14} + 12 * kLease; now < end;) {
+    server->advance_time(now += NfsServer::kMaxTickGap);
+  }
   EXPECT_EQ(server->get_statistics().clients, 0);
   EXPECT_EQ(server->get_statistics().delegations, 0);
 }

@@ -93,6 +93,15 @@ class StalePageGuardTest : public ProtocolTest {
     ASSERT_EQ(client.call_server(PutRootFhArgs{}, open).status, Status::kOk);
   }
 
+  void set_extent_limit(size_t extent_count) {
+    options.limits.max_guarded_extents = extent_count;
+    restart_server();
+    for (TestClient* client : {&holder_, &neighbor_}) {
+      client->establish_session();
+      client->complete_reclaims();
+    }
+  }
+
   size_t count_records() { return store->get_recovery_records().clients.size(); }
 
   TestClient& holder_ = add_client("holder");
@@ -243,20 +252,49 @@ TEST_F(StalePageGuardTest, SurvivesTheReclaimOfTheReturnedDelegation) {
   EXPECT_EQ(read_bytes(kRecordSize), "BBBB");
 }
 
-TEST_F(StalePageGuardTest, PastTheLimitGuardsOnlyPagesWithALock) {
-  options.limits.max_guarded_extents = 1;
-  restart_server();
-  for (TestClient* client : {&holder_, &neighbor_}) {
-    client->establish_session();
-    client->complete_reclaims();
-  }
+TEST_F(StalePageGuardTest, PastTheLimitStillTracksPagesWithALock) {
+  set_extent_limit(1);
   hand_over_file(4 * kRecordSize);
   const size_t previous_count = count_records();
   for (uint64_t index = 1; index < 10; ++index) write_data(neighbor_, shared_, index << 20, "BBBB");
-  EXPECT_EQ(count_records(), previous_count + 1);
+  EXPECT_EQ(count_records(), previous_count + 2);  // One extent, and the untracked span.
   write_data(neighbor_, shared_, kRecordSize, "BBBB");
   flush_stale_page(4 * kRecordSize);
   EXPECT_EQ(read_bytes(kRecordSize), "BBBB");
+}
+
+TEST_F(StalePageGuardTest, PastTheLimitRefusesTheFlushOfAnUntrackedPage) {
+  set_extent_limit(1);
+  hand_over_file(kRecordSize, 1000);
+  write_data(neighbor_, shared_, 1 << 17, "CCCC");
+  write_data(neighbor_, shared_, 4, "BBBB");
+  const auto flush_page = [&] {
+    const std::string page = "AAAA" + contents_.substr(4);
+    const WriteArgs write{.stateid = {0, lock_stateid_.other}, .data = page};
+    return holder_.call_server(PutFhArgs{held_.filehandle}, write).status;
+  };
+  EXPECT_EQ(flush_page(), Status::kIo);
+  restart_and_reclaim();
+  EXPECT_EQ(flush_page(), Status::kIo);
+  write_as_holder(0, "AAAA");
+  EXPECT_EQ(read_bytes(0, 8), "AAAABBBB");
+  unlock_as_holder();
+  EXPECT_EQ(flush_page(), Status::kOk);
+}
+
+TEST_F(StalePageGuardTest, LargeGuardIsErasedInStepsAndNeverRestoredInPart) {
+  constexpr size_t kExtentCount = 3000;
+  hand_over_file(kRecordSize);
+  for (size_t index = 1; index <= kExtentCount; ++index) {
+    write_data(neighbor_, shared_, 4 * index, "BBBB");
+  }
+  unlock_as_holder();
+  EXPECT_GT(count_records(), kExtentCount / 2);
+  advance_time(NfsServer::kTickInterval);
+  EXPECT_LT(count_records(), kExtentCount / 2);
+  EXPECT_GT(count_records(), 2);
+  restart_and_reclaim();
+  EXPECT_EQ(count_records(), 2);
 }
 
 TEST_F(StalePageGuardTest, RecordsAreErasedWhenTheHolderMissesTheGracePeriod) {

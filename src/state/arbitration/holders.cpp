@@ -4,6 +4,7 @@
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/locking/lock_queue.h"
 #include "state/recovery/grace.h"
+#include "state/session/client_record.h"
 #include "state/session/leases.h"
 #include "state/session/sessions.h"
 
@@ -56,18 +57,22 @@ void drop_lock_states(EventContext& context, FileState& file, Holder& holder, ui
 
 }  // namespace
 
-NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file,
-                                  const FileMetadata& metadata) {
+NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file, const FileMetadata& metadata,
+                                  uint32_t access) {
   Client& client = compound.get_client();
   Holder* holder = file.find_holder(client);
-  if (holder == nullptr) {
+  if (holder == nullptr || (access & ~holder->recorded_access) != 0) {
     const std::scoped_lock lock{client.mutex};
     if (client.is_revoked) return Failure{Status::kExpired};
-    client.file_ids.insert(file.id);
-    file.generation = metadata.generation;
-    holder = (file.holders[client.serial] = std::make_unique<Holder>()).get();
-    holder->client = compound.session->client;
-    holder->record_position = record_client_file(compound.get_server(), client, file.id);
+    if (holder == nullptr) {
+      file.generation = metadata.generation;
+      holder = (file.holders[client.serial] = std::make_unique<Holder>()).get();
+      holder->client = compound.session->client;
+    }
+    holder->recorded_access |= access;
+    holder->record_position =
+        std::max(holder->record_position,
+                 record_client_file(compound.get_server(), client, file.id, access));
   }
   compound.require_durable(holder->record_position);
   return holder;
@@ -79,7 +84,6 @@ void release_holder_if_unused(EventContext& context, FileState& file, Holder& ho
   end_stale_page_guard(context.server, file, client->record_id);
   {
     const std::scoped_lock lock{client->mutex};
-    client->file_ids.erase(file.id);
     file.release_position =
         std::max(file.release_position, erase_client_file(context.server, *client, file.id));
   }
@@ -150,7 +154,7 @@ void release_revoked_client(EventContext& context, const RevokedClient& revoked)
   std::unique_ptr<Recovery> recovery;
   {
     const std::scoped_lock lock{client.mutex};
-    file_ids.assign(client.file_ids.begin(), client.file_ids.end());
+    file_ids = list_file_ids(client.files);
     recovery = std::move(client.recovery);
     client.callback_queue.clear();
   }

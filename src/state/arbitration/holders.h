@@ -7,9 +7,9 @@
 namespace rangefs {
 
 /// Returns the holder for the compound's client, creating it if needed, and makes the reply wait
-/// for its recovery record. The caller must add state to it.
-NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file,
-                                  const FileMetadata& metadata);
+/// for a recovery record with the kShare* bits of `access`. The caller must add state to it.
+NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file, const FileMetadata& metadata,
+                                  uint32_t access);
 
 /// Destroys `holder` if it has no open and no delegation.
 void release_holder_if_unused(EventContext& context, FileState& file, Holder& holder);

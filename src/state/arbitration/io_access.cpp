@@ -24,7 +24,9 @@ Status authorize_io(Compound& compound, FileState& file, const FileMetadata& met
   if (open != nullptr && access == nfs::kShareWrite && (open->access & access) == 0) {
     return Status::kOpenMode;
   }
-  if (open == nullptr || open->uid != compound.caller.uid || (open->access & access) == 0) {
+  // An open keeps its access whatever happens to the mode, for all users of its client who share
+  // it.
+  if (open == nullptr || (open->access & access) == 0) {
     RANGEFS_RETURN_IF_ERROR(check_io_permissions(compound.caller, metadata, access));
   }
   if (open != nullptr && (open->access & access) == 0 &&

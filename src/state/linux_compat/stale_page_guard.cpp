@@ -11,12 +11,18 @@ namespace {
 constexpr std::array<uint64_t, 3> kPageSizes{4 << 10, 16 << 10, 64 << 10};
 constexpr uint64_t kMinPageSize = kPageSizes.front();
 constexpr uint64_t kMaxPageSize = kPageSizes.back();
+/// Each guard may have this fraction of the limit on extents, even when others have reached it.
+constexpr size_t kReservedExtentDivisor = 4096;
+/// How many records of an ended guard are erased at once.
+constexpr size_t kErasureBatchSize = 1024;
 
-/// The `identity` of a ClientRecord without files. One for the guard, with an empty `span`, and
-/// one for each extent. Part of the on-disk format.
+/// The `identity` of a ClientRecord without files. One for the guard, with an empty `span`, one
+/// for each extent, and one for the untracked range. The first has the lowest record ID. Part of
+/// the on-disk format.
 struct StoredGuard {
   /// Distinct from every version of a client's identity.
   static constexpr uint32_t kVersion = 0x10001;
+  static constexpr uint32_t kUntrackedRangeVersion = 0x10002;
 
   uint32_t version = kVersion;
   FileId file_id = 0;
@@ -49,23 +55,41 @@ bool is_former_holder(const Compound& compound, const FileState& file) {
 
 /// The log is ordered, so the record is durable no later than the write that follows it.
 LogPosition put_record(ServerState& server, const FileState& file, uint64_t record_id,
-                       ByteSpan span = {}, uint64_t previous_hash = 0) {
+                       ByteSpan span = {}, uint64_t previous_hash = 0,
+                       uint32_t version = StoredGuard::kVersion) {
   return server.store.put_client_record(
-      record_id, encode_xdr(StoredGuard{.file_id = file.id,
+      record_id, encode_xdr(StoredGuard{.version = version,
+                                        .file_id = file.id,
                                         .client_record_id = file.stale_pages->client_record_id,
                                         .returned_size = file.stale_pages->returned_size,
                                         .span = span,
                                         .previous_hash = previous_hash}));
 }
 
+bool has_unflushed_lock(const FileState& file, ByteSpan page) {
+  return std::ranges::any_of(file.stale_pages->unflushed_owners, [&](OwnerId owner_id) {
+    return !file.locks.list_locks(owner_id, {page.offset, page.end - 1}).empty();
+  });
+}
+
 /// Past the limit, only pages with a lock of the former holder get more extents.
 bool may_add_extents(const ServerState& server, const FileState& file, ByteSpan page) {
-  const auto& owners = file.stale_pages->unflushed_owners;
+  const size_t limit = server.options.limits.max_guarded_extents;
   const bool are_locks_unknown = file.grace_count > 0 || file.delegation;
-  return server.guarded_extent_count < server.options.limits.max_guarded_extents ||
-         are_locks_unknown || std::any_of(owners.begin(), owners.end(), [&](OwnerId owner_id) {
-           return !file.locks.list_locks(owner_id, {page.offset, page.end - 1}).empty();
-         });
+  return server.guarded_extent_count < limit ||
+         file.stale_pages->extents.size() < limit / kReservedExtentDivisor || are_locks_unknown ||
+         has_unflushed_lock(file, page);
+}
+
+void extend_untracked_range(ServerState& server, FileState& file, ByteSpan page) {
+  StalePageGuard& guard = *file.stale_pages;
+  const LockRange previous = guard.untracked_range.value_or(LockRange{page.offset, page.offset});
+  const LockRange range{std::min(previous.first, page.offset),
+                        std::max(previous.last, page.end - 1)};
+  if (std::exchange(guard.untracked_range, range) == range) return;
+  if (guard.untracked_record_id == 0) guard.untracked_record_id = server.next_record_id++;
+  put_record(server, file, guard.untracked_record_id, {range.first, range.last + 1}, 0,
+             StoredGuard::kUntrackedRangeVersion);
 }
 
 /// Adds extents for the bytes of `span` that have none. `span` lies inside one largest page.
@@ -104,9 +128,11 @@ Status guard_partial_pages(Compound& compound, FileState& file, ByteSpan span) {
   for (const uint64_t offset : {span.offset, span.end - 1}) {
     const ByteSpan page = get_page(offset, kMaxPageSize);
     const ByteSpan part{std::max(span.offset, page.offset), std::min(span.end, page.end)};
-    if (part.end - part.offset < kMaxPageSize &&
-        may_add_extents(compound.get_server(), file, page)) {
+    if (part.end - part.offset == kMaxPageSize) continue;
+    if (may_add_extents(compound.get_server(), file, page)) {
       RANGEFS_RETURN_IF_ERROR(add_extents(compound, file, part));
+    } else {
+      extend_untracked_range(compound.get_server(), file, page);
     }
   }
   return Status::kOk;
@@ -139,6 +165,35 @@ bool is_locked_exclusively(const FileState& file, const LockState* lock, ByteSpa
   const auto locks = file.locks.list_locks(lock->owner_id, {span.offset, span.end - 1});
   return !locks.empty() && locks.front().kind == LockKind::kExclusive &&
          locks.front().range.first <= span.offset && locks.front().range.last >= span.end - 1;
+}
+
+/// Whether `write` can be the flush of a page in which others' writes have no extents.
+bool may_flush_untracked_page(const FileState& file, const LockState* lock, ByteSpan write) {
+  const StalePageGuard& guard = *file.stale_pages;
+  if (!guard.untracked_range) return false;
+  const uint64_t end = std::min(write.end, guard.untracked_range->last + 1);
+  for (uint64_t offset = std::max(write.offset, guard.untracked_range->first); offset < end;
+       offset = get_page(offset, kMinPageSize).end) {
+    const ByteSpan part{offset, std::min(write.end, get_page(offset, kMinPageSize).end)};
+    if (is_page_flush(guard, write, {}, offset) && !is_locked_exclusively(file, lock, part) &&
+        !has_unflushed_lock(file, get_page(offset, kMaxPageSize))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+/// Erases one batch of the extents of an ended guard, and the others at later ticks.
+void erase_extents(ServerState& server, const std::shared_ptr<StalePageGuard>& guard) {
+  auto entry = guard->extents.begin();
+  for (size_t count = 0; count < kErasureBatchSize && entry != guard->extents.end(); ++count) {
+    server.store.erase_client_record(entry++->second.record_id);
+    --server.guarded_extent_count;
+  }
+  guard->extents.erase(guard->extents.begin(), entry);
+  if (guard->extents.empty()) return;
+  server.timers.add_timer(server.get_lease_time(),
+                          [guard](EventContext& context) { erase_extents(context.server, guard); });
 }
 
 std::vector<ByteSpan> skip_stale_extents(const FileState& file, const LockState* lock,
@@ -202,13 +257,12 @@ void record_lock_request(Compound& compound, FileState& file, OwnerId owner_id, 
 
 LogPosition end_stale_page_guard(ServerState& server, FileState& file, uint64_t client_record_id) {
   if (!file.stale_pages || file.stale_pages->client_record_id != client_record_id) return 0;
-  const std::unique_ptr<StalePageGuard> guard = std::move(file.stale_pages);
-  LogPosition position = 0;
-  for (const auto& [offset, extent] : guard->extents) {
-    position = server.store.erase_client_record(extent.record_id);
-  }
-  server.guarded_extent_count -= guard->extents.size();
-  server.store.erase_client_record(guard->record_id);
+  const std::shared_ptr<StalePageGuard> guard = std::move(file.stale_pages);
+  // First: without this record, a restart discards the others.
+  const LogPosition position = server.store.erase_client_record(guard->record_id);
+  if (guard->extents.empty() && !guard->untracked_range) return 0;
+  if (guard->untracked_range) server.store.erase_client_record(guard->untracked_record_id);
+  erase_extents(server, guard);
   return position;
 }
 
@@ -222,6 +276,7 @@ NfsResult<std::vector<ByteSpan>> guard_write(Compound& compound, FileState& file
   if (!is_former_holder(compound, file)) {
     RANGEFS_RETURN_IF_ERROR(guard_partial_pages(compound, file, write));
   } else if (lock == nullptr || guard.unflushed_owners.contains(lock->owner_id)) {
+    if (may_flush_untracked_page(file, lock, write)) return Failure{Status::kIo};
     return skip_stale_extents(file, lock, write, data);
   }
   return std::vector{write};
@@ -252,17 +307,23 @@ void forget_extents(Compound& compound, FileState& file, ByteSpan span) {
 bool load_guard_record(ServerState& server, const ClientRecord& record,
                        const RecordedFilePredicate& is_recorded) {
   StoredGuard stored;
-  if (!XdrReader{record.identity}(stored) || stored.version != StoredGuard::kVersion ||
+  if (!XdrReader{record.identity}(stored) ||
+      (stored.version != StoredGuard::kVersion &&
+       stored.version != StoredGuard::kUntrackedRangeVersion) ||
       !is_recorded(stored.client_record_id, stored.file_id)) {
     return false;
   }
   const LockedFile file = server.files.lock_file(stored.file_id);
-  if (!file->stale_pages) {
-    file->stale_pages = std::make_unique<StalePageGuard>(StalePageGuard{
-        .client_record_id = stored.client_record_id, .returned_size = stored.returned_size});
-  }
   if (stored.span.end == 0) {
-    file->stale_pages->record_id = record.record_id;
+    file->stale_pages =
+        std::make_unique<StalePageGuard>(StalePageGuard{.record_id = record.record_id,
+                                                        .client_record_id = stored.client_record_id,
+                                                        .returned_size = stored.returned_size});
+  } else if (!file->stale_pages) {
+    return false;
+  } else if (stored.version == StoredGuard::kUntrackedRangeVersion) {
+    file->stale_pages->untracked_range = {stored.span.offset, stored.span.end - 1};
+    file->stale_pages->untracked_record_id = record.record_id;
   } else {
     file->stale_pages->extents[stored.span.offset] = {stored.span.end, stored.previous_hash,
                                                       record.record_id};

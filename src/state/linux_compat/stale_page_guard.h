@@ -6,7 +6,9 @@
 //
 // Until the former holder has flushed, the server therefore keeps a durable hash of the previous
 // contents of each extent that another client overwrites. A whole-page WRITE that would restore
-// exactly those contents skips the extent. See journal/kernel-client.md.
+// exactly those contents skips the extent. Past the limit on extents, the server keeps only the
+// range in which it has lost track, and refuses what may be a stale page there. See
+// journal/kernel-client.md.
 //
 // Every function requires the file's mutex.
 
@@ -47,7 +49,7 @@ void forget_extents(Compound& compound, FileState& file, ByteSpan span);
 using RecordedFilePredicate = std::function<bool(uint64_t client_record_id, FileId file_id)>;
 
 /// Restores a part of a guard from `record`. Returns false if the record is not a guard's, or its
-/// client has no state on the file. Takes the file's mutex.
+/// guard has ended. Call it in order of record ID. Takes the file's mutex.
 bool load_guard_record(ServerState& server, const ClientRecord& record,
                        const RecordedFilePredicate& is_recorded);
 

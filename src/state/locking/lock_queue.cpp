@@ -1,5 +1,6 @@
 #include "state/locking/lock_queue.h"
 
+#include "locks/yield_policy.h"
 #include "state/model/file_waits.h"
 #include "state/model/filehandles.h"
 #include "state/session/callbacks.h"
@@ -23,9 +24,27 @@ LockRequest get_request(const FileState& file, const LockWaiter& waiter) {
           {find_owner_id(file, *waiter.client, waiter.owner), waiter.range, waiter.kind}};
 }
 
+bool conflicts_with(const LockWaiter& waiter, const Client& client, const LockRequest& request) {
+  return waiter.range.overlaps(request.lock.range) &&
+         (waiter.kind == LockKind::kExclusive || request.lock.kind == LockKind::kExclusive) &&
+         (waiter.client.get() != &client || waiter.owner != request.owner);
+}
+
+/// Whether any waiter needs a lock that the owner of `request` holds. Only then can the owner's
+/// yielding close a cycle on this file.
+bool is_blocking_a_waiter(const FileState& file, const Client& client, const LockRequest& request) {
+  return std::ranges::any_of(file.lock_waiters, [&](const LockWaiter& waiter) {
+    return std::ranges::any_of(file.locks.list_locks(request.lock.owner, waiter.range),
+                               [&](const HeldLock& lock) {
+                                 return conflicts_with(waiter, client, {request.owner, lock});
+                               });
+  });
+}
+
+/// Makes a waiter that is not parked poll. It has priority until it can have done so.
 void notify_waiter(ServerState& server, FileState& file, LockWaiter& waiter) {
-  waiter.is_notified = true;
-  waiter.expiry = waiter.priority_end = server.get_lease_time() + kPriorityDuration;
+  waiter.awaits_probe = false;
+  waiter.priority_end = server.get_lease_time() + kPriorityDuration;
 
   auto callback = std::make_shared<Callback>();
   callback->op = nfs::CallbackOp::kNotifyLock;
@@ -62,20 +81,21 @@ WaiterPosition find_lock_waiter(FileState& file, const Client& client, const Loc
       });
 }
 
-const LockWaiter* find_earlier_waiter(const ServerState& server, const FileState& file,
-                                      WaiterPosition position, const Client& client,
-                                      const LockRequest& request) {
+LockWaiter* find_earlier_waiter(const ServerState& server, FileState& file, WaiterPosition position,
+                                const Client& client, const LockRequest& request) {
   if (position == file.lock_waiters.begin()) return nullptr;
   const LeaseTime now = server.get_lease_time();
-  const bool yields_to_blocked =
-      !file.locks.has_locks(request.lock.owner) &&
-      (position == file.lock_waiters.end() || now < position->deferral_end);
+  bool yields_to_blocked = position == file.lock_waiters.end() || now < position->deferral_end;
   for (auto earlier = file.lock_waiters.begin(); earlier != position; ++earlier) {
-    if (now >= earlier->priority_end || !earlier->range.overlaps(request.lock.range) ||
-        (earlier->kind == LockKind::kShared && request.lock.kind == LockKind::kShared) ||
-        (earlier->client.get() == &client && earlier->owner == request.owner)) {
+    if ((now >= earlier->priority_end && !earlier->awaits_probe) ||
+        !conflicts_with(*earlier, client, request)) {
       continue;
     }
+    // The first conflicting waiter is the oldest, so it decides for the later ones too.
+    yields_to_blocked =
+        yields_to_blocked && (!file.locks.has_locks(request.lock.owner) ||
+                              (now - earlier->start_lease_time >= kStarvationThreshold &&
+                               !is_blocking_a_waiter(file, client, request)));
     if (yields_to_blocked || !file.locks.find_conflict(get_request(file, *earlier).lock)) {
       return &*earlier;
     }
@@ -102,19 +122,25 @@ bool wait_for_lock(Compound& compound, FileState& file, WaiterPosition position,
       return false;
     }
     ++client.lock_waiter_count;
+    const auto oldest = std::ranges::find_if(file.lock_waiters, [&](const LockWaiter& waiter) {
+      return conflicts_with(waiter, client, request);
+    });
+    const Duration oldest_age = oldest == position ? Duration{} : now - oldest->start_lease_time;
     position =
         file.lock_waiters.insert(position, {.client = compound.session->client,
                                             .owner = std::string{request.owner},
                                             .range = request.lock.range,
                                             .kind = request.lock.kind,
                                             .start_time = compound.context->now,
-                                            .deferral_end = now + server.options.park_timeout});
+                                            .start_lease_time = now,
+                                            .deferral_end = now + get_yield_duration(oldest_age)});
   }
   LockWaiter& waiter = *position;
   if (waiter.parked_compound && waiter.parked_compound.get() != &compound) return false;
   const bool is_parked = try_park(compound);
   waiter.parked_compound = is_parked ? compound.shared_from_this() : nullptr;
   waiter.is_notified = false;
+  waiter.awaits_probe = !is_parked;
   waiter.priority_end = (is_parked ? compound.park_deadline : now) + kPriorityDuration;
   waiter.expiry = now + kWaiterLifetime;
   schedule_file_check(server, file, now + kCheckInterval);
@@ -151,8 +177,11 @@ void wake_lock_waiters(EventContext& context, FileState& file, LockRange range,
     if (!waiter.range.overlaps(range)) continue;
     if (only_client != nullptr && waiter.client.get() != only_client) continue;
     const LockRequest request = get_request(file, waiter);
-    if (file.locks.find_conflict(request.lock) ||
-        find_earlier_waiter(server, file, position, *waiter.client, request) != nullptr) {
+    if (file.locks.find_conflict(request.lock)) continue;
+    if (LockWaiter* earlier =
+            find_earlier_waiter(server, file, position, *waiter.client, request)) {
+      // Linux neither polls without a notification nor says when it stops waiting.
+      if (server.get_lease_time() >= earlier->priority_end) notify_waiter(server, file, *earlier);
       continue;
     }
     if (waiter.parked_compound) {
@@ -160,6 +189,8 @@ void wake_lock_waiters(EventContext& context, FileState& file, LockRange range,
       wake_compound(context, waiter.parked_compound);
     } else if (!waiter.is_notified) {
       notify_waiter(server, file, waiter);
+      waiter.is_notified = true;
+      waiter.expiry = waiter.priority_end;
     }
     // Every other waiter for part of the range must now yield to this waiter.
     if (waiter.kind == LockKind::kExclusive && waiter.range.first <= range.first &&

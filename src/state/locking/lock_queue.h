@@ -3,9 +3,8 @@
 // First-come, first-served order for blocking lock requests (RFC 8881 section 9.6). Every function
 // requires the file's mutex.
 //
-// A blocking request yields to each earlier conflicting waiter that could be granted now. For one
-// park timeout it also yields to those that are themselves blocked, so that readers cannot starve a
-// writer; that is bounded because it could otherwise deadlock where POSIX locks do not. A
+// A blocking request yields to each earlier conflicting waiter that could be granted now. It also
+// yields to those that are themselves blocked, for the time that locks/yield_policy.h gives. A
 // non-blocking request yields to nobody.
 
 #include <absl/functional/function_ref.h>
@@ -30,9 +29,8 @@ OwnerId find_owner_id(const FileState& file, const Client& client, std::string_v
 WaiterPosition find_lock_waiter(FileState& file, const Client& client, const LockRequest& request);
 
 /// A waiter before `position` that the blocking `request` must yield to, or null.
-const LockWaiter* find_earlier_waiter(const ServerState& server, const FileState& file,
-                                      WaiterPosition position, const Client& client,
-                                      const LockRequest& request);
+LockWaiter* find_earlier_waiter(const ServerState& server, FileState& file, WaiterPosition position,
+                                const Client& client, const LockRequest& request);
 
 /// Whether a waiter for an exclusive lock overlaps `range` and conflicts with no held lock. Unless
 /// `only_client` is null, the caller knows that no other client has such a waiter.

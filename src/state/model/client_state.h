@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include <atomic>
@@ -39,8 +40,11 @@ struct Callback {
 
 struct CallbackSlot {
   uint32_t sequence_id = 1;  ///< Of the unanswered callback, or else of the next one.
-  uint32_t xid = 0;
+  uint32_t xid = 0;          ///< 0 while the callback waits to be sent again.
   std::shared_ptr<Callback> callback;
+  LeaseTime send_time{};
+  /// The callback went to another session. The slot keeps a copy, for a retransmission.
+  bool is_reassigned = false;
 };
 
 struct Slot {
@@ -65,6 +69,9 @@ struct Session {
 
   std::shared_ptr<Connection> backchannel;
   bool has_backchannel_fault = false;
+  /// A callback was refused or is overdue, and none has been answered since.
+  bool is_backchannel_unresponsive = false;
+  bool has_callback_timer = false;
   uint32_t callback_program = 0;
   AuthFlavor callback_flavor = AuthFlavor::kNone;
   std::string callback_credential;
@@ -78,12 +85,15 @@ struct Principal {
   auto operator<=>(const Principal&) const = default;
 };
 
+/// The kShare* bits that a client was granted on each file, through any open or delegation.
+using FileAccessMap = absl::btree_map<FileId, uint32_t>;
+
 /// Files that a client may have held state on before the restart. Each stays in its grace period
 /// until this is resolved.
 struct Recovery {
   uint64_t record_id = 0;
   ClientName name;
-  absl::btree_set<FileId> file_ids;
+  FileAccessMap files;
 };
 
 /// One client ID and its lease.
@@ -113,12 +123,17 @@ struct Client {
   size_t executing_count = 0;
   std::vector<std::shared_ptr<Session>> sessions;
   std::list<std::shared_ptr<Callback>> callback_queue;
-  absl::btree_set<FileId> file_ids;  ///< Files with a Holder for this client.
-  uint64_t record_id = 0;            ///< 0 until the client has a recovery record.
+  FileAccessMap files;     ///< Files with a Holder for this client.
+  uint64_t record_id = 0;  ///< 0 until the client has a recovery record.
+  /// Silent for so long that its recovery record is erased. Its state remains in memory.
+  bool is_dormant = false;
+  LeaseTime reclaim_time{};  ///< Of its return after a restart, or of its latest reclaim.
   std::unique_ptr<Recovery> recovery;
 
   Duration longest_recall{};
 
+  /// Open connections whose `latest_client` this is.
+  std::atomic<int> own_connection_count = 0;
   std::atomic<uint64_t> next_stateid_serial = 0;
   std::atomic<size_t> reserved_bytes = 0;
   std::atomic<size_t> lock_waiter_count = 0;

@@ -10,6 +10,7 @@
 
 namespace rangefs {
 
+struct Client;
 struct Session;
 
 /// A transport connection as the protocol core sees it.
@@ -42,6 +43,7 @@ class Connection {
     std::shared_ptr<Session> last_session;  ///< Accessed only while a record is delivered.
     std::mutex mutex;                       ///< Guards the fields below.
     std::vector<std::weak_ptr<Session>> backchannel_sessions;
+    std::weak_ptr<Client> latest_client;  ///< That it created or bound a backchannel for.
     bool is_disconnected = false;
   } core_state;
 };

@@ -35,7 +35,6 @@ struct OpenState {
   StateVersion version;
   uint32_t access = 0;
   uint32_t deny = 0;
-  uint32_t uid = 0;
   std::string owner;
   absl::btree_map<OwnerId, uint64_t> lock_serials;
 };
@@ -55,6 +54,7 @@ struct Holder {
   absl::btree_map<std::string, uint64_t> open_serials;
   absl::btree_map<std::string, OwnerId> lock_owner_ids;
   LogPosition record_position = 0;
+  uint32_t recorded_access = 0;  ///< The kShare* bits that the client may reclaim.
 };
 
 /// One byte-range map, shared by all the owner's lock stateids (RFC 8881 section 9.5).
@@ -93,10 +93,13 @@ struct LockWaiter {
   LockRange range;
   LockKind kind = LockKind::kShared;
   TimePoint start_time;
+  LeaseTime start_lease_time{};
   LeaseTime deferral_end{};  ///< Until then it also yields to earlier waiters that are blocked.
   LeaseTime priority_end{};  ///< Until then later waiters yield to it.
   LeaseTime expiry{};
   bool is_notified = false;
+  /// Denied, and not yet asked whether it still waits. It keeps its priority until it has been.
+  bool awaits_probe = false;
   std::shared_ptr<Compound> parked_compound;
 };
 

@@ -165,6 +165,12 @@ struct FileChange {
   FileMetadata updated;
 };
 
+struct RefusedReclaim {
+  ClientName client;
+  FileId file_id = 0;
+  std::string status;  ///< The reply, from `format_status`.
+};
+
 /// Called from any thread, possibly with core mutexes held: methods must not block or call the
 /// core.
 class ServerObserver {
@@ -172,6 +178,7 @@ class ServerObserver {
   virtual ~ServerObserver() = default;
   virtual void record_wait(WaitKind /*kind*/, Duration /*wait*/) {}
   virtual void record_revocation(const Revocation& /*revocation*/) {}
+  virtual void record_refused_reclaim(const RefusedReclaim& /*refusal*/) {}
   virtual void record_overdue_recall(const DelegationReport& /*delegation*/) {}
   virtual void record_refusal(AccessRefusal&& /*refusal*/) {}
   virtual void record_file_change(FileChange&& /*change*/) {}

@@ -87,6 +87,7 @@ struct ServerState {
   std::mutex registry_mutex;
   // Guarded by `registry_mutex`.
   uint64_t last_client_serial = 0;
+  nfs::ClientId eviction_cursor = 0;  ///< Where the next search for a client to evict starts.
   std::map<nfs::ClientId, std::shared_ptr<Client>> clients;
   std::map<std::string, OwnerRecord, std::less<>> owners;
   std::map<nfs::SessionId, std::shared_ptr<Session>> sessions;

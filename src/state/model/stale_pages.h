@@ -22,6 +22,9 @@ struct StalePageGuard {
   /// Lock owners that have sent no LOCK or LOCKU since the return. Linux flushes before both.
   absl::btree_set<OwnerId> unflushed_owners;
   absl::btree_map<uint64_t, Extent> extents;  ///< By offset. Disjoint.
+  /// Covers every byte that others have overwritten without an extent, past the limit on extents.
+  std::optional<LockRange> untracked_range;
+  uint64_t untracked_record_id = 0;
 };
 
 }  // namespace rangefs

@@ -14,6 +14,13 @@ using RunState = Compound::RunState;
 
 constexpr size_t kMaxTagSize = 1024;
 
+bool is_reclaim(const auto& /*args*/) { return false; }
+bool is_reclaim(const nfs::LockArgs& args) { return args.is_reclaim; }
+bool is_reclaim(const nfs::OpenArgs& args) { return args.claim.type == nfs::ClaimType::kPrevious; }
+bool is_reclaim(const nfs::WantDelegationArgs& args) {
+  return args.claim.type == nfs::ClaimType::kPrevious;
+}
+
 template <typename Args>
 Status decode_and_execute(Compound& compound, XdrReader& reader, bool needs_file) {
   Args args;
@@ -25,6 +32,10 @@ Status decode_and_execute(Compound& compound, XdrReader& reader, bool needs_file
       uses_file && !compound.has_full_access ? authorize_operation(compound, args) : Status::kOk;
   if (status == Status::kOk) status = execute_operation(compound, args);
   if (status != Status::kOk) record_if_refused(compound, Args::kOp, status, get_entry_name(args));
+  if (status != Status::kOk && status != kSuspended && is_reclaim(args)) {
+    compound.get_server().observer.record_refused_reclaim(
+        {compound.get_client().name, compound.current.file_id, format_status(status)});
+  }
   return status;
 }
 
@@ -59,6 +70,10 @@ Status dispatch_operation(Compound& compound, Op op, XdrReader& reader) {
   if (op == Op::kIllegal) return Status::kOpIllegal;
   RANGEFS_RETURN_IF_ERROR(check_position(compound, op));
   if (compound.is_replay) return Status::kRetryUncachedRep;
+  // A request that was waiting when its client was revoked must not take effect afterwards.
+  if (compound.session && compound.get_client().is_revoked) {
+    return Status::kExpired;
+  }
   switch (op) {
 #define RANGEFS_DISPATCH_WITHOUT_FILE(Args) \
   case nfs::Args::kOp:                      \

@@ -12,13 +12,16 @@ namespace {
 
 using nfs::DelegationType;
 
-/// Drops the other clients' holders, which prevent a delegation, up to the first unexpired one.
+/// Drops the other clients' holders, which prevent a delegation, up to the first unexpired one. A
+/// delegation is only an optimization, so it costs no client a lock.
 void drop_expired_holders(Compound& compound, FileState& file) {
   while (true) {
     const auto other = std::find_if(
         file.holders.begin(), file.holders.end(),
         [&](const auto& entry) { return entry.first != compound.get_client().serial; });
-    if (other == file.holders.end() ||
+    if (other == file.holders.end()) return;
+    const Client& client = *other->second->client;
+    if (client.lock_count > 0 || client.delegation_count > 0 ||
         !drop_holder_if_expired(*compound.context, file, *other->second)) {
       return;
     }
@@ -45,13 +48,12 @@ Status execute_operation(Compound& compound, const nfs::WantDelegationArgs& args
   Client& client = compound.get_client();
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
   RANGEFS_ASSIGN_OR_RETURN(metadata, compound.get_store().get_metadata(file->id));
-  RANGEFS_RETURN_IF_ERROR(check_io_permissions(compound.caller, metadata, nfs::kShareBoth));
-
   if (is_reclaim) {
-    if (!may_reclaim(client, file->id)) return Status::kNoGrace;
+    RANGEFS_RETURN_IF_ERROR(authorize_reclaim(compound, nfs::kShareBoth));
     if (args.claim.previous_delegation != DelegationType::kWrite) return Status::kReclaimBad;
     if (file->delegation && !file->is_delegated_to(client)) return Status::kReclaimConflict;
   } else {
+    RANGEFS_RETURN_IF_ERROR(check_io_permissions(compound.caller, metadata, nfs::kShareBoth));
     if (!client.is_reclaim_complete) return Status::kGrace;
     drop_expired_holders(compound, *file);
     if (const auto refusal = find_delegation_refusal(compound, *file, want)) {
@@ -59,7 +61,7 @@ Status execute_operation(Compound& compound, const nfs::WantDelegationArgs& args
       return Status::kOk;
     }
   }
-  RANGEFS_ASSIGN_OR_RETURN(holder, acquire_holder(compound, *file, metadata));
+  RANGEFS_ASSIGN_OR_RETURN(holder, acquire_holder(compound, *file, metadata, nfs::kShareBoth));
   compound.reply(is_reclaim ? reclaim_delegation(compound, *file, *holder, metadata)
                             : grant_delegation(compound, *file, *holder, metadata));
   return Status::kOk;

@@ -158,7 +158,7 @@ Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
   if ((state.open->access & required_access) == 0) return Status::kOpenMode;
 
   if (args.is_reclaim) {
-    if (!may_reclaim(client, file->id)) return Status::kNoGrace;
+    RANGEFS_RETURN_IF_ERROR(authorize_reclaim(compound, required_access));
   } else {
     if (!client.is_reclaim_complete && !file->is_delegated_to(client)) return Status::kGrace;
     RANGEFS_RETURN_IF_ERROR(wait_for_grace_and_recall(compound, *file));

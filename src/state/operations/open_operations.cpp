@@ -100,15 +100,13 @@ Status admit_claim(Compound& compound, FileState& file, const FileMetadata& meta
   if (args.claim.has_delegation_stateid()) {
     RANGEFS_ASSIGN_OR_RETURN(state, find_state(compound, file, args.claim.delegation_stateid));
     if (state.open != nullptr) return Status::kBadStateid;
-    return check_io_permissions(compound.caller, metadata, access);
+    return check_io_permissions(compound.caller, metadata, access & ~state.holder->recorded_access);
   }
   if (args.claim.type == ClaimType::kPrevious) {
-    if (!may_reclaim(client, file.id)) return Status::kNoGrace;
-    RANGEFS_RETURN_IF_ERROR(check_io_permissions(compound.caller, metadata, access));
+    const bool is_delegated = args.claim.previous_delegation == nfs::DelegationType::kWrite;
+    RANGEFS_RETURN_IF_ERROR(authorize_reclaim(compound, is_delegated ? nfs::kShareBoth : access));
     if (!file.delegation || file.is_delegated_to(client)) return Status::kOk;
-    if (args.claim.previous_delegation == nfs::DelegationType::kWrite) {
-      return Status::kReclaimConflict;
-    }
+    if (is_delegated) return Status::kReclaimConflict;
     // This client's record proves that the other one had returned the delegation that it reclaimed.
     begin_recall(*compound.context, file);
     return Status::kOk;
@@ -135,8 +133,7 @@ StateVersion update_open_state(Compound& compound, FileState& file, Holder& hold
   } else {
     const StateVersion version = allocate_stateid(*holder.client);
     serial = version.serial;
-    holder.opens[version.serial] = {
-        .version = version, .uid = compound.caller.uid, .owner = std::string{args.owner.name}};
+    holder.opens[version.serial] = {.version = version, .owner = std::string{args.owner.name}};
     holder.open_serials.emplace(args.owner.name, version.serial);
     compound.add_statistic(&ServerStatistics::open_states);
   }
@@ -182,7 +179,7 @@ Status open_file(Compound& compound, FileState& file, const FileMetadata& metada
     result.attributes_set = args.create->attributes.mask;
   }
 
-  RANGEFS_ASSIGN_OR_RETURN(holder, acquire_holder(compound, file, opened));
+  RANGEFS_ASSIGN_OR_RETURN(holder, acquire_holder(compound, file, opened, access));
   result.stateid =
       encode_stateid(file.id, update_open_state(compound, file, *holder, args, serial));
   if (!is_transfer) {
@@ -190,6 +187,11 @@ Status open_file(Compound& compound, FileState& file, const FileMetadata& metada
                                          args.share_access & nfs::kWantMask);
   } else if (is_reclaim && args.claim.previous_delegation == nfs::DelegationType::kWrite) {
     result.delegation = reclaim_delegation(compound, file, *holder, opened);
+  }
+  // Under a write delegation the client opens the file locally, with any access.
+  if (result.delegation.type == nfs::DelegationType::kWrite &&
+      !acquire_holder(compound, file, opened, nfs::kShareBoth)) {
+    return Status::kExpired;
   }
   set_current_file(compound, opened);
   compound.current.stateid = result.stateid;

@@ -3,6 +3,7 @@
 #include "state/operations/operations.h"
 #include "state/recovery/grace.h"
 #include "state/session/callbacks.h"
+#include "state/session/client_eviction.h"
 #include "state/session/leases.h"
 #include "state/session/sessions.h"
 
@@ -32,7 +33,7 @@ std::shared_ptr<Client> find_client(const Compound& compound, nfs::ClientId clie
 
 bool has_state(Client& client) {
   const std::scoped_lock lock{client.mutex};
-  return !client.sessions.empty() || !client.file_ids.empty();
+  return !client.sessions.empty() || !client.files.empty();
 }
 
 bool is_fenced(Client& client) {
@@ -59,6 +60,10 @@ std::shared_ptr<Client> create_client(Compound& compound, const nfs::ExchangeIdA
   client->next_stateid_serial = server.generate_random<uint64_t>() >> 17;
   renew_lease(server, *client);
   start_lease_timer(server, client, client->lease_expiry);
+  const std::scoped_lock lock{compound.connection->core_state.mutex};
+  if (!compound.connection->core_state.is_disconnected) {
+    set_latest_client(*compound.connection, client);
+  }
   return client;
 }
 
@@ -90,7 +95,8 @@ NfsResult<std::shared_ptr<Client>> select_client(Compound& compound,
   }
   // The limit never keeps a client from reclaiming.
   if (server.clients.size() >= server.options.limits.max_clients &&
-      !server.absent_clients.contains({std::string{args.owner}, get_principal(compound)})) {
+      !server.absent_clients.contains({std::string{args.owner}, get_principal(compound)}) &&
+      !evict_client(*compound.context)) {
     return Failure{Status::kDelay};
   }
   OwnerRecord& record = server.owners[std::string{args.owner}];

@@ -2,25 +2,16 @@
 
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/model/file_waits.h"
+#include "state/session/client_record.h"
 #include "state/session/leases.h"
 #include "state/session/sessions.h"
 
 namespace rangefs {
 namespace {
 
-/// A returning client that is still reclaiming after this many grace periods is fenced.
+/// A returning client is fenced at the end of the grace period if it has stopped reclaiming, and
+/// after this many periods in any case.
 constexpr int kMaxGracePeriodCount = 2;
-
-/// The `identity` of a ClientRecord. Part of the on-disk format.
-struct StoredIdentity {
-  static constexpr uint32_t kVersion = 1;
-
-  uint32_t version = kVersion;
-  std::string owner;
-  Principal principal;
-  std::string host;
-  std::string address;
-};
 
 void expire_absent_clients(EventContext& context) {
   ServerState& server = context.server;
@@ -34,19 +25,22 @@ void expire_absent_clients(EventContext& context) {
   for (const auto& [key, recovery] : absent_clients) {
     resolve_recovery(context, *recovery, nullptr);
     server.statistics.add(&ServerStatistics::revocations);
-    server.observer.record_revocation(
-        {.client = recovery->name,
-         .reason = RevocationReason::kMissedGrace,
-         .file_ids = {recovery->file_ids.begin(), recovery->file_ids.end()}});
+    server.observer.record_revocation({.client = recovery->name,
+                                       .reason = RevocationReason::kMissedGrace,
+                                       .file_ids = list_file_ids(recovery->files)});
   }
 }
 
 void fence_if_reclaiming(EventContext& context, const std::shared_ptr<Client>& client) {
-  if (!client->is_reclaim_complete) fence_client(context.server, client);
-}
-
-bool is_recovering_file(const Client& client, FileId file_id) {
-  return client.recovery && client.recovery->file_ids.contains(file_id);
+  if (client->is_reclaim_complete) return;
+  ServerState& server = context.server;
+  const Duration max_pause = std::max<Duration>(server.grace_end / 10, std::chrono::seconds{1});
+  std::unique_lock lock{client->mutex};
+  const LeaseTime deadline =
+      std::min(client->reclaim_time + max_pause, kMaxGracePeriodCount * server.grace_end);
+  lock.unlock();
+  if (server.get_lease_time() >= deadline) return fence_client(server, client);
+  server.timers.add_timer(deadline, client, fence_if_reclaiming);
 }
 
 /// Loads the records of the stale page guards, and erases the records that serve no purpose.
@@ -56,7 +50,7 @@ void load_guards(ServerState& server, const RecoveryRecords& records) {
     recoveries.emplace(recovery->record_id, recovery.get());
   }
   const RecordedFilePredicate is_recorded = [&](uint64_t record_id, FileId file_id) {
-    return recoveries.contains(record_id) && recoveries.at(record_id)->file_ids.contains(file_id);
+    return recoveries.contains(record_id) && recoveries.at(record_id)->files.contains(file_id);
   };
   for (const ClientRecord& record : records.clients) {
     if (!recoveries.contains(record.record_id) && !load_guard_record(server, record, is_recorded)) {
@@ -67,12 +61,12 @@ void load_guards(ServerState& server, const RecoveryRecords& records) {
 
 void release_recovery(EventContext& context, const Recovery& recovery, Client* client) {
   ServerState& server = context.server;
-  for (const FileId file_id : recovery.file_ids) {
+  for (const auto& [file_id, access] : recovery.files) {
     const LockedFile file = server.files.lock_file(file_id);
     if (client == nullptr || file->find_holder(*client) == nullptr) {
       end_stale_page_guard(server, *file, recovery.record_id);
       if (client != nullptr) {
-        server.raise_barrier(server.store.remove_client_file(recovery.record_id, file_id));
+        server.raise_barrier(erase_recorded_file(server, recovery.record_id, file_id, access));
       }
     }
     if (--file->grace_count == 0) {
@@ -104,21 +98,11 @@ void release_completed_clients(EventContext& context) {
   }
 }
 
-/// Returns the position to wait for, or 0 if the record exists. `client.mutex` must be held.
-LogPosition create_client_record(ServerState& server, Client& client) {
-  if (client.record_id != 0) return 0;
-  client.record_id = server.next_record_id++;
-  return server.store.put_client_record(client.record_id,
-                                        encode_xdr(StoredIdentity{.owner = client.name.owner,
-                                                                  .principal = client.principal,
-                                                                  .host = client.name.host,
-                                                                  .address = client.name.address}));
-}
-
 }  // namespace
 
 void start_grace(ServerState& server) {
-  const RecoveryRecords records = server.store.get_recovery_records();
+  RecoveryRecords records = server.store.get_recovery_records();
+  std::ranges::sort(records.clients, {}, &ClientRecord::record_id);
   for (const ClientRecord& record : records.clients) {
     server.next_record_id = std::max(server.next_record_id.load(), record.record_id + 1);
     StoredIdentity identity;
@@ -127,7 +111,8 @@ void start_grace(ServerState& server) {
     if (record.file_ids.empty() && !(is_readable && server.options.has_server_wide_grace)) continue;
     // No client matches an unreadable identity, so its files wait for the whole grace period.
     if (!is_readable) identity = {};
-    for (const FileId file_id : record.file_ids) {
+    FileAccessMap files = load_recorded_files(server, record);
+    for (const auto& [file_id, access] : files) {
       if (server.files.lock_file(file_id)->grace_count++ == 0) {
         server.statistics.add(&ServerStatistics::files_in_grace);
       }
@@ -137,7 +122,7 @@ void start_grace(ServerState& server) {
         std::make_unique<Recovery>(
             Recovery{record.record_id,
                      {.owner = identity.owner, .host = identity.host, .address = identity.address},
-                     {record.file_ids.begin(), record.file_ids.end()}}));
+                     std::move(files)}));
   }
   load_guards(server, records);
   for (const FileId file_id : server.store.list_orphans()) {
@@ -167,29 +152,24 @@ void adopt_recovery(ServerState& server, const std::shared_ptr<Client>& client) 
   client->record_id = client->recovery->record_id;
   client->min_lease_expiry = server.grace_end;
   renew_lease(server, *client);
-  server.timers.add_timer(kMaxGracePeriodCount * server.grace_end, client, fence_if_reclaiming);
+  client->reclaim_time = server.get_lease_time();
+  server.timers.add_timer(server.grace_end, client, fence_if_reclaiming);
 }
 
-bool may_reclaim(Client& client, FileId file_id) {
+Status authorize_reclaim(Compound& compound, uint32_t access) {
+  Client& client = compound.get_client();
+  const FileId file_id = compound.current.file_id;
   const std::scoped_lock lock{client.mutex};
-  if (client.is_reclaim_complete) return false;
-  return is_recovering_file(client, file_id);
+  if (client.is_reclaim_complete || !client.recovery) return Status::kNoGrace;
+  const auto entry = client.recovery->files.find(file_id);
+  if (entry == client.recovery->files.end()) return Status::kNoGrace;
+  client.reclaim_time = compound.get_server().get_lease_time();
+  return (access & ~entry->second) == 0 ? Status::kOk : Status::kReclaimBad;
 }
 
 void resolve_recovery(EventContext& context, const Recovery& recovery, Client* client) {
   release_recovery(context, recovery, client);
   if (context.server.is_in_server_wide_grace) release_completed_clients(context);
-}
-
-LogPosition record_client_file(ServerState& server, Client& client, FileId file_id) {
-  if (is_recovering_file(client, file_id)) return 0;
-  create_client_record(server, client);
-  return server.store.add_client_file(client.record_id, file_id);
-}
-
-LogPosition erase_client_file(ServerState& server, Client& client, FileId file_id) {
-  if (client.is_revoked || is_recovering_file(client, file_id)) return 0;
-  return server.store.remove_client_file(client.record_id, file_id);
 }
 
 Status complete_reclaim(Compound& compound) {

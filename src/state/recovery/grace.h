@@ -20,8 +20,9 @@ void start_grace(ServerState& server);
 /// mutex must be held.
 void adopt_recovery(ServerState& server, const std::shared_ptr<Client>& client);
 
-/// Whether the client may reclaim state on the file.
-bool may_reclaim(Client& client, FileId file_id);
+/// Fails unless the client may reclaim state with the kShare* bits of `access` on the current file.
+/// Its recovery record decides, whoever the caller is.
+Status authorize_reclaim(Compound& compound, uint32_t access);
 
 /// RECLAIM_COMPLETE for all file systems. No mutex may be held.
 Status complete_reclaim(Compound& compound);
@@ -29,10 +30,5 @@ Status complete_reclaim(Compound& compound);
 /// Ends the grace period that `recovery` imposes. `client` keeps the records of the files that it
 /// reclaimed; if it is null, the whole record must already be erased. No mutex may be held.
 void resolve_recovery(EventContext& context, const Recovery& recovery, Client* client);
-
-/// These two maintain the record as the client's holders come and go, and return the position to
-/// wait for, or 0. `client.mutex` must be held.
-LogPosition record_client_file(ServerState& server, Client& client, FileId file_id);
-LogPosition erase_client_file(ServerState& server, Client& client, FileId file_id);
 
 }  // namespace rangefs

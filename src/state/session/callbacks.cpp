@@ -1,11 +1,17 @@
 #include "state/session/callbacks.h"
 
+#include "state/session/client_eviction.h"
 #include "state/session/leases.h"
 
 namespace rangefs {
 namespace {
 
+using namespace std::chrono_literals;
+
 constexpr size_t kMaxBacklog = 1024;
+constexpr Duration kMaxCallbackTimeout = 5s;
+/// After NFS4ERR_DELAY from CB_SEQUENCE.
+constexpr Duration kRetransmissionDelay = 20ms;
 
 bool is_backchannel_usable(const Session& session) {
   return session.backchannel && !session.has_backchannel_fault &&
@@ -15,6 +21,47 @@ bool is_backchannel_usable(const Session& session) {
 bool has_usable_backchannel(const Client& client) {
   return std::any_of(client.sessions.begin(), client.sessions.end(),
                      [](const auto& session) { return is_backchannel_usable(*session); });
+}
+
+bool is_backchannel_healthy(const Session& session) {
+  return is_backchannel_usable(session) && !session.is_backchannel_unresponsive;
+}
+
+bool has_healthy_backchannel(const Client& client) {
+  return std::any_of(client.sessions.begin(), client.sessions.end(),
+                     [](const auto& session) { return is_backchannel_healthy(*session); });
+}
+
+void check_callback_timeouts(EventContext& context, const std::shared_ptr<Session>& session);
+
+/// When the oldest unanswered callback is overdue, or kNever.
+LeaseTime get_callback_deadline(const ServerState& server, const Session& session) {
+  const Duration timeout = std::min(kMaxCallbackTimeout, Duration{server.options.lease} / 3);
+  LeaseTime deadline = kNever;
+  for (const CallbackSlot& slot : session.callback_slots) {
+    if (slot.callback) deadline = std::min(deadline, slot.send_time + timeout);
+  }
+  return deadline;
+}
+
+void start_callback_timer(ServerState& server, const std::shared_ptr<Session>& session) {
+  if (session->has_callback_timer || !is_backchannel_healthy(*session)) return;
+  const LeaseTime deadline = get_callback_deadline(server, *session);
+  session->has_callback_timer = deadline != kNever;
+  if (deadline != kNever) server.timers.add_timer(deadline, session, check_callback_timeouts);
+}
+
+/// Queues the unanswered callbacks of `session` for the client's other sessions. Each slot keeps a
+/// copy, because it is usable again only after a retransmission (RFC 8881 section 2.10.6.2).
+void reassign_callbacks(Session& session) {
+  for (CallbackSlot& slot : session.callback_slots) {
+    if (!slot.callback || std::exchange(slot.is_reassigned, true)) continue;
+    auto copy = std::make_shared<Callback>();
+    copy->op = slot.callback->op;
+    copy->arguments = slot.callback->arguments;
+    copy->granting_call = slot.callback->granting_call;
+    session.client->callback_queue.push_front(std::exchange(slot.callback, std::move(copy)));
+  }
 }
 
 void transmit_callback(ServerState& server, Session& session, uint32_t slot_id) {
@@ -43,21 +90,45 @@ void transmit_callback(ServerState& server, Session& session, uint32_t slot_id) 
   server.statistics.add(&ServerStatistics::callbacks_sent);
 }
 
+void fill_session_slots(ServerState& server, Session& session) {
+  auto& queue = session.client->callback_queue;
+  auto& slots = session.callback_slots;
+  for (uint32_t slot_id = 0; slot_id < session.back_channel.max_requests; ++slot_id) {
+    while (!queue.empty() && queue.front()->is_cancelled) queue.pop_front();
+    if (queue.empty()) return;
+    if (slot_id == slots.size()) slots.emplace_back();
+    CallbackSlot& slot = slots[slot_id];
+    if (slot.callback) continue;
+    slot.callback = std::move(queue.front());
+    slot.send_time = server.get_lease_time();
+    slot.is_reassigned = false;
+    queue.pop_front();
+    transmit_callback(server, session, slot_id);
+  }
+}
+
+/// An unresponsive backchannel is used only if the client has no healthy one.
 void fill_callback_slots(ServerState& server, Client& client) {
-  auto& queue = client.callback_queue;
+  const bool has_healthy = has_healthy_backchannel(client);
   for (const auto& session : client.sessions) {
-    if (!is_backchannel_usable(*session)) continue;
-    auto& slots = session->callback_slots;
-    for (uint32_t slot_id = 0; slot_id < session->back_channel.max_requests; ++slot_id) {
-      while (!queue.empty() && queue.front()->is_cancelled) queue.pop_front();
-      if (queue.empty()) return;
-      if (slot_id == slots.size()) slots.emplace_back();
-      if (slots[slot_id].callback) continue;
-      slots[slot_id].callback = std::move(queue.front());
-      queue.pop_front();
-      transmit_callback(server, *session, slot_id);
+    if (has_healthy && !is_backchannel_healthy(*session)) reassign_callbacks(*session);
+  }
+  for (const auto& session : client.sessions) {
+    if (has_healthy ? is_backchannel_healthy(*session) : is_backchannel_usable(*session)) {
+      fill_session_slots(server, *session);
+      start_callback_timer(server, session);
     }
   }
+}
+
+void check_callback_timeouts(EventContext& context, const std::shared_ptr<Session>& session) {
+  ServerState& server = context.server;
+  const std::scoped_lock lock{session->client->mutex};
+  session->has_callback_timer = false;
+  if (server.get_lease_time() >= get_callback_deadline(server, *session)) {
+    session->is_backchannel_unresponsive = true;
+  }
+  fill_callback_slots(server, *session->client);
 }
 
 /// RFC 8881 section 2.10.6.2: an unanswered callback is sent again with its slot and sequence ID.
@@ -93,25 +164,41 @@ Status decode_sequence_status(XdrReader& reader) {
 }
 
 /// Frees the slot that awaits `xid`, if this session has one, and returns its callback.
-std::shared_ptr<Callback> release_callback_slot(ServerState& server, Session& session,
+std::shared_ptr<Callback> release_callback_slot(ServerState& server,
+                                                const std::shared_ptr<Session>& session,
                                                 const Connection& connection, uint32_t xid,
                                                 Status sequence_status) {
-  Client& client = *session.client;
+  Client& client = *session->client;
   const std::scoped_lock lock{client.mutex};
-  if (session.backchannel.get() != &connection) return nullptr;
-  for (CallbackSlot& slot : session.callback_slots) {
-    if (!slot.callback || slot.xid != xid) continue;
-    if (sequence_status == Status::kOk || sequence_status == Status::kRetryUncachedRep) {
-      ++slot.sequence_id;
+  if (session->backchannel.get() != &connection || xid == 0) return nullptr;
+  const auto slot = std::ranges::find_if(session->callback_slots, [&](const CallbackSlot& other) {
+    return other.callback && other.xid == xid;
+  });
+  if (slot == session->callback_slots.end()) return nullptr;
+  switch (sequence_status) {
+    case Status::kOk:
+    case Status::kRetryUncachedRep:
+      ++slot->sequence_id;
+      session->is_backchannel_unresponsive = false;
       if (!client.is_fenced) renew_lease(server, client);  // RFC 8881 section 20.9.3.
-    } else if (sequence_status == Status::kSeqMisordered || sequence_status == Status::kBadSlot) {
-      session.has_backchannel_fault = true;
-    }
-    auto callback = std::move(slot.callback);
-    fill_callback_slots(server, client);
-    return callback;
+      break;
+    case Status::kDelay:  // The original may still be executing under this sequence ID.
+      slot->xid = 0;
+      server.timers.add_timer(server.get_lease_time() + kRetransmissionDelay, session,
+                              resume_backchannel);
+      return nullptr;
+    case Status::kSeqMisordered:
+    case Status::kSeqFalseRetry:
+    case Status::kBadSlot:
+    case Status::kBadHighSlot:
+      session->has_backchannel_fault = true;
+      break;
+    default:
+      session->is_backchannel_unresponsive = true;
   }
-  return nullptr;
+  auto callback = std::move(slot->callback);
+  fill_callback_slots(server, client);
+  return callback;
 }
 
 }  // namespace
@@ -138,7 +225,7 @@ void handle_callback_reply(EventContext& context, Connection& connection, uint32
   const Status sequence_status = decode_sequence_status(reader);
   for (const auto& session : list_backchannel_sessions(connection)) {
     const auto callback =
-        release_callback_slot(context.server, *session, connection, xid, sequence_status);
+        release_callback_slot(context.server, session, connection, xid, sequence_status);
     if (!callback) continue;
     const bool is_success = sequence_status == Status::kOk &&
                             reader.read_value<nfs::CallbackResultHeader>().status == Status::kOk &&
@@ -154,6 +241,7 @@ void unbind_connection(ServerState& server, Connection& connection) {
   {
     const std::scoped_lock lock{connection.core_state.mutex};
     connection.core_state.is_disconnected = true;
+    set_latest_client(connection, nullptr);
   }
   for (const auto& session : list_backchannel_sessions(connection)) {
     const std::scoped_lock lock{session->client->mutex};
@@ -176,7 +264,7 @@ void set_callback_target(Session& session, uint32_t program,
 }
 
 void bind_backchannel(Compound& compound, const std::shared_ptr<Session>& session) {
-  if (session->backchannel == compound.connection) return;
+  if (session->backchannel == compound.connection && !session->is_backchannel_unresponsive) return;
   {
     Connection::CoreState& state = compound.connection->core_state;
     const std::scoped_lock lock{state.mutex};
@@ -185,24 +273,33 @@ void bind_backchannel(Compound& compound, const std::shared_ptr<Session>& sessio
       return weak.expired() || (!weak.owner_before(session) && !session.owner_before(weak));
     });
     state.backchannel_sessions.push_back(session);
+    set_latest_client(*compound.connection, session->client);
   }
   session->backchannel = compound.connection;
-  for (CallbackSlot& slot : session->callback_slots) slot.xid = 0;
+  session->is_backchannel_unresponsive = false;
+  for (CallbackSlot& slot : session->callback_slots) {
+    slot.xid = 0;
+    slot.send_time = compound.get_server().get_lease_time();
+  }
   compound.get_server().timers.add_timer({}, session, resume_backchannel);
 }
 
 void close_backchannel(ServerState& server, Session& session) {
   session.backchannel = nullptr;
-  for (CallbackSlot& slot : std::exchange(session.callback_slots, {})) {
-    if (slot.callback) session.client->callback_queue.push_front(std::move(slot.callback));
-  }
+  reassign_callbacks(session);
+  session.callback_slots.clear();
   fill_callback_slots(server, *session.client);
 }
 
 uint32_t get_backchannel_flags(const Session& session) {
   if (session.has_backchannel_fault) return nfs::kSequenceBackchannelFault;
-  if (session.backchannel) return 0;
-  if (!has_usable_backchannel(*session.client)) {
+  if (is_backchannel_healthy(session)) return 0;
+  // A client that negotiated no room for callbacks can do nothing about a flag.
+  if (session.backchannel && !is_backchannel_usable(session) &&
+      session.client->callback_queue.empty()) {
+    return 0;
+  }
+  if (!has_healthy_backchannel(*session.client)) {
     return nfs::kSequenceCbPathDown | nfs::kSequenceCbPathDownSession;
   }
   const bool has_unanswered =

@@ -1,8 +1,9 @@
 #pragma once
 
 // The backchannel (RFC 8881 sections 2.10.3 and 20). A callback waits in its client's queue for a
-// free slot and then holds the slot until it is answered. Nothing blocks on one, and none times
-// out.
+// free slot and then holds the slot until it is answered. Nothing blocks on one. If its session
+// loses the backchannel, refuses it or leaves it unanswered, it moves to another session of the
+// client, and SEQUENCE reports the path as down.
 
 #include "state/model/compound.h"
 

@@ -1,9 +1,12 @@
 #include "state/session/leases.h"
 
+#include "state/session/client_record.h"
+
 namespace rangefs {
 namespace {
 
-constexpr int kRetainedLeaseCount = 10;
+constexpr int kDormancyLeaseCount = 10;
+constexpr Duration kRetentionPeriod = std::chrono::days{14};
 
 /// `client->mutex` must be held.
 void mark_revoked(EventContext& context, const std::shared_ptr<Client>& client,
@@ -11,10 +14,8 @@ void mark_revoked(EventContext& context, const std::shared_ptr<Client>& client,
   if (client->is_revoked) return;
   ServerState& server = context.server;
   std::optional<Revocation> revocation;
-  if (!client->file_ids.empty() || client->recovery) {
-    revocation = Revocation{client->name,
-                            reason,
-                            {client->file_ids.begin(), client->file_ids.end()},
+  if (!client->files.empty() || client->recovery) {
+    revocation = Revocation{client->name, reason, list_file_ids(client->files),
                             static_cast<size_t>(client->lock_count),
                             static_cast<size_t>(client->delegation_count)};
   }
@@ -28,17 +29,33 @@ void mark_revoked(EventContext& context, const std::shared_ptr<Client>& client,
 
 void check_lease(EventContext& context, const std::shared_ptr<Client>& client) {
   ServerState& server = context.server;
+  const LeaseTime now = server.get_lease_time();
+  const Duration dormancy_delay = kDormancyLeaseCount * server.options.lease;
   LeaseTime removal_time{};
+  LeaseTime check_time{};
   {
     const std::scoped_lock lock{client->mutex};
-    removal_time = client->lease_expiry;
-    if (!client->file_ids.empty() && !client->is_fenced && !client->recovery) {
-      removal_time += kRetainedLeaseCount * server.options.lease;
+    removal_time = check_time = client->lease_expiry;
+    if (!client->files.empty() && !client->is_fenced && !client->recovery) {
+      removal_time += std::max(kRetentionPeriod, dormancy_delay);
+      check_time += dormancy_delay;
+      if (now >= check_time && client->executing_count == 0) {
+        if (!std::exchange(client->is_dormant, true)) {
+          server.store.erase_client_record(client->record_id);
+        }
+        check_time = now + dormancy_delay;
+      }
     }
   }
-  const LeaseTime now = server.get_lease_time();
   if (client->is_revoked || (now >= removal_time && revoke_if_expired(context, client))) return;
-  start_lease_timer(server, client, std::max(removal_time, now + kTickInterval));
+  start_lease_timer(server, client, std::max(check_time, now + kTickInterval));
+}
+
+/// `client.mutex` must be held.
+RevocationReason get_expiry_reason(const Client& client) {
+  if (!client.is_fenced) return RevocationReason::kLeaseExpired;
+  return client.recovery && !client.is_reclaim_complete ? RevocationReason::kMissedGrace
+                                                        : RevocationReason::kAdministrator;
 }
 
 }  // namespace
@@ -46,6 +63,10 @@ void check_lease(EventContext& context, const std::shared_ptr<Client>& client) {
 void renew_lease(ServerState& server, Client& client) {
   extend_lease(server, client);
   client.contact_time = client.renewal_time;
+  if (client.is_dormant && !client.is_revoked) {
+    client.is_dormant = false;
+    server.raise_barrier(restore_client_record(server, client));
+  }
 }
 
 void extend_lease(ServerState& server, Client& client) {
@@ -63,12 +84,17 @@ bool revoke_if_expired(EventContext& context, const std::shared_ptr<Client>& cli
     const std::scoped_lock lock{client->mutex};
     // RFC 8881 section 8.3: a lease does not expire while a request that renewed it executes.
     if (has_expired() && client->executing_count == 0) {
-      mark_revoked(
-          context, client,
-          client->is_fenced ? RevocationReason::kAdministrator : RevocationReason::kLeaseExpired);
+      mark_revoked(context, client, get_expiry_reason(*client));
     }
   }
   return client->is_revoked;
+}
+
+bool revoke_if_stateless(EventContext& context, const std::shared_ptr<Client>& client) {
+  const std::scoped_lock lock{client->mutex};
+  if (!client->files.empty() || client->recovery || client->executing_count > 0) return false;
+  mark_revoked(context, client, RevocationReason::kLeaseExpired);
+  return true;
 }
 
 void revoke_client(EventContext& context, const std::shared_ptr<Client>& client,

@@ -3,7 +3,8 @@
 // Lease renewal, expiry and revocation (RFC 8881 sections 8.3 and 8.4.3).
 //
 // Revocation always ends the whole client ID, so no revoked stateid needs to be remembered. An
-// expired client keeps its state until another client conflicts with it, or for ten leases.
+// expired client keeps its state until another client conflicts with it, or for two weeks. After
+// ten leases it is dormant: it has no recovery record, so a restart does not wait for it.
 
 #include "state/model/server_state.h"
 
@@ -17,6 +18,9 @@ void extend_lease(ServerState& server, Client& client);
 /// Revokes the client if its lease has expired. Returns whether it is revoked, now or earlier; its
 /// state may then be dropped. A file mutex or the registry mutex may be held.
 bool revoke_if_expired(EventContext& context, const std::shared_ptr<Client>& client);
+
+/// Revokes the client if that costs it no state and no request. Returns whether it did.
+bool revoke_if_stateless(EventContext& context, const std::shared_ptr<Client>& client);
 
 /// Ends the client ID. Its state is released as deferred work. `client->mutex` must not be held.
 void revoke_client(EventContext& context, const std::shared_ptr<Client>& client,

@@ -1,0 +1,44 @@
+#pragma once
+
+// A client's recovery record in the store: who the client is, on which files it may hold state, and
+// with what access. The record alone authorizes a reclaim, so that a change of permissions cannot
+// take away an acknowledged lock. A function that takes a Client requires its mutex, and returns
+// the position to wait for, or 0.
+
+#include "state/model/server_state.h"
+
+namespace rangefs {
+
+/// The `identity` of a ClientRecord. Part of the on-disk format.
+struct StoredIdentity {
+  static constexpr uint32_t kVersion = 1;
+
+  uint32_t version = kVersion;
+  std::string owner;
+  Principal principal;
+  std::string host;
+  std::string address;
+};
+
+/// Does nothing if the client has a record.
+LogPosition create_client_record(ServerState& server, Client& client);
+
+/// Adds the kShare* bits of `access` to the entry of `file_id` in `client.files` and in the record.
+LogPosition record_client_file(ServerState& server, Client& client, FileId file_id,
+                               uint32_t access);
+
+/// Removes the file from `client.files`, and from the record unless it may still be reclaimed.
+LogPosition erase_client_file(ServerState& server, Client& client, FileId file_id);
+
+LogPosition erase_recorded_file(ServerState& server, uint64_t record_id, FileId file_id,
+                                uint32_t access);
+
+/// Writes the whole record of a dormant client again.
+LogPosition restore_client_record(ServerState& server, Client& client);
+
+/// Decodes the files of `record`, and erases entries that a wider one supersedes.
+FileAccessMap load_recorded_files(ServerState& server, const ClientRecord& record);
+
+std::vector<FileId> list_file_ids(const FileAccessMap& files);
+
+}  // namespace rangefs

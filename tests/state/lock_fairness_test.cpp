@@ -1,0 +1,101 @@
+#include "state/protocol_fixture.h"
+
+namespace rangefs::nfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Repeats a blocking request for record 0.
+struct PollingClient {
+  /// Returns true once the lock is granted. Linux polls again only after a notification.
+  bool poll_lock(LockType type, bool awaits_notification = false) {
+    bool is_notified = false;
+    for (const ReceivedCallback& callback : client.take_callbacks()) {
+      client.answer_callback(callback, Status::kOk);
+      is_notified = true;
+    }
+    if (xid != 0 && !client.has_reply(xid)) return false;
+    if (xid != 0 && client.get_reply(xid).status == Status::kOk) {
+      xid = 0;
+      return true;
+    }
+    if (xid == 0 || is_notified || !awaits_notification) xid = client.send_lock(file, 0, type);
+    return false;
+  }
+
+  TestClient& client;
+  OpenFile file = client.open_file("ledger", kShareBoth | kWantNoDelegation);
+  uint32_t xid = 0;
+  std::optional<TimePoint> release_time;
+};
+
+struct FairnessCase {
+  const char* name;
+  Duration hold_time;
+  bool writer_awaits_notification = false;
+  bool readers_hold_other_locks = false;
+};
+
+class LockFairnessTest : public ProtocolTest, public testing::WithParamInterface<FairnessCase> {};
+
+TEST_P(LockFairnessTest, StaggeredReadersDoNotStarveAWriter) {
+  const FairnessCase& test_case = GetParam();
+  std::deque<PollingClient> readers;
+  for (int index = 0; index < 4; ++index) {
+    PollingClient& reader = readers.emplace_back(add_client("reader " + std::to_string(index)));
+    reader.client.lock_record(reader.file, 0, LockType::kRead);
+    if (test_case.readers_hold_other_locks) reader.client.lock_record(reader.file, 1 + index);
+    reader.release_time = now + test_case.hold_time * (index + 1) / 4;
+  }
+  PollingClient writer{add_client("writer")};
+  const TimePoint deadline = now + 3 * test_case.hold_time;
+  while (!writer.poll_lock(LockType::kBlockingWrite, test_case.writer_awaits_notification)) {
+    ASSERT_LT(now, deadline);
+    for (PollingClient& reader : readers) {
+      reader.client.call_server();
+      if (reader.release_time && now >= *reader.release_time) {
+        reader.client.unlock_record(reader.file, 0, LockType::kRead);
+        reader.release_time.reset();
+      }
+      if (!reader.release_time && reader.poll_lock(LockType::kBlockingRead)) {
+        reader.release_time = now + test_case.hold_time;
+      }
+    }
+    writer.client.call_server();
+    advance_time(50ms);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Readers, LockFairnessTest,
+                         testing::Values(FairnessCase{"Short", 1500ms}, FairnessCase{"Long", 20s},
+                                         FairnessCase{"NotifiedWriter", 3s, true},
+                                         FairnessCase{"WithOtherLocks", 1500ms, false, true}),
+                         [](const auto& info) { return info.param.name; });
+
+using LockYieldTest = ProtocolTest;
+
+TEST_F(LockYieldTest, ReaderEventuallyPassesAWriterThatStaysBlocked) {
+  PollingClient holder{add_client("holder")};
+  holder.client.lock_record(holder.file, 0, LockType::kRead);
+  PollingClient writer{add_client("writer")};
+  PollingClient reader{add_client("reader")};
+  const TimePoint start_time = now;
+  while (now < start_time + 3s || !reader.poll_lock(LockType::kBlockingRead)) {
+    ASSERT_FALSE(writer.poll_lock(LockType::kBlockingWrite));
+    ASSERT_LT(now, start_time + 8s);
+    advance_time(50ms);
+  }
+}
+
+TEST_F(LockYieldTest, OwnerThatBlocksAWaiterDoesNotYieldToIt) {
+  PollingClient holder{add_client("holder")};
+  holder.client.lock_record(holder.file, 0, LockType::kRead);
+  PollingClient writer{add_client("writer")};
+  for (const TimePoint end = now + 3s; now < end; advance_time(50ms)) {
+    ASSERT_FALSE(writer.poll_lock(LockType::kBlockingWrite));
+  }
+  EXPECT_EQ(holder.client.lock_record(holder.file, 0, LockType::kBlockingWrite), Status::kOk);
+}
+
+}  // namespace
+}  // namespace rangefs::nfs
