@@ -60,10 +60,10 @@ class CoreTest : public ClientFixture, public CoreEffects {
   void flush_output() {
     RANGEFS_CHECK(stream_->write_all(std::exchange(output_, {}), BootClock::now() + kTestTimeout));
   }
-  OpenReference open_ledger(OpenOptions options = {}) {
+  OpenReference open_ledger(OpenOptions options = {}, const std::string& name = "ledger") {
     PendingResult<OpenReference> open;
     options.creation = Creation::kCreateIfMissing;
-    core_.open({}, {.components = {"ledger"}}, options, now_, open.make_callback());
+    core_.open({}, {.components = {name}}, options, now_, open.make_callback());
     return get_value(run_until_done(open));
   }
 
@@ -269,9 +269,10 @@ TEST_F(CoreTest, NeverResendsBytesThatALaterWriteReplaced) {
 
 TEST_F(CoreTest, AnUnlockThatAwaitsACommitNeverReleasesALaterLock) {
   const OpenReference file = open_ledger({.want_delegation = false});
+  const OpenReference data = open_ledger({}, "data");
   lock_record(file, 0);
   PendingResult<void> write;
-  core_.write(file, 0, std::as_bytes(std::span{"data"}), Stability::kUnstable, now_,
+  core_.write(data, 0, std::as_bytes(std::span{"data"}), Stability::kUnstable, now_,
               write.make_callback());
   get_value(run_until_done(write));
   PendingResult<void> unlock;

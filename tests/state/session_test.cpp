@@ -60,7 +60,8 @@ TEST_F(SessionTest, StableWriteIsAnsweredOnlyWhenDurable) {
   const OpenFile file = client.open_file("ledger");
   is_disk_stalled = true;
   const PutFhArgs put_file{file.filehandle};
-  EXPECT_TRUE(client.has_reply(
+  // A plain client would resend an unstable write over later changes, so it gets a stable one.
+  EXPECT_FALSE(client.has_reply(
       client.send_request(put_file, WriteArgs{.stability = Stability::kUnstable, .data = "x"})));
   EXPECT_FALSE(client.has_reply(client.send_request(put_file, CommitArgs{})));
   const uint32_t xid = client.send_request(put_file, WriteArgs{.data = "y"});

@@ -175,8 +175,8 @@ void start_handoff(CoreState& core, FileState& file) {
 /// Unlocking under a delegation does not commit, so the handoff must.
 void commit_then_start_handoff(CoreState& core, FileState& file) {
   file.is_delegation_busy = true;
-  call_when_committed(
-      core, file, [&core, reference = file.shared_from_this(), epoch = core.session.get_epoch()] {
+  call_when_writes_stable(
+      core, [&core, reference = file.shared_from_this(), epoch = core.session.get_epoch()] {
         if (reference->final_error || epoch != core.session.get_epoch()) return;
         start_handoff(core, *reference);
       });

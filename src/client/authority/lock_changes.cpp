@@ -108,6 +108,7 @@ bool LockChangeList::decode(FileState& file, Reply& reply) {
     } else {
       if (!reply.take_result(new_stateid.emplace())) return false;
       new_stateid->seqid = 0;
+      file.has_had_server_locks = true;
     }
     if (const auto owner = file.owners.find(change.owner); owner != file.owners.end()) {
       owner->second.stateid = new_stateid;

@@ -40,12 +40,7 @@ ClientCore::ClientCore(CoreOptions options, CoreEffects& effects)
 ClientCore::~ClientCore() = default;
 
 void ClientCore::execute(TimePoint now, absl::FunctionRef<void(CoreState&)> action) {
-  // A referral can lead from a callback of this core back to it.
-  if (std::exchange(state_->is_executing, true)) return action(*state_);
-  state_->now = now;
-  action(*state_);
-  state_->run_pending_work();
-  state_->is_executing = false;
+  state_->execute(now, action);
 }
 
 void ClientCore::handle_connect(TimePoint now) {

@@ -81,10 +81,19 @@ bool is_unused(const FileState& file) {
          !file.has_lock_operations();
 }
 
+/// True if closing `file` lets others take a lock that may have guarded an unstable write.
+bool must_commit_for_close(const CoreState& core, const FileState& file) {
+  return has_unstable_writes(core) && !file.has_committed_for_close &&
+         (file.locks.get_local_grant_count() > 0 || file.has_had_server_locks);
+}
+
 void close_unused_file(CoreState& core, FileState& file) {
-  if (!file.uncommitted.is_clean()) {
-    return start_commit(core, file);
+  if (must_commit_for_close(core, file)) {
+    file.has_committed_for_close = true;
+    return call_when_writes_stable(
+        core, [pin = FilePin{core, file.shared_from_this()}]() mutable { pin.release(); });
   }
+  if (!file.uncommitted.is_clean()) return start_commit(core, file);
   Result<void> commit_result = take_commit_result(file);
   auto callbacks = std::exchange(file.close_callbacks, {});
   retire_file(core, file, {.code = ErrorCode::kBadFile, .detail = "the file is closed"});
@@ -121,9 +130,11 @@ void close_open(CoreState& core, const OpenReference& open, Callback<void> callb
   if (open->is_closed.exchange(true) || !usable) return callback(usable);
   cancel_lock_waits(core, file, open.get(), {.code = ErrorCode::kCancelled});
   core.schedule_advance(file);
+  file.has_committed_for_close = false;
   if (--file.open_count == 0 && file.pending_request_count == 0 && !file.has_lock_operations()) {
     // No later open may keep the locks alive, so the state ends in this call or after its commit.
-    if (!file.is_delegation_busy && file.uncommitted.is_clean()) {
+    if (!file.is_delegation_busy && file.uncommitted.is_clean() &&
+        !must_commit_for_close(core, file)) {
       file.close_callbacks.push_back(std::move(callback));
       return close_unused_file(core, file);
     }

@@ -68,6 +68,7 @@ void submit_setattr(CoreState& core, const std::string& handle, const OpenRefere
   FilePin pin = file != nullptr ? FilePin{core, file->shared_from_this()} : FilePin{};
   auto submit = [&core, handle, open, credentials, pin, values = AttributeValues{changes},
                  callback = std::move(callback)]() mutable {
+    const uint64_t write_serial = pin.get() != nullptr ? pin->uncommitted.last_serial : 0;
     auto& request = submit_request<Attributes>(
         core, credentials, Effect::kModifies,
         [handle, open, values](CompoundBuilder& builder) {
@@ -75,11 +76,13 @@ void submit_setattr(CoreState& core, const std::string& handle, const OpenRefere
           builder.add_operations(PutFhArgs{handle}, nfs::SetAttrArgs{stateid, values.get_view()},
                                  make_getattr());
         },
-        [&core, handle](Reply& reply) {
+        [&core, handle, file = pin.get(), write_serial](Reply& reply) {
           if (FileState* changed_file = core.find_file(handle)) changed_file->cache.clear();
           nfs::Bitmap attributes_set;
           reply.skip_results(1);
-          reply.take_result(attributes_set);
+          if (reply.take_result(attributes_set) && file != nullptr) {
+            confirm_writes(core, *file, write_serial);
+          }
           return take_attributes(reply);
         },
         std::move(callback));
@@ -87,8 +90,12 @@ void submit_setattr(CoreState& core, const std::string& handle, const OpenRefere
     if (pin.get() != nullptr) request.bind_to_file(*pin);
     pin.release();
   };
-  // Resending an earlier write after a crash would undo a truncation.
-  if (file != nullptr && changes.size) return call_when_committed(core, *file, std::move(submit));
+  // Resending an earlier write after a crash would undo the new size, times or set-user-ID bit. In
+  // an ordered log, a change of the last two commits that write itself. A truncation cannot wait
+  // for that: a crash before its reply would leave the resent bytes in the truncated file.
+  const bool is_commit =
+      core.session.is_server_rangefs() && !changes.size && (changes.mode || changes.modify_time);
+  if (file != nullptr && !is_commit) return call_when_committed(core, *file, std::move(submit));
   submit();
 }
 

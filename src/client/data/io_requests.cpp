@@ -45,7 +45,7 @@ class TransferStream final : public Request {
   bool encode(nfs::CompoundBuilder& builder) override {
     end_attempt();
     if (file_.final_error) transfer_->error = file_.final_error;
-    if (defer_during_resend(file_, *this)) return false;
+    if (defer_during_resend(core_, &file_, *this)) return false;
     if (!select_chunk()) {
       finish();
       return false;
@@ -57,9 +57,8 @@ class TransferStream final : public Request {
       builder.add_operations(nfs::ReadArgs{file_.open_stateid, offset, get_request_size()});
       return true;
     }
-    is_write_in_flight_ = true;
-    ++file_.uncommitted.write_in_flight_count;
-    const bool is_stable = transfer_->stability == Stability::kStable || !may_write_unstable(core_);
+    write_attempt_ = begin_write_attempt(core_, file_, transfer_->stability);
+    const bool is_stable = write_attempt_ == Stability::kStable;
     builder.add_operations(nfs::WriteArgs{
         file_.open_stateid, offset,
         is_stable ? nfs::Stability::kFileSync : nfs::Stability::kUnstable, get_source()});
@@ -67,11 +66,11 @@ class TransferStream final : public Request {
   }
 
   void handle_reply(Reply& reply) override {
-    end_attempt();
     if (file_.final_error) return handle_failure(*file_.final_error);
     reply.skip_results(1);
     const std::optional<size_t> count =
         transfer_->destination != nullptr ? decode_read(reply) : decode_write(reply);
+    end_attempt();
     if (is_transient(reply.get_status())) return core_.session.retry_later(shared_from_this());
     if (reply.get_status() != nfs::Status::kOk) {
       return handle_failure(handle_file_status(core_, file_, reply.get_status()));
@@ -91,7 +90,9 @@ class TransferStream final : public Request {
 
  private:
   void end_attempt() {
-    if (std::exchange(is_write_in_flight_, false)) end_write_attempt(core_, file_);
+    if (const auto stability = std::exchange(write_attempt_, std::nullopt)) {
+      end_write_attempt(core_, file_, *stability);
+    }
   }
 
   /// Returns false if this stream has nothing more to do.
@@ -167,7 +168,7 @@ class TransferStream final : public Request {
   size_t position_ = 0;
   size_t end_position_ = 0;
   uint64_t cache_version_ = 0;
-  bool is_write_in_flight_ = false;
+  std::optional<Stability> write_attempt_;  // Set while a WRITE is in flight.
 };
 
 void start_transfer(CoreState& core, Transfer description) {

@@ -18,14 +18,14 @@ size_t get_memory_size(const Extent& extent) { return sizeof(Extent) + extent.da
 
 void add_extent(CoreState& core, UncommittedWrites& state, Extent extent) {
   state.byte_count += get_memory_size(extent);
-  core.uncommitted_byte_count += get_memory_size(extent);
+  core.shared->uncommitted_byte_count += get_memory_size(extent);
   const uint64_t end = extent.offset + extent.data.size();
   state.extents.emplace(end, std::move(extent));
 }
 
 void release_memory(CoreState& core, UncommittedWrites& state, const Extent& extent) {
   state.byte_count -= get_memory_size(extent);
-  core.uncommitted_byte_count -= get_memory_size(extent);
+  core.shared->uncommitted_byte_count -= get_memory_size(extent);
 }
 
 void erase_range(CoreState& core, UncommittedWrites& state, uint64_t offset, uint64_t end) {
@@ -49,7 +49,26 @@ void note_verifier(UncommittedWrites& state, const nfs::Verifier& verifier) {
   state.verifier = verifier;
 }
 
-void start_resend(UncommittedWrites& state) {
+void update_unstable_files(CoreState& core, FileState& file) {
+  const std::pair key{core.options.group_index, file.serial};
+  const UncommittedWrites& state = file.uncommitted;
+  if (state.is_clean() && state.unstable_in_flight_count == 0) {
+    core.shared->unstable_files.erase(key);
+  } else {
+    core.shared->unstable_files.try_emplace(key, SharedState::CoreFile{&core, &file});
+  }
+}
+
+void erase_committed_extents(CoreState& core, UncommittedWrites& state, uint64_t last_serial) {
+  absl::erase_if(state.extents, [&](const auto& entry) {
+    if (entry.second.serial > last_serial) return false;
+    release_memory(core, state, entry.second);
+    return true;
+  });
+}
+
+void start_resend(CoreState& core, UncommittedWrites& state) {
+  if (!state.resend_offset) ++core.resending_file_count;
   state.resend_offset = 0;
   state.verifier.reset();
   state.has_verifier_changed = false;
@@ -71,17 +90,16 @@ void schedule_commit(CoreState& core, FileState& file) {
 /// Forgets the writes up to `last_serial`, and wakes whatever waited for them.
 void finish_commit(CoreState& core, FileState& file, uint64_t last_serial) {
   UncommittedWrites& state = file.uncommitted;
-  absl::erase_if(state.extents, [&](const auto& entry) {
-    if (entry.second.serial > last_serial) return false;
-    release_memory(core, state, entry.second);
-    return true;
-  });
+  erase_committed_extents(core, state, last_serial);
   state.is_commit_pending = false;
-  state.resend_offset.reset();
   state.waiting_resend.reset();
+  update_unstable_files(core, file);
   core.timers.cancel_timer(state.commit_timer);
-  for (auto& request : std::exchange(state.blocked_requests, {})) {
-    core.session.submit(std::move(request));
+  if (std::exchange(state.resend_offset, std::nullopt)) {
+    --core.resending_file_count;
+    for (auto& request : std::exchange(core.blocked_requests, {})) {
+      core.session.submit(std::move(request));
+    }
   }
   for (auto& waiter : std::exchange(state.waiters, {})) {
     if (waiter.last_serial <= last_serial || state.extents.empty()) {
@@ -145,7 +163,7 @@ class CommitRequest final : public Request {
       state_.resend_offset = resent_offset_ + result.count;
     } else if (state_.has_verifier_changed) {
       if (++mismatch_count_ > kMaxMismatchCount) return handle_failure(make_errno_error(EIO));
-      start_resend(state_);
+      start_resend(core_, state_);
     } else {
       return finish_commit(core_, *file_, covered_serial_);
     }
@@ -168,10 +186,30 @@ class CommitRequest final : public Request {
 
 }  // namespace
 
-void end_write_attempt(CoreState& core, FileState& file) {
+Stability begin_write_attempt(CoreState& core, FileState& file, Stability requested) {
+  UncommittedWrites& state = file.uncommitted;
+  ++state.write_in_flight_count;
+  if (requested == Stability::kStable || file.delegation != DelegationState::kActive ||
+      file.is_recalled || !state.drain_waiters.empty() ||
+      core.shared->uncommitted_byte_count >= kMaxUncommittedBytes) {
+    return Stability::kStable;
+  }
+  ++state.unstable_in_flight_count;
+  update_unstable_files(core, file);
+  return Stability::kUnstable;
+}
+
+void end_write_attempt(CoreState& core, FileState& file, Stability stability) {
   UncommittedWrites& state = file.uncommitted;
   if (--state.write_in_flight_count == 0 && state.waiting_resend) {
     core.session.submit(std::exchange(state.waiting_resend, nullptr));
+  }
+  const bool is_drained =
+      stability == Stability::kUnstable && --state.unstable_in_flight_count == 0;
+  update_unstable_files(core, file);
+  if (!is_drained) return;
+  for (auto& action : std::exchange(state.drain_waiters, {})) {
+    call_when_committed(core, file, std::move(action));
   }
 }
 
@@ -190,8 +228,11 @@ void record_write(CoreState& core, FileState& file, uint64_t offset, std::string
   schedule_commit(core, file);
 }
 
-bool may_write_unstable(const CoreState& core) {
-  return core.uncommitted_byte_count < kMaxUncommittedBytes;
+void confirm_writes(CoreState& core, FileState& file, uint64_t last_serial) {
+  if (file.uncommitted.extents.empty()) return;
+  erase_committed_extents(core, file.uncommitted, last_serial);
+  update_unstable_files(core, file);
+  core.schedule_advance(file);
 }
 
 void start_commit(CoreState& core, FileState& file) {
@@ -207,6 +248,33 @@ void call_when_committed(CoreState& core, FileState& file, std::function<void()>
   start_commit(core, file);
 }
 
+void call_when_writes_stable(CoreState& core, std::function<void()> action) {
+  if (!has_unstable_writes(core)) return action();
+  std::vector<std::pair<CoreState*, FileReference>> files;
+  for (const auto& [key, entry] : core.shared->unstable_files) {
+    files.emplace_back(entry.core, entry.file->shared_from_this());
+  }
+  struct Barrier {
+    size_t pending_count;
+    std::function<void()> action;
+  };
+  const auto barrier = std::make_shared<Barrier>(Barrier{files.size(), std::move(action)});
+  for (const auto& entry : files) {
+    entry.first->execute(core.now, [&](CoreState& file_core) {
+      auto count_file = [&core, &file_core, barrier] {
+        if (--barrier->pending_count > 0) return;
+        core.execute(file_core.now, [&](CoreState& /*core*/) { barrier->action(); });
+      };
+      UncommittedWrites& state = entry.second->uncommitted;
+      if (state.unstable_in_flight_count > 0) {
+        state.drain_waiters.emplace_back(std::move(count_file));
+      } else {
+        call_when_committed(file_core, *entry.second, std::move(count_file));
+      }
+    });
+  }
+}
+
 Result<void> take_commit_result(FileState& file) {
   if (file.final_error) return tl::make_unexpected(*file.final_error);
   if (auto error = std::exchange(file.uncommitted.error, std::nullopt)) {
@@ -217,13 +285,14 @@ Result<void> take_commit_result(FileState& file) {
 
 void resend_uncommitted_writes(CoreState& core, FileState& file) {
   if (file.uncommitted.is_clean()) return;
-  start_resend(file.uncommitted);
+  start_resend(core, file.uncommitted);
   start_commit(core, file);
 }
 
-bool defer_during_resend(FileState& file, Request& request) {
-  if (!file.uncommitted.resend_offset) return false;
-  file.uncommitted.blocked_requests.push_back(request.shared_from_this());
+bool defer_during_resend(CoreState& core, const FileState* file, Request& request) {
+  if (file != nullptr ? !file->uncommitted.resend_offset : core.resending_file_count == 0)
+    return false;
+  core.blocked_requests.push_back(request.shared_from_this());
   return true;
 }
 

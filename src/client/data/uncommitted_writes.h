@@ -4,15 +4,19 @@
 
 namespace rangefs::client {
 
-/// Decrements `write_in_flight_count`.
-void end_write_attempt(CoreState& core, FileState& file);
+/// Counts a WRITE that is about to be sent, and returns the stability to ask for. It is unstable
+/// only under the write delegation, and while the copies of such writes fit their memory limit.
+[[nodiscard]] Stability begin_write_attempt(CoreState& core, FileState& file, Stability requested);
+/// Ends an attempt, after `record_write` if it succeeded.
+void end_write_attempt(CoreState& core, FileState& file, Stability stability);
 
 /// Keeps a copy of an acknowledged write for as long as a server crash could undo it.
 void record_write(CoreState& core, FileState& file, uint64_t offset, std::string_view data,
                   const nfs::WriteResult& result);
 
-/// False while the copies use so much memory that new writes should be stable.
-[[nodiscard]] bool may_write_unstable(const CoreState& core);
+/// Forgets the writes up to `last_serial`, which a later stable change has made stable. That holds
+/// only for a server with one ordered log.
+void confirm_writes(CoreState& core, FileState& file, uint64_t last_serial);
 
 /// Starts a COMMIT, unless one is pending or nothing is uncommitted.
 void start_commit(CoreState& core, FileState& file);
@@ -20,14 +24,24 @@ void start_commit(CoreState& core, FileState& file);
 /// Runs `action` once the writes recorded so far are stable or have failed; at once if they are.
 void call_when_committed(CoreState& core, FileState& file, std::function<void()> action);
 
+/// True if any write of the client, in any file or volume, is unstable or is in flight as such.
+[[nodiscard]] inline bool has_unstable_writes(const CoreState& core) {
+  return !core.shared->unstable_files.empty();
+}
+
+/// Runs `action` in `core` once all those writes are stable or have failed; at once if there are
+/// none. It must precede each release that another client can see: a lock can guard another file.
+void call_when_writes_stable(CoreState& core, std::function<void()> action);
+
 /// Returns, once, the failure of an earlier commit. Always fails for a retired file.
 [[nodiscard]] Result<void> take_commit_result(FileState& file);
 
 /// Sends the recorded writes again, because the server may have lost them.
 void resend_uncommitted_writes(CoreState& core, FileState& file);
 
-/// Returns true, and submits `request` later, if the server's copy of `file` is being repaired.
-bool defer_during_resend(FileState& file, Request& request);
+/// Returns true, and submits `request` later, if the server's copy of `file` is being repaired. A
+/// null `file` stands for any.
+bool defer_during_resend(CoreState& core, const FileState* file, Request& request);
 
 void discard_uncommitted_writes(CoreState& core, FileState& file, const Error& error);
 

@@ -12,6 +12,7 @@
 
 #include "base/check.h"
 #include "client/driver/addresses.h"
+#include "client/model/shared_state.h"
 #include "client/session/errors.h"
 #include "wire/rpc.h"
 
@@ -91,7 +92,8 @@ CoreOptions make_core_options(const ClientOptions& options) {
           .machine_name = host_name.data(),
           .process_id = static_cast<uint32_t>(getpid()),
           .credentials = options.credentials.value_or(get_process_credentials()),
-          .use_delegations = options.use_delegations};
+          .use_delegations = options.use_delegations,
+          .shared_state = std::make_shared<SharedState>()};
 }
 
 }  // namespace

@@ -112,9 +112,9 @@ void LockOperation::set_state(State state) {
 }
 
 bool LockOperation::require_commit() {
-  if (file_.uncommitted.is_clean() || std::exchange(is_commit_requested_, true)) return true;
+  if (!has_unstable_writes(core_) || std::exchange(is_commit_requested_, true)) return true;
   set_state(State::kSleeping);
-  call_when_committed(core_, file_, [self = share(this)] {
+  call_when_writes_stable(core_, [self = share(this)] {
     if (self->state_ == State::kSleeping) self->set_state(State::kQueued);
   });
   return false;

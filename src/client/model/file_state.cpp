@@ -23,9 +23,16 @@ void Interruption::disarm(CoreState& core) {
 }
 
 CoreState::CoreState(CoreOptions core_options, CoreEffects& core_effects)
-    : CoreContext{std::move(core_options), core_effects}, session(*this, *this) {}
+    : CoreContext{std::move(core_options), core_effects},
+      shared(options.shared_state ? options.shared_state : std::make_shared<SharedState>()),
+      session(*this, *this) {
+  shared->cores.push_back(this);
+}
 
 CoreState::~CoreState() {
+  std::erase(shared->cores, this);
+  absl::erase_if(shared->unstable_files,
+                 [this](const auto& entry) { return entry.second.core == this; });
   // Pending work refers back to its file.
   for (const auto& [handle, file] : files) {
     file->lock_operations.clear();
@@ -33,6 +40,15 @@ CoreState::~CoreState() {
     file->close_callbacks.clear();
     file->uncommitted = {};
   }
+}
+
+void CoreState::execute(TimePoint time, absl::FunctionRef<void(CoreState&)> action) {
+  // A referral or a commit can lead from a callback of this core back to it.
+  if (std::exchange(is_executing, true)) return action(*this);
+  now = time;
+  action(*this);
+  run_pending_work();
+  is_executing = false;
 }
 
 void CoreState::schedule_advance(FileState& file) {

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <list>
 
 #include "client/cache/file_cache.h"
 #include "client/model/local_locks.h"
 #include "client/model/location.h"
+#include "client/model/shared_state.h"
 #include "client/session/session.h"
 
 namespace rangefs::client {
@@ -30,7 +32,8 @@ struct OwnerState {
   absl::btree_map<uint64_t, uint64_t> busy_ranges;  ///< First offset by last offset.
 };
 
-/// Writes that the server acknowledged but could lose in a crash (RFC 8881 section 18.32.3).
+/// Writes that the server acknowledged but could lose in a crash (RFC 8881 section 18.32.3). They
+/// exist only under the file's write delegation, so a resend cannot undo another client's change.
 struct UncommittedWrites {
   struct Extent {
     uint64_t offset = 0;
@@ -55,9 +58,9 @@ struct UncommittedWrites {
   /// Set while the extents are sent again: the bytes below it have been.
   std::optional<uint64_t> resend_offset;
   size_t write_in_flight_count = 0;
-  std::shared_ptr<Request> waiting_resend;  ///< Until no write is in flight.
-  /// Requests that must not see or change the file before the resend is complete.
-  std::vector<std::shared_ptr<Request>> blocked_requests;
+  size_t unstable_in_flight_count = 0;
+  std::vector<std::function<void()>> drain_waiters;  ///< Until no unstable write is in flight.
+  std::shared_ptr<Request> waiting_resend;           ///< Until no write is in flight.
   /// A failure to commit, kept for the next `commit` or `close`.
   std::optional<Error> error;
 };
@@ -85,6 +88,8 @@ struct FileState : std::enable_shared_from_this<FileState> {
   size_t open_count = 0;
   size_t pending_request_count = 0;  ///< Requests other than lock operations that need the open.
   std::vector<Callback<void>> close_callbacks;
+  bool has_had_server_locks = false;
+  bool has_committed_for_close = false;  ///< The client's writes, since the latest `close`.
   bool needs_advance = false;
 
   DelegationState delegation = DelegationState::kNone;
@@ -169,6 +174,8 @@ struct CoreState : CoreContext, SessionListener {
   CoreState(CoreOptions core_options, CoreEffects& core_effects);
   ~CoreState() override;
 
+  /// Runs `action`, and then, unless a call of this core is in progress, the work that it causes.
+  void execute(TimePoint time, absl::FunctionRef<void(CoreState&)> action);
   void schedule_advance(FileState& file);
   void run_pending_work();
   /// Returns the live state for `handle`, or null.
@@ -185,13 +192,16 @@ struct CoreState : CoreContext, SessionListener {
   virtual void lose_file(FileState& file, nfs::Status status) = 0;
   [[nodiscard]] bool has_open_files() const override { return !files.empty(); }
 
+  const std::shared_ptr<SharedState> shared;
   Session session;
   absl::btree_map<std::string, FileReference> files;
   std::vector<FileReference> files_to_advance;
   absl::flat_hash_map<RequestId, std::function<void(Error)>> cancellable_requests;
   bool is_executing = false;
   uint64_t next_serial = 1;
-  size_t uncommitted_byte_count = 0;
+  size_t resending_file_count = 0;
+  /// Requests that must not see or change a file before its resend is complete.
+  std::vector<std::shared_ptr<Request>> blocked_requests;
   size_t cached_byte_count = 0;
   /// Counts this client's links, removals and renames, which change attributes without a recall.
   uint64_t namespace_version = 0;

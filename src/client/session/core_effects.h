@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <span>
 #include <string>
 
@@ -21,6 +22,8 @@ class CoreEffects {
   virtual void report_event(const Event& event) = 0;
 };
 
+struct SharedState;
+
 struct CoreOptions {
   std::string client_owner;  ///< Unique among the server's clients.
   uint64_t verifier = 0;     ///< Differs between instances with the same `client_owner`.
@@ -32,6 +35,8 @@ struct CoreOptions {
   /// If positive, the core probes the server after half this much silence, and drops the
   /// connection after all of it, so that the caller can try another address.
   Duration failover_timeout{};
+  /// The same for all cores of one client. Null is for a client with only this core.
+  std::shared_ptr<SharedState> shared_state;
 };
 
 }  // namespace rangefs::client

@@ -89,6 +89,7 @@ class Session {
   [[nodiscard]] bool is_ready() const { return phase_ == Phase::kBound && !needs_reclaim_; }
   /// Changes when the server loses the client's state. Stateids of other epochs are invalid.
   [[nodiscard]] uint64_t get_epoch() const { return epoch_; }
+  [[nodiscard]] bool is_server_rangefs() const { return is_server_rangefs_; }
   /// Whether the server has this private extension. Known before reclaim starts.
   [[nodiscard]] bool has_feature(nfs::Features feature) const { return (features_ & feature) != 0; }
   [[nodiscard]] nfs::ClientId get_client_id() const { return client_id_; }

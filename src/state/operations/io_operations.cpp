@@ -9,6 +9,15 @@
 namespace rangefs {
 namespace {
 
+/// A client resends its unstable writes after a restart, which must not undo or hide a change that
+/// another client has made or seen. So only the sole user of a file may leave a write unstable, and
+/// only if it commits before it returns its delegation, which Linux does not.
+bool may_write_unstable(const Compound& compound, const FileState& file) {
+  const Client& client = compound.get_client();
+  return client.is_write_through && file.is_delegated_to(client) && !file.delegation->recall &&
+         file.holders.size() == 1;
+}
+
 Status store_data(Compound& compound, FileId file_id, uint64_t offset, std::string_view data,
                   bool is_stable) {
   Store& store = compound.get_store();
@@ -80,7 +89,8 @@ Status execute_operation(Compound& compound, const nfs::WriteArgs& args) {
   RANGEFS_RETURN_IF_ERROR(authorize_io(compound, *file, metadata, args.stateid, nfs::kShareWrite));
 
   const std::string_view data = args.data.substr(0, kMaxIoSize);
-  const bool is_stable = args.stability != nfs::Stability::kUnstable;
+  const bool is_stable =
+      args.stability != nfs::Stability::kUnstable || !may_write_unstable(compound, *file);
   if (!data.empty()) {
     if (const auto mode = get_mode_after_write(compound.caller, metadata)) {
       if (const auto result = store.update_metadata(file->id, {.mode = mode}); !result) {

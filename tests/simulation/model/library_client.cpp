@@ -1,5 +1,6 @@
 #include <list>
 
+#include "client/model/shared_state.h"
 #include "simulation/model/administrator.h"
 #include "simulation/model/application.h"
 #include "simulation/model/clients.h"
@@ -98,6 +99,7 @@ class LibraryClient final : public ClientHost {
         .machine_name = host_.get_name(),
         .use_delegations =
             role_ == Role::kAuditor || scheduler_.draw_percent(role_ == Role::kRandom ? 90 : 97)};
+    options.shared_state = std::make_shared<client::SharedState>();
     // The process of a mount has no access of its own to its users' files.
     if (world_.parameters.features[kUsers] && role_ != Role::kAuditor) {
       options.credentials = {.uid = kFirstUserId + kUserCount, .gid = kFirstGroupId + kGroupCount};

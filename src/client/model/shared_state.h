@@ -1,0 +1,27 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <vector>
+
+namespace rangefs::client {
+
+struct CoreState;
+struct FileState;
+
+/// What the cores of one client have in common. All calls of those cores must be serialized, and
+/// the cores must be destroyed together: a call of one can start work in the others.
+struct SharedState {
+  struct CoreFile {
+    CoreState* core = nullptr;
+    FileState* file = nullptr;
+  };
+
+  std::vector<CoreState*> cores;
+  /// The files with an unstable write, acknowledged or in flight, by group index and serial.
+  absl::btree_map<std::pair<uint32_t, uint64_t>, CoreFile> unstable_files;
+  size_t uncommitted_byte_count = 0;
+};
+
+}  // namespace rangefs::client

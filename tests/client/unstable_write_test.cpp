@@ -1,0 +1,115 @@
+// A resend of an unstable write must never undo a later change.
+
+#include "client/client_fixture.h"
+#include "support/cluster_process.h"
+#include "support/tcp_proxy.h"
+
+namespace rangefs::client {
+namespace {
+
+class UnstableWriteTest : public ClientFixture {
+ protected:
+  ~UnstableWriteTest() override { clients_.clear(); }
+
+  /// Restarts the server, and waits until the writer has resent whatever it kept of `file`.
+  void restart_and_commit(const File& file) {
+    server_.restart();
+    get_value(file.commit());
+  }
+  static uint64_t count_messages(const Client& client, const std::function<void()>& action) {
+    const uint64_t initial_count = client.get_statistics().message_count;
+    action();
+    return client.get_statistics().message_count - initial_count;
+  }
+
+  TcpProxy proxy_{server_.get_address()};
+  Client& writer_ = connect_client({.addresses = {proxy_.get_address()}});
+  Client& other_ = connect_client();
+};
+
+TEST_F(UnstableWriteTest, KeepsTheNextHoldersWriteToAFileThatAnotherGuards) {
+  const File other_index = open_file(other_, "t.idx");
+  const File other_data = open_file(other_, "t.dat");
+  const File index = open_file(writer_, "t.idx");
+  const File data = open_file(writer_, "t.dat");
+  get_value(index.lock({get_record(0)}));
+  get_value(write_text(data, 0, "100", Stability::kUnstable));
+  get_value(index.unlock(get_record(0)));
+  get_value(other_index.lock({get_record(0)}));
+  get_value(write_text(other_data, 0, "250"));
+  restart_and_commit(data);
+  EXPECT_EQ(read_text(other_data, 0, 3), "250");
+}
+
+TEST_F(UnstableWriteTest, KeepsALaterTruncationWithoutLocks) {
+  const File other_data = open_file(other_);
+  const File data = open_file(writer_);
+  get_value(write_text(data, 0, "100", Stability::kUnstable));
+  get_value(other_data.set_size(1));
+  restart_and_commit(data);
+  EXPECT_EQ(read_text(other_data, 0, 3), "1");
+}
+
+TEST_F(UnstableWriteTest, KeepsTheWritersOwnLaterTimes) {
+  const File data = open_file(writer_);
+  get_value(write_text(data, 0, "100", Stability::kUnstable));
+  const Handle& handle = data.get_node().handle;
+  get_value(writer_.set_attributes(handle, {.modify_time = timespec{.tv_sec = 1000}}));
+  restart_and_commit(data);
+  EXPECT_EQ(get_value(other_.get_attributes(handle)).modify_time.tv_sec, 1000);
+}
+
+TEST_F(UnstableWriteTest, CommitsOtherFilesBeforeEachKindOfRelease) {
+  const File data = open_file(writer_, "t.dat");
+  const struct {
+    const char* name;
+    bool is_delegated;
+    std::function<void(const File&, const char* name)> release;
+  } test_cases[] = {
+      {"unlock", false, [](const File& index, auto) { get_value(index.unlock({})); }},
+      {"downgrade", false,
+       [](const File& index, auto) { get_value(index.lock({.type = LockType::kShared})); }},
+      {"close", false, [](const File& index, auto) { get_value(index.close()); }},
+      {"delegated close", true, [](const File& index, auto) { get_value(index.close()); }},
+      {"handoff", true, [&](const File&, const char* name) { open_file(other_, name); }},
+  };
+  for (const auto& test_case : test_cases) {
+    SCOPED_TRACE(test_case.name);
+    const File index =
+        get_value(writer_.open(test_case.name, {.creation = Creation::kCreateNew,
+                                                .want_delegation = test_case.is_delegated}));
+    get_value(index.lock({}));
+    get_value(write_text(data, 0, "100", Stability::kUnstable));
+    test_case.release(index, test_case.name);
+    EXPECT_EQ(count_messages(writer_, [&] { get_value(data.commit()); }), 0);
+  }
+}
+
+TEST_F(UnstableWriteTest, CommitsOtherVolumesBeforeAnUnlock) {
+  const ClusterProcess cluster;
+  const auto client = get_value(Client::connect({.addresses = cluster.get_addresses()}));
+  const File index = get_value(
+      client->open("volume0/t.idx", {.creation = Creation::kCreateNew, .want_delegation = false}));
+  const File data = open_file(*client, "volume1/t.dat");
+  ASSERT_TRUE(data.is_delegated());
+  get_value(index.lock({}));
+  get_value(write_text(data, 0, "100", Stability::kUnstable));
+  get_value(index.unlock({}));
+  const uint64_t message_count = client->get_statistics().message_count;
+  get_value(data.commit());
+  EXPECT_EQ(client->get_statistics().message_count, message_count);
+}
+
+TEST_F(UnstableWriteTest, SendsNoCommitForALocalUnlock) {
+  const File data = open_file(writer_);
+  get_value(data.lock({}));
+  EXPECT_EQ(count_messages(writer_,
+                           [&] {
+                             get_value(write_text(data, 0, "100", Stability::kUnstable));
+                             get_value(data.unlock({}));
+                           }),
+            1);
+}
+
+}  // namespace
+}  // namespace rangefs::client
