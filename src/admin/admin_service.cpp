@@ -135,11 +135,14 @@ class AdminService::Implementation : public ServerObserver {
     return problems;
   }
 
+  [[nodiscard]] bool is_serving() const {
+    const auto attached = slot.get_server();
+    return attached && attached->is_serving();
+  }
+
   AdminJson describe_health() {
     const auto problems = list_problems();
-    return {{"ok", problems.empty()},
-            {"serving", slot.get_server() != nullptr},
-            {"problems", problems}};
+    return {{"ok", problems.empty()}, {"serving", is_serving()}, {"problems", problems}};
   }
 
   AdminJson describe_status() {
@@ -150,6 +153,7 @@ class AdminService::Implementation : public ServerObserver {
                      {"problems", list_problems()}};
     if (const auto attached = slot.get_server()) {
       status["state"] = attached->server.get_grace_report().is_active ? "grace" : "serving";
+      if (!attached->is_serving()) status["state"] = "suspended";
       status["disk_available_bytes"] = attached->store.get_space_usage().available_bytes;
       const ServerStatistics statistics = attached->server.get_statistics();
 #define RANGEFS_ADD_GAUGE(name, help) status["current"][#name] = statistics.name;
@@ -166,12 +170,11 @@ class AdminService::Implementation : public ServerObserver {
   AdminJson describe_metrics() {
     std::vector<MetricSample> samples;
     if (const auto attached = slot.get_server()) samples = collect_server_metrics(*attached);
-    const bool is_serving = !samples.empty();
     samples.insert(
         samples.end(),
         {{"build_info", "Version of the server", 1, {{"version", kProductVersion}}},
          {"serving", "1 on a server that answers NFS requests, 0 on a standby",
-          is_serving ? 1.0 : 0.0},
+          is_serving() ? 1.0 : 0.0},
          {"health_problems", "Problems that /health reports",
           static_cast<double>(list_problems().size())},
          {"uptime_seconds", "Age of the process", to_seconds(BootClock::now() - start_time)},
@@ -243,8 +246,8 @@ ServerObserver& AdminService::get_observer() { return *implementation_; }
 
 uint16_t AdminService::get_monitor_port() const { return implementation_->monitor_port; }
 
-void AdminService::attach_server(NfsServer& server, Store& store) {
-  implementation_->slot.attach_server(server, store);
+void AdminService::attach_server(NfsServer& server, Store& store, std::function<bool()> may_reply) {
+  implementation_->slot.attach_server(server, store, std::move(may_reply));
 }
 
 void AdminService::detach_server() { implementation_->slot.detach_server(); }

@@ -53,7 +53,8 @@ class AdminService {
 
   /// `server` and `store` must stay valid until `detach_server` returns. While none is attached
   /// (on a standby), commands about protocol state fail and /health/primary answers 503.
-  void attach_server(NfsServer& server, Store& store);
+  /// It also answers 503 while `may_reply`, if that is set, returns false.
+  void attach_server(NfsServer& server, Store& store, std::function<bool()> may_reply = {});
   /// Waits for the built-in commands that are using the server, which never block on I/O. May be
   /// called from a registered handler.
   void detach_server();

@@ -12,7 +12,10 @@ namespace rangefs {
 struct AttachedServer {
   NfsServer& server;
   const Store& store;
+  std::function<bool()> may_reply;  ///< As in NfsServerOptions.
   FilePathCache path_cache;
+
+  [[nodiscard]] bool is_serving() const { return !may_reply || may_reply(); }
 
   std::vector<std::string> find_paths(std::span<const FileId> file_ids) {
     return path_cache.find_paths(store, file_ids);
@@ -22,15 +25,16 @@ struct AttachedServer {
 /// The server instance that administration currently inspects, if any. Thread-safe.
 class ServerSlot {
  public:
-  void attach_server(NfsServer& server, const Store& store) {
+  void attach_server(NfsServer& server, const Store& store, std::function<bool()> may_reply = {}) {
     detach_server();
     auto released = std::make_shared<std::promise<void>>();
     const std::lock_guard lock{mutex_};
     released_ = released->get_future();
-    attached_.reset(new AttachedServer{server, store}, [released](AttachedServer* attached) {
-      delete attached;
-      released->set_value();
-    });
+    attached_.reset(new AttachedServer{server, store, std::move(may_reply)},
+                    [released](AttachedServer* attached) {
+                      delete attached;
+                      released->set_value();
+                    });
   }
 
   /// Empties the slot, then waits until every result of `get_server` is destroyed.

@@ -137,11 +137,11 @@ void ServerDaemon::release_mount(bool should_unmount) {
 tl::expected<void, std::string> ServerDaemon::start_service(LogStore& store,
                                                             std::function<bool()> may_reply) {
   NfsServerOptions options = config_.nfs;
-  options.may_reply = std::move(may_reply);
+  options.may_reply = may_reply;
   options.observer = &admin_->get_observer();
   auto service = NfsService::start(store, std::move(options), config_.transport);
   if (!service) return tl::make_unexpected(service.error());
-  admin_->attach_server((*service)->get_server(), store);
+  admin_->attach_server((*service)->get_server(), store, std::move(may_reply));
   backups_->attach_store(store);
   if (volumes_) volumes_->attach_server((*service)->get_server(), store);
   announce_endpoints((*service)->get_transport(), config_.transport);

@@ -103,10 +103,10 @@ VolumeMapClient::VolumeMapClient(EtcdOptions options, const std::string& root_gr
       etcd_(std::move(options), kEtcdTimeout),
       key_("/namespaces/" + root_group) {}
 
-ClusterResult<VolumeMap> VolumeMapClient::decode_map(const EtcdClient::Value& value) const {
-  if (!value) return VolumeMap{};
+ClusterResult<VolumeMap> VolumeMapClient::decode_map(const EtcdClient::Entry& entry) const {
+  if (!entry) return VolumeMap{};
   try {
-    const auto json = nlohmann::json::parse(*value);
+    const auto json = nlohmann::json::parse(entry->value);
     if (json.at("version") == VolumeMap::kFormatVersion) return json.get<VolumeMap>();
     return tl::make_unexpected(
         fmt::format("etcd key {} has format version {}; this program reads version {}", key_,
@@ -117,24 +117,24 @@ ClusterResult<VolumeMap> VolumeMapClient::decode_map(const EtcdClient::Value& va
   }
 }
 
-ClusterResult<EtcdClient::Value> VolumeMapClient::read_value() {
-  auto value = etcd_.get_value(key_);
-  for (size_t attempt = 1; !value && attempt < endpoint_count_; ++attempt) {
-    value = etcd_.get_value(key_);
+ClusterResult<EtcdClient::Entry> VolumeMapClient::read_entry() {
+  auto entry = etcd_.get_entry(key_);
+  for (size_t attempt = 1; !entry && attempt < endpoint_count_; ++attempt) {
+    entry = etcd_.get_entry(key_);
   }
-  return value;
+  return entry;
 }
 
 ClusterResult<VolumeMap> VolumeMapClient::read_map() {
-  return read_value().and_then(
-      [this](const EtcdClient::Value& value) { return decode_map(value); });
+  return read_entry().and_then(
+      [this](const EtcdClient::Entry& entry) { return decode_map(entry); });
 }
 
 ClusterResult<VolumeMap> VolumeMapClient::update_map(
     const std::function<ClusterResult<>(VolumeMap&)>& change) {
-  auto value = read_value();
-  while (value) {
-    auto previous = decode_map(*value);
+  auto entry = read_entry();
+  while (entry) {
+    auto previous = decode_map(*entry);
     if (!previous) return previous;
     VolumeMap map = *previous;
     if (const auto result = change(map); !result) return tl::make_unexpected(result.error());
@@ -142,10 +142,10 @@ ClusterResult<VolumeMap> VolumeMapClient::update_map(
     nlohmann::json json = map;
     json["version"] = VolumeMap::kFormatVersion;
     const std::string desired = json.dump();
-    value = etcd_.compare_and_swap(key_, *value, desired);
-    if (value && *value == desired) return map;
+    entry = etcd_.compare_and_swap(key_, *entry, desired);
+    if (entry && *entry && (*entry)->value == desired) return map;
   }
-  return tl::make_unexpected(value.error());
+  return tl::make_unexpected(entry.error());
 }
 
 }  // namespace rangefs

@@ -76,8 +76,8 @@ class VolumeMapClient {
   ClusterResult<VolumeMap> update_map(const std::function<ClusterResult<>(VolumeMap&)>& change);
 
  private:
-  [[nodiscard]] ClusterResult<VolumeMap> decode_map(const EtcdClient::Value& value) const;
-  ClusterResult<EtcdClient::Value> read_value();
+  [[nodiscard]] ClusterResult<VolumeMap> decode_map(const EtcdClient::Entry& entry) const;
+  ClusterResult<EtcdClient::Entry> read_entry();
 
   size_t endpoint_count_;
   EtcdClient etcd_;

@@ -1,8 +1,10 @@
 #include "transfer/tree_import.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/strings/str_split.h>
 #include <dirent.h>
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <linux/posix_acl.h>
 #include <linux/posix_acl_xattr.h>
 #include <sys/stat.h>
@@ -14,7 +16,7 @@
 
 #include "base/unique_fd.h"
 #include "replication/driver/replica_disk.h"
-#include "state/server_options.h"
+#include "state/model/server_options.h"
 #include "storage/file_io.h"
 #include "transfer/store_access.h"
 
@@ -68,13 +70,33 @@ mode_t get_mode_without_acl(const SourceFile& source) {
       lgetxattr(source.path.c_str(), "system.posix_acl_access", &acl, sizeof(acl)) != size) {
     return mode;
   }
-  TransferReport::print_message(
-      fmt::format("{}: the users and groups that its ACL names are not imported", source.path));
   for (const auto& entry : std::span{acl.entries}.first(size / sizeof(acl.entries[0]))) {
     if (le16toh(entry.e_tag) == ACL_GROUP_OBJ)
       return mode & (~S_IRWXG | le16toh(entry.e_perm) << 3);
   }
   return mode;
+}
+
+/// The store has no extended attributes, which include ACLs and file capabilities.
+void report_extended_attributes(const SourceFile& source, TransferReport& report) {
+  const ssize_t capacity = llistxattr(source.path.c_str(), nullptr, 0);
+  if (capacity == 0 || (capacity < 0 && errno == ENOTSUP)) return;
+  std::string list(XATTR_LIST_MAX, '\0');
+  const ssize_t size = llistxattr(source.path.c_str(), list.data(), list.size());
+  if (size < 0) {
+    return report.add_problem(
+        make_system_error(errno, "list the extended attributes of", source.path).value().message);
+  }
+  list.resize(size);
+  std::vector<std::string> names = absl::StrSplit(list, '\0', absl::SkipEmpty{});
+  // The host's policy assigns this label to every file, also to those of a mount.
+  std::erase(names, "security.selinux");
+  if (names.empty()) return;
+  for (std::string& name : names) {
+    if (name == "system.posix_acl_access") name = "its ACL";
+    if (name == "system.posix_acl_default") name = "its default ACL";
+  }
+  report.add_problem(fmt::format("{}: imported without {}", source.path, fmt::join(names, ", ")));
 }
 
 MetadataUpdate make_metadata(const SourceFile& source) {
@@ -95,7 +117,8 @@ class TreeImporter {
     RANGEFS_RETURN_IF_ERROR(target_names);
     const UniqueFd root{
         open(options_.source_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
-    SourceFile source{root.get(), ".", options_.source_directory};
+    // The final separator makes calls on the path follow a symbolic link.
+    SourceFile source{root.get(), ".", options_.source_directory / ""};
     if (!root || fstat(root.get(), &source.status) != 0) {
       return make_system_error(errno, "open the directory", source.path);
     }
@@ -199,6 +222,7 @@ class TreeImporter {
     }
     RANGEFS_RETURN_IF_ERROR(
         check_result(store_->update_metadata(directory_id, make_metadata(source)), source.path));
+    report_extended_attributes(source, report_);
     report_.add_file();
     return {};
   }
@@ -216,7 +240,11 @@ class TreeImporter {
     if (source.name == kPartialName) {
       return make_io_error(IoErrorKind::kInvalid, "{}: the import reserves that name", source.path);
     }
-    if (!S_ISDIR(source.status.st_mode)) return import_file(source, directory_id);
+    if (!S_ISDIR(source.status.st_mode)) {
+      return import_file(source, directory_id).map([&] {
+        report_extended_attributes(source, report_);
+      });
+    }
     const auto child_id = create_directory(directory_id, source.name, 0700, source.path);
     RANGEFS_RETURN_IF_ERROR(child_id);
     return import_directory(source, *child_id, depth + 1);

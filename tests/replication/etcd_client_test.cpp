@@ -9,22 +9,47 @@
 namespace rangefs {
 namespace {
 
-using testing::ElementsAre;
-using testing::Pair;
+using testing::HasSubstr;
 
-TEST(EtcdClientTest, SwapsOnlyTheExpectedValue) {
+TEST(EtcdClientTest, SwapsOnlyTheExpectedRevision) {
   const TestEtcd etcd;
   EtcdClient client({.endpoints = {"http://" + etcd.get_address()}}, kTestTimeout);
-  EXPECT_EQ(client.get_value("/a/1").value(), std::nullopt);
-  EXPECT_EQ(client.compare_and_swap("/a/1", "absent", "x").value(), std::nullopt);
-  EXPECT_EQ(client.compare_and_swap("/a/1", std::nullopt, "first").value(), "first");
-  EXPECT_EQ(client.compare_and_swap("/a/1", std::nullopt, "x").value(), "first");
-  EXPECT_EQ(client.compare_and_swap("/a/1", "other", "x").value(), "first");
-  EXPECT_EQ(client.compare_and_swap("/a/1", "first", "second").value(), "second");
-  EXPECT_EQ(client.compare_and_swap("/a/2", std::nullopt, "third").value(), "third");
-  EXPECT_EQ(client.compare_and_swap("/a0", std::nullopt, "outside").value(), "outside");
-  EXPECT_THAT(client.list_values("/a/").value(),
-              ElementsAre(Pair("1", "second"), Pair("2", "third")));
+  const auto swap = [&](const EtcdClient::Entry& expected, const char* desired) {
+    return client.compare_and_swap("/a", expected, desired).value();
+  };
+  EXPECT_FALSE(client.get_entry("/a").value());
+  EXPECT_FALSE(swap(EtcdEntry{"absent", 1}, "x"));
+  const EtcdEntry first = swap(std::nullopt, "first").value();
+  EXPECT_EQ(first.value, "first");
+  EXPECT_EQ(swap(std::nullopt, "x")->value, "first");
+  EXPECT_EQ(swap(EtcdEntry{"other", first.revision}, "x")->value, "first");
+  EXPECT_EQ(swap(swap(first, "second"), "first")->value, "first");
+  EXPECT_EQ(swap(first, "x")->value, "first");
+}
+
+TEST(EtcdClientTest, AuthenticatesOnceEtcdRequiresItAndAgainAfterARestart) {
+  TestEtcd etcd({"--bcrypt-cost=4"});
+  const auto make_client = [&](const char* user, const char* password) {
+    return EtcdClient(
+        {.endpoints = {"http://" + etcd.get_address()}, .user = user, .password = password},
+        kTestTimeout);
+  };
+  EtcdClient client = make_client("root", "correct");
+  const EtcdClient::Entry entry = client.compare_and_swap("/a", std::nullopt, "first").value();
+  etcd.enable_authentication("correct");
+  EXPECT_EQ(client.compare_and_swap("/a", entry, "second").value()->value, "second");
+  EXPECT_THAT(make_client("", "").get_entry("/a").error(), HasSubstr("set etcd.user"));
+  EXPECT_THAT(make_client("root", "wrong").get_entry("/a").error(),
+              HasSubstr("invalid user ID or password"));
+  etcd.kill();
+  etcd.start();
+  EXPECT_TRUE(wait_until([&] { return client.get_entry("/a").has_value(); }));
+}
+
+TEST(EtcdClientTest, NamesTheSettingThatEnablesTheJsonGateway) {
+  const TestEtcd etcd({"--enable-grpc-gateway=false"});
+  EtcdClient client({.endpoints = {"http://" + etcd.get_address()}}, kTestTimeout);
+  EXPECT_THAT(client.get_entry("/a").error(), HasSubstr("enable-grpc-gateway: true"));
 }
 
 TEST(EtcdClientTest, UsesTheNextEndpointAfterAFailure) {
@@ -33,8 +58,8 @@ TEST(EtcdClientTest, UsesTheNextEndpointAfterAFailure) {
   EtcdClient client(
       {.endpoints = {"http://" + closed_port.get_address(), "http://" + etcd.get_address()}},
       kTestTimeout);
-  EXPECT_THAT(client.get_value("/a").error(), testing::HasSubstr(closed_port.get_address()));
-  EXPECT_TRUE(client.get_value("/a"));
+  EXPECT_THAT(client.get_entry("/a").error(), HasSubstr(closed_port.get_address()));
+  EXPECT_TRUE(client.get_entry("/a"));
 }
 
 TEST(EtcdClientTest, AuthenticatesBothSidesOverHttps) {
@@ -54,7 +79,7 @@ TEST(EtcdClientTest, AuthenticatesBothSidesOverHttps) {
   const auto can_read = [&](const std::string& ca_file, const TlsFiles& identity) {
     EtcdClient client({{url}, "/rangefs", ca_file, identity.certificate_file, identity.key_file},
                       std::chrono::seconds{5});
-    return client.get_value("/a").has_value();
+    return client.get_entry("/a").has_value();
   };
   ASSERT_TRUE(wait_until([&] { return can_read(files.ca_file, files); })) << etcd.get_output();
   EXPECT_FALSE(can_read(files.ca_file, {}));

@@ -43,6 +43,48 @@ TEST_P(GroupMemberTest, ReplacesACrashedPrimaryAfterOneLease) {
   EXPECT_LT(wait_until_intact(), 2s);
 }
 
+TEST_P(GroupMemberTest, AFullPrimaryHandsOverOnlyIfTwoStandbysHaveSpace) {
+  primary_.is_out_of_space = standby_.is_out_of_space = true;
+  group_.run_for(3s);
+  EXPECT_EQ(group_.find_serving_node(), &primary_);
+  standby_.is_out_of_space = false;
+  group_.run_for(1s);
+  EXPECT_THAT(group_.find_serving_node(), testing::AnyOf(&standby_, &other_standby_));
+  const Epoch epoch = group_.etcd_state->epoch;
+  group_.run_for(3s);
+  EXPECT_EQ(group_.etcd_state->epoch, epoch);
+}
+
+TEST_P(GroupMemberTest, AnUpgradedMemberLetsAnEarlierVersionServe) {
+  group_.crash_node(standby_);
+  standby_.protocol_version = 2;
+  group_.start_node(standby_);
+  group_.run_for(3s);
+  group_.step_down(primary_, standby_.name);
+  EXPECT_LT(group_.measure_write_stall(), 500ms);
+  EXPECT_THAT(group_.find_serving_node(), testing::AnyOf(&primary_, &other_standby_));
+  EXPECT_LT(wait_until_intact(), 2s);
+}
+
+TEST(SingleCopyTest, ServesAloneOnlyUntilTheFirstStandbyHasJoined) {
+  SimulatedGroup group(1, 3);
+  Node& server = group.nodes[1];
+  group.set_standalone_data(server);
+  group.run_until([&] { return group.etcd_state.has_value(); }, 5s);
+  group.crash_node(group.nodes[0]);
+  group.crash_node(group.nodes[2]);
+  EXPECT_LT(group.measure_write_stall(), 1500ms);
+  group.crash_node(server);
+  group.start_node(server);
+  EXPECT_LT(group.measure_write_stall(), 1500ms);
+
+  group.start_node(group.nodes[0]);
+  ASSERT_LT(group.run_until([&] { return group.is_intact(group.nodes[0]); }, 5s), kNever);
+  group.crash_node(group.nodes[0]);
+  EXPECT_EQ(group.measure_write_stall(), kNever);
+  EXPECT_EQ(group.violation, "");
+}
+
 TEST_P(GroupMemberTest, ReplacesAPrimaryThatCannotReceive) {
   group_.cut_links = {{"b", "a"}, {"c", "a"}};
   EXPECT_LT(group_.measure_write_stall(), 2300ms);
@@ -238,6 +280,8 @@ class FaultInjector {
       case 6:
         old_images_[node.name] = node.disk;
         old_images_[node.name].is_old_image = true;
+        // An image from before the group is never overwritten, so it needs an administrator.
+        if (node.disk.is_standalone) old_images_.erase(node.name);
         node.is_disk_stalled = true;
         return;
       case 7:
@@ -302,10 +346,18 @@ TEST(GroupScheduleTest, StaysSafeUnderRandomFaultsAndRecoversAfterThem) {
     SCOPED_TRACE("RANGEFS_FIRST_SEED=" + std::to_string(seed));
     SimulatedGroup group(seed, std::array{3, 3, 2, 5}[seed % 4]);
     FaultInjector injector(group);
+    if (seed % 5 == 1) group.set_standalone_data(group.nodes.back());
+    const bool is_upgraded = seed % 5 >= 3;
     group.disorder_percent = std::array{0, 3, 15}[seed % 3];
     for (int fault_index = 0; fault_index < 40; ++fault_index) {
       group.run_for(group.draw_below(group.draw_below(2) == 0 ? 100 : 2500) * 1ms);
       injector.inject_fault();
+      if (is_upgraded && fault_index >= 10 && fault_index % 6 == 4) {
+        Node& node = group.nodes[fault_index / 6 % group.nodes.size()];
+        group.crash_node(node);
+        node.protocol_version = 2;
+        group.start_node(node);
+      }
     }
     injector.end_faults();
     group.disorder_percent = 0;

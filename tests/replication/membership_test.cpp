@@ -5,8 +5,8 @@
 #include <csignal>
 
 #include "replication/driver/etcd_client.h"
-#include "replication/ledger_clients.h"
 #include "replication/driver/messages.h"
+#include "replication/ledger_clients.h"
 #include "replication/test_group.h"
 
 namespace rangefs {
@@ -89,7 +89,7 @@ TEST_F(MembershipTest, AnOldImageOfAnInSyncDiskCatchesUpInsteadOfServing) {
     group_.start_all();
     for (size_t index = 0; index < 3; ++index) group_.get_process(index).pause();
     for (size_t index = 0; index < 3; ++index) group_.kill_member(index);
-    const std::string state = etcd.get_value("/groups/test").value().value();
+    const std::string state = etcd.get_entry("/groups/test").value().value().value;
     return decode_group_state(state).value().in_sync.size() == 3;
   }));
   std::filesystem::remove_all(directory);

@@ -41,10 +41,17 @@ SimulatedGroup::Disk SimulatedGroup::make_empty_disk() {
   return {.disk_id = random_(), .store_id = std::to_string(random_())};
 }
 
+void SimulatedGroup::set_standalone_data(Node& node) {
+  acknowledged_log_ = node.disk.log = {(uint64_t{1} << kEpochShift) + 1};
+  node.disk.durable_count = 1;
+  node.disk.is_standalone = true;
+}
+
 void SimulatedGroup::start_node(Node& node) {
   if (node.member) return;
   node.process_id = random_() | 1;
-  GroupMemberOptions options{.name = node.name, .process_id = node.process_id};
+  GroupMemberOptions options{
+      .name = node.name, .process_id = node.process_id, .protocol_version = node.protocol_version};
   for (const Node& other : nodes) options.members.push_back(other.name);
   node.member = std::make_unique<GroupMember>(options, get_local_time(node));
 }
@@ -104,8 +111,10 @@ void SimulatedGroup::tick_node(Node& node) {
   if (!node.member || node.is_paused) return;
   std::vector<uint64_t>& log = node.disk.log;
   if (!node.is_disk_stalled && draw_below(4) != 0) node.disk.durable_count = log.size();
-  if (node.promoted_epoch != 0) {
+  // Only a service logs entries that an earlier version cannot read. Version 1 needs no service.
+  if (node.promoted_epoch != 0 && (node.protocol_version == 1 || node.member->may_serve())) {
     log.push_back(log.back() + 1);
+    entry_versions_[log.back()] = node.protocol_version;
     write_times_[log.back()] = now_;
   }
   advance_node(node);
@@ -120,12 +129,14 @@ void SimulatedGroup::advance_node(Node& node) {
   const uint64_t position = get_position(disk.log, disk.log.size());
   const GroupEffects effects =
       node.member->run_timers({.is_ready = true,
-                            .store_id = disk.store_id,
-                            .disk_id = disk.disk_id,
-                            .tail = {get_epoch(position), position},
-                            .durable_position = get_position(disk.log, disk.durable_count),
-                            .is_promoted = node.is_promoted},
-                           get_local_time(node));
+                               .is_standalone = disk.is_standalone,
+                               .store_id = disk.store_id,
+                               .disk_id = disk.disk_id,
+                               .tail = {get_epoch(position), position},
+                               .durable_position = get_position(disk.log, disk.durable_count),
+                               .is_promoted = node.is_promoted,
+                               .is_out_of_space = node.is_out_of_space},
+                              get_local_time(node));
   const Role role = node.member->get_role();
   if (role.kind != Role::Kind::kPrimary) {
     node.promoted_epoch = 0;
@@ -137,6 +148,7 @@ void SimulatedGroup::advance_node(Node& node) {
     }
     node.promoted_epoch = role.epoch;
     node.is_promoted = true;
+    disk.is_standalone = false;
     disk.log.push_back(epoch_start);
     node.member->set_epoch_start(role.epoch, epoch_start);
   }
@@ -178,8 +190,12 @@ void SimulatedGroup::pull_log(Node& standby, const Role& role) {
     return standby.process_id == process_id && standby.member->get_role() == role &&
            standby.disk.disk_id == replica.disk_id && standby.disk.log.size() == count;
   };
+  const uint32_t protocol_version = standby.protocol_version;
   send_message(standby.name, primary, [=, this, &standby, &primary] {
     if (primary.promoted_epoch != role.epoch) return;
+    if (!primary.member->may_stream_to(replica, protocol_version)) {
+      return primary.member->record_stream_failure(role.epoch, replica.name);
+    }
     const std::vector<uint64_t>& log = primary.disk.log;
     if (count == 0 || !has_prefix(log, count, position)) {
       primary.member->record_stream_failure(role.epoch, replica.name);
@@ -191,8 +207,12 @@ void SimulatedGroup::pull_log(Node& standby, const Role& role) {
     primary.member->record_acknowledgement(role.epoch, replica, durable_position,
                                            get_local_time(primary));
     const std::vector<uint64_t> entries(log.begin() + count, log.end());
-    send_message(primary.name, standby, [=, &standby] {
+    send_message(primary.name, standby, [=, this, &standby] {
       if (!is_unchanged()) return;
+      for (const uint64_t entry : entries) {
+        if (entry_versions_[entry] <= standby.protocol_version) continue;
+        report_violation(fmt::format("{} gets an entry of a later version", standby.name));
+      }
       standby.disk.log.insert(standby.disk.log.end(), entries.begin(), entries.end());
     });
   });
@@ -247,7 +267,8 @@ void SimulatedGroup::check_in_sync_set() {
       report_violation(fmt::format("{} is in sync without an acknowledged entry", replica.name));
     }
   }
-  if (!acknowledged_log_.empty() && etcd_state->version > 1 && etcd_state->in_sync.size() < 2) {
+  if (!acknowledged_log_.empty() && etcd_state->version > 1 && etcd_state->in_sync.size() < 2 &&
+      !etcd_state->is_single_copy) {
     report_violation("the in-sync set has one replica");
   }
 }
@@ -271,11 +292,11 @@ bool SimulatedGroup::are_all_intact() const {
 std::string SimulatedGroup::describe_nodes() const {
   std::string text = etcd_state ? encode_group_state(*etcd_state) : "no state in etcd";
   for (const Node& node : nodes) {
-    text +=
-        fmt::format("\n{}: disk_id {}, position {:x}, old image {}, complete {}: {}", node.name,
-                    node.disk.disk_id, get_position(node.disk.log, node.disk.log.size()),
-                    node.disk.is_old_image, holds_acknowledged_entries(node.disk),
-                    node.member ? node.member->describe_unavailability(get_local_time(node)) : "down");
+    text += fmt::format(
+        "\n{}: disk_id {}, position {:x}, old image {}, complete {}: {}", node.name,
+        node.disk.disk_id, get_position(node.disk.log, node.disk.log.size()),
+        node.disk.is_old_image, holds_acknowledged_entries(node.disk),
+        node.member ? node.member->describe_unavailability(get_local_time(node)) : "down");
   }
   return text;
 }

@@ -21,6 +21,7 @@ class SimulatedGroup {
     std::vector<uint64_t> log;  ///< Positions. Each epoch has one writer, so they identify entries.
     size_t durable_count = 0;
     bool is_old_image = false;
+    bool is_standalone = false;
   };
   struct Node {
     std::string name;
@@ -31,6 +32,8 @@ class SimulatedGroup {
     bool is_promoted = false;  ///< Stays true after a demotion, until the log is durable.
     bool is_paused = false;
     bool is_disk_stalled = false;
+    bool is_out_of_space = false;
+    uint32_t protocol_version = 1;  ///< Applies at the next `start_node`.
     double clock_rate = 1;
   };
 
@@ -46,6 +49,8 @@ class SimulatedGroup {
   /// Loses a random part of the entries that are not durable.
   void crash_node(Node& node);
   [[nodiscard]] Disk make_empty_disk();
+  /// Gives the node the data of a single server. Call it before any time has passed.
+  void set_standalone_data(Node& node);
   void step_down(Node& node, const std::string& successor);
   /// The node that may reply now, or null.
   [[nodiscard]] Node* find_serving_node();
@@ -88,6 +93,7 @@ class SimulatedGroup {
   Duration acknowledged_write_time_{};
   std::map<uint64_t, Duration> write_times_;
   Epoch replying_epoch_ = 0;
+  std::map<uint64_t, uint32_t> entry_versions_;  ///< By position.
 };
 
 }  // namespace rangefs

@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <httplib.h>
 
 #include "replication/driver/etcd_client.h"
 #include "replication/driver/local_group.h"
@@ -10,11 +11,28 @@
 namespace rangefs {
 
 void TestEtcd::start() {
-  process_.emplace(
-      make_etcd_command(directory_.get_path("data"), get_address(), peer_port_.get_address()));
+  std::vector<std::string> command =
+      make_etcd_command(directory_.get_path("data"), get_address(), peer_port_.get_address());
+  command.insert(command.end(), extra_arguments_.begin(), extra_arguments_.end());
+  process_.emplace(command);
   EtcdClient client({.endpoints = {"http://" + get_address()}}, std::chrono::seconds{1});
-  if (!wait_until([&] { return client.get_value("/probe").has_value(); })) {
+  if (!wait_until([&] {
+        const auto entry = client.get_entry("/probe");
+        return entry || entry.error().find("request failed") == std::string::npos;
+      })) {
     throw std::runtime_error("etcd did not start: " + process_->get_output());
+  }
+}
+
+void TestEtcd::enable_authentication(const std::string& root_password) const {
+  httplib::Client client("http://" + get_address());
+  client.set_read_timeout(kTestTimeout);
+  for (const auto& [path, request] : std::vector<std::pair<std::string, AdminJson>>{
+           {"user/add", {{"name", "root"}, {"password", root_password}}},
+           {"user/grant", {{"user", "root"}, {"role", "root"}}},
+           {"enable", AdminJson::object()}}) {
+    const auto response = client.Post("/v3/auth/" + path, request.dump(), "application/json");
+    if (!response || response->status != 200) throw std::runtime_error("etcd refused " + path);
   }
 }
 
@@ -63,6 +81,8 @@ std::vector<std::string> TestGroup::make_standalone_command(size_t index) const 
 
 void TestGroup::start_member(size_t index) {
   std::vector<std::string> command = make_standalone_command(index);
+  command.front() = program_path;
+  command.insert(command.end(), extra_arguments.begin(), extra_arguments.end());
   command.push_back("--group-config=" + get_config_path(index));
   command.push_back("--node=" + get_name(index));
   members_[index].process.emplace(command);

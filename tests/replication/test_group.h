@@ -13,13 +13,18 @@ namespace rangefs {
 /// A one-member etcd in a temporary directory.
 class TestEtcd {
  public:
-  TestEtcd() { start(); }
+  explicit TestEtcd(std::vector<std::string> extra_arguments = {})
+      : extra_arguments_(std::move(extra_arguments)) {
+    start();
+  }
   /// Waits until etcd answers.
   void start();
+  void enable_authentication(const std::string& root_password) const;
   void kill() { process_.reset(); }
   [[nodiscard]] std::string get_address() const { return client_port_.get_address(); }
 
  private:
+  std::vector<std::string> extra_arguments_;
   TemporaryDirectory directory_;
   ReservedPort client_port_;
   ReservedPort peer_port_;
@@ -76,6 +81,10 @@ class TestGroup {
     return members_[index].nfs_port.get_address();
   }
   [[nodiscard]] std::vector<std::string> get_nfs_addresses() const;
+
+  /// Both apply to the members that start afterwards.
+  std::string program_path = get_program_path();
+  std::vector<std::string> extra_arguments;
 
  private:
   struct Member {

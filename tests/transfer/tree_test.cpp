@@ -168,9 +168,27 @@ TEST_F(TreeTest, ImportDoesNotGiveTheGroupTheRightsOfAnAclMask) {
     GTEST_SKIP() << "the file system has no ACLs";
   }
   ASSERT_EQ(get_status(source_ / "payroll.dat").st_mode & ALLPERMS, 0660);
-  EXPECT_THAT(run_import(0), HasSubstr("ACL"));
+  EXPECT_THAT(run_import(1), HasSubstr("payroll.dat: imported without its ACL"));
   run_export(0);
   EXPECT_EQ(get_status(output_ / "payroll.dat").st_mode & ALLPERMS, 0640);
+}
+
+TEST_F(TreeTest, ImportListsEveryExtendedAttributeThatItDrops) {
+  fs::create_directory(source_ / "2026");
+  write_text_file(source_ / "2026/ledger.dat", "record");
+  for (const fs::path& path : {source_, source_ / "2026", source_ / "2026/ledger.dat"}) {
+    ASSERT_EQ(setxattr(path.c_str(), "user.reviewer", "kim", 3, 0), 0);
+  }
+  for (const char* attempt : {"first import", "repeated import"}) {
+    EXPECT_THAT(run_import(1),
+                testing::AllOf(HasSubstr("/: imported without user.reviewer"),
+                               HasSubstr("2026: imported without user.reviewer"),
+                               HasSubstr("ledger.dat: imported without user.reviewer"),
+                               HasSubstr("problems: 3")))
+        << attempt;
+  }
+  run_export(0);
+  EXPECT_EQ(read_text_file(output_ / "2026/ledger.dat"), "record");
 }
 
 TEST_F(TreeTest, FilesThatRootCreatesInTheStoreBelongToItsOwner) {

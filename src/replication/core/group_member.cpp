@@ -82,7 +82,8 @@ std::vector<Heartbeat> GroupMember::make_heartbeats(TimePoint now) {
                       .lease_epoch = lease_epoch_,
                       .lease_expiry = lease_expiry_,
                       .released_epoch = own_released_epoch_,
-                      .successor = successor_};
+                      .successor = successor_,
+                      .protocol_version = options_.protocol_version};
   std::vector<Heartbeat> heartbeats;
   for (const std::string& name : options_.members) {
     if (name == options_.name) continue;
@@ -206,7 +207,7 @@ Role GroupMember::get_role() const {
 }
 
 std::string GroupMember::describe_unavailability(TimePoint now) const {
-  if (!is_state_confirmed_) return "etcd is unreachable";
+  if (!is_state_confirmed_) return "etcd is unavailable";
   std::vector<std::string> unreachable;
   std::vector<std::string> with_store;
   for (const std::string& name : options_.members) {
@@ -239,6 +240,11 @@ std::string GroupMember::describe_unavailability(TimePoint now) const {
   if (primary_ ? now < get_lease_deadline() : now < election_not_before_) return {};
   for (const std::string& name : options_.members) {
     const Heartbeat* peer = find_reachable_peer(name, now);
+    if (primary_ && peer != nullptr &&
+        !may_stream_to({name, peer->disk.disk_id}, peer->protocol_version)) {
+      return fmt::format("waiting for a standby; {0} runs an earlier version, so upgrade {0}",
+                         name);
+    }
     if (primary_ && peer != nullptr && is_in_sync(name, peer->disk) &&
         find_standby({name, peer->disk.disk_id}) != nullptr &&
         find_standby({name, peer->disk.disk_id})->has_stream_failed && !is_established()) {

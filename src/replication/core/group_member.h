@@ -25,6 +25,8 @@ struct GroupMemberOptions {
   std::string name;
   std::vector<std::string> members;  ///< At least two, including `name`.
   uint64_t process_id = 0;           ///< Random and not 0.
+  /// A member can follow a primary of its own or of a lower version. See `may_serve`.
+  uint32_t protocol_version = 1;
   GroupTiming timing;
 };
 
@@ -32,7 +34,7 @@ struct GroupMemberOptions {
 ///
 /// kPrimary: stop appending received entries, log an epoch record, call `set_epoch_start`, and
 /// stream the log to the standbys that connect for `epoch`. Start the NFS server when
-/// `is_established`. On leaving this role, destroy the NFS server and reopen the store.
+/// `may_serve`. On leaving this role, destroy the NFS server and reopen the store.
 ///
 /// kStandby: if the log of `primary` does not continue this one, discard the end of this one
 /// (`rewind_store`), or else install a snapshot (once the
@@ -56,9 +58,9 @@ struct GroupEffects {
 /// and until when the primary may reply. Performs no I/O. Not thread-safe.
 ///
 /// An entry is committed when it is durable on every in-sync replica, of which there are at least
-/// two. Any in-sync replica may therefore claim the next epoch in etcd, but only after the lease
-/// that it granted has expired, and the primary needs a lease from all of them. Clock rates may
-/// differ by up to 10%.
+/// two (but see `GroupState::is_single_copy`). Any in-sync replica may therefore claim the next
+/// epoch in etcd, but only after the lease that it granted has expired, and the primary needs a
+/// lease from all of them. Clock rates may differ by up to 10%.
 class GroupMember {
  public:
   GroupMember(GroupMemberOptions options, TimePoint now);
@@ -76,6 +78,8 @@ class GroupMember {
   /// The log of `replica` is a prefix of this one, and durable up to `position`.
   void record_acknowledgement(Epoch epoch, const Replica& replica, uint64_t position,
                               TimePoint now);
+  /// The log reaches `position`, durable or not. Commits it at once if the state `is_single_copy`.
+  void record_local_position(Epoch epoch, uint64_t position, TimePoint now);
   /// The stream to `name` broke: remove it from the in-sync set without waiting for the timeout.
   void record_stream_failure(Epoch epoch, const std::string& name);
 
@@ -83,8 +87,12 @@ class GroupMember {
   /// the only other copy of committed entries, so it must first leave the set.
   [[nodiscard]] bool may_overwrite(const Replica& replica) const;
 
-  /// The healthy in-sync standby called `name` (if that is empty, the one with the longest log),
-  /// or the reason why a switchover is impossible.
+  /// Whether a member of `protocol_version` is certain to understand this primary's log. Streams
+  /// for which this has become false must end before the NFS server starts.
+  [[nodiscard]] bool may_stream_to(const Replica& replica, uint32_t protocol_version) const;
+
+  /// The healthy in-sync standby called `name`, or the reason why a switchover is impossible. An
+  /// empty `name` selects by lowest protocol version, then free space, then longest log.
   [[nodiscard]] tl::expected<std::string, std::string> find_successor(const std::string& name,
                                                                       TimePoint now) const;
   /// Stops serving and lets `successor` claim the next epoch at once. Does nothing on a standby.
@@ -94,6 +102,9 @@ class GroupMember {
   [[nodiscard]] Role get_role() const;
   /// Whether every in-sync standby has this primary's epoch record.
   [[nodiscard]] bool is_established() const;
+  /// Whether this primary is established and no in-sync standby has a lower protocol version. Until
+  /// then it must log nothing but its epoch record; it hands over to such a standby.
+  [[nodiscard]] bool may_serve() const { return primary_ && primary_->may_serve; }
   /// Entries up to here are committed once they are durable on the local disk too. 0 unless
   /// `is_established`.
   [[nodiscard]] uint64_t get_commit_position() const;
@@ -129,6 +140,9 @@ class GroupMember {
     /// Counts as in sync already, because etcd may list it before the reply arrives.
     std::optional<Replica> joining;
     bool is_join_proposed = false;
+    bool may_serve = false;
+    uint64_t local_position = 0;
+    TimePoint free_space_time;  ///< When this disk last had free space.
   };
 
   void adopt_state(const GroupState& state, TimePoint now);
@@ -146,6 +160,10 @@ class GroupMember {
 
   // group_member_primary.cpp
   void promote(TimePoint now);
+  [[nodiscard]] uint32_t get_protocol_version(const std::string& name) const;
+  [[nodiscard]] bool has_older_standby() const;
+  [[nodiscard]] bool has_free_space(const std::string& name) const;
+  [[nodiscard]] bool needs_handover_for_space(TimePoint now) const;
   [[nodiscard]] std::optional<std::string> plan_handover(TimePoint now) const;
   [[nodiscard]] std::optional<GroupState> run_primary_timers(TimePoint now);
   [[nodiscard]] std::optional<GroupState> plan_in_sync_change(TimePoint now);

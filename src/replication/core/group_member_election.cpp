@@ -29,7 +29,8 @@ std::optional<GroupState> GroupMember::plan_bootstrap(TimePoint now) const {
                     .primary = options_.name,
                     .primary_process_id = options_.process_id,
                     .store_id = disk_.store_id,
-                    .in_sync = {{options_.name, disk_.disk_id}}};
+                    .in_sync = {{options_.name, disk_.disk_id}},
+                    .is_single_copy = disk_.is_standalone};
 }
 
 std::optional<GroupState> GroupMember::plan_claim(TimePoint now) const {
@@ -53,7 +54,7 @@ std::optional<GroupState> GroupMember::plan_claim(TimePoint now) const {
   if (released_epoch_ == state_->epoch) is_preferred = successor_ == options_.name;
   const Duration delay =
       is_preferred && longest == nullptr ? Duration{} : options_.timing.lease / 4;
-  if (!has_reachable_peer || now < election_not_before_ + delay ||
+  if ((!has_reachable_peer && !state_->is_single_copy) || now < election_not_before_ + delay ||
       (is_elected() && longest == nullptr)) {
     return std::nullopt;
   }
@@ -96,6 +97,7 @@ bool GroupMember::is_elected() const {
 bool GroupMember::may_promote(TimePoint now) const {
   // A claim can take effect long after it was sent, and a lease may have been granted in between.
   if (primary_ || !is_elected() || now < election_not_before_) return false;
+  if (state_->is_single_copy) return true;
   // The epoch record makes every longer log diverge, and an in-sync replica cannot be overwritten.
   // So it is written only once a member that has left the previous epoch is able to follow.
   return std::any_of(options_.members.begin(), options_.members.end(), [&](const auto& name) {

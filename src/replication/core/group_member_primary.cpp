@@ -9,7 +9,7 @@
 namespace rangefs {
 
 void GroupMember::promote(TimePoint now) {
-  primary_.emplace(Primary{.disk_progress_time = now, .serving_time = now});
+  primary_.emplace(Primary{.disk_progress_time = now, .serving_time = now, .free_space_time = now});
   for (const Replica& replica : state_->in_sync) {
     if (replica.name != options_.name) static_cast<void>(find_or_reset_standby(replica, now));
   }
@@ -24,14 +24,24 @@ bool GroupMember::may_overwrite(const Replica& replica) const {
                       std::count(state_->in_sync.begin(), state_->in_sync.end(), replica) == 0);
 }
 
+// No newer primary has served while an older replica was in sync, so the log has no newer entry.
+bool GroupMember::may_stream_to(const Replica& replica, uint32_t protocol_version) const {
+  return protocol_version >= options_.protocol_version ||
+         (primary_ && !primary_->may_serve &&
+          std::count(state_->in_sync.begin(), state_->in_sync.end(), replica) > 0);
+}
+
 tl::expected<std::string, std::string> GroupMember::find_successor(const std::string& name,
                                                                    TimePoint now) const {
   if (!primary_) return tl::make_unexpected(fmt::format("{} is not the primary", options_.name));
+  const auto get_rank = [&](const Replica& replica) {
+    return std::tuple{-int64_t{get_protocol_version(replica.name)}, has_free_space(replica.name),
+                      find_standby(replica)->acknowledged_position};
+  };
   const Replica* successor = nullptr;
   for (const Replica& replica : state_->in_sync) {
     if ((name.empty() || name == replica.name) && is_healthy(replica, now) &&
-        (successor == nullptr || find_standby(replica)->acknowledged_position >
-                                     find_standby(*successor)->acknowledged_position)) {
+        (successor == nullptr || get_rank(replica) > get_rank(*successor))) {
       successor = &replica;
     }
   }
@@ -46,13 +56,44 @@ tl::expected<std::string, std::string> GroupMember::find_successor(const std::st
   return successor->name;
 }
 
+uint32_t GroupMember::get_protocol_version(const std::string& name) const {
+  const auto peer = peers_.find(name);
+  return peer != peers_.end() ? peer->second.protocol_version : options_.protocol_version;
+}
+
+bool GroupMember::has_older_standby() const {
+  const auto is_older = [&](const Replica& replica) {
+    return get_protocol_version(replica.name) < options_.protocol_version;
+  };
+  return std::any_of(state_->in_sync.begin(), state_->in_sync.end(), is_older) ||
+         (primary_->joining && is_older(*primary_->joining));
+}
+
+bool GroupMember::has_free_space(const std::string& name) const {
+  const auto peer = peers_.find(name);
+  return peer != peers_.end() && !peer->second.disk.is_out_of_space;
+}
+
+// This disk cannot follow the writes of a successor, which therefore needs another standby. Without
+// one, a handover would end the reads and removals that a full primary still serves.
+bool GroupMember::needs_handover_for_space(TimePoint now) const {
+  const auto can_store_writes = [&](const Replica& replica) {
+    return is_healthy(replica, now) && has_free_space(replica.name);
+  };
+  return now - primary_->free_space_time > options_.timing.standby_timeout &&
+         std::count_if(state_->in_sync.begin(), state_->in_sync.end(), can_store_writes) >= 2;
+}
+
 // Standbys keep renewing the lease of a primary that they can reach, even if it cannot serve.
 std::optional<std::string> GroupMember::plan_handover(TimePoint now) const {
   const GroupTiming& timing = options_.timing;
   const bool is_disk_stalled =
       now - std::max(primary_->disk_progress_time, resume_time_) > timing.disk_timeout;
   const bool needs_etcd = !is_etcd_available_ && now - primary_->serving_time > timing.lease;
-  if (!is_disk_stalled && !needs_etcd) return std::nullopt;
+  const bool is_too_new = is_established() && !primary_->may_serve;
+  if (!is_disk_stalled && !needs_etcd && !is_too_new && !needs_handover_for_space(now)) {
+    return std::nullopt;
+  }
   auto successor = find_successor({}, now);
   return successor ? std::optional{std::move(*successor)} : std::nullopt;
 }
@@ -68,6 +109,8 @@ void GroupMember::step_down(const std::string& successor, TimePoint now) {
 
 std::optional<GroupState> GroupMember::run_primary_timers(TimePoint now) {
   if (disk_.durable_position >= disk_.tail.position) primary_->disk_progress_time = now;
+  if (!disk_.is_out_of_space) primary_->free_space_time = now;
+  record_local_position(state_->epoch, disk_.tail.position, now);
   if (now < get_lease_deadline()) primary_->serving_time = now;
   if (const std::optional<std::string> successor = plan_handover(now)) {
     step_down(*successor, now);
@@ -125,6 +168,7 @@ std::optional<GroupState> GroupMember::plan_in_sync_change(TimePoint now) {
   if (in_sync == current && !primary_->is_join_proposed) return std::nullopt;
   GroupState state = *state_;
   ++state.version;
+  state.is_single_copy &= in_sync.size() < 2;
   state.in_sync = std::move(in_sync);
   return state;
 }
@@ -154,8 +198,8 @@ bool GroupMember::is_healthy(const Replica& replica, TimePoint now) const {
 }
 
 std::pair<uint64_t, TimePoint> GroupMember::get_standby_minimum() const {
-  if (state_->in_sync.size() < 2) return {0, TimePoint::min()};
-  uint64_t position = UINT64_MAX;
+  if (state_->in_sync.size() < 2 && !state_->is_single_copy) return {0, TimePoint::min()};
+  uint64_t position = state_->is_single_copy ? primary_->local_position : UINT64_MAX;
   TimePoint lease_expiry = TimePoint::max();
   const auto include_replica = [&](const Replica& replica) {
     const Standby* standby = find_standby(replica);
@@ -173,9 +217,11 @@ std::pair<uint64_t, TimePoint> GroupMember::get_standby_minimum() const {
 void GroupMember::advance_commit_position(TimePoint now) {
   const auto [position, lease_expiry] = get_standby_minimum();
   // Entries of earlier epochs commit only with the epoch record, which orders this log after the
-  // logs of all earlier primaries. `is_log_confirmed_by_peer` relies on commits happening under the lease.
+  // logs of all earlier primaries. `is_log_confirmed_by_peer` relies on commits happening under the
+  // lease.
   if (primary_->epoch_start && position >= *primary_->epoch_start && now < lease_expiry) {
     primary_->commit_position = std::max(primary_->commit_position, position);
+    if (!primary_->may_serve) primary_->may_serve = !has_older_standby();
   }
 }
 
@@ -189,6 +235,12 @@ void GroupMember::record_acknowledgement(Epoch epoch, const Replica& replica, ui
   Standby* standby = find_or_reset_standby(replica, now);
   standby->acknowledged_position = position;
   standby->has_stream_failed = false;
+  advance_commit_position(now);
+}
+
+void GroupMember::record_local_position(Epoch epoch, uint64_t position, TimePoint now) {
+  if (!primary_ || state_->epoch != epoch || !state_->is_single_copy) return;
+  primary_->local_position = std::max(primary_->local_position, position);
   advance_commit_position(now);
 }
 

@@ -36,6 +36,9 @@ struct GroupState {
   std::string store_id;
   /// Every replica listed here, the primary included, holds every committed entry.
   std::vector<Replica> in_sync;
+  /// The group began with the data of a single server, and no standby has joined yet. The primary
+  /// serves alone meanwhile: its data has never had a second copy.
+  bool is_single_copy = false;
   bool operator==(const GroupState&) const = default;
 };
 
@@ -47,6 +50,7 @@ struct DiskState {
   LogTail tail;
   uint64_t durable_position = 0;  ///< On this disk, whether committed or not.
   bool is_promoted = false;       ///< The store accepts mutations, so its tail can still grow.
+  bool is_out_of_space = false;
 
   [[nodiscard]] bool is_empty() const { return tail.position == 0; }
 };
@@ -72,6 +76,7 @@ struct Heartbeat {
   /// The sender was the primary of `released_epoch`, has stopped serving, and proposes `successor`.
   Epoch released_epoch = 0;
   std::string successor;
+  uint32_t protocol_version = 1;  ///< See GroupMemberOptions.
 };
 
 /// A linearizable read if `desired` is absent. Otherwise a compare-and-swap, in which an absent

@@ -2,31 +2,18 @@
 
 #include <spdlog/spdlog.h>
 
+#include "replication/driver/group_state_client.h"
+
 namespace rangefs {
 namespace {
 
 GroupMemberOptions make_member_options(const GroupConfig& config, const std::string& name) {
-  GroupMemberOptions options{
-      .name = name, .process_id = generate_random_id(), .timing = config.timing};
+  GroupMemberOptions options{.name = name,
+                             .process_id = generate_random_id(),
+                             .protocol_version = kProtocolVersion,
+                             .timing = config.timing};
   for (const MemberConfig& member : config.members) options.members.push_back(member.name);
   return options;
-}
-
-tl::expected<EtcdReply, std::string> execute_request(EtcdClient& etcd, const std::string& key,
-                                                     const EtcdRequest& request) {
-  EtcdClient::Value expected;
-  if (request.expected) expected = encode_group_state(*request.expected);
-  const auto value =
-      request.desired ? etcd.compare_and_swap(key, expected, encode_group_state(*request.desired))
-                      : etcd.get_value(key);
-  if (!value) return tl::make_unexpected(value.error());
-  if (!*value) return EtcdReply{.is_available = true};
-  std::optional<GroupState> state = decode_group_state(**value);
-  if (!state) {
-    return tl::make_unexpected(fmt::format("etcd key {} is not a group state of format version {}",
-                                           key, kReplicationFormatVersion));
-  }
-  return EtcdReply{.is_available = true, .state = std::move(state)};
 }
 
 }  // namespace
@@ -83,14 +70,21 @@ void Coordinator::update_member(Action action) {
 void Coordinator::record_acknowledgement(Epoch epoch, const Replica& replica,
                                          LogPosition position) {
   const std::lock_guard lock(mutex_);
-  const bool was_established = member_.is_established();
+  const bool was_serving = member_.may_serve();
   member_.record_acknowledgement(epoch, replica, position, BootClock::now());
   publish_commit();
-  if (!was_established) member_condition_.notify_all();
+  if (!was_serving) member_condition_.notify_all();
+}
+
+bool Coordinator::record_local_position(Epoch epoch, LogPosition position) {
+  const std::lock_guard lock(mutex_);
+  member_.record_local_position(epoch, position, BootClock::now());
+  publish_commit();
+  return member_.get_state()->is_single_copy;
 }
 
 void Coordinator::publish_commit() {
-  const bool is_current = member_.is_established() && primary_store_ != nullptr &&
+  const bool is_current = member_.may_serve() && primary_store_ != nullptr &&
                           member_.get_state()->epoch == primary_epoch_;
   // Every reply reads this cache line, so it is written only when it changes.
   const TimePoint deadline = is_current ? member_.get_lease_deadline() : TimePoint::min();
@@ -99,6 +93,22 @@ void Coordinator::publish_commit() {
     published_position_ = member_.get_commit_position();
     primary_store_->set_replicated_position(published_position_);
   }
+}
+
+std::string Coordinator::describe_etcd_errors() const {
+  if (member_.is_etcd_available()) return {};
+  std::vector<std::string> errors;
+  for (const auto& [endpoint, error] : etcd_errors_) {
+    if (!error.empty()) errors.push_back(error);
+  }
+  return fmt::to_string(fmt::join(errors, "; "));
+}
+
+std::string Coordinator::describe_unavailability(TimePoint now) const {
+  std::string reason = member_.describe_unavailability(now);
+  const std::string errors = describe_etcd_errors();
+  if (!reason.empty() && !errors.empty()) reason += fmt::format(" ({})", errors);
+  return reason;
 }
 
 void Coordinator::log_changes(TimePoint now) {
@@ -111,9 +121,11 @@ void Coordinator::log_changes(TimePoint now) {
   }
   if (now < unavailability_log_time_) return;
   unavailability_log_time_ = now + config_.timing.lease;
-  std::string unavailability_reason = member_.describe_unavailability(now);
+  std::string unavailability_reason = describe_unavailability(now);
   // Every change of the primary is a brief outage, so only a reason that persists is logged.
-  unavailability_sample_count_ = unavailability_reason == sampled_unavailability_reason_ ? unavailability_sample_count_ + 1 : 1;
+  unavailability_sample_count_ = unavailability_reason == sampled_unavailability_reason_
+                                     ? unavailability_sample_count_ + 1
+                                     : 1;
   if (!unavailability_reason.empty() && unavailability_sample_count_ == 2) {
     spdlog::warn("group {}: {}", config_.name, unavailability_reason);
   }
@@ -126,7 +138,8 @@ void Coordinator::run_etcd_requests(const std::stop_token& stop_token,
                                     const std::string& endpoint) {
   EtcdOptions options = config_.etcd;
   options.endpoints = {endpoint};
-  EtcdClient etcd(std::move(options), config_.timing.standby_timeout);
+  GroupStateClient etcd(std::move(options), config_.get_state_key(),
+                        config_.timing.standby_timeout);
   std::shared_ptr<PendingRequest> pending;
   bool was_available = true;
   while (true) {
@@ -136,11 +149,12 @@ void Coordinator::run_etcd_requests(const std::stop_token& stop_token,
     if (stop_token.stop_requested()) return;
     pending = etcd_request_;
     lock.unlock();
-    const auto reply = execute_request(etcd, config_.get_state_key(), pending->request);
+    const auto reply = etcd.execute_request(pending->request);
     if (std::exchange(was_available, reply.has_value()) != reply.has_value()) {
       reply ? spdlog::info("etcd at {} is available", endpoint) : spdlog::warn("{}", reply.error());
     }
     update_member([&](GroupMember& member, TimePoint now) {
+      etcd_errors_[endpoint] = reply ? "" : reply.error();
       const bool may_still_succeed = !reply &&
                                      ++pending->failure_count < config_.etcd.endpoints.size() &&
                                      now < pending->deadline;
@@ -196,7 +210,8 @@ GroupStatus Coordinator::get_status() {
                      .primary = state.primary,
                      .is_serving = may_reply(state.epoch),
                      .is_etcd_available = member_.is_etcd_available(),
-                     .unavailability_reason = member_.describe_unavailability(now)};
+                     .etcd_error = describe_etcd_errors(),
+                     .unavailability_reason = describe_unavailability(now)};
   for (const MemberConfig& config : config_.members) {
     const Heartbeat* peer = member_.find_reachable_peer(config.name, now);
     const DiskState* disk = config.name == name_ ? &own_disk : peer ? &peer->disk : nullptr;
@@ -207,7 +222,11 @@ GroupStatus Coordinator::get_status() {
                   (disk->disk_id == replica.disk_id && disk->store_id == state.store_id));
         });
     status.members.push_back({config.name, disk != nullptr, is_in_sync,
-                              disk != nullptr ? disk->tail : LogTail{}, catch_up_[config.name]});
+                              disk != nullptr ? disk->tail : LogTail{}, catch_up_[config.name],
+                              disk != nullptr && disk->is_out_of_space,
+                              config.name == name_ ? kProtocolVersion
+                              : peer               ? peer->protocol_version
+                                                   : 0});
   }
   return status;
 }

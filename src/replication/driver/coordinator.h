@@ -19,6 +19,8 @@ struct MemberStatus {
   bool is_in_sync = false;
   LogTail tail;
   std::string catch_up;  ///< The progress of a snapshot to or from this process, or empty.
+  bool is_out_of_space = false;
+  uint32_t protocol_version = 0;  ///< 0 if the member is unreachable.
 };
 
 /// The group as one member sees it.
@@ -29,6 +31,7 @@ struct GroupStatus {
   std::string primary;
   bool is_serving = false;
   bool is_etcd_available = false;
+  std::string etcd_error;             ///< Why the last request failed, or empty.
   std::string unavailability_reason;  ///< See GroupMember::describe_unavailability.
   std::vector<MemberStatus> members;
 };
@@ -50,6 +53,8 @@ class Coordinator {
   void update_member(Action action);
   /// The commit path: runs no timers.
   void record_acknowledgement(Epoch epoch, const Replica& replica, LogPosition position);
+  /// Returns whether the group is still a single copy.
+  bool record_local_position(Epoch epoch, LogPosition position);
   /// Returns false if `stop_token` or the timeout ends the wait.
   bool wait_until(const std::stop_token& stop_token, Duration timeout, Predicate predicate);
 
@@ -78,6 +83,8 @@ class Coordinator {
   };
 
   void publish_commit();
+  [[nodiscard]] std::string describe_etcd_errors() const;
+  [[nodiscard]] std::string describe_unavailability(TimePoint now) const;
   void log_changes(TimePoint now);
   void run_etcd_requests(const std::stop_token& stop_token, const std::string& endpoint);
 
@@ -96,7 +103,8 @@ class Coordinator {
   LogStore* primary_store_ = nullptr;
   Role role_;
   std::stop_source role_source_;
-  std::shared_ptr<PendingRequest> etcd_request_;  ///< Null once it is answered.
+  std::shared_ptr<PendingRequest> etcd_request_;    ///< Null once it is answered.
+  std::map<std::string, std::string> etcd_errors_;  ///< By endpoint; empty after a success.
   std::map<std::string, std::string> catch_up_;
   TimePoint next_catch_up_log_time_;
   uint64_t logged_version_ = 0;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <filesystem>
-#include <map>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
@@ -13,7 +12,8 @@
 
 namespace httplib {
 class Client;
-}
+struct Response;
+}  // namespace httplib
 
 namespace rangefs {
 
@@ -24,6 +24,14 @@ struct EtcdOptions {
   std::filesystem::path ca_file;
   std::filesystem::path certificate_file;
   std::filesystem::path key_file;
+  /// Used once etcd asks for authentication, so they can be set before `etcdctl auth enable`.
+  std::string user;
+  std::string password;
+};
+
+struct EtcdEntry {
+  std::string value;
+  int64_t revision = 0;  ///< Of the key's last modification.
 };
 
 /// A client of etcd's v3 HTTP/JSON gateway. Calls block. Not thread-safe.
@@ -34,29 +42,32 @@ class EtcdClient {
  public:
   template <typename T>
   using Result = tl::expected<T, std::string>;
-  using Value = std::optional<std::string>;  ///< Absent if the key does not exist.
+  using Entry = std::optional<EtcdEntry>;  ///< Absent if the key does not exist.
 
   /// `timeout` applies to connecting, sending and receiving separately. Makes the process ignore
   /// SIGPIPE, which the HTTP library would raise.
   EtcdClient(EtcdOptions options, Duration timeout, size_t first_endpoint_index = 0);
   ~EtcdClient();
 
-  Result<Value> get_value(const std::string& key);
-  /// Every key that starts with `prefix`, without that prefix, with its value.
-  Result<std::map<std::string, std::string>> list_values(const std::string& prefix);
-  /// Stores `desired` if the key has the value `expected`, and returns the key's value afterwards.
-  /// After an error the change may have happened, or may still happen.
-  Result<Value> compare_and_swap(const std::string& key, const Value& expected,
+  Result<Entry> get_entry(const std::string& key);
+  /// Stores `desired` if the key is unchanged since `expected` was read, and returns the key's
+  /// entry afterwards. After an error the change may have happened, or may still happen.
+  Result<Entry> compare_and_swap(const std::string& key, const Entry& expected,
                                  const std::string& desired);
 
  private:
-  Result<std::map<std::string, std::string>> send_request(const std::string& path,
-                                                          const nlohmann::json& request);
+  Result<Entry> send_request(const std::string& path, const nlohmann::json& request);
+  /// Each throws std::exception.
+  void connect_endpoint(const std::string& endpoint);
+  void authenticate_user();
+  httplib::Response post_request(const std::string& path, const nlohmann::json& request,
+                                 Duration timeout);
 
   EtcdOptions options_;
   Duration timeout_;
   size_t endpoint_index_;
   std::unique_ptr<httplib::Client> client_;
+  std::string auth_token_;
 };
 
 }  // namespace rangefs

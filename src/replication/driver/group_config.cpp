@@ -90,31 +90,41 @@ class ConfigTable {
   std::string prefix_;
 };
 
-std::string read_secret(const ConfigTable& table, const std::filesystem::path& directory) {
-  const std::filesystem::path path = directory / table.get_string("secret_file");
+/// The contents of the file that `key` names, without surrounding white space.
+std::string read_private_file(const ConfigTable& table, std::string_view key,
+                              const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / table.get_string(key);
   std::ifstream file(path);
-  if (!file) table.reject("secret_file", fmt::format("\"{}\" cannot be read", path.string()));
+  if (!file) table.reject(key, fmt::format("\"{}\" cannot be read", path.string()));
   if ((status(path).permissions() & std::filesystem::perms::others_all) !=
       std::filesystem::perms::none) {
-    table.reject("secret_file", fmt::format("\"{}\" is accessible to all users; run chmod o= on it",
-                                            path.string()));
+    table.reject(
+        key, fmt::format("\"{}\" is accessible to all users; run chmod o= on it", path.string()));
   }
   std::ostringstream contents;
   contents << file.rdbuf();
-  std::string secret = contents.str();
-  if (secret.starts_with("\xEF\xBB\xBF")) secret.erase(0, 3);
-  absl::StripAsciiWhitespace(&secret);
+  std::string text = contents.str();
+  if (text.starts_with("\xEF\xBB\xBF")) text.erase(0, 3);
+  absl::StripAsciiWhitespace(&text);
+  return text;
+}
+
+std::string read_secret(const ConfigTable& table, const std::filesystem::path& directory) {
+  std::string secret = read_private_file(table, "secret_file", directory);
   if (secret.size() < kMinSecretLength) {
-    table.reject("secret_file", fmt::format("\"{}\" must hold at least {} characters; create it "
-                                            "with `openssl rand -hex 32`",
-                                            path.string(), kMinSecretLength));
+    table.reject(
+        "secret_file",
+        fmt::format("\"{}\" must hold at least {} characters; create it with `openssl "
+                    "rand -hex 32`",
+                    (directory / table.get_string("secret_file")).string(), kMinSecretLength));
   }
   return secret;
 }
 
 EtcdOptions parse_etcd(const toml::table& root, const std::filesystem::path& directory) {
   const ConfigTable table(root["etcd"].as_table(), "etcd.",
-                          {"endpoints", "key_prefix", "ca_file", "certificate_file", "key_file"});
+                          {"endpoints", "key_prefix", "ca_file", "certificate_file", "key_file",
+                           "user", "password_file"});
   EtcdOptions options;
   options.endpoints = table.get_strings("endpoints");
   if (options.endpoints.empty()) table.reject("endpoints", "is missing");
@@ -136,6 +146,12 @@ EtcdOptions parse_etcd(const toml::table& root, const std::filesystem::path& dir
   if (options.certificate_file.empty() != options.key_file.empty()) {
     table.reject("certificate_file", "and etcd.key_file must be given together");
   }
+  options.user = table.get_string("user", "");
+  if (options.user.empty() != table.get_string("password_file", "").empty()) {
+    table.reject("user", "and etcd.password_file must be given together");
+  }
+  if (!options.user.empty())
+    options.password = read_private_file(table, "password_file", directory);
   return options;
 }
 

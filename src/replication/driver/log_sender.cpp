@@ -17,11 +17,30 @@ tl::unexpected<NetError> convert_error(const IoError& error) {
 LogSender::LogSender(Epoch epoch, LogStore& store, Coordinator& coordinator, GroupTiming timing)
     : epoch_(epoch), store_(store), coordinator_(coordinator), timing_(timing) {
   store_.set_batch_listener([this](const LogBatch& batch) { publish_batch(batch); });
+  single_copy_thread_ = std::jthread(std::bind_front(&LogSender::commit_single_copy, this));
+}
+
+// Takes the place of a standby's acknowledgements until the first one has joined.
+void LogSender::commit_single_copy(const std::stop_token& stop_token) {
+  LogPosition position = 0;
+  while (coordinator_.record_local_position(epoch_, position)) {
+    std::unique_lock lock(mutex_);
+    if (!batch_condition_.wait(lock, stop_token, [&] { return last_position_ > position; })) return;
+    position = last_position_;
+  }
+}
+
+void LogSender::close_older_streams() {
+  const std::lock_guard lock(mutex_);
+  for (Subscriber& subscriber : subscribers_) {
+    if (subscriber.protocol_version < kProtocolVersion) close_subscriber(subscriber);
+  }
 }
 
 void LogSender::publish_batch(const LogBatch& batch) {
   const std::lock_guard lock(mutex_);
   last_position_ = batch.last.position;
+  batch_condition_.notify_one();
   for (Subscriber& subscriber : subscribers_) {
     if (subscriber.recent_batches.size() == kMaxRecentBatchCount) {
       subscriber.recent_batches.pop_front();
@@ -53,10 +72,15 @@ void LogSender::serve_standby(const std::shared_ptr<Channel>& channel, const Hel
   if (is_stopped_) return;
   const auto subscriber = subscribers_.emplace(subscribers_.end());
   subscriber->replica = hello.sender;
+  subscriber->protocol_version = hello.protocol_version;
   subscriber->channel = channel;
   lock.unlock();
 
-  if (const NetResult<void> result = answer_requests(*subscriber); !result) {
+  // A member of an earlier version retries until it is upgraded. `health` reports it.
+  const bool may_stream = coordinator_.wait_until({}, {}, [&](const GroupMember& member) {
+    return member.may_stream_to(hello.sender, hello.protocol_version);
+  });
+  if (const auto result = may_stream ? answer_requests(*subscriber) : NetResult<void>{}; !result) {
     spdlog::info("the stream to {} ended: {}", name, result.error().message);
   }
   coordinator_.report_catch_up(name, nullptr);
@@ -102,6 +126,9 @@ NetResult<void> LogSender::answer_requests(Subscriber& subscriber) {
 }
 
 NetResult<void> LogSender::send_snapshot(Subscriber& subscriber, std::string_view manifest) {
+  if (subscriber.protocol_version < kProtocolVersion) {
+    return make_net_error(ENOTSUP, "it needs a snapshot, but runs an earlier version");
+  }
   const auto reader = store_.create_snapshot(manifest);
   if (!reader) return convert_error(reader.error());
   while (true) {
@@ -186,6 +213,7 @@ void LogSender::wait_for_acknowledgements(Duration timeout) {
 
 void LogSender::stop() {
   store_.set_batch_listener({});
+  single_copy_thread_ = {};
   std::unique_lock lock(mutex_);
   is_stopped_ = true;
   for (Subscriber& subscriber : subscribers_) close_subscriber(subscriber);

@@ -20,6 +20,9 @@ class LogSender {
 
   /// Serves one connection until it fails, or until the same standby connects again.
   void serve_standby(const std::shared_ptr<Channel>& channel, const Hello& hello);
+  /// Ends the streams to members of earlier protocol versions. Precondition: the member
+  /// `may_serve`.
+  void close_older_streams();
   /// Waits until each standby that keeps up has acknowledged every batch so far.
   void wait_for_acknowledgements(Duration timeout);
   /// Ends all streams, and refuses new ones.
@@ -28,6 +31,7 @@ class LogSender {
  private:
   struct Subscriber {
     Replica replica;
+    uint32_t protocol_version = 0;
     std::shared_ptr<Channel> channel;
     std::deque<LogBatch> recent_batches;
     std::condition_variable condition;
@@ -37,6 +41,7 @@ class LogSender {
   };
 
   void publish_batch(const LogBatch& batch);
+  void commit_single_copy(const std::stop_token& stop_token);
   void close_subscriber(Subscriber& subscriber);
   NetResult<void> answer_requests(Subscriber& subscriber);
   NetResult<void> send_snapshot(Subscriber& subscriber, std::string_view manifest);
@@ -53,6 +58,8 @@ class LogSender {
   std::list<Subscriber> subscribers_;
   LogPosition last_position_ = 0;
   bool is_stopped_ = false;
+  std::condition_variable_any batch_condition_;
+  std::jthread single_copy_thread_;
 };
 
 }  // namespace rangefs

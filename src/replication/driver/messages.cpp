@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "wire/xdr.h"
+
 template <>
 struct nlohmann::adl_serializer<rangefs::TimePoint> {
   static void to_json(json& output, rangefs::TimePoint time) {
@@ -22,14 +24,32 @@ namespace rangefs {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogTail, epoch, position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Replica, name, disk_id)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GroupState, version, epoch, primary, primary_process_id,
-                                   store_id, in_sync)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiskState, is_ready, is_standalone, store_id, disk_id, tail,
-                                   durable_position)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, sender, recipient, process_id, sequence, send_time,
-                                   echo_process_id, echo_time, state, disk, is_primary,
-                                   is_etcd_available, lease_epoch, lease_expiry, released_epoch,
-                                   successor)
+// An absent member has its default value, which is its meaning for the versions that lack it.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskState, is_ready, is_standalone, store_id,
+                                                disk_id, tail, durable_position, is_out_of_space)
+
+void to_json(nlohmann::json& output, const GroupState& state) {
+  output = {{"version", state.version},   {"epoch", state.epoch},
+            {"primary", state.primary},   {"primary_process_id", state.primary_process_id},
+            {"store_id", state.store_id}, {"in_sync", state.in_sync}};
+  if (state.is_single_copy) output["is_single_copy"] = true;
+}
+
+void from_json(const nlohmann::json& input, GroupState& state) {
+  state = {input.at("version"),
+           input.at("epoch"),
+           input.at("primary"),
+           input.at("primary_process_id"),
+           input.at("store_id"),
+           input.at("in_sync"),
+           input.value("is_single_copy", false)};
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Heartbeat, sender, recipient, process_id, sequence,
+                                                send_time, echo_process_id, echo_time, state, disk,
+                                                is_primary, is_etcd_available, lease_epoch,
+                                                lease_expiry, released_epoch, successor,
+                                                protocol_version)
 
 namespace {
 
@@ -52,6 +72,14 @@ std::optional<Message> decode_json(std::string_view text) {
 }
 
 }  // namespace
+
+std::optional<Hello> decode_hello(std::string_view bytes) {
+  XdrReader reader(bytes);
+  Hello hello{.protocol_version = 1};
+  reader(hello.format_version, hello.group, hello.sender, hello.recipient, hello.epoch);
+  if (!reader.get_remaining().empty()) reader(hello.protocol_version);
+  return reader.is_valid() ? std::optional{hello} : std::nullopt;
+}
 
 std::string encode_heartbeat(const Heartbeat& heartbeat) { return encode_json(heartbeat); }
 

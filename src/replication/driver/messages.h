@@ -12,8 +12,14 @@
 
 namespace rangefs {
 
-/// The version of these messages and of the value in etcd.
+/// The base format of these messages and of the value in etcd. Members of different base formats
+/// cannot communicate, so extend a message instead: every version ignores unknown JSON members, and
+/// bytes after the XDR fields that it knows.
 inline constexpr uint32_t kReplicationFormatVersion = 1;
+
+/// Increase it with each change of the log, of snapshots or of the log stream that an earlier
+/// program cannot follow. A program must be able to follow primaries of all earlier versions.
+inline constexpr uint32_t kProtocolVersion = 2;
 
 /// How long a snapshot or a catch-up may wait for either disk.
 inline constexpr std::chrono::seconds kTransferTimeout{120};
@@ -36,6 +42,7 @@ struct Hello {
   Replica sender;
   std::string recipient;
   Epoch epoch = 0;  ///< If not 0, the sender is a standby that follows the primary of this epoch.
+  uint32_t protocol_version = kProtocolVersion;  ///< Absent in version 1.
 };
 
 struct LogRequest {
@@ -53,10 +60,13 @@ struct SnapshotMessage {
   std::string_view bytes;
 };
 
+std::optional<Hello> decode_hello(std::string_view bytes);
+
 std::string encode_heartbeat(const Heartbeat& heartbeat);
 std::optional<Heartbeat> decode_heartbeat(std::string_view text);
 
-/// Equal states give equal text, because etcd compares the text.
+/// A state that protocol version 1 can express gets exactly the text that version 1 gives it,
+/// because such members compare their own encoding with the value in etcd.
 std::string encode_group_state(const GroupState& state);
 std::optional<GroupState> decode_group_state(std::string_view text);
 

@@ -133,10 +133,12 @@ void PeerNetwork::accept_connections(const std::stop_token& stop_token) {
 NetResult<void> PeerNetwork::serve_connection(Connection& connection) {
   Channel& channel = *connection.channel;
   const Duration timeout = config_.timing.lease;
-  const auto hello = channel.start_tls(server_context_, timeout).and_then([&] {
-    return channel.receive_value<Hello>(PeerMessageType::kHello, timeout);
+  const auto greeting = channel.start_tls(server_context_, timeout).and_then([&] {
+    return channel.receive_message(timeout);
   });
-  if (!hello) return tl::make_unexpected(hello.error());
+  RANGEFS_RETURN_IF_ERROR(greeting);
+  const std::optional<Hello> hello = decode_hello(greeting->payload);
+  if (greeting->type != PeerMessageType::kHello || !hello) return Channel::reject(*greeting);
   if (hello->format_version != kReplicationFormatVersion || hello->group != config_.name ||
       hello->recipient != name_ || !outboxes_.contains(hello->sender.name)) {
     return make_net_error(

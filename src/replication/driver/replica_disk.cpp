@@ -83,6 +83,7 @@ DiskState ReplicaDisk::get_state() const {
     const LogPosition position = store_->get_last_position();
     state.tail = {get_epoch(position), position};
     state.is_promoted = is_promoted_;
+    state.is_out_of_space = store_->get_statistics().is_out_of_space;
     state.is_standalone = !has_joined_ && !state.is_empty();
   }
   return state;

@@ -111,10 +111,11 @@ IoResult<> ReplicaNode::run_primary(Epoch epoch, const std::stop_token& stop_tok
     lock.unlock();
     while (!is_serving && !stop_token.stop_requested()) {
       is_serving = coordinator_->wait_until(stop_token, config_.timing.lease,
-                                            std::mem_fn(&GroupMember::is_established));
+                                            std::mem_fn(&GroupMember::may_serve));
     }
   }
   if (is_serving) {
+    sender->close_older_streams();
     const auto started =
         hooks_.start_service(store, [this, epoch] { return coordinator_->may_reply(epoch); });
     is_serving = started.has_value();

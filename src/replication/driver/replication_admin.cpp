@@ -15,12 +15,16 @@ AdminJson describe_group(const GroupStatus& status) {
                        {"in_sync", member.is_in_sync},
                        {"log_position",
                         member.is_reachable ? fmt::format("{}:{}", member.tail.epoch, index) : ""},
+                       {"protocol_version",
+                        member.is_reachable ? AdminJson(member.protocol_version) : AdminJson{}},
                        {"catch_up", member.catch_up}});
   }
   AdminJson result = {{"group", status.group},        {"node", status.node},
                       {"epoch", status.epoch},        {"primary", status.primary},
                       {"serving", status.is_serving}, {"etcd_available", status.is_etcd_available}};
-  if (!status.unavailability_reason.empty()) result["unavailability_reason"] = status.unavailability_reason;
+  if (!status.unavailability_reason.empty())
+    result["unavailability_reason"] = status.unavailability_reason;
+  if (!status.etcd_error.empty()) result["etcd_error"] = status.etcd_error;
   result["members"] = std::move(members);
   return result;
 }
@@ -45,9 +49,24 @@ std::vector<MetricSample> collect_metrics(const GroupStatus& status) {
 std::optional<std::string> check_health(const GroupStatus& status) {
   if (!status.unavailability_reason.empty()) return status.unavailability_reason;
   for (const MemberStatus& member : status.members) {
-    if (!member.is_in_sync) return fmt::format("member {} is not in sync", member.name);
+    if (member.is_in_sync) continue;
+    const bool is_older = member.is_reachable && member.protocol_version < kProtocolVersion;
+    return fmt::format("member {} is not in sync{}", member.name,
+                       is_older ? "; it runs an earlier version, so upgrade it" : "");
   }
   return std::nullopt;
+}
+
+/// A serving primary reports its own disk as a single server does.
+std::optional<std::string> check_disk_space(const GroupStatus& status) {
+  std::vector<std::string> names;
+  for (const MemberStatus& member : status.members) {
+    if (member.is_out_of_space && !(status.is_serving && member.name == status.node)) {
+      names.push_back(member.name);
+    }
+  }
+  if (names.empty()) return std::nullopt;
+  return fmt::format("the disk of member {} is full", fmt::join(names, ", "));
 }
 
 }  // namespace
@@ -63,6 +82,7 @@ void add_replication_admin(AdminService& admin, ReplicaNode& node) {
   });
   admin.add_metrics([&node] { return collect_metrics(node.get_status()); });
   admin.add_health_check([&node] { return check_health(node.get_status()); });
+  admin.add_health_check([&node] { return check_disk_space(node.get_status()); });
 }
 
 }  // namespace rangefs

@@ -1,3 +1,0 @@
-#pragma once
-
-#include "state/model/server_options.h"
