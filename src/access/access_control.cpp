@@ -49,6 +49,10 @@ UserIdentity AccessControl::describe_local_user(uint32_t uid, const LocalPeer& p
 
 AccessControl::Decision AccessControl::decide_access(const AccessPolicy& policy, const Peer& peer) {
   const PeerIdentity& identity = peer.identity;
+  if (!identity.unix_path.empty() && identity.unix_path == policy.administrator_socket_path &&
+      peer.local_peer && policy.is_trusted_user(*peer.local_peer)) {
+    return {.access = {.squash_root = false}};
+  }
   Decision decision;
   if (!policy.allows_network(identity.address)) {
     return {make_refusal("its network is not listed in allow_network")};

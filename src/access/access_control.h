@@ -30,6 +30,8 @@ struct AccessPolicy {
   std::optional<bool> squash_root;
   /// If there are none, every peer has full access.
   ClientRules rules;
+  /// A trusted user on this Unix socket has full access, as root too.
+  std::string administrator_socket_path;
 
   [[nodiscard]] bool allows_network(const SocketAddress& address) const;
   [[nodiscard]] bool is_trusted_user(const LocalPeer& peer) const;

@@ -235,4 +235,12 @@ tl::expected<ClientRules, std::string> parse_client_rules(const toml::node& tabl
   return tl::make_unexpected(error.what());
 }
 
+tl::expected<ClientRules, std::string> parse_client_rule_text(const std::string& text,
+                                                              const std::string& source_name) try {
+  const toml::table table = toml::parse(text, std::string{source_name});
+  return table.contains("client") ? parse_client_rules(*table.get("client")) : ClientRules{};
+} catch (const toml::parse_error& error) {
+  return tl::make_unexpected(fmt::format("{}: {}", source_name, error.description()));
+}
+
 }  // namespace rangefs

@@ -11,8 +11,8 @@ foreach(extension html css js)
 endforeach()
 configure_file(embedded.h.in ${PROJECT_BINARY_DIR}/generated/admin_embedded.h @ONLY)
 
-rangefs_add_library(admin rangefs_state nlohmann_json::nlohmann_json)
+rangefs_add_library(admin rangefs_net rangefs_state absl::time nlohmann_json::nlohmann_json)
 target_include_directories(rangefs_admin PRIVATE ${PROJECT_BINARY_DIR}/generated)
-target_link_libraries(rangefs_admin PRIVATE rangefs_net CLI11::CLI11 PkgConfig::HTTPLIB
+target_link_libraries(rangefs_admin PRIVATE CLI11::CLI11 PkgConfig::HTTPLIB
                                             prometheus-cpp::core absl::flat_hash_map absl::strings
-                                            absl::time spdlog::spdlog tomlplusplus::tomlplusplus)
+                                            spdlog::spdlog tomlplusplus::tomlplusplus)

@@ -181,6 +181,8 @@ void add_inspection_subcommands(CLI::App& app) {
 }
 
 void add_control_subcommands(CLI::App& app) {
+  add_admin_subcommand(app, "reload", "Reload certificates, revocation lists and client rules");
+
   SubcommandBuilder recall{app, "recall", "Recall the delegations of a file or subtree"};
   recall.add_path()->required();
   recall.add_option<double>("--hold-seconds", "hold_seconds",

@@ -22,7 +22,13 @@ struct AdminRequest {
   /// Shows a line of progress to the caller. Returns false if the caller has disconnected or the
   /// service is stopping; a long handler should then return.
   std::function<bool(const std::string&)> report_progress;
+  /// False for an ordinary user of the server host, to whom file permissions may hide names.
+  bool may_see_names = true;
 };
+
+inline constexpr const char* kNamesHiddenMessage =
+    "file and client names are hidden from this user: use `sudo rangefs admin`, or add the user to "
+    "monitor_users";
 
 /// Runs on an administration thread, concurrently with other handlers, and may block.
 using AdminHandler = std::function<AdminResult(const AdminRequest&)>;

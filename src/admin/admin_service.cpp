@@ -5,6 +5,7 @@
 #include <atomic>
 #include <map>
 
+#include "admin/access_audit.h"
 #include "admin/audit_log.h"
 #include "admin/http_listener.h"
 #include "admin/http_routes.h"
@@ -13,6 +14,7 @@
 #include "admin/state_commands.h"
 #include "admin/text_format.h"
 #include "admin_embedded.h"
+#include "base/periodic_thread.h"
 
 namespace rangefs {
 namespace {
@@ -47,7 +49,8 @@ class AdminService::Implementation : public ServerObserver {
   struct Registry {
     std::map<std::string, Command> commands;
     std::vector<std::function<std::vector<MetricSample>()>> metric_collectors;
-    std::vector<std::function<std::optional<std::string>()>> health_checks;
+    std::vector<std::function<void(Health&)>> health_sources;
+    std::function<bool(const LocalPeer&)> viewer_check;
   };
 
   explicit Implementation(const std::filesystem::path& data_directory)
@@ -70,6 +73,14 @@ class AdminService::Implementation : public ServerObserver {
                            {delegation.file_id});
   }
 
+  void record_refusal(AccessRefusal&& refusal) override {
+    access_audit.record_refusal(std::move(refusal));
+  }
+
+  void record_file_change(FileChange&& change) override {
+    access_audit.record_file_change(std::move(change));
+  }
+
   void record_grace_end(Duration duration) override {
     audit_log.append_event("grace_end", {{"duration_seconds", to_seconds(duration)}});
   }
@@ -81,8 +92,24 @@ class AdminService::Implementation : public ServerObserver {
     return registry.*member;
   }
 
+  /// A peer on another host reaches only a listener that the administrator has opened to it.
+  bool may_see_names(const httplib::Request& request) {
+    const auto check = copy_registered(&Registry::viewer_check);
+    if (!check) return true;
+    const auto own =
+        resolve_endpoint({request.local_addr, static_cast<uint16_t>(request.local_port)});
+    const auto peer =
+        resolve_endpoint({request.remote_addr, static_cast<uint16_t>(request.remote_port)});
+    if (!own || !peer) return false;
+    const auto local_peer = find_local_peer(own->front(), peer->front());
+    return !local_peer || check(*local_peer);
+  }
+
   void start_listener(HttpListener& listener, AdminAccess granted_access) {
-    add_http_routes(listener, [=, this](const std::string& name, const AdminRequest& request) {
+    add_http_routes(listener, [=, this](const std::string& name, AdminRequest request,
+                                        const httplib::Request& http_request) {
+      request.may_see_names =
+          granted_access == AdminAccess::kPrivileged || may_see_names(http_request);
       return run_command(name, request, granted_access);
     });
     listener.start_serving();
@@ -115,7 +142,7 @@ class AdminService::Implementation : public ServerObserver {
       return !is_stopping && request.report_progress(text);
     };
     try {
-      return handler({request.arguments, report_progress});
+      return handler({request.arguments, report_progress, request.may_see_names});
     } catch (const AdminJson::exception& error) {
       return tl::make_unexpected(fmt::format("invalid arguments: {}", error.what()));
     } catch (const std::exception& error) {
@@ -123,16 +150,15 @@ class AdminService::Implementation : public ServerObserver {
     }
   }
 
-  std::vector<std::string> list_problems() {
-    std::vector<std::string> problems;
-    for (const auto& check : copy_registered(&Registry::health_checks)) {
-      if (auto problem = check()) problems.push_back(std::move(*problem));
+  Health check_health(bool may_see_names) {
+    Health health;
+    for (const auto& source : copy_registered(&Registry::health_sources)) source(health);
+    if (const auto attached = slot.get_server()) check_server_health(*attached, health);
+    for (auto* messages : {&health.problems, &health.warnings}) {
+      if (!may_see_names)
+        std::ranges::fill(*messages, "`sudo rangefs admin health` has the details");
     }
-    const auto attached = slot.get_server();
-    if (attached && attached->store.get_space_usage().available_bytes == 0) {
-      problems.emplace_back("the disk of the data directory is full: writes are refused");
-    }
-    return problems;
+    return health;
   }
 
   [[nodiscard]] bool is_serving() const {
@@ -140,17 +166,22 @@ class AdminService::Implementation : public ServerObserver {
     return attached && attached->is_serving();
   }
 
-  AdminJson describe_health() {
-    const auto problems = list_problems();
-    return {{"ok", problems.empty()}, {"serving", is_serving()}, {"problems", problems}};
+  AdminJson describe_health(const AdminRequest& request) {
+    const Health health = check_health(request.may_see_names);
+    return {{"ok", health.problems.empty()},
+            {"serving", is_serving()},
+            {"problems", health.problems},
+            {"warnings", health.warnings}};
   }
 
-  AdminJson describe_status() {
+  AdminJson describe_status(const AdminRequest& request) {
+    const Health health = check_health(request.may_see_names);
     AdminJson status{{"version", kProductVersion},
                      {"state", "standby"},
                      {"uptime_seconds", to_seconds(BootClock::now() - start_time)},
                      {"monitor_port", monitor_port == 0 ? AdminJson{} : AdminJson(monitor_port)},
-                     {"problems", list_problems()}};
+                     {"problems", health.problems},
+                     {"warnings", health.warnings}};
     if (const auto attached = slot.get_server()) {
       status["state"] = attached->server.get_grace_report().is_active ? "grace" : "serving";
       if (!attached->is_serving()) status["state"] = "suspended";
@@ -168,6 +199,7 @@ class AdminService::Implementation : public ServerObserver {
   }
 
   AdminJson describe_metrics() {
+    const Health health = check_health(false);
     std::vector<MetricSample> samples;
     if (const auto attached = slot.get_server()) samples = collect_server_metrics(*attached);
     samples.insert(
@@ -176,7 +208,11 @@ class AdminService::Implementation : public ServerObserver {
          {"serving", "1 on a server that answers NFS requests, 0 on a standby",
           is_serving() ? 1.0 : 0.0},
          {"health_problems", "Problems that /health reports",
-          static_cast<double>(list_problems().size())},
+          static_cast<double>(health.problems.size())},
+         {"health_warnings", "Warnings that /health reports",
+          static_cast<double>(health.warnings.size())},
+         {"access_refusals_total", "Connections and operations that were denied access",
+          static_cast<double>(access_audit.get_refusal_count())},
          {"uptime_seconds", "Age of the process", to_seconds(BootClock::now() - start_time)},
          {"audit_events_lost_total", "Events that could not be written to the audit log",
           static_cast<double>(audit_log.get_lost_event_count())}});
@@ -192,6 +228,11 @@ class AdminService::Implementation : public ServerObserver {
   ServerSlot slot;
   WaitHistograms waits;
   AuditLog audit_log;
+  AccessAudit access_audit{audit_log};
+  std::jthread audit_thread = start_periodic_thread([this] {
+    access_audit.finish_interval();
+    return AccessAudit::kInterval;
+  });
 
   std::mutex registry_mutex;
   Registry registry;
@@ -206,10 +247,12 @@ tl::expected<std::unique_ptr<AdminService>, std::string> AdminService::start(
   std::unique_ptr<AdminService> service{
       new AdminService{std::make_unique<Implementation>(options.data_directory)}};
   Implementation& self = *service->implementation_;
-  service->add_command("status", AdminAccess::kReadOnly,
-                       [&self](const AdminRequest&) { return self.describe_status(); });
-  service->add_command("health", AdminAccess::kReadOnly,
-                       [&self](const AdminRequest&) { return self.describe_health(); });
+  service->add_command("status", AdminAccess::kReadOnly, [&self](const AdminRequest& request) {
+    return self.describe_status(request);
+  });
+  service->add_command("health", AdminAccess::kReadOnly, [&self](const AdminRequest& request) {
+    return self.describe_health(request);
+  });
   service->add_command("metrics", AdminAccess::kReadOnly,
                        [&self](const AdminRequest&) { return self.describe_metrics(); });
   add_state_commands(*service, self.slot);
@@ -239,6 +282,7 @@ void AdminService::stop() {
   implementation_->is_stopping = true;
   implementation_->admin_listener.reset();
   implementation_->monitor_listener.reset();
+  implementation_->access_audit.finish_interval();
   implementation_->audit_log.wait_until_written();
 }
 
@@ -263,8 +307,24 @@ void AdminService::add_metrics(std::function<std::vector<MetricSample>()> collec
 }
 
 void AdminService::add_health_check(std::function<std::optional<std::string>()> check) {
+  add_health_source([check = std::move(check)](Health& health) {
+    if (auto problem = check()) health.problems.push_back(std::move(*problem));
+  });
+}
+
+void AdminService::add_health_source(std::function<void(Health&)> source) {
   const std::lock_guard lock{implementation_->registry_mutex};
-  implementation_->registry.health_checks.push_back(std::move(check));
+  implementation_->registry.health_sources.push_back(std::move(source));
+}
+
+void AdminService::set_viewer_check(std::function<bool(const LocalPeer&)> check) {
+  const std::lock_guard lock{implementation_->registry_mutex};
+  implementation_->registry.viewer_check = std::move(check);
+}
+
+void AdminService::append_audit_event(const char* name, const AdminJson& details,
+                                      std::vector<FileId> file_ids) {
+  implementation_->audit_log.append_event(name, details, std::move(file_ids));
 }
 
 }  // namespace rangefs

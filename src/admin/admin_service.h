@@ -11,9 +11,14 @@
 #include <vector>
 
 #include "admin/admin_request.h"
+#include "admin/health.h"
+#include "net/local_peer.h"
 #include "state/nfs_server.h"
 
 namespace rangefs {
+
+/// In a Requester, for a connection that was refused before its first request.
+inline constexpr uint32_t kUnknownUser = UINT32_MAX;
 
 struct AdminOptions {
   /// Receives admin.sock (mode 0600) and audit.log. The caller must hold this directory
@@ -65,6 +70,14 @@ class AdminService {
   void add_metrics(std::function<std::vector<MetricSample>()> collect);
   /// `check` returns a description of a problem, which makes /health answer 503, or nothing.
   void add_health_check(std::function<std::optional<std::string>()> check);
+  /// `source` adds any number of problems and warnings.
+  void add_health_source(std::function<void(Health&)> source);
+  /// `check` tells whether the monitoring listener shows names to a user of this host. By default
+  /// it shows them to all.
+  void set_viewer_check(std::function<bool(const LocalPeer&)> check);
+  /// Returns at once. `name` must be a literal. The paths of `file_ids` become the member "files".
+  void append_audit_event(const char* name, const AdminJson& details,
+                          std::vector<FileId> file_ids = {});
 
  private:
   class Implementation;

@@ -10,6 +10,8 @@
 namespace rangefs {
 
 inline constexpr const char* kAdminSocketName = "admin.sock";
+/// NFS with full access, for commands that change files: no root squashing and no client rules.
+inline constexpr const char* kAdminNfsSocketName = "admin-nfs.sock";
 
 /// Names the administration socket through a descriptor of its directory, because sockaddr_un holds
 /// only 108 bytes and the path of a data directory may be longer.
@@ -21,8 +23,8 @@ class AdminSocketPath {
 
   explicit operator bool() const { return static_cast<bool>(directory_); }
   /// Valid while this object exists.
-  [[nodiscard]] std::string get_path() const {
-    return "/proc/self/fd/" + std::to_string(directory_.get()) + "/" + kAdminSocketName;
+  [[nodiscard]] std::string get_path(const char* name = kAdminSocketName) const {
+    return "/proc/self/fd/" + std::to_string(directory_.get()) + "/" + name;
   }
 
  private:

@@ -13,23 +13,24 @@ namespace rangefs {
 namespace {
 
 constexpr int kAuditFormatVersion = 1;
+constexpr std::chrono::seconds kSyncInterval{1};
 
 /// On failure the file keeps its length, so that it never ends in a partial line.
-std::error_code append_durably(const std::filesystem::path& path, std::string_view text) {
-  const UniqueFd file{open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600)};
-  if (!file) return {errno, std::generic_category()};
+tl::expected<UniqueFd, std::error_code> append_text(const std::filesystem::path& path,
+                                                    std::string_view text) {
+  UniqueFd file{open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600)};
+  if (!file) return tl::make_unexpected(std::error_code{errno, std::generic_category()});
   const off_t previous_size = lseek(file.get(), 0, SEEK_END);
   while (!text.empty()) {
     const ssize_t written_size = write(file.get(), text.data(), text.size());
     if (written_size < 0) {
       const std::error_code error{errno, std::generic_category()};
       std::ignore = ftruncate(file.get(), previous_size);
-      return error;
+      return tl::make_unexpected(error);
     }
     text.remove_prefix(written_size);
   }
-  if (fsync(file.get()) != 0) return {errno, std::generic_category()};
-  return {};
+  return file;
 }
 
 }  // namespace
@@ -41,17 +42,20 @@ AuditLog::AuditLog(std::filesystem::path path, const ServerSlot& slot)
 
 void AuditLog::append_event(const char* name, const AdminJson& details,
                             std::vector<FileId> file_ids) {
-  AdminJson record{
-      {"time", absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now(), absl::UTCTimeZone())},
-      {"version", kAuditFormatVersion},
-      {"event", name}};
-  record.update(details);
+  queue_event({absl::Now(), name, [details] { return details; }, std::move(file_ids)});
+}
+
+void AuditLog::append_frequent_event(const char* name, std::function<AdminJson()> describe) {
+  queue_event({absl::Now(), name, std::move(describe)});
+}
+
+void AuditLog::queue_event(Event event) {
   const std::lock_guard lock{mutex_};
   if (queue_.size() >= kMaxQueuedEvents) {
     ++lost_event_count_;
     return;
   }
-  queue_.push_back({std::move(record), std::move(file_ids)});
+  queue_.push_back(std::move(event));
   queue_changed_.notify_all();
 }
 
@@ -61,16 +65,33 @@ void AuditLog::wait_until_written() {
 }
 
 void AuditLog::write_events(const std::stop_token& stop_token) {
+  const auto has_events = [this] { return !queue_.empty(); };
+  UniqueFd unsynced_file;
+  auto next_sync_time = std::chrono::steady_clock::now();
   std::unique_lock lock{mutex_};
-  while (queue_changed_.wait(lock, stop_token, [this] { return !queue_.empty(); })) {
-    auto events = std::exchange(queue_, {});
+  while (unsynced_file || queue_changed_.wait(lock, stop_token, has_events)) {
+    queue_changed_.wait_until(lock, stop_token, next_sync_time, has_events);
+    const auto events = std::exchange(queue_, {});
     is_writing_ = true;
     lock.unlock();
-    const std::string text = format_events(events);
-    if (const auto error = append_durably(path_, text)) {
-      lost_event_count_ += events.size();
-      spdlog::error("cannot append to the audit log {}: {}; the events are:\n{}", path_.native(),
-                    error.message(), text);
+    if (const std::string text = format_events(events); !text.empty()) {
+      if (auto file = append_text(path_, text)) {
+        unsynced_file = std::move(*file);
+      } else {
+        lost_event_count_ += events.size();
+        spdlog::error("cannot append to the audit log {}: {}; the events are:\n{}", path_.native(),
+                      file.error().message(), text);
+      }
+    }
+    if (unsynced_file &&
+        (stop_token.stop_requested() || std::chrono::steady_clock::now() >= next_sync_time)) {
+      if (fsync(unsynced_file.get()) != 0) {
+        ++lost_event_count_;
+        spdlog::error("cannot sync the audit log {}: {}", path_.native(),
+                      std::generic_category().message(errno));
+      }
+      unsynced_file.reset();
+      next_sync_time = std::chrono::steady_clock::now() + kSyncInterval;
     }
     lock.lock();
     is_writing_ = false;
@@ -78,24 +99,20 @@ void AuditLog::write_events(const std::stop_token& stop_token) {
   }
 }
 
-std::string AuditLog::format_events(std::vector<Event>& events) const {
-  std::vector<FileId> file_ids;
-  for (const auto& event : events) {
-    file_ids.insert(file_ids.end(), event.file_ids.begin(), event.file_ids.end());
-  }
-  std::vector<std::string> paths;
-  if (const auto attached = slot_.get_server()) {
-    paths = attached->find_paths(file_ids);
-  } else {
-    for (const FileId file_id : file_ids) paths.push_back(fmt::format("(file {})", file_id));
-  }
+std::string AuditLog::format_events(const std::vector<Event>& events) const {
   std::string text;
-  auto next_path = paths.begin();
-  for (auto& event : events) {
-    for (size_t index = 0; index < event.file_ids.size(); ++index) {
-      event.record["files"].push_back(std::move(*next_path++));
+  for (const Event& event : events) {
+    AdminJson record{
+        {"time", absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", event.time, absl::UTCTimeZone())},
+        {"version", kAuditFormatVersion},
+        {"event", event.name}};
+    record.update(event.describe());
+    const auto attached = event.file_ids.empty() ? nullptr : slot_.get_server();
+    for (const FileId file_id : event.file_ids) {
+      record["files"].push_back(attached ? find_path(attached->store, file_id)
+                                         : fmt::format("(file {})", file_id));
     }
-    text += format_json(event.record) + '\n';
+    text += format_json(record) + '\n';
   }
   return text;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/time/time.h>
+
 #include <atomic>
 #include <condition_variable>
 #include <filesystem>
@@ -13,9 +15,10 @@
 
 namespace rangefs {
 
-/// Appends one JSON object per line to a file, and syncs it, on its own thread. The file is opened
-/// for each batch, so renaming it rotates it. An event that cannot be written goes to the server's
-/// log instead. Thread-safe.
+/// Appends one JSON object per line to a file, on its own thread. The file is opened for each
+/// batch, so renaming it rotates it. It is synced at most once a second, because a sync delays
+/// those of the store. An event that cannot be written goes to the server's log instead.
+/// Thread-safe.
 class AuditLog {
  public:
   /// `slot` must outlive the log. The destructor writes the queued events.
@@ -24,6 +27,8 @@ class AuditLog {
   /// Queues the event with the current time and returns at once. The paths of `file_ids` become
   /// its member "files".
   void append_event(const char* name, const AdminJson& details, std::vector<FileId> file_ids = {});
+  /// For events that clients can cause at a high rate: `describe` runs on the log's thread.
+  void append_frequent_event(const char* name, std::function<AdminJson()> describe);
   /// Returns when no event is queued or being written.
   void wait_until_written();
 
@@ -35,12 +40,15 @@ class AuditLog {
   static constexpr size_t kMaxQueuedEvents = 200'000;
 
   struct Event {
-    AdminJson record;
+    absl::Time time;
+    const char* name;
+    std::function<AdminJson()> describe;
     std::vector<FileId> file_ids;
   };
 
+  void queue_event(Event event);
   void write_events(const std::stop_token& stop_token);
-  std::string format_events(std::vector<Event>& events) const;
+  std::string format_events(const std::vector<Event>& events) const;
 
   const std::filesystem::path path_;
   const ServerSlot& slot_;

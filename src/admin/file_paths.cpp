@@ -21,7 +21,7 @@ StoreResult<NamedFile> resolve_path(const Store& store, std::string_view path) {
   return file;
 }
 
-/// Calls `visit(NamedFile)` for the regular files at or below `start` until it returns false.
+/// Calls `visit(NamedFile)` for the regular files at or below `start`.
 template <typename Visitor>
 void visit_regular_files(const Store& store, NamedFile start, const Visitor& visit) {
   constexpr size_t kEntriesPerCall = 1024;
@@ -33,7 +33,7 @@ void visit_regular_files(const Store& store, NamedFile start, const Visitor& vis
     const auto metadata = store.get_metadata(file.file_id);
     if (!metadata) continue;
     if (metadata->type == FileType::kRegular) {
-      if (!visit(std::move(file))) return;
+      visit(std::move(file));
       continue;
     }
     for (uint64_t cookie = 0; metadata->type == FileType::kDirectory;) {
@@ -60,39 +60,13 @@ tl::expected<std::vector<NamedFile>, std::string> list_regular_files(const Store
   absl::flat_hash_set<FileId> visited_ids;
   visit_regular_files(store, std::move(*start), [&](NamedFile file) {
     if (visited_ids.insert(file.file_id).second) files.push_back(std::move(file));
-    return true;
   });
   return files;
 }
 
-std::vector<std::string> FilePathCache::find_paths(const Store& store,
-                                                   std::span<const FileId> file_ids) {
-  const std::lock_guard lock{mutex_};
-  absl::flat_hash_set<FileId> missing_ids;
-  for (const FileId file_id : file_ids) {
-    if (const auto cached = paths_.find(file_id); cached != paths_.end()) {
-      const auto file = resolve_path(store, cached->second);
-      if (file && file->file_id == file_id) continue;
-      paths_.erase(cached);
-    }
-    const auto metadata = store.get_metadata(file_id);
-    if (metadata && metadata->link_count > 0) missing_ids.insert(file_id);
-  }
-  if (!missing_ids.empty()) {
-    visit_regular_files(store, {.file_id = kRootFileId}, [&](NamedFile file) {
-      if (missing_ids.erase(file.file_id) > 0) paths_[file.file_id] = std::move(file.path);
-      return !missing_ids.empty();
-    });
-  }
-  std::vector<std::string> paths;
-  paths.reserve(file_ids.size());
-  for (const FileId file_id : file_ids) {
-    const auto cached = paths_.find(file_id);
-    paths.push_back(cached != paths_.end() ? cached->second
-                                           : fmt::format("(deleted file {})", file_id));
-  }
-  if (paths_.size() > kMaxRetainedPaths) paths_ = {};
-  return paths;
+std::string find_path(const Store& store, FileId file_id) {
+  const auto paths = store.list_paths(file_id);
+  return paths.empty() ? fmt::format("(deleted file {})", file_id) : paths.front();
 }
 
 }  // namespace rangefs

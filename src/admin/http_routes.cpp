@@ -45,8 +45,9 @@ void write_result(httplib::DataSink& sink, const AdminJson& result) {
   write_text(sink, text + "}}\n");
 }
 
-AdminResult run_without_arguments(const CommandRunner& run_command, const char* name) {
-  return run_command(name, {AdminJson::object(), [](const std::string&) { return true; }});
+AdminResult run_without_arguments(const CommandRunner& run_command, const char* name,
+                                  const Request& request) {
+  return run_command(name, {AdminJson::object(), [](const std::string&) { return true; }}, request);
 }
 
 /// Arguments are flat, and copying a deeply nested value would overflow the stack.
@@ -75,7 +76,7 @@ void add_command_route(httplib::Server& server, const CommandRunner& run_command
           const auto report_progress = [&sink](const std::string& text) {
             return write_line(sink, {{"progress", text}});
           };
-          if (const auto result = run_command(name, {arguments, report_progress})) {
+          if (const auto result = run_command(name, {arguments, report_progress}, request)) {
             write_result(sink, *result);
           } else {
             write_line(sink, {{"error", result.error()}});
@@ -87,15 +88,15 @@ void add_command_route(httplib::Server& server, const CommandRunner& run_command
 }
 
 void add_monitoring_routes(httplib::Server& server, const CommandRunner& run_command) {
-  server.Get("/metrics", [=](const Request& /*request*/, Response& response) {
-    const auto result = run_without_arguments(run_command, "metrics");
+  server.Get("/metrics", [=](const Request& request, Response& response) {
+    const auto result = run_without_arguments(run_command, "metrics", request);
     response.status = result ? 200 : 503;
     response.set_content(result ? result->at("text").get<std::string>() : result.error(),
                          "text/plain; version=0.0.4; charset=utf-8");
   });
   const auto add_health_route = [&](const char* path, const char* required_member) {
-    server.Get(path, [=](const Request& /*request*/, Response& response) {
-      const auto result = run_without_arguments(run_command, "health");
+    server.Get(path, [=](const Request& request, Response& response) {
+      const auto result = run_without_arguments(run_command, "health", request);
       response.status = result && result->at(required_member) == true ? 200 : 503;
       response.set_content(format_json(result ? *result : AdminJson{{"error", result.error()}}),
                            "application/json");

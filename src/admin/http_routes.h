@@ -11,11 +11,13 @@
 
 namespace httplib {
 class Server;
-}
+struct Request;
+}  // namespace httplib
 
 namespace rangefs {
 
-using CommandRunner = std::function<AdminResult(const std::string& name, const AdminRequest&)>;
+using CommandRunner = std::function<AdminResult(const std::string& name, const AdminRequest&,
+                                                const httplib::Request& http_request)>;
 
 /// Adds /api/NAME, /metrics, /health, /health/primary and the live page.
 void add_http_routes(httplib::Server& server, const CommandRunner& run_command);

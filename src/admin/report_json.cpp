@@ -1,6 +1,8 @@
 #include "admin/report_json.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
+#include <openssl/sha.h>
 
 #include "admin/text_format.h"
 
@@ -19,9 +21,28 @@ const char* get_state_name(const DelegationReport& delegation) {
   return delegation.recall_age ? "recalled" : "held";
 }
 
+/// Drops the random numbers that make an owner unguessable. With the whole owner, EXCHANGE_ID would
+/// return the client ID, or end the client's state.
+std::string remove_secrets(std::string_view owner) {
+  constexpr ptrdiff_t kMinSecretSize = 16;
+  std::string text;
+  for (const auto* start = owner.begin(); start != owner.end();) {
+    const auto* end = std::find_if_not(start, owner.end(), absl::ascii_isxdigit);
+    if (end == start) ++end;
+    if (end - start < kMinSecretSize) text.append(start, end);
+    start = end;
+  }
+  absl::StripTrailingAsciiWhitespace(&text);
+  return text;
+}
+
 }  // namespace
 
-std::string format_client_id(uint64_t client_id) { return fmt::format("{:016x}", client_id); }
+std::string format_client_id(uint64_t client_id) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(&client_id), sizeof client_id, digest.data());
+  return fmt::format("{:02x}", fmt::join(digest.begin(), digest.begin() + 8, ""));
+}
 
 AdminJson append_client_columns(AdminJson row, const ClientName& client) {
   // The object is a vector whose growth copies its members.
@@ -30,7 +51,7 @@ AdminJson append_client_columns(AdminJson row, const ClientName& client) {
   row["address"] = client.address;
   row["client_id"] =
       client.client_id == 0 ? AdminJson{} : AdminJson(format_client_id(client.client_id));
-  row["client_owner"] = make_printable(client.owner);
+  row["client_owner"] = make_printable(remove_secrets(client.owner));
   return row;
 }
 

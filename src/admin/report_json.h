@@ -13,6 +13,7 @@ inline double to_seconds(Duration duration) {
   return std::chrono::duration<double>{duration}.count();
 }
 
+/// A hash of the client ID, which is a secret: whoever knows it can use the client's state.
 /// 16 hexadecimal digits, because JSON readers round 64-bit numbers.
 std::string format_client_id(uint64_t client_id);
 

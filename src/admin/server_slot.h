@@ -13,13 +13,8 @@ struct AttachedServer {
   NfsServer& server;
   const Store& store;
   std::function<bool()> may_reply;  ///< As in NfsServerOptions.
-  FilePathCache path_cache;
 
   [[nodiscard]] bool is_serving() const { return !may_reply || may_reply(); }
-
-  std::vector<std::string> find_paths(std::span<const FileId> file_ids) {
-    return path_cache.find_paths(store, file_ids);
-  }
 };
 
 /// The server instance that administration currently inspects, if any. Thread-safe.

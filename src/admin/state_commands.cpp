@@ -157,16 +157,12 @@ AdminJson list_hottest_files(AttachedServer& attached, size_t limit) {
   keep_largest(files, limit, [](const FileActivity& file) {
     return std::tuple{file.waiter_count, file.lock_conflict_count, file.lock_request_count};
   });
-  std::vector<FileId> file_ids;
-  file_ids.reserve(files.size());
-  for (const auto& file : files) file_ids.push_back(file.file_id);
-  const auto paths = attached.find_paths(file_ids);
   auto rows = AdminJson::array();
-  for (size_t index = 0; index < files.size(); ++index) {
-    rows.push_back({{"path", paths[index]},
-                    {"waiters", files[index].waiter_count},
-                    {"conflicts", files[index].lock_conflict_count},
-                    {"lock_requests", files[index].lock_request_count}});
+  for (const FileActivity& file : files) {
+    rows.push_back({{"path", find_path(attached.store, file.file_id)},
+                    {"waiters", file.waiter_count},
+                    {"conflicts", file.lock_conflict_count},
+                    {"lock_requests", file.lock_request_count}});
   }
   return rows;
 }
@@ -221,9 +217,9 @@ AdminResult revoke_client(AttachedServer& attached, const AdminJson& arguments) 
   }
   const auto clients = attached.server.list_clients();
   const auto client = std::find_if(clients.begin(), clients.end(), [&](const auto& candidate) {
-    return candidate.name.client_id == client_id;
+    return format_client_id(candidate.name.client_id) == fmt::format("{:016x}", client_id);
   });
-  if (client == clients.end() || !attached.server.revoke_client(client_id)) {
+  if (client == clients.end() || !attached.server.revoke_client(client->name.client_id)) {
     return tl::make_unexpected(fmt::format("no client has client_id={}", text));
   }
   return append_client_columns(
@@ -286,6 +282,7 @@ AdminResult recall_subtree(const ServerSlot& slot, const AdminRequest& request) 
 void add_state_commands(AdminService& service, const ServerSlot& slot) {
   const auto add_command = [&](const char* name, AdminAccess access, auto run) {
     service.add_command(name, access, [&slot, run](const AdminRequest& request) -> AdminResult {
+      if (!request.may_see_names) return tl::make_unexpected(kNamesHiddenMessage);
       const auto attached = slot.get_server();
       if (!attached) return tl::make_unexpected(kNotServingMessage);
       return run(*attached, request.arguments);

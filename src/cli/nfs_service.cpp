@@ -19,7 +19,9 @@ tl::expected<std::unique_ptr<NfsService>, std::string> NfsService::start(
 }
 
 NfsService::NfsService(LogStore& store, NfsServerOptions options)
-    : store_(store), server_(store, std::move(options), BootClock::now()) {}
+    : store_(store),
+      may_reply_(options.may_reply),
+      server_(store, std::move(options), BootClock::now()) {}
 
 NfsService::~NfsService() {
   if (transport_) transport_->stop();

@@ -30,8 +30,10 @@ class NfsService final : private RecordHandler {
                      TimePoint now) override;
   void handle_disconnect(const std::shared_ptr<Connection>& connection) override;
   void advance_time(TimePoint now) override;
+  [[nodiscard]] bool may_reply() const override { return !may_reply_ || may_reply_(); }
 
   LogStore& store_;
+  const std::function<bool()> may_reply_;
   std::unique_ptr<Transport> transport_;  ///< Outlives `server_`, which holds its connections.
   NfsServer server_;
 };

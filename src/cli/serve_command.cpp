@@ -42,11 +42,13 @@ void notify_service_manager(std::string_view message) {
          reinterpret_cast<const sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + length);
 }
 
-tl::expected<void, std::string> run_server(ServeConfig config) {
+tl::expected<void, std::string> run_server(const ServeConfigParser& parser) {
+  auto config = parser.load_config();
+  if (!config) return tl::make_unexpected(config.error());
   spdlog::set_default_logger(spdlog::stderr_color_mt("serve"));
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %^%l%$: %v");
-  spdlog::set_level(spdlog::level::from_str(config.log_level));
-  prepare_descriptors(config.transport.limits);
+  spdlog::set_level(spdlog::level::from_str(config->log_level));
+  prepare_descriptors(config->transport.limits);
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
   // Every thread inherits this mask.
@@ -54,14 +56,18 @@ tl::expected<void, std::string> run_server(ServeConfig config) {
   sigemptyset(&stop_signals);
   sigaddset(&stop_signals, SIGTERM);
   sigaddset(&stop_signals, SIGINT);
-  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  sigset_t awaited_signals = stop_signals;
+  sigaddset(&awaited_signals, SIGHUP);
+  pthread_sigmask(SIG_BLOCK, &awaited_signals, nullptr);
 
-  ServerDaemon daemon(std::move(config));
+  ServerDaemon daemon(std::move(*config), [&parser] { return parser.load_config(); });
   if (auto started = daemon.start(); !started) return started;
   notify_service_manager("READY=1");
 
   int signal_number = 0;
-  sigwait(&stop_signals, &signal_number);
+  while (sigwait(&awaited_signals, &signal_number) == 0 && signal_number == SIGHUP) {
+    daemon.reload_settings();
+  }
   spdlog::info("received SIG{}, stopping", sigabbrev_np(signal_number));
   notify_service_manager("STOPPING=1");
   // A second signal ends the process at once, which is as safe as a crash.
@@ -75,7 +81,7 @@ tl::expected<void, std::string> run_server(ServeConfig config) {
 void add_serve_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("serve", "Run the NFSv4.1 and 4.2 server");
   command->callback([parser = std::make_shared<ServeConfigParser>(*command)] {
-    if (const auto result = parser->load_config().and_then(run_server); !result) {
+    if (const auto result = run_server(*parser); !result) {
       fmt::print(stderr, "rangefs serve: {}\n", result.error());
       throw CLI::RuntimeError(1);
     }

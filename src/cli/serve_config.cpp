@@ -8,7 +8,9 @@
 #include <CLI/CLI.hpp>
 #include <map>
 #include <set>
+#include <sstream>
 
+#include "access/rule_parser.h"
 #include "base/scheduling.h"
 #include "cli/serve_settings.h"
 
@@ -16,6 +18,11 @@ namespace rangefs {
 namespace {
 
 namespace fs = std::filesystem;
+
+/// The keys that make up the AccessPolicy.
+constexpr std::array<std::string_view, 9> kReloadedKeys{
+    "allow_network", "root_squash", "tls_certificate", "tls_key",      "tls_ca",
+    "tls_crl",       "require_tls", "trusted_users",   "monitor_users"};
 
 /// Caught by `load_config`.
 struct ConfigError : std::runtime_error {
@@ -84,11 +91,22 @@ TypeError read_value(const toml::node& node, std::vector<std::string>& field) {
   return std::nullopt;
 }
 
+template <typename Field>
+std::string format_value(const Field& field) {
+  if constexpr (std::is_same_v<Field, fs::path>) {
+    return field;
+  } else if constexpr (std::is_same_v<Field, std::vector<std::string>>) {
+    return fmt::to_string(fmt::join(field, ","));
+  } else {
+    return fmt::to_string(field);
+  }
+}
+
 /// Merges the configuration file into the settings, and converts them.
 class ConfigLoader {
  public:
-  ConfigLoader(const CLI::App& command, ServeSettings& settings)
-      : command_(command), settings_(settings) {}
+  ConfigLoader(const CLI::App& command, ServeSettings settings)
+      : command_(command), settings_(std::move(settings)) {}
 
   void read_file(const std::string& path) {
     if (std::error_code error; !fs::exists(path, error) || fs::is_directory(path, error)) {
@@ -103,6 +121,10 @@ class ConfigLoader {
                                     error.description()));
     }
     for (const auto& [key, node] : table) {
+      if (key == "client") {
+        read_rules(node);
+        continue;
+      }
       read_key(fmt::format("{}:{}: {}", path, key.source().begin.line, key.str()), key.str(), node);
     }
   }
@@ -132,7 +154,13 @@ class ConfigLoader {
                        .nfs = convert_nfs_settings(),
                        .group_config = settings_.group_config,
                        .node_name = settings_.node,
-                       .log_level = settings_.log_level};
+                       .log_level = settings_.log_level,
+                       .access = convert_access_settings(),
+                       .rule_text = rule_text_};
+    settings_.visit_fields([&](const SettingInfo& info, const auto& field) {
+      if (std::ranges::count(kReloadedKeys, info.key) > 0) return;
+      config.fixed_settings.emplace(info.key, format_value(field));
+    });
     config.store.log_bytes = settings_.log_size_mib << 20;
     config.store.max_log_bytes = settings_.max_log_size_mib << 20;
     config.store.write_buffer_bytes =
@@ -149,6 +177,15 @@ class ConfigLoader {
   }
 
  private:
+  void read_rules(const toml::node& tables) {
+    auto rules = parse_client_rules(tables);
+    if (!rules) throw ConfigError(rules.error());
+    rules_ = std::move(*rules);
+    std::ostringstream text;
+    text << toml::table{{"client", *tables.as_array()}};
+    rule_text_ = std::move(text).str();
+  }
+
   void read_key(const std::string& origin, std::string_view key, const toml::node& node) {
     const std::string canonical_key =
         absl::AsciiStrToLower(absl::StrReplaceAll(std::string(key), {{"-", "_"}}));
@@ -168,7 +205,7 @@ class ConfigLoader {
     if (is_known) return;
     throw ConfigError(fmt::format(
         "{}: {}", origin,
-        node.is_table() ? "the file has no sections; write every key at the top level"
+        node.is_table() ? "the file has no sections but [[client]]; write this at the top level"
                         : "unknown key; the keys are the options of `rangefs serve --help`, with "
                           "_ for -"));
   }
@@ -200,13 +237,8 @@ class ConfigLoader {
     for (const std::string& text : settings_.listen) {
       options.listen_endpoints.push_back(unwrap("listen", parse_endpoint(text)));
     }
-    for (const std::string& text : settings_.allow_network) {
-      options.allowed_networks.push_back(unwrap("allow_network", IpNetwork::parse(text)));
-    }
     options.thread_count = settings_.threads;
     if (settings_.threads == 0) set_default_thread_counts(options);
-    options.tls = load_tls_context();
-    options.require_tls = settings_.require_tls;
     // A client that reconnects after a restart may send nothing until it renews its lease.
     options.limits.first_request_timeout = std::max<Duration>(
         options.limits.first_request_timeout, std::chrono::seconds{settings_.lease_seconds});
@@ -216,11 +248,35 @@ class ConfigLoader {
     return options;
   }
 
+  [[nodiscard]] std::vector<uint32_t> convert_users(std::string_view key,
+                                                    const std::vector<std::string>& names) const {
+    std::vector<uint32_t> uids;
+    for (const std::string& name : names) {
+      const auto uid = parse_user(name);
+      if (!uid) reject(key, uid.error());
+      uids.push_back(*uid);
+    }
+    return uids;
+  }
+
+  [[nodiscard]] AccessPolicy convert_access_settings() const {
+    AccessPolicy policy{.tls = load_tls_context(),
+                        .require_tls = settings_.require_tls,
+                        .trusted_users = convert_users("trusted_users", settings_.trusted_users),
+                        .monitor_users = convert_users("monitor_users", settings_.monitor_users),
+                        .squash_root = settings_.root_squash,
+                        .rules = rules_};
+    for (const std::string& text : settings_.allow_network) {
+      policy.allowed_networks.push_back(unwrap("allow_network", IpNetwork::parse(text)));
+    }
+    return policy;
+  }
+
   [[nodiscard]] std::optional<TlsContext> load_tls_context() const {
-    const std::map<std::string_view, fs::path> files = {
-        {"tls_certificate", settings_.tls_certificate},
-        {"tls_key", settings_.tls_key},
-        {"tls_ca", settings_.tls_ca}};
+    std::map<std::string_view, fs::path> files = {{"tls_certificate", settings_.tls_certificate},
+                                                  {"tls_key", settings_.tls_key},
+                                                  {"tls_ca", settings_.tls_ca}};
+    if (!settings_.tls_crl.empty()) files["tls_crl"] = settings_.tls_crl;
     std::string_view requiring_key = settings_.require_tls ? "require_tls" : "";
     std::vector<std::string_view> missing_keys;
     for (const auto& [key, path] : files) {
@@ -237,7 +293,8 @@ class ConfigLoader {
       reject(requiring_key, fmt::format("also requires {}", fmt::join(missing_keys, ", ")));
     }
     auto context = TlsContext::create(
-        TlsRole::kServer, {settings_.tls_certificate, settings_.tls_key, settings_.tls_ca});
+        TlsRole::kServer,
+        {settings_.tls_certificate, settings_.tls_key, settings_.tls_ca, settings_.tls_crl});
     for (const auto& [key, path] : files) {
       if (!context &&
           context.error().message.find(fmt::format("\"{}\"", path.native())) != std::string::npos) {
@@ -270,7 +327,9 @@ class ConfigLoader {
   }
 
   const CLI::App& command_;
-  ServeSettings& settings_;
+  ServeSettings settings_;
+  ClientRules rules_;
+  std::string rule_text_;
   std::map<std::string_view, std::string> origins_;  ///< "FILE:LINE: KEY" of each key in effect.
 };
 
@@ -286,7 +345,7 @@ ServeConfigParser::ServeConfigParser(CLI::App& command)
 
 ServeConfigParser::~ServeConfigParser() = default;
 
-tl::expected<ServeConfig, std::string> ServeConfigParser::load_config() {
+tl::expected<ServeConfig, std::string> ServeConfigParser::load_config() const {
   try {
     ConfigLoader loader(command_, *settings_);
     if (command_.count("--config") > 0) loader.read_file(config_file_);

@@ -2,12 +2,14 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
 #include <tl/expected.hpp>
 #include <vector>
 
+#include "access/access_control.h"
 #include "server/transport_options.h"
 #include "state/model/server_options.h"
 #include "storage/log_store.h"
@@ -29,6 +31,15 @@ struct ServeConfig {
   std::filesystem::path group_config;  ///< Empty for a single server.
   std::string node_name;
   std::string log_level;
+  AccessPolicy access;
+  std::string rule_text;  ///< The client rules as TOML; empty if there are none.
+  /// The value of each setting that a reload does not apply, by key.
+  std::map<std::string, std::string> fixed_settings;
+
+  /// The socket for the mount at `mountpoint`.
+  [[nodiscard]] Endpoint get_mount_endpoint() const {
+    return {.unix_path = data_directory / "nfs.sock"};
+  }
 };
 
 struct ServeSettings;
@@ -41,8 +52,9 @@ class ServeConfigParser {
   explicit ServeConfigParser(CLI::App& command);
   ~ServeConfigParser();
 
-  /// Call after the command line is parsed. An error names the option, or the file, line and key.
-  [[nodiscard]] tl::expected<ServeConfig, std::string> load_config();
+  /// Call after the command line is parsed, any number of times. An error names the option, or the
+  /// file, line and key.
+  [[nodiscard]] tl::expected<ServeConfig, std::string> load_config() const;
 
  private:
   CLI::App& command_;

@@ -36,7 +36,10 @@ struct ServeSettings {
   std::filesystem::path tls_certificate;
   std::filesystem::path tls_key;
   std::filesystem::path tls_ca;
+  std::filesystem::path tls_crl;
   bool require_tls = false;
+  std::vector<std::string> trusted_users;
+  std::vector<std::string> monitor_users;
   std::filesystem::path group_config;
   std::string node;
   int64_t log_size_mib = StoreOptions{}.log_bytes >> 20;
@@ -75,6 +78,11 @@ struct ServeSettings {
           tls_certificate);
     visit(Info{"tls_key", "FILE", "Private key of the certificate"}, tls_key);
     visit(Info{"tls_ca", "FILE", "Authorities that sign client certificates"}, tls_ca);
+    visit(Info{"tls_crl", "FILE", "Revocation lists of those authorities"}, tls_crl);
+    visit(Info{"trusted_users", "USER", "Let this user of the host claim any user ID; repeatable"},
+          trusted_users);
+    visit(Info{"monitor_users", "USER", "Show names on the monitor to this user; repeatable"},
+          monitor_users);
     visit(Info{"require_tls", "", "Reject TCP clients that do not use TLS"}, require_tls);
     visit(Info{"group_config", "FILE", "Run as a member of this replica group"}, group_config);
     visit(Info{"node", "NAME", "This member's name in the replica group"}, node);

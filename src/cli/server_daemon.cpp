@@ -16,15 +16,12 @@ namespace {
   std::_Exit(1);
 }
 
-Endpoint get_mount_endpoint(const ServeConfig& config) {
-  return {.unix_path = config.data_directory / "nfs.sock"};
-}
-
-void announce_endpoints(const Transport& transport, const TransportOptions& options) {
+void announce_endpoints(const Transport& transport, const AccessPolicy& policy) {
   for (const Endpoint& endpoint : transport.get_endpoints()) {
+    if (endpoint.is_unix() && endpoint.unix_path == policy.administrator_socket_path) continue;
     fmt::print("listening on {}\n", format_endpoint(endpoint));
     const auto addresses = resolve_endpoint(endpoint);
-    if (addresses && !is_local_address(addresses->front()) && options.allowed_networks.empty()) {
+    if (addresses && !is_local_address(addresses->front()) && policy.allowed_networks.empty()) {
       spdlog::warn("{} accepts only loopback clients until allow_network (--allow-network) is set",
                    format_endpoint(endpoint));
     }
@@ -34,9 +31,10 @@ void announce_endpoints(const Transport& transport, const TransportOptions& opti
 
 }  // namespace
 
-ServerDaemon::ServerDaemon(ServeConfig config) : config_(std::move(config)) {
+ServerDaemon::ServerDaemon(ServeConfig config, AccessService::ConfigLoader load_config)
+    : config_(std::move(config)), load_config_(std::move(load_config)) {
   if (!config_.mountpoint.empty()) {
-    config_.transport.listen_endpoints.push_back(get_mount_endpoint(config_));
+    config_.transport.listen_endpoints.push_back(config_.get_mount_endpoint());
   }
 }
 
@@ -60,7 +58,7 @@ tl::expected<void, std::string> ServerDaemon::start_single_server() {
   store_ = std::move(*store);
   RANGEFS_RETURN_IF_ERROR(start_admin());
   RANGEFS_RETURN_IF_ERROR(start_service(*store_, {}));
-  return start_mount({format_endpoint(get_mount_endpoint(config_))});
+  return start_mount({format_endpoint(config_.get_mount_endpoint())});
 }
 
 tl::expected<void, std::string> ServerDaemon::start_group_member() {
@@ -78,7 +76,7 @@ tl::expected<void, std::string> ServerDaemon::start_group_member() {
   const GroupConfig& group = node_->get_config();
   VolumeServiceOptions volume_options{group, config_.node_name, config_.monitor};
   if (group.root_group == group.name) {
-    std::vector<std::string> addresses = {format_endpoint(get_mount_endpoint(config_))};
+    std::vector<std::string> addresses = {format_endpoint(config_.get_mount_endpoint())};
     for (const auto& member : group.members) {
       if (member.name != config_.node_name) addresses.push_back(member.nfs_address);
     }
@@ -89,6 +87,18 @@ tl::expected<void, std::string> ServerDaemon::start_group_member() {
     };
   }
   volumes_ = std::make_unique<VolumeService>(std::move(volume_options));
+  shared_rules_ = std::make_unique<SharedRules>(SharedRulesOptions{
+      .etcd = group.etcd,
+      .root_group = group.root_group,
+      .group = group.name,
+      .member_name = config_.node_name,
+      .get_own_rules = [this] { return access_->get_own_rule_text(); },
+      .is_primary =
+          [this] {
+            const std::lock_guard lock(service_mutex_);
+            return service_ != nullptr;
+          },
+      .on_rules_changed = [this](const std::string& rules) { access_->inherit_rules(rules); }});
   node_->run();
   return {};
 }
@@ -100,6 +110,9 @@ tl::expected<void, std::string> ServerDaemon::start_admin() {
                                     .monitor_port = monitor.port});
   if (!admin) return tl::make_unexpected(admin.error());
   admin_ = std::move(*admin);
+  access_ = std::make_unique<AccessService>(config_, load_config_, *admin_);
+  config_.transport.access = access_->get_control();
+  config_.transport.listen_endpoints.push_back(access_->get_administrator_endpoint());
   backups_ = std::make_unique<BackupService>(*admin_, config_.data_directory);
   admin_->add_metrics([this] { return collect_metrics(); });
   admin_->add_health_check([this] { return check_health(); });
@@ -136,6 +149,11 @@ void ServerDaemon::release_mount(bool should_unmount) {
 
 tl::expected<void, std::string> ServerDaemon::start_service(LogStore& store,
                                                             std::function<bool()> may_reply) {
+  if (shared_rules_) {
+    may_reply = [this, has_lease = std::move(may_reply)] {
+      return shared_rules_->are_rules_known() && has_lease();
+    };
+  }
   NfsServerOptions options = config_.nfs;
   options.may_reply = may_reply;
   options.observer = &admin_->get_observer();
@@ -144,7 +162,7 @@ tl::expected<void, std::string> ServerDaemon::start_service(LogStore& store,
   admin_->attach_server((*service)->get_server(), store, std::move(may_reply));
   backups_->attach_store(store);
   if (volumes_) volumes_->attach_server((*service)->get_server(), store);
-  announce_endpoints((*service)->get_transport(), config_.transport);
+  announce_endpoints((*service)->get_transport(), *access_->get_control()->get_policy());
   const std::lock_guard lock(service_mutex_);
   service_ = std::move(*service);
   return {};
@@ -188,8 +206,11 @@ std::vector<MetricSample> ServerDaemon::collect_metrics() {
 
 std::optional<std::string> ServerDaemon::check_health() {
   const std::lock_guard lock(service_mutex_);
-  if (!service_ || !service_->get_store().get_statistics().is_out_of_space) return std::nullopt;
-  return "the disk of the data directory is full";
+  if (!service_) return std::nullopt;
+  const LogStore& store = service_->get_store();
+  if (!store.get_statistics().is_out_of_space && store.get_space_usage().available_bytes > 0)
+    return std::nullopt;
+  return "the disk of the data directory is full: writes are refused";
 }
 
 }  // namespace rangefs

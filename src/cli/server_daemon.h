@@ -8,9 +8,11 @@
 #include <vector>
 
 #include "admin/admin_service.h"
+#include "cli/access_service.h"
 #include "cli/mount_supervisor.h"
 #include "cli/nfs_service.h"
 #include "cli/serve_config.h"
+#include "cluster/shared_rules.h"
 #include "cluster/volume_service.h"
 #include "replication/driver/replica_node.h"
 #include "transfer/backup_service.h"
@@ -21,11 +23,13 @@ namespace rangefs {
 /// A failure of the store logs its cause and exits the process with code 1.
 class ServerDaemon {
  public:
-  explicit ServerDaemon(ServeConfig config);
+  ServerDaemon(ServeConfig config, AccessService::ConfigLoader load_config);
   /// Stops whatever has started.
   ~ServerDaemon();
 
   tl::expected<void, std::string> start();
+  /// Precondition: `start` has succeeded. An error is logged.
+  void reload_settings() { static_cast<void>(access_->reload_policy()); }
   /// Ends supervision of the mount, which keeps running unless `should_unmount` is set and no
   /// program is using it.
   void release_mount(bool should_unmount);
@@ -42,16 +46,19 @@ class ServerDaemon {
   std::optional<std::string> check_health();
 
   ServeConfig config_;
+  const AccessService::ConfigLoader load_config_;
   std::unique_ptr<LogStore> store_;  ///< Null in a group, where `node_` owns the store.
   std::unique_ptr<ReplicaNode> node_;
   std::unique_ptr<BackupService> backups_;
   std::unique_ptr<AdminService> admin_;
+  std::unique_ptr<AccessService> access_;
   std::mutex service_mutex_;  ///< Guards `service_` against the threads of `admin_`.
   std::unique_ptr<NfsService> service_;
   std::mutex mount_mutex_;  ///< Guards the next two members against the thread of `volumes_`.
   std::unique_ptr<MountSupervisor> mount_;
   bool is_stopping_ = false;
   std::unique_ptr<VolumeService> volumes_;
+  std::unique_ptr<SharedRules> shared_rules_;  ///< Null for a single server.
 };
 
 }  // namespace rangefs

@@ -95,7 +95,7 @@ NetResult<void> Stream::start_rpc_tls(const TlsContext& context, const std::stri
 std::string Stream::get_peer_subject() const {
   if (!tls_) return {};
   const std::lock_guard lock(tls_->mutex);
-  return tls_->session.get_peer_subject();
+  return tls_->session.get_peer_certificate().get_identity();
 }
 
 NetResult<size_t> Stream::receive_ciphertext() {

@@ -65,9 +65,6 @@ class TlsSession {
   [[nodiscard]] bool is_established() const;
   /// Precondition: `is_established()`.
   [[nodiscard]] Certificate get_peer_certificate() const;
-  [[nodiscard]] std::string get_peer_subject() const {
-    return get_peer_certificate().get_identity();
-  }
   [[nodiscard]] const TlsContext& get_context() const { return context_; }
 
  private:

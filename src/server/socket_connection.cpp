@@ -177,12 +177,14 @@ bool SocketConnection::resume_input(const std::shared_ptr<Connection>& handle, T
 bool SocketConnection::decrypt_input(std::string_view ciphertext, std::string& plaintext) {
   std::unique_lock lock(mutex_);
   const auto result = tls_->session.decrypt(ciphertext, plaintext, output_);
-  if (result && peer_identity.empty() && !is_admitted_ && tls_->session.is_established()) {
-    peer_identity = tls_->session.get_peer_subject();
-  }
   if (!output_.empty()) schedule_write(lock, WritePriority::kUrgent);
   if (result) return true;
-  return result.error().error_number != ECONNRESET && report_drop(result.error().message);
+  if (result.error().error_number == ECONNRESET) return false;
+  if (lock) lock.unlock();
+  if (!is_admitted_)
+    context_.options.access->report_refusal(
+        {.address = peer_address, .reason = result.error().message});
+  return report_drop(result.error().message);
 }
 
 bool SocketConnection::deliver_records(const std::shared_ptr<Connection>& handle,
@@ -208,6 +210,8 @@ bool SocketConnection::deliver_records(const std::shared_ptr<Connection>& handle
         }
         continue;
       }
+      context_.options.access->admit_connection(*this, socket_.get(), peer_,
+                                                tls_ ? &tls_->session : nullptr);
       is_admitted_ = true;
     }
     progress_time_ = now;
@@ -235,9 +239,9 @@ bool SocketConnection::pause_input() {
 
 /// Implements RFC 9289 section 4.1. Returns false if `record` is for the handler.
 bool SocketConnection::answer_before_admission(std::string_view record) {
-  const TransportOptions& options = context_.options;
-  if (!options.tls || tls_) return false;
-  const bool is_tls_required = options.require_tls && peer_.storage.ss_family != AF_UNIX;
+  const auto policy = context_.options.access->get_policy();
+  if (!policy->tls || tls_) return false;
+  const bool is_tls_required = policy->require_tls && peer_.storage.ss_family != AF_UNIX;
   XdrReader reader(record);
   MessagePrefix prefix;
   CallHeader call;
@@ -245,14 +249,18 @@ bool SocketConnection::answer_before_admission(std::string_view record) {
 
   const bool is_null_call = call.rpc_version == kRpcVersion && call.program == kNfsProgram &&
                             call.version == kNfsVersion && call.procedure == kNullProcedure;
-  if (is_null_call && call.credential.flavor == AuthFlavor::kTls) {
+  if (!context_.handler.may_reply()) {
+    close_connection();
+  } else if (is_null_call && call.credential.flavor == AuthFlavor::kTls) {
     send_reply(prefix.xid, {.verifier = {.body = kStartTlsVerifier}});
-    auto tls = std::make_unique<TlsState>(TlsState{TlsSession(*options.tls)});
+    auto tls = std::make_unique<TlsState>(TlsState{TlsSession(*policy->tls)});
     const std::lock_guard lock(mutex_);
     tls_ = std::move(tls);
   } else if (is_null_call) {
     send_reply(prefix.xid, {});
   } else if (is_tls_required) {
+    context_.options.access->report_refusal(
+        {.address = peer_address, .reason = "require_tls is set"});
     context_.drop_log.log_warning(
         fmt::format("rejected a request from {}: require_tls is set", peer_address));
     send_reply(prefix.xid, {.status = ReplyStatus::kDenied, .auth_status = AuthStatus::kTooWeak});
@@ -301,6 +309,7 @@ bool SocketConnection::check_timeouts(TimePoint now) {
 void SocketConnection::disconnect() {
   context_.statistics.buffered_bytes -= static_cast<int64_t>(std::exchange(charged_size_, 0));
   context_.release_peer(peer_);
+  context_.options.access->release_connection(*this);
   // Assignment from an empty string would keep the capacity.
   static_cast<void>(std::exchange(assembler_, {}));
   free_buffer(paused_input_);

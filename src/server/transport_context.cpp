@@ -7,9 +7,11 @@ namespace rangefs {
 bool TransportContext::admit_peer(const SocketAddress& peer) {
   const TransportLimits& limits = options.limits;
   const bool is_local = is_local_address(peer);
-  if (!is_local && std::none_of(options.allowed_networks.begin(), options.allowed_networks.end(),
-                                [&](const IpNetwork& network) { return network.contains(peer); })) {
-    return refuse_peer(peer, "its network is not listed in allow_network (--allow-network)");
+  if (!options.access->get_policy()->allows_network(peer)) {
+    const std::string reason = "its network is not listed in allow_network (--allow-network)";
+    options.access->report_refusal(
+        {.address = format_endpoint(convert_to_endpoint(peer)), .reason = reason});
+    return refuse_peer(peer, reason);
   }
   const std::lock_guard lock(mutex_);
   if (static_cast<size_t>(statistics.connections) >= limits.max_connections) {

@@ -7,9 +7,9 @@
 #include <string_view>
 #include <vector>
 
+#include "access/access_control.h"
 #include "base/time.h"
 #include "net/address.h"
-#include "net/tls.h"
 #include "state/model/connection.h"
 
 namespace rangefs {
@@ -22,6 +22,9 @@ class RecordHandler {
                              TimePoint now) = 0;
   virtual void handle_disconnect(const std::shared_ptr<Connection>& connection) = 0;
   virtual void advance_time(TimePoint now) = 0;
+  /// While this is false, the transport answers no call itself: a load balancer would take a reply
+  /// to NULL for a healthy server.
+  [[nodiscard]] virtual bool may_reply() const { return true; }
 };
 
 /// Exceeding a limit closes a connection. That loses no state: the client reconnects and resends.
@@ -40,18 +43,13 @@ struct TransportLimits {
 
 struct TransportOptions {
   std::vector<Endpoint> listen_endpoints;
-  /// Loopback and Unix socket peers are always allowed.
-  std::vector<IpNetwork> allowed_networks;
+  std::shared_ptr<AccessControl> access = std::make_shared<AccessControl>();
   /// Event loops that have connections. One more is reserved for Unix socket peers.
   size_t thread_count = 1;
   /// Event loops without connections, which only work for the others.
   size_t spare_thread_count = 0;
   /// If false, no loop serves another one's queues, so a test can predict the order of writes.
   bool shares_work = true;
-  /// If set, the server offers RPC-with-TLS.
-  std::optional<TlsContext> tls;
-  /// Rejects every call but NULL on TCP connections without TLS.
-  bool require_tls = false;
   /// A client that sends nothing for this long after a reply is no longer a bulk client.
   Duration bulk_idle_timeout = std::chrono::milliseconds{100};
   TransportLimits limits;

@@ -98,6 +98,36 @@ TEST_F(ClusterTest, AddsAGroupAndVolumesWhileServing) {
   EXPECT_EQ(AdminJson::parse(run_cluster_command({"targets"}).output).size(), 6);
 }
 
+TEST_F(ClusterTest, RulesOfTheRootGroupApplyOnADirectConnectionToAnotherGroup) {
+  const std::string settings_path = directory_.get_path("serve.toml");
+  write_text_file(settings_path, "[[client]]\nnetwork = '127.0.0.1'\npaths = '/east/open'");
+  const auto start_member_group = [&](const char* name, std::vector<std::string> arguments) {
+    arguments.insert(arguments.end(), {"--threads=1", "--log-size-mib=16"});
+    return launcher_.start_group({.directory = directory_.get_path(name),
+                                  .name = name,
+                                  .root_group = "firm",
+                                  .member_count = 2,
+                                  .serve_arguments = arguments});
+  };
+  const LocalGroup firm = start_member_group("firm", {"--config", settings_path});
+  const LocalGroup east = start_member_group("east", {});
+  ASSERT_TRUE(wait_until([&] {
+    return run_command({get_program_path(), "cluster", "add-volume", "/east", "--group", "east",
+                        "--group-config", firm.config_path})
+               .exit_code == 0;
+  }));
+  const auto direct = connect_client({east.members[0].nfs_address, east.members[1].nfs_address});
+  EXPECT_TRUE(wait_until([&] { return !direct->open("/east/payroll", kCreate); }));
+  EXPECT_EQ(get_errno(direct->open("/east/payroll", kCreate).error()), EACCES);
+  EXPECT_TRUE(connect_client({firm.members[0].nfs_address, firm.members[1].nfs_address})
+                  ->open("/east/open", kCreate));
+
+  write_text_file(settings_path, "");
+  for (const LocalMember& member : firm.members)
+    ASSERT_TRUE(call_admin_command(member.data_directory, "reload"));
+  EXPECT_TRUE(wait_until([&] { return direct->open("/east/payroll", kCreate).has_value(); }));
+}
+
 TEST_F(ClusterTest, StatusReportsAMemberThatAcceptsButDoesNotAnswer) {
   ServerProcess paused_server;
   paused_server.pause();

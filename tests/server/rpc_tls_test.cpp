@@ -17,9 +17,10 @@ std::string encode_reply(const ReplyHeader& header) {
 
 class RpcTlsTest : public TransportFixture {
  protected:
-  RpcTlsTest() {
-    options_.tls =
-        TlsContext::create(TlsRole::kServer, authority_.issue_certificate("server")).value();
+  RpcTlsTest() { offer_tls(false); }
+
+  void offer_tls(bool is_required) {
+    options_.access->replace_policy({.tls = server_context_, .require_tls = is_required});
   }
 
   NetResult<void> start_tls(Stream& client, std::string_view alpn_protocol = kRpcAlpnProtocol) {
@@ -29,11 +30,13 @@ class RpcTlsTest : public TransportFixture {
   }
 
   TestCertificateAuthority authority_;
+  const TlsContext server_context_ =
+      TlsContext::create(TlsRole::kServer, authority_.issue_certificate("server")).value();
   TlsFiles client_files_ = authority_.issue_certificate("desktop");
 };
 
 TEST_F(RpcTlsTest, ReportsTheIdentityAndCarriesLargeRecords) {
-  options_.require_tls = true;
+  offer_tls(true);
   start_transport();
   Stream client = connect_client();
   ASSERT_TRUE(start_tls(client));
@@ -63,7 +66,7 @@ TEST_F(RpcTlsTest, ServesCleartextUnlessTlsIsRequired) {
 }
 
 TEST_F(RpcTlsTest, RequiredTlsRejectsCleartextCallsOnTcpOnly) {
-  options_.require_tls = true;
+  offer_tls(true);
   start_transport();
   const std::string compound = encode_call(kCompoundProcedure);
   Stream client = connect_client();
@@ -108,7 +111,7 @@ TEST_F(RpcTlsTest, RejectsAnotherApplicationProtocol) {
 }
 
 TEST_F(RpcTlsTest, ClientDoesNotFallBackToCleartext) {
-  options_.tls.reset();
+  options_.access->replace_policy({});
   start_transport();
   Stream client = connect_client();
   EXPECT_THAT(start_tls(client).error().message, HasSubstr("does not offer RPC-with-TLS"));

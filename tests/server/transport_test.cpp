@@ -191,7 +191,7 @@ TEST_F(TransportTest, AdmitsRemotePeersOnlyFromAllowedNetworksAndWithinTheHostLi
   EXPECT_TRUE(default_context.admit_peer(make_peer("127.0.0.1")));
   EXPECT_FALSE(default_context.admit_peer(make_peer("192.0.2.1")));
 
-  options_.allowed_networks = {IpNetwork::parse("192.0.2.0/24").value()};
+  options_.access->replace_policy({.allowed_networks = {IpNetwork::parse("192.0.2.0/24").value()}});
   options_.limits.max_connections_per_host = 1;
   TransportContext context(options_, *this);
   EXPECT_FALSE(context.admit_peer(make_peer("198.51.100.1")));

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "admin/audit_log.h"
+
+namespace rangefs {
+
+/// Writes refusals and file changes to the audit log. A client that is refused in a loop cannot
+/// fill the disk or displace the refusals of others. Thread-safe, and never blocks.
+class AccessAudit {
+ public:
+  /// A refusal is written once in this time, and its repetitions are counted.
+  static constexpr Duration kInterval = std::chrono::seconds{60};
+  /// In each interval. Further ones are counted together.
+  static constexpr size_t kMaxRefusalsPerSource = 1000;
+  static constexpr size_t kMaxRefusals = 100'000;
+
+  explicit AccessAudit(AuditLog& log) : log_(log) {}
+
+  void record_refusal(AccessRefusal refusal);
+  void record_file_change(FileChange change);
+  /// Writes the counts of repetitions and starts a new interval.
+  void finish_interval();
+  [[nodiscard]] uint64_t get_refusal_count() const { return refusal_count_; }
+
+ private:
+  struct Repetitions {
+    AccessRefusal refusal;
+    uint64_t count = 0;
+  };
+
+  AuditLog& log_;
+  std::atomic<uint64_t> refusal_count_ = 0;
+  std::mutex mutex_;
+  absl::flat_hash_map<std::string, size_t> counts_by_source_;
+  absl::flat_hash_map<std::string, Repetitions> repetitions_;
+};
+
+}  // namespace rangefs

@@ -1,0 +1,28 @@
+#include "admin/health.h"
+
+#include <fmt/format.h>
+
+#include "admin/report_json.h"
+#include "admin/server_slot.h"
+
+namespace rangefs {
+
+void check_server_health(const AttachedServer& attached, Health& health) {
+  const ServerStatistics statistics = attached.server.get_statistics();
+  if (statistics.overdue_recalls > 0) {
+    health.problems.push_back(
+        fmt::format("recalls unanswered for more than one lease: {}; `rangefs admin delegations "
+                    "--overdue` names the holders",
+                    statistics.overdue_recalls));
+  }
+  if (const GraceReport grace = attached.server.get_grace_report();
+      grace.is_active && grace.waiting_file_count > 0) {
+    health.warnings.push_back(fmt::format(
+        "grace period: {} files wait for {} of {} clients, for at most {:.0f} s; `rangefs admin "
+        "grace` names them",
+        grace.waiting_file_count, grace.missing_clients.size(), grace.recorded_client_count,
+        to_seconds(grace.remaining)));
+  }
+}
+
+}  // namespace rangefs

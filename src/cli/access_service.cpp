@@ -1,0 +1,194 @@
+#include "cli/access_service.h"
+
+#include <absl/time/time.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "access/rule_parser.h"
+#include "base/periodic_thread.h"
+
+namespace rangefs {
+namespace {
+
+constexpr std::chrono::days kExpiryWarningTime{30};
+/// Revocation lists are issued far more often than certificates.
+constexpr std::chrono::days kListWarningTime{1};
+constexpr std::chrono::milliseconds kExpiryCheckInterval{250};
+constexpr size_t kMaxListedClientCount = 3;
+
+struct ExpiryDescription {
+  const char* label;
+  const char* noun;
+};
+
+/// Indexed by Expiry::Kind.
+constexpr std::array kExpiryDescriptions{
+    ExpiryDescription{"server", "the server's certificate"},
+    ExpiryDescription{"authority", "the certificate of the authority"},
+    ExpiryDescription{"revocation_list", "the revocation list of"}};
+
+std::string format_time(CalendarTime time) {
+  return absl::FormatTime("%Y-%m-%d %H:%M UTC",
+                          absl::FromUnixSeconds(time.time_since_epoch().count()),
+                          absl::UTCTimeZone());
+}
+
+void audit_refusal(AdminService& admin, const ConnectionRefusal& refusal) {
+  admin.get_observer().record_refusal(
+      {.requester = {.client = {.address = refusal.address},
+                     .certificate_subject = refusal.certificate_subject,
+                     .claimed_uid = kUnknownUser,
+                     .uid = kUnknownUser},
+       .operation = "connect",
+       .reason = refusal.reason});
+}
+
+}  // namespace
+
+AccessService::AccessService(const ServeConfig& config, ConfigLoader load_config,
+                             AdminService& admin)
+    : load_config_(std::move(load_config)),
+      admin_(admin),
+      fixed_settings_(config.fixed_settings),
+      mount_socket_path_(config.mountpoint.empty() ? "" : config.get_mount_endpoint().unix_path),
+      socket_directory_(config.data_directory),
+      control_(std::make_shared<AccessControl>(
+          AccessPolicy{}, [&admin](const auto& refusal) { audit_refusal(admin, refusal); })),
+      own_policy_(config.access),
+      own_rule_text_(config.rule_text) {
+  apply_policy();
+  admin.add_command("reload", AdminAccess::kPrivileged,
+                    [this](const AdminRequest&) { return reload_policy(); });
+  admin.add_health_source([this](Health& health) { check_health(health); });
+  admin.add_metrics([this] { return collect_metrics(); });
+  admin.set_viewer_check([control = control_](const LocalPeer& peer) {
+    const auto policy = control->get_policy();
+    return policy->is_trusted_user(peer) ||
+           (peer.uid && std::ranges::count(policy->monitor_users, *peer.uid) > 0);
+  });
+  expiry_thread_ = start_periodic_thread([this] {
+    control_->close_expired_connections(get_calendar_time());
+    return kExpiryCheckInterval;
+  });
+}
+
+size_t AccessService::apply_policy() {
+  AccessPolicy policy = own_policy_;
+  policy.administrator_socket_path = get_administrator_endpoint().unix_path;
+  if (own_rule_text_.empty()) policy.rules = inherited_rules_;
+  // Only those who can read the data directory can reach this socket.
+  if (policy.rules.get_rule_count() > 0 && !mount_socket_path_.empty()) {
+    policy.rules.append_rule({.unix_paths = {mount_socket_path_}});
+  }
+  return control_->replace_policy(std::move(policy));
+}
+
+AdminResult AccessService::reload_policy() {
+  const std::lock_guard lock{mutex_};
+  auto config = load_config_();
+  if (!config) {
+    reload_warning_ = "the settings were not reloaded: " + config.error();
+    spdlog::error("{}", reload_warning_);
+    admin_.append_audit_event("reload_failed", {{"error", config.error()}});
+    return tl::make_unexpected(reload_warning_);
+  }
+  std::vector<std::string> changed_keys;
+  for (const auto& [key, value] : config->fixed_settings) {
+    if (fixed_settings_.at(key) != value) changed_keys.push_back(key);
+  }
+  own_policy_ = std::move(config->access);
+  own_rule_text_ = std::move(config->rule_text);
+  const size_t closed_count = apply_policy();
+  spdlog::info("reloaded the settings: {} client rules; {} connections closed",
+               own_policy_.rules.get_rule_count(), closed_count);
+  reload_warning_.clear();
+  if (!changed_keys.empty()) {
+    reload_warning_ = fmt::format("restart the server to apply the changed settings {}",
+                                  fmt::join(changed_keys, ", "));
+    spdlog::warn("{}", reload_warning_);
+  }
+  const AdminJson result{{"client_rules", own_policy_.rules.get_rule_count()},
+                         {"closed_connections", closed_count},
+                         {"needs_restart", changed_keys}};
+  admin_.append_audit_event("reload", result);
+  return result;
+}
+
+std::string AccessService::get_own_rule_text() const {
+  const std::lock_guard lock{mutex_};
+  return own_rule_text_;
+}
+
+void AccessService::inherit_rules(const std::string& rule_text) {
+  auto rules = parse_client_rule_text(rule_text, "the root group's rules");
+  const std::lock_guard lock{mutex_};
+  inheritance_error_ = rules ? "" : rules.error();
+  inherited_rules_ = std::move(rules).value_or(ClientRules{});
+  if (!inheritance_error_.empty()) {
+    inherited_rules_.append_rule({.access = {.refusal = inheritance_error_}});
+  }
+  if (own_rule_text_.empty()) apply_policy();
+}
+
+std::vector<Expiry> AccessService::list_expiries() const {
+  const auto policy = control_->get_policy();
+  if (!policy->tls) return {};
+  auto expiries = policy->tls->get_trust_store().list_expiries();
+  expiries.push_back(policy->tls->get_own_expiry());
+  return expiries;
+}
+
+void AccessService::check_health(Health& health) const {
+  const CalendarTime now = get_calendar_time();
+  for (const auto& [kind, name, time] : list_expiries()) {
+    const bool is_list = kind == Expiry::Kind::kRevocationList;
+    if (time > now + (is_list ? kListWarningTime : kExpiryWarningTime)) continue;
+    const bool has_expired = time <= now;
+    (has_expired && kind == Expiry::Kind::kOwnCertificate ? health.problems : health.warnings)
+        .push_back(fmt::format("{} {} {} at {}; renew it and run `rangefs admin reload`",
+                               kExpiryDescriptions.at(static_cast<size_t>(kind)).noun, name,
+                               has_expired ? "expired" : "expires", format_time(time)));
+  }
+  std::multimap<CalendarTime, std::string> expiring_clients;
+  for (const auto& [subject, time] : control_->list_client_expiries()) {
+    if (time <= now + kExpiryWarningTime) expiring_clients.emplace(time, subject);
+  }
+  if (!expiring_clients.empty()) {
+    std::vector<std::string> first_clients;
+    for (const auto& [time, subject] : expiring_clients) {
+      if (first_clients.size() == kMaxListedClientCount) break;
+      first_clients.push_back(fmt::format("{} at {}", subject, format_time(time)));
+    }
+    health.warnings.push_back(fmt::format(
+        "certificates of connected clients that expire within {} days: {}; first {}",
+        kExpiryWarningTime.count(), expiring_clients.size(), fmt::join(first_clients, "; ")));
+  }
+  const std::lock_guard lock{mutex_};
+  if (!reload_warning_.empty()) health.warnings.push_back(reload_warning_);
+  if (!inheritance_error_.empty() && own_rule_text_.empty()) {
+    health.problems.push_back("all clients are refused: " + inheritance_error_);
+  }
+}
+
+std::vector<MetricSample> AccessService::collect_metrics() const {
+  std::map<std::string, CalendarTime> first_expiries;
+  const auto add_expiry = [&](const char* label, CalendarTime time) {
+    CalendarTime& first = first_expiries.try_emplace(label, time).first->second;
+    first = std::min(first, time);
+  };
+  for (const Expiry& expiry : list_expiries()) {
+    add_expiry(kExpiryDescriptions.at(static_cast<size_t>(expiry.kind)).label, expiry.time);
+  }
+  for (const auto& [subject, time] : control_->list_client_expiries()) add_expiry("client", time);
+  std::vector<MetricSample> samples;
+  samples.reserve(first_expiries.size());
+  for (const auto& [label, time] : first_expiries) {
+    samples.push_back({"certificate_remaining_seconds",
+                       "Time until the first expiry of this kind; negative after it",
+                       static_cast<double>((time - get_calendar_time()).count()),
+                       {{"kind", label}}});
+  }
+  return samples;
+}
+
+}  // namespace rangefs

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <thread>
+
+#include "access/access_control.h"
+#include "admin/admin_service.h"
+#include "admin/admin_socket.h"
+#include "cli/serve_config.h"
+
+namespace rangefs {
+
+/// Keeps the server's access policy current: reloads it, closes connections whose certificates
+/// expire, and reports to health, the metrics and the audit log. Thread-safe.
+class AccessService {
+ public:
+  using ConfigLoader = std::function<tl::expected<ServeConfig, std::string>()>;
+
+  /// Registers the command "reload". `admin` must be stopped before this object is destroyed.
+  AccessService(const ServeConfig& config, ConfigLoader load_config, AdminService& admin);
+
+  [[nodiscard]] const std::shared_ptr<AccessControl>& get_control() const { return control_; }
+  /// Valid in this process only.
+  [[nodiscard]] Endpoint get_administrator_endpoint() const {
+    return {.unix_path = socket_directory_.get_path(kAdminNfsSocketName)};
+  }
+  /// Reads the settings and the files that they name. After an error nothing has changed.
+  AdminResult reload_policy();
+
+  /// This server's own rules as TOML; empty if it has none.
+  [[nodiscard]] std::string get_own_rule_text() const;
+  /// Sets the rules that apply while this server has none of its own. Invalid ones admit nobody.
+  void inherit_rules(const std::string& rule_text);
+
+ private:
+  /// Requires `mutex_`. Returns the number of connections closed.
+  size_t apply_policy();
+  void check_health(Health& health) const;
+  [[nodiscard]] std::vector<MetricSample> collect_metrics() const;
+  [[nodiscard]] std::vector<Expiry> list_expiries() const;
+
+  const ConfigLoader load_config_;
+  AdminService& admin_;
+  const std::map<std::string, std::string> fixed_settings_;
+  const std::string mount_socket_path_;
+  const AdminSocketPath socket_directory_;
+  const std::shared_ptr<AccessControl> control_;
+
+  mutable std::mutex mutex_;  ///< Guards the next members.
+  AccessPolicy own_policy_;
+  std::string own_rule_text_;
+  ClientRules inherited_rules_;
+  std::string inheritance_error_;
+  std::string reload_warning_;
+
+  std::jthread expiry_thread_;
+};
+
+}  // namespace rangefs

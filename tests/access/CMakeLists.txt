@@ -1,0 +1,2 @@
+rangefs_add_test(access rangefs_access rangefs_admin rangefs_client rangefs_test_support)
+add_dependencies(access_test rangefs)
