@@ -17,6 +17,25 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reports a problem: run `rangefs admin health`."
 
+      - alert: RangefsHealthWarning
+        expr: rangefs_health_warnings > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reports a warning: run `rangefs admin health`."
+
+      - alert: RangefsCertificateExpiring
+        expr: rangefs_certificate_remaining_seconds{kind!="revocation_list"} < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A {{ $labels.kind }} certificate expires within 14 days: run `rangefs admin health`."
+
+      - alert: RangefsRevocationListExpired
+        expr: rangefs_certificate_remaining_seconds{kind="revocation_list"} < 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses an outdated revocation list: renew it and reload."
+
       - alert: RangefsRecallOverdue
         expr: rangefs_overdue_recalls > 0
         labels: {severity: critical}

@@ -6,6 +6,9 @@ tests:
     input_series:
       - {series: 'up{job="rangefs",instance="a"}', values: 1x20 0x20}
       - {series: 'rangefs_health_problems{instance="a"}', values: 0x20 1x20}
+      - {series: 'rangefs_health_warnings{instance="a"}', values: 0x20 1x20}
+      - {series: 'rangefs_certificate_remaining_seconds{instance="a",kind="server"}', values: 1300000x20 1200000x20}
+      - {series: 'rangefs_certificate_remaining_seconds{instance="a",kind="revocation_list"}', values: 60x20 -60x20}
       - {series: 'rangefs_overdue_recalls{instance="a"}', values: 0x20 3x20}
       - {series: 'rangefs_revocations_total{instance="a"}', values: 5x20 6+1x20}
       - {series: 'rangefs_handoff_wait_seconds_bucket{instance="a",le="0.01"}', values: 0+100x20 2000x20}
@@ -29,6 +32,9 @@ tests:
         eval_time: 40m
         exp_samples:
           - {labels: '{alertname="RangefsDown"}', value: 1}
+          - {labels: '{alertname="RangefsHealthWarning"}', value: 1}
+          - {labels: '{alertname="RangefsCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="RangefsRevocationListExpired"}', value: 1}
           - {labels: '{alertname="RangefsUnhealthy"}', value: 1}
           - {labels: '{alertname="RangefsRecallOverdue"}', value: 1}
           - {labels: '{alertname="RangefsClientRevoked"}', value: 1}
