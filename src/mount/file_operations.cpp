@@ -1,15 +1,17 @@
 // The FileSystem handlers that open, read, write and close regular files.
 
 #include <spdlog/spdlog.h>
+#include <sys/uio.h>
 
 #include "mount/file_system.h"
 #include "mount/kernel_channel.h"
+#include "mount/thread_status.h"
 
 namespace rangefs::mount {
 namespace {
 
-/// __FMODE_EXEC: the open is for execve.
-constexpr int kExecuteFlag = 0x20;
+/// RWF_NOAPPEND of Linux 6.9.
+constexpr int kNoAppendFlag = 0x20;
 
 client::Access get_access(int flags) {
   if ((flags & O_ACCMODE) == O_WRONLY) return client::Access::kWrite;
@@ -23,6 +25,18 @@ client::OpenOptions make_open_options(int flags, client::Credentials credentials
           .caller = std::move(credentials)};
 }
 
+/// A WRITE request has the flags of the descriptor, but not those of pwritev2. For an append, its
+/// `offset` is the last size that the kernel saw.
+bool is_append(fuse_req_t request, const Inode& inode, uint64_t offset, int open_flags) {
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  if (open_flags & O_APPEND) {
+    return inode.kernel_size.is_exactly(offset) ||
+           (read_write_flags(thread_id) & kNoAppendFlag) == 0;
+  }
+  return inode.kernel_size.may_be_append_offset(offset) &&
+         (read_write_flags(thread_id) & RWF_APPEND) != 0;
+}
+
 /// A commit failure after the last close has no caller left to receive it.
 void log_close_failure(const client::Result<void>& result) {
   if (result || result.error().code != client::ErrorCode::kFileSystem) return;
@@ -31,23 +45,27 @@ void log_close_failure(const client::Result<void>& result) {
 
 }  // namespace
 
+void FileSystem::record_truncation(Inode& inode, uint64_t size) {
+  inode.kernel_size.record_truncation(size);
+  if (inode.is_mapped) inode.mapped_file->clear_failures(size);
+}
+
 client::Callback<client::File> FileSystem::make_open_callback(InterruptMonitor::Ticket ticket,
                                                               int flags, fuse_ino_t node_id,
                                                               std::string name) {
   return [=, this, name = std::move(name)](client::Result<client::File> file) {
     const bool is_create = !name.empty();
     interrupts_.finish_request(ticket);
-    if (is_create || (flags & O_TRUNC)) listings_.invalidate_entries();
     if (!file) return reply_error(ticket.request, file.error());
     fuse_file_info info{};
     OpenHandle& handle = files_.create_handle(info);
     handle.file = std::move(*file);
     handle.access = get_access(flags);
-    const auto entry =
-        is_create ? make_entry(node_id, handle.file.get_node()) : fuse_entry_param{.ino = node_id};
-    record_name(entry.ino, name);
+    const auto entry = is_create ? make_entry(node_id, name, handle.file.get_node())
+                                 : fuse_entry_param{.ino = node_id};
     Inode& inode = inodes_.get_inode(entry.ino);
-    ++inode.open_count;
+    if (flags & O_TRUNC) record_truncation(inode, 0);
+    if (inode.open_count++ == 0) inode.kernel_size.record_first_open();
     if (handle.access == client::Access::kReadWrite) inode.read_write_files.add_file(handle.file);
     KernelChannel::reply_open(ticket.request, info.fh, is_create ? &entry : nullptr);
   };
@@ -56,11 +74,6 @@ client::Callback<client::File> FileSystem::make_open_callback(InterruptMonitor::
 void FileSystem::open_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
   const client::Handle handle = get_handle(node_id);
   const auto options = make_open_options(info->flags, credentials_.get_credentials(request));
-  if (info->flags & kExecuteFlag) {
-    loop_.release_leadership();
-    const auto permission = client_.check_access(handle, X_OK, options.caller);
-    if (!permission) return reply_error(request, permission.error());
-  }
   const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kCancelOnKill);
   interrupts_.set_request_id(
       ticket,
@@ -97,42 +110,57 @@ void FileSystem::write_file(fuse_req_t request, fuse_ino_t node_id, const char* 
                             off_t offset, fuse_file_info* info) {
   if (info->writepage) return write_pages(request, node_id, {data, size}, offset, info);
   const client::File file = files_.get_handle(info).file;
-  const auto bytes = std::as_bytes(std::span{data, size});
+  Inode& inode = inodes_.get_inode(node_id);
   const auto stability =
       info->flags & O_DSYNC ? client::Stability::kStable : client::Stability::kUnstable;
-  if (info->flags & O_APPEND) {
-    // The kernel derived `offset` from the last size it saw, which another client may have changed.
-    return run_modification(
-        request,
-        [&](const client::Caller& /*caller*/) {
-          return file.get_attributes().and_then([&](const client::Attributes& attributes) {
-            offset = static_cast<off_t>(attributes.size);
-            return file.write(offset, bytes, stability);
-          });
-        },
-        [&] { reply_written(request, node_id, offset, size); });
-  }
   // The next request overwrites `data`.
+  const auto bytes = std::as_bytes(std::span{data, size});
   const auto copy = std::make_shared<std::vector<std::byte>>(bytes.begin(), bytes.end());
-  file.write_async(offset, *copy, stability, [=, this](const client::Result<void>& result) {
-    listings_.invalidate_entries();
-    reply_result(request, result, [&] { reply_written(request, node_id, offset, copy->size()); });
+  const auto finish = [=, this, &inode](const client::Result<uint64_t>& written_offset) {
+    if (!written_offset) return reply_error(request, written_offset.error());
+    inode.kernel_size.record_write(offset + size);
+    reply_written(request, inode, *written_offset, copy->size());
+  };
+  if (is_append(request, inode, offset, info->flags)) {
+    return client_.get_attributes_async(
+        inode.handle, {}, [=](const client::Result<client::Attributes>& attributes) {
+          if (!attributes) return reply_error(request, attributes.error());
+          file.write_async(attributes->size, *copy, stability,
+                           [finish, end = attributes->size](const client::Result<void>& result) {
+                             finish(result.map([&] { return end; }));
+                           });
+        });
+  }
+  file.write_async(offset, *copy, stability, [finish, offset](const client::Result<void>& result) {
+    finish(result.map([&] { return static_cast<uint64_t>(offset); }));
   });
 }
 
-void FileSystem::sync_file(fuse_req_t request, fuse_ino_t /*node_id*/, int /*is_data_only*/,
+void FileSystem::sync_file(fuse_req_t request, fuse_ino_t node_id, int /*is_data_only*/,
                            fuse_file_info* info) {
-  const client::File file = files_.get_handle(info).file;
-  file.commit_async(make_status_callback(request));
+  const auto commit = [request, file = files_.get_handle(info).file](int error_number) {
+    if (error_number != 0) return static_cast<void>(fuse_reply_err(request, error_number));
+    file.commit_async(make_status_callback(request));
+  };
+  resend_failed_changes(inodes_.get_inode(node_id), std::make_shared<CompletionGroup>(commit));
 }
 
 void FileSystem::release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
   const auto handle = files_.remove_handle(info);
   Inode& inode = inodes_.get_inode(node_id);
   inode.read_write_files.remove_file(handle->file);
-  // A mapping keeps its file open, and the next open drops the cached pages.
-  if (--inode.open_count == 0 && inode.is_mapped.exchange(false)) {
-    inode.mapped_file->finish_invalidation(inode.mapped_file->begin_invalidation());
+  if (--inode.open_count == 0) {
+    wal_indexes_.remove_file(inode);
+    // A mapping keeps its file open, and the next open drops the cached pages.
+    if (inode.is_mapped) {
+      inodes_.set_mapped(inode, false);
+      if (!inode.mapped_file->list_failed_changes().empty()) {
+        spdlog::error("discarding the stores into inode {} that the server refused",
+                      inode.inode_number);
+      }
+      inode.mapped_file->clear_failures();
+      inode.mapped_file->finish_invalidation(inode.mapped_file->begin_invalidation());
+    }
   }
   release_description_locks(inode, *handle);
   if (handle->flock_file) handle->flock_file->close_async(log_close_failure);

@@ -26,7 +26,6 @@ fuse_lowlevel_ops FileSystem::get_operations() {
   operations.forget = call_method<&FileSystem::forget_inode>;
   operations.getattr = call_method<&FileSystem::get_attributes>;
   operations.setattr = call_method<&FileSystem::set_attributes>;
-  operations.access = call_method<&FileSystem::check_access>;
   operations.statfs = call_method<&FileSystem::get_usage>;
   operations.readlink = call_method<&FileSystem::read_link>;
   operations.mknod = call_method<&FileSystem::make_node>;

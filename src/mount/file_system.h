@@ -2,13 +2,13 @@
 
 #include <fuse_lowlevel.h>
 
+#include "mount/completion_group.h"
 #include "mount/credential_cache.h"
 #include "mount/handle_table.h"
 #include "mount/inode_table.h"
 #include "mount/interrupt_monitor.h"
-#include "mount/listing_cache.h"
 #include "mount/page_invalidator.h"
-#include "mount/request_loop.h"
+#include "mount/wal_index_registry.h"
 #include "rangefs/client.h"
 
 namespace rangefs::mount {
@@ -19,10 +19,13 @@ struct OpenHandle {
   client::Access access{};
   std::atomic<size_t> pending_lock_count = 0;
 
+  // Request loop only.
+  uint64_t flock_owner_id = 0;  ///< 0 until the first flock.
+  bool has_shared_flock = false;
+
   std::mutex flock_mutex;
   /// A second open, if flock needed more access than `file` has. Guarded by `flock_mutex`.
   std::optional<client::File> flock_file;
-  std::atomic<bool> has_shared_flock = false;
 };
 
 /// One open directory. The kernel serializes its requests.
@@ -32,19 +35,14 @@ struct DirectoryStream {
   off_t next_offset = -1;  ///< The offset at which a request continues from `next_index`.
 };
 
-/// Translates FUSE requests into client calls made with each caller's credentials; the server
-/// checks all permissions. The kernel caches no attributes, and file data only for mappings.
+/// Translates FUSE requests into client calls made with each caller's credentials. The kernel and
+/// the server both check permissions. The kernel caches file data only for mappings.
 ///
-/// Each handler starts on the leader thread of the RequestLoop and causes exactly one reply.
+/// Each handler runs on the RequestLoop's thread, never blocks, and causes exactly one reply.
 class FileSystem {
  public:
-  FileSystem(client::Client& client, const client::Node& root, RequestLoop& loop,
-             PageInvalidator& invalidator)
-      : client_(client),
-        loop_(loop),
-        invalidator_(invalidator),
-        inodes_(root),
-        interrupts_(client) {}
+  FileSystem(client::Client& client, const client::Node& root, PageInvalidator& invalidator)
+      : client_(client), invalidator_(invalidator), inodes_(root), interrupts_(client) {}
 
   /// The session's user data must be a FileSystem.
   static fuse_lowlevel_ops get_operations();
@@ -56,7 +54,6 @@ class FileSystem {
   void get_attributes(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
   void set_attributes(fuse_req_t request, fuse_ino_t node_id, struct stat* values, int mask,
                       fuse_file_info* info);
-  void check_access(fuse_req_t request, fuse_ino_t node_id, int mask);
   void get_usage(fuse_req_t request, fuse_ino_t node_id);
   void read_link(fuse_req_t request, fuse_ino_t node_id);
   void make_node(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
@@ -74,14 +71,11 @@ class FileSystem {
 
   void create_node(fuse_req_t request, fuse_ino_t parent, const char* name,
                    const client::NodeSpecification& specification);
-  /// Also starts refreshing the mode of `parent` if it is out of date.
-  bool may_cache_names(fuse_ino_t parent);
   /// Adds a kernel reference to `node`.
-  fuse_entry_param make_entry(fuse_ino_t parent, const client::Node& node);
+  fuse_entry_param make_entry(fuse_ino_t parent, std::string_view name, const client::Node& node);
   void reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_view name,
                    const client::Node& node);
-  void reply_attributes(fuse_req_t request, fuse_ino_t node_id,
-                        const client::Attributes& attributes);
+  void reply_directory(fuse_req_t request, DirectoryStream& stream, size_t size, off_t offset);
 
   // file_operations.cpp
   void open_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
@@ -97,21 +91,24 @@ class FileSystem {
   /// For a CREATE, `name` is not empty and `node_id` is the parent directory.
   client::Callback<client::File> make_open_callback(InterruptMonitor::Ticket ticket, int flags,
                                                     fuse_ino_t node_id, std::string name = {});
+  static void record_truncation(Inode& inode, uint64_t size);
 
   // mapping_operations.cpp
   void read_pages(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
                   fuse_file_info* info);
   void write_pages(fuse_req_t request, fuse_ino_t node_id, std::string_view data, off_t offset,
                    fuse_file_info* info);
-  /// These two reply once the cached pages that the request has made stale are gone.
-  void reply_written(fuse_req_t request, fuse_ino_t node_id, off_t offset, size_t size);
-  void reply_lock_granted(fuse_req_t request, fuse_ino_t node_id);
-  /// These two may release leadership. They return false after replying with an error.
-  [[nodiscard]] bool write_back_pages(fuse_req_t request, fuse_ino_t node_id);
-  [[nodiscard]] bool claim_wal_index(fuse_req_t request, const client::File& file);
-  void record_name(fuse_ino_t node_id, std::string_view name);
-  /// What to add to the offset of `lock`: 0 unless it is SQLite's lock on a WAL index.
-  off_t get_wal_lock_shift(fuse_ino_t node_id, const struct flock& lock);
+  /// Replies once the cached pages that the write has made stale are gone.
+  void reply_written(fuse_req_t request, Inode& inode, uint64_t offset, size_t size);
+  /// Sends the server all stores into `inode` and into the other mappings of the thread's process.
+  void write_back_pages(pid_t thread_id, Inode& inode, StatusCallback callback);
+  static void resend_failed_changes(Inode& inode, const std::shared_ptr<CompletionGroup>& group);
+
+  // revalidation.cpp
+  /// Brings the kernel's copies of sizes and pages up to date after a lock on `inode` was granted.
+  void revalidate_files(fuse_req_t request, Inode& inode);
+  void revalidate_file(pid_t thread_id, Inode& inode, const client::Attributes& attributes,
+                       const std::shared_ptr<CompletionGroup>& group);
 
   // lock_operations.cpp
   void test_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info, struct flock* lock);
@@ -120,9 +117,14 @@ class FileSystem {
   void set_flock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info, int operation);
   void flush_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
 
-  /// The grant drops the cached pages of `node_id`, unless that is 0.
-  void acquire_lock(fuse_req_t request, fuse_ino_t node_id, OpenHandle& handle,
-                    const client::File& file, const client::LockRequest& lock);
+  /// The grant revalidates `inode`, unless that is null.
+  void acquire_lock(fuse_req_t request, Inode* inode, OpenHandle& handle, const client::File& file,
+                    const client::LockRequest& lock);
+  /// With a `caller`, it first opens the file again for reading and writing.
+  void acquire_flock(fuse_req_t request, Inode& inode, OpenHandle& handle,
+                     const client::LockRequest& lock, const client::Caller& caller);
+  /// Calls `next` after `write_back_pages`, or replies with its error.
+  void call_when_written_back(fuse_req_t request, Inode& inode, std::function<void()> next);
   void release_description_locks(Inode& inode, const OpenHandle& handle);
 
   const client::Handle& get_handle(fuse_ino_t node_id) { return inodes_.get_inode(node_id).handle; }
@@ -159,31 +161,24 @@ class FileSystem {
     };
   }
 
-  /// Runs the blocking `call(caller)` under the rules of `make_query_callback`.
-  void run_query(fuse_req_t request, const auto& call, const auto& reply) {
-    const client::Caller caller = credentials_.get_credentials(request);
-    const auto finish =
-        make_query_callback<typename decltype(call(caller))::value_type>(request, reply);
-    loop_.release_leadership();
-    finish(call(caller));
-  }
-
-  /// Runs the blocking `call(caller)` to completion, even if the caller is killed: the call must
-  /// not take effect after the caller's locks are released.
-  void run_modification(fuse_req_t request, const auto& call, const auto& reply) {
-    const client::Caller caller = credentials_.get_credentials(request);
-    loop_.release_leadership();
-    auto result = call(caller);
-    listings_.invalidate_entries();
-    reply_result(request, std::move(result), reply);
+  /// The completion of a change of names or attributes. A fatal signal does not end the request:
+  /// the call must not take effect after the caller's locks are released.
+  template <typename Value>
+  auto make_modification_callback(fuse_req_t request, auto reply) {
+    return [this, request, reply = std::move(reply)](client::Result<Value> result) {
+      inodes_.discard_lookups();
+      reply_result(request, std::move(result), reply);
+    };
   }
 
   client::Client& client_;
-  RequestLoop& loop_;
   PageInvalidator& invalidator_;
-  CredentialCache credentials_;  // Leader only.
+  // Request loop only.
+  CredentialCache credentials_;
+  WalIndexRegistry wal_indexes_;
+  uint64_t flock_owner_count_ = 0;
+
   InodeTable inodes_;
-  ListingCache listings_;
   HandleTable<OpenHandle> files_;
   HandleTable<DirectoryStream> directories_;
   InterruptMonitor interrupts_;

@@ -11,7 +11,6 @@ namespace {
 /// Indexed by FileType.
 constexpr std::array<mode_t, 8> kTypeBits{0,       S_IFREG, S_IFDIR,  S_IFBLK,
                                           S_IFCHR, S_IFLNK, S_IFSOCK, S_IFIFO};
-constexpr mode_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
 constexpr int kVolumeIndexShift = 48;
 /// Bounds the age of attributes for an O_PATH descriptor, whose open the kernel does not report.
 constexpr std::chrono::milliseconds kLookupLifetime{10};
@@ -50,16 +49,27 @@ bool ReadWriteFiles::has_lost_file() const {
   return std::any_of(files_.begin(), files_.end(), std::mem_fn(&client::File::is_lost));
 }
 
-InodeTable::InodeTable(const client::Node& root) {
-  root_ = &get_inode(add_reference(root.handle));
-  (void)make_stat(FUSE_ROOT_ID, root.attributes);
+client::File ReadWriteFiles::get_any_file() const {
+  const std::lock_guard lock(mutex_);
+  return files_.empty() ? client::File{} : *files_.back();
 }
 
-fuse_ino_t InodeTable::add_reference(const client::Handle& handle) {
+InodeTable::InodeTable(const client::Node& root) {
+  root_ = &add_reference(root);
+  root_->node_id = FUSE_ROOT_ID;
+}
+
+Inode& InodeTable::add_reference(const client::Node& node) {
   const std::lock_guard lock(mutex_);
-  Inode& inode = inodes_[std::pair{handle.group_index, handle.bytes}];
-  if (inode.lookup_count++ == 0) inode.handle = handle;
-  return &inode == root_ ? FUSE_ROOT_ID : reinterpret_cast<fuse_ino_t>(&inode);
+  std::shared_ptr<Inode>& inode = inodes_[std::pair{node.handle.group_index, node.handle.bytes}];
+  if (!inode) {
+    inode = std::make_shared<Inode>();
+    inode->handle = node.handle;
+    inode->node_id = reinterpret_cast<fuse_ino_t>(inode.get());
+    inode->inode_number = make_inode_number(node.attributes);
+  }
+  ++inode->lookup_count;
+  return *inode;
 }
 
 void InodeTable::remove_references(fuse_ino_t node_id, uint64_t reference_count) {
@@ -71,22 +81,34 @@ void InodeTable::remove_references(fuse_ino_t node_id, uint64_t reference_count)
     inodes_.erase(std::pair{inode.handle.group_index, inode.handle.bytes});
 }
 
-void InodeTable::record_lookup(fuse_ino_t node_id, pid_t thread_id,
+void InodeTable::set_mapped(Inode& inode, bool is_mapped) {
+  const std::lock_guard lock(mutex_);
+  if (inode.is_mapped.exchange(is_mapped) == is_mapped) return;
+  if (is_mapped) return mapped_inodes_.push_back(inode.shared_from_this());
+  std::erase(mapped_inodes_, inode.shared_from_this());
+}
+
+std::vector<std::shared_ptr<Inode>> InodeTable::list_mapped_inodes() {
+  const std::lock_guard lock(mutex_);
+  return mapped_inodes_;
+}
+
+void InodeTable::record_lookup(Inode& inode, pid_t thread_id,
                                const client::Attributes& attributes) {
   if (attributes.type == client::FileType::kDirectory) return;
   const std::lock_guard lock(mutex_);
-  Inode& inode = get_inode(node_id);
   inode.lookup_attributes = attributes;
   inode.lookup_thread_id = thread_id;
   inode.lookup_time = BootClock::now();
+  inode.lookup_generation = lookup_generation_;
 }
 
-std::optional<client::Attributes> InodeTable::take_lookup_attributes(fuse_ino_t node_id,
+std::optional<client::Attributes> InodeTable::take_lookup_attributes(Inode& inode,
                                                                      pid_t thread_id) {
   const std::lock_guard lock(mutex_);
-  Inode& inode = get_inode(node_id);
   if (std::exchange(inode.lookup_thread_id, 0) != thread_id || thread_id == 0 ||
-      inode.open_count > 0 || BootClock::now() > inode.lookup_time + kLookupLifetime) {
+      inode.open_count > 0 || inode.lookup_generation != lookup_generation_ ||
+      BootClock::now() > inode.lookup_time + kLookupLifetime) {
     return std::nullopt;
   }
   return inode.lookup_attributes;
@@ -94,18 +116,20 @@ std::optional<client::Attributes> InodeTable::take_lookup_attributes(fuse_ino_t 
 
 ino_t InodeTable::get_inode_number(const client::Attributes& attributes) {
   const std::lock_guard lock(mutex_);
+  return make_inode_number(attributes);
+}
+
+ino_t InodeTable::make_inode_number(const client::Attributes& attributes) {
   const uint64_t volume_index =
       index_by_volume_id_.try_emplace(attributes.volume_id, index_by_volume_id_.size())
           .first->second;
   return attributes.file_id ^ volume_index << kVolumeIndexShift;
 }
 
-struct stat InodeTable::make_stat(fuse_ino_t node_id, const client::Attributes& attributes) {
-  Inode& inode = get_inode(node_id);
-  inode.is_searchable_by_all = (attributes.mode & kSearchBits) == kSearchBits;
-  inode.mode_time = BootClock::now();
+struct stat make_stat(Inode& inode, const client::Attributes& attributes) {
+  inode.kernel_size.record_report(attributes.size);
   struct stat status {};
-  status.st_ino = get_inode_number(attributes);
+  status.st_ino = inode.inode_number;
   status.st_mode = get_type_bits(attributes.type) | attributes.mode;
   status.st_nlink = attributes.link_count;
   status.st_uid = attributes.uid;

@@ -1,13 +1,13 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/node_hash_map.h>
 #include <fuse_lowlevel.h>
 
 #include <atomic>
 #include <mutex>
 
 #include "base/time.h"
+#include "mount/kernel_file_size.h"
 #include "mount/mapped_file.h"
 #include "rangefs/client.h"
 
@@ -24,6 +24,8 @@ class ReadWriteFiles {
   void remove_file(const client::File& file);
   [[nodiscard]] bool is_empty() const;
   [[nodiscard]] bool has_lost_file() const;
+  /// A closed File if there is none.
+  [[nodiscard]] client::File get_any_file() const;
 
  private:
   mutable std::mutex mutex_;
@@ -31,25 +33,30 @@ class ReadWriteFiles {
 };
 
 /// A file that the kernel knows. Valid while a request that names it is unanswered.
-struct Inode {
+struct Inode : std::enable_shared_from_this<Inode> {
   client::Handle handle;
-  /// True for a directory whose last seen mode lets every user search it.
-  std::atomic<bool> is_searchable_by_all = false;
-  std::atomic<TimePoint> mode_time;  ///< When the mode was last seen.
-  /// The handle through which each lock owner last requested a lock. Leader only.
+  fuse_ino_t node_id = 0;
+  ino_t inode_number = 0;
+  KernelFileSize kernel_size;
+  /// The handle through which each lock owner last requested a lock. Request loop only.
   absl::flat_hash_map<uint64_t, OpenHandle*> handle_by_lock_owner;
   std::atomic<size_t> open_count = 0;
   ReadWriteFiles read_write_files;
   /// True from the first read into the kernel's page cache until the last close.
   std::atomic<bool> is_mapped = false;
-  std::shared_ptr<MappedFile> mapped_file;  ///< Set once, by the leader, before `is_mapped`.
-  std::atomic<bool> is_wal_index = false;   ///< Has the name of SQLite's shared memory file.
+  std::unique_ptr<MappedFile> mapped_file;  ///< Set once, by the request loop, before `is_mapped`.
+  /// The change attribute from before the cached pages were last dropped.
+  std::atomic<uint64_t> page_cache_change = 0;
+  /// For WalIndexRegistry: hashes of the latest name, and of the database that it belongs to, or 0.
+  std::atomic<size_t> name_key = 0;
+  std::atomic<size_t> database_name_key = 0;
 
   // Guarded by the table's mutex.
   uint64_t lookup_count = 0;
   client::Attributes lookup_attributes;
   pid_t lookup_thread_id = 0;  ///< 0 if `lookup_attributes` must not be used.
   TimePoint lookup_time;
+  uint64_t lookup_generation = 0;
 };
 
 /// Maps the kernel's node IDs to filehandles, and counts the kernel's references. Thread-safe.
@@ -60,28 +67,38 @@ class InodeTable {
   [[nodiscard]] Inode& get_inode(fuse_ino_t node_id) {
     return node_id == FUSE_ROOT_ID ? *root_ : *reinterpret_cast<Inode*>(node_id);
   }
-  /// Returns the node ID of `handle`, which stays valid until its references are removed.
-  fuse_ino_t add_reference(const client::Handle& handle);
+  /// The node ID of the result stays valid until its references are removed.
+  Inode& add_reference(const client::Node& node);
   void remove_references(fuse_ino_t node_id, uint64_t reference_count);
 
-  /// stat(2) by name is a LOOKUP and then a GETATTR, and the first reply can answer both. That is
-  /// exact for a file that is neither open nor a directory, because it is reachable only by a
-  /// LOOKUP.
-  void record_lookup(fuse_ino_t node_id, pid_t thread_id, const client::Attributes& attributes);
-  std::optional<client::Attributes> take_lookup_attributes(fuse_ino_t node_id, pid_t thread_id);
+  /// Sets `is_mapped`.
+  void set_mapped(Inode& inode, bool is_mapped);
+  [[nodiscard]] std::vector<std::shared_ptr<Inode>> list_mapped_inodes();
+
+  /// stat(2) and open(2) send a LOOKUP and then a GETATTR, and the first reply can answer both.
+  /// That is exact for a file that is neither open nor a directory, because it is reachable only by
+  /// a LOOKUP.
+  void record_lookup(Inode& inode, pid_t thread_id, const client::Attributes& attributes);
+  std::optional<client::Attributes> take_lookup_attributes(Inode& inode, pid_t thread_id);
+  /// Call after a change of names or attributes, before its reply.
+  void discard_lookups() { ++lookup_generation_; }
 
   /// An `st_ino` that is unique across the volumes of this mount.
   [[nodiscard]] ino_t get_inode_number(const client::Attributes& attributes);
-  /// Converts `attributes`, and records them as the last seen ones of `node_id`.
-  [[nodiscard]] struct stat make_stat(fuse_ino_t node_id, const client::Attributes& attributes);
 
  private:
+  ino_t make_inode_number(const client::Attributes& attributes);
+
   std::mutex mutex_;
-  absl::node_hash_map<std::pair<uint32_t, std::string>, Inode> inodes_;
+  absl::flat_hash_map<std::pair<uint32_t, std::string>, std::shared_ptr<Inode>> inodes_;
+  std::vector<std::shared_ptr<Inode>> mapped_inodes_;
+  std::atomic<uint64_t> lookup_generation_ = 0;
   absl::flat_hash_map<uint64_t, uint64_t> index_by_volume_id_;
   Inode* root_ = nullptr;
 };
 
+/// Converts `attributes` for a reply, and records the size that it reports.
+[[nodiscard]] struct stat make_stat(Inode& inode, const client::Attributes& attributes);
 /// The S_IFMT bits of `type`, and the reverse.
 [[nodiscard]] mode_t get_type_bits(client::FileType type);
 [[nodiscard]] client::FileType get_file_type(mode_t mode);

@@ -13,8 +13,12 @@ namespace rangefs::mount {
 namespace {
 
 constexpr uint64_t kMaximumOffset = std::numeric_limits<off_t>::max();
+/// The kernel's owner IDs are scrambled 64-bit values, so small ones are free.
+constexpr client::LockOwner kWalIndexOwner{.id = 2};
+/// A wait with a timeout is never reported as a deadlock, which flock has no error for.
+constexpr client::Timeout kFlockTimeout = std::chrono::years{100};
 
-/// The ID 0 means a File's private owner, which holds the flock lock.
+/// The ID 0 would mean a File's private owner.
 uint64_t get_owner_id(const fuse_file_info* info) {
   return std::max<uint64_t>(info->lock_owner, 1);
 }
@@ -43,116 +47,158 @@ struct flock make_flock(const client::ConflictingLock& conflict) {
 
 void FileSystem::test_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info,
                            struct flock* lock) {
-  const off_t wal_shift = get_wal_lock_shift(node_id, *lock);
+  const off_t wal_shift = wal_indexes_.record_lock_request(inodes_.get_inode(node_id), *lock);
   lock->l_start += wal_shift;
-  run_query(
-      request,
-      [&, file = files_.get_handle(info).file](const client::Caller& /*caller*/) {
-        return file.test_lock(make_lock_request(info, *lock));
-      },
-      [&](const std::optional<client::ConflictingLock>& conflict) {
-        lock->l_type = F_UNLCK;
-        if (conflict) *lock = make_flock(*conflict);
-        if (lock->l_start >= wal_shift) lock->l_start -= wal_shift;
-        fuse_reply_lock(request, lock);
-      });
+  const client::File file = files_.get_handle(info).file;
+  const auto reply = [request, wal_shift](const std::optional<client::ConflictingLock>& conflict) {
+    struct flock result {
+      .l_type = F_UNLCK
+    };
+    if (conflict) result = make_flock(*conflict);
+    if (result.l_start >= wal_shift) result.l_start -= wal_shift;
+    fuse_reply_lock(request, &result);
+  };
+  file.test_lock_async(make_lock_request(info, *lock),
+                       make_query_callback<std::optional<client::ConflictingLock>>(request, reply));
 }
 
-void FileSystem::acquire_lock(fuse_req_t request, fuse_ino_t node_id, OpenHandle& handle,
+void FileSystem::acquire_lock(fuse_req_t request, Inode* inode, OpenHandle& handle,
                               const client::File& file, const client::LockRequest& lock) {
   const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kCancelOnSignal);
   ++handle.pending_lock_count;
-  const auto reply = [this, ticket, node_id,
-                      &handle](const client::Result<client::Grantor>& result) {
+  const auto reply = [this, ticket, inode, &handle](const client::Result<client::Grantor>& result) {
     interrupts_.finish_request(ticket);
-    listings_.invalidate_entries();
     --handle.pending_lock_count;
-    if (result && node_id != 0) return reply_lock_granted(ticket.request, node_id);
+    if (result && inode != nullptr) return revalidate_files(ticket.request, *inode);
     fuse_reply_err(ticket.request, result ? 0 : client::get_errno(result.error()));
   };
   interrupts_.set_request_id(ticket, file.lock_async(lock, reply));
 }
 
+void FileSystem::call_when_written_back(fuse_req_t request, Inode& inode,
+                                        std::function<void()> next) {
+  write_back_pages(fuse_req_ctx(request)->pid, inode,
+                   [request, next = std::move(next)](int error_number) {
+                     if (error_number == 0) return next();
+                     fuse_reply_err(request, error_number);
+                   });
+}
+
 void FileSystem::set_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info,
                           struct flock* lock, int should_wait) {
+  Inode& inode = inodes_.get_inode(node_id);
   OpenHandle& handle = files_.get_handle(info);
   const client::File file = handle.file;
-  const off_t wal_shift = get_wal_lock_shift(node_id, *lock);
+  const off_t wal_shift = wal_indexes_.record_lock_request(inode, *lock);
   lock->l_start += wal_shift;
   client::LockRequest change = make_lock_request(info, *lock);
   if (lock->l_type == F_UNLCK) {
-    if (wal_shift == 0 && !write_back_pages(request, node_id)) return;
-    return file.unlock_async(change.range, change.owner, make_status_callback(request));
+    const auto unlock = [=] {
+      file.unlock_async(change.range, change.owner, make_status_callback(request));
+    };
+    return wal_shift != 0 ? unlock() : call_when_written_back(request, inode, unlock);
   }
   change.timeout = should_wait != 0 ? client::kWaitForever : client::kNoWait;
-  inodes_.get_inode(node_id).handle_by_lock_owner[change.owner.id] = &handle;
+  inode.handle_by_lock_owner[change.owner.id] = &handle;
   if (wal_shift != 0) {
-    if (claim_wal_index(request, file)) acquire_lock(request, 0, handle, file, change);
-  } else if (lock->l_type == F_WRLCK || write_back_pages(request, node_id)) {  // May downgrade.
-    acquire_lock(request, node_id, handle, file, change);
+    file.lock_async({.range = WalIndexRegistry::kLockRange,
+                     .owner = kWalIndexOwner,
+                     .timeout = client::kNoWait},
+                    [=, this, &handle](const client::Result<client::Grantor>& result) {
+                      if (!result) return reply_error(request, result.error());
+                      acquire_lock(request, nullptr, handle, file, change);
+                    });
+    return;
   }
+  const auto acquire = [=, this, &inode, &handle] {
+    acquire_lock(request, &inode, handle, file, change);
+  };
+  // A shared lock may be a downgrade.
+  lock->l_type == F_WRLCK ? acquire() : call_when_written_back(request, inode, acquire);
+}
+
+void FileSystem::acquire_flock(fuse_req_t request, Inode& inode, OpenHandle& handle,
+                               const client::LockRequest& lock, const client::Caller& caller) {
+  if (!caller) return acquire_lock(request, &inode, handle, handle.file, lock);
+  std::unique_lock guard(handle.flock_mutex);
+  const std::optional<client::File> file = handle.flock_file;
+  guard.unlock();
+  if (file) return acquire_lock(request, &inode, handle, *file, lock);
+  client_.open_handle_async(inode.handle, {.caller = caller},
+                            [=, this, &inode, &handle](const client::Result<client::File>& opened) {
+                              if (!opened) return reply_error(request, opened.error());
+                              if (const std::lock_guard file_guard(handle.flock_mutex);
+                                  !handle.flock_file) {
+                                handle.flock_file = *opened;
+                              }
+                              acquire_flock(request, inode, handle, lock, caller);
+                            });
 }
 
 void FileSystem::set_flock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info,
                            int operation) {
+  Inode& inode = inodes_.get_inode(node_id);
   OpenHandle& handle = files_.get_handle(info);
+  if (handle.flock_owner_id == 0) handle.flock_owner_id = kWalIndexOwner.id + ++flock_owner_count_;
   const bool is_exclusive = (operation & LOCK_EX) != 0;
   const client::LockRequest lock{
       .type = is_exclusive ? client::LockType::kExclusive : client::LockType::kShared,
-      .owner = {.process_id = static_cast<uint32_t>(fuse_req_ctx(request)->pid)},
-      .timeout = operation & LOCK_NB ? client::kNoWait : client::kWaitForever};
+      .owner = {handle.flock_owner_id, static_cast<uint32_t>(fuse_req_ctx(request)->pid)},
+      .timeout = operation & LOCK_NB ? client::kNoWait : kFlockTimeout};
+  const auto unlock = [lock, file = handle.file](client::Callback<void> callback) {
+    file.unlock_async(lock.range, lock.owner, std::move(callback));
+  };
+  const bool was_shared = std::exchange(handle.has_shared_flock, (operation & LOCK_SH) != 0);
+  if (operation & LOCK_UN) {
+    return call_when_written_back(request, inode, [=] { unlock(make_status_callback(request)); });
+  }
   // flock works on any descriptor, but NFS requires an open whose access matches the lock type.
   const bool lacks_access =
       handle.access == (is_exclusive ? client::Access::kRead : client::Access::kWrite);
-  // As on a local file system, an upgrade first releases the shared lock. Otherwise two holders
-  // that both upgrade would deadlock.
-  const bool is_upgrade = handle.has_shared_flock.exchange(operation & LOCK_SH) && is_exclusive;
   const client::Caller caller =
       lacks_access ? credentials_.get_credentials(request) : client::Caller{};
-  if (!is_exclusive && !write_back_pages(request, node_id)) return;
-
-  std::unique_lock guard(handle.flock_mutex, std::defer_lock);
-  if (lacks_access || is_upgrade || !guard.try_lock()) {
-    loop_.release_leadership();
-    guard.lock();
-  }
-  client::File file = handle.flock_file.value_or(handle.file);
-  if (operation & LOCK_UN) {
-    guard.unlock();
-    return file.unlock_async(lock.range, lock.owner, make_status_callback(request));
-  }
-  const bool needs_open = lacks_access && !handle.flock_file;
-  client::Result<void> result;
-  if (is_upgrade || needs_open) result = file.unlock(lock.range, lock.owner);
-  if (result && needs_open) {
-    result = client_.open_handle(get_handle(node_id), {.caller = caller})
-                 .map([&](const client::File& opened) { handle.flock_file = file = opened; });
-  }
-  guard.unlock();
-  if (!result) return reply_status(request, result);
-  acquire_lock(request, node_id, handle, file, lock);
+  const auto acquire = [=, this, &inode, &handle] {
+    acquire_flock(request, inode, handle, lock, caller);
+  };
+  if (!is_exclusive) return call_when_written_back(request, inode, acquire);
+  if (!was_shared) return acquire();
+  // As on a local file system, an upgrade first releases the shared lock. Otherwise two holders
+  // that both upgrade would deadlock.
+  unlock([=](const client::Result<void>& result) { reply_result(request, result, acquire); });
 }
 
 void FileSystem::flush_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
-  auto& handle_by_owner = inodes_.get_inode(node_id).handle_by_lock_owner;
-  const auto entry = handle_by_owner.find(get_owner_id(info));
+  Inode& inode = inodes_.get_inode(node_id);
+  const OpenHandle& handle = files_.get_handle(info);
+  const bool may_release_locks = handle.flock_owner_id != 0 || !inode.handle_by_lock_owner.empty();
+  const client::LockOwner owner{get_owner_id(info)};
+  const auto entry = inode.handle_by_lock_owner.find(owner.id);
+  const bool is_lock_owner = entry != inode.handle_by_lock_owner.end();
   // If another thread still waits for a lock, the entry stays, so that RELEASE undoes its grant.
-  if (entry != handle_by_owner.end() && entry->second->pending_lock_count == 0) {
-    handle_by_owner.erase(entry);
-  }
-  const client::File file = files_.get_handle(info).file;
-  file.unlock_all_async({get_owner_id(info)}, make_status_callback(request));
+  if (is_lock_owner && entry->second->pending_lock_count == 0)
+    inode.handle_by_lock_owner.erase(entry);
+  // Unlike an unlock, a close cannot keep its locks after a failed write-back.
+  const auto unlock = [=, &inode, file = handle.file](int error_number) {
+    if (error_number != 0 && is_lock_owner && inode.is_mapped) inode.mapped_file->clear_failures();
+    file.unlock_all_async(owner, [=](const client::Result<void>& result) {
+      fuse_reply_err(request, result ? error_number : client::get_errno(result.error()));
+    });
+  };
+  if (!may_release_locks)
+    return resend_failed_changes(inode, std::make_shared<CompletionGroup>(unlock));
+  write_back_pages(fuse_req_ctx(request)->pid, inode, unlock);
 }
 
 void FileSystem::release_description_locks(Inode& inode, const OpenHandle& handle) {
-  // A failure means that the state is lost, so the locks are gone anyway.
-  const auto ignore_result = [](const client::Result<void>& /*result*/) {};
-  // Closing the File would release the flock lock too, but only after a commit, and a later lock
-  // request could overtake that.
-  handle.flock_file.value_or(handle.file).unlock_all_async({}, ignore_result);
+  const auto release_locks = [&](uint64_t owner_id) {
+    if (inode.is_mapped) inode.mapped_file->clear_failures();
+    // A failure means that the state is lost, so the locks are gone anyway.
+    handle.file.unlock_all_async({owner_id}, [](const client::Result<void>& /*result*/) {});
+  };
+  if (handle.flock_owner_id != 0) release_locks(handle.flock_owner_id);
   absl::erase_if(inode.handle_by_lock_owner, [&](const auto& entry) {
     if (entry.second != &handle) return false;
-    handle.file.unlock_all_async({entry.first}, ignore_result);
+    release_locks(entry.first);
     return true;
   });
 }

@@ -6,39 +6,101 @@
 #include <utility>
 
 namespace rangefs::mount {
+namespace {
 
-bool MappedFile::record_pages(uint64_t offset, size_t page_bytes, std::string_view data) {
-  const size_t page_size = getpagesize();
-  const std::lock_guard lock(mutex_);
-  for (size_t position = 0; position < page_bytes; position += page_size) {
-    Page& page = pages_[offset + position];
-    page = {std::string{data.substr(std::min(position, data.size()), page_size)}, generation_};
-    page.bytes.resize(page_size);  // The kernel fills the rest of a short read with zeros.
+const size_t kPageSize = getpagesize();
+
+void add_byte(std::vector<MappedFile::Change>& changes, uint64_t offset, char byte) {
+  if (changes.empty() || changes.back().offset + changes.back().bytes.size() != offset) {
+    changes.push_back({offset});
   }
-  return pages_.size() * page_size > kMaxCopiedBytes &&
+  changes.back().bytes.push_back(byte);
+}
+
+}  // namespace
+
+bool MappedFile::record_pages(uint64_t offset, size_t page_bytes, std::span<char> data) {
+  const std::lock_guard lock(mutex_);
+  for (size_t position = 0; position < page_bytes; position += kPageSize) {
+    const std::span<char> part = data.first(std::min(data.size(), kPageSize));
+    data = data.subspan(part.size());
+    Page& page = pages_[offset + position];
+    if (const auto failed = failed_bytes_.find(offset + position); failed != failed_bytes_.end()) {
+      for (size_t index = 0; index < part.size(); ++index) {
+        if (failed->second[index]) part[index] = page.bytes[index];
+      }
+    }
+    page = {{part.begin(), part.end()}, generation_};
+    page.bytes.resize(kPageSize);  // The kernel fills the rest of a short read with zeros.
+  }
+  return pages_.size() * kPageSize > kMaxCopiedBytes &&
          !std::exchange(has_reported_overflow_, true);
 }
 
 std::optional<std::vector<MappedFile::Change>> MappedFile::take_changes(uint64_t offset,
                                                                         std::string_view data) {
-  const size_t page_size = getpagesize();
   const std::lock_guard lock(mutex_);
   std::vector<Change> changes;
   while (!data.empty()) {
-    const size_t start = offset % page_size;
+    const size_t start = offset % kPageSize;
     const auto page = pages_.find(offset - start);
     if (page == pages_.end()) return std::nullopt;
-    const size_t size = std::min(data.size(), page_size - start);
+    const auto failed = failed_bytes_.find(offset - start);
+    const size_t size = std::min(data.size(), kPageSize - start);
     for (size_t index = 0; index < size; ++index, ++offset) {
-      if (std::exchange(page->second.bytes[start + index], data[index]) == data[index]) continue;
-      if (changes.empty() || changes.back().offset + changes.back().size != offset) {
-        changes.push_back({offset, 0});
+      if (std::exchange(page->second.bytes[start + index], data[index]) != data[index] ||
+          (failed != failed_bytes_.end() && failed->second[start + index])) {
+        add_byte(changes, offset, data[index]);
       }
-      ++changes.back().size;
     }
     data.remove_prefix(size);
   }
   return changes;
+}
+
+void MappedFile::record_failure(const Change& change) {
+  const std::lock_guard lock(mutex_);
+  if (failed_bytes_.size() * kPageSize > kMaxCopiedBytes &&
+      !failed_bytes_.contains(change.offset - change.offset % kPageSize)) {
+    has_lost_change_ = true;
+    return;
+  }
+  for (uint64_t offset = change.offset; offset < change.offset + change.bytes.size(); ++offset) {
+    const uint64_t page_offset = offset - offset % kPageSize;
+    if (!pages_.contains(page_offset)) continue;  // The change was abandoned meanwhile.
+    failed_bytes_.try_emplace(page_offset, kPageSize).first->second[offset - page_offset] = true;
+  }
+}
+
+bool MappedFile::take_loss() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(has_lost_change_, false);
+}
+
+std::vector<MappedFile::Change> MappedFile::list_failed_changes() {
+  const std::lock_guard lock(mutex_);
+  std::vector<Change> changes;
+  for (const auto& [page_offset, is_failed] : failed_bytes_) {
+    const std::string& bytes = pages_.at(page_offset).bytes;
+    for (size_t index = 0; index < kPageSize; ++index) {
+      if (is_failed[index]) add_byte(changes, page_offset + index, bytes[index]);
+    }
+  }
+  return changes;
+}
+
+void MappedFile::clear_failures(uint64_t offset, uint64_t end_offset) {
+  const std::lock_guard lock(mutex_);
+  auto entry = failed_bytes_.lower_bound(offset - offset % kPageSize);
+  while (entry != failed_bytes_.end() && entry->first < end_offset) {
+    auto& [page_offset, is_failed] = *entry;
+    const uint64_t end_index = std::min<uint64_t>(end_offset - page_offset, kPageSize);
+    for (uint64_t index = offset - std::min(offset, page_offset); index < end_index; ++index) {
+      is_failed[index] = false;
+    }
+    const bool has_failure = std::find(is_failed.begin(), is_failed.end(), true) != is_failed.end();
+    entry = has_failure ? std::next(entry) : failed_bytes_.erase(entry);
+  }
 }
 
 uint64_t MappedFile::begin_invalidation() {
@@ -49,7 +111,9 @@ uint64_t MappedFile::begin_invalidation() {
 void MappedFile::finish_invalidation(uint64_t generation) {
   const std::lock_guard lock(mutex_);
   // A page that was read during the invalidation may still be cached.
-  absl::erase_if(pages_, [&](const auto& entry) { return entry.second.generation < generation; });
+  absl::erase_if(pages_, [&](const auto& entry) {
+    return entry.second.generation < generation && !failed_bytes_.contains(entry.first);
+  });
   has_reported_overflow_ = false;
 }
 

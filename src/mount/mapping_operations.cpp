@@ -1,37 +1,34 @@
-// The FileSystem handlers for memory mappings, which are the only users of the kernel's page cache.
+// The FileSystem handlers for the kernel's page cache, which only mappings and sendfile use.
 //
-// Mapped pages follow the locks: they are written back before an unlock and dropped after a grant.
+// Cached pages follow the locks: they are written back before an unlock and dropped after a grant.
 // See journal/mount-mmap.md.
 
 #include <spdlog/spdlog.h>
 
-#include <future>
-
 #include "mount/file_system.h"
+#include "mount/thread_status.h"
 
 namespace rangefs::mount {
 namespace {
 
-/// The bytes that SQLite locks in its WAL index, the "-shm" file.
-constexpr off_t kWalLockOffset = 120;
-constexpr off_t kWalLockCount = 9;
-/// Where the mount's processes lock these bytes instead.
-constexpr off_t kWalLockShift = off_t{1} << 62;
-/// The kernel's owner IDs are scrambled 64-bit values.
-constexpr client::LockOwner kMountOwner{.id = 2};
-
-/// The WRITE calls for one write-back request.
-struct WriteBack {
-  fuse_req_t request = nullptr;
-  std::string data;
-  std::atomic<size_t> pending_count = 1;
-  std::atomic<int> error = 0;
-
-  void finish_part() {
-    if (--pending_count > 0) return;
-    error != 0 ? fuse_reply_err(request, error) : fuse_reply_write(request, data.size());
+void write_changes(Inode& inode, const client::File& file, std::vector<MappedFile::Change> changes,
+                   const std::shared_ptr<CompletionGroup>& group) {
+  const auto buffer = std::make_shared<std::vector<MappedFile::Change>>(std::move(changes));
+  for (const MappedFile::Change& change : *buffer) {
+    file.write_async(
+        change.offset, std::as_bytes(std::span{change.bytes}), client::Stability::kUnstable,
+        [inode = inode.shared_from_this(), buffer, &change,
+         group](const client::Result<void>& result) {
+          // The stores of a revoked holder must never reach the server.
+          if (result || result.error().code == client::ErrorCode::kLockLost) {
+            inode->mapped_file->clear_failures(change.offset, change.offset + change.bytes.size());
+          } else {
+            inode->mapped_file->record_failure(change);
+          }
+          if (!result) group->record_error(client::get_errno(result.error()));
+        });
   }
-};
+}
 
 }  // namespace
 
@@ -43,15 +40,21 @@ void FileSystem::read_pages(fuse_req_t request, fuse_ino_t node_id, size_t size,
       inode.read_write_files.has_lost_file()) {
     return static_cast<void>(fuse_reply_err(request, EIO));
   }
-  if (!inode.mapped_file) inode.mapped_file = std::make_shared<MappedFile>();
-  inode.is_mapped = true;
+  if (!inode.mapped_file) inode.mapped_file = std::make_unique<MappedFile>();
+  inodes_.set_mapped(inode, true);
   const client::File file = files_.get_handle(info).file;
   const auto buffer = std::make_shared_for_overwrite<char[]>(size);
-  const auto reply = [=, this, &inode, mapped = inode.mapped_file](size_t read_size) {
+  const auto reply = [=, this, inode = inode.shared_from_this()](size_t read_size) {
+    // The kernel takes a short read for the end of the file.
+    if (read_size < size) inode->kernel_size.record_report(offset + read_size);
     // Only a read-write descriptor can be mapped for writing, and mmap drops the cached pages.
-    if (!inode.read_write_files.is_empty() &&
-        mapped->record_pages(offset, size, {buffer.get(), read_size})) {
-      invalidator_.invalidate_pages(node_id, mapped, [](bool /*is_invalidated*/) {});
+    if (!inode->read_write_files.is_empty() &&
+        inode->mapped_file->record_pages(offset, size, {buffer.get(), read_size})) {
+      invalidator_.run_task(
+          [this, inode] {
+            return invalidator_.invalidate_pages(inode->node_id, *inode->mapped_file);
+          },
+          [](bool /*is_invalidated*/) {});
     }
     fuse_reply_buf(request, buffer.get(), read_size);
   };
@@ -61,84 +64,76 @@ void FileSystem::read_pages(fuse_req_t request, fuse_ino_t node_id, size_t size,
 
 void FileSystem::write_pages(fuse_req_t request, fuse_ino_t node_id, std::string_view data,
                              off_t offset, fuse_file_info* info) {
-  const Inode& inode = inodes_.get_inode(node_id);
+  Inode& inode = inodes_.get_inode(node_id);
   const auto& mapped = inode.mapped_file;
-  const auto changes = mapped ? mapped->take_changes(offset, data) : std::nullopt;
+  auto changes = mapped ? mapped->take_changes(offset, data) : std::nullopt;
   if (!changes) {
     spdlog::error("refused to write back offset={} size={}: a page has no copy", offset,
                   data.size());
     return static_cast<void>(fuse_reply_err(request, EIO));
   }
   // All mappings share the page, so it may have the stores of a process whose locks were revoked.
-  if (inode.read_write_files.has_lost_file())
+  if (inode.read_write_files.has_lost_file()) {
+    mapped->clear_failures();
     return static_cast<void>(fuse_reply_err(request, EIO));
-  const client::File file = files_.get_handle(info).file;
-  const auto write_back = std::make_shared<WriteBack>();
-  write_back->request = request;
-  write_back->data = data;
-  for (const MappedFile::Change& change : *changes) {
-    ++write_back->pending_count;
-    const auto bytes = std::span{write_back->data}.subspan(change.offset - offset, change.size);
-    file.write_async(change.offset, std::as_bytes(bytes), client::Stability::kUnstable,
-                     [this, write_back](const client::Result<void>& result) {
-                       listings_.invalidate_entries();
-                       if (!result) write_back->error = client::get_errno(result.error());
-                       write_back->finish_part();
-                     });
   }
-  write_back->finish_part();
+  // The next unlock, fsync or close repeats a failed change and reports its error. The kernel would
+  // report it to an unrelated call, and would then skip the FLUSH that releases a close's locks.
+  const auto reply = [request, &inode, size = data.size()](int /*error_number*/) {
+    inode.read_write_files.has_lost_file() ? fuse_reply_err(request, EIO)
+                                           : fuse_reply_write(request, size);
+  };
+  write_changes(inode, files_.get_handle(info).file, std::move(*changes),
+                std::make_shared<CompletionGroup>(reply));
 }
 
-void FileSystem::reply_lock_granted(fuse_req_t request, fuse_ino_t node_id) {
-  const Inode& inode = inodes_.get_inode(node_id);
-  if (!inode.is_mapped) return static_cast<void>(fuse_reply_err(request, 0));
-  invalidator_.invalidate_pages(node_id, inode.mapped_file, [request](bool is_invalidated) {
-    fuse_reply_err(request, is_invalidated ? 0 : EIO);
-  });
+void FileSystem::resend_failed_changes(Inode& inode,
+                                       const std::shared_ptr<CompletionGroup>& group) {
+  if (!inode.is_mapped) return;
+  if (inode.mapped_file->take_loss()) group->record_error(EIO);
+  auto changes = inode.mapped_file->list_failed_changes();
+  if (changes.empty()) return;
+  if (inode.read_write_files.has_lost_file()) {
+    inode.mapped_file->clear_failures();
+    return group->record_error(EIO);
+  }
+  write_changes(inode, inode.read_write_files.get_any_file(), std::move(changes), group);
 }
 
 // The kernel drops the range's pages before a direct write, but a fault can read them again before
 // the server has the data.
-void FileSystem::reply_written(fuse_req_t request, fuse_ino_t node_id, off_t offset, size_t size) {
-  if (!inodes_.get_inode(node_id).is_mapped)
-    return static_cast<void>(fuse_reply_write(request, size));
-  invalidator_.invalidate_range(node_id, offset, static_cast<off_t>(size),
-                                [=](bool /*is_invalidated*/) { fuse_reply_write(request, size); });
+void FileSystem::reply_written(fuse_req_t request, Inode& inode, uint64_t offset, size_t size) {
+  if (!inode.is_mapped) return static_cast<void>(fuse_reply_write(request, size));
+  inode.mapped_file->clear_failures(offset, offset + size);
+  invalidator_.run_task(
+      [=, this, node_id = inode.node_id] {
+        return invalidator_.invalidate_range(node_id, static_cast<off_t>(offset),
+                                             static_cast<off_t>(size));
+      },
+      [=](bool /*is_invalidated*/) { fuse_reply_write(request, size); });
 }
 
-bool FileSystem::write_back_pages(fuse_req_t request, fuse_ino_t node_id) {
-  const Inode& inode = inodes_.get_inode(node_id);
-  if (!inode.is_mapped || inode.read_write_files.is_empty()) return true;
-  loop_.release_leadership();
-  const auto result = std::make_shared<std::promise<bool>>();
-  auto future = result->get_future();
-  invalidator_.invalidate_pages(node_id, inode.mapped_file, [result](bool is_invalidated) {
-    result->set_value(is_invalidated);
-  });
-  if (future.get()) return true;
-  fuse_reply_err(request, EIO);
-  return false;
-}
-
-void FileSystem::record_name(fuse_ino_t node_id, std::string_view name) {
-  if (name.ends_with("-shm")) inodes_.get_inode(node_id).is_wal_index = true;
-}
-
-// SQLite's WAL index is shared memory that its locks do not order, so it works on one host at a
-// time. Until its last close the mount holds all of SQLite's lock bytes, which gives every other
-// client SQLITE_BUSY, and the mount's processes lock other bytes instead.
-off_t FileSystem::get_wal_lock_shift(fuse_ino_t node_id, const struct flock& lock) {
-  const bool is_wal_lock = lock.l_start >= kWalLockOffset && lock.l_len > 0 &&
-                           lock.l_len <= kWalLockOffset + kWalLockCount - lock.l_start;
-  return is_wal_lock && inodes_.get_inode(node_id).is_wal_index ? kWalLockShift : 0;
-}
-
-bool FileSystem::claim_wal_index(fuse_req_t request, const client::File& file) {
-  loop_.release_leadership();
-  const auto result = file.lock(
-      {.range = {kWalLockOffset, kWalLockCount}, .owner = kMountOwner, .timeout = client::kNoWait});
-  if (!result) reply_error(request, result.error());
-  return result.has_value();
+void FileSystem::write_back_pages(pid_t thread_id, Inode& inode, StatusCallback callback) {
+  auto inodes = inodes_.list_mapped_inodes();
+  std::erase_if(inodes, [](const auto& mapped) { return mapped->read_write_files.is_empty(); });
+  if (inodes.empty()) return callback(0);
+  const auto group = std::make_shared<CompletionGroup>(std::move(callback));
+  const auto write_back = [this, thread_id, &inode, group, inodes = std::move(inodes)] {
+    // A lock in one file can guard another. munmap and exit write back by themselves.
+    const bool has_other_files = inodes.size() > 1 || inodes.front().get() != &inode;
+    const auto numbers = has_other_files ? list_shared_mappings(thread_id) : std::nullopt;
+    for (const std::shared_ptr<Inode>& mapped : inodes) {
+      if (mapped.get() != &inode && numbers &&
+          std::find(numbers->begin(), numbers->end(), mapped->inode_number) == numbers->end()) {
+        continue;
+      }
+      if (!invalidator_.invalidate_pages(mapped->node_id, *mapped->mapped_file)) return false;
+      resend_failed_changes(*mapped, group);
+    }
+    return true;
+  };
+  invalidator_.run_task(write_back,
+                        [group](bool is_done) { group->record_error(is_done ? 0 : EIO); });
 }
 
 }  // namespace rangefs::mount

@@ -76,11 +76,9 @@ tl::expected<MountOptions, std::string> parse_mount_options(
       result.fuse_options.push_back(option);
     }
   }
-  if (result.client.tls && tls.ca_file.empty()) {
-    return tl::make_unexpected("the tls_* options need tls_ca=FILE to verify the server");
-  }
-  if (tls.certificate_file.empty() != tls.key_file.empty()) {
-    return tl::make_unexpected("options tls_cert and tls_key must be given together");
+  if (result.client.tls &&
+      (tls.ca_file.empty() || tls.certificate_file.empty() || tls.key_file.empty())) {
+    return tl::make_unexpected("TLS needs all of tls_ca=FILE, tls_cert=FILE and tls_key=FILE");
   }
   return result;
 }

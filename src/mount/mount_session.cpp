@@ -11,6 +11,7 @@
 #include "mount/exit_watchdog.h"
 #include "mount/file_system.h"
 #include "mount/kernel_channel.h"
+#include "mount/request_loop.h"
 
 namespace rangefs::mount {
 namespace {
@@ -54,7 +55,9 @@ Session create_session(const MountOptions& options, FileSystem& file_system) {
   char* option_list = nullptr;
   fuse_opt_add_opt(&option_list, "subtype=rangefs");
   fuse_opt_add_opt_escaped(&option_list, ("fsname=" + options.source).c_str());
-  // The server checks each caller's permissions. Other users need user_allow_other in fuse.conf.
+  // Opening a FIFO or connecting to a socket sends no request, so only the kernel can refuse it.
+  fuse_opt_add_opt(&option_list, "default_permissions");
+  // Other users need user_allow_other in fuse.conf.
   if (geteuid() == 0) fuse_opt_add_opt(&option_list, "allow_other");
   for (const auto& option : options.fuse_options) fuse_opt_add_opt(&option_list, option.c_str());
   fuse_args arguments{};
@@ -106,7 +109,7 @@ tl::expected<void, std::string> run_mount(MountOptions options,
   {
     std::optional<KernelChannel> channel;
     PageInvalidator invalidator;
-    FileSystem file_system(client, *root, loop, invalidator);
+    FileSystem file_system(client, *root, invalidator);
     session = create_session(options, file_system);
     if (!session) return tl::make_unexpected("invalid mount option");
     if (fuse_session_mount(session.get(), options.mountpoint.c_str()) != 0) {
@@ -114,7 +117,7 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     }
     channel.emplace(session.get());
     invalidator.start_thread(session.get());
-    loop.start_threads(session.get());
+    loop.start_thread(session.get());
     spdlog::info("mounted {} at {}", options.source, options.mountpoint);
     const ExitWatchdog watchdog(fuse_session_fd(session.get()));
     on_mounted();
@@ -132,9 +135,8 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     // A running invalidation ends only when the loop has answered its requests.
     if (invalidator.request_stop()) client.shut_down();
     invalidator.join_thread();
-    loop.request_stop();
-    client.shut_down();  // Ends the blocking calls of the loop's threads.
-    loop.join_threads();
+    loop.join_thread();
+    client.shut_down();  // Answers the pending requests.
   }
   fuse_session_unmount(session.get());
   return {};

@@ -9,7 +9,6 @@ namespace {
 
 using client::Caller;
 
-constexpr std::chrono::seconds kNameLifetime{1};
 constexpr uint32_t kDirectoryPageBytes = 256 * 1024;
 constexpr unsigned long kUsageBlockSize = 4096;
 /// The offset after "." and "..". The server's cookies are larger.
@@ -54,53 +53,28 @@ class DirectoryBuffer {
   size_t size_ = 0;
 };
 
-}  // namespace
-
-// All users share the kernel's name cache, and a cached name skips the server's check of search
-// permission on the parent.
-bool FileSystem::may_cache_names(fuse_ino_t parent) {
-  Inode& inode = inodes_.get_inode(parent);
-  if (BootClock::now() < inode.mode_time.load() + kNameLifetime) return inode.is_searchable_by_all;
-  // Nothing else looks up the root or a working directory again.
-  inode.is_searchable_by_all = false;
-  inode.mode_time = BootClock::now();
-  const client::Handle handle = inode.handle;
-  inodes_.add_reference(handle);
-  client_.get_attributes_async(handle, {},
-                               [this, parent](const client::Result<client::Attributes>& result) {
-                                 if (result) (void)inodes_.make_stat(parent, *result);
-                                 inodes_.remove_references(parent, 1);
-                               });
-  return false;
+void reply_attributes(fuse_req_t request, Inode& inode, const client::Attributes& attributes) {
+  const struct stat status = make_stat(inode, attributes);
+  fuse_reply_attr(request, &status, /*attr_timeout=*/0);
 }
 
-fuse_entry_param FileSystem::make_entry(fuse_ino_t parent, const client::Node& node) {
-  fuse_entry_param entry{.ino = inodes_.add_reference(node.handle)};
-  entry.attr = inodes_.make_stat(entry.ino, node.attributes);
-  if (node.attributes.type == client::FileType::kDirectory && may_cache_names(parent)) {
-    entry.entry_timeout = kNameLifetime.count();
-  }
-  return entry;
+}  // namespace
+
+fuse_entry_param FileSystem::make_entry(fuse_ino_t parent, std::string_view name,
+                                        const client::Node& node) {
+  Inode& inode = inodes_.add_reference(node);
+  WalIndexRegistry::record_name(inode, parent, name);
+  return {.ino = inode.node_id, .attr = make_stat(inode, node.attributes)};
 }
 
 void FileSystem::reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_view name,
                              const client::Node& node) {
-  const fuse_entry_param entry = make_entry(parent, node);
-  record_name(entry.ino, name);
-  inodes_.record_lookup(entry.ino, fuse_req_ctx(request)->pid, node.attributes);
+  const fuse_entry_param entry = make_entry(parent, name, node);
+  inodes_.record_lookup(inodes_.get_inode(entry.ino), fuse_req_ctx(request)->pid, node.attributes);
   fuse_reply_entry(request, &entry);
 }
 
-void FileSystem::reply_attributes(fuse_req_t request, fuse_ino_t node_id,
-                                  const client::Attributes& attributes) {
-  const struct stat status = inodes_.make_stat(node_id, attributes);
-  fuse_reply_attr(request, &status, /*attr_timeout=*/0);
-}
-
 void FileSystem::look_up_name(fuse_req_t request, fuse_ino_t parent, const char* name) {
-  if (const auto node = listings_.take_entry(*fuse_req_ctx(request), get_handle(parent), name)) {
-    return reply_entry(request, parent, name, *node);
-  }
   const Caller caller = credentials_.get_credentials(request);
   const client::Handle directory = get_handle(parent);
   client_.lookup_async(
@@ -117,97 +91,82 @@ void FileSystem::forget_inode(fuse_req_t request, fuse_ino_t node_id, uint64_t r
 }
 
 void FileSystem::get_attributes(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* /*info*/) {
-  if (const auto cached = inodes_.take_lookup_attributes(node_id, fuse_req_ctx(request)->pid)) {
-    return reply_attributes(request, node_id, *cached);
+  Inode& inode = inodes_.get_inode(node_id);
+  if (const auto cached = inodes_.take_lookup_attributes(inode, fuse_req_ctx(request)->pid)) {
+    return reply_attributes(request, inode, *cached);
   }
   const Caller caller = credentials_.get_credentials(request);
-  const client::Handle handle = get_handle(node_id);
-  client_.get_attributes_async(
-      handle, caller,
-      make_query_callback<client::Attributes>(
-          request, [this, request, node_id](const client::Attributes& values) {
-            reply_attributes(request, node_id, values);
-          }));
+  const client::Handle handle = inode.handle;
+  client_.get_attributes_async(handle, caller,
+                               make_query_callback<client::Attributes>(
+                                   request, [request, &inode](const client::Attributes& values) {
+                                     reply_attributes(request, inode, values);
+                                   }));
 }
 
 void FileSystem::set_attributes(fuse_req_t request, fuse_ino_t node_id, struct stat* values,
                                 int mask, fuse_file_info* info) {
-  inodes_.record_lookup(node_id, /*thread_id=*/0, {});
-  const auto reply = [=, this](const client::Attributes& result) {
-    reply_attributes(request, node_id, result);
-  };
+  Inode& inode = inodes_.get_inode(node_id);
+  const client::AttributeChanges changes = make_changes(*values, mask);
+  const auto callback = make_modification_callback<client::Attributes>(
+      request, [request, &inode, size = changes.size](const client::Attributes& result) {
+        if (size) record_truncation(inode, *size);
+        reply_attributes(request, inode, result);
+      });
   // ftruncate. The server itself updates the times and clears the set-ID bits.
-  if (info != nullptr && (mask & FUSE_SET_ATTR_SIZE)) {
-    return run_modification(
-        request,
-        [&](const Caller& /*caller*/) {
-          return files_.get_handle(info).file.set_size(values->st_size);
-        },
-        reply);
+  if (info != nullptr && changes.size) {
+    return files_.get_handle(info).file.set_size_async(*changes.size, callback);
   }
-  const client::Handle handle = get_handle(node_id);
-  client_.set_attributes_async(handle, make_changes(*values, mask),
-                               credentials_.get_credentials(request),
-                               [=, this](client::Result<client::Attributes> result) {
-                                 listings_.invalidate_entries();
-                                 reply_result(request, std::move(result), reply);
-                               });
-}
-
-void FileSystem::check_access(fuse_req_t request, fuse_ino_t node_id, int mask) {
-  run_query(
-      request,
-      [&, handle = get_handle(node_id)](const Caller& caller) {
-        return client_.check_access(handle, mask, caller);
-      },
-      [&] { fuse_reply_err(request, 0); });
+  client_.set_attributes_async(inode.handle, changes, credentials_.get_credentials(request),
+                               callback);
 }
 
 void FileSystem::get_usage(fuse_req_t request, fuse_ino_t node_id) {
-  run_query(
-      request,
-      [this, handle = get_handle(node_id)](const Caller& caller) {
-        return client_.get_usage(handle, caller);
-      },
-      [&](const client::FileSystemUsage& usage) {
-        const struct statvfs status {
-          .f_bsize = kUsageBlockSize, .f_frsize = kUsageBlockSize,
-          .f_blocks = usage.total_bytes / kUsageBlockSize,
-          .f_bfree = usage.free_bytes / kUsageBlockSize,
-          .f_bavail = usage.available_bytes / kUsageBlockSize, .f_files = usage.total_files,
-          .f_ffree = usage.free_files, .f_favail = usage.available_files,
-          .f_namemax = usage.max_name_length
-        };
-        fuse_reply_statfs(request, &status);
-      });
+  const Caller caller = credentials_.get_credentials(request);
+  const client::Handle handle = get_handle(node_id);
+  const auto reply = [request](const client::FileSystemUsage& usage) {
+    const struct statvfs status {
+      .f_bsize = kUsageBlockSize, .f_frsize = kUsageBlockSize,
+      .f_blocks = usage.total_bytes / kUsageBlockSize,
+      .f_bfree = usage.free_bytes / kUsageBlockSize,
+      .f_bavail = usage.available_bytes / kUsageBlockSize, .f_files = usage.total_files,
+      .f_ffree = usage.free_files, .f_favail = usage.available_files,
+      .f_namemax = usage.max_name_length
+    };
+    fuse_reply_statfs(request, &status);
+  };
+  client_.get_usage_async(handle, caller,
+                          make_query_callback<client::FileSystemUsage>(request, reply));
 }
 
 void FileSystem::read_link(fuse_req_t request, fuse_ino_t node_id) {
-  run_query(
-      request,
-      [this, handle = get_handle(node_id)](const Caller& caller) {
-        return client_.read_link(handle, caller);
-      },
-      [&](const std::string& target) { fuse_reply_readlink(request, target.c_str()); });
+  const Caller caller = credentials_.get_credentials(request);
+  const client::Handle handle = get_handle(node_id);
+  client_.read_link_async(
+      handle, caller,
+      make_query_callback<std::string>(request, [request](const std::string& target) {
+        fuse_reply_readlink(request, target.c_str());
+      }));
 }
 
 void FileSystem::create_node(fuse_req_t request, fuse_ino_t parent, const char* name,
                              const client::NodeSpecification& specification) {
-  run_modification(
-      request,
-      [&](const Caller& caller) {
-        if (specification.type != client::FileType::kRegular) {
-          return client_.create_node(get_handle(parent), name, specification, caller);
-        }
-        const client::OpenOptions options{.creation = client::Creation::kCreateNew,
-                                          .mode = specification.mode,
-                                          .want_delegation = false,
-                                          .caller = caller};
-        return client_.open_at(get_handle(parent), name, options).map([](const client::File& file) {
-          return file.get_node();
-        });
-      },
-      [&](const client::Node& node) { reply_entry(request, parent, name, node); });
+  const Caller caller = credentials_.get_credentials(request);
+  const auto callback = make_modification_callback<client::Node>(
+      request, [=, this, name = std::string{name}](const client::Node& node) {
+        reply_entry(request, parent, name, node);
+      });
+  if (specification.type != client::FileType::kRegular) {
+    return client_.create_node_async(get_handle(parent), name, specification, caller, callback);
+  }
+  const client::OpenOptions options{.creation = client::Creation::kCreateNew,
+                                    .mode = specification.mode,
+                                    .want_delegation = false,
+                                    .caller = caller};
+  client_.open_at_async(
+      get_handle(parent), name, options, [callback](const client::Result<client::File>& file) {
+        callback(file.map([](const client::File& opened) { return opened.get_node(); }));
+      });
 }
 
 void FileSystem::make_node(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
@@ -232,85 +191,72 @@ void FileSystem::make_symlink(fuse_req_t request, const char* target, fuse_ino_t
 
 void FileSystem::make_link(fuse_req_t request, fuse_ino_t node_id, fuse_ino_t parent,
                            const char* name) {
-  run_modification(
-      request,
-      [&](const Caller& caller) {
-        return client_.create_link(get_handle(node_id), get_handle(parent), name, caller);
-      },
-      [&](const client::Node& node) { reply_entry(request, parent, name, node); });
+  client_.create_link_async(
+      get_handle(node_id), get_handle(parent), name, credentials_.get_credentials(request),
+      make_modification_callback<client::Node>(
+          request, [=, this, name = std::string{name}](const client::Node& node) {
+            reply_entry(request, parent, name, node);
+          }));
 }
 
 void FileSystem::remove_name(fuse_req_t request, fuse_ino_t parent, const char* name) {
-  run_modification(
-      request,
-      [&](const Caller& caller) { return client_.remove(get_handle(parent), name, caller); },
-      [&] { fuse_reply_err(request, 0); });
+  client_.remove_async(
+      get_handle(parent), name, credentials_.get_credentials(request),
+      make_modification_callback<void>(request, [request] { fuse_reply_err(request, 0); }));
 }
 
 void FileSystem::rename_entry(fuse_req_t request, fuse_ino_t source_parent, const char* source_name,
                               fuse_ino_t target_parent, const char* target_name, unsigned flags) {
   // NFS cannot do RENAME_NOREPLACE or RENAME_EXCHANGE atomically. EINVAL makes callers fall back.
   if (flags != 0) return static_cast<void>(fuse_reply_err(request, EINVAL));
-  run_modification(
-      request,
-      [&](const Caller& caller) {
-        return client_.rename(get_handle(source_parent), source_name, get_handle(target_parent),
-                              target_name, caller);
-      },
-      [&] { fuse_reply_err(request, 0); });
+  client_.rename_async(
+      get_handle(source_parent), source_name, get_handle(target_parent), target_name,
+      credentials_.get_credentials(request),
+      make_modification_callback<void>(request, [request] { fuse_reply_err(request, 0); }));
 }
 
-void FileSystem::open_directory(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
-  run_query(
-      request,
-      [this, handle = get_handle(node_id)](const Caller& caller) {
-        return client_.check_access(handle, R_OK, caller);
-      },
-      [&] {
-        directories_.create_handle(*info);
-        fuse_reply_open(request, info);
-      });
+void FileSystem::open_directory(fuse_req_t request, fuse_ino_t /*node_id*/, fuse_file_info* info) {
+  directories_.create_handle(*info);
+  fuse_reply_open(request, info);
+}
+
+void FileSystem::reply_directory(fuse_req_t request, DirectoryStream& stream, size_t size,
+                                 off_t offset) {
+  DirectoryBuffer buffer(request, size);
+  if (offset < 1) buffer.add_entry(".", kUnknownInodeNumber, S_IFDIR, 1);
+  if (offset < 2) buffer.add_entry("..", kUnknownInodeNumber, S_IFDIR, kFirstEntryOffset);
+  stream.next_offset = std::max(offset, kFirstEntryOffset);
+  for (; stream.next_index < stream.page.entries.size(); ++stream.next_index) {
+    const auto& [name, cookie, node] = stream.page.entries[stream.next_index];
+    if (!buffer.add_entry(name.c_str(), inodes_.get_inode_number(node.attributes),
+                          get_type_bits(node.attributes.type), static_cast<off_t>(cookie))) {
+      break;
+    }
+    stream.next_offset = static_cast<off_t>(cookie);
+  }
+  buffer.send_reply();
 }
 
 void FileSystem::read_directory(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
                                 fuse_file_info* info) {
   DirectoryStream& stream = directories_.get_handle(info);
-  const auto reply_from_stream = [&] {
-    DirectoryBuffer buffer(request, size);
-    if (offset < 1) buffer.add_entry(".", kUnknownInodeNumber, S_IFDIR, 1);
-    if (offset < 2) buffer.add_entry("..", kUnknownInodeNumber, S_IFDIR, kFirstEntryOffset);
-    stream.next_offset = std::max(offset, kFirstEntryOffset);
-    for (; stream.next_index < stream.page.entries.size(); ++stream.next_index) {
-      const auto& [name, cookie, node] = stream.page.entries[stream.next_index];
-      if (!buffer.add_entry(name.c_str(), inodes_.get_inode_number(node.attributes),
-                            get_type_bits(node.attributes.type), static_cast<off_t>(cookie))) {
-        break;
-      }
-      stream.next_offset = static_cast<off_t>(cookie);
-    }
-    buffer.send_reply();
-  };
-
   // The kernel discards the entries that do not fit the caller's buffer, and asks for them again.
   const auto& entries = stream.page.entries;
   while (offset > kFirstEntryOffset && offset != stream.next_offset && stream.next_index > 1) {
     stream.next_offset = static_cast<off_t>(entries[--stream.next_index - 1].cookie);
   }
   if (offset == stream.next_offset && (stream.next_index < entries.size() || stream.page.is_last)) {
-    return reply_from_stream();
+    return reply_directory(request, stream, size, offset);
   }
-  const ListingCache::Version version = listings_.get_version();
-  run_query(
-      request,
-      [&, handle = get_handle(node_id)](const Caller& caller) {
-        return client_.read_directory(handle, offset > kFirstEntryOffset ? offset : 0,
-                                      kDirectoryPageBytes, caller);
-      },
-      [&](client::DirectoryPage page) {
-        listings_.add_page(*fuse_req_ctx(request), get_handle(node_id), page, version);
-        stream = {std::move(page)};
-        reply_from_stream();
-      });
+  const Caller caller = credentials_.get_credentials(request);
+  const client::Handle handle = get_handle(node_id);
+  client_.read_directory_async(handle, offset > kFirstEntryOffset ? offset : 0, kDirectoryPageBytes,
+                               caller,
+                               make_query_callback<client::DirectoryPage>(
+                                   request, [=, this, &stream](client::DirectoryPage page) {
+                                     stream = {std::move(page)};
+                                     reply_directory(request, stream, size, offset);
+                                   }));
 }
 
 void FileSystem::release_directory(fuse_req_t request, fuse_ino_t /*node_id*/,

@@ -3,26 +3,29 @@
 namespace rangefs::mount {
 
 void PageInvalidator::start_thread(fuse_session* session) {
-  thread_ = std::thread(&PageInvalidator::run_thread, this, session);
+  session_ = session;
+  thread_ = std::thread(&PageInvalidator::run_thread, this);
 }
 
-void PageInvalidator::invalidate_pages(fuse_ino_t node_id, std::shared_ptr<MappedFile> file,
-                                       std::function<void(bool)> callback) {
-  add_task({node_id, std::move(callback), std::move(file)});
+bool PageInvalidator::invalidate_pages(fuse_ino_t node_id, MappedFile& file) {
+  const uint64_t generation = file.begin_invalidation();
+  if (!invalidate_range(node_id, 0, /*size=*/0)) return false;
+  file.finish_invalidation(generation);
+  return true;
 }
 
-void PageInvalidator::invalidate_range(fuse_ino_t node_id, off_t offset, off_t size,
-                                       std::function<void(bool)> callback) {
-  add_task({node_id, std::move(callback), nullptr, offset, size});
+bool PageInvalidator::invalidate_range(fuse_ino_t node_id, off_t offset, off_t size) {
+  const int result = fuse_lowlevel_notify_inval_inode(session_, node_id, offset, size);
+  return result == 0 || result == -ENOENT;
 }
 
-void PageInvalidator::add_task(Task task) {
+void PageInvalidator::run_task(std::function<bool()> task, std::function<void(bool)> callback) {
   std::unique_lock lock(mutex_);
   if (is_stopping_) {
     lock.unlock();
-    return task.callback(false);
+    return callback(false);
   }
-  tasks_.push_back(std::move(task));
+  tasks_.push_back({std::move(task), std::move(callback)});
   state_changed_.notify_one();
 }
 
@@ -38,7 +41,7 @@ void PageInvalidator::join_thread() {
   if (thread_.joinable()) thread_.join();
 }
 
-void PageInvalidator::run_thread(fuse_session* session) {
+void PageInvalidator::run_thread() {
   while (true) {
     std::unique_lock lock(mutex_);
     state_changed_.wait(lock, [this] { return is_stopping_ || !tasks_.empty(); });
@@ -49,10 +52,7 @@ void PageInvalidator::run_thread(fuse_session* session) {
     if (!is_stopping_) {
       is_invalidating_ = true;
       lock.unlock();
-      const uint64_t generation = task.file ? task.file->begin_invalidation() : 0;
-      is_invalidated =
-          fuse_lowlevel_notify_inval_inode(session, task.node_id, task.offset, task.size) == 0;
-      if (is_invalidated && task.file) task.file->finish_invalidation(generation);
+      is_invalidated = task.function();
       lock.lock();
       is_invalidating_ = false;
     }

@@ -5,7 +5,6 @@
 #include <condition_variable>
 #include <deque>
 #include <functional>
-#include <memory>
 #include <mutex>
 #include <thread>
 
@@ -19,15 +18,14 @@ class PageInvalidator {
  public:
   ~PageInvalidator() { join_thread(); }
 
-  /// Call before `invalidate_pages`.
+  /// Call before `run_task`.
   void start_thread(fuse_session* session);
-  /// Calls `callback`, on any thread, with true when the pages are gone, or with false after
-  /// `request_stop`.
-  void invalidate_pages(fuse_ino_t node_id, std::shared_ptr<MappedFile> file,
-                        std::function<void(bool)> callback);
-  /// The same for the pages of `size` bytes at `offset`.
-  void invalidate_range(fuse_ino_t node_id, off_t offset, off_t size,
-                        std::function<void(bool)> callback);
+  /// Runs `task` on the thread. Then calls `callback`, on any thread, with its result, or with
+  /// false after `request_stop`.
+  void run_task(std::function<bool()> task, std::function<void(bool)> callback);
+  /// These two are for tasks. They return true when the pages are gone.
+  bool invalidate_pages(fuse_ino_t node_id, MappedFile& file);
+  bool invalidate_range(fuse_ino_t node_id, off_t offset, off_t size);
   /// Returns whether an invalidation is running. Requests must be answered until `join_thread` has
   /// returned.
   bool request_stop();
@@ -35,16 +33,13 @@ class PageInvalidator {
 
  private:
   struct Task {
-    fuse_ino_t node_id = 0;
+    std::function<bool()> function;
     std::function<void(bool)> callback;
-    std::shared_ptr<MappedFile> file;  ///< Null for a range.
-    off_t offset = 0;
-    off_t size = 0;  ///< 0 means the whole file.
   };
 
-  void add_task(Task task);
-  void run_thread(fuse_session* session);
+  void run_thread();
 
+  fuse_session* session_ = nullptr;
   std::mutex mutex_;
   std::condition_variable state_changed_;
   std::deque<Task> tasks_;

@@ -15,10 +15,7 @@
 namespace rangefs::mount {
 namespace {
 
-/// Limits concurrent blocking calls. Lock waits, opens, reads and writes occupy no thread.
-constexpr size_t kMaximumThreadCount = 1024;
-
-/// The leader polls for the next request of a lone caller, which saves that caller a wakeup. With
+/// The loop polls for the next request of a lone caller, which saves that caller a wakeup. With
 /// several callers, it would lose the scheduler's preference for a thread that wakes. See
 /// journal/mount-dispatch.md.
 constexpr size_t kPollRequestCount = 8;
@@ -28,8 +25,6 @@ constexpr std::chrono::microseconds kReplyPollDuration{1000};
 
 constexpr size_t kMaximumBatchSize = 32;
 
-thread_local bool is_leader = false;
-
 }  // namespace
 
 RequestLoop::RequestLoop(client::Client& client)
@@ -37,48 +32,20 @@ RequestLoop::RequestLoop(client::Client& client)
   RANGEFS_CHECK(stop_event_);
 }
 
-void RequestLoop::start_threads(fuse_session* session) {
+void RequestLoop::start_thread(fuse_session* session) {
   session_ = session;
   RANGEFS_CHECK(fcntl(fuse_session_fd(session), F_SETFL, O_NONBLOCK) == 0);
-  const std::lock_guard lock(mutex_);
-  threads_.emplace_back(&RequestLoop::run_thread, this);
-}
-
-void RequestLoop::release_leadership() {
-  if (!std::exchange(is_leader, false)) return;
-  end_batch();
-  {
-    const std::lock_guard lock(mutex_);
-    has_leader_ = false;
-    if (follower_count_ == 0 && threads_.size() < kMaximumThreadCount && !is_stopping_) {
-      threads_.emplace_back(&RequestLoop::run_thread, this);
-    }
-  }
-  leadership_released_.notify_one();
-}
-
-bool RequestLoop::acquire_leadership() {
-  std::unique_lock lock(mutex_);
-  ++follower_count_;
-  leadership_released_.wait(lock, [this] { return !has_leader_ || is_stopping_; });
-  --follower_count_;
-  has_leader_ = is_leader = true;
-  return !is_stopping_;
+  thread_ = std::thread(&RequestLoop::run_thread, this);
 }
 
 void RequestLoop::request_stop() {
-  {
-    const std::lock_guard lock(mutex_);
-    is_stopping_ = true;
-  }
-  leadership_released_.notify_all();
+  is_stopping_ = true;
   eventfd_write(stop_event_.get(), 1);
 }
 
-void RequestLoop::join_threads() {
-  request_stop();  // No thread is added from here on.
-  for (std::thread& thread : threads_) thread.join();
-  threads_.clear();
+void RequestLoop::join_thread() {
+  request_stop();
+  if (thread_.joinable()) thread_.join();
 }
 
 bool RequestLoop::receive_request(fuse_buf& buffer) {
@@ -115,13 +82,15 @@ void RequestLoop::end_batch() {
 }
 
 void RequestLoop::run_thread() {
+  pthread_setname_np(pthread_self(), "rangefs-fuse");
   fuse_buf buffer{};
-  while ((is_leader || acquire_leadership()) && receive_request(buffer)) {
+  while (receive_request(buffer)) {
     record_caller(static_cast<const fuse_in_header*>(buffer.mem)->pid);
     if (batch_size_++ == 0) client_.begin_batch();
     fuse_session_process_buf(session_, &buffer);
-    if (is_leader && batch_size_ >= kMaximumBatchSize) end_batch();
+    if (batch_size_ >= kMaximumBatchSize) end_batch();
   }
+  end_batch();
   std::free(buffer.mem);
   request_stop();
 }

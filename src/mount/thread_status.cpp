@@ -1,11 +1,20 @@
 #include "mount/thread_status.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <csignal>
+#include <filesystem>
 #include <fstream>
 #include <iterator>
 #include <sstream>
+#include <thread>
+
+#include "base/unique_fd.h"
 
 namespace rangefs::mount {
 namespace {
@@ -23,6 +32,51 @@ std::string get_field(const std::string& status, std::string_view name) {
   if (position == std::string::npos) return {};
   const size_t start = position + label.size();
   return status.substr(start, status.find('\n', start) - start);
+}
+
+struct SystemCall {
+  int number = -1;
+  std::array<uint64_t, 6> arguments{};
+};
+
+/// The call in which the thread waits. Its number is -1 if this process may not trace the thread.
+SystemCall read_system_call(pid_t thread_id) {
+  // The file reads "running" until the thread has gone to sleep after queuing its request.
+  constexpr int kMaxAttemptCount = 100'000;
+  const UniqueFd file(
+      open(fmt::format("/proc/{}/syscall", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
+  SystemCall call;
+  for (int attempt = 0; file && attempt < kMaxAttemptCount; ++attempt) {
+    std::array<char, 256> text{};
+    if (pread(file.get(), text.data(), text.size() - 1, 0) <= 0) break;
+    if (text[0] == 'r') {
+      std::this_thread::yield();
+      continue;
+    }
+    char* position = nullptr;
+    call.number = static_cast<int>(std::strtol(text.data(), &position, 10));
+    for (uint64_t& argument : call.arguments) argument = std::strtoull(position, &position, 16);
+    break;
+  }
+  return call;
+}
+
+/// Returns false if `path` is another file.
+bool refresh_size_at(const std::string& path, ino_t inode_number) {
+  // The kernel discards a size if a write completed while it was requested.
+  constexpr int kMaxAttemptCount = 100;
+  struct statx cached {};
+  struct statx requested {};
+  const auto get_status = [&](int flags, struct statx& status) {
+    return statx(AT_FDCWD, path.c_str(), flags, STATX_INO | STATX_SIZE, &status) == 0 &&
+           status.stx_ino == inode_number;
+  };
+  for (int attempt = 0; attempt < kMaxAttemptCount && get_status(AT_STATX_DONT_SYNC, cached);
+       ++attempt) {
+    if (attempt > 0 && cached.stx_size == requested.stx_size) return true;
+    if (!get_status(AT_STATX_FORCE_SYNC, requested)) break;
+  }
+  return false;
 }
 
 }  // namespace
@@ -43,6 +97,41 @@ bool has_fatal_signal(pid_t thread_id) {
     harmless_mask |= uint64_t{1} << (number - 1);
   }
   return ((get_mask("SigPnd") | get_mask("ShdPnd")) & ~harmless_mask) != 0;
+}
+
+int read_write_flags(pid_t thread_id) {
+  const SystemCall call = read_system_call(thread_id);
+  return call.number == SYS_pwritev2 ? static_cast<int>(call.arguments.back()) : 0;
+}
+
+std::optional<std::vector<ino_t>> list_shared_mappings(pid_t thread_id) {
+  std::ifstream maps(fmt::format("/proc/{}/maps", thread_id));
+  if (!maps) return std::nullopt;
+  std::vector<ino_t> inode_numbers;
+  for (std::string line; std::getline(maps, line);) {
+    // Addresses, permissions, offset, device, inode number and path.
+    const std::vector<absl::string_view> fields = absl::StrSplit(line, absl::MaxSplits(' ', 5));
+    if (ino_t number = 0;
+        fields.size() > 4 && fields[1].back() == 's' && absl::SimpleAtoi(fields[4], &number)) {
+      inode_numbers.push_back(number);
+    }
+  }
+  return inode_numbers;
+}
+
+bool refresh_file_size(pid_t thread_id, ino_t inode_number) {
+  const std::string directory = fmt::format("/proc/{}/fd", thread_id);
+  // The descriptor that is being locked.
+  const uint64_t descriptor = read_system_call(thread_id).arguments.front();
+  if (refresh_size_at(fmt::format("{}/{}", directory, descriptor), inode_number)) return true;
+  bool is_refreshed = false;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
+    // A file of another file system can have the same number, so the first match does not end it.
+    is_refreshed = refresh_size_at(entry->path(), inode_number) || is_refreshed;
+  }
+  return is_refreshed;
 }
 
 }  // namespace rangefs::mount

@@ -52,6 +52,7 @@ TEST_F(CommandTest, NamesTheCauseOfEachFailure) {
       {closed_port.get_address(), mountpoint, "connect_timeout=1", closed_port.get_address()},
       {address, mountpoint, "connect_timeout=soon", "connect_timeout=soon"},
       {address, mountpoint, "tls_key=key.pem", "tls_ca"},
+      {address, mountpoint, "tls_ca=ca.pem", "tls_cert"},
       {address, mountpoint, "misspelled", "misspelled"},
   };
   for (const auto& [source, path, options, expected_text] : test_cases) {

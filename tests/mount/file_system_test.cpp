@@ -3,10 +3,13 @@
 #include <dirent.h>
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/un.h>
 
 #include <fstream>
+#include <numeric>
 #include <random>
 #include <set>
 
@@ -144,19 +147,36 @@ TEST_F(FileSystemTest, ListsAndSeeksInALargeDirectory) {
   EXPECT_TRUE(fs::is_empty(first_));
 }
 
-TEST_F(FileSystemTest, ListingHidesNoChangeFromOtherProcessesOrLockHolders) {
+TEST_F(FileSystemTest, ListingHidesNoLaterChange) {
   write_text_file(first_ / "file", "");
-  const UniqueFd lock_file(open((first_ / "lock").c_str(), O_RDWR | O_CREAT, 0644));
-  const auto list_names = [&] { return std::distance(fs::directory_iterator(first_), {}); };
-  ASSERT_EQ(list_names(), 2);
+  ASSERT_EQ(std::distance(fs::directory_iterator(first_), {}), 1);
   fs::resize_file(second_ / "file", 1);
-  const auto other = open_file(first_ / "file", O_RDONLY);
-  EXPECT_EQ(other.agent.get_file_size(other.descriptor), 1);
-  ASSERT_EQ(lockf(lock_file.get(), F_LOCK, 0), 0);
   EXPECT_EQ(fs::file_size(first_ / "file"), 1);
-  ASSERT_EQ(list_names(), 2);
-  ASSERT_EQ(other.agent.make_call(SYS_truncate, {(first_ / "file").string(), 2}), 0);
-  EXPECT_EQ(fs::file_size(first_ / "file"), 2);
+}
+
+TEST_F(FileSystemTest, OtherMountSeesADirectoryRenameAtOnce) {
+  fs::create_directory(first_ / "current");
+  for (int round = 0; round < 3; ++round) {
+    const std::string archive = fmt::format("archive-{}", round);
+    write_text_file(second_ / "current/ledger", "old");
+    fs::rename(first_ / "current", first_ / archive);
+    fs::create_directory(first_ / "current");
+    write_text_file(second_ / "current/ledger", "new");
+    EXPECT_EQ(read_text_file(first_ / archive / "ledger"), "old");
+    EXPECT_EQ(read_text_file(first_ / "current/ledger"), "new");
+  }
+}
+
+TEST_F(FileSystemTest, DirectoryAttributesFollowEachChangeAtOnce) {
+  for (const fs::path& changing_mount : {first_, second_}) {
+    const std::string name = changing_mount.filename();
+    fs::create_directory(first_ / name);
+    ASSERT_FALSE(fs::exists(first_ / name / "child"));
+    ASSERT_EQ(get_status(first_ / name).st_nlink, 2);
+    fs::create_directory(changing_mount / name / "child");
+    EXPECT_EQ(get_status(first_ / name).st_nlink, 3);
+    EXPECT_TRUE(fs::exists(first_ / name / "child"));
+  }
 }
 
 TEST_F(FileSystemTest, UsesEachCallersCredentials) {
@@ -165,7 +185,6 @@ TEST_F(FileSystemTest, UsesEachCallersCredentials) {
   write_text_file(directory / "public/file", "data");
   ASSERT_EQ(chown(directory.c_str(), 0, 500), 0);
   ASSERT_EQ(chmod(directory.c_str(), 0770), 0);
-  std::this_thread::sleep_for(std::chrono::milliseconds{1100});  // The cached name expires.
   Agent& member = start_user(1001, {400, 500});
   Agent& outsider = start_user(1002, {400});
   EXPECT_GE(member.open_file(directory / "public/file", O_RDONLY), 0);
@@ -185,15 +204,58 @@ TEST_F(FileSystemTest, UsesEachCallersCredentials) {
   EXPECT_EQ(member.open_file(directory / "own", O_RDWR), -EACCES);
 }
 
-TEST_F(FileSystemTest, CachedNameStopsBypassingARestrictedRoot) {
+TEST_F(FileSystemTest, OtherMountEnforcesARestrictedRootAtOnce) {
   fs::create_directory(first_ / "public");
   write_text_file(first_ / "public/file", "data");
   Agent& outsider = start_user(1001);
   ASSERT_GE(outsider.open_file(first_ / "public/file", O_RDONLY), 0);
   ASSERT_EQ(chmod(second_.c_str(), 0700), 0);
-  std::this_thread::sleep_for(std::chrono::milliseconds{2100});
   ASSERT_EQ(read_text_file(first_ / "public/file"), "data");
   EXPECT_EQ(outsider.open_file(first_ / "public/file", O_RDONLY), -EACCES);
+}
+
+TEST_F(FileSystemTest, EnforcesTheModesThatTheServerCannot) {
+  write_text_file(first_ / "program", "secret");
+  ASSERT_EQ(chmod((first_ / "program").c_str(), 0711), 0);
+  ASSERT_EQ(mkfifo((first_ / "fifo").c_str(), 0600), 0);
+  ASSERT_EQ(mknod((first_ / "socket").c_str(), S_IFSOCK | 0600, 0), 0);
+  write_text_file(first_ / "own", "data");
+  ASSERT_EQ(chown((first_ / "own").c_str(), 1001, 1001), 0);
+  ASSERT_EQ(chmod((first_ / "own").c_str(), 0444), 0);
+
+  Agent& user = start_user(1001);
+  EXPECT_EQ(user.open_file(second_ / "program", O_RDONLY), -EACCES);
+  EXPECT_EQ(user.open_file(second_ / "fifo", O_RDWR), -EACCES);
+  EXPECT_EQ(user.make_call(SYS_truncate, {(second_ / "own").string(), 0}), -EACCES);
+  sockaddr_un address{.sun_family = AF_UNIX};
+  (second_ / "socket").string().copy(address.sun_path, sizeof address.sun_path - 1);
+  const int64_t socket = user.make_call(SYS_socket, {int{AF_UNIX}, int{SOCK_STREAM}, 0});
+  EXPECT_EQ(user.make_call(SYS_connect, {socket, &address, sizeof address}), -EACCES);
+}
+
+TEST_F(FileSystemTest, DISABLED_EveryGroupOfAUserGrantsAccess) {
+  std::vector<gid_t> groups(100);
+  std::iota(groups.begin(), groups.end(), 500);
+  for (const auto& [name, gid] : {std::pair{"source", 599}, {"target", 598}}) {
+    fs::create_directory(first_ / name);
+    ASSERT_EQ(chown((first_ / name).c_str(), 0, gid), 0);
+    ASSERT_EQ(chmod((first_ / name).c_str(), 0770), 0);
+  }
+  const std::string path = second_ / "source/file";
+  write_text_file(path, "data");
+  ASSERT_EQ(chown(path.c_str(), 0, 597), 0);
+  ASSERT_EQ(chmod(path.c_str(), 0660), 0);
+
+  Agent& member = start_user(1001, groups);
+  const AgentFile file = open_file(member, path);
+  EXPECT_EQ(member.write_text(file.descriptor, 0, "DATA"), 4);
+  EXPECT_EQ(file.try_lock(0), 0);
+  EXPECT_EQ(member.make_call(SYS_renameat2,
+                             {AT_FDCWD, path, AT_FDCWD, (second_ / "target/file").string(), 0}),
+            0);
+  const AgentFile created = open_file(member, path);
+  EXPECT_EQ(member.make_call(SYS_fchown, {created.descriptor, -1, 596}), 0);
+  EXPECT_EQ(member.make_call(SYS_unlinkat, {AT_FDCWD, path, 0}), 0);
 }
 
 TEST_F(FileSystemTest, DelegationGrantsOtherUsersNoAccess) {

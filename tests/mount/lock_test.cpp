@@ -240,9 +240,7 @@ TEST_F(WaiterTest, WaitersOccupyNoThread) {
   }
   EXPECT_TRUE(waiters.back()->is_call_pending());
   EXPECT_EQ(shared.try_lock(1), 0);
-  const std::filesystem::directory_iterator threads(
-      fmt::format("/proc/{}/task", mount.get_process().get_pid()));
-  EXPECT_LT(std::distance(begin(threads), end(threads)), 16);
+  EXPECT_LT(mount.get_thread_count(), 16);
   ASSERT_EQ(holder.unlock_record(0), 0);
   for (Agent* waiter : waiters) EXPECT_EQ(waiter->finish_call(), 0);
 }

@@ -1,11 +1,11 @@
 // Shared memory mappings through real mounts.
 
+#include "mount/support/mapping.h"
+
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <sys/file.h>
-#include <sys/mman.h>
 #include <sys/mount.h>
-#include <sys/utsname.h>
 
 #include <csignal>
 #include <future>
@@ -14,41 +14,6 @@
 
 namespace rangefs {
 namespace {
-
-bool has_kernel(const char* minimum_release) {
-  utsname system{};
-  uname(&system);
-  return strverscmp(system.release, minimum_release) >= 0;
-}
-
-/// A file that this process has opened and mapped shared.
-class Mapping {
- public:
-  Mapping(const std::string& path, size_t size, int flags = O_RDWR)
-      : descriptor_(open(path.c_str(), flags | O_CLOEXEC)), size_(size) {
-    const int protection = flags == O_RDWR ? PROT_READ | PROT_WRITE : PROT_READ;
-    bytes_ = static_cast<char*>(mmap(nullptr, size, protection, MAP_SHARED, descriptor_.get(), 0));
-    if (bytes_ == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "mmap");
-  }
-  ~Mapping() { munmap(bytes_, size_); }
-
-  void set_lock(short type, off_t offset, off_t length = 4) const {
-    struct flock lock {
-      .l_type = type, .l_start = offset, .l_len = length
-    };
-    ASSERT_EQ(fcntl(descriptor_.get(), F_OFD_SETLKW, &lock), 0);
-  }
-  void store_text(size_t offset, std::string_view text) { text.copy(bytes_ + offset, text.size()); }
-  [[nodiscard]] std::string load_text(size_t offset, size_t size = 4) const {
-    return {bytes_ + offset, size};
-  }
-  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
-
- private:
-  UniqueFd descriptor_;
-  size_t size_;
-  char* bytes_ = nullptr;
-};
 
 using MappingSupportTest = MountFixture;
 
@@ -185,6 +150,136 @@ TEST_F(MappingTest, StoresIntoMoreThanTheCopiedPages) {
   }
 }
 
+TEST_F(MappingTest, LockInOneFileGuardsAMappingOfAnother) {
+  write_text_file(first_->get_path("index"), "....");
+  const Mapping first_index(first_->get_path("index"), 4);
+  const Mapping second_index(second_->get_path("index"), 4);
+  Mapping writer(first_->get_path(), 2 * kRecordSize);
+  const Mapping reader(second_->get_path(), 2 * kRecordSize, O_RDONLY);
+  ASSERT_EQ(reader.load_text(0), "....");
+  first_index.set_lock(F_WRLCK, 0);
+  writer.store_text(0, "AAAA");
+  ASSERT_EQ(pwrite(writer.get_descriptor(), "BBBB", 4, kRecordSize), 4);
+  first_index.set_lock(F_UNLCK, 0);
+  second_index.set_lock(F_WRLCK, 0);
+  EXPECT_EQ(reader.load_text(0), "AAAA");
+  EXPECT_EQ(reader.load_text(kRecordSize), "BBBB");
+}
+
+TEST_F(MappingTest, UnlocksThatWaitForTheServerOccupyNoThread) {
+  constexpr int kThreadCount = 1100;
+  Mapping mapping(first_->get_path(), 12);
+  mapping.store_text(0, "AAAA");
+  server_->pause();
+  std::atomic<int> started_count = 0;
+  std::atomic<int> finished_count = 0;
+  std::vector<std::jthread> threads;
+  threads.reserve(kThreadCount);
+  for (int index = 0; index < kThreadCount; ++index) {
+    threads.emplace_back([&] {
+      ++started_count;
+      mapping.set_lock(F_UNLCK, 0);
+      ++finished_count;
+    });
+  }
+  EXPECT_TRUE(wait_until([&] { return started_count == kThreadCount; }));
+  std::this_thread::sleep_for(std::chrono::milliseconds{300});
+  EXPECT_LT(first_->get_thread_count(), 16);
+  server_->resume();
+  if (!wait_until([&] { return finished_count == kThreadCount; })) {
+    ADD_FAILURE() << "finished_count=" << finished_count;
+    umount2(first_->get_mountpoint().c_str(), MNT_FORCE);
+  }
+  EXPECT_EQ(read_text_file(second_->get_path()), "AAAA........");
+}
+
+/// The server's data directory is on a small file system.
+class FullDiskTest : public MappingTest {
+ protected:
+  void SetUp() override {
+    const std::string default_directory = std::filesystem::temp_directory_path();
+    if (!has_kernel("6.16") || mount("tmpfs", disk_.get_path().c_str(), "tmpfs", 0, "size=160m")) {
+      GTEST_SKIP() << "this test needs Linux 6.16 and root";
+    }
+    setenv("TMPDIR", disk_.get_path().c_str(), 1);
+    start_server({.log_size_mib = 16});
+    setenv("TMPDIR", default_directory.c_str(), 1);
+    first_ = &start_mount();
+    second_ = &start_mount();
+    write_text_file(first_->get_path(), "............");
+    probe_.reset(open(first_->get_path("probe").c_str(), O_WRONLY | O_CREAT | O_DSYNC, 0644));
+  }
+  void TearDown() override {
+    probe_.reset();
+    MappingTest::TearDown();
+    server_.reset();
+    umount2(disk_.get_path().c_str(), MNT_DETACH);
+  }
+
+  void fill_disk() {
+    const uint64_t size = std::filesystem::space(disk_.get_path()).available - (1 << 20);
+    write_text_file(disk_.get_path("filler"), std::string(size, 'x'));
+    ASSERT_TRUE(wait_until([&] { return pwrite(probe_.get(), "x", 1, 0) < 0; }));
+    ASSERT_EQ(errno, ENOSPC);
+  }
+  void free_space() {
+    std::filesystem::remove(disk_.get_path("filler"));
+    ASSERT_TRUE(wait_until([&] { return pwrite(probe_.get(), "x", 1, 0) == 1; }));
+  }
+
+  TemporaryDirectory disk_;
+  UniqueFd probe_;
+};
+
+TEST_F(FullDiskTest, RepeatedStoreIsWrittenAfterAFailedWriteBack) {
+  Mapping mapping(first_->get_path(), 12);
+  mapping.set_lock(F_WRLCK, 0);
+  fill_disk();
+  mapping.store_text(0, "AAAA");
+  ASSERT_EQ(fsync(mapping.get_descriptor()), -1);
+  free_space();
+  mapping.store_text(0, "AAAA");
+  EXPECT_EQ(fsync(mapping.get_descriptor()), 0);
+  EXPECT_EQ(read_text_file(second_->get_path()), "AAAA........");
+}
+
+TEST_F(FullDiskTest, UnlockFailsAndKeepsTheLockUntilTheStoresAreWritten) {
+  Mapping mapping(first_->get_path(), 12);
+  const AgentFile other = open_file(second_->get_path());
+  mapping.set_lock(F_WRLCK, 0, 12);
+  fill_disk();
+  mapping.store_text(0, "AAAAAAAAAAAA");
+  for (const short type : {F_UNLCK, F_RDLCK}) {
+    EXPECT_EQ(mapping.try_set_lock(type, 0, 12), ENOSPC);
+    EXPECT_EQ(other.try_lock(0, F_RDLCK), -EAGAIN);
+  }
+  EXPECT_EQ(mapping.load_text(0), "AAAA");
+  free_space();
+  ASSERT_EQ(pwrite(mapping.get_descriptor(), "BBBB", 4, 4), 4);
+  ASSERT_EQ(ftruncate(mapping.get_descriptor(), 10), 0);
+  mapping.set_lock(F_UNLCK, 0, 12);
+  ASSERT_EQ(other.try_lock(0), 0);
+  EXPECT_EQ(other.agent.read_text(other.descriptor), "AAAABBBBAA");
+}
+
+TEST_F(FullDiskTest, StoresThatACloseAbandonsNeverReplaceALaterWrite) {
+  Mapping mapping(first_->get_path(), 12);
+  ASSERT_EQ(lockf(mapping.get_descriptor(), F_LOCK, 0), 0);
+  fill_disk();
+  mapping.store_text(0, "AAAA");
+  ASSERT_EQ(fsync(mapping.get_descriptor()), -1);
+  EXPECT_EQ(close(dup(mapping.get_descriptor())), -1);
+  free_space();
+  const AgentFile other = open_file(second_->get_path());
+  ASSERT_EQ(other.try_lock(0), 0);
+  ASSERT_EQ(other.agent.write_text(other.descriptor, 0, "BBBB"), 4);
+  ASSERT_EQ(other.unlock_record(0), 0);
+  mapping.set_lock(F_WRLCK, 0);
+  EXPECT_EQ(mapping.load_text(0), "BBBB");
+  mapping.set_lock(F_UNLCK, 0);
+  EXPECT_EQ(other.agent.read_text(other.descriptor), "BBBB........");
+}
+
 class MappingRevocationTest : public MappingTest {
  protected:
   MappingRevocationTest() { server_options_.lease_seconds = 2; }
@@ -228,6 +323,19 @@ TEST_P(MappingSignalTest, EndsAWriteBackThatWaitsForTheServer) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Signals, MappingSignalTest, testing::Values(SIGTERM, SIGKILL));
+
+TEST_F(MappingTest, NameOfAWalIndexAloneChangesNoLock) {
+  write_text_file(first_->get_path("ledger-shm"), "....");
+  for (MountProcess* mount : {first_, second_}) {
+    const Mapping holder(first_->get_path("ledger-shm"), 4);
+    const Mapping other(mount->get_path("ledger-shm"), 4);
+    holder.set_lock(F_WRLCK, 120, 8);
+    EXPECT_EQ(other.try_set_lock(F_WRLCK, 0, 4096), EAGAIN);
+    holder.set_lock(F_UNLCK, 120, 8);
+    EXPECT_EQ(other.try_set_lock(F_WRLCK, 0, 4096), 0);
+    other.set_lock(F_UNLCK, 0, 4096);
+  }
+}
 
 TEST_F(MappingTest, SqliteWalIsUsedByOneMountAtATime) {
   const std::array paths{first_->get_path("bank.db"), second_->get_path("bank.db")};

@@ -53,6 +53,11 @@ MountProcess::~MountProcess() {
   umount2(get_mountpoint().c_str(), MNT_DETACH);
 }
 
+size_t MountProcess::get_thread_count() const {
+  return std::distance(
+      std::filesystem::directory_iterator(fmt::format("/proc/{}/task", process_.get_pid())), {});
+}
+
 void MountFixture::SetUp() {
   if (geteuid() != 0 || !UniqueFd(open("/dev/fuse", O_RDWR | O_CLOEXEC))) {
     GTEST_SKIP() << "this test needs root and /dev/fuse";

@@ -24,6 +24,7 @@ class MountProcess {
   }
   [[nodiscard]] std::string get_mountpoint() const { return directory_.get_path(); }
   ChildProcess& get_process() { return process_; }
+  [[nodiscard]] size_t get_thread_count() const;
 
  private:
   TemporaryDirectory directory_;

@@ -1,0 +1,52 @@
+// What FileSystem does between a lock's grant and its reply: earlier holders may have changed data
+// and sizes of which the kernel has copies. See journal/mount-file-size.md.
+
+#include "mount/file_system.h"
+#include "mount/thread_status.h"
+
+namespace rangefs::mount {
+
+void FileSystem::revalidate_file(pid_t thread_id, Inode& inode,
+                                 const client::Attributes& attributes,
+                                 const std::shared_ptr<CompletionGroup>& group) {
+  const bool has_stale_size = !inode.kernel_size.is_exactly(attributes.size);
+  const bool has_stale_pages = inode.is_mapped && inode.page_cache_change != attributes.change;
+  if (!has_stale_size && !has_stale_pages) return;
+  const auto update_kernel = [=, this, inode = inode.shared_from_this(),
+                              change = attributes.change] {
+    // No notification sets a size: the kernel takes one only from the reply to its own request.
+    if (has_stale_size) {
+      inode->kernel_size.refresh_bounds(
+          [&] { return refresh_file_size(thread_id, inode->inode_number); });
+    }
+    if (!has_stale_pages) return true;
+    if (!invalidator_.invalidate_pages(inode->node_id, *inode->mapped_file)) return false;
+    inode->page_cache_change = change;
+    return true;
+  };
+  invalidator_.run_task(update_kernel,
+                        [group](bool is_done) { group->record_error(is_done ? 0 : EIO); });
+}
+
+void FileSystem::revalidate_files(fuse_req_t request, Inode& inode) {
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  // A lock in one file can guard the pages of another.
+  auto inodes = inodes_.list_mapped_inodes();
+  if (std::find(inodes.begin(), inodes.end(), inode.shared_from_this()) == inodes.end()) {
+    inodes.push_back(inode.shared_from_this());
+  }
+  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
+  const auto group = std::make_shared<CompletionGroup>([this, ticket](int error_number) {
+    if (interrupts_.finish_request(ticket)) fuse_reply_err(ticket.request, error_number);
+  });
+  for (const std::shared_ptr<Inode>& file : inodes) {
+    // A call fails only if the file or the mount is gone, which its next use reports.
+    client_.get_attributes_async(file->handle, {},
+                                 [=, this](const client::Result<client::Attributes>& attributes) {
+                                   if (attributes)
+                                     revalidate_file(thread_id, *file, *attributes, group);
+                                 });
+  }
+}
+
+}  // namespace rangefs::mount

@@ -1,0 +1,118 @@
+// The calls that use the kernel's copy of a file's size, after another mount has changed the size.
+
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <sys/sendfile.h>
+#include <sys/uio.h>
+
+#include <set>
+#include <sstream>
+
+#include "mount/support/mapping.h"
+#include "mount/support/mount_fixture.h"
+
+namespace rangefs {
+namespace {
+
+ssize_t write_with_flags(int descriptor, std::string text, int flags, off_t offset = -1) {
+  const iovec part{text.data(), text.size()};
+  return pwritev2(descriptor, &part, 1, offset, flags);
+}
+
+class FileSizeTest : public MountFixture {
+ protected:
+  void SetUp() override {
+    MountFixture::SetUp();
+    if (IsSkipped()) return;
+    path_ = start_mount().get_path();
+    other_path_ = start_mount().get_path();
+    write_text_file(path_, "head");
+  }
+
+  [[nodiscard]] UniqueFd open_ledger(int flags = O_RDWR) const {
+    return UniqueFd{open(path_.c_str(), flags | O_CLOEXEC)};
+  }
+  /// The other mount replaces the contents under a lock. Then `descriptor` takes that lock.
+  void hand_over_contents(int descriptor, const std::string& contents) {
+    ASSERT_EQ(flock(descriptor, LOCK_UN), 0);
+    const UniqueFd other(open(other_path_.c_str(), O_RDWR | O_CLOEXEC));
+    ASSERT_EQ(flock(other.get(), LOCK_EX), 0);
+    ASSERT_EQ(ftruncate(other.get(), 0), 0);
+    ASSERT_EQ(write(other.get(), contents.data(), contents.size()), contents.size());
+    ASSERT_EQ(flock(other.get(), LOCK_UN), 0);
+    ASSERT_EQ(flock(descriptor, LOCK_EX), 0);
+  }
+
+  std::string path_;
+  std::string other_path_;
+};
+
+TEST_F(FileSizeTest, AppendUnderALockFindsTheEndAndReportsItsOffset) {
+  for (const auto& [open_flags, write_flags] : {std::pair{O_APPEND, 0}, {0, RWF_APPEND}}) {
+    const UniqueFd file = open_ledger(O_RDWR | open_flags);
+    for (const std::string contents : {"a longer record", "short"}) {
+      SCOPED_TRACE(fmt::format("write_flags={} contents={}", write_flags, contents));
+      hand_over_contents(file.get(), contents);
+      ASSERT_EQ(write_with_flags(file.get(), "!", write_flags), 1);
+      EXPECT_EQ(lseek(file.get(), 0, SEEK_CUR), contents.size() + 1);
+      EXPECT_EQ(read_text_file(other_path_), contents + "!");
+    }
+  }
+}
+
+TEST_F(FileSizeTest, KernelCopiesUnderALockAreComplete) {
+  const UniqueFd file = open_ledger();
+  const UniqueFd copy(open((path_ + ".copy").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
+  off_t offset = 0;
+  hand_over_contents(file.get(), std::string(10'000, 'a'));
+  EXPECT_EQ(sendfile(copy.get(), file.get(), &offset, 1 << 20), 10'000);
+  offset = 0;
+  hand_over_contents(file.get(), std::string(20'000, 'b'));
+  EXPECT_EQ(copy_file_range(file.get(), &offset, copy.get(), nullptr, 1 << 20, 0), 20'000);
+  EXPECT_TRUE(read_text_file(path_ + ".copy") ==
+              std::string(10'000, 'a') + std::string(20'000, 'b'));
+}
+
+TEST_F(FileSizeTest, MappingUnderALockReachesTheNewEnd) {
+  if (!has_kernel("6.16")) GTEST_SKIP() << "this test needs Linux 6.16";
+  Mapping mapping(path_, 2 * kRecordSize);
+  ASSERT_EQ(mapping.load_text(0), "head");
+  hand_over_contents(mapping.get_descriptor(), "head....");
+  mapping.store_text(4, "AAAA");
+  ASSERT_EQ(fsync(mapping.get_descriptor()), 0);
+  ASSERT_EQ(read_text_file(other_path_), "headAAAA");
+  hand_over_contents(mapping.get_descriptor(), std::string(kRecordSize, '.') + "tail");
+  EXPECT_EQ(mapping.load_text(kRecordSize), "tail");
+}
+
+TEST_F(FileSizeTest, DISABLED_AppendsWithoutALockLoseNoLine) {
+  constexpr int kLineCount = 300;
+  for (const auto& [open_flags, write_flags] : {std::pair{O_APPEND, 0}, {0, RWF_APPEND}}) {
+    write_text_file(path_, "");
+    const auto append_lines = [](const std::string& path, int open_mode, int write_mode) {
+      const UniqueFd file(open(path.c_str(), O_WRONLY | O_CLOEXEC | open_mode));
+      for (int index = 0; index < kLineCount; ++index) {
+        ASSERT_GT(write_with_flags(file.get(), fmt::format("{} {}\n", path, index), write_mode), 0);
+      }
+    };
+    {
+      const std::jthread other(append_lines, other_path_, open_flags, write_flags);
+      append_lines(path_, open_flags, write_flags);
+    }
+    std::istringstream contents(read_text_file(path_));
+    std::multiset<std::string> lines;
+    for (std::string line; std::getline(contents, line);) lines.insert(line);
+    EXPECT_EQ(lines.size(), 2 * kLineCount) << "write_flags=" << write_flags;
+    EXPECT_EQ(std::set(lines.begin(), lines.end()).size(), lines.size());
+  }
+}
+
+TEST_F(FileSizeTest, PositionedWriteAtTheFormerEndIsNoAppend) {
+  const UniqueFd file = open_ledger();
+  write_text_file(other_path_, "head....tail");
+  ASSERT_EQ(write_with_flags(file.get(), "AAAA", 0, 4), 4);
+  EXPECT_EQ(read_text_file(other_path_), "headAAAAtail");
+}
+
+}  // namespace
+}  // namespace rangefs
