@@ -67,6 +67,12 @@ class AdminService::Implementation : public ServerObserver {
                            revocation.file_ids);
   }
 
+  void record_refused_reclaim(const RefusedReclaim& refusal) override {
+    audit_log.append_event("refused_reclaim",
+                           append_client_columns({{"status", refusal.status}}, refusal.client),
+                           {refusal.file_id});
+  }
+
   void record_overdue_recall(const DelegationReport& delegation) override {
     audit_log.append_event("overdue_recall",
                            append_client_columns(AdminJson::object(), delegation.client),

@@ -15,8 +15,16 @@ inline constexpr std::string_view kImplementationName = "rangefs";
 /// A set of kFeature* bits.
 using Features = uint64_t;
 
+/// SET_GROUPS (process_types.h).
+inline constexpr Features kFeatureManyGroups = 1 << 8;
+/// The other operations of process_types.h.
+inline constexpr Features kFeatureProcesses = 1 << 9;
+/// The filehandle of a file that RENAME has replaced stays valid for a moment.
+inline constexpr Features kFeatureReplacedFiles = 1 << 10;
+
 /// All that this build implements.
-inline constexpr Features kAllFeatures = 0;
+inline constexpr Features kAllFeatures =
+    kFeatureManyGroups | kFeatureProcesses | kFeatureReplacedFiles;
 
 /// Sent once for each client ID. The result is the Features that both sides have.
 struct ExtensionsArgs {

@@ -62,11 +62,20 @@ enum class Op : uint32_t {
   kWantDelegation = 56,
   kDestroyClientid = 57,
   kReclaimComplete = 58,
+  kAllocate = 59,
+  kDeallocate = 62,
+  kSeek = 69,
   kLastOfMinorVersion2 = 75,  ///< REMOVEXATTR (RFC 8276).
   kIllegal = 10044,
 
   // Private operations: see extensions.h.
   kExtensions = 0x52460000,
+  kSetGroups = 0x52460020,
+  kRegisterProcess = 0x52460021,
+  kListDisconnected = 0x52460022,
+  kReleaseDead = 0x52460023,
+  kListBlockers = 0x52460024,
+  kReportWaits = 0x52460025,
 };
 
 [[nodiscard]] constexpr bool is_private(Op op) {

@@ -4,6 +4,8 @@
 
 #include "wire/extensions.h"
 #include "wire/file_types.h"
+#include "wire/process_types.h"
+#include "wire/sparse_types.h"
 
 namespace rangefs::nfs {
 
@@ -49,7 +51,12 @@ using Operations = boost::mp11::mp_push_back<
     Operation<TestStateidArgs, std::vector<Status>>, Operation<ReclaimCompleteArgs>,
     Operation<ExtensionsArgs, Features>, Operation<SequenceArgs, SequenceResult>,
     Operation<ExchangeIdArgs, ExchangeIdResult>, Operation<CreateSessionArgs, CreateSessionResult>,
-    Operation<DestroySessionArgs>, Operation<DestroyClientidArgs>, Operation<BackchannelCtlArgs>,
+    Operation<AllocateArgs>, Operation<DeallocateArgs>, Operation<SeekArgs, SeekResult>,
+    Operation<SetGroupsArgs>, Operation<RegisterProcessArgs>,
+    Operation<ListDisconnectedArgs, std::vector<std::string_view>>, Operation<ReleaseDeadArgs>,
+    Operation<ListBlockersArgs, std::vector<Blocker>>,
+    Operation<ReportWaitsArgs, std::optional<uint32_t>>, Operation<DestroySessionArgs>,
+    Operation<DestroyClientidArgs>, Operation<BackchannelCtlArgs>,
     Operation<BindConnToSessionArgs, BindConnToSessionResult>>;
 
 }  // namespace rangefs::nfs

@@ -28,12 +28,13 @@ std::string format_path(const Compound& compound, FileId file_id, std::string_vi
 
 std::string format_operation(Op op) {
   static constexpr std::pair<Op, const char*> kNames[] = {
-      {Op::kAccess, "access"}, {Op::kCreate, "create"},   {Op::kGetAttr, "getattr"},
-      {Op::kLink, "link"},     {Op::kLock, "lock"},       {Op::kLockT, "test_lock"},
-      {Op::kLookup, "lookup"}, {Op::kLookupP, "lookup"},  {Op::kOpen, "open"},
-      {Op::kRead, "read"},     {Op::kReadDir, "readdir"}, {Op::kReadLink, "readlink"},
-      {Op::kRemove, "remove"}, {Op::kRename, "rename"},   {Op::kSetAttr, "setattr"},
-      {Op::kWrite, "write"}};
+      {Op::kAccess, "access"}, {Op::kCreate, "create"},     {Op::kGetAttr, "getattr"},
+      {Op::kLink, "link"},     {Op::kLock, "lock"},         {Op::kLockT, "test_lock"},
+      {Op::kLookup, "lookup"}, {Op::kLookupP, "lookup"},    {Op::kOpen, "open"},
+      {Op::kRead, "read"},     {Op::kReadDir, "readdir"},   {Op::kReadLink, "readlink"},
+      {Op::kRemove, "remove"}, {Op::kRename, "rename"},     {Op::kSetAttr, "setattr"},
+      {Op::kWrite, "write"},   {Op::kAllocate, "allocate"}, {Op::kDeallocate, "deallocate"},
+      {Op::kSeek, "seek"}};
   for (const auto& [named_op, name] : kNames) {
     if (named_op == op) return name;
   }

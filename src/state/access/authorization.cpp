@@ -117,6 +117,24 @@ bool restrict_credentials(const ClientAccess& access, Credentials& caller) {
   return !access.users || access.users->contains(caller.uid);
 }
 
+/// Turns the claimed identity in `compound.caller` into the one as whom the request runs.
+void apply_client_rule(Compound& compound) {
+  const ClientAccess& access = compound.connection->access;
+  Credentials& caller = compound.caller;
+  compound.is_user_refused = !restrict_credentials(access, caller);
+  compound.has_full_access = !compound.is_user_refused && get_root_level(access) == kWrite;
+  if (compound.is_user_refused) {
+    caller = {};
+  } else if (const auto& mapped = access.mapped_user) {
+    caller = {.uid = mapped->uid};
+    if (mapped->groups.empty()) return;
+    caller.gid = mapped->groups.front();
+    caller.groups.assign(mapped->groups.begin() + 1, mapped->groups.end());
+  } else if (access.squash_root.value_or(compound.get_server().options.squash_root)) {
+    squash_root(caller);
+  }
+}
+
 }  // namespace
 
 bool authenticate_caller(Compound& compound, const AuthSys* credential) {
@@ -131,19 +149,13 @@ bool authenticate_caller(Compound& compound, const AuthSys* credential) {
     record_refused_request(compound);
     return false;
   }
-  compound.is_user_refused = !restrict_credentials(access, caller);
-  compound.has_full_access = !compound.is_user_refused && get_root_level(access) == kWrite;
-  if (compound.is_user_refused) {
-    caller = {};
-  } else if (const auto& mapped = access.mapped_user) {
-    caller = {.uid = mapped->uid};
-    if (mapped->groups.empty()) return true;
-    caller.gid = mapped->groups.front();
-    caller.groups.assign(mapped->groups.begin() + 1, mapped->groups.end());
-  } else if (access.squash_root.value_or(compound.get_server().options.squash_root)) {
-    squash_root(caller);
-  }
+  apply_client_rule(compound);
   return true;
+}
+
+void set_caller_groups(Compound& compound, uint32_t gid, std::span<const uint32_t> groups) {
+  compound.caller = {compound.principal_uid, gid, {groups.begin(), groups.end()}};
+  apply_client_rule(compound);
 }
 
 Status require_access(Compound& compound, AccessLevel level, std::string_view name) {
@@ -172,6 +184,8 @@ AccessLevel get_required_level(Op op) {
       return kTraverse;
     case Op::kReadLink:
     case Op::kLockT:
+    case Op::kListBlockers:
+    case Op::kSeek:
     case Op::kRead:
       return kRead;
     default:

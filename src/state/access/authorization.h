@@ -12,6 +12,9 @@ namespace rangefs {
 /// Returns false, and reports why, if the request must be refused.
 bool authenticate_caller(Compound& compound, const AuthSys* credential);
 
+/// Replaces the groups that the caller claims, under the same rules as those of its credential.
+void set_caller_groups(Compound& compound, uint32_t gid, std::span<const uint32_t> groups);
+
 /// Checks that the caller has `level` on the current file or, with a `name`, on that entry of the
 /// current directory. Limits the caller's file permissions to its level. No mutex may be held.
 Status require_access(Compound& compound, AccessLevel level, std::string_view name = {});

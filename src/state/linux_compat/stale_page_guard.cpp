@@ -293,6 +293,13 @@ Status guard_truncation(Compound& compound, FileState& file, uint64_t old_size, 
                              {new_size, std::min(old_size, get_page(new_size, kMaxPageSize).end)});
 }
 
+Status guard_deallocation(Compound& compound, FileState& file, ByteSpan span) {
+  if (!file.stale_pages) return Status::kOk;
+  if (!is_former_holder(compound, file)) return guard_partial_pages(compound, file, span);
+  forget_extents(compound, file, span);  // Linux flushes before it deallocates.
+  return Status::kOk;
+}
+
 void forget_extents(Compound& compound, FileState& file, ByteSpan span) {
   if (span.offset == span.end || !is_former_holder(compound, file)) return;
   StalePageGuard& guard = *file.stale_pages;

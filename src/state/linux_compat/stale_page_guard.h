@@ -42,6 +42,9 @@ NfsResult<std::vector<ByteSpan>> guard_write(Compound& compound, FileState& file
 /// Call before the file's size is set. Returns kSuspended while it reads from the disk.
 Status guard_truncation(Compound& compound, FileState& file, uint64_t old_size, uint64_t new_size);
 
+/// Call before `span` becomes a hole. Returns kSuspended while it reads from the disk.
+Status guard_deallocation(Compound& compound, FileState& file, ByteSpan span);
+
 /// Call when the compound's client has read or written `span`. It has no stale copy of it then.
 void forget_extents(Compound& compound, FileState& file, ByteSpan span);
 

@@ -132,6 +132,9 @@ struct Client {
 
   Duration longest_recall{};
 
+  /// From REGISTER_PROCESS. The tag is 0 for a client that has sent none.
+  std::atomic<uint64_t> process_tag = 0;
+  std::atomic<bool> serves_other_processes = false;
   /// Open connections whose `latest_client` this is.
   std::atomic<int> own_connection_count = 0;
   std::atomic<uint64_t> next_stateid_serial = 0;

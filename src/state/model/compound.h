@@ -51,6 +51,8 @@ struct Compound : std::enable_shared_from_this<Compound> {
 
   CurrentFile current;
   CurrentFile saved;
+  /// As the latest LOOKUP found it. Answers a GETATTR if the file is removed in between.
+  FileMetadata looked_up_file;
 
   std::atomic<RunState> run_state = RunState::kRunning;
   std::atomic<bool> is_wait_cancelled = false;

@@ -20,7 +20,7 @@ bool Credentials::is_in_group(uint32_t group) const {
 }
 
 Credentials make_credentials(const AuthSys& credential) {
-  return {credential.uid, credential.gid, credential.groups};
+  return {credential.uid, credential.gid, {credential.groups.begin(), credential.groups.end()}};
 }
 
 void squash_root(Credentials& caller) {

@@ -2,6 +2,8 @@
 
 // POSIX permission rules over mode bits.
 
+#include <boost/container/small_vector.hpp>
+
 #include "state/model/result.h"
 #include "wire/rpc.h"
 
@@ -12,14 +14,13 @@ inline constexpr uint32_t kMayWrite = 2;
 inline constexpr uint32_t kMayRead = 4;
 
 /// The caller, after root squashing. The default is the anonymous user.
-// NOLINTNEXTLINE(bugprone-exception-escape): a static_vector fits one of equal capacity.
 struct Credentials {
   static constexpr uint32_t kNobody = 65534;
   static constexpr uint32_t kAllPermissions = kMayRead | kMayWrite | kMayExecute;
 
   uint32_t uid = kNobody;
   uint32_t gid = kNobody;
-  decltype(AuthSys::groups) groups;
+  boost::container::small_vector<uint32_t, AuthSys::kMaxGroupCount> groups;
   /// What the client's rule allows on the current file, even to root and to the file's owner.
   uint32_t permission_mask = kAllPermissions;
 

@@ -7,6 +7,7 @@
 #include <map>
 #include <shared_mutex>
 
+#include "locks/wait_graph.h"
 #include "state/model/file_table.h"
 #include "state/model/server_options.h"
 #include "state/model/statistics.h"
@@ -84,6 +85,9 @@ struct ServerState {
   std::map<uint32_t, RemoteVolume> remote_volumes;
   absl::btree_set<FileId> referral_ancestor_ids;
 
+  std::mutex wait_graph_mutex;  ///< Taken with no other mutex held.
+  WaitGraph wait_graph;
+
   std::mutex registry_mutex;
   // Guarded by `registry_mutex`.
   uint64_t last_client_serial = 0;
@@ -91,6 +95,9 @@ struct ServerState {
   std::map<nfs::ClientId, std::shared_ptr<Client>> clients;
   std::map<std::string, OwnerRecord, std::less<>> owners;
   std::map<nfs::SessionId, std::shared_ptr<Session>> sessions;
+  /// By host name and serial: clients with an instance token whose backchannel has closed. Some
+  /// have reconnected since.
+  std::map<std::pair<std::string, uint64_t>, std::shared_ptr<Client>> disconnected_clients;
   /// Clients of the previous instance that have not returned, by owner and principal.
   std::multimap<std::pair<std::string, Principal>, std::unique_ptr<Recovery>> absent_clients;
   /// By record ID: clients that have sent RECLAIM_COMPLETE during a server-wide grace period. They

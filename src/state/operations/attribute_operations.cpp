@@ -17,7 +17,11 @@ using nfs::Bitmap;
 /// The current file as other clients see it, which may need a query of its delegation holder.
 NfsResult<nfs::Attributes> query_current_attributes(Compound& compound, const Bitmap& mask) {
   RANGEFS_RETURN_IF_ERROR(check_readable(mask));
-  RANGEFS_ASSIGN_OR_RETURN(file, compound.get_store().get_metadata(compound.current.file_id));
+  auto stored = compound.get_store().get_metadata(compound.current.file_id);
+  if (!stored && compound.looked_up_file.file_id == compound.current.file_id) {
+    stored = compound.looked_up_file;
+  }
+  RANGEFS_ASSIGN_OR_RETURN(file, stored);
   RANGEFS_RETURN_IF_ERROR(query_delegation_holders(compound, mask, {&file, 1}));
   return get_attributes(compound.get_server(), file, mask);
 }

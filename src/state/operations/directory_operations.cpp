@@ -5,6 +5,7 @@
 #include "state/arbitration/conflicts.h"
 #include "state/arbitration/holders.h"
 #include "state/linux_compat/attribute_queries.h"
+#include "state/model/file_waits.h"
 #include "state/model/filehandles.h"
 #include "state/operations/attributes.h"
 #include "state/operations/operations.h"
@@ -12,6 +13,9 @@
 namespace rangefs {
 namespace {
 
+/// A mount looks a name up and then uses the filehandle, and the kernel repeats that only once. A
+/// replaced file is therefore kept for the system calls that had already found it.
+constexpr Duration kReplacedFileRetention = std::chrono::seconds{2};
 constexpr size_t kMaxSymlinkSize = 4095;
 /// The smallest encoded directory entry with attributes, and the most entries in one reply.
 constexpr size_t kMinEntrySize = 28;
@@ -160,7 +164,12 @@ Status execute_operation(Compound& compound, const nfs::RenameArgs& args) {
                              store.rename_entry(source_directory.file_id, args.source_name,
                                                 target_directory.file_id, args.target_name));
     record_rename(compound, args, target.has_value());
-    if (target_file) mark_if_orphan(store, *target_file);
+    if (target_file) {
+      mark_if_orphan(store, *target_file);
+      if (target_file->is_orphan) {
+        reserve_file(compound.get_server(), *target_file, 0, kReplacedFileRetention);
+      }
+    }
     compound.require_durable(position);
   }
   compound.reply(nfs::RenameResult{get_change_info(compound, source_directory),

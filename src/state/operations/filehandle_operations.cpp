@@ -35,12 +35,18 @@ Status execute_operation(Compound& compound, const nfs::PutRootFhArgs& /*args*/)
 
 Status execute_operation(Compound& compound, const nfs::PutFhArgs& args) {
   RANGEFS_ASSIGN_OR_RETURN(handle, decode_filehandle(compound.get_server(), args.filehandle));
-  // A file with holders is a regular file that exists, and the next operation needs its state in
-  // the processor's cache anyway.
-  if (const LockedFile state = compound.get_server().files.lock_file_if_present(handle.file_id);
-      state && !state->holders.empty() && state->generation == handle.generation) {
-    compound.current = {.file_id = handle.file_id, .generation = handle.generation};
-    return Status::kOk;
+  if (const LockedFile state = compound.get_server().files.lock_file_if_present(handle.file_id)) {
+    // A file with holders is a regular file that exists, and the next operation needs its state in
+    // the processor's cache anyway.
+    if (!state->holders.empty() && state->generation == handle.generation) {
+      compound.current = {.file_id = handle.file_id, .generation = handle.generation};
+      return Status::kOk;
+    }
+    // Other clients open by a cached filehandle, and need this error to find the new file.
+    if (state->is_orphan && state->holders.empty() && state->grace_count == 0 &&
+        (compound.get_client().features & nfs::kFeatureReplacedFiles) == 0) {
+      return Status::kStale;
+    }
   }
   RANGEFS_ASSIGN_OR_RETURN(file, compound.get_store().get_metadata(handle.file_id));
   if (file.generation != handle.generation) return Status::kStale;
@@ -68,6 +74,7 @@ Status execute_operation(Compound& compound, const nfs::RestoreFhArgs& /*args*/)
 Status execute_operation(Compound& compound, const nfs::LookupArgs& args) {
   RANGEFS_ASSIGN_OR_RETURN(file, lookup_in_current_directory(compound, args.name));
   set_current_file(compound, file);
+  compound.looked_up_file = file;
   return Status::kOk;
 }
 

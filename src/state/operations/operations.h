@@ -6,6 +6,8 @@
 
 #include "state/model/compound.h"
 #include "wire/extensions.h"
+#include "wire/process_types.h"
+#include "wire/sparse_types.h"
 
 namespace rangefs {
 
@@ -17,6 +19,11 @@ namespace rangefs {
   X(BindConnToSessionArgs)                 \
   X(DestroyClientidArgs)                   \
   X(ExtensionsArgs)                        \
+  X(SetGroupsArgs)                         \
+  X(RegisterProcessArgs)                   \
+  X(ListDisconnectedArgs)                  \
+  X(ReleaseDeadArgs)                       \
+  X(ReportWaitsArgs)                       \
   X(SequenceArgs)                          \
   X(BackchannelCtlArgs)                    \
   X(ReclaimCompleteArgs)                   \
@@ -52,6 +59,10 @@ namespace rangefs {
   X(LockArgs)                         \
   X(LockTArgs)                        \
   X(LockUArgs)                        \
+  X(ListBlockersArgs)                 \
+  X(AllocateArgs)                     \
+  X(DeallocateArgs)                   \
+  X(SeekArgs)                         \
   X(ReadArgs)                         \
   X(WriteArgs)                        \
   X(CommitArgs)

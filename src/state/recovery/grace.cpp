@@ -14,21 +14,8 @@ namespace {
 constexpr int kMaxGracePeriodCount = 2;
 
 void expire_absent_clients(EventContext& context) {
-  ServerState& server = context.server;
-  std::unique_lock lock{server.registry_mutex};
-  const auto absent_clients = std::exchange(server.absent_clients, {});
-  // Erased under the mutex, so that a client returning now writes its new record after this.
-  for (const auto& [key, recovery] : absent_clients) {
-    server.raise_barrier(server.store.erase_client_record(recovery->record_id));
-  }
-  lock.unlock();
-  for (const auto& [key, recovery] : absent_clients) {
-    resolve_recovery(context, *recovery, nullptr);
-    server.statistics.add(&ServerStatistics::revocations);
-    server.observer.record_revocation({.client = recovery->name,
-                                       .reason = RevocationReason::kMissedGrace,
-                                       .file_ids = list_file_ids(recovery->files)});
-  }
+  revoke_absent_clients(context, RevocationReason::kMissedGrace,
+                        [](const ClientName&, const Principal&) { return true; });
 }
 
 void fence_if_reclaiming(EventContext& context, const std::shared_ptr<Client>& client) {
@@ -154,6 +141,29 @@ void adopt_recovery(ServerState& server, const std::shared_ptr<Client>& client) 
   renew_lease(server, *client);
   client->reclaim_time = server.get_lease_time();
   server.timers.add_timer(server.grace_end, client, fence_if_reclaiming);
+}
+
+void revoke_absent_clients(
+    EventContext& context, RevocationReason reason,
+    const std::function<bool(const ClientName&, const Principal&)>& matches) {
+  ServerState& server = context.server;
+  std::vector<std::unique_ptr<Recovery>> recoveries;
+  std::unique_lock lock{server.registry_mutex};
+  for (auto next = server.absent_clients.begin(); next != server.absent_clients.end();) {
+    const auto entry = next++;
+    if (!matches(entry->second->name, entry->first.second)) continue;
+    const auto& recovery = recoveries.emplace_back(std::move(entry->second));
+    server.absent_clients.erase(entry);
+    // Erased under the mutex, so that a client returning now writes its new record after this.
+    server.raise_barrier(server.store.erase_client_record(recovery->record_id));
+  }
+  lock.unlock();
+  for (const auto& recovery : recoveries) {
+    resolve_recovery(context, *recovery, nullptr);
+    server.statistics.add(&ServerStatistics::revocations);
+    server.observer.record_revocation(
+        {.client = recovery->name, .reason = reason, .file_ids = list_file_ids(recovery->files)});
+  }
 }
 
 Status authorize_reclaim(Compound& compound, uint32_t access) {

@@ -24,6 +24,11 @@ void adopt_recovery(ServerState& server, const std::shared_ptr<Client>& client);
 /// Its recovery record decides, whoever the caller is.
 Status authorize_reclaim(Compound& compound, uint32_t access);
 
+/// Revokes the clients of the previous instance that have not returned and that satisfy `matches`,
+/// which runs under the registry mutex. No mutex may be held.
+void revoke_absent_clients(EventContext& context, RevocationReason reason,
+                           const std::function<bool(const ClientName&, const Principal&)>& matches);
+
 /// RECLAIM_COMPLETE for all file systems. No mutex may be held.
 Status complete_reclaim(Compound& compound);
 

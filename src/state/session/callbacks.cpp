@@ -2,6 +2,7 @@
 
 #include "state/session/client_eviction.h"
 #include "state/session/leases.h"
+#include "wire/process_types.h"
 
 namespace rangefs {
 namespace {
@@ -244,10 +245,15 @@ void unbind_connection(ServerState& server, Connection& connection) {
     set_latest_client(connection, nullptr);
   }
   for (const auto& session : list_backchannel_sessions(connection)) {
-    const std::scoped_lock lock{session->client->mutex};
+    Client& client = *session->client;
+    const std::scoped_lock registry_lock{server.registry_mutex};
+    const std::scoped_lock lock{client.mutex};
     if (session->backchannel.get() != &connection) continue;
     session->backchannel = nullptr;
-    fill_callback_slots(server, *session->client);
+    fill_callback_slots(server, client);
+    if (!client.is_revoked && !nfs::find_instance_token(client.name.owner).empty()) {
+      server.disconnected_clients.try_emplace({client.name.host, client.serial}, session->client);
+    }
   }
   connection.core_state.last_session = nullptr;
 }

@@ -27,6 +27,7 @@ void revoke_predecessor(EventContext& context, const Client& client) {
 void unregister_client(ServerState& server, const std::shared_ptr<Client>& client) {
   const std::scoped_lock registry_lock{server.registry_mutex};
   server.clients.erase(client->name.client_id);
+  server.disconnected_clients.erase({client->name.host, client->serial});
   if (client->is_confirmed) server.statistics.add(&ServerStatistics::clients, -1);
   if (const auto iterator = server.owners.find(client->name.owner);
       iterator != server.owners.end()) {
