@@ -26,9 +26,9 @@ UniqueFd open_file(const std::string& name) {
   return file;
 }
 
-void set_lock(const UniqueFd& file, short type) {
+void set_lock(const UniqueFd& file, short type, off_t offset = 0) {
   struct flock lock {
-    .l_type = type, .l_len = kRecordSize
+    .l_type = type, .l_start = offset, .l_len = kRecordSize
   };
   RANGEFS_CHECK(fcntl(file.get(), F_SETLKW, &lock) == 0);
 }
@@ -72,6 +72,20 @@ void transfer_blocks(benchmark::State& state) {
   state.SetBytesProcessed(state.iterations() * size);
 }
 
+/// Reads each record of the file "ledger" under a lock of type `state.range(0)`.
+void scan_ledger(benchmark::State& state) {
+  const UniqueFd file = open_file("ledger");
+  const off_t size = lseek(file.get(), 0, SEEK_END);
+  std::vector<char> record(kRecordSize);
+  for ([[maybe_unused]] auto iteration : state) {
+    for (off_t offset = 0; offset + kRecordSize <= size; offset += kRecordSize) {
+      set_lock(file, static_cast<short>(state.range(0)), offset);
+      RANGEFS_CHECK(pread(file.get(), record.data(), kRecordSize, offset) == kRecordSize);
+      set_lock(file, F_UNLCK, offset);
+    }
+  }
+}
+
 void get_status_by_name(benchmark::State& state) {
   const std::string name = get_file_name(state);
   open_file(name);
@@ -98,6 +112,7 @@ BENCHMARK(lock_and_unlock)->UseRealTime()->Threads(1)->Threads(64);
 BENCHMARK(update_record_durably)->UseRealTime()->Threads(1)->Threads(64);
 BENCHMARK(transfer_blocks<pread>)->UseRealTime()->Arg(kRecordSize)->Arg(1 << 20);
 BENCHMARK(transfer_blocks<pwrite>)->UseRealTime()->Arg(kRecordSize)->Arg(1 << 20);
+BENCHMARK(scan_ledger)->UseRealTime()->Iterations(1)->Arg(F_RDLCK)->Arg(F_WRLCK);
 BENCHMARK(get_status_by_name)->UseRealTime()->Threads(1)->Threads(64);
 BENCHMARK(open_lock_and_close)->UseRealTime()->Threads(1)->Threads(64);
 BENCHMARK(create_and_remove)->UseRealTime();
