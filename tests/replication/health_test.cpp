@@ -35,6 +35,7 @@ TEST(GroupHealthTest, APrimaryWithoutItsLeaseFailsEveryHealthCheck) {
   group.get_process((primary + 2) % 3).pause();
   ASSERT_TRUE(wait_until([&] { return group.get_status(primary)["serving"] == false; }));
   EXPECT_EQ(monitor.Get("/health/primary")->status, 503);
+  EXPECT_FALSE(is_nfs_server_responding(group.get_nfs_address(primary)));
 }
 
 TEST(GroupHealthTest, APrimaryWithAFullDiskHandsOver) {

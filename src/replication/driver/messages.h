@@ -20,6 +20,10 @@ inline constexpr uint32_t kReplicationFormatVersion = 1;
 /// Increase it with each change of the log, of snapshots or of the log stream that an earlier
 /// program cannot follow. A program must be able to follow primaries of all earlier versions.
 inline constexpr uint32_t kProtocolVersion = 2;
+inline constexpr uint32_t kRepairProtocolVersion = 2;
+
+/// The epoch in the Hello of a connection for repair requests.
+inline constexpr Epoch kRepairEpoch = UINT64_MAX;
 
 /// How long a snapshot or a catch-up may wait for either disk.
 inline constexpr std::chrono::seconds kTransferTimeout{120};
@@ -34,6 +38,9 @@ enum class PeerMessageType : uint32_t {
   kSnapshotRequired,
   kSnapshotRequest,  ///< The manifest.
   kSnapshotChunk,    ///< SnapshotMessage.
+  kRepairRequest,    ///< From the store. Answered with kRepairData or kRepairRefusal.
+  kRepairData,
+  kRepairRefusal,  ///< The reason, as text.
 };
 
 struct Hello {

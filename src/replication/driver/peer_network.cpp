@@ -148,6 +148,10 @@ NetResult<void> PeerNetwork::serve_connection(Connection& connection) {
                             hello->recipient, name_));
   }
   connection.is_authenticated = true;
+  if (hello->epoch == kRepairEpoch) {
+    handlers_.serve_repairs(channel);
+    return {};
+  }
   if (hello->epoch != 0) {
     handlers_.serve_standby(connection.channel, *hello);
     return {};

@@ -17,11 +17,12 @@ namespace rangefs {
 /// direction, so they never queue behind the log. Thread-safe.
 class PeerNetwork {
  public:
-  /// Both run on the thread of the incoming connection.
+  /// All run on the thread of the incoming connection.
   struct Handlers {
     std::function<void(const Heartbeat&)> receive_heartbeat;
     /// Returns when the channel fails. It is shut down by the destructor at the latest.
     std::function<void(const std::shared_ptr<Channel>&, const Hello&)> serve_standby;
+    std::function<void(Channel&)> serve_repairs;  ///< Returns as `serve_standby` does.
   };
 
   /// `config` must outlive this object.

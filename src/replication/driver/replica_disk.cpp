@@ -89,7 +89,14 @@ DiskState ReplicaDisk::get_state() const {
   return state;
 }
 
+void ReplicaDisk::set_repair_source(RepairSource source) {
+  repair_source_ = std::move(source);
+  if (store_) store_->set_repair_source(repair_source_);
+}
+
 void ReplicaDisk::close_store() {
+  if (store_) store_->stop();  // Ends the waits of the slot's users.
+  slot_.detach_store();
   std::unique_ptr<LogStore> store;  // Destroyed without the mutex.
   DiskState state = get_state();
   state.is_ready = false;
@@ -117,6 +124,8 @@ IoResult<> ReplicaDisk::reopen_store() {
   state_ = {.is_ready = true, .disk_id = state_.disk_id};
   if (store) {
     store_ = std::move(*store);
+    store_->set_repair_source(repair_source_);
+    slot_.attach_store(*store_);
     state_.store_id = absl::BytesToHexString(std::string{view_bytes(store_->get_store_id())});
   }
   return {};

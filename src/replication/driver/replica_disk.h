@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "replication/core/group_types.h"
-#include "storage/log_store.h"
+#include "replication/driver/store_slot.h"
 
 namespace rangefs {
 
@@ -13,7 +13,7 @@ namespace rangefs {
 uint64_t generate_random_id();
 
 /// The data directory of a group member: its store, and its identity in the file replica.json.
-/// `get_state` is thread-safe; one thread makes all other calls.
+/// `get_state` and `get_slot` are thread-safe; one thread makes all other calls.
 class ReplicaDisk {
  public:
   /// Locks the directory and opens or initializes its store.
@@ -21,9 +21,16 @@ class ReplicaDisk {
                                                      const std::string& group,
                                                      StoreOptions options);
 
+  ~ReplicaDisk() { close_store(); }
+
   [[nodiscard]] DiskState get_state() const;
   /// Null if the directory holds an incomplete snapshot or a corrupt store.
   [[nodiscard]] LogStore* get_store() { return store_.get(); }
+
+  /// Holds the store while it is open.
+  [[nodiscard]] const StoreSlot& get_slot() const { return slot_; }
+  /// Applies to the open store and to later ones. See `LogStore::set_repair_source`.
+  void set_repair_source(RepairSource source);
 
   /// Opens the store as a standby, closing it first if necessary.
   IoResult<> reopen_store();
@@ -48,6 +55,8 @@ class ReplicaDisk {
   std::shared_ptr<Disk> disk_;
   mutable std::mutex mutex_;
   std::unique_ptr<LogStore> store_;
+  StoreSlot slot_;
+  RepairSource repair_source_;
   DiskState state_;  ///< Without the positions while `store_` is open.
   bool has_joined_ = false;
   bool is_promoted_ = false;

@@ -53,8 +53,13 @@ void ReplicaNode::run() {
         [&](GroupMember& member, TimePoint now) { member.receive_heartbeat(heartbeat, now); });
   };
   handlers.serve_standby = std::bind_front(&ReplicaNode::serve_standby, this);
+  handlers.serve_repairs = [this](Channel& channel) {
+    serve_repair_requests(channel, disk_->get_slot());
+  };
   network_ =
       std::make_unique<PeerNetwork>(config_, name_, std::move(listener_), std::move(handlers));
+  repair_client_ = std::make_unique<RepairClient>(config_, *network_, *coordinator_);
+  disk_->set_repair_source(std::bind_front(&RepairClient::fetch_repair_data, repair_client_.get()));
   coordinator_->start(*network_);
   role_thread_ = std::jthread([this](const std::stop_token& token) { run_roles(token); });
 }
@@ -64,8 +69,25 @@ void ReplicaNode::stop() {
   is_stopping_ = true;
   static_cast<void>(switch_over({}));  // Fails on a standby, or if nobody can take over.
   role_thread_ = {};
+  disk_->set_repair_source({});
   coordinator_->stop();
   network_.reset();
+}
+
+IoResult<std::shared_ptr<StoreSlot::Reference>> ReplicaNode::acquire_current_store() {
+  auto reference = disk_->get_slot().acquire_store();
+  const GroupStatus status = get_status();
+  const bool is_current =
+      std::all_of(status.members.begin(), status.members.end(), [&](const MemberStatus& member) {
+        return (member.name != name_ || member.is_in_sync) &&
+               (member.name != status.primary || member.is_reachable);
+      });
+  // A primary without its lease may have been replaced.
+  if (reference && is_current && (status.primary != name_ || status.is_serving)) return reference;
+  return make_io_error(IoErrorKind::kInvalid,
+                       "member {} may lack recent changes: it is not in sync, or cannot reach the "
+                       "rest of its group",
+                       name_);
 }
 
 void ReplicaNode::serve_standby(const std::shared_ptr<Channel>& channel, const Hello& hello) {

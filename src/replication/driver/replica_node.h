@@ -7,6 +7,7 @@
 #include <thread>
 #include <tl/expected.hpp>
 
+#include "replication/driver/block_repair.h"
 #include "replication/driver/coordinator.h"
 #include "replication/driver/log_sender.h"
 
@@ -48,6 +49,8 @@ class ReplicaNode {
   /// claimed the next epoch. Returns that member.
   tl::expected<std::string, std::string> switch_over(const std::string& successor);
   [[nodiscard]] GroupStatus get_status() { return coordinator_->get_status(); }
+  /// The store of the primary, or of a standby that is in sync and reaches the primary.
+  [[nodiscard]] IoResult<std::shared_ptr<StoreSlot::Reference>> acquire_current_store();
   [[nodiscard]] const GroupConfig& get_config() const { return config_; }
 
  private:
@@ -63,6 +66,7 @@ class ReplicaNode {
   std::unique_ptr<ReplicaDisk> disk_;
   std::unique_ptr<Coordinator> coordinator_;
   std::unique_ptr<PeerNetwork> network_;
+  std::unique_ptr<RepairClient> repair_client_;
 
   std::mutex mutex_;
   std::shared_ptr<LogSender> sender_;

@@ -1,0 +1,65 @@
+#include "replication/driver/block_repair.h"
+
+#include <fmt/format.h>
+
+namespace rangefs {
+namespace {
+
+/// For one read of the other member's disk.
+constexpr std::chrono::seconds kRepairTimeout{5};
+
+}  // namespace
+
+IoResult<std::string> RepairClient::fetch_repair_data(std::string_view request) {
+  GroupStatus status = coordinator_.get_status();
+  std::stable_partition(status.members.begin(), status.members.end(),
+                        std::mem_fn(&MemberStatus::is_in_sync));
+  std::vector<std::string> failures;
+  for (const MemberStatus& member : status.members) {
+    if (member.name == status.node || member.protocol_version < kRepairProtocolVersion) continue;
+    NetResult<std::string> data = ask_member(member.name, request);
+    if (data) return std::move(*data);
+    failures.push_back(fmt::format("{}: {}", member.name, data.error().message));
+  }
+  if (failures.empty()) failures.emplace_back("none is reachable");
+  return make_io_error(IoErrorKind::kCorrupt, "no member of group {} has an intact copy ({})",
+                       config_.name, fmt::join(failures, "; "));
+}
+
+NetResult<std::string> RepairClient::ask_member(const std::string& name, std::string_view request) {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    const auto idle = idle_channels_.extract(name);
+    lock.unlock();
+    const auto channel = idle ? idle.mapped() : network_.open_channel(name, kRepairEpoch, 0);
+    RANGEFS_RETURN_IF_ERROR(channel);
+    const auto reply = (*channel)
+                           ->send_message(PeerMessageType::kRepairRequest, request, kRepairTimeout)
+                           .and_then([&] { return (*channel)->receive_message(kRepairTimeout); });
+    // The member may have closed an idle connection.
+    if (!reply && idle && reply.error().error_number != ETIMEDOUT) continue;
+    RANGEFS_RETURN_IF_ERROR(reply);
+    const bool has_data = reply->type == PeerMessageType::kRepairData;
+    std::string payload{reply->payload};
+    lock.lock();
+    idle_channels_.emplace(name, *channel);
+    if (!has_data) return make_net_error(EIO, std::move(payload));
+    return payload;
+  }
+}
+
+void serve_repair_requests(Channel& channel, const StoreSlot& slot) {
+  while (const auto request = channel.receive_message(kTransferTimeout)) {
+    if (request->type != PeerMessageType::kRepairRequest) return;
+    IoResult<std::string> data = make_io_error(IoErrorKind::kIo, "its store is not open");
+    if (const auto reference = slot.acquire_store()) {
+      data = reference->store.read_repair_data(request->payload);
+    }
+    // A failure shuts the channel down, which ends the loop.
+    static_cast<void>(
+        channel.send_message(data ? PeerMessageType::kRepairData : PeerMessageType::kRepairRefusal,
+                             data ? *data : data.error().message, kRepairTimeout));
+  }
+}
+
+}  // namespace rangefs

@@ -1,0 +1,34 @@
+#pragma once
+
+// Both ends of the connections over which a member fetches a block that is damaged on its own disk.
+// The stores make and verify the requests and replies.
+
+#include "replication/driver/coordinator.h"
+#include "replication/driver/store_slot.h"
+
+namespace rangefs {
+
+/// Thread-safe. The arguments must outlive this object.
+class RepairClient {
+ public:
+  RepairClient(const GroupConfig& config, const PeerNetwork& network, Coordinator& coordinator)
+      : config_(config), network_(network), coordinator_(coordinator) {}
+
+  /// A RepairSource: asks each reachable member in turn, those in sync first. Blocks.
+  IoResult<std::string> fetch_repair_data(std::string_view request);
+
+ private:
+  NetResult<std::string> ask_member(const std::string& name, std::string_view request);
+
+  const GroupConfig& config_;
+  const PeerNetwork& network_;
+  Coordinator& coordinator_;
+  std::mutex mutex_;
+  /// By member. A damaged disk causes many requests, and each connection costs a handshake.
+  std::multimap<std::string, std::shared_ptr<Channel>> idle_channels_;
+};
+
+/// Answers the requests of one RepairClient connection until it fails or is idle for a while.
+void serve_repair_requests(Channel& channel, const StoreSlot& slot);
+
+}  // namespace rangefs
