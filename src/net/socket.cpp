@@ -1,8 +1,10 @@
 #include "net/socket.h"
 
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 
@@ -126,6 +128,18 @@ NetResult<void> wait_for_events(int descriptor, short events, TimePoint deadline
     if (ready_count == 0) return make_system_error(ETIMEDOUT, "poll");
     if (errno != EINTR) return make_system_error(errno, "poll");
   }
+}
+
+bool is_draining_backlog(int socket, Duration interval) {
+  // The kernel of a stopped process also acknowledges small requests.
+  constexpr int kMinBacklogSize = 8192;
+  int backlog_size = 0;
+  tcp_info info{};
+  socklen_t info_size = sizeof info;
+  return ioctl(socket, SIOCOUTQ, &backlog_size) == 0 && backlog_size >= kMinBacklogSize &&
+         getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &info_size) == 0 &&
+         std::chrono::milliseconds{std::max(info.tcpi_last_data_sent, info.tcpi_last_ack_recv)} <
+             interval;
 }
 
 size_t raise_descriptor_limit() {

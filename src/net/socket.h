@@ -34,6 +34,10 @@ Endpoint get_local_endpoint(int socket);
 /// Blocks until poll(2) reports one of `events` or an error. Fails with ETIMEDOUT at `deadline`.
 NetResult<void> wait_for_events(int descriptor, short events, TimePoint deadline);
 
+/// True if the TCP `socket` has a backlog of output, and has both sent data and received an
+/// acknowledgement within `interval`: the link is slow, but the peer is reading.
+bool is_draining_backlog(int socket, Duration interval);
+
 /// Raises the soft RLIMIT_NOFILE to the hard limit, and returns it.
 size_t raise_descriptor_limit();
 

@@ -27,6 +27,27 @@ TEST(ConnectTest, NamesTheCauseOfAFailure) {
   EXPECT_EQ(get_result_errno(Client::connect({{"127.0.0.1:port"}})), EINVAL);
 }
 
+TEST_F(ConnectionTest, TransfersALargeRecordOverASlowLink) {
+  TcpProxy proxy{server_.get_address()};
+  const ReservedPort unused_port;
+  const auto client = get_value(Client::connect(
+      {.addresses = {proxy.get_address(), unused_port.get_address()}, .use_delegations = false}));
+  const File file = open_file(*client);
+  const std::string data(1 << 20, 'x');
+  get_value(write_text(file, 0, data));
+  proxy.set_rate(500'000);
+
+  std::string buffer(data.size(), '?');
+  PendingResult<size_t> read;
+  file.read_async(0, std::as_writable_bytes(std::span{buffer}), read.make_callback());
+  EXPECT_EQ(get_value(read.wait_for_result()), data.size());
+  EXPECT_EQ(client->get_statistics().reconnect_count, 0);
+  // The proxy acknowledges the request at once, so the client cannot see its progress.
+  PendingResult<void> write;
+  file.write_async(0, std::as_bytes(std::span{data}), Stability::kStable, write.make_callback());
+  EXPECT_TRUE(write.wait_for_result());
+}
+
 TEST_F(ConnectionTest, LeavesASilentAddressWhileIdle) {
   const ReservedPort standby;
   TcpProxy first{server_.get_address()};

@@ -47,6 +47,11 @@ void TcpProxy::set_delay(Direction direction, Duration delay) {
   directions_[get_index(direction)].delay = delay;
 }
 
+void TcpProxy::set_rate(size_t bytes_per_second) {
+  const std::lock_guard lock(mutex_);
+  bytes_per_second_ = bytes_per_second;
+}
+
 void TcpProxy::hold_traffic(Direction direction) {
   const std::lock_guard lock(mutex_);
   directions_[get_index(direction)].is_held = true;
@@ -140,7 +145,7 @@ bool TcpProxy::forward_data(Link& link, size_t direction_index) {
       queue.chunks.push_back({now, std::string(buffer.data(), byte_count.value_or(0))});
     }
   }
-  while (!state.is_held && !queue.chunks.empty() &&
+  while (!state.is_held && state.next_send_time <= now && !queue.chunks.empty() &&
          queue.chunks.front().arrival_time + state.delay <= now) {
     std::string& data = queue.chunks.front().data;
     if (data.empty()) return false;
@@ -148,6 +153,9 @@ bool TcpProxy::forward_data(Link& link, size_t direction_index) {
     const size_t byte_count =
         link.sources[1 - direction_index].write_some(data).value_or(data.size());
     state.forwarded_byte_count += byte_count;
+    if (bytes_per_second_ > 0) {
+      state.next_send_time = now + Duration{std::chrono::seconds{byte_count}} / bytes_per_second_;
+    }
     if (byte_count < data.size()) {
       data.erase(0, byte_count);
       break;

@@ -26,6 +26,8 @@ class TcpProxy {
 
   /// Forwards each byte no earlier than `delay` after its arrival.
   void set_delay(Direction direction, Duration delay);
+  /// Limits each direction to `bytes_per_second`, over all connections. 0 removes the limit.
+  void set_rate(size_t bytes_per_second);
   /// Buffers data and ends of streams without forwarding them, on new connections too.
   void hold_traffic(Direction direction);
   /// Holds both directions: a partition that loses nothing.
@@ -46,6 +48,7 @@ class TcpProxy {
   struct DirectionState {
     Duration delay{};
     bool is_held = false;
+    TimePoint next_send_time;
     size_t forwarded_byte_count = 0;
   };
 
@@ -58,6 +61,7 @@ class TcpProxy {
   mutable std::mutex mutex_;
   std::array<DirectionState, 2> directions_;
   std::list<Link> links_;
+  size_t bytes_per_second_ = 0;
   bool is_refusing_ = false;
   size_t accepted_connection_count_ = 0;
   std::jthread thread_;

@@ -12,8 +12,9 @@
 
 #include "base/check.h"
 #include "client/driver/addresses.h"
-#include "client/model/shared_state.h"
+#include "client/model/file_state.h"
 #include "client/session/errors.h"
+#include "net/socket.h"
 #include "wire/rpc.h"
 
 namespace rangefs::client {
@@ -132,6 +133,17 @@ struct Driver::Channel final : CoreEffects {
   void report_event(const Event& event) override {
     if (!driver.options_.on_event) return;
     driver.defer_action([&on_event = driver.options_.on_event, event] { on_event(event); });
+  }
+  /// The transfer of a large record on a slow link is not silence.
+  void note_progress(TimePoint now) {
+    core.execute(now, [](CoreState& state) { state.session.note_received_record(); });
+  }
+  void handle_timer(TimePoint now) {
+    if (connection && core.has_calls_in_flight() &&
+        is_draining_backlog(connection->stream.get_descriptor(), kFailoverTimeout / 4)) {
+      note_progress(now);
+    }
+    core.handle_timer(now);
   }
 
   Driver& driver;
@@ -405,7 +417,7 @@ void Driver::poll_events(Lock& lock, int epoll) {
   if (is_timer_due) {
     timer_deadline_ = TimePoint::max();
     for (size_t index = 0; index < channels_.size(); ++index) {
-      channels_[index]->core.handle_timer(BootClock::now());
+      channels_[index]->handle_timer(BootClock::now());
     }
   }
   apply_effects(lock);
@@ -454,6 +466,7 @@ void Driver::receive_records(Lock& lock, Channel& channel) {
       detach_connection(channel);
       return channel.core.handle_disconnect(now);
     }
+    if (*size > 0 && complete_size == 0) channel.note_progress(now);
     connection->input_size = input_size - complete_size;
     if (complete_size > 0) std::memmove(buffer, buffer + complete_size, connection->input_size);
     has_more = *size == kMaxReceiveSize;

@@ -35,7 +35,8 @@ class Session::Probe : public Request {
   bool encode(nfs::CompoundBuilder& /*builder*/) override { return true; }
   void handle_reply(Reply& /*reply*/) override {
     session_.probe_start_time_.reset();
-    session_.silence_factor_ = 1;
+    // The probe may have overtaken a large write that a slow link has yet to carry.
+    if (session_.storage_request_count_ == 0) session_.silence_factor_ = 1;
   }
   // The probe stays outstanding, so the connection is dropped at the silence deadline.
   void handle_failure(const Error& /*error*/) override {}
