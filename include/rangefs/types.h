@@ -245,6 +245,9 @@ struct Statistics {
   uint64_t reclaimed_lock_count = 0;  ///< Including those under a reclaimed delegation.
   uint64_t lost_lock_count = 0;
   uint64_t cached_read_count = 0;  ///< Reads served from the cache under a delegation.
+  uint64_t range_grant_count = 0;  ///< Requests for ranges of a shared file that were granted.
+  uint64_t range_recall_count = 0;
+  uint64_t range_race_count = 0;  ///< Range recalls that arrived during a request or a return.
 };
 
 }  // namespace rangefs::client

@@ -316,6 +316,8 @@ class ConfigLoader {
     options.has_server_wide_grace = settings_.server_wide_grace;
     options.squash_root = settings_.root_squash;
     options.grant_delegations = settings_.delegations;
+    options.grant_range_delegations = settings_.range_delegations;
+    options.delegates_to_all_clients = settings_.delegate_to_all_clients;
     options.limits.max_clients = settings_.max_clients;
     options.limits.max_sessions_per_client = settings_.max_sessions_per_client;
     options.limits.max_stateids_per_client = settings_.max_stateids_per_client;

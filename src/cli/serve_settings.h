@@ -30,6 +30,8 @@ struct ServeSettings {
   int64_t threads = 0;
   bool root_squash = true;
   bool delegations = true;
+  bool range_delegations = true;
+  bool delegate_to_all_clients = false;
   std::filesystem::path mount;
   std::string monitor;
   std::string log_level = "info";
@@ -71,6 +73,11 @@ struct ServeSettings {
     visit(Info{"threads", "N", "Event loops; 0 chooses by the available cores", 0, 1024}, threads);
     visit(Info{"root_squash", "", "Treat user 0 as nobody"}, root_squash);
     visit(Info{"delegations", "", "Grant delegations"}, delegations);
+    visit(Info{"range_delegations", "", "Delegate the unshared ranges of shared files"},
+          range_delegations);
+    visit(Info{"delegate_to_all_clients", "",
+               "Also delegate to Linux and other NFS clients (unsafe)"},
+          delegate_to_all_clients);
     visit(Info{"mount", "DIR", "Keep the export mounted here for programs on this host"}, mount);
     visit(Info{"monitor", "HOST:PORT", "Serve metrics, health and the live page"}, monitor);
     visit(Info{"log_level", "LEVEL", "debug, info, warning or error"}, log_level);

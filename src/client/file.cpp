@@ -34,7 +34,7 @@ void call_async(const FilePointer& file, Callback<T> callback, const Start& star
 }
 
 bool try_local_lock(const FilePointer& file, const LockRequest& request) {
-  return file && ClientCore::is_delegated(*file->open) && !file->driver->is_inherited() &&
+  return file && ClientCore::may_lock_locally(*file->open) && !file->driver->is_inherited() &&
          ClientCore::try_local_lock(*file->open, request, BootClock::now());
 }
 

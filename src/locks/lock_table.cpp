@@ -128,12 +128,6 @@ void LockTable::move_array_to_index() {
   array_.clear();
 }
 
-bool LockTable::has_locks(OwnerId owner) const {
-  if (index_ && index_->find_first_lock(owner, LockRange{})) return true;
-  return std::any_of(array_.begin(), array_.end(),
-                     [owner](const HeldLock& held) { return held.owner == owner; });
-}
-
 size_t LockTable::get_lock_count() const {
   return array_.size() + (index_ ? index_->get_lock_count() : 0);
 }
@@ -161,6 +155,47 @@ std::vector<HeldLock> LockTable::list_locks(OwnerId owner, LockRange range) cons
     return left.range.first < right.range.first;
   });
   return locks;
+}
+
+std::optional<HeldLock> LockTable::find_first_lock(OwnerId owner, LockRange range) const {
+  std::optional<HeldLock> first = index_ ? index_->find_first_lock(owner, range) : std::nullopt;
+  for (const HeldLock& held : array_) {
+    if (held.owner == owner && held.range.overlaps(range) &&
+        (!first || held.range.first < first->range.first)) {
+      first = held;
+    }
+  }
+  return first;
+}
+
+bool LockTable::has_locks(OwnerId owner) const { return find_first_lock(owner, {}).has_value(); }
+
+std::optional<LockKind> LockTable::find_covering_kind(OwnerId owner, LockRange range) const {
+  LockKind kind = LockKind::kExclusive;
+  while (const auto held = find_first_lock(owner, range)) {
+    if (held->range.first > range.first) break;
+    kind = std::min(kind, held->kind);
+    if (held->range.last >= range.last) return kind;
+    range.first = held->range.last + 1;
+  }
+  return std::nullopt;
+}
+
+std::vector<LockRange> LockTable::list_gaps(OwnerId owner, LockRange range) const {
+  std::vector<LockRange> gaps;
+  for (const HeldLock& held : list_locks(owner, range)) {
+    if (held.range.first > range.first) gaps.push_back({range.first, held.range.first - 1});
+    if (held.range.last >= range.last) return gaps;
+    range.first = held.range.last + 1;
+  }
+  gaps.push_back(range);
+  return gaps;
+}
+
+bool LockTable::has_lock_in(LockRange range) const {
+  // A lock escapes the search of its own owner only.
+  return find_conflict({OwnerId{0}, range, LockKind::kExclusive}) ||
+         find_conflict({OwnerId{1}, range, LockKind::kExclusive});
 }
 
 }  // namespace rangefs

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <limits>
@@ -30,6 +31,13 @@ struct LockRange {
   }
   [[nodiscard]] constexpr bool overlaps(LockRange other) const {
     return first <= other.last && other.first <= last;
+  }
+  [[nodiscard]] constexpr bool contains(LockRange other) const {
+    return first <= other.first && other.last <= last;
+  }
+  /// Precondition: the ranges overlap.
+  [[nodiscard]] constexpr LockRange clip_to(LockRange other) const {
+    return {std::max(first, other.first), std::min(last, other.last)};
   }
   bool operator==(const LockRange&) const = default;
 };
@@ -86,6 +94,15 @@ class LockTable {
 
   /// The locks of `owner` that overlap `range`, unclipped, in ascending order of offset.
   [[nodiscard]] std::vector<HeldLock> list_locks(OwnerId owner, LockRange range = {}) const;
+
+  /// The first of those locks.
+  [[nodiscard]] std::optional<HeldLock> find_first_lock(OwnerId owner, LockRange range) const;
+  /// The weakest kind with which `owner` holds any byte of `range`, if it holds them all.
+  [[nodiscard]] std::optional<LockKind> find_covering_kind(OwnerId owner, LockRange range) const;
+  /// The parts of `range` that `owner` does not hold, in ascending order of offset.
+  [[nodiscard]] std::vector<LockRange> list_gaps(OwnerId owner, LockRange range) const;
+  /// Whether a lock of any owner overlaps `range`.
+  [[nodiscard]] bool has_lock_in(LockRange range) const;
 
  private:
   void replace_range(const HeldLock& lock, bool is_release);

@@ -2,7 +2,7 @@
 
 #include "state/arbitration/conflicts.h"
 #include "state/arbitration/holders.h"
-#include "state/delegation/delegations.h"
+#include "state/delegation/recalls.h"
 #include "state/model/file_waits.h"
 #include "state/operations/compound_runner.h"
 #include "state/recovery/grace.h"
@@ -94,8 +94,10 @@ bool NfsServer::recall_file(FileId file_id, Duration holdoff, TimePoint now) {
   EventContext context{*state_, now};
   const LockedFile file = state_->files.lock_file(file_id);
   reserve_file(*state_, *file, 0, holdoff);
-  begin_recall(context, *file);
-  return file->delegation != nullptr;
+  for (Delegation* delegation : file->delegations.list_delegations()) {
+    begin_recall(context, *file, *delegation);
+  }
+  return !file->delegations.is_empty();
 }
 
 bool NfsServer::revoke_client(uint64_t client_id) {

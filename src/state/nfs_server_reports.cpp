@@ -1,6 +1,6 @@
 // The read-only methods of NfsServer.
 
-#include "state/delegation/delegations.h"
+#include "state/delegation/recalls.h"
 #include "state/nfs_server.h"
 
 namespace rangefs {
@@ -66,7 +66,10 @@ FileReport NfsServer::describe_file(FileId file_id) const {
   const LockedFile file = state_->files.lock_file_if_present(file_id);
   if (!file) return report;
   report.is_in_grace = file->grace_count > 0;
-  if (file->delegation) report.delegation = describe_delegation(*state_, *file);
+  for (const Delegation* delegation : file->delegations.list_delegations()) {
+    report.delegations.push_back(describe_delegation(*state_, *file, *delegation));
+    if (!report.delegation || delegation->recall) report.delegation = report.delegations.back();
+  }
   for (const auto& [serial, holder] : file->holders) {
     if (!holder->opens.empty()) report.open_clients.push_back(holder->client->name);
   }
@@ -95,8 +98,9 @@ std::vector<ClientReport> NfsServer::list_clients() const {
 std::vector<DelegationReport> NfsServer::list_delegations(bool only_recalled) const {
   std::vector<DelegationReport> reports;
   state_->files.visit_files([&](const FileState& file) {
-    if (file.delegation && (!only_recalled || file.delegation->recall)) {
-      reports.push_back(describe_delegation(*state_, file));
+    for (const Delegation* delegation : file.delegations.list_delegations()) {
+      if (only_recalled && !delegation->recall) continue;
+      reports.push_back(describe_delegation(*state_, file, *delegation));
     }
   });
   return reports;

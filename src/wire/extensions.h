@@ -22,14 +22,22 @@ inline constexpr Features kFeatureProcesses = 1 << 9;
 /// The filehandle of a file that RENAME has replaced stays valid for a moment.
 inline constexpr Features kFeatureReplacedFiles = 1 << 10;
 
+/// The operations of range_types.h.
+inline constexpr Features kFeatureRanges = 1;
+
 /// All that this build implements.
 inline constexpr Features kAllFeatures =
-    kFeatureManyGroups | kFeatureProcesses | kFeatureReplacedFiles;
+    kFeatureRanges | kFeatureManyGroups | kFeatureProcesses | kFeatureReplacedFiles;
 
-/// Sent once for each client ID. The result is the Features that both sides have.
+/// Sent once for each client ID.
 struct ExtensionsArgs {
   static constexpr Op kOp = Op::kExtensions;
   Features features = kAllFeatures;
+};
+
+struct ExtensionsResult {
+  Features features = 0;        ///< Those that both sides have.
+  uint64_t max_lock_count = 0;  ///< For this client, including the locks that it grants itself.
 };
 
 }  // namespace rangefs::nfs

@@ -70,6 +70,10 @@ enum class Op : uint32_t {
 
   // Private operations: see extensions.h.
   kExtensions = 0x52460000,
+  kRangeGet = 0x52460001,
+  kLockTransfer = 0x52460002,
+  kRangeReturn = 0x52460003,
+  kListChanges = 0x52460004,
   kSetGroups = 0x52460020,
   kRegisterProcess = 0x52460021,
   kListDisconnected = 0x52460022,
@@ -77,10 +81,6 @@ enum class Op : uint32_t {
   kListBlockers = 0x52460024,
   kReportWaits = 0x52460025,
 };
-
-[[nodiscard]] constexpr bool is_private(Op op) {
-  return static_cast<uint32_t>(op) >> 8 == static_cast<uint32_t>(Op::kExtensions) >> 8;
-}
 
 /// nfs_cb_opnum4 (RFC 8881 section 19.2.1).
 enum class CallbackOp : uint32_t {
@@ -92,6 +92,12 @@ enum class CallbackOp : uint32_t {
   kNotifyLock = 13,
   kLastOfMinorVersion2 = 15,
   kIllegal = 10044,
+  kRecallRange = 0x52460000,  ///< Private.
 };
+
+/// `op` is an Op or a CallbackOp.
+[[nodiscard]] constexpr bool is_private(auto op) {
+  return static_cast<uint32_t>(op) >> 8 == static_cast<uint32_t>(Op::kExtensions) >> 8;
+}
 
 }  // namespace rangefs::nfs

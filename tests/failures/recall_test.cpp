@@ -145,7 +145,7 @@ INSTANTIATE_TEST_SUITE_P(Callbacks, BackchannelFailureTest, testing::Bool(),
 
 TEST(RecallTest, ReturnProceedsWhileMoreRequestsWaitThanThreadsExist) {
   constexpr int kWaiterCount = 16;
-  ServerProcess server{{.thread_count = 2}};
+  ServerProcess server{{.thread_count = 2, .extra_arguments = {"--delegate-to-all-clients"}}};
   const auto waiter = connect_client(server.get_address(), false);
   get_value(open_file(*waiter, "ledger").close());
   WireClient holder{server.get_address(), 4};

@@ -15,25 +15,15 @@ using Verdict = RecordProxy::Verdict;
 
 constexpr size_t kLockCount = 10;
 
-/// Shortens the transfer in `record` to its first `lock_count` LOCK operations.
-void truncate_transfer(std::string& record, const simulation::CompoundSummary& compound,
-                       size_t lock_count) {
-  uint32_t operation_count = 0;
-  for (const auto& operation : compound.operations) {
-    if (operation.op == nfs::Op::kDelegReturn) break;
-    if (operation.op == nfs::Op::kLock && lock_count-- == 0) break;
-    ++operation_count;
-  }
-  record.replace(compound.operation_count_offset, sizeof operation_count,
-                 encode_xdr(operation_count));
-}
+/// The operations of a handoff: SEQUENCE, PUTFH, LOCK_TRANSFER, LIST_CHANGES and DELEGRETURN.
+constexpr size_t kTransferIndex = 2;
+constexpr size_t kOperationCount = 5;
 
-/// The parameter is the number of locks that the server has accepted when it is killed. With one
-/// more than all of them, it has accepted the DELEGRETURN too.
+/// The parameter is the number of those operations that the server has executed when it is killed.
 class InterruptedReturnTest : public testing::TestWithParam<size_t> {};
 
 TEST_P(InterruptedReturnTest, HolderKeepsEveryLock) {
-  const size_t transferred_count = GetParam();
+  const uint32_t executed_count = GetParam();
   ServerProcess server;
   std::optional<uint32_t> transfer_xid;
   std::atomic<bool> is_acknowledged = false;
@@ -53,16 +43,18 @@ TEST_P(InterruptedReturnTest, HolderKeepsEveryLock) {
     }
     if (!message.is_call) return Verdict::kForward;
     const auto compound = simulation::summarize_compound(record);
-    if (compound.count_operations(nfs::Op::kLock) == kLockCount) {
+    if (compound.count_operations(nfs::Op::kLockTransfer) == 1) {
       transfer_xid = message.xid;
-      if (transferred_count <= kLockCount) truncate_transfer(record, compound, transferred_count);
+      EXPECT_EQ(compound.operations.size(), kOperationCount);
+      record.replace(compound.operation_count_offset, sizeof executed_count,
+                     encode_xdr(executed_count));
     }
     return Verdict::kForward;
   });
   ASSERT_EQ(probe_record(server, "ledger", 0), Status::kDelay);
   ASSERT_TRUE(wait_until([&] { return is_acknowledged.load(); }));
-  ASSERT_EQ(get_statistic(server, "locks"), std::min(transferred_count, kLockCount));
-  ASSERT_EQ(get_statistic(server, "delegations"), transferred_count <= kLockCount ? 1 : 0);
+  ASSERT_EQ(get_statistic(server, "locks"), executed_count > kTransferIndex ? kLockCount : 0);
+  ASSERT_EQ(get_statistic(server, "delegations"), executed_count < kOperationCount ? 1 : 0);
 
   partition.set_refusing(true);
   server.restart();
@@ -78,8 +70,8 @@ TEST_P(InterruptedReturnTest, HolderKeepsEveryLock) {
   EXPECT_EQ(holder->get_statistics().lost_lock_count, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(TransferredCount, InterruptedReturnTest,
-                         testing::Range<size_t>(0, kLockCount + 2));
+INSTANTIATE_TEST_SUITE_P(ExecutedCount, InterruptedReturnTest,
+                         testing::Range<size_t>(kTransferIndex, kOperationCount + 1));
 
 /// Holds record 0 of its own file, behind a proxy that can keep it from reclaiming.
 struct Desktop {

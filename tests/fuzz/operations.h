@@ -5,6 +5,7 @@
 #include "wire/extensions.h"
 #include "wire/file_types.h"
 #include "wire/process_types.h"
+#include "wire/range_types.h"
 #include "wire/sparse_types.h"
 
 namespace rangefs::nfs {
@@ -34,7 +35,10 @@ using StateOperations = boost::mp11::mp_list<
     Operation<OpenArgs, OpenResult>, Operation<LockArgs, Stateid>, Operation<LockUArgs, Stateid>,
     Operation<LockTArgs>, Operation<CloseArgs, Stateid>, Operation<DelegReturnArgs>,
     Operation<WantDelegationArgs, OpenDelegation>, Operation<OpenDowngradeArgs, Stateid>,
-    Operation<FreeStateidArgs>, Operation<ReadArgs, ReadResult>, Operation<WriteArgs, WriteResult>>;
+    Operation<FreeStateidArgs>, Operation<RangeGetArgs, RangeGetResult>,
+    Operation<LockTransferArgs, std::vector<Stateid>>, Operation<RangeReturnArgs>,
+    Operation<ListChangesArgs, ListChangesResult>, Operation<ReadArgs, ReadResult>,
+    Operation<WriteArgs, WriteResult>>;
 
 /// Every operation that the server implements.
 using Operations = boost::mp11::mp_push_back<
@@ -49,7 +53,7 @@ using Operations = boost::mp11::mp_push_back<
     Operation<GetAttrArgs, Attributes>, Operation<SetAttrArgs, Bitmap>, Operation<VerifyArgs>,
     Operation<NVerifyArgs>, Operation<CommitArgs, Verifier>,
     Operation<TestStateidArgs, std::vector<Status>>, Operation<ReclaimCompleteArgs>,
-    Operation<ExtensionsArgs, Features>, Operation<SequenceArgs, SequenceResult>,
+    Operation<ExtensionsArgs, ExtensionsResult>, Operation<SequenceArgs, SequenceResult>,
     Operation<ExchangeIdArgs, ExchangeIdResult>, Operation<CreateSessionArgs, CreateSessionResult>,
     Operation<AllocateArgs>, Operation<DeallocateArgs>, Operation<SeekArgs, SeekResult>,
     Operation<SetGroupsArgs>, Operation<RegisterProcessArgs>,

@@ -155,7 +155,8 @@ class ServerScript {
     StoreOptions store_options = make_stepped_options(random_());
     store_options.log_bytes = 256 << 10;
     store_ = LogStore::open(disk_, std::move(store_options)).value();
-    NfsServerOptions options{.lease = std::chrono::seconds{2}, .squash_root = false};
+    NfsServerOptions options{
+        .lease = std::chrono::seconds{2}, .squash_root = false, .delegates_to_all_clients = true};
     options.limits = {8, 2, 16, 8};
     options.min_delegation_holdoff = std::chrono::milliseconds{100};
     options.fill_random = [this](std::span<uint8_t> output) {

@@ -152,7 +152,7 @@ class ProtocolTest : public testing::Test {
   /// Ticks for `duration`. The clients in `renewing` send a SEQUENCE every second.
   void advance_time(Duration duration, std::initializer_list<TestClient*> renewing = {});
 
-  NfsServerOptions options{.lease = kLease};
+  NfsServerOptions options{.lease = kLease, .delegates_to_all_clients = true};
   TimePoint now;
   /// While true, the store makes nothing durable.
   bool is_disk_stalled = false;

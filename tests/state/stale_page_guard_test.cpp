@@ -104,7 +104,7 @@ class StalePageGuardTest : public ProtocolTest {
 
   size_t count_records() { return store->get_recovery_records().clients.size(); }
 
-  TestClient& holder_ = add_client("holder");
+  TestClient& holder_ = add_client("Linux NFSv4.1 holder");
   TestClient& neighbor_ = add_client("neighbor");
   OpenFile held_;
   OpenFile shared_;
@@ -193,6 +193,8 @@ TEST_F(StalePageGuardTest, StoresBytesThatTheirWriterHasLockedExclusively) {
   holder_.complete_reclaims();
   write_data(holder_, {held_.filehandle, other_stateid}, kRecordSize,
              std::string(kRecordSize, '.'));
+  neighbor_.establish_session();  // An unlocked read waits for the file's grace period.
+  neighbor_.complete_reclaims();
   EXPECT_EQ(read_data(holder_, held_).substr(kRecordSize + 4, 4), "....");
 }
 

@@ -1,8 +1,11 @@
 #include "client/authority/delegation.h"
 
+#include "client/authority/delegation_request.h"
 #include "client/authority/lock_changes.h"
-#include "client/data/uncommitted_writes.h"
+#include "client/authority/lock_transfer.h"
+#include "client/authority/revalidation.h"
 #include "client/session/errors.h"
+#include "wire/range_types.h"
 
 namespace rangefs::client {
 namespace {
@@ -36,49 +39,6 @@ class ReturnRequest final : public Request {
   std::string handle_;
   nfs::Stateid stateid_;
   uint64_t epoch_ = session_.get_epoch();
-};
-
-/// A request on behalf of a file's delegation. One is pending at a time, and a restart cancels it.
-class DelegationRequest : public Request {
- public:
-  DelegationRequest(CoreState& core, FileState& file)
-      : core_(core), file_(file.shared_from_this()) {
-    credentials = file.credentials;
-    priority = Priority::kUrgent;
-    file.is_delegation_busy = true;
-  }
-  bool encode(nfs::CompoundBuilder& builder) final {
-    if (file_->final_error || epoch_ != core_.session.get_epoch()) return false;
-    builder.add_operations(nfs::PutFhArgs{file_->handle});
-    encode_operations(builder);
-    return true;
-  }
-  void handle_reply(Reply& reply) final {
-    reply.skip_results(1);
-    if (!file_->final_error) handle_results(reply);
-  }
-  void handle_failure(const Error& error) final {
-    core_.lose_file(*file_, static_cast<Status>(error.nfs_status));
-  }
-
- protected:
-  virtual void encode_operations(nfs::CompoundBuilder& builder) = 0;
-  virtual void handle_results(Reply& reply) = 0;
-
-  void finish() {
-    file_->is_delegation_busy = false;
-    core_.schedule_advance(*file_);
-  }
-  void retry_or_lose_file(Status status) {
-    if (is_transient(status)) return core_.session.retry_later(shared_from_this());
-    core_.lose_file(*file_, status);
-  }
-
-  CoreState& core_;
-  FileReference file_;
-
- private:
-  uint64_t epoch_ = core_.session.get_epoch();
 };
 
 /// Checks a delegation from a reply that may have been replayed from the server's cache, long
@@ -129,30 +89,45 @@ class CleanupRequest final : public DelegationRequest {
 /// Transfers the local locks to the server, then returns the delegation (RFC 8881 section 10.4.4).
 class HandoffRequest final : public DelegationRequest {
  public:
-  HandoffRequest(CoreState& core, FileState& file) : DelegationRequest(core, file) {
-    changes_.add_locks(file.locks.take_contents().table);
-  }
+  using DelegationRequest::DelegationRequest;
 
  private:
+  void begin_return() override {
+    file_->delegation = DelegationState::kReturning;
+    is_extended_ = core_.session.has_feature(nfs::kFeatureRanges);
+    if (is_extended_) return transfer_.select_locks(*file_, std::array{LockRange{}});
+    changes_.add_locks(file_->locks.take_contents().table);
+  }
+
   void encode_operations(nfs::CompoundBuilder& builder) override {
-    is_return_encoded_ = changes_.encode(core_, *file_, builder);
-    if (is_return_encoded_) builder.add_operations(nfs::DelegReturnArgs{file_->delegation_stateid});
+    is_return_encoded_ = is_extended_ ? transfer_.encode(core_, *file_, builder)
+                                      : changes_.encode(core_, *file_, builder);
+    if (!is_return_encoded_) return;
+    // The cache is exact until the return, which an earlier attempt may have made.
+    is_version_encoded_ = is_extended_ && !may_have_executed;
+    if (is_version_encoded_) builder.add_operations(nfs::ListChangesArgs{});
+    builder.add_operations(nfs::DelegReturnArgs{file_->delegation_stateid});
   }
 
   void handle_results(Reply& reply) override {
-    if (!changes_.decode(*file_, reply)) {
+    if (!(is_extended_ ? transfer_.decode(*file_, reply) : changes_.decode(*file_, reply))) {
       if (is_denied_by_this_client(reply)) return core_.session.retry_later(shared_from_this());
       return retry_or_lose_file(reply.get_status());
     }
     if (!is_return_encoded_) return core_.session.submit(shared_from_this());
+    if (nfs::ListChangesResult version; is_version_encoded_ && reply.take_result(version)) {
+      file_->validated_change = version.change;
+    }
     if (!reply.take_result() && !(may_have_executed && reply.get_status() == Status::kBadStateid)) {
       return retry_or_lose_file(reply.get_status());
     }
+    file_->ranges.last_use_time = core_.now;
     file_->delegation = DelegationState::kNone;
     file_->is_recalled = false;
     file_->next_delegation_request_time = core_.now + kDelegationRequestInterval;
     ++core_.statistics.handoff_count;
-    core_.statistics.transferred_lock_count += changes_.get_completed_count();
+    core_.statistics.transferred_lock_count +=
+        transfer_.get_lock_count() + changes_.get_completed_count();
     finish();
   }
 
@@ -163,39 +138,19 @@ class HandoffRequest final : public DelegationRequest {
                core_.session.get_client_id();
   }
 
+  bool is_extended_ = false;  // Selects one of the two encodings of the locks.
+  LockTransfer transfer_;
   LockChangeList changes_;
   bool is_return_encoded_ = false;
+  bool is_version_encoded_ = false;
 };
 
-void start_handoff(CoreState& core, FileState& file) {
-  file.delegation = DelegationState::kReturning;
-  core.session.submit(std::make_shared<HandoffRequest>(core, file));
-}
-
-/// Unlocking under a delegation does not commit, so the handoff must.
-void commit_then_start_handoff(CoreState& core, FileState& file) {
-  file.is_delegation_busy = true;
-  call_when_writes_stable(
-      core, [&core, reference = file.shared_from_this(), epoch = core.session.get_epoch()] {
-        if (reference->final_error || epoch != core.session.get_epoch()) return;
-        start_handoff(core, *reference);
-      });
-}
-
-void mark_recalled(CoreState& core, FileState& file) {
-  if (std::exchange(file.is_recalled, true)) return;
-  ++core.statistics.recall_count;
-  file.locks.disable_fast_path();
-  core.schedule_advance(file);
-}
-
-}  // namespace
-
-void accept_delegation(CoreState& core, std::string_view handle,
-                       const nfs::OpenDelegation& delegation, const Reply& reply) {
+/// Returns the file if the delegation is new to it.
+FileState* install_delegation(CoreState& core, std::string_view handle,
+                              const nfs::OpenDelegation& delegation, const Reply& reply) {
   if (delegation.type != nfs::DelegationType::kWrite &&
       delegation.type != nfs::DelegationType::kRead) {
-    return;
+    return nullptr;
   }
   const nfs::Stateid stateid = make_unversioned(delegation.stateid);
   FileState* file = core.find_file(handle);
@@ -203,12 +158,13 @@ void accept_delegation(CoreState& core, std::string_view handle,
 
   if ((has_delegation && file->delegation_stateid == stateid) ||
       was_returned_early(core, stateid)) {
-    return;
+    return nullptr;
   }
   // RFC 8881 section 10.4.2: a read delegation does not allow local locks.
   if (file == nullptr || has_delegation || file->is_delegation_busy ||
       delegation.type == nfs::DelegationType::kRead || !core.options.use_delegations) {
-    return return_delegation(core, std::string{handle}, stateid);
+    return_delegation(core, std::string{handle}, stateid);
+    return nullptr;
   }
   ++core.statistics.delegation_count;
   file->delegation = DelegationState::kPending;
@@ -216,22 +172,35 @@ void accept_delegation(CoreState& core, std::string_view handle,
   if (delegation.is_recalled) mark_recalled(core, *file);
   if (reply.is_retransmitted) core.session.submit(std::make_shared<ValidationRequest>(core, *file));
   core.schedule_advance(*file);
+  return file;
+}
+
+}  // namespace
+
+void accept_delegation(CoreState& core, std::string_view handle,
+                       const nfs::OpenDelegation& delegation, const Reply& reply) {
+  if (FileState* file = install_delegation(core, handle, delegation, reply)) discard_cache(*file);
 }
 
 bool is_delegation_request_due(const CoreState& core, const FileState& file) {
   return file.wants_delegation && core.now >= file.next_delegation_request_time &&
          file.delegation == DelegationState::kNone && core.server_supports_want_delegation &&
-         file.open_count > 0;
+         file.open_count > 0 && !file.locks.get_delegated_bytes().has_ranges();
 }
 
 void request_delegation(CoreState& core, FileState& file, nfs::CompoundBuilder& builder) {
   file.next_delegation_request_time = core.now + kDelegationRequestInterval;
   builder.add_operations(nfs::WantDelegationArgs{});
+  request_changes(core, file, builder);
 }
 
 void handle_delegation_result(CoreState& core, FileState& file, Reply& reply) {
   nfs::OpenDelegation delegation;
-  if (reply.take_result(delegation)) return accept_delegation(core, file.handle, delegation, reply);
+  if (reply.take_result(delegation)) {
+    apply_changes(core, file, reply, file.locks.get_delegated_bytes());
+    install_delegation(core, file.handle, delegation, reply);
+    return;
+  }
   if (reply.get_status() == Status::kNotSupp || reply.get_status() == Status::kOpIllegal) {
     core.server_supports_want_delegation = false;
   }
@@ -277,7 +246,7 @@ void advance_delegation(CoreState& core, FileState& file) {
   // Until the file is reclaimed, its delegation stateid is that of the previous server instance.
   if (file.is_delegation_busy || file.open_epoch != core.session.get_epoch()) return;
   if (file.delegation == DelegationState::kActive && file.is_recalled) {
-    return commit_then_start_handoff(core, file);
+    return std::make_shared<HandoffRequest>(core, file)->submit_when_writes_stable();
   }
   if (file.delegation != DelegationState::kPending) return;
   if (file.is_recalled) {
@@ -290,6 +259,13 @@ void advance_delegation(CoreState& core, FileState& file) {
     absl::erase_if(file.owners, [](const auto& entry) { return !entry.second.stateid; });
     if (!file.owners.empty()) core.session.submit(std::make_shared<CleanupRequest>(core, file));
   }
+}
+
+void mark_recalled(CoreState& core, FileState& file) {
+  if (file.delegation == DelegationState::kNone || std::exchange(file.is_recalled, true)) return;
+  ++core.statistics.recall_count;
+  file.locks.take_contents().delegated.set_whole_file(false);
+  core.schedule_advance(file);
 }
 
 }  // namespace rangefs::client

@@ -10,13 +10,16 @@ void accept_delegation(CoreState& core, std::string_view handle,
                        const nfs::OpenDelegation& delegation, const Reply& reply);
 
 [[nodiscard]] bool is_delegation_request_due(const CoreState& core, const FileState& file);
-/// Appends WANT_DELEGATION.
+/// Appends WANT_DELEGATION, and what revalidates the cache for it.
 void request_delegation(CoreState& core, FileState& file, nfs::CompoundBuilder& builder);
 void handle_delegation_result(CoreState& core, FileState& file, Reply& reply);
 
 /// Handles CB_RECALL. Idempotent.
 void recall_delegation(CoreState& core, std::string_view handle, const nfs::Stateid& stateid,
                        const std::vector<nfs::ReferringCallList>& referring_calls);
+
+/// Stops using the file's delegation, if it has one, and starts the handoff.
+void mark_recalled(CoreState& core, FileState& file);
 
 /// True if `stateid` was recalled and returned before the reply with its grant arrived.
 [[nodiscard]] bool was_returned_early(const CoreState& core, const nfs::Stateid& stateid);

@@ -24,6 +24,7 @@ class FileCache {
   void store_data(uint64_t offset, std::string_view data);
   /// Forgets the attributes, and the extents that overlap `size` bytes at `offset`.
   void invalidate_range(uint64_t offset, uint64_t size);
+  void invalidate_attributes() { invalidate_range(0, 0); }
   void clear() { invalidate_range(0, kToEndOfFile); }
   [[nodiscard]] uint64_t get_version() const { return version_; }
 

@@ -1,6 +1,7 @@
 #include "client/core/callback_service.h"
 
 #include "client/authority/delegation.h"
+#include "client/authority/range_delegation.h"
 #include "client/locking/lock_operation.h"
 
 namespace rangefs::client {
@@ -25,7 +26,7 @@ class CallbackCompound {
     uint32_t result_count = 0;
     for (; status == Status::kOk && result_count < header.operation_count; ++result_count) {
       auto op = reader_.read_value<CallbackOp>();
-      if (op < CallbackOp::kGetAttr || op > CallbackOp::kLastOfMinorVersion2) {
+      if ((op < CallbackOp::kGetAttr || op > CallbackOp::kLastOfMinorVersion2) && !is_private(op)) {
         op = CallbackOp::kIllegal;
       }
       writer_(op);
@@ -46,6 +47,12 @@ class CallbackCompound {
       nfs::CallbackRecallArgs args;
       if (!reader_(args)) return Status::kBadXdr;
       recall_delegation(core_, args.filehandle, args.stateid, sequence_.referring_calls);
+      return Status::kOk;
+    }
+    if (op == CallbackOp::kRecallRange) {
+      nfs::CallbackRecallRangeArgs args;
+      if (!reader_(args)) return Status::kBadXdr;
+      writer_(recall_ranges(core_, args));
       return Status::kOk;
     }
     if (op == CallbackOp::kNotifyLock) {

@@ -88,6 +88,8 @@ bool ClientCore::try_local_lock(OpenInstance& file, const LockRequest& request, 
                       request.type == LockType::kShared ? LockKind::kShared : LockKind::kExclusive};
   return state.locks.try_fast_path([&](LocalLocks::Contents& contents) {
     if (now >= state.lease.get_deadline() || file.is_closed.load(std::memory_order_relaxed) ||
+        !contents.delegated.may_grant(lock.range, lock.kind) ||
+        contents.table.get_lock_count() >= contents.lock_quota ||
         !contents.table.acquire_lock(lock)) {
       return false;
     }
@@ -102,7 +104,11 @@ bool ClientCore::try_local_lock(OpenInstance& file, const LockRequest& request, 
 bool ClientCore::try_local_unlock(OpenInstance& file, Range range, LockOwner owner) {
   const auto lock_range = LockRange::from_length(range.offset, range.length);
   return lock_range && file.file->locks.try_fast_path([&](LocalLocks::Contents& contents) {
-    if (file.is_closed.load(std::memory_order_relaxed)) return false;
+    if (file.is_closed.load(std::memory_order_relaxed) ||
+        contents.delegated.get_authority(*lock_range) == Authority::kNone ||
+        contents.table.get_lock_count() > contents.lock_quota) {
+      return false;
+    }
     contents.table.release_lock(file.resolve_owner(owner), *lock_range);
     return true;
   });
@@ -208,6 +214,10 @@ Statistics ClientCore::get_statistics() const {
 const Node& ClientCore::get_node(const OpenInstance& file) { return file.node; }
 
 bool ClientCore::is_delegated(const OpenInstance& file) { return file.file->is_delegated; }
+
+bool ClientCore::may_lock_locally(const OpenInstance& file) {
+  return file.file->locks.is_fast_path_enabled();
+}
 
 bool ClientCore::is_lost(const OpenInstance& file) { return file.file->is_lost; }
 

@@ -87,6 +87,8 @@ class ClientCore {
   [[nodiscard]] static bool try_local_unlock(OpenInstance& file, Range range, LockOwner owner);
   [[nodiscard]] static const Node& get_node(const OpenInstance& file);
   [[nodiscard]] static bool is_delegated(const OpenInstance& file);
+  /// False if `try_local_lock` would fail. Cheaper than reading the clock for it.
+  [[nodiscard]] static bool may_lock_locally(const OpenInstance& file);
   [[nodiscard]] static bool is_lost(const OpenInstance& file);
   [[nodiscard]] static TimePoint get_lease_deadline(const OpenInstance& file);
 

@@ -2,6 +2,7 @@
 
 #include "client/authority/delegation.h"
 #include "client/authority/lock_changes.h"
+#include "client/authority/range_delegation.h"
 #include "client/data/uncommitted_writes.h"
 #include "client/locking/lock_operation.h"
 #include "client/locking/lock_requests.h"
@@ -111,15 +112,18 @@ void close_unused_file(CoreState& core, FileState& file) {
 void advance_file(CoreState& core, FileState& file) {
   if (file.final_error) return;
   advance_delegation(core, file);
+  if (!is_unused(file)) advance_ranges(core, file);
   advance_lock_operations(core, file);
   if (file.final_error) return;
   const bool is_delegated = file.delegation == DelegationState::kActive && !file.is_recalled;
   if (file.is_delegated != is_delegated) {
     file.is_delegated = is_delegated;
-    file.cache.clear();
+    file.locks.take_contents().delegated.set_whole_file(is_delegated);
+    file.cache.invalidate_attributes();
   }
   if (is_unused(file)) return close_unused_file(core, file);
-  if (is_delegated && !file.has_lock_operations() && !core.final_error) {
+  if ((is_delegated || file.locks.get_delegated_bytes().has_ranges()) &&
+      !file.has_lock_operations() && !core.final_error) {
     file.locks.enable_fast_path();
   }
 }
@@ -162,7 +166,7 @@ void retire_file(CoreState& core, FileState& file, const Error& error) {
   if (file.final_error) return;
   const FileReference reference = file.shared_from_this();
   file.final_error = error;
-  file.locks.disable_fast_path();
+  file.locks.take_contents().delegated = {};
   file.is_delegated = false;
   file.cache.clear();
   file.final_deadline = std::min(core.now, file.lease.get_deadline());

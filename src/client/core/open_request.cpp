@@ -10,6 +10,7 @@
 #include "client/core/attribute_conversion.h"
 #include "client/core/file_lifecycle.h"
 #include "client/core/namespace_requests.h"
+#include "client/locking/lock_limit.h"
 #include "client/locking/lock_requests.h"
 #include "client/session/errors.h"
 
@@ -230,7 +231,10 @@ class OpenRequest final : public Request {
     if ((open_->share_access & ~file.share_access) != 0) file.credentials = credentials;
     file.share_access |= open_->share_access;
     file.wants_delegation = file.wants_delegation || wants_delegation();
+    file.ranges.is_wanted =
+        file.ranges.is_wanted || (core_.options.use_delegations && options_.want_delegation);
     ++file.open_count;
+    static_cast<void>(reserve_lock(core_, file, false));  // Lets the first lock use the fast path.
     // The closes that waited for this state to end are complete: it lives on for this open.
     for (const auto& callback : std::exchange(file.close_callbacks, {})) callback({});
     open_->file = file.shared_from_this();

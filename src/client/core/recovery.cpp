@@ -4,6 +4,7 @@
 
 #include "client/authority/delegation.h"
 #include "client/authority/lock_changes.h"
+#include "client/authority/range_delegation.h"
 #include "client/core/open_request.h"
 #include "client/data/uncommitted_writes.h"
 #include "client/session/errors.h"
@@ -159,6 +160,7 @@ void forget_file_state(CoreState& core, FileState& file) {
     file.is_recalled = false;
   }
   file.is_delegation_busy = false;
+  forget_ranges(file);
   for (auto& [owner, state] : file.owners) state.stateid.reset();
   resend_uncommitted_writes(core, file);
 }

@@ -128,7 +128,9 @@ class TransferStream final : public Request {
   }
 
   void store_in_cache(std::string_view data) {
-    if (transfer_->size > kMaxCachedReadSize || !core_.may_cache(file_) ||
+    if (transfer_->size > kMaxCachedReadSize || data.empty() ||
+        !core_.may_cache(file_,
+                         *LockRange::from_length(transfer_->offset + position_, data.size())) ||
         cache_version_ != file_.cache.get_version()) {
       return;
     }
@@ -188,7 +190,16 @@ void read_file(CoreState& core, const OpenReference& open, uint64_t offset,
     return callback(tl::make_unexpected(usable.error()));
   }
   if (buffer.empty() || offset >= kMaxFileOffset) return callback(0);
-  if (core.may_cache(*open->file) && open->file->cache.read_data(offset, buffer)) {
+  FileState& file = *open->file;
+  const LockRange range{offset, offset + buffer.size() - 1};
+  if (!core.may_cache(file, range)) {
+    ++file.ranges.server_read_count;
+    file.ranges.missed_read = range;
+    core.schedule_advance(file);
+  } else if (!file.cache.read_data(offset, buffer)) {
+    ++file.ranges.server_read_count;
+  } else {
+    file.locks.count_cached_read();
     ++core.statistics.cached_read_count;
     return callback(buffer.size());
   }

@@ -1,6 +1,8 @@
 // The state machine of one lock call.
 
 #include "client/authority/delegation.h"
+#include "client/authority/range_delegation.h"
+#include "client/locking/lock_limit.h"
 #include "client/locking/lock_operation.h"
 #include "client/locking/lock_requests.h"
 #include "client/session/errors.h"
@@ -18,18 +20,6 @@ constexpr Duration kMaxPollInterval = 400ms;
 /// How long a grantable local request yields to an earlier waiter. POSIX would grant it, so an
 /// unbounded wait could deadlock a correct program.
 constexpr Duration kMaxYieldTime = 1s;
-
-/// The parts of `range` outside `locks`, which are disjoint, ascending and overlap it.
-std::vector<LockRange> find_gaps(LockRange range, const std::vector<HeldLock>& locks) {
-  std::vector<LockRange> gaps;
-  for (const HeldLock& lock : locks) {
-    if (lock.range.first > range.first) gaps.push_back({range.first, lock.range.first - 1});
-    if (lock.range.last >= range.last) return gaps;
-    range.first = lock.range.last + 1;
-  }
-  gaps.push_back(range);
-  return gaps;
-}
 
 class AcquireOperation final : public LockOperation {
  public:
@@ -68,6 +58,11 @@ class AcquireOperation final : public LockOperation {
       return false;
     }
     return !is_downgrade() || require_commit();
+  }
+
+  bool request_ranges() override {
+    return callback_ && !std::exchange(has_requested_ranges_, true) &&
+           request_ranges_for_lock(core_, file_, lock_.range, lock_.kind);
   }
 
   void fail_call(const Error& error) override { complete_call(tl::make_unexpected(error)); }
@@ -184,15 +179,13 @@ class AcquireOperation final : public LockOperation {
     const std::vector<HeldLock> held = get_table().list_locks(lock_.owner, lock_.range);
     const LockAction action =
         phase == Phase::kAcquire ? LockAction::kLockShared : LockAction::kUnlock;
-    for (const LockRange gap : find_gaps(lock_.range, held)) {
+    for (const LockRange gap : get_table().list_gaps(lock_.owner, lock_.range)) {
       changes_.add_change({lock_.owner, gap, action});
     }
     if (phase == Phase::kAcquire || lock_.kind == LockKind::kShared) return;
     for (const HeldLock& lock : held) {
       if (lock.kind == LockKind::kExclusive) continue;
-      const LockRange overlap{std::max(lock.range.first, lock_.range.first),
-                              std::min(lock.range.last, lock_.range.last)};
-      changes_.add_change({lock_.owner, overlap, LockAction::kLockShared});
+      changes_.add_change({lock_.owner, lock.range.clip_to(lock_.range), LockAction::kLockShared});
     }
   }
 
@@ -307,6 +300,7 @@ class AcquireOperation final : public LockOperation {
   uint64_t epoch_ = 0;  // In which `changes_` was planned.
   bool is_blocking_ = false;
   std::optional<TimePoint> yield_deadline_;
+  bool has_requested_ranges_ = false;
   bool is_in_flight_ = false;
   bool is_withdrawal_pending_ = false;
   bool awaits_withdrawal_ = false;
@@ -325,6 +319,10 @@ void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,
         return convert_lock_request(*open, request);
       });
   if (!lock) return callback(tl::make_unexpected(lock.error()));
+  if (!reserve_lock(core, *open->file, false)) {
+    core.schedule_advance(*open->file);
+    return callback(tl::make_unexpected(convert_status(Status::kNoSpc)));
+  }
   if (request.owner.process_id != 0) {
     open->file->locks.take_contents().process_ids.try_emplace(lock->owner,
                                                               request.owner.process_id);

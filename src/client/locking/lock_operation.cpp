@@ -3,6 +3,7 @@
 #include "client/locking/lock_operation.h"
 
 #include "client/authority/delegation.h"
+#include "client/authority/range_delegation.h"
 #include "client/data/uncommitted_writes.h"
 
 namespace rangefs::client {
@@ -19,13 +20,16 @@ bool is_owner_busy(const FileState& file, const HeldLock& lock) {
   return !owner.stateid || (next != owner.busy_ranges.end() && next->second <= lock.range.last);
 }
 
-void advance_local_operations(CoreState& core, FileState& file) {
+void advance_local_operations(FileState& file) {
   for (const auto& operation : file.lock_operations) {
     operation->poll_now();
     // A sleeping operation awaits a commit, which local arbitration does not need. If it were
     // skipped, an unlock would run after its owner's next lock, and release it.
     if (operation->get_state() != State::kDone) operation->run_locally();
   }
+}
+
+void advance_when_lease_valid(CoreState& core, FileState& file) {
   if (core.session.is_lease_valid() || std::exchange(file.is_waiting_for_lease, true)) return;
   core.session.call_when_lease_valid([&core, reference = file.shared_from_this()] {
     reference->is_waiting_for_lease = false;
@@ -46,7 +50,9 @@ bool overlaps_submitted_unlock(const FileState& file, LockRange range) {
          });
 }
 
-void advance_server_operations(FileState& file) {
+/// Runs the operations that are within delegated ranges, and submits the others.
+void advance_shared_file_operations(FileState& file) {
+  const DelegatedBytes& delegated = file.locks.get_delegated_bytes();
   std::vector<HeldLock> delayed_unlocks;
   for (auto next = file.lock_operations.begin(); next != file.lock_operations.end();) {
     const auto position = next++;
@@ -56,16 +62,23 @@ void advance_server_operations(FileState& file) {
       return unlock.range.overlaps(lock.range) &&
              (unlock.owner == lock.owner || depends_on_other_unlocks(operation));
     };
-    // Releases go on while a new delegation waits for the calls in flight, which may wait for them.
-    if (operation.get_state() == State::kQueued &&
-        (file.delegation == DelegationState::kNone || operation.is_release()) &&
+    const bool is_covered = delegated.has_ranges() && operation.is_covered_by(delegated);
+    if (is_covered) operation.poll_now();
+    const bool is_next =
+        operation.get_state() == State::kQueued &&
         std::none_of(delayed_unlocks.begin(), delayed_unlocks.end(), must_follow) &&
-        !(depends_on_other_unlocks(operation) && overlaps_submitted_unlock(file, lock.range)) &&
-        operation.prepare_for_server() && !is_owner_busy(file, lock)) {
+        !(depends_on_other_unlocks(operation) && overlaps_submitted_unlock(file, lock.range));
+    // Releases go on while a new delegation waits for the calls in flight, which may wait for them.
+    const bool may_submit = (file.delegation == DelegationState::kNone || operation.is_release()) &&
+                            !is_range_change_pending(file);
+    if (is_next && is_covered) {
+      if (!is_owner_busy(file, lock)) operation.run_locally();
+    } else if (is_next && may_submit && operation.prepare_for_server() &&
+               !is_owner_busy(file, lock) && !operation.request_ranges()) {
       operation.submit_to_session(position);
-    } else if (operation.is_unlocking()) {
-      delayed_unlocks.push_back(lock);
+      continue;
     }
+    if (operation.is_unlocking()) delayed_unlocks.push_back(lock);
   }
 }
 
@@ -167,10 +180,11 @@ void enqueue_operation(CoreState& core, FileState& file, std::shared_ptr<LockOpe
 void advance_lock_operations(CoreState& core, FileState& file) {
   if (file.lock_operations.empty()) return;
   if (file.delegation == DelegationState::kNone || file.delegation == DelegationState::kPending) {
-    advance_server_operations(file);
+    advance_shared_file_operations(file);
   } else if (file.delegation == DelegationState::kActive && !file.is_recalled) {
-    advance_local_operations(core, file);
+    advance_local_operations(file);
   }
+  advance_when_lease_valid(core, file);
   file.lock_operations.remove_if(
       [](const auto& operation) { return operation->get_state() == State::kDone; });
 }

@@ -20,10 +20,16 @@ class LockOperation : public Request {
 
   LockOperation(CoreState& core, OpenReference open, const HeldLock& lock);
 
-  /// Makes whatever progress needs no server. Called under a delegation.
+  /// Whether `delegated` has all the bytes that the operation needs.
+  [[nodiscard]] virtual bool is_covered_by(const DelegatedBytes& delegated) const {
+    return delegated.may_grant(lock_.range, lock_.kind);
+  }
+  /// Makes whatever progress needs no server. Called when the operation is covered.
   virtual void run_locally() = 0;
   /// Called in kQueued without a delegation. Returns true if the operation needs the server next.
   virtual bool prepare_for_server() = 0;
+  /// Called before the operation is submitted. Returns true if it waits for a RANGE_GET instead.
+  virtual bool request_ranges() { return false; }
   /// Completes the call, unless it is complete, with `error`.
   virtual void fail_call(const Error& error) = 0;
   /// Gives up a wait. Operations that do not wait for a lock ignore this.

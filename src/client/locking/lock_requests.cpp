@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "client/locking/lock_limit.h"
 #include "client/locking/lock_operation.h"
 #include "client/session/errors.h"
 
@@ -20,6 +21,14 @@ class ReleaseOperation final : public LockOperation {
         callback_(std::move(callback)),
         frees_owner_(!range) {
     priority = Priority::kUrgent;
+  }
+
+  [[nodiscard]] bool is_covered_by(const DelegatedBytes& delegated) const override {
+    if (frees_owner_ && file_.owners.contains(lock_.owner)) return false;
+    return std::ranges::all_of(
+        get_table().list_locks(lock_.owner, lock_.range), [&](const HeldLock& held) {
+          return delegated.get_authority(held.range.clip_to(lock_.range)) != Authority::kNone;
+        });
   }
 
   void run_locally() override {
@@ -45,12 +54,7 @@ class ReleaseOperation final : public LockOperation {
 
  private:
   [[nodiscard]] bool holds_locks() const {
-    // A lock of any other owner finds the overlap without allocating a list.
-    const OwnerId other_owner{~static_cast<uint64_t>(lock_.owner)};
-    const auto overlap =
-        get_table().find_conflict({other_owner, lock_.range, LockKind::kExclusive});
-    return (overlap && overlap->owner == lock_.owner) ||
-           !get_table().list_locks(lock_.owner, lock_.range).empty();
+    return get_table().find_first_lock(lock_.owner, lock_.range).has_value();
   }
 
   bool encode_operations(nfs::CompoundBuilder& builder) override {
@@ -168,8 +172,16 @@ Result<HeldLock> convert_lock_request(const OpenInstance& open, const LockReques
 void release_locks(CoreState& core, const OpenReference& open, OwnerId owner,
                    std::optional<LockRange> range, Callback<void> callback) {
   if (open->file->final_error) return callback(tl::make_unexpected(*open->file->final_error));
+  FileState& file = *open->file;
+  const auto held =
+      file.locks.take_contents().table.find_first_lock(owner, range.value_or(LockRange{}));
+  if (range && held && held->range.first < range->first && held->range.last > range->last &&
+      !reserve_lock(core, file, true)) {
+    core.schedule_advance(file);
+    return callback(tl::make_unexpected(convert_status(Status::kLockRange)));
+  }
   enqueue_operation(
-      core, *open->file,
+      core, file,
       std::make_shared<ReleaseOperation>(core, open, owner, range, std::move(callback)));
 }
 

@@ -8,6 +8,7 @@
 #include "client/cache/file_cache.h"
 #include "client/model/local_locks.h"
 #include "client/model/location.h"
+#include "client/model/range_state.h"
 #include "client/model/shared_state.h"
 #include "client/session/session.h"
 
@@ -98,6 +99,8 @@ struct FileState : std::enable_shared_from_this<FileState> {
   bool is_delegation_busy = false;  ///< A request or commit on behalf of the delegation is pending.
   bool wants_delegation = false;
   TimePoint next_delegation_request_time;
+  RangeState ranges;
+  uint64_t validated_change = 0;  ///< See authority/revalidation.h. 0 if unknown.
 
   LocalLocks locks;
   absl::btree_map<OwnerId, OwnerState> owners;
@@ -185,6 +188,11 @@ struct CoreState : CoreContext, SessionListener {
   [[nodiscard]] bool may_cache(const FileState& file) const {
     return file.is_delegated && session.is_lease_valid();
   }
+  /// The same for the data of `range`.
+  [[nodiscard]] bool may_cache(const FileState& file, LockRange range) const {
+    return file.locks.get_delegated_bytes().get_authority(range) != Authority::kNone &&
+           session.is_lease_valid();
+  }
 
   /// Starts whatever work the state of `file` now permits.
   virtual void advance_file(FileState& file) = 0;
@@ -205,6 +213,8 @@ struct CoreState : CoreContext, SessionListener {
   size_t cached_byte_count = 0;
   /// Counts this client's links, removals and renames, which change attributes without a recall.
   uint64_t namespace_version = 0;
+  size_t reserved_lock_count = 0;  ///< At least the sum of the files' lock quotas.
+  TimePoint range_check_time;      ///< The latest deadline of an idle check.
   bool server_supports_want_delegation = true;
   /// Delegations returned without having been seen, in case their grant is still in flight.
   std::deque<nfs::Stateid> unknown_delegations;

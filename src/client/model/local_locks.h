@@ -5,6 +5,7 @@
 #include <atomic>
 #include <thread>
 
+#include "client/model/delegated_bytes.h"
 #include "locks/lock_table.h"
 
 namespace rangefs::client {
@@ -17,6 +18,9 @@ class LocalLocks {
  public:
   struct Contents {
     LockTable table;
+    DelegatedBytes delegated;
+    /// The table may grow to this many locks without a check of the client's limit.
+    size_t lock_quota = 0;
     /// `LockOwner::process_id` of the owners that gave one.
     absl::flat_hash_map<OwnerId, uint32_t> process_ids;
   };
@@ -35,6 +39,8 @@ class LocalLocks {
     disable_fast_path();
     return contents_;
   }
+  /// For the core, which is the only writer of these.
+  [[nodiscard]] const DelegatedBytes& get_delegated_bytes() const { return contents_.delegated; }
   void disable_fast_path() { replace_enabled_state(State::kDisabled); }
   void enable_fast_path() {
     if (state_.load(std::memory_order_relaxed) != State::kDisabled) return;
@@ -47,6 +53,17 @@ class LocalLocks {
   }
   [[nodiscard]] uint64_t get_local_grant_count() const {
     return grant_count_.load(std::memory_order_relaxed);
+  }
+  /// Requires access to the contents.
+  void count_cached_read() {
+    read_count_.store(get_cached_read_count() + 1, std::memory_order_relaxed);
+  }
+  [[nodiscard]] uint64_t get_cached_read_count() const {
+    return read_count_.load(std::memory_order_relaxed);
+  }
+  /// A hint that saves a call which cannot succeed the cost of reading the clock.
+  [[nodiscard]] bool is_fast_path_enabled() const {
+    return state_.load(std::memory_order_relaxed) != State::kDisabled;
   }
 
  private:
@@ -67,6 +84,7 @@ class LocalLocks {
 
   std::atomic<State> state_{State::kDisabled};
   std::atomic<uint64_t> grant_count_{0};
+  std::atomic<uint64_t> read_count_{0};
   Contents contents_;
 };
 

@@ -92,6 +92,8 @@ class Session {
   [[nodiscard]] bool is_server_rangefs() const { return is_server_rangefs_; }
   /// Whether the server has this private extension. Known before reclaim starts.
   [[nodiscard]] bool has_feature(nfs::Features feature) const { return (features_ & feature) != 0; }
+  /// The most locks that the server takes from this client.
+  [[nodiscard]] size_t get_max_lock_count() const { return max_lock_count_; }
   [[nodiscard]] nfs::ClientId get_client_id() const { return client_id_; }
   /// How many operations of the given encoded sizes fit one compound, with room for SEQUENCE,
   /// PUTFH and one final operation. At least 1.
@@ -168,6 +170,7 @@ class Session {
   std::string server_scope_;
   bool is_server_rangefs_ = false;
   nfs::Features features_ = 0;
+  size_t max_lock_count_ = 1'000'000;  // For a server that does not say.
   uint64_t epoch_ = 0;
   bool needs_reclaim_ = true;
   bool was_ever_ready_ = false;

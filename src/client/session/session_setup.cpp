@@ -33,7 +33,10 @@ class Session::Negotiation : public Request {
     return true;
   }
   void handle_reply(Reply& reply) override {
-    reply.take_result(session_.features_);
+    if (nfs::ExtensionsResult result; reply.take_result(result)) {
+      session_.features_ = result.features;
+      session_.max_lock_count_ = result.max_lock_count;
+    }
     session_.listener_.start_reclaim();
   }
   void handle_failure(const Error& /*error*/) override { session_.listener_.start_reclaim(); }

@@ -169,6 +169,9 @@ AccessLevel get_required_level(Op op) {
     case Op::kOpenDowngrade:
     case Op::kClose:
     case Op::kDelegReturn:
+    case Op::kLockTransfer:
+    case Op::kRangeReturn:
+    case Op::kListChanges:
     case Op::kLockU:
     case Op::kCommit:
       return kNone;
@@ -205,6 +208,10 @@ Status authorize_operation(Compound& compound, const nfs::OpenArgs& args) {
 
 Status authorize_operation(Compound& compound, const nfs::WantDelegationArgs& args) {
   return require_access(compound, args.claim.type == nfs::ClaimType::kPrevious ? kNone : kRead);
+}
+
+Status authorize_operation(Compound& compound, const nfs::RangeGetArgs& args) {
+  return require_access(compound, args.is_exclusive ? kWrite : kRead);
 }
 
 Status authorize_operation(Compound& compound, const nfs::LockArgs& args) {

@@ -4,6 +4,7 @@
 // none. Whatever its rights, a client can release, transfer and reclaim the state that it has.
 
 #include "state/model/compound.h"
+#include "wire/range_types.h"
 #include "wire/state_types.h"
 
 namespace rangefs {
@@ -46,6 +47,7 @@ Status authorize_operation(Compound& compound, const Args& args) {
 Status authorize_operation(Compound& compound, const nfs::OpenArgs& args);
 Status authorize_operation(Compound& compound, const nfs::WantDelegationArgs& args);
 Status authorize_operation(Compound& compound, const nfs::LockArgs& args);
+Status authorize_operation(Compound& compound, const nfs::RangeGetArgs& args);
 Status authorize_operation(Compound& compound, const nfs::LinkArgs& args);
 Status authorize_operation(Compound& compound, const nfs::RenameArgs& args);
 

@@ -1,19 +1,47 @@
 #include "state/arbitration/conflicts.h"
 
 #include "state/arbitration/holders.h"
-#include "state/delegation/delegations.h"
+#include "state/delegation/range_grants.h"
+#include "state/delegation/recalls.h"
 #include "state/locking/lock_queue.h"
 #include "state/model/file_waits.h"
 
 namespace rangefs {
+namespace {
 
-Status wait_for_recall(Compound& compound, FileState& file) {
+/// An OPEN creates its holder before it waits for a recall, and may never complete.
+void release_unopened_holders(EventContext& context, FileState& file) {
+  std::vector<Holder*> unopened;
+  for (const auto& [client_serial, holder] : file.holders) {
+    if (holder->opens.empty() && file.delegations.find_delegation(*holder->client) == nullptr) {
+      unopened.push_back(holder.get());
+    }
+  }
+  if (unopened.empty()) return;
+  if (!file.parked_compounds.empty()) {
+    return schedule_file_check(
+        context.server, file,
+        context.server.get_lease_time() + context.server.options.park_timeout);
+  }
+  for (Holder* holder : unopened) release_holder_if_unused(context, file, *holder);
+}
+
+}  // namespace
+
+Status wait_for_recall(Compound& compound, FileState& file, FileUse use, LockRange range) {
   EventContext& context = *compound.context;
   Client& client = compound.get_client();
-  if (file.delegation && !file.is_delegated_to(client) &&
-      !drop_holder_if_expired(context, file, *file.delegation->holder)) {
-    begin_recall(context, file);
-    if (file.delegation->recall->is_overdue) return Status::kIo;
+  bool must_wait = false;
+  for (Delegation* delegation : file.delegations.find_conflicts(client, use, range)) {
+    if (delegation->client != &client &&
+        drop_holder_if_expired(context, file, *delegation->holder)) {
+      continue;
+    }
+    begin_recall(context, file, *delegation, range);
+    if (delegation->recall->is_overdue) return Status::kIo;
+    must_wait = true;
+  }
+  if (must_wait) {
     compound.has_waited_for_recall = true;
     return park_on_file(compound, file, Status::kDelay);
   }
@@ -21,16 +49,21 @@ Status wait_for_recall(Compound& compound, FileState& file) {
   return Status::kOk;
 }
 
-Status wait_for_grace_and_recall(Compound& compound, FileState& file) {
-  // A holder's own requests, such as its lock transfers, never wait (RFC 8881 section 18.16.3).
-  if (compound.get_server().is_in_server_wide_grace &&
-      !file.is_delegated_to(compound.get_client())) {
-    return Status::kGrace;
+Status wait_for_grace_and_recall(Compound& compound, FileState& file, FileUse use,
+                                 LockRange range) {
+  const bool is_server_wide = compound.get_server().is_in_server_wide_grace;
+  if ((is_server_wide || file.grace_count > 0) &&
+      !is_delegated_use(file, compound.get_client(), use)) {
+    return is_server_wide ? Status::kGrace : park_on_file(compound, file, Status::kGrace);
   }
-  if (file.grace_count > 0 && !file.is_delegated_to(compound.get_client())) {
-    return park_on_file(compound, file, Status::kGrace);
-  }
-  return wait_for_recall(compound, file);
+  return wait_for_recall(compound, file, use, range);
+}
+
+bool is_delegated_use(const FileState& file, const Client& client, FileUse use) {
+  const Delegation* own = file.delegations.find_delegation(client);
+  return own != nullptr && (own->kind == DelegationKind::kWrite ||
+                            (own->kind == DelegationKind::kRead &&
+                             (use == FileUse::kRead || use == FileUse::kSharedLock)));
 }
 
 std::optional<HeldLock> find_live_conflict(EventContext& context, FileState& file,
@@ -45,10 +78,13 @@ std::optional<HeldLock> find_live_conflict(EventContext& context, FileState& fil
 }
 
 void check_file(EventContext& context, FileState& file) {
-  if (file.delegation && file.delegation->recall) {
-    drop_holder_if_expired(context, file, *file.delegation->holder);
+  for (Delegation* delegation : file.delegations.list_delegations()) {
+    if (delegation->recall && !drop_holder_if_expired(context, file, *delegation->holder)) {
+      check_recall(context, file, *delegation);
+    }
   }
-  check_recall(context, file);
+  release_unopened_holders(context, file);
+  check_range_upgrade(context, file);
   check_lock_waiters(context, file, [&](const Client& client, const HeldLock& lock) {
     find_live_conflict(context, file, client, lock);
   });

@@ -7,19 +7,24 @@
 
 namespace rangefs {
 
-/// Returns kOk if no other client has a delegation of the file. Otherwise starts the recall and
-/// parks the compound, or returns the error that tells the client to retry or to give up.
-Status wait_for_recall(Compound& compound, FileState& file);
+/// Returns kOk if no delegation conflicts with this `use` of `range`. Otherwise starts the recalls
+/// and parks the compound, or returns the error that tells the client to retry or to give up.
+Status wait_for_recall(Compound& compound, FileState& file, FileUse use, LockRange range = {});
 
 /// Like `wait_for_recall`, but first waits for the file's grace period: a delegation that has not
 /// been reclaimed cannot be recalled.
-Status wait_for_grace_and_recall(Compound& compound, FileState& file);
+Status wait_for_grace_and_recall(Compound& compound, FileState& file,
+                                 FileUse use = FileUse::kMetadata, LockRange range = {});
+
+/// Whether the client's own file delegation already allows `use`. Such a request, for example the
+/// transfer of a lock, never waits (RFC 8881 section 18.16.3).
+bool is_delegated_use(const FileState& file, const Client& client, FileUse use);
 
 /// A lock that conflicts with `lock`. Drops conflicting holders whose lease has expired.
 std::optional<HeldLock> find_live_conflict(EventContext& context, FileState& file,
                                            const Client& client, const HeldLock& lock);
 
-/// Handles the deadlines of the file's recalls and lock waiters.
+/// Handles the deadlines of the file's delegations, holders and lock waiters.
 void check_file(EventContext& context, FileState& file);
 
 }  // namespace rangefs

@@ -1,8 +1,11 @@
 #include "state/arbitration/holders.h"
 
 #include "state/delegation/delegations.h"
+#include "state/delegation/range_grants.h"
+#include "state/delegation/recalls.h"
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/locking/lock_queue.h"
+#include "state/locking/lock_states.h"
 #include "state/recovery/grace.h"
 #include "state/session/client_record.h"
 #include "state/session/leases.h"
@@ -80,7 +83,7 @@ NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file, const Fil
 
 void release_holder_if_unused(EventContext& context, FileState& file, Holder& holder) {
   const std::shared_ptr<Client> client = holder.client;
-  if (!holder.opens.empty() || file.is_delegated_to(*client)) return;
+  if (!holder.opens.empty() || file.delegations.find_delegation(*client) != nullptr) return;
   end_stale_page_guard(context.server, file, client->record_id);
   {
     const std::scoped_lock lock{client->mutex};
@@ -90,6 +93,8 @@ void release_holder_if_unused(EventContext& context, FileState& file, Holder& ho
   file.holders.erase(client->serial);
   if (!file.holders.empty()) file.contention_time = context.server.get_lease_time();
   remove_lock_waiters(context, file, *client);
+  if (file.holders.empty()) return preserve_holdoff(context.server, file);
+  check_range_upgrade(context, file);
 }
 
 void drop_holder(EventContext& context, FileState& file, Holder& holder) {
@@ -98,7 +103,9 @@ void drop_holder(EventContext& context, FileState& file, Holder& holder) {
   while (!holder.opens.empty()) {
     drop_open_state(context, file, holder, holder.opens.rbegin()->first);
   }
-  if (file.is_delegated_to(*holder.client)) end_delegation(context, file);
+  if (Delegation* delegation = file.delegations.find_delegation(*holder.client)) {
+    end_delegation(context, file, *delegation);
+  }
   release_holder_if_unused(context, file, holder);
 }
 
@@ -112,6 +119,11 @@ void drop_open_state(EventContext& context, FileState& file, Holder& holder, uin
   OpenState& open = holder.opens.at(serial);
   drop_lock_states(context, file, holder, serial,
                    [&](const LockState& state) { return state.open_serial == serial; });
+  Delegation* delegation = file.delegations.find_delegation(*holder.client);
+  if (delegation != nullptr && delegation->kind == DelegationKind::kRanges &&
+      delegation->open_serial == serial) {
+    end_delegation(context, file, *delegation);
+  }
   set_share_mode(file, open, 0, 0);
   holder.open_serials.erase(open.owner);
   holder.opens.erase(serial);

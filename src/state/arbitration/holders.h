@@ -33,15 +33,6 @@ void set_share_mode(FileState& file, OpenState& open, uint32_t access, uint32_t 
 bool has_share_conflict(Compound& compound, FileState& file, uint32_t access, uint32_t deny,
                         std::optional<uint64_t> ignored_serial = std::nullopt);
 
-/// Runs `change` on the lock table and keeps the lock counts of `client` and the server.
-void change_locks(ServerState& server, FileState& file, Client& client, auto change) {
-  const size_t previous_count = file.locks.get_lock_count();
-  change(file.locks);
-  const auto difference = static_cast<int64_t>(file.locks.get_lock_count() - previous_count);
-  client.lock_count += difference;
-  server.statistics.add(&ServerStatistics::locks, difference);
-}
-
 /// The deferred part of a revocation. No mutex may be held.
 void release_revoked_client(EventContext& context, const RevokedClient& revoked);
 

@@ -6,13 +6,45 @@
 #include "state/model/stateids.h"
 
 namespace rangefs {
+namespace {
+
+bool is_under_own_lock(const FileState& file, const Holder& holder, LockRange range,
+                       LockKind kind) {
+  return std::ranges::any_of(holder.lock_owner_ids, [&](const auto& owner) {
+    return file.locks.find_covering_kind(owner.second, range) >= kind;
+  });
+}
+
+/// `holder` is null for an anonymous stateid.
+Status wait_for_io_conflicts(Compound& compound, FileState& file, const FileMetadata& metadata,
+                             Holder* holder, uint32_t access, LockRange range) {
+  const bool is_write = access == nfs::kShareWrite;
+  FileUse use = is_write ? FileUse::kWrite : FileUse::kRead;
+  // The holder of a range caches neither the size nor anything past it.
+  if (is_write && range.first >= metadata.size) use = FileUse::kMetadata;
+  // In the grace period, an absent client may be caching any byte that nobody has locked, and may
+  // have writes to resend.
+  const bool ignores_grace =
+      holder != nullptr && (file.grace_count == 0 ||
+                            is_under_own_lock(file, *holder, range,
+                                              is_write ? LockKind::kExclusive : LockKind::kShared));
+  RANGEFS_RETURN_IF_ERROR(ignores_grace ? wait_for_recall(compound, file, use, range)
+                                        : wait_for_grace_and_recall(compound, file, use, range));
+  if (use == FileUse::kWrite && (holder == nullptr || holder->lock_states.empty())) {
+    file.count_access(holder, LockKind::kExclusive);
+  }
+  return Status::kOk;
+}
+
+}  // namespace
 
 Status authorize_io(Compound& compound, FileState& file, const FileMetadata& metadata,
-                    const nfs::Stateid& stateid, uint32_t access) {
+                    const nfs::Stateid& stateid, uint32_t access, LockRange range) {
   RANGEFS_RETURN_IF_ERROR(check_regular_file(metadata.type));
   if (stateid == nfs::kAnonymousStateid || stateid == nfs::kBypassStateid) {
     RANGEFS_RETURN_IF_ERROR(check_io_permissions(compound.caller, metadata, access));
-    RANGEFS_RETURN_IF_ERROR(wait_for_grace_and_recall(compound, file));
+    RANGEFS_RETURN_IF_ERROR(
+        wait_for_io_conflicts(compound, file, metadata, nullptr, access, range));
     const bool bypasses_reservations = stateid == nfs::kBypassStateid && access == nfs::kShareRead;
     return !bypasses_reservations && has_share_conflict(compound, file, access, 0) ? Status::kLocked
                                                                                    : Status::kOk;
@@ -20,6 +52,10 @@ Status authorize_io(Compound& compound, FileState& file, const FileMetadata& met
   RANGEFS_ASSIGN_OR_RETURN(state,
                            find_state(compound, file, resolve_current_stateid(compound, stateid)));
   const OpenState* open = state.open;
+  if (open == nullptr && access == nfs::kShareWrite &&
+      !file.is_delegated_to(compound.get_client())) {
+    return Status::kOpenMode;  // The stateid is a read delegation's.
+  }
   // A write-only open may read, because clients read whole pages to modify them.
   if (open != nullptr && access == nfs::kShareWrite && (open->access & access) == 0) {
     return Status::kOpenMode;
@@ -33,7 +69,7 @@ Status authorize_io(Compound& compound, FileState& file, const FileMetadata& met
       has_share_conflict(compound, file, access, 0, open->version.serial)) {
     return Status::kLocked;
   }
-  return wait_for_recall(compound, file);
+  return wait_for_io_conflicts(compound, file, metadata, state.holder, access, range);
 }
 
 }  // namespace rangefs

@@ -1,36 +1,38 @@
 #pragma once
 
-// Write delegations: grant, recall and return (RFC 8881 section 10.4). Unless stated otherwise, a
-// function requires the file's mutex, which orders every grant against every recall.
+// The grant of read and write delegations (RFC 8881 section 10.4), and the policy that every kind
+// of delegation shares. Every function requires the file's mutex.
 
 #include "state/model/compound.h"
 
 namespace rangefs {
 
-/// The answer to a WANT_DELEGATION that policy refuses.
+/// Whether `client` may be given a delegation of any file now.
+bool may_receive_delegations(const ServerState& server, Client& client);
+bool is_reserved_for_others(const ServerState& server, const FileState& file, const Client& client);
+/// Whether another client's state on the file rules out a write delegation for `client`.
+bool has_other_user(const ServerState& server, const FileState& file, const Client& client);
+/// Whether requests are waiting, or were too recently, to delegate the whole file to `client`.
+bool is_contended(const ServerState& server, const FileState& file, const Client& client);
+LeaseTime get_holdoff_end(const ServerState& server, const FileState& file);
+/// Keeps the state of a file without holders until its hold-off ends.
+void preserve_holdoff(ServerState& server, FileState& file);
+
+/// The answer to a WANT_DELEGATION that policy refuses. `want` is the kWant* value of the request.
 std::optional<nfs::OpenDelegation> find_delegation_refusal(Compound& compound,
                                                            const FileState& file, uint32_t want);
+/// `type` is kRead or kWrite.
 nfs::OpenDelegation grant_delegation(Compound& compound, FileState& file, Holder& holder,
-                                     const FileMetadata& metadata);
+                                     const FileMetadata& metadata, nfs::DelegationType type);
 
-/// Grants a delegation with a new open if policy allows. `want` is the kWant* value of the request.
+/// Grants a delegation with a new open if policy allows.
 nfs::OpenDelegation offer_delegation(Compound& compound, FileState& file, Holder& holder,
                                      const FileMetadata& metadata, uint32_t share_access,
                                      uint32_t want);
 
-/// Restores a delegation after a restart. The file must not be delegated to another client.
+/// Restores a delegation of `type`, which may be none, after a restart. For a write delegation, no
+/// other client may have one.
 nfs::OpenDelegation reclaim_delegation(Compound& compound, FileState& file, Holder& holder,
-                                       const FileMetadata& metadata);
-
-/// Does nothing if the file is not delegated or is being recalled.
-void begin_recall(EventContext& context, FileState& file);
-
-/// Resends the recall or marks it overdue, as time requires.
-void check_recall(EventContext& context, FileState& file);
-
-/// Destroys the delegation and wakes the requests that waited for it.
-void end_delegation(EventContext& context, FileState& file);
-
-DelegationReport describe_delegation(const ServerState& server, const FileState& file);
+                                       const FileMetadata& metadata, nfs::DelegationType type);
 
 }  // namespace rangefs

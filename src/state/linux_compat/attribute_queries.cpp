@@ -16,15 +16,16 @@ void visit_cached_files(Compound& compound, std::span<FileMetadata> files, auto 
   for (FileMetadata& metadata : files) {
     if (metadata.type != FileType::kRegular) continue;
     const LockedFile file = compound.get_server().files.lock_file_if_present(metadata.file_id);
-    if (file && file->delegation && !file->is_delegated_to(compound.get_client()) &&
-        !file->delegation->holder->client->is_write_through) {
+    const Delegation* writer = file ? file->delegations.get_writer() : nullptr;
+    if (writer != nullptr && writer->client != &compound.get_client() &&
+        !writer->client->is_write_through) {
       visit(*file, metadata);
     }
   }
 }
 
 void apply_report(ServerState& server, FileState& file, const nfs::Attributes& report) {
-  Delegation& delegation = *file.delegation;
+  Delegation& delegation = *file.delegations.get_writer();
   const auto stored = server.store.get_metadata(file.id);
   if (!stored || (kQueried - report.mask).has_any()) return;
   delegation.reported_size.reset();
@@ -66,7 +67,7 @@ void send_query(Compound& compound, const FileState& file) {
   callback->arguments = encode_xdr(
       nfs::CallbackGetAttrArgs{encode_filehandle(server, file.id, file.generation), kQueried});
   ++query->unanswered_count;
-  if (!send_callback(server, *file.delegation->holder->client, std::move(callback))) {
+  if (!send_callback(server, *file.delegations.get_writer()->client, std::move(callback))) {
     --query->unanswered_count;
   }
 }
@@ -85,7 +86,7 @@ Status query_delegation_holders(Compound& compound, const nfs::Bitmap& mask,
   if (query->unanswered_count > 0 && try_park(compound)) return kSuspended;
   visit_cached_files(compound, files, [&](const FileState& file, FileMetadata& metadata) {
     metadata = compound.get_store().get_metadata(file.id).value_or(metadata);
-    metadata.size = file.delegation->reported_size.value_or(metadata.size);
+    metadata.size = file.delegations.get_writer()->reported_size.value_or(metadata.size);
   });
   return Status::kOk;
 }

@@ -75,7 +75,7 @@ bool has_unflushed_lock(const FileState& file, ByteSpan page) {
 /// Past the limit, only pages with a lock of the former holder get more extents.
 bool may_add_extents(const ServerState& server, const FileState& file, ByteSpan page) {
   const size_t limit = server.options.limits.max_guarded_extents;
-  const bool are_locks_unknown = file.grace_count > 0 || file.delegation;
+  const bool are_locks_unknown = file.grace_count > 0 || !file.delegations.is_empty();
   return server.guarded_extent_count < limit ||
          file.stale_pages->extents.size() < limit / kReservedExtentDivisor || are_locks_unknown ||
          has_unflushed_lock(file, page);

@@ -102,7 +102,9 @@ struct Client {
   uint64_t serial = 0;  ///< Unlike the client ID, not a secret.
   nfs::Verifier verifier{};
   Principal principal;
+  /// This project's library, which also stops granting locks at its lease deadline.
   bool is_write_through = false;
+  bool is_linux = false;                    ///< The kernel's NFS client.
   std::atomic<nfs::Features> features = 0;  ///< The private extensions that the client knows.
 
   // Guarded by `ServerState::registry_mutex`.
@@ -144,6 +146,7 @@ struct Client {
   std::atomic<int64_t> lock_count = 0;
   std::atomic<int64_t> delegation_count = 0;
   std::atomic<int64_t> overdue_recall_count = 0;
+  std::atomic<LeaseTime> range_holdoff_end{};  ///< Until then it gets no range delegations.
 };
 
 }  // namespace rangefs

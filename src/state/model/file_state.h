@@ -11,6 +11,7 @@
 
 #include "locks/lock_table.h"
 #include "state/model/client_state.h"
+#include "state/model/delegation_table.h"
 #include "state/model/stale_pages.h"
 
 namespace rangefs {
@@ -21,15 +22,6 @@ struct Compound;
 /// cache miss on each request. Serials increase, so insertion usually appends.
 template <typename Value, size_t kInlineCount>
 using SerialMap = boost::container::small_flat_map<uint64_t, Value, kInlineCount>;
-
-/// The changing part of a stateid. The `other` field is the file ID followed by `serial`.
-struct StateVersion {
-  uint64_t serial = 0;
-  uint32_t seqid = 1;
-
-  /// RFC 8881 section 8.2.2: wraps to 1.
-  void increment_seqid() { seqid = seqid == UINT32_MAX ? 1 : seqid + 1; }
-};
 
 struct OpenState {
   StateVersion version;
@@ -46,6 +38,12 @@ struct LockState {
   std::string_view owner_name;  ///< Of the LockOwner.
 };
 
+/// Running counts of a file's locks at the server, and of its unlocked writes, which are exclusive.
+struct AccessCounts {
+  uint32_t shared = 0;
+  uint32_t exclusive = 0;
+};
+
 /// One client's state on one file. The client's recovery record names the file while it exists.
 struct Holder {
   std::shared_ptr<Client> client;
@@ -54,6 +52,9 @@ struct Holder {
   absl::btree_map<std::string, uint64_t> open_serials;
   absl::btree_map<std::string, OwnerId> lock_owner_ids;
   LogPosition record_position = 0;
+  uint64_t range_sequence = 0;  ///< The highest of the client's range operations on the file.
+  /// The part of the file's counts that is the client's own, or has been reported to it.
+  std::optional<AccessCounts> known_access_counts;
   uint32_t recorded_access = 0;  ///< The kShare* bits that the client may reclaim.
 };
 
@@ -62,28 +63,6 @@ struct LockOwner {
   Holder* holder = nullptr;
   std::string name;
   size_t stateid_count = 0;
-};
-
-struct Recall {
-  TimePoint start_time;
-  LeaseTime start_lease_time{};
-  LeaseTime send_time{};  ///< When to send the callback again.
-  Duration retry_interval{};
-  std::weak_ptr<Callback> callback;  ///< Alive while queued or unanswered.
-  bool is_overdue = false;
-};
-
-/// A write delegation.
-struct Delegation {
-  Holder* holder = nullptr;
-  StateVersion version;
-  GrantingCall granting_call;
-  LeaseTime grant_time{};
-
-  uint64_t granted_change = 0;
-  bool is_reclaimed = false;
-  std::optional<uint64_t> reported_size;  ///< From CB_GETATTR, if the holder has unsent changes.
-  std::optional<Recall> recall;
 };
 
 /// A blocking lock request. It keeps its position between the client's polls.
@@ -124,7 +103,12 @@ struct FileState {
   uint64_t lock_request_count = 0;
   uint64_t lock_conflict_count = 0;
 
-  std::unique_ptr<Delegation> delegation;
+  DelegationTable delegations;
+  AccessCounts access_counts;
+  /// A mount sends its LOCK after the OPEN that caused a handoff. Ranges granted in between would
+  /// cost a second callback, so none are until that client has locked, or until this time.
+  LeaseTime first_lock_deadline{};
+  uint64_t first_lock_client_serial = 0;
   std::unique_ptr<StalePageGuard> stale_pages;  ///< From the last return by a caching client.
   std::vector<std::shared_ptr<Compound>> parked_compounds;  ///< For a recall or the grace period.
   LeaseTime contention_time = LeaseTime::min();
@@ -139,8 +123,25 @@ struct FileState {
     const auto iterator = holders.find(client.serial);
     return iterator == holders.end() ? nullptr : iterator->second.get();
   }
+  /// Whether `client` has the write delegation.
   [[nodiscard]] bool is_delegated_to(const Client& client) const {
-    return delegation && delegation->holder->client.get() == &client;
+    return delegations.get_writer() != nullptr && delegations.get_writer()->client == &client;
+  }
+  /// `holder` is null for a client without state.
+  void count_access(Holder* holder, LockKind kind) {
+    const auto count = kind == LockKind::kShared ? &AccessCounts::shared : &AccessCounts::exclusive;
+    if (holder != nullptr) {
+      if (!holder->known_access_counts) holder->known_access_counts = access_counts;
+      ++(*holder->known_access_counts.*count);
+    }
+    ++(access_counts.*count);
+  }
+  /// The other clients' accesses since the last call that conflict with a delegation of `kind`.
+  uint32_t take_foreign_access_count(Holder& holder, LockKind kind) const {
+    const AccessCounts known =
+        std::exchange(holder.known_access_counts, access_counts).value_or(access_counts);
+    return access_counts.exclusive - known.exclusive +
+           (kind == LockKind::kExclusive ? access_counts.shared - known.shared : 0);
   }
   [[nodiscard]] bool is_idle() const {
     return holders.empty() && grace_count == 0 && parked_compounds.empty() &&

@@ -45,16 +45,24 @@ struct LockReport {
   Duration wait{};  ///< For a waiter.
 };
 
+enum class DelegationKind : uint8_t {
+  kWrite,   ///< The whole file, for one client.
+  kRead,    ///< The whole file, for shared locks and caching.
+  kRanges,  ///< The parts of a shared file that only this client uses, or only readers.
+};
+
 struct DelegationReport {
   FileId file_id = 0;
   ClientName client;
   Duration age{};
+  DelegationKind kind = DelegationKind::kWrite;
   std::optional<Duration> recall_age;
   bool is_overdue = false;  ///< Recalled more than one lease ago.
 };
 
 struct FileReport {
-  std::optional<DelegationReport> delegation;  ///< Its holder's local locks are not visible.
+  std::vector<DelegationReport> delegations;   ///< Their holders' local locks are not visible.
+  std::optional<DelegationReport> delegation;  ///< One of them: a recalled one if there is any.
   std::vector<ClientName> open_clients;
   std::vector<LockReport> locks;
   std::vector<LockReport> lock_waiters;    ///< In queue order.
@@ -94,6 +102,10 @@ struct GraceReport {
   X(recalls, "Delegation recalls started")                                            \
   X(recalls_completed, "Recalls ended by a return or a revocation")                   \
   X(recalls_racing_grant, "Recalls started before the granting request was answered") \
+  X(range_grants, "Requests for range delegations that were granted")                 \
+  X(range_refusals, "Requests for range delegations that were refused")               \
+  X(range_recalls, "Ranges recalled")                                                 \
+  X(late_range_holders, "Times that a client lost its ranges for a late return")      \
   X(callbacks_sent, "Callback requests sent, including retries")                      \
   X(parked_requests, "Times that a request was parked")                               \
   X(retry_replies, "Operations answered with NFS4ERR_DELAY or NFS4ERR_GRACE")         \
@@ -105,6 +117,7 @@ struct GraceReport {
   X(open_states, "Open stateids")                                   \
   X(locks, "Byte-range locks held at the server")                   \
   X(delegations, "Delegations held")                                \
+  X(range_delegations, "Range delegations held")                    \
   X(active_recalls, "Recalls in progress")                          \
   X(overdue_recalls, "Recalls in progress for more than one lease") \
   X(waiting_requests, "Requests now parked")                        \

@@ -35,6 +35,13 @@ struct NfsServerOptions {
   std::chrono::seconds lease{90};
   bool squash_root = true;
   bool grant_delegations = true;
+  /// After a handoff, delegate the ranges of a file that no other client uses.
+  bool grant_range_delegations = true;
+  /// Also delegate to clients other than this project's library. They gain local locks and caching.
+  /// It is off because Linux keeps granting locks after its lease has expired, so two clients can
+  /// hold one lock. Turn it on only where no client can be cut off for a lease. See
+  /// journal/delegation-eligibility.md.
+  bool delegates_to_all_clients = false;
   /// The conventional grace period of RFC 8881 section 8.4.2.1: every client is recorded, and no
   /// file is served until all have sent RECLAIM_COMPLETE. It gains conformance with clients and
   /// test suites that expect NFS4ERR_GRACE for every new open. It is off because one absent client

@@ -45,9 +45,8 @@ NfsResult<NamedState> find_state(Compound& compound, FileState& file, const nfs:
   Holder* holder = file.find_holder(compound.get_client());
   if (holder == nullptr || get_file_id(stateid) != file.id) return Failure{Status::kBadStateid};
   const uint64_t serial = boost::endian::load_big_u48(stateid.other.data() + 6);
-  if (file.delegation && file.delegation->recall && file.delegation->holder == holder) {
-    compound.is_step_of_return = true;
-  }
+  const Delegation* delegation = file.delegations.find_delegation(compound.get_client());
+  if (delegation != nullptr && delegation->recall) compound.is_step_of_return = true;
 
   if (const auto lock = holder->lock_states.find(serial); lock != holder->lock_states.end()) {
     RANGEFS_RETURN_IF_ERROR(check_seqid(stateid.seqid, lock->second.version));
@@ -57,9 +56,9 @@ NfsResult<NamedState> find_state(Compound& compound, FileState& file, const nfs:
     RANGEFS_RETURN_IF_ERROR(check_seqid(stateid.seqid, open->second.version));
     return NamedState{holder, &open->second};
   }
-  if (file.delegation && file.delegation->holder == holder &&
-      file.delegation->version.serial == serial) {
-    RANGEFS_RETURN_IF_ERROR(check_seqid(stateid.seqid, file.delegation->version));
+  if (delegation != nullptr && delegation->kind != DelegationKind::kRanges &&
+      delegation->version.serial == serial) {
+    RANGEFS_RETURN_IF_ERROR(check_seqid(stateid.seqid, delegation->version));
     return NamedState{holder};
   }
   return Failure{Status::kBadStateid};

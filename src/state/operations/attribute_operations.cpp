@@ -71,9 +71,9 @@ Status execute_operation(Compound& compound, const nfs::SetAttrArgs& args) {
     if (requested.has_client_time) return Status::kPerm;
     RANGEFS_RETURN_IF_ERROR(check_permissions(compound.caller, metadata, kMayWrite));
   }
-  RANGEFS_RETURN_IF_ERROR(
-      update.size ? authorize_io(compound, *file, metadata, args.stateid, nfs::kShareWrite)
-                  : wait_for_grace_and_recall(compound, *file));
+  RANGEFS_RETURN_IF_ERROR(update.size ? authorize_io(compound, *file, metadata, args.stateid,
+                                                     nfs::kShareWrite, {*update.size})
+                                      : wait_for_grace_and_recall(compound, *file));
   if (update.size) {
     RANGEFS_RETURN_IF_ERROR(guard_truncation(compound, *file, metadata.size, *update.size));
   }

@@ -2,6 +2,7 @@
 
 #include "state/arbitration/holders.h"
 #include "state/delegation/delegations.h"
+#include "state/delegation/recalls.h"
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/model/stateids.h"
 #include "state/operations/operations.h"
@@ -12,27 +13,11 @@ namespace {
 
 using nfs::DelegationType;
 
-/// Drops the other clients' holders, which prevent a delegation, up to the first unexpired one. A
-/// delegation is only an optimization, so it costs no client a lock.
-void drop_expired_holders(Compound& compound, FileState& file) {
-  while (true) {
-    const auto other = std::find_if(
-        file.holders.begin(), file.holders.end(),
-        [&](const auto& entry) { return entry.first != compound.get_client().serial; });
-    if (other == file.holders.end()) return;
-    const Client& client = *other->second->client;
-    if (client.lock_count > 0 || client.delegation_count > 0 ||
-        !drop_holder_if_expired(*compound.context, file, *other->second)) {
-      return;
-    }
-  }
-}
-
 /// If a restart interrupts its DELEGRETURN, Linux reclaims the delegation and the locks, and then
 /// sends that DELEGRETURN again with the old stateid. It neither uses nor returns the new one.
 bool is_return_from_before_restart(const Client& client, const FileState& file,
                                    const nfs::Stateid& stateid) {
-  return file.is_delegated_to(client) && file.delegation->is_reclaimed &&
+  return file.is_delegated_to(client) && file.delegations.get_writer()->is_reclaimed &&
          client.is_reclaim_complete && !client.is_write_through && get_file_id(stateid) == file.id;
 }
 
@@ -45,25 +30,29 @@ Status execute_operation(Compound& compound, const nfs::WantDelegationArgs& args
   if (want > nfs::kWantCancel || (!is_reclaim && args.claim.type != nfs::ClaimType::kFilehandle)) {
     return Status::kInval;
   }
+  DelegationType type =
+      want == nfs::kWantReadDelegation ? DelegationType::kRead : DelegationType::kWrite;
+  if (is_reclaim) type = args.claim.previous_delegation;
+  const uint32_t access = type == DelegationType::kRead ? nfs::kShareRead : nfs::kShareBoth;
   Client& client = compound.get_client();
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
   RANGEFS_ASSIGN_OR_RETURN(metadata, compound.get_store().get_metadata(file->id));
   if (is_reclaim) {
-    RANGEFS_RETURN_IF_ERROR(authorize_reclaim(compound, nfs::kShareBoth));
-    if (args.claim.previous_delegation != DelegationType::kWrite) return Status::kReclaimBad;
-    if (file->delegation && !file->is_delegated_to(client)) return Status::kReclaimConflict;
+    RANGEFS_RETURN_IF_ERROR(authorize_reclaim(compound, access));
+    if (type != DelegationType::kWrite && type != DelegationType::kRead) return Status::kReclaimBad;
+    if (file->delegations.get_writer() != nullptr && !file->is_delegated_to(client))
+      return Status::kReclaimConflict;
   } else {
-    RANGEFS_RETURN_IF_ERROR(check_io_permissions(compound.caller, metadata, nfs::kShareBoth));
+    RANGEFS_RETURN_IF_ERROR(check_io_permissions(compound.caller, metadata, access));
     if (!client.is_reclaim_complete) return Status::kGrace;
-    drop_expired_holders(compound, *file);
     if (const auto refusal = find_delegation_refusal(compound, *file, want)) {
       compound.reply(*refusal);
       return Status::kOk;
     }
   }
-  RANGEFS_ASSIGN_OR_RETURN(holder, acquire_holder(compound, *file, metadata, nfs::kShareBoth));
-  compound.reply(is_reclaim ? reclaim_delegation(compound, *file, *holder, metadata)
-                            : grant_delegation(compound, *file, *holder, metadata));
+  RANGEFS_ASSIGN_OR_RETURN(holder, acquire_holder(compound, *file, metadata, access));
+  compound.reply(is_reclaim ? reclaim_delegation(compound, *file, *holder, metadata, type)
+                            : grant_delegation(compound, *file, *holder, metadata, type));
   return Status::kOk;
 }
 
@@ -73,14 +62,17 @@ Status execute_operation(Compound& compound, const nfs::DelegReturnArgs& args) {
   auto found = find_state(compound, *file, stateid);
   if (!found && found.error() == Status::kBadStateid &&
       is_return_from_before_restart(compound.get_client(), *file, stateid)) {
-    found = NamedState{file->delegation->holder};
+    found = NamedState{file->delegations.get_writer()->holder};
   }
   RANGEFS_ASSIGN_OR_RETURN(state, found);
   if (state.open != nullptr) return Status::kBadStateid;
   compound.is_step_of_return = false;
   compound.add_statistic(&ServerStatistics::delegations_returned);
-  start_stale_page_guard(compound, *file, *state.holder);
-  end_delegation(*compound.context, *file);
+  if (file->is_delegated_to(compound.get_client())) {
+    start_stale_page_guard(compound, *file, *state.holder);
+  }
+  end_delegation(*compound.context, *file,
+                 *file->delegations.find_delegation(compound.get_client()));
   release_holder_if_unused(*compound.context, *file, *state.holder);
   return Status::kOk;
 }

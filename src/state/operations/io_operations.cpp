@@ -14,8 +14,8 @@ namespace {
 /// only if it commits before it returns its delegation, which Linux does not.
 bool may_write_unstable(const Compound& compound, const FileState& file) {
   const Client& client = compound.get_client();
-  return client.is_write_through && file.is_delegated_to(client) && !file.delegation->recall &&
-         file.holders.size() == 1;
+  return client.is_write_through && file.is_delegated_to(client) &&
+         !file.delegations.get_writer()->recall && file.holders.size() == 1;
 }
 
 Status store_data(Compound& compound, FileId file_id, uint64_t offset, std::string_view data,
@@ -52,7 +52,8 @@ Status execute_operation(Compound& compound, const nfs::ReadArgs& args) {
   Store& store = compound.get_store();
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
   RANGEFS_ASSIGN_OR_RETURN(metadata, store.get_metadata(file->id));
-  RANGEFS_RETURN_IF_ERROR(authorize_io(compound, *file, metadata, args.stateid, nfs::kShareRead));
+  RANGEFS_RETURN_IF_ERROR(authorize_io(compound, *file, metadata, args.stateid, nfs::kShareRead,
+                                       get_io_range(args.offset, args.count)));
 
   XdrWriter& reply = compound.reply;
   const size_t header_offset = reply.get_size();
@@ -86,7 +87,8 @@ Status execute_operation(Compound& compound, const nfs::WriteArgs& args) {
   Store& store = compound.get_store();
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
   RANGEFS_ASSIGN_OR_RETURN(metadata, store.get_metadata(file->id));
-  RANGEFS_RETURN_IF_ERROR(authorize_io(compound, *file, metadata, args.stateid, nfs::kShareWrite));
+  RANGEFS_RETURN_IF_ERROR(authorize_io(compound, *file, metadata, args.stateid, nfs::kShareWrite,
+                                       get_io_range(args.offset, args.data.size())));
 
   const std::string_view data = args.data.substr(0, kMaxIoSize);
   const bool is_stable =

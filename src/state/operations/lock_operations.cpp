@@ -5,6 +5,7 @@
 #include "state/arbitration/holders.h"
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/locking/lock_queue.h"
+#include "state/locking/lock_states.h"
 #include "state/model/filehandles.h"
 #include "state/model/stateids.h"
 #include "state/operations/operations.h"
@@ -26,6 +27,10 @@ NfsResult<HeldLock> decode_lock(const Compound& compound, const auto& args) {
   if (!range) return Failure{Status::kInval};
   const bool is_shared = args.type == LockType::kRead || args.type == LockType::kBlockingRead;
   return HeldLock{kUnknownOwner, *range, is_shared ? LockKind::kShared : LockKind::kExclusive};
+}
+
+FileUse get_lock_use(const HeldLock& lock) {
+  return lock.kind == LockKind::kShared ? FileUse::kSharedLock : FileUse::kExclusiveLock;
 }
 
 /// Another client's ID would let the caller create a session for it, so its serial stands in.
@@ -84,27 +89,6 @@ Status arbitrate_lock(Compound& compound, FileState& file, const nfs::LockArgs& 
   return Status::kDenied;
 }
 
-/// The lock stateid of `owner` under `open`, with its seqid advanced if it existed.
-LockState& update_lock_state(FileState& file, Holder& holder, OpenState& open,
-                             const LockRequest& request) {
-  OwnerId owner_id = request.lock.owner;
-  if (owner_id == kUnknownOwner) {
-    owner_id = OwnerId{++file.last_owner_id};
-    file.lock_owners[owner_id] = {.holder = &holder, .name = std::string{request.owner}};
-    holder.lock_owner_ids.emplace(request.owner, owner_id);
-  }
-  if (const auto existing = open.lock_serials.find(owner_id); existing != open.lock_serials.end()) {
-    LockState& state = holder.lock_states.at(existing->second);
-    state.version.increment_seqid();
-    return state;
-  }
-  const StateVersion version = allocate_stateid(*holder.client);
-  open.lock_serials[owner_id] = version.serial;
-  LockOwner& owner = file.lock_owners.at(owner_id);
-  ++owner.stateid_count;
-  return holder.lock_states[version.serial] = {version, open.version.serial, owner_id, owner.name};
-}
-
 Status check_lock_limits(const Compound& compound, const FileState& file,
                          const nfs::LockArgs& args) {
   const Client& client = compound.get_client();
@@ -160,8 +144,10 @@ Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
   if (args.is_reclaim) {
     RANGEFS_RETURN_IF_ERROR(authorize_reclaim(compound, required_access));
   } else {
-    if (!client.is_reclaim_complete && !file->is_delegated_to(client)) return Status::kGrace;
-    RANGEFS_RETURN_IF_ERROR(wait_for_grace_and_recall(compound, *file));
+    if (!client.is_reclaim_complete && !is_delegated_use(*file, client, get_lock_use(lock)))
+      return Status::kGrace;
+    RANGEFS_RETURN_IF_ERROR(
+        wait_for_grace_and_recall(compound, *file, get_lock_use(lock), lock.range));
   }
   RANGEFS_RETURN_IF_ERROR(check_lock_limits(compound, *file, args));
 
@@ -173,7 +159,8 @@ Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
 
   if (!is_new_owner) state.lock->version.increment_seqid();
   const LockState& lock_state =
-      is_new_owner ? update_lock_state(*file, *state.holder, *state.open, request) : *state.lock;
+      is_new_owner ? update_lock_state(*file, *state.holder, *state.open, owner, lock.owner)
+                   : *state.lock;
   lock.owner = lock_state.owner_id;
   const bool may_unblock = lock.kind == LockKind::kShared && !file->lock_waiters.empty();
   // The lock may be a downgrade, or block a writer to which other waiters have yielded.
@@ -185,6 +172,8 @@ Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
                [&](LockTable& locks) { RANGEFS_CHECK(locks.acquire_lock(lock).has_value()); });
   reply_stateid(compound, lock_state.version);
   if (file->stale_pages) record_lock_request(compound, *file, lock.owner, args.is_reclaim);
+  if (!args.is_reclaim) file->count_access(state.holder, lock.kind);
+  if (client.serial == file->first_lock_client_serial) file->first_lock_deadline = {};
   compound.add_statistic(&ServerStatistics::locks_granted);
   if (args.is_reclaim) compound.add_statistic(&ServerStatistics::locks_reclaimed);
   if (may_unblock) {
@@ -203,7 +192,8 @@ Status execute_operation(Compound& compound, const nfs::LockTArgs& args) {
       !compound.caller.is_owner_of(metadata)) {
     return Status::kAccess;
   }
-  RANGEFS_RETURN_IF_ERROR(wait_for_grace_and_recall(compound, *file));
+  RANGEFS_RETURN_IF_ERROR(
+      wait_for_grace_and_recall(compound, *file, get_lock_use(lock), lock.range));
   lock.owner = find_owner_id(*file, client, args.owner.name);
   const auto conflict = find_live_conflict(*compound.context, *file, client, lock);
   return conflict ? reply_denied(compound, *file, *conflict) : Status::kOk;

@@ -4,6 +4,7 @@
 #include "state/arbitration/conflicts.h"
 #include "state/arbitration/holders.h"
 #include "state/delegation/delegations.h"
+#include "state/delegation/recalls.h"
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/model/filehandles.h"
 #include "state/model/stateids.h"
@@ -16,6 +17,9 @@ namespace {
 
 using nfs::ClaimType;
 using nfs::CreateMode;
+
+/// See `FileState::first_lock_deadline`.
+constexpr Duration kFirstLockWait = std::chrono::milliseconds{100};
 
 struct OpenTarget {
   FileId file_id = 0;
@@ -97,24 +101,39 @@ Status admit_claim(Compound& compound, FileState& file, const FileMetadata& meta
   Client& client = compound.get_client();
   const uint32_t access =
       (args.share_access & nfs::kShareBoth) | (target.must_truncate ? nfs::kShareWrite : 0);
+  FileUse use = access == nfs::kShareRead && args.share_deny == 0 ? FileUse::kRead : FileUse::kOpen;
+  if (target.must_truncate) use = FileUse::kWrite;
   if (args.claim.has_delegation_stateid()) {
     RANGEFS_ASSIGN_OR_RETURN(state, find_state(compound, file, args.claim.delegation_stateid));
     if (state.open != nullptr) return Status::kBadStateid;
+    if (!is_delegated_use(file, client, use)) return Status::kOpenMode;
     return check_io_permissions(compound.caller, metadata, access & ~state.holder->recorded_access);
   }
   if (args.claim.type == ClaimType::kPrevious) {
     const bool is_delegated = args.claim.previous_delegation == nfs::DelegationType::kWrite;
     RANGEFS_RETURN_IF_ERROR(authorize_reclaim(compound, is_delegated ? nfs::kShareBoth : access));
-    if (!file.delegation || file.is_delegated_to(client)) return Status::kOk;
-    if (is_delegated) return Status::kReclaimConflict;
-    // This client's record proves that the other one had returned the delegation that it reclaimed.
-    begin_recall(*compound.context, file);
+    if (is_delegated && file.delegations.get_writer() != nullptr && !file.is_delegated_to(client)) {
+      return Status::kReclaimConflict;
+    }
+    // This client may have locks from after the other one returned the delegation that it
+    // reclaimed.
+    for (Delegation* other : file.delegations.find_conflicts(client, use, {})) {
+      begin_recall(*compound.context, file, *other);
+    }
     return Status::kOk;
   }
   if (!target.is_created) {
     RANGEFS_RETURN_IF_ERROR(check_open_permissions(compound.caller, metadata, access));
   }
-  return wait_for_grace_and_recall(compound, file);
+  const Status status = wait_for_grace_and_recall(compound, file, use);
+  if (status == kSuspended && compound.has_waited_for_recall) {
+    // The recovery record becomes durable while the recall is in flight.
+    static_cast<void>(acquire_holder(compound, file, metadata, access));
+  } else if (Holder* holder = file.find_holder(client);
+             holder != nullptr && status != Status::kOk) {
+    release_holder_if_unused(*compound.context, file, *holder);
+  }
+  return status;
 }
 
 std::optional<uint64_t> find_open_serial(const FileState& file, const Client& client,
@@ -185,8 +204,13 @@ Status open_file(Compound& compound, FileState& file, const FileMetadata& metada
   if (!is_transfer) {
     result.delegation = offer_delegation(compound, file, *holder, opened, access,
                                          args.share_access & nfs::kWantMask);
-  } else if (is_reclaim && args.claim.previous_delegation == nfs::DelegationType::kWrite) {
-    result.delegation = reclaim_delegation(compound, file, *holder, opened);
+  } else if (is_reclaim) {
+    result.delegation =
+        reclaim_delegation(compound, file, *holder, opened, args.claim.previous_delegation);
+  }
+  if (compound.has_waited_for_recall) {
+    file.first_lock_deadline = compound.get_server().get_lease_time() + kFirstLockWait;
+    file.first_lock_client_serial = client.serial;
   }
   // Under a write delegation the client opens the file locally, with any access.
   if (result.delegation.type == nfs::DelegationType::kWrite &&

@@ -7,6 +7,7 @@
 #include "state/model/compound.h"
 #include "wire/extensions.h"
 #include "wire/process_types.h"
+#include "wire/range_types.h"
 #include "wire/sparse_types.h"
 
 namespace rangefs {
@@ -55,6 +56,10 @@ namespace rangefs {
   X(OpenDowngradeArgs)                \
   X(CloseArgs)                        \
   X(WantDelegationArgs)               \
+  X(RangeGetArgs)                     \
+  X(LockTransferArgs)                 \
+  X(RangeReturnArgs)                  \
+  X(ListChangesArgs)                  \
   X(DelegReturnArgs)                  \
   X(LockArgs)                         \
   X(LockTArgs)                        \

@@ -56,6 +56,8 @@ std::shared_ptr<Client> create_client(Compound& compound, const nfs::ExchangeIdA
   client->principal = get_principal(compound);
   client->is_write_through =
       args.implementation && args.implementation->name.starts_with(nfs::kImplementationName);
+  client->is_linux = args.owner.starts_with("Linux NFS") ||
+                     (args.implementation && args.implementation->domain == "kernel.org");
   // A random start keeps the stateids of an earlier client ID from naming this one's state.
   client->next_stateid_serial = server.generate_random<uint64_t>() >> 17;
   renew_lease(server, *client);
@@ -262,7 +264,9 @@ Status execute_operation(Compound& compound, const nfs::ReclaimCompleteArgs& arg
 Status execute_operation(Compound& compound, const nfs::ExtensionsArgs& args) {
   const nfs::Features features = args.features & nfs::kAllFeatures;
   compound.get_client().features = features;
-  compound.reply(features);
+  const StateLimits& limits = compound.get_server().options.limits;
+  compound.reply(nfs::ExtensionsResult{
+      features, std::min(limits.max_locks_per_client, limits.max_stateids_per_client)});
   return Status::kOk;
 }
 

@@ -207,7 +207,7 @@ std::shared_ptr<Callback> release_callback_slot(ServerState& server,
 bool send_callback(ServerState& server, Client& client, std::shared_ptr<Callback> callback) {
   const std::scoped_lock lock{client.mutex};
   if (client.is_revoked) return false;
-  if (callback->op != nfs::CallbackOp::kRecall &&
+  if (callback->op != nfs::CallbackOp::kRecall && callback->op != nfs::CallbackOp::kRecallRange &&
       (client.callback_queue.size() >= kMaxBacklog || !has_usable_backchannel(client))) {
     return false;
   }

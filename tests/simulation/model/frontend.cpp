@@ -94,6 +94,7 @@ Frontend::Frontend(World& world, ServerAddress& address, Store& store,
   const Parameters& parameters = world.parameters;
   NfsServerOptions options{.lease = parameters.lease,
                            .squash_root = false,
+                           .delegates_to_all_clients = true,
                            .min_delegation_holdoff = parameters.max_delegation_holdoff / 3,
                            .max_delegation_holdoff = parameters.max_delegation_holdoff,
                            .may_reply = may_reply_,

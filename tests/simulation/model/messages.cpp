@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "wire/range_types.h"
+
 namespace rangefs::simulation {
 namespace {
 
@@ -34,6 +36,16 @@ std::optional<std::string> describe_operation(Op operation, XdrReader& reader) {
       const auto write = reader.read_value<WriteArgs>();
       return fmt::format("WRITE({} stability {})", write.offset, fmt::underlying(write.stability));
     }
+    case Op::kRangeGet:
+      return reader.read_value<RangeGetArgs>().is_exclusive ? "RANGE_GET(exclusive)"
+                                                            : "RANGE_GET(shared)";
+    case Op::kRangeReturn: {
+      std::string description = "RANGE_RETURN";
+      for (const auto [first, last] : reader.read_value<RangeReturnArgs>().ranges) {
+        description += fmt::format("({}-{})", first, static_cast<int64_t>(last));
+      }
+      return description;
+    }
     case Op::kRead:
       return fmt::format("READ({})", reader.read_value<ReadArgs>().offset);
     case Op::kLookup:
@@ -48,6 +60,8 @@ std::optional<std::string> describe_operation(Op operation, XdrReader& reader) {
     case Op::kFreeStateid: return skip(FreeStateidArgs{}, "FREE_STATEID");
     case Op::kGetAttr: return skip(GetAttrArgs{}, "GETATTR");
     case Op::kGetFh: return "GETFH";
+    case Op::kListChanges: return skip(ListChangesArgs{}, "LIST_CHANGES");
+    case Op::kLockTransfer: return skip(LockTransferArgs{}, "LOCK_TRANSFER");
     case Op::kLockT: return skip(LockTArgs{}, "LOCKT");
     case Op::kPutFh: return skip(PutFhArgs{}, "PUTFH");
     case Op::kPutRootFh: return "PUTROOTFH";

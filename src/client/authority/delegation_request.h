@@ -1,0 +1,57 @@
+#pragma once
+
+#include "client/model/file_state.h"
+#include "client/session/errors.h"
+
+namespace rangefs::client {
+
+/// A request on behalf of a file's delegation. One is pending at a time, and a restart cancels it.
+class DelegationRequest : public Request {
+ public:
+  DelegationRequest(CoreState& core, FileState& file)
+      : core_(core), file_(file.shared_from_this()) {
+    credentials = file.credentials;
+    priority = Priority::kUrgent;
+    file.is_delegation_busy = true;
+  }
+  bool encode(nfs::CompoundBuilder& builder) final {
+    if (file_->final_error || epoch_ != core_.session.get_epoch()) return false;
+    builder.add_operations(nfs::PutFhArgs{file_->handle});
+    encode_operations(builder);
+    return true;
+  }
+  void handle_reply(Reply& reply) final {
+    reply.skip_results(1);
+    if (!file_->final_error) handle_results(reply);
+  }
+  void handle_failure(const Error& error) final {
+    core_.lose_file(*file_, static_cast<nfs::Status>(error.nfs_status));
+  }
+
+  /// Submits the request once all the client's writes are stable. Local unlocks do not commit, so
+  /// whatever lets another client take those locks must.
+  void submit_when_writes_stable();
+
+ protected:
+  virtual void encode_operations(nfs::CompoundBuilder& builder) = 0;
+  virtual void handle_results(Reply& reply) = 0;
+  /// Called just before the first submission of `submit_when_writes_stable`.
+  virtual void begin_return() {}
+
+  void finish() {
+    file_->is_delegation_busy = false;
+    core_.schedule_advance(*file_);
+  }
+  void retry_or_lose_file(nfs::Status status) {
+    if (is_transient(status)) return core_.session.retry_later(shared_from_this());
+    core_.lose_file(*file_, status);
+  }
+
+  CoreState& core_;
+  FileReference file_;
+
+ private:
+  uint64_t epoch_ = core_.session.get_epoch();
+};
+
+}  // namespace rangefs::client

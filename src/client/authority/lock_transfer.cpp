@@ -1,0 +1,61 @@
+#include "client/authority/lock_transfer.h"
+
+#include "client/authority/lock_changes.h"
+#include "wire/range_types.h"
+
+namespace rangefs::client {
+namespace {
+
+/// For one compound. They bound the time for which the server holds the file's mutex, and keep the
+/// call and its cached reply within the sizes that a server with this operation negotiates.
+constexpr size_t kMaxLockCount = 16384;
+constexpr size_t kMaxOwnerCount = 512;
+
+}  // namespace
+
+void LockTransfer::select_locks(FileState& file, std::span<const LockRange> ranges) {
+  for (const HeldLock& lock : file.locks.take_contents().table.list_locks()) {
+    for (const LockRange range : ranges) {
+      if (!lock.range.overlaps(range)) continue;
+      locks_.push_back({lock.owner, lock.range.clip_to(range), lock.kind});
+    }
+  }
+  std::ranges::stable_sort(locks_, {}, &HeldLock::owner);
+}
+
+bool LockTransfer::encode(CoreState& core, FileState& file, nfs::CompoundBuilder& builder) {
+  encoded_owners_.clear();
+  nfs::LockTransferArgs args{file.open_stateid, core.next_serial++};
+  const size_t max_end_index = std::min(locks_.size(), next_index_ + kMaxLockCount);
+  for (end_index_ = next_index_; end_index_ < max_end_index; ++end_index_) {
+    const HeldLock& lock = locks_[end_index_];
+    if (encoded_owners_.empty() || encoded_owners_.back() != lock.owner) {
+      if (encoded_owners_.size() == kMaxOwnerCount) break;
+      encoded_owners_.push_back(lock.owner);
+      args.owners.push_back({get_or_add_owner(core, file, lock.owner).name});
+    }
+    args.owners.back().locks.push_back(
+        {{lock.range.first, lock.range.last}, lock.kind == LockKind::kExclusive});
+  }
+  if (!args.owners.empty()) {
+    builder.add_operations(args);
+    ++core.statistics.lock_message_count;
+  }
+  return end_index_ == locks_.size();
+}
+
+bool LockTransfer::decode(FileState& file, Reply& reply) {
+  if (encoded_owners_.empty()) return reply.get_status() == nfs::Status::kOk;
+  std::vector<nfs::Stateid> stateids;
+  if (!reply.take_result(stateids) || stateids.size() != encoded_owners_.size()) return false;
+  for (size_t index = 0; index < stateids.size(); ++index) {
+    if (const auto owner = file.owners.find(encoded_owners_[index]); owner != file.owners.end()) {
+      owner->second.stateid = make_unversioned(stateids[index]);
+    }
+  }
+  file.has_had_server_locks = true;
+  next_index_ = end_index_;
+  return true;
+}
+
+}  // namespace rangefs::client

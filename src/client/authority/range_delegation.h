@@ -1,0 +1,34 @@
+#pragma once
+
+// Range delegations (docs/protocol.md). The server has exactly those parts of the client's locks
+// that are outside its delegated bytes. A grant or a return moves locks across that border, so no
+// lock operation of the file is submitted while one is pending.
+
+#include "client/model/file_state.h"
+#include "wire/range_types.h"
+
+namespace rangefs::client {
+
+/// True while lock operations that need the server must wait.
+[[nodiscard]] inline bool is_range_change_pending(const FileState& file) {
+  return file.is_delegation_busy || !file.ranges.recalled.empty();
+}
+
+/// Call for a lock that the client has no authority to grant. Returns true if it has asked for
+/// ranges, and the lock should wait for the answer.
+bool request_ranges_for_lock(CoreState& core, FileState& file, LockRange range, LockKind kind);
+
+/// Handles CB_RECALL_RANGE. Idempotent.
+nfs::CallbackRecallRangeResult recall_ranges(CoreState& core,
+                                             const nfs::CallbackRecallRangeArgs& args);
+
+/// Stops using all the file's ranges, and returns them.
+void return_all_ranges(CoreState& core, FileState& file);
+
+/// Starts a return or a request that is due.
+void advance_ranges(CoreState& core, FileState& file);
+
+/// Ranges do not survive a restart of the server: their locks are reclaimed as server locks.
+void forget_ranges(FileState& file);
+
+}  // namespace rangefs::client

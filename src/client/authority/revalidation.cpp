@@ -1,0 +1,35 @@
+#include "client/authority/revalidation.h"
+
+#include "wire/range_types.h"
+
+namespace rangefs::client {
+
+void request_changes(const CoreState& core, const FileState& file, nfs::CompoundBuilder& builder) {
+  if (!core.session.has_feature(nfs::kFeatureRanges)) return;
+  builder.add_operations(nfs::ListChangesArgs{file.validated_change});
+}
+
+void apply_changes(const CoreState& core, FileState& file, Reply& reply,
+                   const DelegatedBytes& exact_bytes) {
+  nfs::ListChangesResult changes;
+  if (!core.session.has_feature(nfs::kFeatureRanges) || !reply.take_result(changes)) {
+    changes = {.ranges = {{0, LockRange::kLastOffset}}};
+  }
+  // An earlier result in the same compound may have covered these changes.
+  if (std::exchange(file.validated_change, changes.change) == changes.change &&
+      changes.change != 0) {
+    return;
+  }
+  for (const auto [first, last] : changes.ranges) {
+    for (const LockRange gap : exact_bytes.list_gaps({first, last})) {
+      file.cache.invalidate_range(gap.first, std::min(gap.get_length(), UINT64_MAX - gap.first));
+    }
+  }
+}
+
+void discard_cache(FileState& file) {
+  file.validated_change = 0;
+  file.cache.clear();
+}
+
+}  // namespace rangefs::client

@@ -1,0 +1,37 @@
+#include "client/locking/lock_limit.h"
+
+namespace rangefs::client {
+namespace {
+
+constexpr size_t kMinQuotaStep = 16;
+
+/// Takes back every file's unused quota.
+void recount_locks(CoreState& core) {
+  core.reserved_lock_count = 0;
+  for (const auto& [handle, file] : core.files) {
+    LocalLocks::Contents& contents = file->locks.take_contents();
+    contents.lock_quota = contents.table.get_lock_count();
+    core.reserved_lock_count += contents.lock_quota;
+    core.schedule_advance(*file);
+  }
+}
+
+}  // namespace
+
+bool reserve_lock(CoreState& core, FileState& file, bool is_for_unlock) {
+  LocalLocks::Contents& contents = file.locks.take_contents();
+  const size_t lock_count = contents.table.get_lock_count();
+  if (lock_count < contents.lock_quota) return true;
+  core.reserved_lock_count += lock_count - std::exchange(contents.lock_quota, lock_count);
+  const size_t limit = core.session.get_max_lock_count();
+  if (core.reserved_lock_count >= limit) recount_locks(core);
+  if (core.reserved_lock_count >= limit)
+    return is_for_unlock && core.reserved_lock_count < 2 * limit;
+  const size_t step =
+      std::min(std::max(kMinQuotaStep, lock_count), limit - core.reserved_lock_count);
+  contents.lock_quota += step;
+  core.reserved_lock_count += step;
+  return true;
+}
+
+}  // namespace rangefs::client

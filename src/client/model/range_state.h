@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+#include "client/model/delegated_bytes.h"
+#include "client/session/timer_queue.h"
+
+namespace rangefs::client {
+
+/// Decides whether ranges of a file are worth having. Each use by this client saves round trips,
+/// and each conflicting access by another client costs a recall.
+class RangeCredit {
+ public:
+  /// `use_count` is the client's running count of uses of the file.
+  [[nodiscard]] int64_t get_balance(uint64_t use_count) const {
+    return balance_ + static_cast<int64_t>(use_count - settled_use_count_);
+  }
+  /// How many foreign accesses the balance covers. Precondition: it is not negative.
+  [[nodiscard]] uint32_t get_affordable_count(uint64_t use_count) const {
+    return std::min<int64_t>(get_balance(use_count) / kForeignAccessCost, UINT32_MAX);
+  }
+  void settle(uint64_t use_count, uint32_t foreign_access_count) {
+    balance_ = std::clamp(get_balance(use_count) - kForeignAccessCost * foreign_access_count,
+                          -kMaxBalance, kMaxBalance);
+    settled_use_count_ = use_count;
+  }
+
+ private:
+  static constexpr int64_t kForeignAccessCost = 8;
+  static constexpr int64_t kMaxBalance = 32;
+
+  int64_t balance_ = -4;  // A visitor that updates a record or two never asks.
+  uint64_t settled_use_count_ = 0;
+};
+
+/// A file's range delegation, apart from the extents themselves, which are in LocalLocks.
+struct RangeState {
+  bool is_wanted = false;
+  RangeCredit credit;
+  uint64_t server_lock_count = 0;  ///< Lock calls that needed the server.
+  uint64_t server_read_count = 0;
+  TimePoint last_use_time;  ///< Of a use that needed the server, or of a return.
+  TimePoint next_request_time;
+  std::optional<LockRange> missed_read;  ///< A read that had no authority to use the cache.
+
+  /// Given up locally, and not yet in a RANGE_RETURN.
+  std::vector<LockRange> recalled;
+  DelegatedBytes returned_bytes;   ///< What the client had before it gave up all of its ranges.
+  bool is_file_available = false;  ///< The server has offered the whole file.
+
+  TimerQueue::Key idle_timer;
+  uint64_t idle_check_use_count = 0;
+};
+
+}  // namespace rangefs::client

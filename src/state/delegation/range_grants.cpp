@@ -1,0 +1,154 @@
+#include "state/delegation/range_grants.h"
+
+#include "state/delegation/delegations.h"
+#include "state/delegation/recalls.h"
+#include "state/locking/lock_states.h"
+#include "state/model/file_waits.h"
+
+namespace rangefs {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// When to ask again after a refusal whose cause ends within a round trip, and after any other.
+constexpr Duration kShortRetryTime = 10ms;
+constexpr Duration kLongRetryTime = 500ms;
+
+bool has_other_exclusive_holder(const FileState& file, const Client& client) {
+  return std::ranges::any_of(file.delegations.list_delegations(), [&](const Delegation* other) {
+    return other->client != &client && other->extent_kind == LockKind::kExclusive;
+  });
+}
+
+/// How long the client should wait before it asks again, or nothing if it may have ranges now.
+std::optional<Duration> find_refusal(const ServerState& server, const FileState& file,
+                                     Client& client) {
+  const LeaseTime now = server.get_lease_time();
+  const Delegation* own = file.delegations.find_delegation(client);
+  if (const LeaseTime end = client.range_holdoff_end; now < end) return end - now;
+  // In the grace period an absent client may still be granting locks.
+  if (!server.options.grant_range_delegations || !may_receive_delegations(server, client) ||
+      file.grace_count > 0 || server.is_in_server_wide_grace || file.stale_pages ||
+      file.delegations.get_writer() != nullptr ||
+      (own != nullptr && own->kind != DelegationKind::kRanges) ||
+      has_other_exclusive_holder(file, client) || is_reserved_for_others(server, file, client)) {
+    return kLongRetryTime;
+  }
+  if ((own != nullptr && own->recall) || !file.parked_compounds.empty() ||
+      now < file.first_lock_deadline) {
+    return kShortRetryTime;
+  }
+  return std::nullopt;
+}
+
+/// The bytes that can be delegated as `kind`, as the locks of one owner.
+LockTable find_free_bytes(const FileState& file, const Holder& holder, const OpenState& open,
+                          LockKind kind) {
+  constexpr OwnerId kOwner{};
+  LockTable free_bytes;
+  static_cast<void>(free_bytes.acquire_lock({kOwner, {}, kind}));
+  const auto exclude_conflict = [&](const HeldLock& other) {
+    if (kind == LockKind::kExclusive || other.kind == LockKind::kExclusive) {
+      free_bytes.release_lock(kOwner, other.range);
+    }
+  };
+  // A local grant must not overtake a waiter, and a waiter's own request must not meet a range.
+  for (const LockWaiter& waiter : file.lock_waiters) free_bytes.release_lock(kOwner, waiter.range);
+  for (const Delegation* other : file.delegations.list_delegations()) {
+    for (const HeldLock& extent : file.delegations.list_extents(*other)) {
+      // A shared grant leaves the client's exclusive extents as they are.
+      if (other->holder != &holder || kind == LockKind::kShared) exclude_conflict(extent);
+    }
+  }
+  std::vector<HeldLock> own_locks;
+  for (const HeldLock& lock : file.locks.list_locks()) {
+    if (file.lock_owners.at(lock.owner).holder != &holder) {
+      exclude_conflict(lock);
+    } else if (!open.lock_serials.contains(lock.owner) || lock.kind > kind) {
+      free_bytes.release_lock(kOwner, lock.range);
+    } else {
+      own_locks.push_back(lock);
+    }
+  }
+  // A lock that cannot leave the server whole stays whole, so that LOCKT reports all of it.
+  for (const HeldLock& lock : own_locks) {
+    if (!free_bytes.find_covering_kind(kOwner, lock.range)) {
+      free_bytes.release_lock(kOwner, lock.range);
+    }
+  }
+  return free_bytes;
+}
+
+/// Returns false if the free bytes are too fragmented to be worth delegating.
+bool delegate_free_bytes(Compound& compound, FileState& file, Holder& holder, const OpenState& open,
+                         LockKind kind) {
+  ServerState& server = compound.get_server();
+  Client& client = compound.get_client();
+  const std::vector<HeldLock> extents = find_free_bytes(file, holder, open, kind).list_locks();
+  if (extents.empty() || extents.size() > nfs::kMaxExtentCount / 2) return false;
+  Delegation* delegation = file.delegations.find_delegation(client);
+  if (delegation == nullptr) {
+    delegation = &file.delegations.add_delegation({.kind = DelegationKind::kRanges,
+                                                   .holder = &holder,
+                                                   .client = &client,
+                                                   .grant_time = server.get_lease_time()});
+    ++client.delegation_count;
+    compound.add_statistic(&ServerStatistics::range_delegations);
+  }
+  for (const HeldLock& extent : extents) {
+    file.delegations.add_extent(*delegation, extent.range, kind);
+    change_locks(server, file, client, [&](LockTable& locks) {
+      for (const auto& [owner_id, serial] : open.lock_serials) {
+        locks.release_lock(owner_id, extent.range);
+      }
+    });
+  }
+  return true;
+}
+
+}  // namespace
+
+nfs::RangeGetResult grant_ranges(Compound& compound, FileState& file, Holder& holder,
+                                 const OpenState& open, const nfs::RangeGetArgs& args) {
+  Client& client = compound.get_client();
+  const LockKind kind = args.is_exclusive ? LockKind::kExclusive : LockKind::kShared;
+  nfs::RangeGetResult result{.foreign_access_count = file.take_foreign_access_count(holder, kind)};
+  std::optional<Duration> retry_time = find_refusal(compound.get_server(), file, client);
+  if (!retry_time && (result.foreign_access_count > args.max_foreign_access_count ||
+                      !delegate_free_bytes(compound, file, holder, open, kind))) {
+    retry_time = kLongRetryTime;
+  }
+  compound.add_statistic(retry_time ? &ServerStatistics::range_refusals
+                                    : &ServerStatistics::range_grants);
+  if (retry_time) {
+    result.retry_milliseconds = std::chrono::ceil<std::chrono::milliseconds>(*retry_time).count();
+  }
+  Delegation* delegation = file.delegations.find_delegation(client);
+  if (delegation == nullptr || delegation->kind != DelegationKind::kRanges) return result;
+  delegation->open_serial = open.version.serial;
+  delegation->wants_file = args.wants_file;
+  for (const HeldLock& extent : file.delegations.list_extents(*delegation)) {
+    result.extents.push_back(
+        {{extent.range.first, extent.range.last}, extent.kind == LockKind::kExclusive});
+  }
+  check_range_upgrade(*compound.context, file);
+  return result;
+}
+
+void check_range_upgrade(EventContext& context, FileState& file) {
+  if (file.delegations.get_count() != 1) return;
+  ServerState& server = context.server;
+  Delegation& delegation = *file.delegations.list_delegations().front();
+  if (!delegation.wants_file || delegation.recall ||
+      has_other_user(server, file, *delegation.client)) {
+    return;
+  }
+  const LeaseTime start_time = std::max(
+      get_holdoff_end(server, file), delegation.grant_time + server.options.min_delegation_holdoff);
+  if (server.get_lease_time() < start_time) return schedule_file_check(server, file, start_time);
+  if (!is_contended(server, file, *delegation.client)) {
+    recall_ranges_for_file(context, file, delegation);
+  }
+}
+
+}  // namespace rangefs

@@ -1,0 +1,279 @@
+#include "state/delegation/recalls.h"
+
+#include "state/model/file_waits.h"
+#include "state/model/filehandles.h"
+#include "state/model/stateids.h"
+#include "state/session/callbacks.h"
+
+namespace rangefs {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kFirstRecallRetryInterval = 10ms;
+/// A client that abandons a return needs another recall, so even an accepted one is repeated.
+constexpr Duration kRecallResendInterval = 5s;
+/// A delegation that is recalled within this many hold-offs of its grant was not worth granting.
+constexpr int kThrashingHoldoffCount = 4;
+/// Recalled ranges are rounded outward to this, so that small records do not fragment a delegation.
+constexpr uint64_t kRecallAlignment = 4096;
+/// With this many separate ranges outstanding, the rest of the delegation is recalled as one.
+constexpr size_t kMaxRecalledRangeCount = 64;
+/// A client that takes this long to return a range gets none for kLateHolderHoldoff.
+constexpr Duration kLateReturnTime = 500ms;
+constexpr Duration kLateHolderHoldoff = 10s;
+
+Duration get_resend_interval(const ServerState& server) {
+  return std::min(kRecallResendInterval, Duration{server.options.lease} / 3);
+}
+
+/// A holder that was last heard from this soon after a recall began has failed during its return.
+Duration get_silence_margin(const ServerState& server) {
+  return std::max(kMaxTickGap, Duration{server.options.lease} / 100);
+}
+
+bool is_call_executing(Client& client, const GrantingCall& granting_call) {
+  const std::scoped_lock lock{client.mutex};
+  return std::any_of(client.sessions.begin(), client.sessions.end(), [&](const auto& session) {
+    if (session->id != granting_call.session_id) return false;
+    const Slot& slot = session->slots[granting_call.call.slot_id];
+    return slot.is_executing && slot.sequence_id == granting_call.call.sequence_id;
+  });
+}
+
+bool has_renewed_since(Client& client, LeaseTime time) {
+  const std::scoped_lock lock{client.mutex};
+  return client.contact_time > time || client.executing_count > 0;
+}
+
+void handle_recall_reply(EventContext& context, const Client& client, const Callback& callback,
+                         XdrReader* reader);
+
+void send_recall(ServerState& server, FileState& file, Delegation& delegation) {
+  Recall& recall = *delegation.recall;
+  recall.send_time = server.get_lease_time() + get_resend_interval(server);
+  if (!recall.callback.expired()) return;
+  recall.has_unsent_ranges = false;
+  auto callback = std::make_shared<Callback>();
+  callback->file_id = file.id;
+  callback->handle_reply = handle_recall_reply;
+  const std::string filehandle = encode_filehandle(server, file.id, file.generation);
+  if (delegation.kind == DelegationKind::kRanges) {
+    nfs::CallbackRecallRangeArgs args{.filehandle = filehandle,
+                                      .foreign_access_count = file.take_foreign_access_count(
+                                          *delegation.holder, delegation.extent_kind),
+                                      .is_file_available = recall.is_file_available};
+    for (const RecalledRange& recalled : recall.ranges) {
+      args.ranges.push_back({recalled.range.first, recalled.range.last});
+    }
+    callback->op = nfs::CallbackOp::kRecallRange;
+    callback->arguments = encode_xdr(args);
+  } else {
+    callback->granting_call = delegation.granting_call;
+    callback->arguments = encode_xdr(
+        nfs::CallbackRecallArgs{.stateid = encode_stateid(file.id, {delegation.version.serial, 0}),
+                                .filehandle = filehandle});
+  }
+  recall.callback = callback;
+  send_callback(server, *delegation.client, std::move(callback));
+}
+
+/// An error never ends a delegation: it schedules a resend.
+void handle_recall_reply(EventContext& context, const Client& client, const Callback& callback,
+                         XdrReader* reader) {
+  if (reader != nullptr && callback.op == nfs::CallbackOp::kRecall) return;
+  ServerState& server = context.server;
+  const LockedFile file = server.files.lock_file_if_present(callback.file_id);
+  Delegation* delegation = file ? file->delegations.find_delegation(client) : nullptr;
+  if (delegation == nullptr || callback.is_cancelled || !delegation->recall) return;
+  Recall& recall = *delegation->recall;
+  recall.callback.reset();
+  nfs::CallbackRecallRangeResult result;
+  // A RANGE_GET that overtook the reply has given its bytes to the client again.
+  if (reader == nullptr || !(*reader)(result) || result.returned.size() > nfs::kMaxExtentCount ||
+      (!result.returned.empty() && result.sequence < delegation->holder->range_sequence)) {
+    recall.send_time = server.get_lease_time() + recall.retry_interval;
+    recall.retry_interval = std::min(2 * recall.retry_interval, get_resend_interval(server));
+    return schedule_file_check(server, *file, recall.send_time);
+  }
+  if (!result.returned.empty()) release_ranges(context, *file, *delegation, result.returned);
+  delegation = file->delegations.find_delegation(client);
+  if (delegation != nullptr && delegation->recall && delegation->recall->has_unsent_ranges) {
+    send_recall(server, *file, *delegation);
+  }
+}
+
+void count_new_recall(ServerState& server, FileState& file, const Delegation& delegation) {
+  server.statistics.add(&ServerStatistics::active_recalls);
+  if (delegation.kind == DelegationKind::kRanges) return;
+  const bool is_thrashing =
+      server.get_lease_time() - delegation.grant_time < kThrashingHoldoffCount * file.holdoff;
+  file.holdoff = is_thrashing ? std::min(2 * file.holdoff, server.options.max_delegation_holdoff)
+                              : server.options.min_delegation_holdoff;
+  server.statistics.add(&ServerStatistics::recalls);
+  if (is_call_executing(*delegation.client, delegation.granting_call)) {
+    server.statistics.add(&ServerStatistics::recalls_racing_grant);
+  }
+}
+
+void add_recalled_range(EventContext& context, FileState& file, Delegation& delegation,
+                        LockRange range, bool is_file_available) {
+  ServerState& server = context.server;
+  if (!delegation.recall) {
+    count_new_recall(server, file, delegation);
+    delegation.recall.emplace(Recall{.retry_interval = kFirstRecallRetryInterval});
+  }
+  Recall& recall = *delegation.recall;
+  const auto contains_range = [&](const RecalledRange& recalled) {
+    return recalled.range.contains(range);
+  };
+  if (std::ranges::any_of(recall.ranges, contains_range)) return;
+  if (recall.ranges.size() >= kMaxRecalledRangeCount) range = {};
+  if (delegation.kind == DelegationKind::kRanges) {
+    server.statistics.add(&ServerStatistics::range_recalls);
+  }
+  recall.ranges.push_back({range, server.get_lease_time(), context.now});
+  recall.is_file_available = is_file_available;
+  recall.has_unsent_ranges = true;
+  send_recall(server, file, delegation);
+  schedule_file_check(server, file,
+                      std::min(recall.send_time, delegation.client->lease_expiry.load()));
+}
+
+void recall_all_ranges(EventContext& context, const std::shared_ptr<Client>& client) {
+  std::unique_lock lock{client->mutex};
+  const auto files = client->files;
+  lock.unlock();
+  for (const auto& [file_id, access] : files) {
+    const LockedFile file = context.server.files.lock_file(file_id);
+    Delegation* delegation = file->delegations.find_delegation(*client);
+    if (delegation != nullptr && delegation->kind == DelegationKind::kRanges) {
+      begin_recall(context, *file, *delegation);
+    }
+  }
+}
+
+/// A holder that has stopped once may stop again, and then blocks every range that it has.
+void penalize_late_return(ServerState& server, const Delegation& delegation) {
+  const LeaseTime now = server.get_lease_time();
+  if (now - delegation.recall->ranges.front().start_lease_time < kLateReturnTime) return;
+  if (delegation.client->range_holdoff_end.exchange(now + kLateHolderHoldoff) > now) return;
+  server.statistics.add(&ServerStatistics::late_range_holders);
+  server.timers.add_timer({}, delegation.holder->client, recall_all_ranges);
+}
+
+void clear_overdue_state(ServerState& server, Delegation& delegation) {
+  if (!std::exchange(delegation.recall->is_overdue, false)) return;
+  --delegation.client->overdue_recall_count;
+  server.statistics.add(&ServerStatistics::overdue_recalls, -1);
+}
+
+void finish_recall(EventContext& context, FileState& file, Delegation& delegation) {
+  ServerState& server = context.server;
+  clear_overdue_state(server, delegation);
+  const Recall recall = *std::exchange(delegation.recall, std::nullopt);
+  if (const auto callback = recall.callback.lock()) callback->is_cancelled = true;
+  server.statistics.add(&ServerStatistics::active_recalls, -1);
+  if (delegation.kind == DelegationKind::kRanges) return;
+  const Duration duration = std::max(context.now - recall.ranges.front().start_time, Duration{});
+  server.statistics.add(&ServerStatistics::recalls_completed);
+  server.observer.record_wait(WaitKind::kRecall, duration);
+  file.contention_time = server.get_lease_time();
+  const std::scoped_lock lock{delegation.client->mutex};
+  delegation.client->longest_recall = std::max(delegation.client->longest_recall, duration);
+}
+
+}  // namespace
+
+void begin_recall(EventContext& context, FileState& file, Delegation& delegation, LockRange range) {
+  constexpr uint64_t kMask = kRecallAlignment - 1;
+  if (delegation.kind != DelegationKind::kRanges) range = {};
+  add_recalled_range(context, file, delegation, {range.first & ~kMask, range.last | kMask}, false);
+}
+
+void recall_ranges_for_file(EventContext& context, FileState& file, Delegation& delegation) {
+  add_recalled_range(context, file, delegation, {}, true);
+}
+
+void check_recall(EventContext& context, FileState& file, Delegation& delegation) {
+  ServerState& server = context.server;
+  Client& client = *delegation.client;
+  Recall& recall = *delegation.recall;
+  const RecalledRange& oldest = recall.ranges.front();
+  const LeaseTime now = server.get_lease_time();
+  const LeaseTime overdue_time = oldest.start_lease_time + server.options.lease;
+  // Lease time was up to a tick behind when the recall began, so real time must agree. A silent
+  // holder is about to expire, so its waiters keep waiting.
+  if (!recall.is_overdue && now >= overdue_time &&
+      context.now >= oldest.start_time + server.options.lease &&
+      has_renewed_since(client, oldest.start_lease_time + get_silence_margin(server))) {
+    recall.is_overdue = true;
+    ++client.overdue_recall_count;
+    server.statistics.add(&ServerStatistics::overdue_recalls);
+    server.observer.record_overdue_recall(describe_delegation(server, file, delegation));
+    wake_parked_compounds(context, file);
+  }
+  if (now >= recall.send_time) send_recall(server, file, delegation);
+  schedule_file_check(server, file,
+                      std::min({recall.send_time, client.lease_expiry.load(),
+                                recall.is_overdue ? kNever : overdue_time}));
+}
+
+void release_ranges(EventContext& context, FileState& file, Delegation& delegation,
+                    std::span<const nfs::ByteRange> ranges) {
+  DelegationTable& table = file.delegations;
+  for (const nfs::ByteRange& range : ranges) {
+    table.remove_extents(delegation, {range.first, range.last});
+  }
+  if (delegation.recall) {
+    auto& recalled = delegation.recall->ranges;
+    const auto is_returned = [&](const RecalledRange& entry) {
+      return !table.has_extent(delegation, entry.range);
+    };
+    if (is_returned(recalled.front())) {
+      penalize_late_return(context.server, delegation);
+      clear_overdue_state(context.server, delegation);
+    }
+    if (std::ranges::all_of(recalled, is_returned)) {
+      finish_recall(context, file, delegation);
+    } else {
+      recalled.erase(std::remove_if(recalled.begin(), recalled.end(), is_returned), recalled.end());
+    }
+  }
+  if (!table.has_extent(delegation)) return end_delegation(context, file, delegation);
+  wake_parked_compounds(context, file);
+  // The client answers this with the whole delegation, which bounds the table.
+  if (table.list_extents(delegation).size() > nfs::kMaxExtentCount) {
+    begin_recall(context, file, delegation);
+  }
+}
+
+void end_delegation(EventContext& context, FileState& file, Delegation& delegation) {
+  if (delegation.recall) finish_recall(context, file, delegation);
+  Client& client = *delegation.client;
+  --client.delegation_count;
+  if (delegation.kind == DelegationKind::kRanges) {
+    context.server.statistics.add(&ServerStatistics::range_delegations, -1);
+  } else {
+    --client.stateid_count;
+    context.server.statistics.add(&ServerStatistics::delegations, -1);
+  }
+  file.delegations.remove_delegation(client);
+  wake_parked_compounds(context, file);
+}
+
+DelegationReport describe_delegation(const ServerState& server, const FileState& file,
+                                     const Delegation& delegation) {
+  const LeaseTime now = server.get_lease_time();
+  DelegationReport report{.file_id = file.id,
+                          .client = delegation.client->name,
+                          .age = now - delegation.grant_time,
+                          .kind = delegation.kind};
+  if (delegation.recall) {
+    report.recall_age = now - delegation.recall->ranges.front().start_lease_time;
+    report.is_overdue = delegation.recall->is_overdue;
+  }
+  return report;
+}
+
+}  // namespace rangefs

@@ -1,0 +1,35 @@
+#pragma once
+
+// The recall and the end of every kind of delegation (RFC 8881 section 10.4.4). Every function
+// requires the file's mutex, which orders every grant against every recall.
+
+#include <span>
+
+#include "state/model/compound.h"
+#include "wire/range_types.h"
+
+namespace rangefs {
+
+/// Asks the holder to give up `range`, which for a file delegation means all of it. Does nothing if
+/// it has been asked.
+void begin_recall(EventContext& context, FileState& file, Delegation& delegation,
+                  LockRange range = {});
+
+/// Recalls all of a range delegation, and tells its holder to ask for the file.
+void recall_ranges_for_file(EventContext& context, FileState& file, Delegation& delegation);
+
+/// Resends the recall or marks it overdue, as time requires. Precondition: a recall has begun.
+void check_recall(EventContext& context, FileState& file, Delegation& delegation);
+
+/// Takes back returned bytes of a range delegation, which ends with its last extent, and wakes the
+/// requests that waited for them.
+void release_ranges(EventContext& context, FileState& file, Delegation& delegation,
+                    std::span<const nfs::ByteRange> ranges);
+
+/// Destroys the delegation and wakes the requests that waited for it.
+void end_delegation(EventContext& context, FileState& file, Delegation& delegation);
+
+DelegationReport describe_delegation(const ServerState& server, const FileState& file,
+                                     const Delegation& delegation);
+
+}  // namespace rangefs

@@ -1,0 +1,101 @@
+#include "state/model/delegation_table.h"
+
+#include "base/check.h"
+
+namespace rangefs {
+namespace {
+
+OwnerId get_extent_owner(const Client& client) { return OwnerId{client.serial}; }
+
+}  // namespace
+
+DelegationTable::List DelegationTable::list_delegations() const {
+  List list;
+  for (const auto& [client_serial, delegation] : delegations_) list.push_back(delegation.get());
+  return list;
+}
+
+Delegation* DelegationTable::find_delegation(const Client& client) const {
+  const auto entry = delegations_.find(client.serial);
+  return entry == delegations_.end() ? nullptr : entry->second.get();
+}
+
+DelegationTable::List DelegationTable::find_conflicts(const Client& client, FileUse use,
+                                                      LockRange range) const {
+  List conflicts;
+  // A holder that writes through has no data that a reader would miss, unless it is resending.
+  if (writer_ != nullptr && writer_->client != &client &&
+      !(use == FileUse::kRead && writer_->client->is_write_through && !writer_->is_reclaimed)) {
+    conflicts.push_back(writer_);
+  }
+  if (use == FileUse::kRead) return conflicts;
+  Delegation* own = find_delegation(client);
+  const bool is_lock = use == FileUse::kSharedLock || use == FileUse::kExclusiveLock;
+  if (is_lock && own != nullptr && has_extent(*own, range)) conflicts.push_back(own);
+
+  const bool is_shared = use == FileUse::kSharedLock;
+  const HeldLock request{get_extent_owner(client), range,
+                         is_shared ? LockKind::kShared : LockKind::kExclusive};
+  // Spares a shared lock the scan of a file's many readers.
+  if (is_shared && !extents_.find_conflict(request)) return conflicts;
+  for (const auto& [client_serial, delegation] : delegations_) {
+    if (delegation.get() == own) continue;
+    const auto conflicts_with_request = [&](const HeldLock& extent) {
+      return extent.conflicts_with(request);
+    };
+    if (delegation->kind == DelegationKind::kRead
+            ? !is_shared
+            : delegation->kind == DelegationKind::kRanges && (is_lock || use == FileUse::kWrite) &&
+                  std::ranges::any_of(list_extents(*delegation, range), conflicts_with_request)) {
+      conflicts.push_back(delegation.get());
+    }
+  }
+  return conflicts;
+}
+
+Delegation& DelegationTable::add_delegation(Delegation delegation) {
+  std::unique_ptr<Delegation>& added = delegations_[delegation.client->serial];
+  RANGEFS_CHECK(!added);
+  added = std::make_unique<Delegation>(std::move(delegation));
+  if (added->kind == DelegationKind::kWrite) {
+    RANGEFS_CHECK(writer_ == nullptr);
+    writer_ = added.get();
+  }
+  return *added;
+}
+
+std::unique_ptr<Delegation> DelegationTable::remove_delegation(const Client& client) {
+  std::unique_ptr<Delegation> removed = std::move(delegations_.at(client.serial));
+  delegations_.erase(client.serial);
+  extents_.release_owner(get_extent_owner(client));
+  if (removed.get() == writer_) writer_ = nullptr;
+  return removed;
+}
+
+void DelegationTable::add_extent(Delegation& delegation, LockRange range, LockKind kind) {
+  RANGEFS_CHECK(
+      extents_.acquire_lock({get_extent_owner(*delegation.client), range, kind}).has_value());
+  if (kind == LockKind::kExclusive) delegation.extent_kind = kind;
+}
+
+void DelegationTable::remove_extents(const Delegation& delegation, LockRange range) {
+  extents_.release_lock(get_extent_owner(*delegation.client), range);
+}
+
+bool DelegationTable::has_extent(const Delegation& delegation, LockRange range) const {
+  return extents_.find_first_lock(get_extent_owner(*delegation.client), range).has_value();
+}
+
+std::vector<HeldLock> DelegationTable::list_extents(const Delegation& delegation,
+                                                    LockRange range) const {
+  const OwnerId owner = get_extent_owner(*delegation.client);
+  if (delegation.kind != DelegationKind::kRanges) {
+    const bool is_write = delegation.kind == DelegationKind::kWrite;
+    return {{owner, range, is_write ? LockKind::kExclusive : LockKind::kShared}};
+  }
+  std::vector<HeldLock> extents = extents_.list_locks(owner, range);
+  for (HeldLock& extent : extents) extent.range = extent.range.clip_to(range);
+  return extents;
+}
+
+}  // namespace rangefs

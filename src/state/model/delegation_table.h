@@ -1,0 +1,107 @@
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
+#include <memory>
+#include <optional>
+
+#include "locks/lock_table.h"
+#include "state/model/client_state.h"
+
+namespace rangefs {
+
+struct Holder;
+
+/// The changing part of a stateid. The `other` field is the file ID followed by `serial`.
+struct StateVersion {
+  uint64_t serial = 0;
+  uint32_t seqid = 1;
+
+  /// RFC 8881 section 8.2.2: wraps to 1.
+  void increment_seqid() { seqid = seqid == UINT32_MAX ? 1 : seqid + 1; }
+};
+
+/// What a request does to a file, as far as delegations are concerned.
+enum class FileUse : uint8_t {
+  kRead,        ///< Also an open that only reads and denies nothing.
+  kOpen,        ///< Any other open.
+  kSharedLock,  ///< These two include LOCKT.
+  kExclusiveLock,
+  kWrite,     ///< Also a change of size.
+  kMetadata,  ///< A change of other attributes, or of a name.
+};
+
+struct RecalledRange {
+  LockRange range;
+  LeaseTime start_lease_time{};
+  TimePoint start_time;
+};
+
+struct Recall {
+  /// What has not been returned, oldest first. Never empty.
+  boost::container::small_vector<RecalledRange, 1> ranges;
+  LeaseTime send_time{};  ///< When to send the callback again.
+  Duration retry_interval{};
+  std::weak_ptr<Callback> callback;  ///< Alive while queued or unanswered.
+  bool has_unsent_ranges = false;
+  bool is_file_available = false;  ///< Ranges are recalled so that the whole file can be delegated.
+  bool is_overdue = false;
+};
+
+/// One client's right to grant locks on a file, or on ranges of it, and to cache their data.
+struct Delegation {
+  DelegationKind kind = DelegationKind::kWrite;
+  Holder* holder = nullptr;
+  Client* client = nullptr;  ///< The holder's.
+  LeaseTime grant_time{};
+  std::optional<Recall> recall;
+
+  // For the two kinds of RFC 8881.
+  StateVersion version;
+  GrantingCall granting_call;
+  uint64_t granted_change = 0;
+  bool is_reclaimed = false;
+  std::optional<uint64_t> reported_size;  ///< From CB_GETATTR, if the holder has unsent changes.
+
+  // For ranges.
+  uint64_t open_serial = 0;  ///< The delegation ends with this open.
+  bool wants_file = false;
+  LockKind extent_kind = LockKind::kShared;  ///< Exclusive once any extent has been.
+};
+
+/// Who may grant which byte of one file. A client has at most one delegation. A byte is delegated
+/// exclusively to one client, or shared by several. Not thread-safe.
+class DelegationTable {
+ public:
+  using List = boost::container::small_vector<Delegation*, 2>;
+
+  [[nodiscard]] bool is_empty() const { return delegations_.empty(); }
+  [[nodiscard]] size_t get_count() const { return delegations_.size(); }
+  [[nodiscard]] List list_delegations() const;
+  [[nodiscard]] Delegation* find_delegation(const Client& client) const;
+  /// The write delegation, or null.
+  [[nodiscard]] Delegation* get_writer() const { return writer_; }
+
+  /// The delegations that must give up `range` before `client` may `use` it. For a lock these
+  /// include the client's own ranges, in which the server does not know its locks.
+  [[nodiscard]] List find_conflicts(const Client& client, FileUse use, LockRange range) const;
+
+  /// Precondition: the client has no delegation.
+  Delegation& add_delegation(Delegation delegation);
+  std::unique_ptr<Delegation> remove_delegation(const Client& client);
+
+  /// Precondition: the delegation is of ranges, and no other client's extent conflicts.
+  void add_extent(Delegation& delegation, LockRange range, LockKind kind);
+  void remove_extents(const Delegation& delegation, LockRange range);
+  [[nodiscard]] bool has_extent(const Delegation& delegation, LockRange range = {}) const;
+  /// The delegated bytes of any kind of delegation, clipped to `range`, in ascending order.
+  [[nodiscard]] std::vector<HeldLock> list_extents(const Delegation& delegation,
+                                                   LockRange range = {}) const;
+
+ private:
+  boost::container::small_flat_map<uint64_t, std::unique_ptr<Delegation>, 1> delegations_;
+  Delegation* writer_ = nullptr;
+  LockTable extents_;  // Of the range delegations. The owner is the client's serial.
+};
+
+}  // namespace rangefs
