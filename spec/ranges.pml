@@ -1,0 +1,480 @@
+/*
+ * Range delegations on two records of one file: grant, local locks, recall, return, cached reads,
+ * revocation and restart. A set of records is a bit mask.
+ *
+ * The holder has one lock owner. It has at most one lock request, one numbered request (RANGE_GET,
+ * or LOCK_TRANSFER with RANGE_RETURN), one earlier attempt of such a request, one READ of record 0
+ * and one callback reply in flight, and they arrive in any order. A recall may arrive at any time,
+ * which covers recalls that are early, late or repeated. Sequence numbers appear only as the fact
+ * that a later request has overtaken a message.
+ *
+ * The visitor locks, gets and returns extents, and writes record 0 with or without a lock. Its
+ * messages take no time: the races of a client with itself are those of the holder.
+ *
+ * To keep the search small, a run has either two records, or one record with reads and writes.
+ * delegation.pml covers leases and durable records in detail. Here they are atomic.
+ *
+ * Defining a WITHOUT_ macro removes one safeguard; spec/check expects each removal to fail.
+ */
+
+#define ALL (has_data -> 1 : 3)
+#define CACHED 1
+#define without(set, removed) ((set) & (3 ^ (removed)))
+#define contains(set, subset) (without(subset, set) == 0)
+
+mtype = { NONE, SHARED, EXCLUSIVE, UNLOCK, RETURN, SENT, GRANTED, DENIED };
+
+/* Locks or extents. `exclusive` is a subset of `any`. */
+typedef Modes { unsigned any : 2; unsigned exclusive : 2 };
+#define set_modes(m, mask, is_exclusive) \
+  m.any = m.any | (mask); \
+  m.exclusive = ((is_exclusive) -> m.exclusive | (mask) : without(m.exclusive, mask))
+#define copy_modes(m, source, mask) m.any = source.any & (mask); m.exclusive = source.exclusive & (mask)
+#define remove_modes(m, mask) m.any = without(m.any, mask); m.exclusive = without(m.exclusive, mask)
+#define get_conflicts(m, is_exclusive) ((is_exclusive) -> m.any : m.exclusive)
+#define are_conflicting(a, b) ((a.any & b.exclusive | a.exclusive & b.any) != 0)
+
+bool has_data;
+
+/* The holder. */
+Modes table;                    /* The application's locks. */
+Modes authority;
+byte pending_recalls;
+bool is_recovering;
+bool is_within_deadline = true;
+bool is_cached;
+
+/* The visitor, which uses record 0 only. The server knows all of this, except during its grace. */
+Modes visitor_table;
+Modes visitor_extents;
+
+/* The holder's messages. */
+mtype lock_request = NONE;      /* SHARED, EXCLUSIVE or UNLOCK */
+mtype lock_status = NONE;
+byte lock_mask;
+mtype range_request = NONE;     /* SHARED or EXCLUSIVE for RANGE_GET, or RETURN */
+mtype range_status = NONE;
+byte returned_mask;
+Modes range_payload;            /* The transferred locks, or the granted extents. */
+bool is_change_listed;
+byte callback_reply;
+bool is_callback_reply_overtaken;
+mtype old_request = NONE;       /* An attempt from a session that the holder has given up. */
+byte old_returned_mask;
+Modes old_payload;
+bool is_old_request_overtaken;
+mtype read_status = NONE;
+bool may_store_read;
+
+/* The server. */
+Modes locks;                    /* The holder's. */
+Modes extents;
+bool has_session = true;
+bool may_holder_reclaim;
+bool may_visitor_reclaim;
+bool is_revoked;
+bool is_write_unsynced;
+bool is_changed;                /* Since the version that the holder knows. */
+bool is_changed_since_listing;  /* Since the version in the reply that is in flight. */
+byte mask;                      /* A temporary value, which is 0 between steps. */
+
+/* History, for the properties only. */
+bool is_cache_stale;
+bool is_read_stale;
+
+#ifdef WITHOUT_CLIENT_DEADLINE
+#define may_use_state true
+#else
+#define may_use_state is_within_deadline
+#endif
+
+inline clear_lock_slot() {
+  lock_request = NONE;
+  lock_status = NONE;
+  lock_mask = 0
+}
+
+inline clear_range_slot() {
+  range_request = NONE;
+  range_status = NONE;
+  returned_mask = 0;
+  remove_modes(range_payload, ALL);
+  is_change_listed = false;
+  is_changed_since_listing = false
+}
+
+inline clear_old_request() {
+  old_request = NONE;
+  old_returned_mask = 0;
+  remove_modes(old_payload, ALL);
+  is_old_request_overtaken = false
+}
+
+inline clear_read() {
+  read_status = NONE;
+  may_store_read = false;
+  is_read_stale = false
+}
+
+inline record_new_content() {
+  is_cache_stale = is_cached;
+  is_read_stale = read_status == GRANTED
+}
+
+/* ---- The holder's application ---- */
+
+#ifdef WITHOUT_LOCK_PAUSE_DURING_RANGE_REQUEST
+#define may_send_lock (lock_request == NONE && !is_recovering)
+#else
+#define may_send_lock (lock_request == NONE && !is_recovering && range_request == NONE)
+#endif
+#ifdef WITHOUT_OWNER_CALL_ORDER
+#define is_local(records, set) contains(set, records)
+#else
+#define is_local(records, set) contains(without(set, lock_mask), records)
+#endif
+#ifdef WITHOUT_IDLE_LOCKS_FOR_GET
+#define has_no_lock_request true
+#else
+#define has_no_lock_request (lock_request == NONE)
+#endif
+#define may_send_get \
+  (range_request == NONE && has_no_lock_request && !is_recovering && pending_recalls == 0)
+
+/* The application gives a lock up before the request is sent. */
+inline send_lock(operation, records) {
+  if
+  :: operation == UNLOCK -> remove_modes(table, records)
+  :: else
+  fi;
+  lock_request = operation;
+  lock_status = SENT;
+  lock_mask = records
+}
+
+#define LOCK_CALLS(records) \
+  :: d_step { is_local(records, authority.exclusive) && may_use_state -> \
+              set_modes(table, records, true) } \
+  :: d_step { is_local(records, authority.any) && may_use_state -> \
+              set_modes(table, records, false) } \
+  :: d_step { is_local(records, authority.any) -> remove_modes(table, records) } \
+  :: d_step { may_send_lock && !contains(authority.exclusive, records) -> \
+              send_lock(EXCLUSIVE, records) } \
+  :: d_step { may_send_lock && !contains(authority.any, records) && \
+              (table.exclusive & records) == 0 -> send_lock(SHARED, records) } \
+  :: d_step { may_send_lock && !contains(authority.any, records) && (table.any & records) != 0 -> \
+              send_lock(UNLOCK, records) }
+
+proctype run_application() {
+  do
+  LOCK_CALLS(1)
+  LOCK_CALLS((has_data -> 1 : 2))
+  LOCK_CALLS(ALL)
+  :: d_step { may_send_get -> range_request = SHARED; range_status = SENT }
+  :: d_step { may_send_get -> range_request = EXCLUSIVE; range_status = SENT }
+  :: d_step { has_data && (authority.any & CACHED) != 0 && may_use_state ->
+              /* A cached read returns the server's current content. */
+              assert(!is_cache_stale);
+              if
+              :: !is_cached && read_status == NONE -> read_status = SENT; may_store_read = true
+              :: else
+              fi }
+  od
+}
+
+/* ---- The holder's library ---- */
+
+inline receive_grant() {
+#ifndef WITHOUT_CHANGE_LIST
+  if
+  :: is_change_listed && (authority.any & CACHED) == 0 ->
+#ifndef WITHOUT_READ_INVALIDATION
+     may_store_read = false;
+#endif
+     is_cached = false;
+     is_cache_stale = false
+  :: else
+  fi;
+#endif
+  is_changed = is_changed_since_listing;
+#ifdef WITHOUT_PENDING_RECALLS_IN_GRANT
+  copy_modes(authority, range_payload, ALL)
+#else
+  copy_modes(authority, range_payload, without(ALL, pending_recalls))
+#endif
+}
+
+inline send_return() {
+  range_request = RETURN;
+  range_status = SENT;
+  returned_mask = pending_recalls;
+#ifndef WITHOUT_LOCK_TRANSFER
+  copy_modes(range_payload, table, pending_recalls);
+#endif
+  /* The library's table has a lock until its LOCKU is answered. */
+  if
+  :: lock_request == UNLOCK -> range_payload.any = range_payload.any | lock_mask & pending_recalls
+  :: else
+  fi;
+  pending_recalls = 0
+}
+
+inline receive_recall(records) {
+  remove_modes(authority, records);
+  if
+#ifndef WITHOUT_PENDING_REPLY_DURING_RANGE_REQUEST
+  :: range_request != NONE -> pending_recalls = pending_recalls | records
+#endif
+  :: (table.any & records) != 0 -> pending_recalls = pending_recalls | records
+  :: else -> callback_reply = records
+  fi
+}
+
+#ifdef WITHOUT_DURABLE_CHANGE_LIST
+#define is_reply_deferred false
+#else
+#define is_reply_deferred (is_change_listed && is_write_unsynced)
+#endif
+
+proctype run_library() {
+  do
+  :: d_step { lock_status == GRANTED || lock_status == DENIED ->
+              if
+              :: lock_status == GRANTED && lock_request != UNLOCK ->
+                 set_modes(table, lock_mask, lock_request == EXCLUSIVE)
+              :: else
+              fi;
+              clear_lock_slot() }
+  :: d_step { range_status == GRANTED && !is_reply_deferred ->
+              if :: range_request != RETURN -> receive_grant() :: else fi;
+              clear_range_slot() }
+  :: d_step { pending_recalls != 0 && range_request == NONE &&
+#ifndef WITHOUT_UNLOCK_BEFORE_RETURN
+              lock_request != UNLOCK &&
+#endif
+              true -> send_return() }
+  :: d_step { callback_reply == 0 && !is_recovering -> receive_recall(1) }
+  :: d_step { callback_reply == 0 && !is_recovering && !has_data -> receive_recall(2) }
+  :: d_step { read_status == GRANTED ->
+              if
+              :: may_store_read && (authority.any & CACHED) != 0 ->
+                 is_cached = true;
+                 is_cache_stale = is_read_stale
+              :: else
+              fi;
+              clear_read() }
+  /* The holder learns that its state is gone, and loses the messages in flight. */
+  :: d_step { !has_session && !is_recovering ->
+              is_recovering = true;
+#ifndef WITHOUT_EXTENT_DROP_AT_RESTART
+              remove_modes(authority, ALL);
+#endif
+              pending_recalls = 0;
+              callback_reply = 0;
+              is_callback_reply_overtaken = false;
+              clear_lock_slot();
+              clear_range_slot();
+              clear_read() }
+  od
+}
+
+/* ---- The server's side of the holder's requests ---- */
+
+#define get_visitor_conflicts(m, is_exclusive) \
+  (may_visitor_reclaim -> 0 : get_conflicts(m, is_exclusive))
+#if defined(WITHOUT_RECALL_OF_OWN_EXTENTS)
+#define own_extents 0
+#elif defined(WITHOUT_RECALL_OF_OWN_SHARED_EXTENTS)
+#define own_extents get_conflicts(extents, lock_request == EXCLUSIVE)
+#else
+#define own_extents extents.any
+#endif
+#define must_lock_wait (may_visitor_reclaim || \
+  ((own_extents | get_conflicts(visitor_extents, lock_request == EXCLUSIVE)) & lock_mask) != 0)
+
+inline execute_lock() {
+  lock_status = GRANTED;
+  if
+  :: lock_request == UNLOCK -> remove_modes(locks, lock_mask)
+  :: lock_request != UNLOCK &&
+     (get_conflicts(visitor_table, lock_request == EXCLUSIVE) & lock_mask) != 0 ->
+     lock_status = DENIED
+  :: else -> set_modes(locks, lock_mask, lock_request == EXCLUSIVE)
+  fi
+}
+
+inline execute_get(kind) {
+  mask = ALL;
+#ifndef WITHOUT_GRACE_FOR_GRANTS
+  if :: may_visitor_reclaim -> mask = 0 :: else fi;
+#endif
+#ifndef WITHOUT_HOLES_FOR_LOCKS
+  mask = without(mask, get_visitor_conflicts(visitor_table, kind == EXCLUSIVE));
+#endif
+#ifndef WITHOUT_HOLES_FOR_EXTENTS
+  mask = without(mask, get_visitor_conflicts(visitor_extents, kind == EXCLUSIVE));
+#endif
+  if
+  :: kind == SHARED ->
+#ifndef WITHOUT_HOLES_FOR_OWN_EXCLUSIVE_LOCKS
+     mask = without(mask, locks.exclusive);
+#endif
+     mask = without(mask, extents.exclusive)
+  :: else
+  fi;
+  set_modes(extents, mask, kind == EXCLUSIVE);
+#ifndef WITHOUT_LOCK_ABSORPTION
+  remove_modes(locks, mask);
+#endif
+  mask = 0
+}
+
+inline execute_numbered_request(request, records, transferred) {
+  is_callback_reply_overtaken = callback_reply != 0;
+  if
+  :: request == RETURN ->
+     locks.any = locks.any | transferred.any & extents.any;
+     locks.exclusive = locks.exclusive | transferred.exclusive & extents.any;
+     remove_modes(extents, records)
+  :: else -> execute_get(request)
+  fi
+}
+
+inline execute_reclaim() {
+  if
+  :: is_revoked -> remove_modes(table, ALL); is_revoked = false
+  :: else ->
+     /* Retention: a reclaim never meets a conflict. */
+     assert(!are_conflicting(table, visitor_table) && !are_conflicting(table, visitor_extents));
+     copy_modes(locks, table, ALL)
+  fi;
+  has_session = true;
+  may_holder_reclaim = false;
+  is_recovering = false
+}
+
+proctype run_server() {
+  do
+  :: d_step { has_session && lock_status == SENT && (lock_request == UNLOCK || !must_lock_wait) ->
+              execute_lock() }
+  :: d_step { has_session && range_status == SENT ->
+              is_old_request_overtaken = old_request != NONE;
+              execute_numbered_request(range_request, returned_mask, range_payload);
+              if
+              :: range_request != RETURN ->
+                 copy_modes(range_payload, extents, ALL);
+                 is_change_listed = is_changed
+              :: else -> returned_mask = 0; remove_modes(range_payload, ALL)
+              fi;
+              range_status = GRANTED }
+  :: d_step { old_request != NONE ->
+              if
+#ifndef WITHOUT_REQUEST_SEQUENCE_CHECK
+              :: is_old_request_overtaken
+#endif
+              :: else -> execute_numbered_request(old_request, old_returned_mask, old_payload)
+              fi;
+              clear_old_request() }
+  :: d_step { callback_reply != 0 ->
+              if
+#ifndef WITHOUT_CALLBACK_SEQUENCE_CHECK
+              :: is_callback_reply_overtaken
+#endif
+              :: else -> remove_modes(extents, callback_reply)
+              fi;
+              callback_reply = 0;
+              is_callback_reply_overtaken = false }
+  :: d_step { has_session && read_status == SENT -> read_status = GRANTED }
+  :: d_step { is_recovering -> execute_reclaim() }
+  od
+}
+
+/* ---- The visitor ---- */
+
+#ifdef WITHOUT_GRACE_FOR_LOCKS
+#define is_grace_over (!may_visitor_reclaim)
+#else
+#define is_grace_over (!may_visitor_reclaim && !may_holder_reclaim)
+#endif
+#define is_free_for_visitor(is_exclusive) (is_grace_over && \
+  ((get_conflicts(locks, is_exclusive) | get_conflicts(extents, is_exclusive)) & CACHED) == 0)
+#ifdef WITHOUT_GRACE_FOR_WRITES
+#define is_write_in_grace false
+#else
+#define is_write_in_grace (may_holder_reclaim && visitor_table.exclusive == 0)
+#endif
+#ifdef WITHOUT_RECALL_FOR_WRITES
+#define is_write_recalling false
+#else
+#define is_write_recalling ((extents.any & CACHED) != 0)
+#endif
+
+proctype run_visitor() {
+  do
+  :: d_step { is_free_for_visitor(false) || visitor_extents.any != 0 ->
+              set_modes(visitor_table, CACHED, false) }
+  :: d_step { is_free_for_visitor(true) || visitor_extents.exclusive != 0 ->
+              set_modes(visitor_table, CACHED, true) }
+  :: d_step { visitor_table.any != 0 -> remove_modes(visitor_table, ALL) }
+  :: d_step { is_free_for_visitor(false) -> set_modes(visitor_extents, CACHED, false) }
+  :: d_step { is_free_for_visitor(true) -> set_modes(visitor_extents, CACHED, true) }
+  :: d_step { visitor_extents.any != 0 || may_visitor_reclaim ->
+              remove_modes(visitor_extents, ALL);
+              may_visitor_reclaim = false }
+  :: d_step { has_data && !may_visitor_reclaim && !is_write_in_grace && !is_write_recalling ->
+              record_new_content();
+              is_write_unsynced = true;
+              is_changed = true;
+              is_changed_since_listing = range_status == GRANTED && range_request != RETURN }
+  od
+}
+
+/* ---- Faults ---- */
+
+inline end_session() {
+  has_session = false;
+  remove_modes(locks, ALL);
+  remove_modes(extents, ALL);
+  clear_old_request()
+}
+
+proctype run_environment() {
+  do
+  :: d_step { is_write_unsynced -> is_write_unsynced = false }
+  :: d_step { !is_revoked ->
+              is_within_deadline = false;
+              end_session();
+              may_holder_reclaim = false;
+              is_revoked = true }
+  :: d_step { !is_within_deadline && has_session -> is_within_deadline = true }
+  /* A crash. It undoes a write that is not synced, and leaves no trace in the change history. */
+  :: d_step { if :: is_reply_deferred -> range_status = SENT :: else fi;
+              if :: is_write_unsynced -> record_new_content() :: else fi;
+              is_write_unsynced = false;
+              end_session();
+              may_holder_reclaim = !is_revoked;
+              may_visitor_reclaim = true }
+  /* The holder repeats a numbered request in a new session. The first attempt may still arrive. */
+  :: d_step { has_session && range_status == SENT && old_request == NONE ->
+              old_request = range_request;
+              old_returned_mask = returned_mask;
+              copy_modes(old_payload, range_payload, ALL) }
+  od
+}
+
+init {
+  atomic {
+    if :: has_data = false :: has_data = true fi;
+    run run_application(); run run_library(); run run_server(); run run_visitor();
+    run run_environment()
+  }
+}
+
+#define is_exclusion_kept (!may_use_state || !are_conflicting(table, visitor_table))
+
+/* When nothing is in flight, the server has exactly the locks outside the holder's extents. */
+#define is_idle (has_session && lock_request == NONE && range_request == NONE && pending_recalls == 0)
+#define has_exact_locks (locks.any == without(table.any, extents.any) && \
+                         locks.exclusive == without(table.exclusive, extents.exclusive))
+
+ltl exclusion_without_leaks { [] (is_exclusion_kept && (!is_idle || has_exact_locks)) }
