@@ -1,0 +1,234 @@
+"""The calls of a test program, through system calls or through the library.
+
+Each public method takes plain values and returns a value that must not depend on the file system.
+A `slot` is the index of an open file in the process.
+"""
+
+import ctypes
+import errno
+import fcntl
+import mmap
+import os
+import stat
+import struct
+
+MAPPING_SIZE = 128 << 10
+LOCK_FORMAT = "hhqqi4x"
+LOCK_TYPES = {"shared": fcntl.F_RDLCK, "exclusive": fcntl.F_WRLCK, "unlock": fcntl.F_UNLCK}
+MS_SYNC = 4
+FALLOCATE_PUNCH_HOLE = 3
+
+libc = ctypes.CDLL(None, use_errno=True)
+libc.mmap.restype = ctypes.c_long
+
+
+def call_libc(name, *arguments):
+    result = getattr(libc, name)(*map(ctypes.c_long, arguments))
+    if result == -1:
+        raise OSError(ctypes.get_errno(), name)
+    return result
+
+
+def summarize_status(status):
+    is_directory = stat.S_ISDIR(status.st_mode)
+    sizes = () if is_directory else (status.st_size, status.st_nlink)
+    return oct(status.st_mode), status.st_uid, status.st_gid, *sizes
+
+
+class PosixFileSystem:
+    """A mount, or the local directory that is the reference."""
+
+    def __init__(self, root):
+        self.root = root
+        self.descriptors = {}
+        self.mappings = {}
+
+    def open_file(self, slot, path, flags, mode):
+        descriptor = os.open(self.root / path, flags, mode)
+        if stat.S_ISDIR(os.fstat(descriptor).st_mode):
+            os.close(descriptor)
+            raise OSError(errno.EISDIR, path)
+        self.descriptors[slot] = descriptor
+
+    def close_file(self, slot):
+        if slot in self.mappings:
+            call_libc("munmap", self.mappings.pop(slot), MAPPING_SIZE)
+        try:
+            # The kernel reports a last close asynchronously, so these locks could outlive the call.
+            self.set_lock(slot, "ofd", "unlock", 0, 0)
+            self.set_lock(slot, "flock", "unlock", 0, 0)
+        finally:
+            os.close(self.descriptors.pop(slot))
+
+    def read_data(self, slot, method, offset, length):
+        descriptor = self.descriptors[slot]
+        if method == "read":
+            os.lseek(descriptor, offset, os.SEEK_SET)
+            return os.read(descriptor, length)
+        if method == "preadv":
+            buffers = [bytearray(length // 2), bytearray(length - length // 2)]
+            count = os.preadv(descriptor, buffers, offset)
+            return b"".join(buffers)[:count]
+        if method == "sendfile":
+            with os.fdopen(os.memfd_create("copy"), "rb") as copy:
+                count = os.sendfile(copy.fileno(), descriptor, offset, length)
+                return os.pread(copy.fileno(), count, 0)
+        if method == "mapping":
+            return ctypes.string_at(self.mappings[slot] + offset, length)
+        return os.pread(descriptor, length, offset)
+
+    def write_data(self, slot, method, offset, data):
+        """Returns the count, and the file position if the method moves it."""
+        descriptor = self.descriptors[slot]
+        if method == "write":
+            os.lseek(descriptor, offset, os.SEEK_SET)
+            return os.write(descriptor, data), os.lseek(descriptor, 0, os.SEEK_CUR)
+        if method in ("RWF_APPEND", "RWF_DSYNC"):
+            return os.pwritev(descriptor, [data[:3], data[3:]], offset, getattr(os, method))
+        if method == "sendfile":
+            with os.fdopen(os.memfd_create("source"), "wb", buffering=0) as source:
+                source.write(data)
+                os.lseek(descriptor, offset, os.SEEK_SET)
+                return os.sendfile(descriptor, source.fileno(), 0, len(data))
+        if method in ("mapping", "msync"):
+            ctypes.memmove(self.mappings[slot] + offset, data, len(data))
+            if method == "msync":
+                call_libc("msync", self.mappings[slot], MAPPING_SIZE, MS_SYNC)
+            return len(data)
+        return os.pwrite(descriptor, data, offset)
+
+    def copy_data(self, source_slot, target_slot, source_offset, target_offset, length):
+        source, target = self.descriptors[source_slot], self.descriptors[target_slot]
+        return os.copy_file_range(source, target, length, source_offset, target_offset)
+
+    def map_file(self, slot):
+        protection = mmap.PROT_READ | mmap.PROT_WRITE
+        arguments = (0, MAPPING_SIZE, protection, mmap.MAP_SHARED, self.descriptors[slot], 0)
+        self.mappings[slot] = call_libc("mmap", *arguments)
+
+    def allocate_range(self, slot, is_hole, offset, length):
+        mode = FALLOCATE_PUNCH_HOLE if is_hole else 0
+        call_libc("fallocate", self.descriptors[slot], mode, offset, length)
+
+    def sync_file(self, slot):
+        os.fsync(self.descriptors[slot])
+
+    def set_size(self, slot, size):
+        os.ftruncate(self.descriptors[slot], size)
+
+    def get_size(self, slot):
+        return os.lseek(self.descriptors[slot], 0, os.SEEK_END)
+
+    def get_file_status(self, slot):
+        return summarize_status(os.fstat(self.descriptors[slot]))
+
+    def set_lock(self, slot, owner_type, lock_type, offset, length):
+        if owner_type == "flock":
+            operations = {"shared": fcntl.LOCK_SH, "exclusive": fcntl.LOCK_EX}
+            operation = operations.get(lock_type, fcntl.LOCK_UN)
+            return fcntl.flock(self.descriptors[slot], operation | fcntl.LOCK_NB)
+        request = struct.pack(LOCK_FORMAT, LOCK_TYPES[lock_type], os.SEEK_SET, offset, length, 0)
+        command = fcntl.F_OFD_SETLK if owner_type == "ofd" else fcntl.F_SETLK
+        fcntl.fcntl(self.descriptors[slot], command, request)
+
+    def test_lock(self, slot, owner_type, lock_type, offset, length):
+        """Returns whether a lock conflicts. File systems may report different ones of several."""
+        request = struct.pack(LOCK_FORMAT, LOCK_TYPES[lock_type], os.SEEK_SET, offset, length, 0)
+        command = fcntl.F_OFD_GETLK if owner_type == "ofd" else fcntl.F_GETLK
+        reply = fcntl.fcntl(self.descriptors[slot], command, request)
+        return struct.unpack(LOCK_FORMAT, reply)[0] != fcntl.F_UNLCK
+
+    def get_path_status(self, path):
+        return summarize_status(os.lstat(self.root / path))
+
+    def check_access(self, path, mode):
+        return os.access(self.root / path, mode)
+
+    def list_directory(self, path):
+        return sorted(os.listdir(self.root / path))
+
+    def make_directory(self, path, mode):
+        os.mkdir(self.root / path, mode)
+
+    def remove_path(self, path):
+        is_directory = stat.S_ISDIR(os.lstat(self.root / path).st_mode)
+        (os.rmdir if is_directory else os.unlink)(self.root / path)
+
+    def rename_path(self, source, target):
+        os.rename(self.root / source, self.root / target)
+
+    def link_path(self, source, target):
+        os.link(self.root / source, self.root / target)
+
+    def truncate_path(self, path, size):
+        os.truncate(self.root / path, size)
+
+    def change_mode(self, path, mode):
+        os.chmod(self.root / path, mode)
+
+    def change_owner(self, path, user_id, group_id):
+        os.chown(self.root / path, user_id, group_id)
+
+
+class LibraryFileSystem:
+    """The subset of PosixFileSystem that the Python package has, with one lock for each slot."""
+
+    def __init__(self, addresses):
+        import rangefs
+
+        self.client = rangefs.Client(addresses)
+        self.files = {}
+        self.locks = {}
+
+    def open_file(self, slot, path, flags, mode):
+        open_mode = "r" if flags & os.O_ACCMODE == os.O_RDONLY else "r+"
+        if flags & os.O_CREAT:
+            open_mode = "x+" if flags & os.O_EXCL else "w+" if flags & os.O_TRUNC else "c+"
+        self.files[slot] = self.client.open(path, open_mode, permissions=mode)
+
+    def close_file(self, slot):
+        self.locks.pop(slot, None)
+        self.files.pop(slot).close()
+
+    def read_data(self, slot, method, offset, length):
+        return self.files[slot].read(offset, length)
+
+    def write_data(self, slot, method, offset, data):
+        if method == "RWF_APPEND":
+            self.files[slot].append(data, stable=len(data) % 2 == 0)
+        else:
+            self.files[slot].write(offset, data, stable=method == "RWF_DSYNC")
+        return len(data)
+
+    def sync_file(self, slot):
+        self.files[slot].commit()
+
+    def set_size(self, slot, size):
+        self.files[slot].set_size(size)
+
+    def get_size(self, slot):
+        return self.files[slot].get_size()
+
+    def set_lock(self, slot, owner_type, lock_type, offset, length):
+        if lock_type != "unlock":
+            is_shared = lock_type == "shared"
+            file = self.files[slot]
+            self.locks[slot] = file.lock(offset, length or None, shared=is_shared, timeout=0)
+        elif slot in self.locks:
+            self.locks.pop(slot).release()
+
+    def test_lock(self, slot, owner_type, lock_type, offset, length):
+        conflict = self.files[slot].test_lock(offset, length or None, shared=lock_type == "shared")
+        return conflict is not None
+
+    def list_directory(self, path):
+        return sorted(self.client.list_directory(path))
+
+    def make_directory(self, path, mode):
+        self.client.make_directory(path, mode)
+
+    def remove_path(self, path):
+        self.client.remove(path)
+
+    def rename_path(self, source, target):
+        self.client.rename(source, target)
