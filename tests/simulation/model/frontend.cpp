@@ -39,7 +39,12 @@ class Frontend::SimulatedConnection final
     trace_record(record, false);
     ClientActivity& activity = frontend_.activities_[client_index_];
     activity.arrival_time = frontend_.get_serving_time();
-    activity.unanswered_call_count += summarize_message(record, false).is_call;
+    const bool is_call = summarize_message(record, false).is_call;
+    activity.unanswered_call_count += is_call;
+    if (is_call && !activity.is_reclaim_complete) {
+      activity.is_reclaim_complete =
+          summarize_compound(record).count_operations(nfs::Op::kReclaimComplete) > 0;
+    }
     frontend_.server_->handle_record(shared_from_this(), record, frontend_.host_.read_clock());
     frontend_.on_activity_();
     frontend_.world_.invite_fault(frontend_.world_.parameters.request_fault_permille);
@@ -167,7 +172,12 @@ void Frontend::run_tick() {
   tick_time_ += tick_gap;
   if (may_reply_ && !may_reply_()) refusal_duration_ += tick_gap;
   for (size_t index = 0; index < activities_.size(); ++index) {
-    if (get_serving_time() - activities_[index].renewal_time >= full_silence) {
+    const Duration silence = get_serving_time() - activities_[index].renewal_time;
+    // Others cannot wait for ever for a client that stops reclaiming.
+    const bool has_missed_grace = !activities_[index].is_reclaim_complete && silence >= 700ms &&
+                                  activities_[index].unanswered_call_count == 0 &&
+                                  get_serving_time() - start_time_ >= full_silence;
+    if (silence >= full_silence || has_missed_grace) {
       world_.oracle.permit_revocation(index, address_.volume_index,
                                       scheduler.get_time() + NfsServer::kMaxTickGap);
     }

@@ -30,6 +30,7 @@ class Frontend final : private ServerObserver {
     Time renewal_time{};
     Time arrival_time{};  ///< Of the latest record.
     size_t unanswered_call_count = 0;
+    bool is_reclaim_complete = false;
   };
 
   void record_revocation(const Revocation& revocation) override;
@@ -51,6 +52,7 @@ class Frontend final : private ServerObserver {
   std::vector<ClientActivity> activities_;
   Time tick_time_ = get_running_time();
   Duration refusal_duration_{};
+  Time start_time_ = get_serving_time();
 };
 
 }  // namespace rangefs::simulation
