@@ -21,8 +21,8 @@ Arguments operator+(Arguments left, const Arguments& right) {
 }
 
 /// 9 desktops, 120 files, 60 of them contended, and 450 held locks.
-Arguments make_close_arguments() {
-  return {"--scale=0.003",
+Arguments make_close_arguments(const std::string& scale = "0.003") {
+  return {"--scale=" + scale,
           "--set=files.data_kib=64",
           "--set=duration_seconds=2.5",
           "--set=close.clerks=2",
@@ -91,6 +91,55 @@ TEST_F(RunTest, RestartLosesNoLock) {
       run_workload("close", make_close_arguments() + Arguments{"--set=server.kill_at_seconds=[1]"});
   EXPECT_EQ(summary["restarts"].size(), 1);
   EXPECT_GE(summary["counters"]["denied_probes"], 450);
+}
+
+TEST_F(RunTest, ReusesPopulatedFilesAndTheirUpdatedRecords) {
+  const Arguments arguments = {"--scale=0.001", "--set=duration_seconds=0.5",
+                               "--set=files.data_kib=16", "--set=desktops.update_fraction=0.5",
+                               "--data-dir=" + directory_.get_path("data")};
+  for (int run = 0; run < 2; ++run) {
+    std::filesystem::remove_all(directory_.get_path("output"));
+    EXPECT_GT(run_workload("normal-day", arguments)["history"]["updates"], 100);
+  }
+}
+
+TEST_F(RunTest, SamplesEveryOperationOfAnOverloadedDesktop) {
+  json summary =
+      run_workload("normal-day",
+                   {"--scale=0.0001", "--set=duration_seconds=0.5", "--set=files.data_kib=16",
+                    "--set=desktops.update_fraction=1", "--set=desktops.locks_per_second=1000000"});
+  EXPECT_GT(summary["counters"]["unstarted_operations"], 0);
+  const json& operations = summary["phases"]["measured"]["metrics"]["desktop_operation"];
+  EXPECT_EQ(operations["count"], 500'000);
+  EXPECT_GE(operations["max_ms"], 1000);
+}
+
+TEST_F(RunTest, TwoDesktopsReadEachOthersUpdates) {
+  const CommandResult result =
+      run_command(make_command("two-desktops") +
+                      Arguments{"--scale=0.007", "--set=duration_seconds=1",
+                                "--set=files.data_kib=8", "--set=desktops.update_fraction=0.5"},
+                  std::chrono::minutes{5});
+  EXPECT_EQ(result.exit_code, 0) << result.output;
+  EXPECT_THAT(result.output, ::testing::ContainsRegex("[1-9][0-9]+ reads of another owner"));
+}
+
+TEST_F(RunTest, DesktopsOnTheirOwnMountsWorkThroughAScanningClose) {
+  if (access("/dev/fuse", W_OK) != 0) GTEST_SKIP() << "/dev/fuse is not writable";
+  json summary =
+      run_workload("close-mounts", make_close_arguments("0.02") +
+                                       Arguments{"--set=close.scan_records_per_second=100"});
+  EXPECT_EQ(summary["handoff"]["waits"]["responsive"]["count"], 13);
+  EXPECT_GT(summary["phases"]["close"]["metrics"]["batch_scan"]["count"], 0);
+  EXPECT_EQ(summary["history"]["client_granted_holds"], 0);
+}
+
+TEST_F(RunTest, RacingRangesLoseNoUpdate) {
+  json summary = run_workload(
+      "range-recall-race",
+      {"--set=duration_seconds=2", "--set=throughput.library_processes=4",
+       "--set=throughput.operations_per_second=200", "--set=throughput.files_per_process=64"});
+  EXPECT_GT(summary["history"]["updates"], 0);
 }
 
 TEST_F(RunTest, InterfacesShareOneArbiter) {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "load/plan.h"
+#include "load/record.h"
 #include "load/shared_state.h"
 #include "support/files.h"
 
@@ -39,6 +40,18 @@ TEST(WorkloadTest, AcceptsByteOrderMarkAndCrlf) {
   EXPECT_EQ(read_workload(directory.get_path("a.toml"), {}, 1).bystanders.count, 3);
 }
 
+TEST(WorkloadTest, OverridesItsBaseAndRejectsACycle) {
+  const TemporaryDirectory directory;
+  write_text_file(directory.get_path("a.toml"), "seed = 5\n[bystanders]\ncount = 3\n");
+  write_text_file(directory.get_path("b.toml"), "base = 'a.toml'\nseed = 6\n");
+  write_text_file(directory.get_path("c.toml"), "base = 'c.toml'\n");
+  const Workload workload = read_workload(directory.get_path("b.toml"), {}, 1);
+  EXPECT_EQ(workload.bystanders.count, 3);
+  EXPECT_EQ(workload.seed, 6);
+  EXPECT_THAT([&] { read_workload(directory.get_path("c.toml"), {}, 1); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("base=c.toml is nested too deeply")));
+}
+
 TEST(WorkloadTest, NamesTheInvalidKey) {
   const std::pair<const char*, const char*> test_cases[] = {
       {"desktops.cuont=1", "unknown workload key desktops.cuont"},
@@ -51,6 +64,8 @@ TEST(WorkloadTest, NamesTheInvalidKey) {
       {"duration_seconds=2", "must be at most duration_seconds=2"},
       {"desktops.held_locks=900000", "desktops.held_locks=900000 must be at most"},
       {"files.volumes=[]", "files.volumes must not be empty"},
+      {"files.data_kib=60000", "files.data_kib=60000 must be at most"},
+      {"desktops.users_per_file=2", "desktops that stop need"},
       {"seed", "is not KEY=VALUE"},
   };
   for (const auto& test_case : test_cases) {
@@ -87,6 +102,41 @@ TEST(PlanTest, SkewsFilesAcrossVolumes) {
     first_volume_count += plan.get_path(file).starts_with("/a/run/") ? 1 : 0;
   }
   EXPECT_NEAR(first_volume_count, 40'000 * (std::pow(2, 0.1) - 1) / (std::pow(3, 0.1) - 1), 200);
+}
+
+TEST(PlanTest, RanksCoverEveryPopulatedRecordAndTheWorkingSetHasItsSize) {
+  for (const auto& [name, expected_size] : {std::pair{"close", 512U}, {"close-caching", 4608U}}) {
+    const Plan plan(read_workload(WORKLOAD_DIRECTORY "/" + std::string(name) + ".toml", {}, 1),
+                    "run");
+    std::set<uint32_t> records;
+    for (uint32_t rank = 0; rank < plan.get_data_record_count(); ++rank) {
+      records.insert(plan.get_data_record(rank));
+    }
+    EXPECT_EQ(records.size(), plan.get_data_record_count());
+    for (const uint32_t file_count : {13, 14}) {
+      EXPECT_GE(file_count * plan.get_working_set_size(file_count), expected_size);
+    }
+  }
+}
+
+TEST(RecordTest, RejectsTornMisplacedAndZeroedRecords) {
+  constexpr RecordLocation kLocation{.file = 7, .record = 3, .is_populated = true};
+  constexpr history::RecordVersion kVersion{5, 9};
+  constexpr history::RecordVersion kCorrupt{history::kCorruptVersion, 0};
+  std::array<uint64_t, RecordWords::extent> words{};
+  EXPECT_EQ(decode_record(kLocation, 1, words), kCorrupt);
+  EXPECT_EQ(decode_record({7, 3, false}, 1, words), history::RecordVersion{});
+
+  encode_record(kLocation, kVersion, 1, words);
+  EXPECT_EQ(decode_record(kLocation, 1, words), kVersion);
+  EXPECT_EQ(decode_record(kLocation, 2, words), history::RecordVersion{});
+  EXPECT_EQ(decode_record({8, 3, true}, 1, words), kCorrupt);
+  EXPECT_EQ(decode_record({7, 4, true}, 1, words), kCorrupt);
+  for (uint64_t& word : words) {
+    word ^= 1;
+    EXPECT_EQ(decode_record(kLocation, 1, words), kCorrupt);
+    word ^= 1;
+  }
 }
 
 TEST(HistogramTest, BucketLimitIsWithinOneSixteenthAboveTheValue) {

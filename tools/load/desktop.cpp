@@ -102,7 +102,7 @@ class Desktop {
         traffic.uncontended_requests += request_count;
       }
     }
-    if (is_responsive_) worker_.get_shared().add_traffic(scheduled_at, traffic);
+    if (is_responsive_) worker_.get_shared().add_traffic(worker_.get_time(), traffic);
   }
 
   uint32_t take_request_count() {

@@ -80,8 +80,8 @@ void SharedState::add_samples(Metric metric, Duration scheduled_at, Duration com
   get_samples_at(completed_at).completed_count.fetch_add(count);
 }
 
-void SharedState::add_traffic(Duration scheduled_at, const Traffic& traffic) const {
-  traffic_[scheduled_at / interval_].add_counts(traffic);
+void SharedState::add_traffic(Duration completed_at, const Traffic& traffic) const {
+  traffic_[std::min<size_t>(completed_at / interval_, interval_count_ - 1)].add_counts(traffic);
 }
 
 uint64_t SharedState::add_count(Counter counter, uint64_t count) const {

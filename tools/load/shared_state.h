@@ -139,7 +139,7 @@ class SharedState {
   void prefault_samples() const;
   void add_samples(Metric metric, Duration scheduled_at, Duration completed_at, Duration latency,
                    uint32_t count = 1) const;
-  void add_traffic(Duration scheduled_at, const Traffic& traffic) const;
+  void add_traffic(Duration completed_at, const Traffic& traffic) const;
   /// Returns the previous value.
   uint64_t add_count(Counter counter, uint64_t count = 1) const;
   void mark_activity(uint8_t kind, Duration time) const;

@@ -74,7 +74,7 @@ Json describe_series(const Measurement& measurement, const Series& series, Windo
   return result;
 }
 
-/// Requests for each operation that was scheduled in `window`. Null if none were counted.
+/// Requests for each operation that completed in `window`. Null if none were counted.
 Json describe_traffic(const Measurement& measurement, Window window) {
   Traffic total;
   for (int64_t index = std::llround(window.start / measurement.interval);
@@ -172,6 +172,20 @@ std::optional<Window> find_longest_gap(const std::string& activity, uint8_t kind
   return longest;
 }
 
+/// The end of the last interval in `window` whose desktop operations miss the target p99.
+double find_last_slow_interval(const Measurement& measurement, Window window) {
+  constexpr double kTargetMilliseconds = 10;
+  double last_end = window.start;
+  for (int64_t index = std::llround(window.start / measurement.interval);
+       index < std::llround(window.end / measurement.interval); ++index) {
+    const double start = static_cast<double>(index) * measurement.interval;
+    const Json figures = describe_series(measurement, measurement.series.at("desktop_operation"),
+                                         {start, start + measurement.interval});
+    if (figures.value("p99_ms", 0.0) > kTargetMilliseconds) last_end = start + measurement.interval;
+  }
+  return last_end;
+}
+
 void add_availability(const Measurement& measurement, Json& summary) {
   const double duration = measurement.parameters.at("duration");
   for (const auto& [name, kind] :
@@ -191,6 +205,8 @@ void add_availability(const Measurement& measurement, Json& summary) {
                                       {started_at, started_at + 0.1});
     Json restart = {{"killed_at_seconds", killed_at}, {"started_at_seconds", started_at}};
     if (gap) restart["first_new_lock_seconds"] = gap->end - started_at;
+    restart["waits_recovered_seconds"] =
+        find_last_slow_interval(measurement, {started_at, end}) - started_at;
     const size_t last_millisecond =
         std::min<size_t>(std::llround(end * 1000), measurement.activity.size());
     for (size_t millisecond = std::llround(started_at * 1000); millisecond < last_millisecond;
@@ -274,6 +290,8 @@ std::string format_figures(const Json& summary) {
              "First new lock {:.3f} s after the server process started");
     add_line(fmt::format("/restarts/{}/last_reclaim_seconds", index),
              "Last reclaim completed {:.3f} s after the server process started");
+    add_line(fmt::format("/restarts/{}/waits_recovered_seconds", index),
+             "Desktops' p99 within 10 ms from {:.1f} s after the server process started");
   }
   add_line("/longest_gap/server_grants/seconds", "Longest time without a server grant: {:.3f} s");
   add_line("/longest_gap/writes/seconds", "Longest time without a durable write: {:.3f} s");

@@ -13,8 +13,7 @@ set logscale y
 set ylabel "p99 wait (ms)"
 plot ARG1 using "seconds":"handoff_p99_ms" title "handoff" linewidth 3 linecolor "#d55e00", \
      "" using "seconds":"bystander_p99_ms" title "bystander update" linecolor "#009e73", \
-     "" using "seconds":"desktop_server_lock_p99_ms" title "desktop, server" linecolor "#0072b2", \
-     "" using "seconds":"desktop_local_lock_p99_ms" title "desktop, local" linecolor "#777777"
+     "" using "seconds":"desktop_operation_p99_ms" title "desktop operation" linecolor "#0072b2"
 
 unset logscale y
 set yrange [0:700]  # Desktops that catch up exceed it.
