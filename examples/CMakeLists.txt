@@ -3,7 +3,7 @@ cmake_minimum_required(VERSION 3.25)
 project(rangefs_examples LANGUAGES C CXX)
 
 if(NOT TARGET rangefs::rangefs)
-  find_package(rangefs 0.1 REQUIRED)
+  find_package(rangefs 0.2 REQUIRED)
 endif()
 
 add_executable(ledger_c ledger.c)

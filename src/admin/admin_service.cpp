@@ -13,8 +13,8 @@
 #include "admin/report_json.h"
 #include "admin/state_commands.h"
 #include "admin/text_format.h"
-#include "admin_embedded.h"
 #include "base/periodic_thread.h"
+#include "version/version.h"
 
 namespace rangefs {
 namespace {
@@ -183,6 +183,7 @@ class AdminService::Implementation : public ServerObserver {
   AdminJson describe_status(const AdminRequest& request) {
     const Health health = check_health(request.may_see_names);
     AdminJson status{{"version", kProductVersion},
+                     {"revision", kRevision},
                      {"state", "standby"},
                      {"uptime_seconds", to_seconds(BootClock::now() - start_time)},
                      {"monitor_port", monitor_port == 0 ? AdminJson{} : AdminJson(monitor_port)},
@@ -210,7 +211,10 @@ class AdminService::Implementation : public ServerObserver {
     if (const auto attached = slot.get_server()) samples = collect_server_metrics(*attached);
     samples.insert(
         samples.end(),
-        {{"build_info", "Version of the server", 1, {{"version", kProductVersion}}},
+        {{"build_info",
+          "Version of the server",
+          1,
+          {{"version", kProductVersion}, {"revision", kRevision}}},
          {"serving", "1 on a server that answers NFS requests, 0 on a standby",
           is_serving() ? 1.0 : 0.0},
          {"health_problems", "Problems that /health reports",

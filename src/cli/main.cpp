@@ -1,15 +1,16 @@
 #include <CLI/CLI.hpp>
 
 #include "admin/admin_command.h"
-#include "cli/serve_command.h"
 #include "cli/cluster_command.h"
-#include "mount/mount_command.h"
 #include "cli/group_command.h"
+#include "cli/serve_command.h"
 #include "cli/transfer_commands.h"
+#include "mount/mount_command.h"
+#include "version/version.h"
 
 int main(int argc, char** argv) try {
   CLI::App app{"An NFSv4.1 file server whose clients take byte-range locks locally", "rangefs"};
-  app.set_version_flag("--version", "rangefs " RANGEFS_VERSION);
+  app.set_version_flag("--version", rangefs::format_version("rangefs"));
   app.require_subcommand(1);
   app.get_formatter()->column_width(40);
   rangefs::add_serve_command(app);

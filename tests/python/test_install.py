@@ -6,7 +6,7 @@ import shutil
 import sys
 
 import pytest
-from harness import BUILD_DIRECTORY, run_program
+from harness import BUILD_DIRECTORY, SOURCE_DIRECTORY, run_program
 
 
 @pytest.fixture(scope="module")
@@ -58,6 +58,32 @@ def test_examples_build_with_cmake_and_pkg_config_and_share_a_ledger(prefix, ser
         for command, variables in commands
     ]
     assert balances == ["25\n", "50\n", "75\n", "100\n"]
+
+
+def test_fetch_content_builds_only_the_library(tmp_path):
+    manual = (SOURCE_DIRECTORY / "docs/operations.md").read_text()
+    snippet = re.search(r"```cmake\n(.*?)```", manual, re.DOTALL)[1]
+    (tmp_path / "CMakeLists.txt").write_text(
+        "cmake_minimum_required(VERSION 3.25)\nproject(user C)\n"
+        f"add_executable(my_program {SOURCE_DIRECTORY}/examples/ledger.c)\n"
+        + snippet.replace("/path/to/rangefs", str(SOURCE_DIRECTORY))
+    )
+    build_directory = tmp_path / "build"
+    run_program("cmake", "-GNinja", "-S", tmp_path, "-B", build_directory)
+    commands = run_program("ninja", "-C", build_directory, "-t", "commands")
+    components = set(re.findall(rf" -c {SOURCE_DIRECTORY}/(?:src/)?(\w+)/", commands))
+    assert components == {"base", "wire", "locks", "net", "client", "c_api", "examples"}
+    # CMake passes the name of a target that does not exist to the linker.
+    assert "-lrangefs" not in commands
+    assert not re.search("GTest|fuse|lmdb|CLI11", (build_directory / "CMakeCache.txt").read_text())
+
+
+def test_versions_agree_and_name_the_build(prefix):
+    output = run_program(prefix / "bin/rangefs", "--version")
+    version = re.fullmatch(r"rangefs (\S+) \(\S+\)\n", output)[1]
+    assert (SOURCE_DIRECTORY / "debian/changelog").read_text().startswith(f"rangefs ({version})")
+    assert f'version = "{version}"' in (SOURCE_DIRECTORY / "python/pyproject.toml").read_text()
+    assert f"rangefs {version}" in find_file(prefix, "rangefs.8").read_text()
 
 
 def test_installed_programs_run_the_close(prefix, tmp_path):
