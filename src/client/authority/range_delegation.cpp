@@ -113,7 +113,9 @@ class GrantRequest final : public DelegationRequest {
     // These recalls overtook the reply.
     for (const LockRange range : state.recalled) delegated.remove_range(range);
 
-    state.credit.settle(get_use_count(*file_), result.foreign_access_count);
+    // A request that brings nothing is a wasted round trip too.
+    state.credit.settle(get_use_count(*file_),
+                        result.foreign_access_count + (delegated.has_ranges() ? 0 : 1));
     if (result.retry_milliseconds > 0) {
       state.next_request_time = core_.now + std::chrono::milliseconds{result.retry_milliseconds};
     } else {

@@ -11,7 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 /// When to ask again after a refusal whose cause ends within a round trip, and after any other.
-constexpr Duration kShortRetryTime = 10ms;
+constexpr Duration kShortRetryTime = 1ms;
 constexpr Duration kLongRetryTime = 500ms;
 
 bool has_other_exclusive_holder(const FileState& file, const Client& client) {
@@ -79,13 +79,15 @@ LockTable find_free_bytes(const FileState& file, const Holder& holder, const Ope
   return free_bytes;
 }
 
-/// Returns false if the free bytes are too fragmented to be worth delegating.
-bool delegate_free_bytes(Compound& compound, FileState& file, Holder& holder, const OpenState& open,
-                         LockKind kind) {
+/// Returns the time until a retry if no byte is free, or the free bytes are too fragmented.
+std::optional<Duration> delegate_free_bytes(Compound& compound, FileState& file, Holder& holder,
+                                            const OpenState& open, LockKind kind) {
   ServerState& server = compound.get_server();
   Client& client = compound.get_client();
   const std::vector<HeldLock> extents = find_free_bytes(file, holder, open, kind).list_locks();
-  if (extents.empty() || extents.size() > nfs::kMaxExtentCount / 2) return false;
+  // Idle readers give up all their ranges after the first few recalls.
+  if (extents.empty()) return kShortRetryTime;
+  if (extents.size() > nfs::kMaxExtentCount / 2) return kLongRetryTime;
   Delegation* delegation = file.delegations.find_delegation(client);
   if (delegation == nullptr) {
     delegation = &file.delegations.add_delegation({.kind = DelegationKind::kRanges,
@@ -103,7 +105,7 @@ bool delegate_free_bytes(Compound& compound, FileState& file, Holder& holder, co
       }
     });
   }
-  return true;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -114,10 +116,10 @@ nfs::RangeGetResult grant_ranges(Compound& compound, FileState& file, Holder& ho
   const LockKind kind = args.is_exclusive ? LockKind::kExclusive : LockKind::kShared;
   nfs::RangeGetResult result{.foreign_access_count = file.take_foreign_access_count(holder, kind)};
   std::optional<Duration> retry_time = find_refusal(compound.get_server(), file, client);
-  if (!retry_time && (result.foreign_access_count > args.max_foreign_access_count ||
-                      !delegate_free_bytes(compound, file, holder, open, kind))) {
+  if (!retry_time && result.foreign_access_count > args.max_foreign_access_count) {
     retry_time = kLongRetryTime;
   }
+  if (!retry_time) retry_time = delegate_free_bytes(compound, file, holder, open, kind);
   compound.add_statistic(retry_time ? &ServerStatistics::range_refusals
                                     : &ServerStatistics::range_grants);
   if (retry_time) {

@@ -1,0 +1,160 @@
+#include "state/protocol_fixture.h"
+#include "wire/extensions.h"
+#include "wire/range_types.h"
+
+namespace rangefs::nfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr ByteRange kWholeFile{0, UINT64_MAX};
+
+/// `desktop_` and `clerk_` have one file open, and nobody has its write delegation.
+class RangeDelegationTest : public ProtocolTest {
+ protected:
+  RangeDelegationTest() {
+    desktop_.call_server(ExtensionsArgs{});
+    held_ = desktop_.open_file("ledger", kShareBoth | kWantNoDelegation);
+    visited_ = clerk_.open_file("ledger");
+    const WriteArgs write{.stateid = held_.stateid, .offset = 8 * kRecordSize, .data = "end"};
+    desktop_.call_server(PutFhArgs{held_.filehandle}, write);
+  }
+
+  static ByteRange get_record(uint64_t index) {
+    return {index * kRecordSize, (index + 1) * kRecordSize - 1};
+  }
+  RangeGetResult request_ranges() {
+    const RangeGetArgs args{.open_stateid = held_.stateid,
+                            .sequence = ++sequence_,
+                            .is_exclusive = true,
+                            .max_foreign_access_count = UINT32_MAX};
+    return desktop_.call_server(PutFhArgs{held_.filehandle}, args)
+        .get_result<RangeGetResult>(Op::kRangeGet);
+  }
+  Status return_ranges(uint64_t sequence, ByteRange range) {
+    return desktop_.call_server(PutFhArgs{held_.filehandle}, RangeReturnArgs{sequence, {range}})
+        .status;
+  }
+  ReceivedCallback take_recall() {
+    const auto callbacks = desktop_.take_callbacks();
+    EXPECT_EQ(callbacks.size(), 1);
+    EXPECT_EQ(callbacks.at(0).op, CallbackOp::kRecallRange);
+    return callbacks.at(0);
+  }
+  void return_in_reply(const ReceivedCallback& recall, uint64_t sequence, ByteRange range) {
+    desktop_.answer_callback(recall, Status::kOk, CallbackRecallRangeResult{sequence, {range}});
+  }
+
+  TestClient& desktop_ = add_client("desktop");
+  TestClient& clerk_ = add_client("clerk");
+  OpenFile held_;
+  OpenFile visited_;
+  uint64_t sequence_ = 0;
+};
+
+TEST_F(RangeDelegationTest, AGrantLeavesOutOthersLocksAndTakesInOwnLocks) {
+  ASSERT_EQ(clerk_.lock_record(visited_, 1, LockType::kRead), Status::kOk);
+  ASSERT_EQ(desktop_.lock_record(held_, 3), Status::kOk);
+  const RangeGetResult result = request_ranges();
+  ASSERT_EQ(result.extents.size(), 2);
+  EXPECT_EQ(result.extents[0].range.last, kRecordSize - 1);
+  EXPECT_EQ(result.extents[1].range.first, 2 * kRecordSize);
+  EXPECT_EQ(server->get_statistics().locks, 1);
+}
+
+TEST_F(RangeDelegationTest, TheReplyToARecallReturnsTheRange) {
+  request_ranges();
+  const uint32_t xid = clerk_.send_lock(visited_, 2);
+  EXPECT_FALSE(clerk_.has_reply(xid));
+  return_in_reply(take_recall(), sequence_, get_record(2));
+  EXPECT_EQ(clerk_.get_reply(xid).status, Status::kOk);
+}
+
+TEST_F(RangeDelegationTest, AReplyThatAGrantOvertookReturnsNothing) {
+  request_ranges();
+  const uint32_t xid = clerk_.send_lock(visited_, 2);
+  const ReceivedCallback recall = take_recall();
+  EXPECT_GT(request_ranges().retry_milliseconds, 0);
+  return_in_reply(recall, sequence_ - 1, get_record(2));
+  EXPECT_FALSE(clerk_.has_reply(xid));
+  advance_time(50ms);
+  return_in_reply(take_recall(), sequence_, get_record(2));
+  EXPECT_EQ(clerk_.get_reply(xid).status, Status::kOk);
+}
+
+TEST_F(RangeDelegationTest, AnOvertakenReturnIsRefused) {
+  const uint64_t delayed_sequence = ++sequence_;
+  request_ranges();
+  EXPECT_EQ(return_ranges(delayed_sequence, kWholeFile), Status::kOldStateid);
+  EXPECT_FALSE(clerk_.has_reply(clerk_.send_lock(visited_, 2)));
+}
+
+TEST_F(RangeDelegationTest, ATransferTakesOnlyDelegatedBytes) {
+  ASSERT_EQ(clerk_.lock_record(visited_, 1), Status::kOk);
+  request_ranges();
+  const LockTransferArgs transfer{
+      held_.stateid, ++sequence_, {{"owner", {{{0, 3 * kRecordSize - 1}, true}}}}};
+  ASSERT_EQ(desktop_.call_server(PutFhArgs{held_.filehandle}, transfer).status, Status::kOk);
+  ASSERT_EQ(return_ranges(++sequence_, kWholeFile), Status::kOk);
+  EXPECT_EQ(clerk_.lock_record(visited_, 1), Status::kOk);
+  EXPECT_EQ(clerk_.lock_record(visited_, 2), Status::kDenied);
+  EXPECT_EQ(clerk_.lock_record(visited_, 3), Status::kOk);
+}
+
+TEST_F(RangeDelegationTest, ASilentHolderKeepsItsRangesForAFullLease) {
+  request_ranges();
+  clerk_.send_lock(visited_, 2);
+  advance_time(kLease - 100ms, {&clerk_});
+  const uint32_t xid = clerk_.send_lock(visited_, 2);
+  EXPECT_FALSE(clerk_.has_reply(xid));
+  advance_time(300ms);
+  EXPECT_EQ(clerk_.get_reply(xid).status, Status::kOk);
+}
+
+TEST_F(RangeDelegationTest, ALateHolderLosesItsRangesForAWhile) {
+  request_ranges();
+  clerk_.send_lock(visited_, 2);
+  advance_time(700ms);
+  return_in_reply(take_recall(), sequence_, get_record(2));
+  advance_time(20ms);
+  return_in_reply(take_recall(), sequence_, kWholeFile);
+  EXPECT_TRUE(request_ranges().extents.empty());
+  advance_time(11s, {&desktop_, &clerk_});
+  EXPECT_FALSE(request_ranges().extents.empty());
+}
+
+TEST_F(RangeDelegationTest, ReadsAndWritesPastTheEndRecallNothing) {
+  request_ranges();
+  const PutFhArgs put{visited_.filehandle};
+  const auto make_write = [&](uint64_t index) {
+    return WriteArgs{.stateid = visited_.stateid, .offset = index * kRecordSize, .data = "text"};
+  };
+  EXPECT_EQ(clerk_.call_server(put, ReadArgs{visited_.stateid, 0, 10}).status, Status::kOk);
+  EXPECT_EQ(clerk_.call_server(put, make_write(9)).status, Status::kOk);
+  EXPECT_TRUE(desktop_.take_callbacks().empty());
+  EXPECT_FALSE(clerk_.has_reply(clerk_.send_request(put, make_write(1))));
+}
+
+TEST_F(RangeDelegationTest, AnUnlockedWriteWaitsForAnAbsentHolderAfterARestart) {
+  ASSERT_EQ(clerk_.lock_record(visited_, 1), Status::kOk);
+  request_ranges();
+  restart_server();
+  clerk_.establish_session();
+  visited_ = clerk_.get_opened_file(clerk_.send_reclaim(visited_));
+  ASSERT_EQ(clerk_.lock_record(visited_, 1, LockType::kWrite, true), Status::kOk);
+  clerk_.complete_reclaims();
+  const auto send_write = [&](uint64_t index) {
+    return clerk_.send_request(
+        PutFhArgs{visited_.filehandle},
+        WriteArgs{.stateid = visited_.stateid, .offset = index * kRecordSize, .data = "text"});
+  };
+  EXPECT_EQ(clerk_.get_reply(send_write(1)).status, Status::kOk);
+  const uint32_t xid = send_write(2);
+  EXPECT_FALSE(clerk_.has_reply(xid));
+  desktop_.establish_session();
+  desktop_.complete_reclaims();
+  EXPECT_EQ(clerk_.get_reply(xid).status, Status::kOk);
+}
+
+}  // namespace
+}  // namespace rangefs::nfs
