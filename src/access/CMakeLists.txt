@@ -1,3 +1,3 @@
 find_package(tomlplusplus REQUIRED)
-rangefs_add_library(access rangefs_net absl::flat_hash_map absl::strings absl::time
-                    tomlplusplus::tomlplusplus)
+rangefs_add_library(access rangefs_net rangefs_state_model absl::flat_hash_map absl::strings
+                    absl::time tomlplusplus::tomlplusplus)

@@ -1,1 +1,1 @@
-rangefs_add_library(locks absl::btree)
+rangefs_add_library(locks rangefs_base absl::btree)

@@ -5,8 +5,9 @@
 #include <array>
 #include <ext/pb_ds/assoc_container.hpp>
 #include <tuple>
+#include <vector>
 
-#include "locks/lock_table.h"
+#include "locks/lock_types.h"
 
 namespace rangefs {
 

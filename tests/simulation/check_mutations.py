@@ -1,94 +1,129 @@
 #!/usr/bin/python3
-"""Removes each safeguard of mutations.toml from a temporary copy of the source tree, and checks
-that the simulator then reports a violation."""
+"""Links the simulator without each safeguard of mutations.toml in turn, and checks that it then
+reports a violation. The source tree stays unchanged."""
 
 import argparse
 import concurrent.futures
+import json
 import os
 import pathlib
 import re
-import shutil
+import shlex
 import subprocess
 import sys
 import tempfile
 import tomllib
 from typing import Any
 
-SCRIPT_DIRECTORY = pathlib.Path(__file__).resolve().parent
-SEEDS_PER_PROCESS = 100
+SOURCE_DIRECTORY = pathlib.Path(__file__).resolve().parents[2]
+SIMULATOR = "rangefs-simulator"
 
 
-def build_simulator(tree: pathlib.Path, job_count: int) -> None:
-    command = ["ninja", "-C", str(tree / "build"), f"-j{job_count}", "rangefs-simulator"]
-    result = subprocess.run(command, capture_output=True, text=True)
-    if result.returncode != 0:
-        sys.exit(result.stdout + result.stderr)
+def apply_mutation(mutation: dict[str, Any]) -> dict[pathlib.Path, str]:
+    """Returns the changed sources. In `old`, any run of white space matches any other."""
+    sources: dict[pathlib.Path, str] = {}
+    for edit in [mutation, *mutation.get("more_edits", [])]:
+        path = SOURCE_DIRECTORY / edit["file"]
+        pattern = r"\s+".join(re.escape(word) for word in edit["old"].split())
+        source = sources.get(path) or path.read_text()
+        sources[path], count = re.subn(pattern, lambda _: str(edit["new"]), source)
+        if count != edit.get("count", 1):
+            raise ValueError(f"{edit['file']} has {count} occurrences of {edit['old']!r}")
+    return sources
 
 
-def find_violation(tree: pathlib.Path, mode: list[str], seed_count: int, job_count: int) -> str:
-    """Returns the report for the lowest failing seed, or an empty string."""
+class MutationChecker:
+    def __init__(self, build_directory: pathlib.Path, seed_count: int) -> None:
+        self.build_directory = build_directory
+        self.seed_count = seed_count
+        self.run_build_command(["ninja", SIMULATOR])
+        entries = json.loads((build_directory / "compile_commands.json").read_text())
+        self.compile_commands = {pathlib.Path(e["file"]): e["command"] for e in entries}
+        link_line = self.run_build_command(["ninja", "-t", "commands", "-s", SIMULATOR])
+        self.link_command = shlex.split(link_line.split("&&")[1])
 
-    def run_seeds(first_seed: int) -> str:
-        command = [str(tree / "build/rangefs-simulator"), f"--seed={first_seed}",
-                   f"--count={SEEDS_PER_PROCESS}", "--max-failures=1"]
-        result = subprocess.run(command + mode, capture_output=True, text=True)
-        return result.stdout.splitlines()[0] if result.returncode != 0 else ""
+    def run_build_command(self, command: list[str]) -> str:
+        result = subprocess.run(command, cwd=self.build_directory, capture_output=True, text=True)
+        if result.returncode != 0:
+            raise ValueError(result.stdout + result.stderr)
+        return result.stdout
 
-    with concurrent.futures.ThreadPoolExecutor(job_count) as executor:
-        reports = executor.map(run_seeds, range(0, seed_count, SEEDS_PER_PROCESS))
-        report = next(filter(None, reports), "")
-        executor.shutdown(cancel_futures=True)
-    return report
+    def link_simulator(self, mutation: dict[str, Any], directory: pathlib.Path) -> pathlib.Path:
+        """The linker takes no member of a library whose symbols an earlier object defines."""
+        objects = []
+        for path, source in apply_mutation(mutation).items():
+            copy = directory / path.name
+            copy.write_text(source)
+            objects.append(f"{copy}.o")
+            command = shlex.split(self.compile_commands[path])
+            self.run_build_command(
+                [*command[: command.index("-o")], "-o", objects[-1], "-c", str(copy)]
+            )
+        command = list(self.link_command)
+        command[command.index("-o") + 1] = str(directory / SIMULATOR)
+        self.run_build_command([command[0], *objects, *command[1:]])
+        return directory / SIMULATOR
+
+    def check_mutation(self, mutation: dict[str, Any]) -> tuple[bool, str]:
+        """Returns whether the mutation was detected, and the report for the lowest failing seed."""
+        mode = ["--group"] if mutation.get("group") else []
+        with tempfile.TemporaryDirectory() as directory:
+            try:
+                program = self.link_simulator(mutation, pathlib.Path(directory))
+            except ValueError as error:
+                return False, f"CANNOT BE BUILT: {error}"
+            command = [str(program), f"--count={self.seed_count}", "--max-failures=1", *mode]
+            output = subprocess.run(command, capture_output=True, text=True).stdout
+        report = re.search(r"^seed (\d+):.*", output, re.MULTILINE)
+        if not report:
+            return False, "NOT DETECTED"
+        command = [str(self.build_directory / SIMULATOR), f"--seed={report[1]}", *mode]
+        if subprocess.run(command, stdout=subprocess.DEVNULL).returncode != 0:
+            return False, f"THE UNMODIFIED CODE FAILS TOO: {report[0]}"
+        return True, report[0]
 
 
-def apply_mutation(source: str, mutation: dict[str, Any]) -> str:
-    """Replaces `old`, in which any run of white space matches any other, with `new`."""
-    pattern = r"\s+".join(re.escape(word) for word in mutation["old"].split())
-    mutated, count = re.subn(pattern, lambda _: mutation["new"], source)
-    if count != mutation.get("count", 1):
-        sys.exit(f"{mutation['file']} has {count} occurrences of {mutation['old']!r}")
-    return mutated
+def check_patterns(mutations: dict[str, Any]) -> int:
+    error_count = 0
+    for name, mutation in mutations.items():
+        try:
+            apply_mutation(mutation)
+        except (OSError, ValueError) as error:
+            print(f"{name}: {error}")
+            error_count += 1
+    return 1 if error_count else 0
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="mutations to check; default: all")
-    parser.add_argument("--seeds", type=int, default=20_000, help="limit for each mutation")
-    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--sample", action="store_true", help="only those marked with `sample`")
+    parser.add_argument("--patterns-only", action="store_true", help="only match each `old`")
+    parser.add_argument("--seeds", type=int, default=50_000, help="limit for each mutation")
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--build-directory", type=pathlib.Path, default=SOURCE_DIRECTORY / "build")
     arguments = parser.parse_args()
-    mutations = tomllib.loads((SCRIPT_DIRECTORY / "mutations.toml").read_text())
+    mutations = tomllib.loads(pathlib.Path(__file__).with_name("mutations.toml").read_text())
     if unknown_names := set(arguments.names) - set(mutations):
         parser.error(f"unknown mutations: {', '.join(sorted(unknown_names))}")
-    mutations = {name: mutations[name] for name in arguments.names or mutations}
+    mutations = {
+        name: mutations[name]
+        for name in arguments.names or mutations
+        if mutations[name].get("sample") or not arguments.sample
+    }
+    if arguments.patterns_only:
+        return check_patterns(mutations)
 
-    missed_count = 0
-    with tempfile.TemporaryDirectory() as directory:
-        tree = pathlib.Path(directory) / "tree"
-        shutil.copytree(SCRIPT_DIRECTORY.parents[1], tree,
-                        ignore=shutil.ignore_patterns(".git", "build", "build-*"))
-        for mutation in mutations.values():
-            apply_mutation((tree / mutation["file"]).read_text(), mutation)
-        subprocess.run(["cmake", "-S", tree, "-B", tree / "build", "-G", "Ninja"], check=True,
-                       stdout=subprocess.DEVNULL)
-        build_simulator(tree, arguments.jobs)
-        unmodified = pathlib.Path(shutil.copy(tree / "build/rangefs-simulator", directory))
-
-        for name, mutation in mutations.items():
-            path = tree / mutation["file"]
-            source = path.read_text()
-            path.write_text(apply_mutation(source, mutation))
-            build_simulator(tree, arguments.jobs)
-            mode = ["--group"] if mutation.get("group") else []
-            report = find_violation(tree, mode, arguments.seeds, arguments.jobs)
-            if seed := re.search(r"seed (\d+):", report):
-                command = [str(unmodified), f"--seed={seed[1]}", *mode]
-                if subprocess.run(command, stdout=subprocess.DEVNULL).returncode != 0:
-                    sys.exit(f"the unmodified code fails too: {report}")
-            print(f"{name}: {report or 'NOT DETECTED'}", flush=True)
-            missed_count += not report
-            path.write_text(source)
-    print(f"{len(mutations) - missed_count} of {len(mutations)} mutations detected")
-    return 1 if missed_count else 0
+    checker = MutationChecker(arguments.build_directory.resolve(), arguments.seeds)
+    detected_count = 0
+    with concurrent.futures.ThreadPoolExecutor(arguments.jobs) as executor:
+        names = {executor.submit(checker.check_mutation, m): name for name, m in mutations.items()}
+        for future in concurrent.futures.as_completed(names):
+            is_detected, report = future.result()
+            print(f"{names[future]}: {report}", flush=True)
+            detected_count += is_detected
+    print(f"{detected_count} of {len(mutations)} mutations detected")
+    return 0 if 0 < detected_count == len(mutations) else 1
 
 
 if __name__ == "__main__":

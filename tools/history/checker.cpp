@@ -107,14 +107,6 @@ void merge_result(const CheckResult& part, CheckResult& total) {
 
 }  // namespace
 
-std::uint64_t CheckResult::get_hold_count() const {
-  return std::reduce(hold_counts.begin(), hold_counts.end());
-}
-
-std::uint64_t CheckResult::get_violation_count() const {
-  return overlap_count + lost_update_count + invalid_read_count + lost_lock_count;
-}
-
 tl::expected<CheckResult, std::string> check_histories(
     const std::vector<std::filesystem::path>& directories, const CheckOptions& options) {
   std::vector<Input> inputs;

@@ -2,7 +2,8 @@
 
 #include <span>
 
-#include "history/checker.h"
+#include "history/check_result.h"
+#include "history/history.h"
 
 namespace rangefs::history {
 

@@ -1,1 +1,1 @@
-rangefs_add_library(replication_core fmt::fmt)
+rangefs_add_library(replication_core rangefs_base)
