@@ -51,12 +51,23 @@ void test_range_of_own_locks(benchmark::State& state) {
   }
 }
 
+/// Fills a table with `state.range(0)` locks, as a handoff does.
+void insert_exclusive_locks(benchmark::State& state) {
+  for ([[maybe_unused]] auto iteration : state) {
+    LockTable table;
+    for (int64_t index = 0; index < state.range(0); ++index) {
+      (void)table.acquire_lock({OwnerId{0}, get_record_range(2 * index), LockKind::kExclusive});
+    }
+  }
+}
+
 void add_lock_counts(benchmark::internal::Benchmark* benchmark) {
   for (const int lock_count : {0, 4, 50, 63, 66, 130, 10'000, 100'000}) benchmark->Arg(lock_count);
 }
 
 BENCHMARK(lock_and_unlock_record)->Apply(add_lock_counts);
 BENCHMARK(lock_and_unlock_shared_range)->Apply(add_lock_counts);
+BENCHMARK(insert_exclusive_locks)->Apply(add_lock_counts);
 BENCHMARK(test_range_of_own_locks)->Apply(add_lock_counts);
 
 }  // namespace
