@@ -56,3 +56,18 @@ of a random free record, three alternating runs on a loaded machine, in ns:
 At 100,000 locks the cost is the cache misses of the search.
 
 This made the index faster than a full array (66 ns against 109), so the limits are now 64 and 16.
+
+## Exclusive locks in a B-tree
+
+A handoff of 10,000 locks took 12.7 ms at the median even as one LOCK_TRANSFER, and the server's insertions
+were half of that: each updates the summaries on a path of the red-black tree.
+
+Exclusive locks are disjoint, so they need no interval tree. They are now a B-tree by offset. A second B-tree
+has the locks whose predecessor has another owner, so a search still skips its caller's locks in one step.
+Three alternating runs on a loaded machine:
+
+| 10,000 locks | Interval tree | B-trees |
+|---|---|---|
+| Insert all, ms | 6.6, 8.5, 7.0 | 2.4, 2.4, 2.4 |
+| Whole-file test by their owner, ns | 36, 41, 37 | 13, 12, 13 |
+| Median handoff in `many-locks.toml`, ms (one run) | 12.7 | 6.5 |

@@ -20,16 +20,45 @@ void LockIndex::SubtreeSummary::add_summary(const SubtreeSummary& other) {
 
 void LockIndex::insert_lock(const HeldLock& lock) {
   by_owner_.insert(lock);
-  get_tree(lock.kind).insert(lock);
+  if (lock.kind == LockKind::kShared) {
+    shared_.insert(lock);
+    return;
+  }
+  const auto entry = exclusive_.emplace(lock.range.last, lock).first;
+  update_run_start(entry);
+  update_run_start(std::next(entry));
 }
 
 void LockIndex::erase_lock(const HeldLock& lock) {
   by_owner_.erase(lock);
-  get_tree(lock.kind).erase(lock);
+  if (lock.kind == LockKind::kShared) {
+    shared_.erase(lock);
+    return;
+  }
+  run_starts_.erase(lock.range.last);
+  update_run_start(exclusive_.erase(exclusive_.find(lock.range.last)));
 }
 
-std::optional<HeldLock> LockIndex::find_conflict(const IntervalTree& tree, const HeldLock& lock) {
-  for (auto node = tree.node_begin(); node != tree.node_end();) {
+void LockIndex::update_run_start(DisjointLocks::const_iterator entry) {
+  if (entry == exclusive_.end()) return;
+  if (entry != exclusive_.begin() && std::prev(entry)->second.owner != entry->second.owner) {
+    run_starts_.insert(*entry);
+  } else {
+    run_starts_.erase(entry->first);
+  }
+}
+
+std::optional<HeldLock> LockIndex::find_exclusive_conflict(const HeldLock& lock) const {
+  const auto first = exclusive_.lower_bound(lock.range.first);
+  if (first == exclusive_.end() || !first->second.range.overlaps(lock.range)) return std::nullopt;
+  if (first->second.owner != lock.owner) return first->second;
+  const auto other = run_starts_.upper_bound(first->first);
+  if (other == run_starts_.end() || !other->second.range.overlaps(lock.range)) return std::nullopt;
+  return other->second;
+}
+
+std::optional<HeldLock> LockIndex::find_shared_conflict(const HeldLock& lock) const {
+  for (auto node = shared_.node_begin(); node != shared_.node_end();) {
     const HeldLock& held = **node;
     const auto left = node.get_l_child();
     if (held.range.first > lock.range.last) {
@@ -38,7 +67,7 @@ std::optional<HeldLock> LockIndex::find_conflict(const IntervalTree& tree, const
     }
     if (held.conflicts_with(lock)) return held;
     // No lock in the left subtree starts after `lock.range`, so only the ends matter there.
-    if (left != tree.node_end()) {
+    if (left != shared_.node_end()) {
       const SubtreeSummary& summary = left.get_metadata();
       for (size_t index = 0; index < summary.lock_count; ++index) {
         if (summary.locks[index].conflicts_with(lock)) return summary.locks[index];
@@ -50,8 +79,8 @@ std::optional<HeldLock> LockIndex::find_conflict(const IntervalTree& tree, const
 }
 
 std::optional<HeldLock> LockIndex::find_conflict(const HeldLock& lock) const {
-  if (auto conflict = find_conflict(exclusive_, lock)) return conflict;
-  return lock.kind == LockKind::kExclusive ? find_conflict(shared_, lock) : std::nullopt;
+  if (auto conflict = find_exclusive_conflict(lock)) return conflict;
+  return lock.kind == LockKind::kExclusive ? find_shared_conflict(lock) : std::nullopt;
 }
 
 std::optional<HeldLock> LockIndex::find_first_lock(OwnerId owner, LockRange range) const {

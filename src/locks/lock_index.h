@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include <array>
@@ -12,7 +13,7 @@
 namespace rangefs {
 
 /// The representation of a large LockTable. Stores locks; does not split, merge or check them.
-/// The locks of one owner must be disjoint.
+/// The locks of one owner must be disjoint, and so must all exclusive locks.
 class LockIndex {
  public:
   void insert_lock(const HeldLock& lock);
@@ -69,12 +70,18 @@ class LockIndex {
   using IntervalTree = __gnu_pbds::tree<HeldLock, __gnu_pbds::null_type, OffsetOrder,
                                         __gnu_pbds::rb_tree_tag, SummaryUpdate>;
 
-  static std::optional<HeldLock> find_conflict(const IntervalTree& tree, const HeldLock& lock);
-  IntervalTree& get_tree(LockKind kind) { return kind == LockKind::kShared ? shared_ : exclusive_; }
+  /// Disjoint locks by their last byte.
+  using DisjointLocks = absl::btree_map<uint64_t, HeldLock>;
+
+  [[nodiscard]] std::optional<HeldLock> find_shared_conflict(const HeldLock& lock) const;
+  [[nodiscard]] std::optional<HeldLock> find_exclusive_conflict(const HeldLock& lock) const;
+  void update_run_start(DisjointLocks::const_iterator entry);
 
   absl::btree_set<HeldLock, OwnerOrder> by_owner_;
   IntervalTree shared_;
-  IntervalTree exclusive_;
+  DisjointLocks exclusive_;
+  /// The exclusive locks whose predecessor has another owner. A search skips from one to the next.
+  DisjointLocks run_starts_;
 };
 
 }  // namespace rangefs
