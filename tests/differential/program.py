@@ -18,9 +18,8 @@ FLOCK_PATH = "flock"
 PROGRAM_PATH = "program"
 FILE_MODES = [0o666] * 5 + [0o664, 0o660, 0o644, 0o624, 0o600, 0o444, 0o222, 0]
 DIRECTORY_MODES = [0o777] * 6 + [0o1777, 0o2777, 0o775, 0o755, 0o711, 0o700, 0o766]
-# The server looks up the groups of a local library client, so these must exist on every host.
-USER_IDS = [1, 2, 3]
-GROUP_IDS = [1, 2]
+USER_IDS = [1001, 1002, 1003]
+GROUP_IDS = [2001, 2002]
 
 # The relative frequency of each step, which is a method of Program.
 STEP_WEIGHTS = {

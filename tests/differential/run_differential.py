@@ -58,7 +58,7 @@ def start_agents(deployment, reference_directory, stack):
     ]
     clients = [(f"mount{index}", user) for index in range(MOUNT_COUNT) for user in users]
     clients += [
-        (f"library{index}", users[1 + index % len(GROUP_IDS)])
+        (f"library{index}", users[1 + index % len(USER_IDS)])
         for index in range(deployment.options.library_count)
     ]
     agents = []
@@ -84,7 +84,7 @@ def run_program(options, comparison, stack):
     reference_directory.mkdir()
     episode_names = [name for name in EPISODE_NAMES if name not in options.without]
     if options.topology == "single":
-        data_directory = deployment.directory / "data"
+        (data_directory,) = deployment.server_hosts
         data_directory.mkdir()
         mount_options = f"size={DISK_MIB}m,mode=700"
         subprocess.run(
@@ -111,6 +111,8 @@ def run_program(options, comparison, stack):
             pending_names = pending_names or generator.sample(episode_names, len(episode_names))
             episodes.run_episode(pending_names.pop())
     program.compare_trees()
+    if deployment.crashes:
+        raise Mismatch(", ".join(deployment.crashes))
 
 
 def main():

@@ -67,6 +67,12 @@ def print_disk_stalls(directory):
             time.sleep(0.05)
 
 
+def count_range_grants(deployment):
+    """Since the latest start of each server. Shows that the workload uses range delegations."""
+    reports = (deployment.run_admin(member, "status") for member in deployment.server_hosts)
+    return sum(report.get("totals", {}).get("range_grants", 0) for report in reports)
+
+
 def record_run(options):
     deployment = Deployment(options)
     injector = FaultInjector(deployment)
@@ -79,16 +85,20 @@ def record_run(options):
             deployment.start_worker(index)
         threading.Thread(target=print_disk_stalls, args=[deployment.directory], daemon=True).start()
         time.sleep(4)
+        range_grant_count = count_range_grants(deployment)
         for name in options.faults or injector.list_actions():
             print(f"{time.strftime('%T')} {time.monotonic():.1f} {name}", flush=True)
             injector.run_action(name)
             time.sleep(2)
+            range_grant_count += count_range_grants(deployment)
         (options.output_directory / "stop").touch()
         wait_for_workers(deployment)
         for injector.volume in deployment.volumes:
             injector.restart_server()
         deployment.start_worker(0, client="reader")
         wait_for_workers(deployment)
+        if deployment.crashes or not range_grant_count:
+            raise RuntimeError(f"crashes={deployment.crashes}, {range_grant_count=}")
     finally:
         faults = [dataclasses.asdict(fault) for fault in injector.faults]
         (options.output_directory / "faults.json").write_text(json.dumps(faults, indent=1))

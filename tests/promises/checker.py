@@ -16,6 +16,8 @@ COMMIT_SECONDS = 1 + TOLERANCE_SECONDS
 ASYNCHRONOUS_CLOSE_SECONDS = 0.5
 # The time that a resumed holder may need to return a delegation.
 RETURN_SECONDS = 0.1
+# After a partition, TCP needs its next retransmission to notice.
+RECONNECT_SECONDS = 1.5
 
 
 @dataclasses.dataclass(eq=False)
@@ -33,6 +35,12 @@ class Fault:
     """The volume whose servers were affected."""
     max_outage_seconds: float = math.inf
     """Limit for the time without an acknowledged write on `volume`."""
+    isolation: list[float] | None = None
+    """The start and end of an interval in which `client` ran but reached no server."""
+
+    def get_recovery_seconds(self):
+        """The last part of the fault, in which the client may already have been heard again."""
+        return RECONNECT_SECONDS if self.name == "partition_client" else 0
 
 
 def read_calls(output_directory):
@@ -108,6 +116,7 @@ class Checker:
             self.check_exclusion(locks)
             self.check_refusals(locks)
         self.check_errors()
+        self.check_deadlines()
         accesses = self.by_operation["read"] + self.by_operation["write"]
         for calls in group_calls(accesses, lambda call: (call["path"], call["record"])).values():
             self.check_record(calls)
@@ -141,8 +150,7 @@ class Checker:
         if calls and calls[-1]["operation"] == "unlock":
             return calls[-1]
         kill = self.kills.get(get_process(lock))
-        # The kernel releases the locks of a process that is killed on a mount.
-        release_time = kill.start if kill and not kill.may_revoke else math.inf
+        release_time = kill.start if kill else math.inf
         return {**lock, "start": release_time, "end": math.inf, "status": "UNFINISHED"}
 
     def check_exclusion(self, locks):
@@ -158,7 +166,7 @@ class Checker:
     def check_revocation(self, lock, successor):
         """Returns whether `lock` may have been revoked for `successor`, and checks its fencing."""
         if not any(
-            lock["start"] < fault.end
+            lock["start"] < min(fault.end, successor["end"])
             and self.get_lease_deadline(fault, get_volume(lock)) <= successor["end"]
             for fault in self.find_revoking_faults({**lock, "end": successor["end"]})
         ):
@@ -173,6 +181,18 @@ class Checker:
                 if call["status"] == "OK":
                     self.report_violation("fencing", "access after revocation", call, successor)
         return True
+
+    def check_deadlines(self):
+        """A client that has reached no server for a lease must grant and read nothing."""
+        for fault in self.faults:
+            if not fault.isolation:
+                continue
+            start, end = fault.isolation
+            for call in self.by_operation["lock"] + self.by_operation["read"]:
+                if call["client"] == fault.client and call["status"] == "OK" and call["end"] < end:
+                    self.counts["calls served during a partition"] += call["start"] > start
+                    if call["start"] > start + self.lease_seconds:
+                        self.report_violation("deadline", "success past the lease deadline", call)
 
     def may_be_in_grace(self, call):
         return any(
@@ -216,18 +236,20 @@ class Checker:
             self.counts[f"errors with {status}"] += 1
             faults = self.find_revoking_faults(call)
             is_mount_killed = any(fault.name == "kill_mount" for fault in faults)
+            if is_mount_killed or (faults and status == "EIO"):
+                continue
             if status == "EIO" and self.is_recall_overdue(call):
                 self.counts["overdue recalls"] += 1
-            elif not (is_mount_killed or (faults and status == "EIO")):
+            else:
                 self.report_violation("retention", "error without a lease of silence", call)
 
     def is_recall_overdue(self, call):
         """Whether `call` waited a lease for a holder that resumed, and renewed, just before."""
-        return call["operation"] == "open" and any(
-            fault.name == "stop_client"
+        return any(
+            fault.name in ("stop_client", "partition_client")
             and fault.client != call["client"]
             and fault.start + self.lease_seconds < call["end"]
-            and call["end"] - RETURN_SECONDS < fault.end < call["end"]
+            and fault.end - fault.get_recovery_seconds() < call["end"] < fault.end + RETURN_SECONDS
             for fault in self.revoking_faults
         )
 

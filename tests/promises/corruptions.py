@@ -33,6 +33,9 @@ def list_corruptions(checker):
     yield "wait", [{**find_call("open"), "start": write["start"] - 10}], faults
     outage = dataclasses.replace(checker.server_faults[0], start=0, max_outage_seconds=10)
     yield "availability", [], [outage, *faults]
+    isolation = [lock["start"] - checker.lease_seconds - 1, lock["end"] + 1]
+    partition = Fault("partition_client", *isolation, client=lock["client"], isolation=isolation)
+    yield "deadline", [], [partition, *faults]
 
     # The holder is stopped, and a successor gets its lock just after or just before the deadline.
     stop = Fault("stop_client", write["end"] + 1e-6, client=lock["client"], may_revoke=True)

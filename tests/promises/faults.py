@@ -7,7 +7,7 @@ import shutil
 import signal
 import time
 
-from checker import TOLERANCE_SECONDS, Fault
+from checker import RECONNECT_SECONDS, TOLERANCE_SECONDS, Fault
 from deployment import MOUNT_COUNT, WORKERS_PER_MOUNT, wait_until
 
 # The default primary lease is 1 s.
@@ -28,6 +28,7 @@ def stop_processes(*pids):
 class FaultInjector:
     def __init__(self, deployment):
         self.deployment = deployment
+        self.network = deployment.network
         self.generator = random.Random(deployment.options.seed)
         self.short_seconds = deployment.options.lease_seconds * 0.3
         self.long_seconds = deployment.options.lease_seconds * 1.4
@@ -39,12 +40,18 @@ class FaultInjector:
         names = """stop_clients_briefly stop_clients_past_lease kill_clients kill_mount
             stop_clients_near_lease crash_server crash_server_during_grace crash_server_and_clients
             crash_server_while_clients_are_stopped stop_server_briefly stop_server_past_lease
-            terminate_server crash_all_servers stop_all_servers""".split()
+            terminate_server crash_all_servers stop_all_servers partition_clients_briefly
+            partition_clients_past_lease drop_replies_past_lease partition_server_briefly
+            crash_server_while_clients_are_partitioned""".split()
         if self.is_single():
             names.remove("stop_all_servers")
         else:
             names += """switch_over stop_standby empty_standby_disk empty_primary_disk stop_etcd
-                kill_etcd crash_primary_without_etcd""".split()
+                kill_etcd crash_primary_without_etcd partition_primary partition_primary_from_group
+                partition_primary_from_standbys drop_packets_of_primary partition_standby
+                partition_etcd""".split()
+        if len(self.deployment.volumes) > 1:
+            names.append("partition_clients_from_volume")
         return self.generator.sample(names, len(names))
 
     def run_action(self, name):
@@ -77,7 +84,7 @@ class FaultInjector:
         return wait_until(lambda: self.deployment.find_pid(data_directory))
 
     def find_etcd_pid(self):
-        return self.find_pid(self.deployment.directory / "data" / "etcd")
+        return self.find_pid(self.deployment.etcd_directory)
 
     def kill_process(self, data_directory):
         pid = self.find_pid(data_directory)
@@ -244,7 +251,7 @@ class FaultInjector:
 
     def kill_etcd(self):
         with self.record_server_fault("kill_etcd", TOLERANCE_SECONDS):
-            self.kill_process(self.deployment.directory / "data" / "etcd")
+            self.kill_process(self.deployment.etcd_directory)
             self.find_etcd_pid()
             time.sleep(1)
 
@@ -252,6 +259,101 @@ class FaultInjector:
         with self.record_server_fault("crash_primary_without_etcd"):
             with stop_processes(self.find_etcd_pid()):
                 self.kill_process(self.primary)
+                time.sleep(self.long_seconds)
+
+    @contextlib.contextmanager
+    def record_host_fault(self, name, may_revoke):
+        """Yields a list with one client host, for whose clients it records the fault."""
+        host = self.generator.choice(self.deployment.client_hosts)
+        with contextlib.ExitStack() as stack:
+            for client in self.deployment.list_clients(host):
+                stack.enter_context(self.record_fault(name, client=client, may_revoke=may_revoke))
+            yield [host]
+            time.sleep(RECONNECT_SECONDS)
+
+    def get_hosts(self, *members):
+        return [self.deployment.server_hosts[member] for member in members]
+
+    def partition_clients(self, duration, may_revoke):
+        with self.record_host_fault("partition_client", may_revoke) as hosts:
+            first_fault_index = len(self.faults) - len(self.deployment.list_clients(hosts[0]))
+            with self.network.partition_hosts(hosts):
+                start = time.monotonic()
+                time.sleep(duration)
+                for fault in self.faults[first_fault_index:]:
+                    fault.isolation = [start, time.monotonic()]
+
+    def partition_clients_briefly(self):
+        self.partition_clients(self.short_seconds, may_revoke=False)
+
+    def partition_clients_past_lease(self):
+        self.partition_clients(self.long_seconds, may_revoke=True)
+
+    def drop_replies_past_lease(self):
+        with self.record_host_fault("partition_client", may_revoke=True) as hosts:
+            with self.network.drop_packets(self.network.list_other_hosts(hosts), hosts):
+                time.sleep(self.long_seconds)
+
+    def partition_clients_from_volume(self):
+        server_hosts = self.get_hosts(*self.deployment.list_members(self.volume))
+        with self.record_host_fault("partition_client", may_revoke=True) as hosts:
+            with self.network.partition_hosts(hosts, server_hosts):
+                time.sleep(self.long_seconds)
+
+    def crash_server_while_clients_are_partitioned(self):
+        """The clients keep granting locks under delegations that the new server does not know."""
+        with self.record_server_fault("crash_server_while_clients_are_partitioned"):
+            with self.record_host_fault("partition_client", may_revoke=True) as hosts:
+                with self.network.partition_hosts(hosts):
+                    self.restart_server()
+                    time.sleep(self.long_seconds)
+
+    def partition_server_briefly(self):
+        with self.record_server_fault("partition_server_briefly"):
+            members = (
+                self.deployment.list_members(self.volume) if self.is_single() else [self.primary]
+            )
+            with self.network.partition_hosts(self.get_hosts(*members)):
+                time.sleep(self.generator.uniform(0.5, 1.5))
+            time.sleep(RECONNECT_SECONDS)
+
+    def partition_primary(self):
+        with self.record_server_fault("partition_primary", FAILOVER_SECONDS):
+            with self.network.partition_hosts(self.get_hosts(self.primary)):
+                time.sleep(self.long_seconds)
+
+    def list_standby_hosts(self):
+        return self.get_hosts(*(member for member in self.members if member != self.primary))
+
+    def partition_primary_from_group(self):
+        """Clients can still reach it."""
+        with self.record_server_fault("partition_primary_from_group", FAILOVER_SECONDS):
+            others = [*self.list_standby_hosts(), self.deployment.etcd_host]
+            with self.network.partition_hosts(self.get_hosts(self.primary), others):
+                time.sleep(self.long_seconds)
+
+    def partition_primary_from_standbys(self):
+        """Both sides can reach etcd."""
+        with self.record_server_fault("partition_primary_from_standbys", FAILOVER_SECONDS):
+            with self.network.partition_hosts(
+                self.get_hosts(self.primary), self.list_standby_hosts()
+            ):
+                time.sleep(self.long_seconds)
+
+    def drop_packets_of_primary(self):
+        with self.record_server_fault("drop_packets_of_primary", FAILOVER_SECONDS):
+            hosts = self.get_hosts(self.primary)
+            with self.network.drop_packets(hosts, self.network.list_other_hosts(hosts)):
+                time.sleep(self.long_seconds)
+
+    def partition_standby(self):
+        with self.record_server_fault("partition_standby", FAILOVER_SECONDS):
+            with self.network.partition_hosts(self.get_hosts(self.standby)):
+                time.sleep(self.long_seconds)
+
+    def partition_etcd(self):
+        with self.record_server_fault("partition_etcd", TOLERANCE_SECONDS):
+            with self.network.partition_hosts([self.deployment.etcd_host]):
                 time.sleep(self.long_seconds)
 
     def roll_back_disk(self):

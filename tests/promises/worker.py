@@ -42,8 +42,8 @@ def decode_value(record):
 
 
 class LibraryFile:
-    def __init__(self, client, path):
-        self.file = client.open(path)
+    def __init__(self, client, path, is_read_only):
+        self.file = client.open(path, "r" if is_read_only else "r+")
 
     def lock(self, offset, length, is_shared, is_blocking):
         timeout = None if is_blocking else 0
@@ -63,8 +63,8 @@ class LibraryFile:
 
 
 class MountFile:
-    def __init__(self, path, uses_ofd_locks):
-        self.descriptor = os.open(path, os.O_RDWR)
+    def __init__(self, path, uses_ofd_locks, is_read_only):
+        self.descriptor = os.open(path, os.O_RDONLY if is_read_only else os.O_RDWR)
         self.commands = (fcntl.F_SETLK, fcntl.F_SETLKW)
         if uses_ofd_locks:
             self.commands = (fcntl.F_OFD_SETLK, fcntl.F_OFD_SETLKW)
@@ -147,11 +147,11 @@ class Worker:
         self.append_event(id=call_id, end=time.monotonic(), status="OK", **values)
         return result
 
-    def open_file(self, path, mount_file_type=MountFile):
+    def open_file(self, path, mount_file_type=MountFile, is_read_only=False):
         def open_path():
             if self.client:
-                return LibraryFile(self.client, path)
-            return mount_file_type(self.settings["mount"] + path, self.uses_ofd_locks)
+                return LibraryFile(self.client, path, is_read_only)
+            return mount_file_type(self.settings["mount"] + path, self.uses_ofd_locks, is_read_only)
 
         open_id = self.create_id()
         file = self.record_call("open", open_path, open_id, path=path)
@@ -214,14 +214,14 @@ class Worker:
         finally:
             self.record_call("unlock", unlock, **context)
 
-    def run_short_transactions(self, file, generator, count):
+    def run_short_transactions(self, file, generator, count, is_read_only=False):
         for _ in range(count):
             first = int(generator.random() ** 2 * SHORT_HOLD_RECORD_COUNT)
             end = min(first + generator.choice([1, 1, 1, 2, 3]), SHORT_HOLD_RECORD_COUNT)
             self.run_transaction(
                 file,
                 range(first, end),
-                is_shared=generator.random() < 0.3,
+                is_shared=is_read_only or generator.random() < 0.3,
                 is_blocking=generator.random() < 0.7,
                 on_hold=lambda: time.sleep(generator.choice([0, 0.001, 0.01])),
                 is_stable=generator.random() < 0.6,
@@ -246,11 +246,24 @@ class Worker:
         # The last paths are always contended. The first are delegated again between two recalls.
         weights = [(len(paths) - index) ** -2 for index in range(len(paths))]
 
+        # A file that another client keeps open can be delegated only in ranges. Half of the
+        # workers keep the main file of their neighbor open, and visit it now and then.
+        neighbor_path = paths[FLOCK_FILE_COUNT + (self.settings["index"] or 1) - 1]
+        is_visitor = self.settings["index"] // 2 % 2 == 1
+        is_reader = self.settings["index"] % 2 == 1
+
         def run_during_long_hold():
             end_time = time.monotonic() + generator.uniform(1, 8)
-            while time.monotonic() < end_time and not self.is_stopped():
-                self.run_short_transactions(main_file, generator, generator.randint(1, 6))
-                self.use_other_file(generator.choices(paths, weights)[0], generator)
+            with contextlib.ExitStack() as stack:
+                if is_visitor:
+                    neighbor_file = self.open_file(neighbor_path, is_read_only=is_reader)
+                    stack.callback(self.close_file, neighbor_file)
+                while time.monotonic() < end_time and not self.is_stopped():
+                    self.run_short_transactions(main_file, generator, generator.randint(1, 20))
+                    if is_visitor and generator.random() < 0.3:
+                        count = generator.randint(1, 20 if is_reader else 2)
+                        self.run_short_transactions(neighbor_file, generator, count, is_reader)
+                    self.use_other_file(generator.choices(paths, weights)[0], generator)
 
         main_file = None
         while not self.is_stopped():
