@@ -1,10 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
-#include <absl/functional/function_ref.h>
-
-#include <compare>
 #include <filesystem>
 #include <memory>
 
@@ -12,25 +7,49 @@
 
 namespace rangefs {
 
-/// The alignment of every log offset, length and buffer address passed to a Disk.
-inline constexpr size_t kLogBlockSize = 4096;
+/// The unit of allocation and of checksums, and the alignment of every log offset, length and
+/// buffer address passed to a Disk.
+inline constexpr size_t kBlockSize = 4096;
 
-/// One transaction: first the erasures, then `rows`.
-struct MetadataDelta {
-  bool erases_all_rows = false;
-  absl::btree_set<MetadataKey> erased_keys;  ///< Each erases every row that it covers.
-  absl::btree_map<MetadataKey, std::string> rows;
+constexpr uint64_t count_blocks(uint64_t size) { return (size + kBlockSize - 1) / kBlockSize; }
+constexpr uint64_t round_up_to_block(uint64_t size) { return count_blocks(size) * kBlockSize; }
+
+enum class ReadMode : uint8_t {
+  kBlocking,
+  kCachedOnly,  ///< Fails with kWouldBlock instead of waiting for the device.
+  kDirect,      ///< Reads the device even if the data is cached, and does not cache it.
 };
 
-enum class ReadMode : uint8_t { kBlocking, kCachedOnly };
+/// The files of a store of format version 1: a metadata table, and one sparse data file without
+/// checksums for each regular file. They are only read and shortened. Thread-safe.
+class LegacyFiles {
+ public:
+  virtual ~LegacyFiles() = default;
 
-/// Everything that a LogStore persists: a fixed-size log file, one sparse data file per regular
-/// file, and a transactional metadata table. Calls block. Thread-safe.
+  /// Visits every row in key order, and stops at the first error. There are none after the first
+  /// `Disk::replace_checkpoints`.
+  virtual IoResult<> scan_rows(StoreView::RowVisitor visitor) = 0;
+  virtual IoResult<std::vector<FileId>> list_data_files() = 0;
+  /// 0 for an absent file.
+  virtual IoResult<uint64_t> get_data_size(FileId file_id) = 0;
+  /// Fails with kCorrupt if the file is absent or too short.
+  virtual IoResult<> read_data(FileId file_id, uint64_t offset, std::span<char> output,
+                               ReadMode mode) = 0;
+  /// The first range at or after `offset` that is not a hole. Its length is 0 if there is none.
+  virtual IoResult<DataExtent> find_data_extent(FileId file_id, uint64_t offset) = 0;
+  /// Discards the bytes from `size` on, if there are any. Size 0 deletes the file.
+  virtual IoResult<> truncate_data(FileId file_id, uint64_t size) = 0;
+  /// Deletes the directory of the data files, which must be empty.
+  virtual IoResult<> remove_directory() = 0;
+};
+
+/// Everything that a LogStore persists: a circular log, a pool of blocks, and a sequence of
+/// checkpoint records. Calls block. Thread-safe.
 ///
-/// A crash may drop or tear any write that precedes its `sync_log` or `sync_data`.
+/// A crash may drop or tear any write that precedes its `sync_log` or `sync_blocks`.
 class Disk {
  public:
-  using RowVisitor = absl::FunctionRef<IoResult<>(const MetadataKey&, std::string_view value)>;
+  using RecordVisitor = absl::FunctionRef<IoResult<>(std::string_view record)>;
   using ProgressCallback = absl::FunctionRef<void(double completed_fraction)>;
 
   virtual ~Disk() = default;
@@ -42,7 +61,7 @@ class Disk {
   /// Sets the size of a file whose only purpose is to hold space that can be released later.
   virtual IoResult<> resize_reserve(uint64_t byte_count) = 0;
 
-  /// Durably replaces the log with `byte_count` allocated zero bytes.
+  /// Durably gives the log `byte_count` allocated bytes of unspecified contents.
   virtual IoResult<> create_log(uint64_t byte_count) = 0;
   /// Truncates the log, or allocates more of it. The next `sync_log` makes that durable.
   virtual IoResult<> resize_log(uint64_t byte_count) = 0;
@@ -51,38 +70,40 @@ class Disk {
   virtual IoResult<> sync_log() = 0;
   /// A read-only view of the whole log that occupies only page cache, or null if there is none.
   virtual std::shared_ptr<char> map_log() { return nullptr; }
+  /// Durably replaces a value of at most 512 bytes that is stored apart from the log.
+  virtual IoResult<> write_log_mark(std::string_view mark) = 0;
+  /// Empty if there is none.
+  virtual IoResult<std::string> read_log_mark() = 0;
 
-  /// Holes, bytes past the end and absent files read as zeros. With kCachedOnly, fails with
-  /// kWouldBlock instead of waiting for the device.
-  virtual IoResult<> read_data(FileId file_id, uint64_t offset, std::span<char> output,
-                               ReadMode mode) = 0;
+  /// Ranges of the pool are multiples of `kBlockSize`. One that was never written reads as
+  /// unspecified bytes, or fails with kCorrupt.
+  virtual IoResult<> read_blocks(uint64_t offset, std::span<char> output, ReadMode mode) = 0;
   /// Starts to load a range into the page cache, without waiting for it. Guarantees nothing.
-  virtual void read_ahead(FileId /*file_id*/, DataExtent /*extent*/) {}
-  /// Creates the data file if it is absent.
-  virtual IoResult<> write_data(FileId file_id, uint64_t offset, std::string_view data) = 0;
-  /// Discards the bytes from `size` on. Size 0 deletes the data file; any other size creates it.
-  virtual IoResult<> truncate_data(FileId file_id, uint64_t size) = 0;
-  /// The first range at or after `offset` that is not a hole. Its length is 0 if there is none.
-  virtual IoResult<DataExtent> find_data_extent(FileId file_id, uint64_t offset) = 0;
-  virtual IoResult<std::vector<FileId>> list_data_files() = 0;
-  /// Writes recently changed data to the device, a few blocks at a time, so that `sync_data` has
-  /// little left to queue in front of log writes. Guarantees nothing; `sync_data` reports errors.
-  /// `on_progress` runs before each few requests, on any thread, and may block to postpone them.
-  virtual void write_back_data(ProgressCallback /*on_progress*/) {}
-  /// Makes every completed `write_data` and `truncate_data` durable.
-  virtual IoResult<> sync_data() = 0;
+  virtual void read_ahead(DataExtent /*extent*/) {}
+  virtual IoResult<> write_blocks(uint64_t offset, std::string_view data) = 0;
+  /// Returns the space of a range to the file system, if that supports holes.
+  virtual void discard_blocks(DataExtent extent) = 0;
+  /// Writes recently changed blocks to the device, a few at a time, so that `sync_blocks` has
+  /// little left to queue in front of log writes. Guarantees nothing; `sync_blocks` reports errors.
+  /// `on_progress` runs before each few requests.
+  virtual void write_back_blocks(ProgressCallback /*on_progress*/) {}
+  /// Makes every completed `write_blocks` durable.
+  virtual IoResult<> sync_blocks() = 0;
 
-  /// Visits every row in key order, and stops at the first error.
-  virtual IoResult<> scan_metadata(RowVisitor visitor) = 0;
-  /// Atomic and durable.
-  virtual IoResult<> commit_metadata(const MetadataDelta& delta) = 0;
+  /// Visits the verified records, oldest first, and stops at the first error.
+  virtual IoResult<> read_checkpoints(RecordVisitor visitor) = 0;
+  /// Atomic and durable. Precondition: `read_checkpoints` or `replace_checkpoints` has succeeded.
+  virtual IoResult<> append_checkpoint(std::string_view record) = 0;
+  /// Atomically and durably makes `record` the only one.
+  virtual IoResult<> replace_checkpoints(std::string_view record) = 0;
+
+  /// Null unless the disk had files of format version 1 when it was opened.
+  virtual LegacyFiles* get_legacy_files() = 0;
 };
 
 struct DirectoryOptions {
   /// If false, a directory that holds no store is an error.
   bool may_create = true;
-  /// The most data files kept open. 0: two fifths of the descriptor limit of the process.
-  size_t max_open_files = 0;
 };
 
 /// Opens a data directory, sets its mode to 0700 and locks it until the Disk is destroyed.

@@ -21,6 +21,45 @@ tl::expected<size_t, int> read_fully(int descriptor, uint64_t offset, std::span<
   return total;
 }
 
+IoResult<> read_exactly(int descriptor, uint64_t offset, std::span<char> output, ReadMode mode,
+                        const std::filesystem::path& path) {
+  const bool may_block = mode != ReadMode::kCachedOnly;
+  auto byte_count = read_fully(descriptor, offset, output, may_block ? 0 : RWF_NOWAIT);
+  // tmpfs and overlayfs do not support RWF_NOWAIT.
+  if (!byte_count && byte_count.error() == EOPNOTSUPP) {
+    byte_count = read_fully(descriptor, offset, output);
+  }
+  if (byte_count == output.size()) return {};
+  // preadv2(2), BUGS: on Linux 5.9 and 5.10, RWF_NOWAIT may return 0 before the end of the file.
+  if (!may_block) return tl::make_unexpected(IoError{IoErrorKind::kWouldBlock});
+  if (!byte_count) return make_system_error(byte_count.error(), "read", path.native());
+  return make_io_error(IoErrorKind::kCorrupt, "{} is truncated before byte {}", path.native(),
+                       offset + output.size());
+}
+
+IoResult<UniqueFd> open_path(const std::filesystem::path& path, int flags) {
+  UniqueFd descriptor{::open(path.c_str(), flags | O_CLOEXEC, 0600)};
+  if (!descriptor) return make_system_error(errno, "open", path.native());
+  if ((flags & O_CREAT) != 0) {
+    const UniqueFd directory{::open(path.parent_path().c_str(), O_PATH | O_CLOEXEC)};
+    inherit_owner(directory.get(), path.filename().c_str());
+  }
+  return descriptor;
+}
+
+IoResult<> sync_path(const std::filesystem::path& path) {
+  const auto descriptor = open_path(path, O_RDONLY);
+  RANGEFS_RETURN_IF_ERROR(descriptor);
+  if (fsync(descriptor->get()) != 0) return make_system_error(errno, "sync", path.native());
+  return {};
+}
+
+std::shared_ptr<char> allocate_aligned_buffer(size_t size) {
+  constexpr std::align_val_t kAlignment{kBlockSize};
+  return {static_cast<char*>(operator new(size, kAlignment)),
+          [](char* buffer) { operator delete(buffer, kAlignment); }};
+}
+
 tl::expected<void, int> write_fully(int descriptor, uint64_t offset, std::string_view data) {
   while (!data.empty()) {
     const ssize_t count = TEMP_FAILURE_RETRY(pwrite(descriptor, data.data(), data.size(), offset));

@@ -1,7 +1,8 @@
 #pragma once
 
-// Positional I/O on descriptors. Errors are errno values.
+// Positional I/O on descriptors. An error of type int is an errno value.
 
+#include "base/unique_fd.h"
 #include "storage/disk.h"
 
 namespace rangefs {
@@ -10,7 +11,16 @@ namespace rangefs {
 /// preadv2.
 tl::expected<size_t, int> read_fully(int descriptor, uint64_t offset, std::span<char> output,
                                      int flags = 0);
+/// Fills `output`, or fails: with kCorrupt if the file ends before. With kCachedOnly, never waits
+/// for the device. `path` is for messages.
+IoResult<> read_exactly(int descriptor, uint64_t offset, std::span<char> output, ReadMode mode,
+                        const std::filesystem::path& path);
 tl::expected<void, int> write_fully(int descriptor, uint64_t offset, std::string_view data);
+/// With O_CREAT, the mode is 0600, and the owner is that of `inherit_owner`.
+IoResult<UniqueFd> open_path(const std::filesystem::path& path, int flags);
+IoResult<> sync_path(const std::filesystem::path& path);
+/// `size` uninitialized bytes, aligned for direct I/O.
+std::shared_ptr<char> allocate_aligned_buffer(size_t size);
 /// If this process is root, gives the entry `name` the owner of `directory`. A server that runs as
 /// that owner can then use what an administrator's import or restore created.
 void inherit_owner(int directory, const char* name);

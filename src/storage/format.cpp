@@ -1,28 +1,48 @@
 #include "storage/format.h"
 
+#include <sys/random.h>
 #include <xxhash.h>
+
+#include <random>
+
+#include "base/check.h"
 
 namespace rangefs {
 namespace {
 
 constexpr size_t kHashSize = sizeof(LogCursor::history_hash);
 
-bool is_valid_operation(const Operation& operation) {
-  const MetadataKey& key = operation.key;
-  switch (operation.kind) {
+}  // namespace
+
+uint64_t Operation::get_end_offset() const {
+  if (kind == OperationKind::kTruncate) return Store::kMaxFileSize;
+  return offset +
+         (kind == OperationKind::kWrite ? bytes.size() : XdrReader{bytes}.read_value<uint64_t>());
+}
+
+bool Operation::is_valid() const {
+  switch (kind) {
     case OperationKind::kPutRow:
     case OperationKind::kEraseRow:
       return key.table == MetadataTable::kSettings || key.table == MetadataTable::kFiles ||
-             key.table == MetadataTable::kClients;
+             key.table == MetadataTable::kClients || key == make_snapshot_key(key.id);
     case OperationKind::kWrite:
     case OperationKind::kTruncate:
-      return key == make_file_key(key.id) && operation.offset <= Store::kMaxFileSize &&
-             operation.bytes.size() <= Store::kMaxFileSize - operation.offset;
+    case OperationKind::kDeallocate:
+      return key == make_file_key(key.id) && offset <= get_end_offset() &&
+             get_end_offset() <= Store::kMaxFileSize;
   }
   return false;
 }
 
-}  // namespace
+std::function<uint64_t()> make_random_source(std::optional<uint64_t> seed) {
+  if (seed) return std::mt19937_64{*seed};
+  return [] {
+    uint64_t value = 0;
+    RANGEFS_CHECK(getentropy(&value, sizeof(value)) == 0);
+    return value;
+  };
+}
 
 uint64_t compute_checksum(std::string_view bytes, uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
@@ -30,29 +50,18 @@ uint64_t compute_checksum(std::string_view bytes, uint64_t seed) {
 
 bool is_valid_log_size(uint64_t log_bytes) {
   return log_bytes >= (uint64_t{64} << 10) && log_bytes <= (uint64_t{1} << 40) &&
-         log_bytes % kLogBlockSize == 0;
+         log_bytes % kBlockSize == 0;
 }
 
-IoResult<ControlRow> decode_control_row(std::string_view value) {
-  const auto format_version = XdrReader{value}.read_value<uint32_t>();
-  if (format_version != kFormatVersion) {
-    return make_io_error(IoErrorKind::kInvalid,
-                         "the store has format version {}, but this program supports version {}",
-                         format_version, kFormatVersion);
-  }
-  ControlRow control;
-  if (!decode_value(value, control) || !is_valid_log_size(control.log_bytes) ||
-      control.log_offset % kLogBlockSize != 0) {
-    return make_io_error(IoErrorKind::kCorrupt, "the checkpoint record is corrupt");
-  }
-  return control;
+bool LogAnchor::is_valid() const {
+  return is_valid_log_size(log_bytes) && log_offset % kBlockSize == 0;
 }
 
 IoResult<> visit_operations(std::string_view operations, OperationVisitor visitor) {
   XdrReader reader{operations};
   while (!reader.get_remaining().empty()) {
     Operation operation;
-    if (!reader(operation) || !is_valid_operation(operation)) {
+    if (!reader(operation) || !operation.is_valid()) {
       return make_io_error(IoErrorKind::kCorrupt, "a log operation is malformed");
     }
     RANGEFS_RETURN_IF_ERROR(visitor(operation));

@@ -7,8 +7,6 @@
 
 namespace rangefs {
 
-inline constexpr uint32_t kFormatVersion = 1;
-
 template <typename T>
 std::string encode_value(const T& value) {
   XdrWriter writer;
@@ -25,11 +23,11 @@ template <typename T>
 
 [[nodiscard]] uint64_t compute_checksum(std::string_view bytes, uint64_t seed = 0);
 
+/// Reproducible with a seed. Without one, the values come from the kernel's generator.
+std::function<uint64_t()> make_random_source(std::optional<uint64_t> seed);
+
 // Metadata rows.
 
-inline constexpr MetadataKey kControlKey{MetadataTable::kControl, 1};  ///< ControlRow
-/// LogPosition: the data files may contain mutations up to here that are not committed.
-inline constexpr MetadataKey kRewindLimitKey{MetadataTable::kControl, 2};
 inline constexpr MetadataKey kStoreIdKey{MetadataTable::kSettings, 1};       ///< 16 bytes
 inline constexpr MetadataKey kNextFileIdKey{MetadataTable::kSettings, 2};    ///< uint64_t
 inline constexpr MetadataKey kLeaseSecondsKey{MetadataTable::kSettings, 3};  ///< uint32_t
@@ -53,31 +51,54 @@ struct EntryRow {
   std::string_view name;
 };
 
-/// The checkpoint. Only the rows of its table differ between replicas.
-struct ControlRow {
-  uint32_t format_version = kFormatVersion;
-  bool is_installing_snapshot = false;
+/// The row of a SnapshotRow. `position` is that of the mutation that puts it.
+constexpr MetadataKey make_snapshot_key(LogPosition position) {
+  return {MetadataTable::kSnapshots, position};
+}
+
+struct SnapshotRow {
+  std::string_view name;
+  Timestamp create_time;
+};
+
+// The log.
+
+/// Where and how to replay the log after a checkpoint. It differs between replicas.
+struct LogAnchor {
   uint64_t log_bytes = 0;
   uint64_t log_salt = 0;    ///< Secret, so that file data cannot imitate a frame header.
   uint64_t log_offset = 0;  ///< Where replay starts. Never wraps: take it modulo `log_bytes`.
   LogCursor cursor;
+
+  [[nodiscard]] bool is_valid() const;
 };
 
-/// Validates the version and the values.
-IoResult<ControlRow> decode_control_row(std::string_view value);
 [[nodiscard]] bool is_valid_log_size(uint64_t log_bytes);
 
 // Mutations.
 
-enum class OperationKind : uint32_t { kPutRow = 1, kEraseRow = 2, kWrite = 3, kTruncate = 4 };
+enum class OperationKind : uint32_t {
+  kPutRow = 1,
+  kEraseRow = 2,
+  kWrite = 3,
+  kTruncate = 4,
+  kDeallocate = 5,  ///< `bytes` is the length, as a uint64_t.
+};
 
 /// No operation depends on the state that it changes. Replaying the log from any earlier point
-/// therefore gives the same result, even on files that a crash left partly written.
+/// therefore gives the same result.
 struct Operation {
   OperationKind kind = OperationKind::kPutRow;
-  MetadataKey key;      ///< For kWrite and kTruncate, `make_file_key` of the file.
+  MetadataKey key;      ///< For an operation on data, `make_file_key` of the file.
   uint64_t offset = 0;  ///< For kTruncate, the new size.
   std::string_view bytes;
+
+  [[nodiscard]] bool changes_data() const {
+    return kind != OperationKind::kPutRow && kind != OperationKind::kEraseRow;
+  }
+  /// The end of the bytes that change. Precondition: `changes_data()`.
+  [[nodiscard]] uint64_t get_end_offset() const;
+  [[nodiscard]] bool is_valid() const;
 };
 
 using OperationVisitor = absl::FunctionRef<IoResult<>(const Operation&)>;
@@ -124,6 +145,10 @@ class OperationWriter {
   }
   void truncate_data(FileId file_id, uint64_t size) {
     output_(Operation{OperationKind::kTruncate, make_file_key(file_id), size});
+  }
+  void deallocate_data(FileId file_id, DataExtent range) {
+    output_(Operation{OperationKind::kDeallocate, make_file_key(file_id), range.offset,
+                      encode_value(range.length)});
   }
   void append_encoded(std::string_view operations) { output_.append_bytes(operations); }
 

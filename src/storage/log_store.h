@@ -27,6 +27,13 @@ enum class StoreRole : uint8_t {
   kStandby,     ///< Accepts `append_batch` until `promote`. Mutations fail with kIo.
 };
 
+/// File data that does not match its checksums, or that cannot be read.
+struct DataDamage {
+  FileId file_id = 0;
+  LogPosition snapshot_position = 0;  ///< Of a named snapshot; 0 for the current contents.
+  DataExtent range;                   ///< From the first damaged byte to the last.
+};
+
 struct StoreOptions {
   StoreRole role = StoreRole::kStandalone;
   /// If false, the store starts no thread and the caller drives it with `run_task`. Destroying
@@ -37,8 +44,14 @@ struct StoreOptions {
   uint64_t log_bytes = uint64_t{512} << 20;
   /// The log doubles while it has less than 8 KiB for each file, but not beyond this size.
   uint64_t max_log_bytes = 0;
-  /// Writes get kWouldBlock while this many logged bytes have not reached the data files.
+  /// Writes get kWouldBlock while this many logged bytes have not reached the block pool.
   uint64_t write_buffer_bytes = uint64_t{32} << 20;
+  /// The pace at which a store with threads verifies its data on the device.
+  uint64_t scrub_bytes_per_second = uint64_t{16} << 20;
+  /// The least time between the starts of two such passes; 0 for none.
+  int64_t scrub_interval_seconds = int64_t{7} * 24 * 3600;
+  /// The pace at which a store with threads moves data of format version 1 into the block pool.
+  uint64_t migration_bytes_per_second = uint64_t{100} << 20;
   /// For salvage: recovery stops at a corrupt frame instead of failing. Only for a standby without
   /// threads whose tasks never run, so that the disk stays as it is.
   bool ignores_log_corruption = false;
@@ -48,6 +61,10 @@ struct StoreOptions {
   /// Runs once, on a store thread, after an I/O error has stopped the store for good: nothing more
   /// becomes durable and mutations fail with kIo. The process should exit.
   std::function<void(const IoError&)> on_failure;
+  /// Runs when damage has been repaired, and when a file is added to `list_damage`: on a store
+  /// thread, or in a blocking read. `description` is that of `describe_damage`.
+  std::function<void(const DataDamage&, const std::string& description, bool is_repaired)>
+      on_damage;
 };
 
 /// The background work of a store, in pipeline order.
@@ -56,9 +73,9 @@ enum class StoreTask : uint8_t {
   kSyncLog,     ///< Makes the written batch durable.
   kCallbacks,   ///< Runs callbacks of `call_when_durable` and `call_when_writable` that are due.
   kPrefetch,    ///< Serves one `prefetch_range`.
-  kApply,       ///< Copies one durable batch to the data files.
-  kCheckpoint,  ///< If one is due: syncs the data files, commits metadata and frees log space.
-                ///< Otherwise prepares one part of a larger log, if one is needed.
+  kApply,       ///< Copies durable batches to the block pool.
+  kCheckpoint,  ///< If one is due: syncs the pool, commits a checkpoint and frees log space.
+                ///< Otherwise one step of log growth, snapshot deletion, migration or repair.
 };
 inline constexpr std::array kStoreTasks = {StoreTask::kWriteLog,  StoreTask::kSyncLog,
                                            StoreTask::kCallbacks, StoreTask::kPrefetch,
@@ -72,7 +89,13 @@ struct StoreStatistics {
   uint64_t blocked_write_count = 0;  ///< Writes answered with kWouldBlock.
   uint64_t log_capacity_bytes = 0;   ///< Gauge.
   uint64_t log_used_bytes = 0;       ///< Gauge: what a restart would replay.
-  uint64_t buffered_bytes = 0;       ///< Gauge: logged, but not yet in the data files.
+  uint64_t buffered_bytes = 0;       ///< Gauge: logged, but not yet in the block pool.
+  uint64_t pool_used_bytes = 0;      ///< Gauge: file data and its index, snapshots included.
+  uint64_t pool_free_bytes = 0;      ///< Gauge: taken from the file system, and reusable.
+  uint64_t unmigrated_bytes = 0;     ///< Gauge: of format version 1, holes included.
+  uint64_t scrubbed_bytes = 0;
+  uint64_t repaired_bytes = 0;
+  uint64_t damaged_file_count = 0;  ///< Gauge: the size of `list_damage`.
   bool is_out_of_space = false;
   bool has_failed = false;
 };
@@ -83,14 +106,12 @@ struct SnapshotProgress {
   uint64_t byte_count = 0;
 };
 
-/// Produces a consistent copy of a store that keeps changing, for a SnapshotInstaller. Holds no
-/// lock between calls and never delays the store. Not thread-safe. Must not outlive the store.
+/// Produces a copy of a store at one position, for a SnapshotInstaller. Holds no lock between
+/// calls, and writers cannot fail it. Not thread-safe. Must not outlive the store.
 class SnapshotReader {
  public:
   virtual ~SnapshotReader() = default;
   /// The next checksummed chunk, of at most 8 MiB; empty after the last one. Reads the disk.
-  /// Fails with kNotInLog if the caller falls a whole log behind the writers. Without store
-  /// threads, fails with kWouldBlock until the store's pending tasks have run: call it again.
   virtual IoResult<std::string> read_chunk() = 0;
   [[nodiscard]] virtual SnapshotProgress get_progress() const = 0;
 };
@@ -113,7 +134,7 @@ class LogStore : public Store {
   /// checkpoint. No callback runs after it returns, so call it before destroying what callbacks
   /// refer to. Not from a callback.
   virtual void stop() = 0;
-  /// Blocks until every earlier mutation is in the data files and the metadata table.
+  /// Blocks until every earlier mutation is in a checkpoint.
   /// Without threads, runs the necessary tasks.
   virtual IoResult<> write_checkpoint() = 0;
   [[nodiscard]] virtual StoreStatistics get_statistics() const = 0;
@@ -132,7 +153,11 @@ class LogStore : public Store {
 
   // Named snapshots. They are mutations, so they are durable and replicated like any other.
 
-  /// Takes constant time. Fails with kExists if the name is in use.
+  static constexpr size_t kMaxSnapshotCount = 1000;
+  static constexpr size_t kMaxSnapshotNameLength = 255;
+
+  /// Takes constant time. Fails with kExists if the name is in use, with kInvalid if it is empty or
+  /// too long, and with kTooManyLinks at `kMaxSnapshotCount`.
   virtual StoreResult<NamedSnapshot> create_named_snapshot(std::string_view name) = 0;
   /// Fails with kNotFound. Open views of it stay valid; its space is freed in the background.
   virtual StoreResult<LogPosition> delete_named_snapshot(std::string_view name) = 0;
@@ -144,7 +169,19 @@ class LogStore : public Store {
   virtual IoResult<std::unique_ptr<StoreView>> open_view(
       std::optional<std::string_view> snapshot_name = std::nullopt) = 0;
 
-  // Repair.
+  // Damage and repair.
+
+  /// What reads and the scrub have found, until it is repaired, overwritten or deleted. Durable.
+  [[nodiscard]] virtual std::vector<DataDamage> list_damage() const = 0;
+  /// Names the file by its path, the snapshot and the range.
+  [[nodiscard]] virtual std::string describe_damage(const DataDamage& damage) const = 0;
+  /// Verifies every block on the device, snapshots included, without a pause, and updates
+  /// `list_damage`. `on_progress` gets the size of each verified part. Blocks.
+  virtual IoResult<> scrub_data(absl::FunctionRef<void(uint64_t byte_count)> on_progress) = 0;
+  /// Compares the free-space map with the blocks that files and snapshots refer to, and describes
+  /// each difference. Frees blocks that nothing refers to. Blocks, and stops the application of
+  /// writes meanwhile.
+  virtual IoResult<std::vector<std::string>> check_allocation() = 0;
 
   /// `source` runs on a store thread, or in a blocking read, when a block is damaged and before the
   /// read fails. It may block. It passes `request`, of under 100 bytes, to `read_repair_data` of
@@ -168,8 +205,8 @@ class LogStore : public Store {
   /// `set_replicated_position` has reached it. To demote, destroy the store and open it again.
   virtual IoResult<> promote(uint64_t epoch) = 0;
   /// Reports that enough standbys have `position` on disk. Lower values than before are ignored.
-  /// On a standby, reports that `position` is committed. Later mutations stay out of the data
-  /// files, and so within reach of `rewind_store`, while they fit the write buffer.
+  /// On a standby, reports that `position` is committed. Later mutations stay out of
+  /// checkpoints, and so within reach of `rewind_store`, while they fit half of the log.
   virtual void set_replicated_position(LogPosition position) = 0;
   /// If this log left the epoch of `position`, or skipped it, before reaching `position`: the last
   /// position before that. Another log's mutations after it can never be committed.
@@ -185,8 +222,10 @@ class LogStore : public Store {
   /// bytes are damaged or do not follow `get_last_cursor`, or with kWouldBlock while the write
   /// buffer is full (see `call_when_writable`).
   virtual IoResult<LogPosition> append_batch(std::string_view bytes) = 0;
-  /// `manifest` is `SnapshotInstaller::get_manifest` of the receiver, or empty. The data of files
-  /// that the receiver already has in their current version is left out.
+  /// With `SnapshotInstaller::get_manifest` of the receiver, the copy has the named snapshots and
+  /// only the blocks that the receiver lacks; blocks that are damaged here fail to read there. With
+  /// an empty `manifest` it has only the current files, and damage fails it. Waits like
+  /// `open_view`.
   virtual IoResult<std::unique_ptr<SnapshotReader>> create_snapshot(std::string_view manifest) = 0;
 };
 
@@ -198,9 +237,11 @@ enum class SnapshotUse : uint8_t {
 };
 
 /// Atomically discards the mutations after `position`, which must not be committed. No LogStore may
-/// be open on the disk. Fails with kNotInLog, and changes nothing, if one of them may have reached
-/// the data files.
+/// be open on the disk. Fails with kNotInLog, and changes nothing, if a checkpoint has one of them.
 IoResult<> rewind_store(Disk& disk, LogPosition position, const StoreOptions& options = {});
+
+/// Whether the disk holds a store other than an incomplete snapshot. No LogStore may be open on it.
+IoResult<bool> has_complete_store(Disk& disk);
 
 /// Replaces the contents of a disk with a snapshot. No LogStore may be open on the disk meanwhile.
 /// Calls block. Not thread-safe.
@@ -214,7 +255,8 @@ class SnapshotInstaller {
       std::shared_ptr<Disk> disk, StoreOptions options = {},
       SnapshotUse use = SnapshotUse::kReplica);
   virtual ~SnapshotInstaller() = default;
-  /// Describes the files already on the disk, in 16 bytes each.
+  /// Describes the data already on the disk, in 20 bytes for each file, including what an
+  /// interrupted installation has stored.
   [[nodiscard]] virtual const std::string& get_manifest() const = 0;
   /// Takes the chunks in order. Returns true after the last one, when the copy is durable.
   virtual IoResult<bool> install_chunk(std::string_view chunk) = 0;

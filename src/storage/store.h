@@ -215,7 +215,7 @@ class Store {
   virtual StoreResult<LogPosition> deallocate_range(FileId file_id, DataExtent range) = 0;
   /// The first range of 4 KiB blocks at or after `offset` that may hold data, clipped to the file
   /// and to `offset`. A hole or the end of the file follows it. Its length is 0 if there is none.
-  /// A hole counts as data if only the disk could tell.
+  /// A hole counts as data if only the disk could tell, or if 256 MiB of data precede it.
   virtual StoreResult<DataExtent> find_data_range(FileId file_id, uint64_t offset) = 0;
   /// At most `max_count` ascending disjoint ranges within the file that cover every byte that
   /// differs from the file when it had the change attribute `since_change`; bytes past its end at

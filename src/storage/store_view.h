@@ -54,8 +54,8 @@ class StoreView {
   /// For a named snapshot, `history_hash` is 0.
   [[nodiscard]] virtual LogCursor get_cursor() const = 0;
   [[nodiscard]] virtual std::array<uint8_t, 16> get_store_id() const = 0;
-  /// Whether the store passed through `position` on its way to this view. False also for a position
-  /// from before the store had format version 2.
+  /// Whether the store passed through `position` on its way to this view. May be false for a
+  /// position from before the store had format version 2, or from 1,024 epochs ago.
   [[nodiscard]] virtual bool has_ancestor(LogPosition position) const = 0;
   /// Visits the rows in key order, with no mutex held, and stops at the first error. A named
   /// snapshot has only the tables kSettings and kFiles.

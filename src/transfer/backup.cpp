@@ -11,7 +11,6 @@
 #include "admin/admin_client.h"
 #include "net/socket.h"
 #include "replication/driver/replica_disk.h"
-#include "storage/disk_update.h"
 #include "transfer/backup_service.h"
 #include "transfer/backup_stream.h"
 #include "transfer/store_access.h"
@@ -157,14 +156,11 @@ IoResult<> read_backup_file(const fs::path& path, TransferReport& report,
 }
 
 IoResult<std::unique_ptr<SnapshotInstaller>> create_installer(const fs::path& data_directory) {
-  const auto disk = open_data_directory(data_directory, {.max_open_files = 256});
+  const auto disk = open_data_directory(data_directory);
   RANGEFS_RETURN_IF_ERROR(disk);
-  const auto control = read_control_row(**disk);
-  RANGEFS_RETURN_IF_ERROR(control);
-  const auto data_files = (*disk)->list_data_files();
-  RANGEFS_RETURN_IF_ERROR(data_files);
-  const bool is_free = *control ? (*control)->is_installing_snapshot : data_files->empty();
-  if (!is_free || !check_not_group_member(data_directory)) {
+  const auto has_store = has_complete_store(**disk);
+  RANGEFS_RETURN_IF_ERROR(has_store);
+  if (*has_store || !check_not_group_member(data_directory)) {
     return make_io_error(IoErrorKind::kInvalid,
                          "{} already holds a store; restore into an empty directory",
                          data_directory.native());

@@ -20,8 +20,7 @@ constexpr std::array<std::pair<FileType, mode_t>, 7> kFileTypes = {{
 
 IoResult<OfflineStore> open_offline_store(const std::filesystem::path& data_directory,
                                           bool ignores_log_corruption) {
-  const auto disk =
-      open_data_directory(data_directory, {.may_create = false, .max_open_files = 256});
+  const auto disk = open_data_directory(data_directory, {.may_create = false});
   RANGEFS_RETURN_IF_ERROR(disk);
   auto store = LogStore::open(*disk, {.role = StoreRole::kStandby,
                                       .has_threads = false,

@@ -10,29 +10,33 @@ namespace {
 
 class StoreChecker {
  public:
-  StoreChecker(std::filesystem::path data_directory, const OfflineStore& offline, bool reads_data,
-               TransferReport& report)
-      : data_directory_(std::move(data_directory)),
-        store_(*offline.store),
-        disk_(*offline.disk),
-        reads_data_(reads_data),
-        report_(report) {}
+  StoreChecker(const OfflineStore& offline, TransferReport& report)
+      : store_(*offline.store), disk_(*offline.disk), report_(report) {}
 
-  IoResult<> check_store() {
-    RANGEFS_RETURN_IF_ERROR(store_.write_checkpoint());
-    const auto data_file_ids = disk_.list_data_files();
-    RANGEFS_RETURN_IF_ERROR(data_file_ids);
-    unclaimed_data_file_ids_.insert(data_file_ids->begin(), data_file_ids->end());
+  IoResult<> check_files() {
+    const auto view = store_.open_view();
+    RANGEFS_RETURN_IF_ERROR(view);
     report_.set_total_file_count(store_.get_space_usage().file_count);
     count_links();
-    RANGEFS_RETURN_IF_ERROR(disk_.scan_metadata([&](const MetadataKey& key, std::string_view) {
+    return (*view)->visit_rows([&](const MetadataKey& key, std::string_view) {
       if (key == make_file_key(key.id)) check_file(store_.get_metadata(key.id).value());
       return IoResult<>{};
-    }));
-    for (const FileId file_id : unclaimed_data_file_ids_) {
-      report_.add_problem(fmt::format("data/{} belongs to no file", file_id));
+    });
+  }
+
+  IoResult<> check_data(bool reads_data) {
+    if (reads_data) {
+      RANGEFS_RETURN_IF_ERROR(store_.scrub_data([&](uint64_t size) { report_.add_bytes(size); }));
     }
-    return {};
+    auto problems = store_.check_allocation();
+    RANGEFS_RETURN_IF_ERROR(problems);
+    for (const DataDamage& damage : store_.list_damage()) {
+      problems->push_back("damaged data: " + store_.describe_damage(damage));
+    }
+    for (const std::string& problem : *problems) report_.add_problem(problem);
+    // The checkpoint keeps the findings for the server, but would convert format version 1.
+    if (problems->empty() || disk_.get_legacy_files() != nullptr) return {};
+    return store_.write_checkpoint();
   }
 
  private:
@@ -83,44 +87,13 @@ class StoreChecker {
     if (file.type == FileType::kSymlink && !store_.read_symlink(file.file_id)) {
       add_problem("its target is missing");
     }
-    if (const auto checked = check_data(file); !checked) add_problem(checked.error().message);
     report_.add_file();
   }
 
-  IoResult<> check_data(const FileMetadata& file) {
-    if (file.type != FileType::kRegular || file.size == 0) return {};
-    const std::string name = fmt::format("data/{}", file.file_id);
-    if (unclaimed_data_file_ids_.erase(file.file_id) == 0) {
-      return make_io_error(IoErrorKind::kCorrupt, "{} is missing", name);
-    }
-    std::error_code error;
-    const uint64_t length = std::filesystem::file_size(data_directory_ / name, error);
-    if (error) return make_system_error(error.value(), "read the size of", name);
-    if (length < file.size) {
-      return make_io_error(IoErrorKind::kCorrupt, "{} ends at byte {}, before size={}", name,
-                           length, file.size);
-    }
-    const auto excess = disk_.find_data_extent(file.file_id, file.size);
-    RANGEFS_RETURN_IF_ERROR(excess);
-    if (excess->length > 0) {
-      return make_io_error(IoErrorKind::kCorrupt, "{} has data at byte {}, beyond size={}", name,
-                           excess->offset, file.size);
-    }
-    if (!reads_data_) return {};
-    return visit_file_data(store_, file.file_id, buffer_, [&](uint64_t, std::string_view data) {
-      report_.add_bytes(data.size());
-      return IoResult<>{};
-    });
-  }
-
-  std::filesystem::path data_directory_;
   LogStore& store_;
   Disk& disk_;
-  bool reads_data_;
   TransferReport& report_;
   absl::flat_hash_map<FileId, Links> links_;
-  absl::btree_set<FileId> unclaimed_data_file_ids_;
-  std::string buffer_ = std::string(kCopyBufferSize, '\0');
 };
 
 }  // namespace
@@ -129,7 +102,9 @@ IoResult<> check_store(const std::filesystem::path& data_directory, bool reads_d
                        TransferReport& report) {
   const auto offline = open_offline_store(data_directory);
   RANGEFS_RETURN_IF_ERROR(offline);
-  return StoreChecker{data_directory, *offline, reads_data, report}.check_store();
+  StoreChecker checker{*offline, report};
+  RANGEFS_RETURN_IF_ERROR(checker.check_files());
+  return checker.check_data(reads_data);
 }
 
 }  // namespace rangefs

@@ -20,9 +20,9 @@ std::string make_record(size_t index) { return std::string(kRecordSize, 'a' + in
 
 /// Overwrites bytes of the log with input bytes, with zeros or with a copy of another block.
 void damage_log(Disk& disk, ValueGenerator& generator) {
-  const auto take_block_offset = [&] { return generator.take_index(24) * kLogBlockSize; };
+  const auto take_block_offset = [&] { return generator.take_index(24) * kBlockSize; };
   const uint64_t offset = take_block_offset();
-  std::string block(kLogBlockSize, '\0');
+  std::string block(kBlockSize, '\0');
   const size_t kind = generator.take_index(4);
   if (kind != 0) RANGEFS_CHECK(disk.read_log(kind == 1 ? take_block_offset() : offset, block));
   if (kind > 1) {
@@ -55,8 +55,8 @@ void recover_damaged_log(ValueGenerator& generator) {
     return;
   }
   const uint64_t size = (*recovered)->get_metadata(file_id).value().size;
-  RANGEFS_CHECK(size % kRecordSize == 0 && size <= record_count * kRecordSize);
-  RANGEFS_CHECK(damage_count > 0 || size == record_count * kRecordSize);
+  // The log mark has every record, so no damage may pass for a torn write.
+  RANGEFS_CHECK(size == record_count * kRecordSize);
   std::string content(kRecordSize, '\0');
   for (size_t index = 0; index < size / kRecordSize; ++index) {
     while (!(*recovered)->read_file(file_id, index * kRecordSize, content)) {
@@ -74,7 +74,7 @@ void decode_checksummed_operations(std::string_view operations) {
   RANGEFS_CHECK(verify_mutations(bytes, {}));
   const auto result = visit_mutations(bytes, [&](const Operation& operation, LogPosition) {
     RANGEFS_CHECK(operation.bytes.size() <= operations.size());
-    static_cast<void>(decode_control_row(operation.bytes));
+    RANGEFS_CHECK(!operation.changes_data() || operation.get_end_offset() <= Store::kMaxFileSize);
     return IoResult<>{};
   });
   RANGEFS_CHECK(result || result.error().kind == IoErrorKind::kCorrupt);

@@ -55,6 +55,7 @@ uint64_t run_crashes(uint64_t seed, CrashOptions crash_options = {}) {
                      [&](const auto& entry) { return entry.second == state; })) {
       return 0;
     }
+    EXPECT_EQ(unwrap(store->check_allocation()), std::vector<std::string>{});
     EXPECT_TRUE(ignores_log_sync || store->get_last_position() > states.rbegin()->first);
   }
   return store->get_statistics().log_capacity_bytes;

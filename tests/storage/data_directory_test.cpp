@@ -15,7 +15,7 @@ using testing::HasSubstr;
 class DataDirectoryTest : public testing::Test {
  protected:
   IoResult<std::unique_ptr<LogStore>> open_store() {
-    auto disk = open_data_directory(path_, {.max_open_files = 32});
+    auto disk = open_data_directory(path_);
     RANGEFS_RETURN_IF_ERROR(disk);
     return LogStore::open(*disk, {.log_bytes = 4 << 20, .write_buffer_bytes = 1 << 20});
   }
@@ -46,7 +46,7 @@ TEST_F(DataDirectoryTest, KeepsRandomMutationsAcrossRestarts) {
   }
 }
 
-TEST_F(DataDirectoryTest, ServesConcurrentWritersOnMoreFilesThanDescriptors) {
+TEST_F(DataDirectoryTest, ServesConcurrentWritersAcrossCheckpoints) {
   constexpr int kThreadCount = 4;
   constexpr int kFileCount = 50;
   constexpr int kRoundCount = 8;
@@ -109,7 +109,9 @@ TEST_F(DataDirectoryTest, ServesAReplayThatExceedsTheWriteBufferAndWrapsAroundTh
   unwrap(store->read_file_blocking(file_id, 0, contents));
   EXPECT_TRUE(contents == expected);
   unwrap(store->write_checkpoint());
-  EXPECT_TRUE(read_text_file(path_ / "data" / std::to_string(file_id)) == expected);
+  store.reset();
+  unwrap(unwrap(LogStore::open(path_, options))->read_file_blocking(file_id, 0, contents));
+  EXPECT_TRUE(contents == expected);
 }
 
 TEST_F(DataDirectoryTest, IsPrivate) {
@@ -156,14 +158,62 @@ TEST_F(DataDirectoryTest, ReportsACorruptMetadataRow) {
     create_file(*store, "general-ledger");
     unwrap(store->write_checkpoint());
   }
-  corrupt_file(path_ / "metadata.mdb", "general-ledger");
+  corrupt_file(path_ / "metadata", "general-ledger");
   const auto store = open_store();
   ASSERT_EQ(get_error_kind(store), IoErrorKind::kCorrupt);
   EXPECT_THAT(store.error().message, HasSubstr("wrong checksum"));
 }
 
+TEST_F(DataDirectoryTest, RefusesOrIgnoresAnyDamageToTheMetadataFile) {
+  {
+    const auto store = unwrap(open_store());
+    for (const char* name : {"first", "second"}) {
+      store->write_file(create_file(*store, name), 0, "record").value();
+      unwrap(store->write_checkpoint());
+    }
+  }
+  const std::string expected = describe_store(*unwrap(open_store()));
+  const std::string original = read_text_file(path_ / "metadata");
+  std::vector<std::string> variants;
+  for (size_t offset = 0; offset < original.size(); offset += offset % 4096 < 24 ? 1 : 509) {
+    variants.push_back(original.substr(0, offset));
+    variants.push_back(original);
+    variants.back()[offset] ^= 1 << offset % 8;
+  }
+  size_t refused_count = 0;
+  for (const std::string& variant : variants) {
+    write_text_file(path_ / "metadata", variant);
+    const auto store = LogStore::open(path_, {.role = StoreRole::kStandby, .has_threads = false});
+    if (store) {
+      unwrap((*store)->scrub_data([](uint64_t) {}));
+      ASSERT_EQ(describe_store(**store), expected);
+    } else {
+      ASSERT_EQ(store.error().kind, IoErrorKind::kCorrupt);
+      ASSERT_THAT(store.error().message, HasSubstr("metadata"));
+      ++refused_count;
+    }
+  }
+  EXPECT_GT(refused_count, variants.size() / 2);
+}
+
+TEST_F(DataDirectoryTest, StoresAByteAtTheLargestOffsetInAFewBlocks) {
+  auto store = unwrap(open_store());
+  const FileId file_id = create_file(*store, "ledger");
+  for (uint64_t index = 0; index < 40; ++index) {
+    write_blocking(*store, file_id, Store::kMaxFileSize - 1 - index * kBlockSize, "x");
+  }
+  EXPECT_EQ(get_error(store->write_file(file_id, Store::kMaxFileSize, "x")),
+            StoreError::kFileTooLarge);
+  unwrap(store->write_checkpoint());
+  store.reset();
+  store = unwrap(open_store());
+  EXPECT_EQ(read_range(*store, file_id, Store::kMaxFileSize - 2, 5), std::string("\0x", 2));
+  // No limit of the file system on the size of a file applies.
+  EXPECT_LT(fs::file_size(path_ / "blocks/0"), 100 * kBlockSize);
+}
+
 TEST_F(DataDirectoryTest, RefusesAStoreWithAMissingPart) {
-  for (const char* name : {"log", "metadata.mdb", "data"}) {
+  for (const char* name : {"log", "metadata", "blocks"}) {
     SCOPED_TRACE(name);
     fs::remove_all(path_);
     {

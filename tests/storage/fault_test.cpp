@@ -35,7 +35,7 @@ TEST_F(FaultTest, AcknowledgesAWriteOnlyAfterTheSync) {
     if (task != StoreTask::kSyncLog) store_->run_task(task);
   }
   EXPECT_FALSE(is_acknowledged);
-  EXPECT_TRUE(unwrap(disk_->list_data_files()).empty());
+  EXPECT_EQ(disk_->get_pool_bytes(), 0);
   store_->run_pending_tasks();
   EXPECT_TRUE(is_acknowledged);
 }
@@ -111,6 +111,34 @@ TEST_F(FaultTest, ReportsDamageToAnyByteOfAFrameThatHasASuccessor) {
     disk_->corrupt_log(offset);
   }
   EXPECT_EQ(read_all(*unwrap(LogStore::open(disk_, options_)), file_id_), "firstsecond");
+}
+
+TEST(LogDamageTest, RefusesALogWithAHoleOfAnySize) {
+  constexpr uint64_t kWrittenSize = 24 << 20;
+  const struct {
+    const char* name;
+    uint64_t hole_size;
+    bool has_mark;
+  } test_cases[] = {
+      {"longer than the search for a later frame", 20 << 20, true},
+      {"the same without a mark", 20 << 20, false},
+      {"up to the end of the log", kWrittenSize, true},
+  };
+  for (const auto& [name, hole_size, has_mark] : test_cases) {
+    SCOPED_TRACE(name);
+    const auto disk = std::make_shared<MemoryDisk>();
+    const StoreOptions options{.has_threads = false, .log_bytes = 128 << 20};
+    auto store = unwrap(LogStore::open(disk, options));
+    const FileId file_id = create_file(*store, "ledger");
+    while (store->get_statistics().log_used_bytes < kWrittenSize) {
+      ASSERT_TRUE(store->write_file(file_id, 0, std::string(512 << 10, 'r')));
+      store->run_pending_tasks();
+    }
+    store.reset();
+    unwrap(disk->write_log(1 << 20, std::string(hole_size, '\0')));
+    if (!has_mark) unwrap(disk->write_log_mark(""));
+    EXPECT_EQ(get_error_kind(LogStore::open(disk, options)), IoErrorKind::kCorrupt);
+  }
 }
 
 TEST_F(FaultTest, RefusesWritesWhileTheBufferIsFullButAcceptsRecoveryRecords) {

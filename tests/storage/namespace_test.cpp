@@ -86,7 +86,7 @@ TEST_F(NamespaceTest, AFileWithoutNamesKeepsItsDataUntilItIsDeleted) {
   unwrap(store_->write_checkpoint());
   restart_after_power_loss();
   EXPECT_EQ(get_error(store_->get_metadata(file_id)), StoreError::kStale);
-  EXPECT_THAT(unwrap(disk_->list_data_files()), ElementsAre());
+  EXPECT_EQ(store_->get_statistics().pool_used_bytes, 0);
   EXPECT_GT(create_file(*store_, "third"), file_id);
 }
 

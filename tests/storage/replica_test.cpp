@@ -1,53 +1,8 @@
 #include "storage/random_workload.h"
+#include "storage/replica_node.h"
 
 namespace rangefs {
 namespace {
-
-struct Node {
-  explicit Node(uint64_t seed) : options(make_stepped_options(seed)) {
-    options.role = StoreRole::kStandby;
-    open_store();
-  }
-  void open_store() {
-    store.reset();
-    store = unwrap(LogStore::open(disk, options));
-  }
-
-  std::shared_ptr<MemoryDisk> disk = std::make_shared<MemoryDisk>();
-  StoreOptions options;
-  std::unique_ptr<LogStore> store;
-};
-
-/// Installs a snapshot, calling `between_chunks` before each chunk. Returns the bytes sent.
-uint64_t copy_snapshot(Node& source, Node& target,
-                       const std::function<void()>& between_chunks = {}) {
-  target.store.reset();
-  const auto installer = unwrap(SnapshotInstaller::create(target.disk, target.options));
-  const auto reader = unwrap(source.store->create_snapshot(installer->get_manifest()));
-  for (bool is_complete = false; !is_complete;) {
-    if (between_chunks) between_chunks();
-    const auto chunk = reader->read_chunk();
-    if (get_error_kind(chunk) == IoErrorKind::kWouldBlock) {
-      source.store->run_pending_tasks();
-    } else {
-      is_complete = unwrap(installer->install_chunk(unwrap(chunk)));
-    }
-  }
-  EXPECT_EQ(unwrap(reader->read_chunk()), "");
-  target.disk->crash(1);
-  target.open_store();
-  return reader->get_progress().byte_count;
-}
-
-void catch_up(Node& source, Node& target) {
-  source.store->run_pending_tasks();
-  while (true) {
-    const LogBatch batch = unwrap(source.store->read_batch(target.store->get_last_cursor()));
-    if (batch.bytes.empty()) return;
-    EXPECT_EQ(unwrap(target.store->append_batch(batch.bytes)), batch.last.position);
-    target.store->run_pending_tasks();
-  }
-}
 
 void fill_file(LogStore& store, FileId file_id, uint64_t size, char fill) {
   const std::string block(32768, fill);
@@ -141,7 +96,7 @@ TEST(RewindTest, EitherRestoresTheForkExactlyOrChangesNothing) {
     Node standby{2};
     unwrap(primary.store->promote(1));
     copy_snapshot(primary, standby);
-    const LogPosition fork_position = fork_logs(primary, standby, seed, seed * seed / 8);
+    const LogPosition fork_position = fork_logs(primary, standby, seed, seed * seed / 3);
     primary.open_store();
     primary.store->run_pending_tasks();
     const auto diverged_contents = describe_store(*primary.store);
@@ -226,7 +181,7 @@ TEST_F(ReplicaTest, ADivergedNodeReceivesOnlyTheFilesThatDiffer) {
   successor.store->run_pending_tasks();
   EXPECT_EQ(get_error_kind(successor.store->read_batch(primary_.store->get_last_cursor())),
             IoErrorKind::kNotInLog);
-  EXPECT_LT(copy_snapshot(successor, primary_), 8192);
+  EXPECT_LT(copy_snapshot(successor, primary_), 3 * kBlockSize);
   EXPECT_EQ(primary_.store->get_last_cursor(), successor.store->get_last_cursor());
   EXPECT_EQ(describe_store(*primary_.store), describe_store(*successor.store));
 }

@@ -86,8 +86,10 @@ TEST_F(BackupTest, AnOnlineBackupHoldsOneInstantOfAChangingStore) {
     read_text_file(output_ / name).copy(reinterpret_cast<char*>(&value), sizeof(value));
     return value;
   };
-  EXPECT_GT(read_counter("last"), 10);
-  EXPECT_LE(read_counter("first") - read_counter("last"), 1);
+  // The instant precedes the first byte of the backup.
+  EXPECT_GT(counter, 10);
+  EXPECT_EQ(read_counter("first"), 0);
+  EXPECT_EQ(read_counter("last"), 0);
   EXPECT_EQ(fs::file_size(output_ / "large"), 24 << 20);
 }
 

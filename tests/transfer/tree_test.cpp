@@ -105,7 +105,9 @@ TEST_F(TreeTest, AKilledImportLeavesNoPartialFileUnderItsNameAndResumes) {
   fs::create_hard_link(source_ / "00.dat", source_ / "last.dat");
   {
     ChildProcess import{{get_program_path(), "import", source_, "--data-dir", data_}};
-    ASSERT_TRUE(wait_until([&] { return fs::exists(data_ / "data/5"); }));
+    ASSERT_TRUE(wait_until([&] {
+      return fs::exists(data_ / "blocks/0") && fs::file_size(data_ / "blocks/0") > 4 << 20;
+    }));
     import.send_signal(SIGKILL);
     import.wait_for_exit();
   }
@@ -131,12 +133,12 @@ TEST_F(TreeTest, ExportsTheRootOfOneFileSystemToTheRootOfAnother) {
   EXPECT_EQ(describe_tree(output_), describe_tree(source_));
 }
 
-TEST_F(TreeTest, CheckReportsAShortenedDataFile) {
+TEST_F(TreeTest, CheckReportsAShortenedBlockFile) {
   write_text_file(source_ / "ledger.dat", "balance");
   run_import(0);
-  fs::resize_file(data_ / "data/2", 3);
+  fs::resize_file(data_ / "blocks/0", 3);
   EXPECT_THAT(run_rangefs(1, {"check", "--data-dir", data_}),
-              HasSubstr("data/2 ends at byte 3, before size=7"));
+              HasSubstr("damaged data: file 2 (/ledger.dat), bytes 0 to 6"));
 }
 
 TEST_F(TreeTest, ImportReplacesADifferentFileOnlyOnRequest) {
@@ -257,20 +259,20 @@ TEST_F(TreeTest, CheckNamesEachInconsistency) {
   for (const char* name : {"a.dat", "b.dat", "c.dat", "d.dat"})
     write_text_file(source_ / name, "record");
   run_import(0);
-  fs::remove(data_ / "data/2");
-  write_text_file(data_ / "data/3", "longer than the file");
-  write_text_file(data_ / "data/99", "stray");
   {
-    FileMetadata file = open_store()->get_metadata(4).value();
+    const auto store = unwrap(LogStore::open(data_, {.role = StoreRole::kStandby}));
+    FileMetadata file = store->get_metadata(4).value();
     file.link_count = 2;
-    unwrap(unwrap(open_data_directory(data_))
-               ->commit_metadata({.erased_keys = {make_file_key(5)},
-                                  .rows = {{make_file_key(4), encode_value(file)}}}));
+    OperationWriter operations;
+    operations.put_metadata(file);
+    operations.erase_row(make_file_key(5));
+    std::string mutation(kMutationHeaderSize + operations.get_bytes().size(), '\0');
+    encode_mutation(store->get_last_cursor(), store->get_last_position() + 1,
+                    operations.get_bytes(), mutation.data());
+    unwrap(store->append_batch(mutation));
   }
   const std::string output = run_rangefs(1, {"check", "--data-dir", data_, "--skip-data"});
-  for (const char* expected :
-       {"(/a.dat): data/2 is missing", "(/b.dat): data/3 has data at byte 6",
-        "(/c.dat): link_count=2", "/d.dat names file 5", "data/99 belongs to no file"}) {
+  for (const char* expected : {"(/c.dat): link_count=2", "/d.dat names file 5"}) {
     EXPECT_THAT(output, HasSubstr(expected));
   }
 }

@@ -14,7 +14,7 @@
 #include "base/time.h"
 #include "base/unique_fd.h"
 #include "storage/file_io.h"
-#include "storage/log_file.h"
+#include "storage/log_store.h"
 
 namespace rangefs {
 namespace {
@@ -217,39 +217,11 @@ void measure_restart(const Settings& settings) {
              store->get_statistics().log_used_bytes >> 20, 1000 * get_seconds_since(start_time));
 }
 
-/// The alternative to a log: each writer thread writes its record in place and syncs its file.
-void measure_direct_updates(const Settings& settings) {
-  populate_store(*open_store(settings), settings);
-  const auto disk = open_data_directory(settings.directory).value();
-  Latencies updates;
-  const TimePoint start_time = BootClock::now();
-  std::vector<std::jthread> threads(settings.writer_count);
-  for (std::jthread& thread : threads) {
-    thread = std::jthread{[&] {
-      while (get_seconds_since(start_time) < settings.seconds) {
-        const TimePoint update_time = BootClock::now();
-        const auto [file_index, offset] = draw_record(settings);
-        const auto path = settings.directory / "data" / std::to_string(file_index + 2);
-        const UniqueFd file{open(path.c_str(), O_RDWR | O_CREAT | O_NOATIME, 0600)};
-        std::array<char, kRecordSize> data{};
-        RANGEFS_CHECK(read_fully(file.get(), offset, data));
-        ++data[0];
-        RANGEFS_CHECK(write_fully(file.get(), offset, {data.data(), data.size()}));
-        RANGEFS_CHECK(fdatasync(file.get()) == 0);
-        updates.add_sample(update_time);
-      }
-    }};
-  }
-  threads.clear();
-  fmt::print("update {}\n{:.0f} updates/s\n", updates.format_quantiles(),
-             updates.get_count() / get_seconds_since(start_time));
-}
-
 /// The device's limits for a log: sequential direct writes, each followed by fdatasync.
 void measure_device(const Settings& settings) {
   constexpr size_t kFileSize = size_t{256} << 20;
   std::filesystem::create_directories(settings.directory);
-  const auto buffer = allocate_log_buffer(kMaxBatchBytes);
+  const auto buffer = allocate_aligned_buffer(kMaxBatchBytes);
   std::fill_n(buffer.get(), kMaxBatchBytes, 'd');
   for (const size_t size : {4 << 10, 64 << 10, 256 << 10, 2 << 20}) {
     const UniqueFd file{open(settings.directory.c_str(), O_RDWR | O_TMPFILE | O_DIRECT, 0600)};
@@ -290,9 +262,6 @@ int run_benchmark(int argc, char** argv) {
   });
   app.add_subcommand("updates", "Durable updates through the log")->callback([&] {
     measure_updates(settings);
-  });
-  app.add_subcommand("direct", "Durable updates with one fdatasync each")->callback([&] {
-    measure_direct_updates(settings);
   });
   app.add_subcommand("restart", "Start-up after a kill under load")->callback([&] {
     measure_restart(settings);

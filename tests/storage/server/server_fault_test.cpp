@@ -54,11 +54,11 @@ void zero_log_range(const ServerProcess& server, std::string_view pattern, size_
 
 class ServerFaultTest : public testing::Test {
  protected:
-  ServerProcessOptions make_faulty_options(const std::string& call) {
+  ServerProcessOptions make_faulty_options(const std::string& call, const std::string& path = "") {
     return {.log_size_mib = 16,
             .environment = {"LD_PRELOAD=" + get_program_path("libsync_fault.so"),
                             "ASAN_OPTIONS=verify_asan_link_order=0", "SYNC_FAULT_CALL=" + call,
-                            "SYNC_FAULT_TRIGGER=" + trigger_path_,
+                            "SYNC_FAULT_PATH=" + path, "SYNC_FAULT_TRIGGER=" + trigger_path_,
                             fmt::format("SYNC_FAULT_ERRNO={}", EIO)}};
   }
 
@@ -78,8 +78,12 @@ TEST_F(ServerFaultTest, KillsUnderLoadLoseNoAcknowledgedChange) {
 
 TEST_F(ServerFaultTest, StartsWithoutATornLastFrame) {
   ServerProcess server{{.lease_seconds = 3, .log_size_mib = 16}};
+  const std::string mark_path = server.get_data_directory() + "/log.mark";
+  const std::string first_mark = read_text_file(mark_path);
   write_ledger(server, {"opening balance", "closing balance"});
   server.kill();
+  // The mark never covers a frame whose write is still in progress.
+  write_text_file(mark_path, first_mark);
   zero_log_range(server, "closing balance", 1 << 20);
   server.start();
   EXPECT_EQ(read_ledger(server), "opening balance");
@@ -103,7 +107,7 @@ TEST_F(ServerFaultTest, AFalseEndOfFileFromANonblockingReadIsNotServedAsZeros) {
   const ServerProcess server{make_faulty_options("preadv2")};
   write_ledger(server, {"balance"});
   write_text_file(trigger_path_, "");
-  // Reads reach the data file once the write has been applied.
+  // Reads reach the block pool once the write has been applied.
   EXPECT_TRUE(wait_until([&] {
     EXPECT_EQ(read_ledger(server), "balance");
     return !std::filesystem::exists(trigger_path_);
@@ -111,7 +115,7 @@ TEST_F(ServerFaultTest, AFalseEndOfFileFromANonblockingReadIsNotServedAsZeros) {
 }
 
 TEST_F(ServerFaultTest, AFailedLogSyncStopsTheServerWithoutAReply) {
-  ServerProcess server{make_faulty_options("fdatasync")};
+  ServerProcess server{make_faulty_options("fdatasync", "/log")};
   const auto client = connect_client(server);
   const auto file = client->open("ledger", {.creation = client::Creation::kCreateNew}).value();
   write_text_file(trigger_path_, "");
@@ -130,16 +134,13 @@ TEST_F(ServerFaultTest, AFailedLogSyncStopsTheServerWithoutAReply) {
 }
 
 TEST_F(ServerFaultTest, AFailedCheckpointSyncStopsTheServerAndLosesNothing) {
-  ServerProcess server{make_faulty_options("syncfs")};
+  ServerProcess server{make_faulty_options("fdatasync", "/blocks/0")};
   write_text_file(trigger_path_, "");
   AppendLoad load{server.get_address(), "load", 8};
   EXPECT_EQ(server.get_process().wait_for_exit(), 1);
-  EXPECT_THAT(server.get_process().get_output(), HasSubstr("/data: Input/output error"));
+  EXPECT_THAT(server.get_process().get_output(), HasSubstr("/blocks/0: Input/output error"));
   // The kernel may discard data whose writeback failed.
-  for (const auto& entry :
-       std::filesystem::directory_iterator{server.get_data_directory() + "/data"}) {
-    std::filesystem::resize_file(entry.path(), 0);
-  }
+  std::filesystem::resize_file(server.get_data_directory() + "/blocks/0", 0);
   std::filesystem::remove(trigger_path_);
   server.restart();
   wait_for_progress(load, 100);

@@ -1,14 +1,18 @@
 // For LD_PRELOAD. While the file $SYNC_FAULT_TRIGGER exists, the call that $SYNC_FAULT_CALL names
-// (fdatasync or syncfs) does nothing and fails with errno $SYNC_FAULT_ERRNO, or succeeds if that is
-// 0. If it names preadv2, one read with RWF_NOWAIT returns 0 and removes the file.
+// misbehaves. fdatasync does nothing and fails with errno $SYNC_FAULT_ERRNO, or succeeds if that is
+// 0, on files whose path ends with $SYNC_FAULT_PATH. For preadv2, one read with RWF_NOWAIT returns
+// 0 and removes the trigger file.
 
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
+#include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <string_view>
 
 namespace {
 
@@ -20,27 +24,25 @@ const char* find_trigger(const char* name) {
   return is_selected && access(trigger, F_OK) == 0 ? trigger : nullptr;
 }
 
-template <typename... Arguments>
-int run_sync(const char* name, long number, Arguments... arguments) {
-  const char* error_number = std::getenv("SYNC_FAULT_ERRNO");
-  if (error_number == nullptr || find_trigger(name) == nullptr) {
-    return static_cast<int>(syscall(number, arguments...));
-  }
-  errno = std::atoi(error_number);
-  return errno == 0 ? 0 : -1;
+bool has_selected_path(int descriptor) {
+  const char* suffix = std::getenv("SYNC_FAULT_PATH");
+  std::array<char, 64> link{};
+  std::array<char, 4096> path{};
+  std::snprintf(link.data(), link.size(), "/proc/self/fd/%d", descriptor);
+  return suffix == nullptr || (readlink(link.data(), path.data(), path.size() - 1) > 0 &&
+                               std::string_view{path.data()}.ends_with(suffix));
 }
 
 }  // namespace
 
 extern "C" int fdatasync(int descriptor) {
-  return run_sync("fdatasync", SYS_fdatasync, descriptor);
-}
-// Early writeback would otherwise do the work of a suppressed syncfs.
-extern "C" int sync_file_range(int descriptor, off64_t offset, off64_t length, unsigned flags) {
-  return run_sync("syncfs", SYS_sync_file_range, descriptor, offset, length, flags);
-}
-extern "C" int syncfs(int descriptor) noexcept {
-  return run_sync("syncfs", SYS_syncfs, descriptor);
+  const char* error_number = std::getenv("SYNC_FAULT_ERRNO");
+  if (error_number == nullptr || find_trigger("fdatasync") == nullptr ||
+      !has_selected_path(descriptor)) {
+    return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+  }
+  errno = std::atoi(error_number);
+  return errno == 0 ? 0 : -1;
 }
 extern "C" ssize_t preadv2(int descriptor, const iovec* vectors, int count, off_t offset,
                            int flags) {

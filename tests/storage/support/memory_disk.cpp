@@ -1,59 +1,63 @@
 #include "storage/support/memory_disk.h"
 
+#include <atomic>
+
 #include "base/check.h"
 
 namespace rangefs {
 
 void MemoryDisk::File::read(uint64_t offset, std::span<char> output) const {
+  RANGEFS_CHECK(offset % kBlockSize == 0 && output.size() % kBlockSize == 0);
   std::fill(output.begin(), output.end(), '\0');
-  const uint64_t end_offset = offset + output.size();
-  for (auto sector = cached_sectors_.lower_bound(offset - offset % kSectorSize);
-       sector != cached_sectors_.end() && sector->first < end_offset; ++sector) {
-    const uint64_t start_offset = std::max(offset, sector->first);
-    std::copy_n(sector->second.data() + (start_offset - sector->first),
-                std::min(end_offset, sector->first + kSectorSize) - start_offset,
-                output.data() + (start_offset - offset));
+  for (auto block = cached_blocks_.lower_bound(offset);
+       block != cached_blocks_.end() && block->first < offset + output.size(); ++block) {
+    std::copy_n(block->second->data(), kBlockSize, output.data() + (block->first - offset));
   }
 }
 
 void MemoryDisk::File::write(uint64_t offset, std::string_view data) {
-  while (!data.empty()) {
-    const size_t skipped_count = offset % kSectorSize;
-    Sector& sector = cached_sectors_[offset - skipped_count];
-    const size_t count = data.copy(sector.data() + skipped_count, kSectorSize - skipped_count);
-    unsynced_changes_.push_back({offset - skipped_count, sector});
-    data.remove_prefix(count);
-    offset += count;
+  RANGEFS_CHECK(offset % kBlockSize == 0 && data.size() % kBlockSize == 0);
+  for (; !data.empty(); offset += kBlockSize, data.remove_prefix(kBlockSize)) {
+    const auto block = std::make_shared<Block>();
+    data.copy(block->data(), kBlockSize);
+    cached_blocks_[offset] = block;
+    unsynced_changes_.emplace_back(offset, block);
   }
 }
 
-void MemoryDisk::File::truncate(uint64_t size) {
-  apply_change(cached_sectors_, unsynced_changes_.emplace_back(Change{size}));
-}
-
-void MemoryDisk::File::apply_change(Sectors& sectors, const Change& change) {
-  if (change.sector) {
-    sectors[change.offset] = *change.sector;
-    return;
-  }
-  sectors.erase(sectors.lower_bound(change.offset), sectors.end());
-  const size_t kept_count = change.offset % kSectorSize;
-  if (const auto last = sectors.find(change.offset - kept_count); last != sectors.end()) {
-    std::fill(last->second.begin() + kept_count, last->second.end(), '\0');
+void MemoryDisk::File::erase(uint64_t offset, uint64_t end_offset) {
+  for (auto block = cached_blocks_.lower_bound(offset);
+       block != cached_blocks_.end() && block->first < end_offset;
+       block = cached_blocks_.erase(block)) {
+    unsynced_changes_.emplace_back(block->first, nullptr);
   }
 }
 
 void MemoryDisk::File::persist(std::mt19937_64& random, uint64_t survival_percent) {
-  if (unsynced_changes_.empty()) return;
-  std::erase_if(unsynced_changes_,
-                [&](const Change&) { return random() % 100 >= survival_percent; });
-  sync();
-  cached_sectors_ = durable_sectors_;
+  for (const auto& [offset, block] : std::exchange(unsynced_changes_, {})) {
+    if (!block) {
+      if (random() % 100 < survival_percent) durable_blocks_.erase(offset);
+      continue;
+    }
+    std::shared_ptr<const Block>& durable_block = durable_blocks_[offset];
+    const auto torn_block = std::make_shared<Block>(durable_block ? *durable_block : Block{});
+    for (size_t index = 0; index < kBlockSize; index += kSectorSize) {
+      if (random() % 100 >= survival_percent) continue;
+      std::copy_n(block->data() + index, kSectorSize, torn_block->data() + index);
+    }
+    durable_block = torn_block;
+  }
+  cached_blocks_ = durable_blocks_;
 }
 
 void MemoryDisk::File::sync() {
-  for (const Change& change : unsynced_changes_) apply_change(durable_sectors_, change);
-  unsynced_changes_.clear();
+  for (const auto& [offset, block] : std::exchange(unsynced_changes_, {})) {
+    if (block) {
+      durable_blocks_[offset] = block;
+    } else {
+      durable_blocks_.erase(offset);
+    }
+  }
 }
 
 void MemoryDisk::crash(uint64_t seed) {
@@ -63,11 +67,7 @@ void MemoryDisk::crash(uint64_t seed) {
   std::mt19937_64 random{seed};
   log_.persist(random, kSurvivalPercents[random() % kSurvivalPercents.size()]);
   log_bytes_ = std::min(log_bytes_, durable_log_bytes_);
-  data_sector_count_ = 0;
-  for (auto& [file_id, file] : data_files_) {
-    file.persist(random, kSurvivalPercents[random() % kSurvivalPercents.size()]);
-    data_sector_count_ += file.get_sectors().size();
-  }
+  pool_.persist(random, kSurvivalPercents[random() % kSurvivalPercents.size()]);
 }
 
 void MemoryDisk::inject_failure(DiskOperation operation, IoErrorKind kind, uint64_t skip_count) {
@@ -93,7 +93,7 @@ void MemoryDisk::set_ignores_log_sync(bool ignores_log_sync) {
 
 void MemoryDisk::evict_cache() {
   const std::lock_guard lock{mutex_};
-  for (auto& [file_id, file] : data_files_) file.is_cached = false;
+  for (const auto& [offset, block] : pool_.get_blocks()) uncached_offsets_.insert(offset);
 }
 
 void MemoryDisk::set_capacity(uint64_t byte_count) {
@@ -103,11 +103,39 @@ void MemoryDisk::set_capacity(uint64_t byte_count) {
 
 void MemoryDisk::corrupt_log(uint64_t offset) {
   const std::lock_guard lock{mutex_};
-  char byte = 0;
-  log_.read(offset, {&byte, 1});
-  byte = static_cast<char>(~byte);
-  log_.write(offset, {&byte, 1});
+  const uint64_t block_offset = offset - offset % kBlockSize;
+  std::string block(kBlockSize, '\0');
+  log_.read(block_offset, block);
+  block[offset - block_offset] ^= '\xff';
+  log_.write(block_offset, block);
   log_.sync();
+}
+
+void MemoryDisk::replace_block(uint64_t offset, std::string_view block) {
+  const std::lock_guard lock{mutex_};
+  pool_.write(offset, block);
+  pool_.sync();
+}
+
+std::vector<uint64_t> MemoryDisk::find_blocks(std::string_view pattern) {
+  const std::lock_guard lock{mutex_};
+  std::vector<uint64_t> offsets;
+  for (const auto& [offset, block] : pool_.get_blocks()) {
+    if (std::string_view{block->data(), kBlockSize}.find(pattern) != std::string_view::npos) {
+      offsets.push_back(offset);
+    }
+  }
+  return offsets;
+}
+
+void MemoryDisk::set_ignores_block_writes(bool ignores_block_writes) {
+  const std::lock_guard lock{mutex_};
+  ignores_block_writes_ = ignores_block_writes;
+}
+
+uint64_t MemoryDisk::get_pool_bytes() {
+  const std::lock_guard lock{mutex_};
+  return pool_.get_blocks().size() * kBlockSize;
 }
 
 IoResult<> MemoryDisk::begin_operation(DiskOperation operation) {
@@ -127,7 +155,7 @@ IoResult<> MemoryDisk::begin_operation(DiskOperation operation) {
 
 uint64_t MemoryDisk::get_available_bytes() const {
   return capacity_bytes_ -
-         std::min(capacity_bytes_, reserve_bytes_ + data_sector_count_ * File::kSectorSize);
+         std::min(capacity_bytes_, reserve_bytes_ + pool_.get_blocks().size() * kBlockSize);
 }
 
 IoResult<SpaceUsage> MemoryDisk::query_space() {
@@ -149,7 +177,8 @@ IoResult<> MemoryDisk::resize_reserve(uint64_t byte_count) {
 IoResult<> MemoryDisk::create_log(uint64_t byte_count) {
   const std::lock_guard lock{mutex_};
   RANGEFS_RETURN_IF_ERROR(begin_operation(DiskOperation::kWriteLog));
-  log_ = {};
+  // Like the real disk, it keeps the frames of a log of the same size.
+  if (byte_count != log_bytes_) log_ = {};
   log_bytes_ = durable_log_bytes_ = byte_count;
   return {};
 }
@@ -157,7 +186,7 @@ IoResult<> MemoryDisk::create_log(uint64_t byte_count) {
 IoResult<> MemoryDisk::resize_log(uint64_t byte_count) {
   const std::lock_guard lock{mutex_};
   RANGEFS_RETURN_IF_ERROR(begin_operation(DiskOperation::kResizeLog));
-  log_.truncate(byte_count);
+  log_.erase(byte_count, UINT64_MAX);
   log_bytes_ = byte_count;
   return {};
 }
@@ -172,7 +201,6 @@ IoResult<> MemoryDisk::read_log(uint64_t offset, std::span<char> output) {
 IoResult<> MemoryDisk::write_log(uint64_t offset, std::string_view data) {
   const std::lock_guard lock{mutex_};
   RANGEFS_CHECK(offset + data.size() <= log_bytes_);
-  RANGEFS_CHECK(offset % kLogBlockSize == 0 && data.size() % kLogBlockSize == 0);
   RANGEFS_RETURN_IF_ERROR(begin_operation(DiskOperation::kWriteLog));
   log_.write(offset, data);
   return {};
@@ -186,84 +214,80 @@ IoResult<> MemoryDisk::sync_log() {
   return {};
 }
 
-IoResult<> MemoryDisk::read_data(FileId file_id, uint64_t offset, std::span<char> output,
-                                 ReadMode mode) {
+IoResult<> MemoryDisk::write_log_mark(std::string_view mark) {
   const std::lock_guard lock{mutex_};
-  File& file = data_files_[file_id];
-  if (!file.is_cached && mode == ReadMode::kCachedOnly) {
-    return make_io_error(IoErrorKind::kWouldBlock, "file {} is not cached", file_id);
+  RANGEFS_RETURN_IF_ERROR(begin_operation(DiskOperation::kWriteMark));
+  log_mark_ = mark;
+  return {};
+}
+
+IoResult<std::string> MemoryDisk::read_log_mark() {
+  const std::lock_guard lock{mutex_};
+  return log_mark_;
+}
+
+IoResult<> MemoryDisk::read_blocks(uint64_t offset, std::span<char> output, ReadMode mode) {
+  const std::lock_guard lock{mutex_};
+  const auto first = uncached_offsets_.lower_bound(offset);
+  const auto end = uncached_offsets_.lower_bound(offset + output.size());
+  if (first != end && mode == ReadMode::kCachedOnly) {
+    return make_io_error(IoErrorKind::kWouldBlock, "byte {} of the pool is not cached", *first);
   }
   RANGEFS_RETURN_IF_ERROR(begin_operation(DiskOperation::kReadData));
-  file.is_cached = true;
-  file.read(offset, output);
+  if (!pool_.get_blocks().contains(offset)) {
+    return make_io_error(IoErrorKind::kCorrupt, "byte {} of the pool was never written", offset);
+  }
+  if (mode == ReadMode::kBlocking) uncached_offsets_.erase(first, end);
+  pool_.read(offset, output);
   return {};
 }
 
-IoResult<> MemoryDisk::write_data(FileId file_id, uint64_t offset, std::string_view data) {
+IoResult<> MemoryDisk::write_blocks(uint64_t offset, std::string_view data) {
   const std::lock_guard lock{mutex_};
   RANGEFS_RETURN_IF_ERROR(begin_operation(DiskOperation::kWriteData));
-  if (data.size() > get_available_bytes()) return make_system_error(ENOSPC, "write to", get_name());
-  File& file = data_files_[file_id];
-  data_sector_count_ -= file.get_sectors().size();
-  file.write(offset, data);
-  data_sector_count_ += file.get_sectors().size();
+  const File::Blocks& blocks = pool_.get_blocks();
+  const size_t allocated_count =
+      std::distance(blocks.lower_bound(offset), blocks.lower_bound(offset + data.size()));
+  if (data.size() - allocated_count * kBlockSize > get_available_bytes()) {
+    return make_system_error(ENOSPC, "write to", get_name());
+  }
+  if (!ignores_block_writes_) pool_.write(offset, data);
+  uncached_offsets_.erase(uncached_offsets_.lower_bound(offset),
+                          uncached_offsets_.lower_bound(offset + data.size()));
   return {};
 }
 
-IoResult<> MemoryDisk::truncate_data(FileId file_id, uint64_t size) {
+void MemoryDisk::discard_blocks(DataExtent extent) {
   const std::lock_guard lock{mutex_};
-  RANGEFS_RETURN_IF_ERROR(begin_operation(DiskOperation::kWriteData));
-  File& file = data_files_[file_id];
-  data_sector_count_ -= file.get_sectors().size();
-  file.truncate(size);
-  data_sector_count_ += file.get_sectors().size();
-  return {};
-}
-
-IoResult<DataExtent> MemoryDisk::find_data_extent(FileId file_id, uint64_t offset) {
-  const std::lock_guard lock{mutex_};
-  const File::Sectors& sectors = data_files_[file_id].get_sectors();
-  auto sector = sectors.lower_bound(offset - offset % File::kSectorSize);
-  if (sector == sectors.end()) return DataExtent{};
-  const uint64_t start_offset = std::max(offset, sector->first);
-  uint64_t end_offset = sector->first;
-  for (; sector != sectors.end() && sector->first == end_offset; ++sector) {
-    end_offset += File::kSectorSize;
+  if (begin_operation(DiskOperation::kWriteData)) {
+    pool_.erase(extent.offset, extent.offset + extent.length);
   }
-  return DataExtent{start_offset, end_offset - start_offset};
 }
 
-IoResult<std::vector<FileId>> MemoryDisk::list_data_files() {
-  const std::lock_guard lock{mutex_};
-  std::vector<FileId> file_ids;
-  for (const auto& [file_id, file] : data_files_) {
-    if (!file.get_sectors().empty()) file_ids.push_back(file_id);
-  }
-  return file_ids;
-}
-
-IoResult<> MemoryDisk::sync_data() {
+IoResult<> MemoryDisk::sync_blocks() {
   const std::lock_guard lock{mutex_};
   RANGEFS_RETURN_IF_ERROR(begin_operation(DiskOperation::kSyncData));
-  for (auto& [file_id, file] : data_files_) file.sync();
+  pool_.sync();
   return {};
 }
 
-IoResult<> MemoryDisk::scan_metadata(RowVisitor visitor) {
-  const std::lock_guard lock{rows_mutex_};
-  for (const auto& [key, value] : rows_) RANGEFS_RETURN_IF_ERROR(visitor(key, value));
+IoResult<> MemoryDisk::read_checkpoints(RecordVisitor visitor) {
+  const std::lock_guard lock{mutex_};
+  for (const std::string& record : checkpoints_) RANGEFS_RETURN_IF_ERROR(visitor(record));
   return {};
 }
 
-IoResult<> MemoryDisk::commit_metadata(const MetadataDelta& delta) {
-  const std::scoped_lock lock{mutex_, rows_mutex_};
+IoResult<> MemoryDisk::append_checkpoint(std::string_view record) {
+  const std::lock_guard lock{mutex_};
   RANGEFS_RETURN_IF_ERROR(begin_operation(DiskOperation::kCommitMetadata));
-  if (delta.erases_all_rows) rows_.clear();
-  for (const MetadataKey& key : delta.erased_keys) {
-    auto row = rows_.lower_bound(key);
-    while (row != rows_.end() && key.covers(row->first)) row = rows_.erase(row);
-  }
-  for (const auto& [key, value] : delta.rows) rows_[key] = value;
+  checkpoints_.emplace_back(record);
+  return {};
+}
+
+IoResult<> MemoryDisk::replace_checkpoints(std::string_view record) {
+  const std::lock_guard lock{mutex_};
+  RANGEFS_RETURN_IF_ERROR(begin_operation(DiskOperation::kCommitMetadata));
+  checkpoints_ = {std::string{record}};
   return {};
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 #include <random>
+#include <set>
 
 #include "storage/log_store.h"
 
@@ -12,6 +13,7 @@ enum class DiskOperation : uint8_t {
   kWriteLog,
   kSyncLog,
   kResizeLog,
+  kWriteMark,
   kReadData,
   kWriteData,
   kSyncData,
@@ -33,14 +35,24 @@ class MemoryDisk final : public Disk {
   void clear_failures();
   /// While set, `sync_log` reports success and does nothing.
   void set_ignores_log_sync(bool ignores_log_sync);
-  /// Makes the next kCachedOnly read of each data file fail with kWouldBlock.
+  /// Makes the next kCachedOnly read of each block fail with kWouldBlock.
   void evict_cache();
-  /// Limits the bytes of data files and the reserve; beyond it writes fail with kNoSpace.
+  /// Limits the bytes of the block pool and the reserve; beyond it writes fail with kNoSpace.
   void set_capacity(uint64_t byte_count);
   /// Inverts one byte of the log, durably.
   void corrupt_log(uint64_t offset);
-  /// If set before the store is opened, runs as `write_back_data`.
+  /// Durably replaces the block of the pool at `offset`, as a faulty device would.
+  void replace_block(uint64_t offset, std::string_view block);
+  /// The offsets of the pool's blocks that contain `pattern`.
+  std::vector<uint64_t> find_blocks(std::string_view pattern);
+  /// While set, `write_blocks` reports success and does nothing.
+  void set_ignores_block_writes(bool ignores_block_writes);
+  /// The space that the block pool takes.
+  uint64_t get_pool_bytes();
+  /// If set before the store is opened, runs as `write_back_blocks`.
   std::function<void(ProgressCallback)> write_back_hook;
+  /// If set before the store is opened, its rows are the checkpoint until there is another.
+  std::shared_ptr<LegacyFiles> legacy_files;
 
   [[nodiscard]] std::string get_name() const override { return "memory disk"; }
   IoResult<SpaceUsage> query_space() override;
@@ -50,48 +62,42 @@ class MemoryDisk final : public Disk {
   IoResult<> read_log(uint64_t offset, std::span<char> output) override;
   IoResult<> write_log(uint64_t offset, std::string_view data) override;
   IoResult<> sync_log() override;
-  IoResult<> read_data(FileId file_id, uint64_t offset, std::span<char> output,
-                       ReadMode mode) override;
-  IoResult<> write_data(FileId file_id, uint64_t offset, std::string_view data) override;
-  IoResult<> truncate_data(FileId file_id, uint64_t size) override;
-  IoResult<DataExtent> find_data_extent(FileId file_id, uint64_t offset) override;
-  IoResult<std::vector<FileId>> list_data_files() override;
-  void write_back_data(ProgressCallback on_progress) override {
+  IoResult<> write_log_mark(std::string_view mark) override;
+  IoResult<std::string> read_log_mark() override;
+  IoResult<> read_blocks(uint64_t offset, std::span<char> output, ReadMode mode) override;
+  IoResult<> write_blocks(uint64_t offset, std::string_view data) override;
+  void discard_blocks(DataExtent extent) override;
+  void write_back_blocks(ProgressCallback on_progress) override {
     if (write_back_hook) write_back_hook(on_progress);
   }
-  IoResult<> sync_data() override;
-  IoResult<> scan_metadata(RowVisitor visitor) override;
-  IoResult<> commit_metadata(const MetadataDelta& delta) override;
+  IoResult<> sync_blocks() override;
+  IoResult<> read_checkpoints(RecordVisitor visitor) override;
+  IoResult<> append_checkpoint(std::string_view record) override;
+  IoResult<> replace_checkpoints(std::string_view record) override;
+  LegacyFiles* get_legacy_files() override { return legacy_files.get(); }
 
  private:
-  /// A sparse file, with the changes made since its last sync.
+  /// A sparse file of whole blocks, with the changes made since its last sync.
   class File {
    public:
-    static constexpr uint64_t kSectorSize = 512;
-    using Sector = std::array<char, kSectorSize>;
-    using Sectors = std::map<uint64_t, Sector>;
+    using Block = std::array<char, kBlockSize>;
+    using Blocks = std::map<uint64_t, std::shared_ptr<const Block>>;
 
     void read(uint64_t offset, std::span<char> output) const;
     void write(uint64_t offset, std::string_view data);
-    void truncate(uint64_t size);
-    /// Persists each unsynced change with probability `survival_percent`, and forgets the others.
+    void erase(uint64_t offset, uint64_t end_offset);
+    /// Persists each unsynced sector with probability `survival_percent`, and forgets the others.
     void persist(std::mt19937_64& random, uint64_t survival_percent);
     void sync();
-    [[nodiscard]] const Sectors& get_sectors() const { return cached_sectors_; }
-
-    bool is_cached = true;
+    [[nodiscard]] const Blocks& get_blocks() const { return cached_blocks_; }
 
    private:
-    /// The new contents of the sector at `offset`, or without them a truncation to `offset`.
-    struct Change {
-      uint64_t offset = 0;
-      std::optional<Sector> sector;
-    };
-    static void apply_change(Sectors& sectors, const Change& change);
+    static constexpr size_t kSectorSize = 512;
 
-    Sectors cached_sectors_;
-    Sectors durable_sectors_;
-    std::vector<Change> unsynced_changes_;
+    Blocks cached_blocks_;
+    Blocks durable_blocks_;
+    /// The new contents of the block at an offset; null if it is erased.
+    std::vector<Blocks::value_type> unsynced_changes_;
   };
 
   struct InjectedFailure {
@@ -106,15 +112,16 @@ class MemoryDisk final : public Disk {
   File log_;
   uint64_t log_bytes_ = 0;
   uint64_t durable_log_bytes_ = 0;
-  std::map<FileId, File> data_files_;
-  std::mutex rows_mutex_;
-  std::map<MetadataKey, std::string> rows_;
+  std::string log_mark_;
+  File pool_;
+  std::set<uint64_t> uncached_offsets_;
+  std::vector<std::string> checkpoints_;
   uint64_t capacity_bytes_ = uint64_t{1} << 42;
   uint64_t reserve_bytes_ = 0;
-  uint64_t data_sector_count_ = 0;
   std::map<DiskOperation, InjectedFailure> failures_;
   std::optional<uint64_t> remaining_operation_count_;
   bool ignores_log_sync_ = false;
+  bool ignores_block_writes_ = false;
 };
 
 /// Options for a reproducible store without threads: a 1 MiB log (so writes of up to 64 KiB) and a

@@ -1,0 +1,1 @@
+rangefs_add_library(storage_apply rangefs_storage_blocks rangefs_storage_log)

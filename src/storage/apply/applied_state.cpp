@@ -1,0 +1,217 @@
+#include "storage/apply/applied_state.h"
+
+#include "base/check.h"
+
+namespace rangefs {
+namespace {
+
+/// The records on the disk, which a start reads, stay below this many full records, or this size.
+constexpr uint64_t kMaxRecordAmplification = 3;
+constexpr uint64_t kMinCompactionBytes = 1 << 20;
+constexpr size_t kMaxStoredDamageCount = 4096;
+constexpr size_t kRowsPerStep = 1024;
+constexpr size_t kMapsPerStep = 16;
+
+/// Visits up to `max_count` old versions from `next_key` on, and advances that.
+template <typename Table, typename Eraser>
+void erase_unpinned(const Table& table, const PinnedPositions& pins,
+                    std::optional<VersionKey>& next_key, size_t max_count, const Eraser& erase) {
+  for (size_t count = 0; next_key && count < max_count; ++count) {
+    const auto found = table.get_old_keys().upper_bound(*next_key);
+    if (found == table.get_old_keys().end()) return next_key.reset();
+    const VersionKey key = *found;
+    next_key = key;
+    if (!pins.needs_version(key, table.get_versions().at(key).start_position)) erase(key);
+  }
+}
+
+}  // namespace
+
+AppliedState::AppliedState(Disk& disk, uint64_t min_slack_bytes)
+    : disk(disk),
+      allocator(min_slack_bytes / kBlockSize),
+      writer(disk, allocator),
+      files(writer, pins, [this](FileId file_id, BlockRange range) {
+        damage.add_damage({file_id}, range, false);
+      }) {}
+
+IoResult<> AppliedState::load_checkpoint() {
+  std::vector<DamageList::Entry> damage_entries;
+  RANGEFS_RETURN_IF_ERROR(disk.read_checkpoints([&](std::string_view record) -> IoResult<> {
+    XdrReader reader{record};
+    reader(header, damage_entries);
+    rows.decode_checkpoint(reader, [&] { return reader.read_value<std::string>(); });
+    files.decode_checkpoint(reader);
+    allocator.decode_checkpoint(reader);
+    if (!reader.is_valid() || !reader.get_remaining().empty() || !header.anchor.is_valid()) {
+      return make_io_error(IoErrorKind::kCorrupt, "a checkpoint record is malformed");
+    }
+    if (stored_record_bytes_ == 0) counters.full_record_bytes = record.size();
+    stored_record_bytes_ += round_up_to_block(record.size());
+    return {};
+  }));
+  files.publish_decoded_maps();
+  for (const auto& entry : damage_entries) {
+    damage.add_damage(entry.key, entry.range, entry.is_confirmed);
+  }
+  for (const LogPosition position : list_snapshot_positions()) pins.snapshots.insert(position);
+  if (!rows.get_old_keys().empty()) next_row_key_.emplace();
+  if (!files.get_maps().get_old_keys().empty()) next_map_key_.emplace();
+  update_counters();
+  return {};
+}
+
+std::vector<LogPosition> AppliedState::list_snapshot_positions() const {
+  std::vector<LogPosition> positions;
+  for (auto row = rows.get_versions().lower_bound({make_snapshot_key(0), 0});
+       row != rows.get_versions().end() && row->first.key.table == MetadataTable::kSnapshots;
+       ++row) {
+    if (row->first.is_current()) positions.push_back(row->first.key.id);
+  }
+  return positions;
+}
+
+void AppliedState::erase_rows(const MetadataKey& key, LogPosition position) {
+  std::vector<MetadataKey> keys;
+  for (auto row = rows.get_versions().lower_bound({key, 0});
+       row != rows.get_versions().end() && key.covers(row->first.key); ++row) {
+    if (row->first.is_current()) keys.push_back(row->first.key);
+  }
+  for (const MetadataKey& erased_key : keys) {
+    rows.preserve_version(erased_key, position, pins);
+    rows.erase_version({erased_key});
+  }
+  if (key == make_file_key(key.id)) files.erase_file(key.id, position);
+  if (key.table == MetadataTable::kSnapshots && !keys.empty()) {
+    pins.snapshots.erase(pins.snapshots.find(key.id));
+    next_row_key_ = next_map_key_ = VersionKey{};
+  }
+}
+
+void AppliedState::apply_operation(const Operation& operation, LogPosition position) {
+  if (operation.changes_data()) return files.apply_operation(operation, position);
+  if (operation.kind == OperationKind::kEraseRow) return erase_rows(operation.key, position);
+  const bool is_new = rows.preserve_version(operation.key, position, pins) == nullptr;
+  rows.put_version({operation.key}, {position, std::string{operation.bytes}});
+  if (operation.key.table == MetadataTable::kSnapshots && is_new) {
+    files.finish_edits();
+    pins.snapshots.insert(operation.key.id);
+  }
+}
+
+void AppliedState::apply_mutations(std::string_view bytes, LogPosition max_position) {
+  while (const auto mutation = take_mutation(bytes)) {
+    const LogPosition position = mutation->cursor.position;
+    if (position > max_position) return;
+    // A malformed mutation has stopped the store when it was logged or replayed.
+    static_cast<void>(visit_operations(mutation->operations, [&](const Operation& operation) {
+      apply_operation(operation, position);
+      return IoResult<>{};
+    }));
+    header.epochs.advance_position(header.anchor.cursor.position, position);
+    header.anchor.cursor = mutation->cursor;
+  }
+}
+
+void AppliedState::update_counters() {
+  counters.used_bytes = allocator.get_used_count() * kBlockSize;
+  counters.free_bytes = allocator.get_free_count() * kBlockSize;
+  counters.released_bytes = allocator.get_released_count() * kBlockSize;
+}
+
+IoResult<> AppliedState::publish_changes() {
+  allocator.set_may_grow(counters.may_grow_pool);
+  auto published = files.publish_edits();
+  update_counters();
+  return published;
+}
+
+bool AppliedState::erase_unpinned_versions() {
+  if (!next_row_key_ && !next_map_key_) return false;
+  erase_unpinned(rows, pins, next_row_key_, kRowsPerStep,
+                 [&](const VersionKey& key) { rows.erase_version(key); });
+  erase_unpinned(files.get_maps(), pins, next_map_key_, kMapsPerStep,
+                 [&](const VersionKey& key) { files.erase_version(key); });
+  update_counters();
+  return true;
+}
+
+void AppliedState::unpin_position(LogPosition position, bool is_snapshot) {
+  const std::lock_guard lock{mutex};
+  auto& positions = is_snapshot ? pins.snapshots : pins.views;
+  positions.erase(positions.find(position));
+  next_row_key_ = next_map_key_ = VersionKey{};
+}
+
+IoResult<AppliedState::Checkpoint> AppliedState::encode_checkpoint(bool may_compact) {
+  RANGEFS_RETURN_IF_ERROR(publish_changes());
+  const uint64_t max_stored_bytes =
+      std::max(kMinCompactionBytes, kMaxRecordAmplification * counters.full_record_bytes);
+  Checkpoint checkpoint{.is_full = stored_record_bytes_ == 0 ||
+                                   (may_compact && stored_record_bytes_ >= max_stored_bytes),
+                        .anchor = header.anchor};
+  XdrWriter& record = checkpoint.record;
+  auto damage_entries = damage.list_entries();
+  damage_entries.resize(std::min(damage_entries.size(), kMaxStoredDamageCount));
+  record(header, damage_entries);
+  rows.encode_checkpoint(record, checkpoint.is_full, std::ref(record));
+  files.encode_checkpoint(record, checkpoint.is_full);
+  allocator.encode_checkpoint(record, checkpoint.is_full);
+  ++counters.encoded_checkpoint_count;
+  update_counters();
+  return checkpoint;
+}
+
+IoResult<> AppliedState::commit_checkpoint(const Checkpoint& checkpoint) {
+  const std::string_view record = checkpoint.record.get_bytes();
+  RANGEFS_RETURN_IF_ERROR(checkpoint.is_full ? disk.replace_checkpoints(record)
+                                             : disk.append_checkpoint(record));
+  const std::lock_guard lock{mutex};
+  if (checkpoint.is_full) {
+    counters.full_record_bytes = record.size();
+    stored_record_bytes_ = 0;
+  }
+  stored_record_bytes_ += round_up_to_block(record.size());
+  // Before any block is reused: see `read_version`.
+  ++counters.committed_checkpoint_count;
+  allocator.complete_checkpoint();
+  update_counters();
+  return {};
+}
+
+IoResult<> AppliedState::write_checkpoint() {
+  std::unique_lock lock{mutex};
+  const auto checkpoint = encode_checkpoint(true);
+  lock.unlock();
+  RANGEFS_RETURN_IF_ERROR(checkpoint);
+  RANGEFS_RETURN_IF_ERROR(disk.sync_blocks());
+  return commit_checkpoint(*checkpoint);
+}
+
+IoResult<SharedBlockMap> AppliedState::find_map(FileId file_id, LogPosition position) {
+  if (position == kCurrentPosition) return files.find_published_map(file_id);
+  const std::lock_guard lock{mutex};
+  if (files.has_unpublished_edits(file_id)) RANGEFS_RETURN_IF_ERROR(publish_changes());
+  const auto* entry = files.get_maps().find_version(make_file_key(file_id), position);
+  return entry != nullptr ? entry->second.value : std::make_shared<BlockMap>();
+}
+
+// Readers hold no lock on blocks. A block that a reader's map refers to is overwritten only after a
+// newer map has been published and a checkpoint committed, and then it fails verification.
+IoResult<> AppliedState::read_version(FileId file_id, LogPosition position, ReadMode mode,
+                                      FileRead read) {
+  const BlockSource source{disk, mode};
+  while (true) {
+    const uint64_t checkpoint_count = counters.committed_checkpoint_count;
+    const auto map = find_map(file_id, position);
+    RANGEFS_RETURN_IF_ERROR(map);
+    FileReader reader{source, file_id, **map};
+    auto result = read(reader);
+    if (result || checkpoint_count == counters.committed_checkpoint_count ||
+        find_map(file_id, position).value_or(nullptr) == *map) {
+      return result;
+    }
+  }
+}
+
+}  // namespace rangefs

@@ -1,0 +1,119 @@
+#pragma once
+
+#include "storage/apply/damage_list.h"
+#include "storage/apply/file_data.h"
+#include "storage/blocks/file_reader.h"
+#include "storage/epoch_history.h"
+
+namespace rangefs {
+
+/// A file that an interrupted snapshot installation has brought to the start position of its
+/// current version only up to `end_offset`.
+struct PartialCopy {
+  FileId file_id = 0;
+  /// The rest is from this position or a later one. Nothing if the rest is empty.
+  std::optional<LogPosition> base_position;
+  uint64_t end_offset = 0;
+};
+
+/// What a checkpoint records besides rows, block maps and free space.
+struct StateHeader {
+  enum class Phase : uint32_t {
+    kEmpty,  ///< The disk was never initialized.
+    kComplete,
+    kInstalling,          ///< The block maps are exact at their start positions.
+    kInstallingVersion1,  ///< The block maps are of no known position.
+  };
+
+  Phase phase = Phase::kEmpty;
+  LogAnchor anchor;  ///< Of the last applied frame.
+  EpochHistory epochs;
+  std::vector<PartialCopy> partial_copies;
+  /// Data files of format version 1 may contain mutations up to here that are not committed.
+  LogPosition rewind_limit = 0;
+  FileId scrub_file_id = 0;  ///< Where the scrub continues; 0 between passes.
+  int64_t scrub_start_seconds = 0;
+};
+
+/// The store at the last applied log position: what a checkpoint saves and what views read. It
+/// trails the state that requests see, which is the StoreState.
+///
+/// Hold `mutex` to use it, except where noted. That mutex is held during I/O.
+class AppliedState {
+ public:
+  using Rows = VersionTable<std::string>;
+  using FileRead = absl::FunctionRef<IoResult<>(FileReader&)>;
+
+  struct Checkpoint {
+    XdrWriter record;
+    bool is_full = false;
+    LogAnchor anchor;
+  };
+
+  /// `disk` must outlive the state. See BlockAllocator for the slack.
+  AppliedState(Disk& disk, uint64_t min_slack_bytes);
+
+  /// Loads the disk's checkpoint. The phase stays kEmpty if there is none.
+  IoResult<> load_checkpoint();
+
+  /// Applies verified mutations, whose bytes must stay valid until `publish_changes`.
+  void apply_mutations(std::string_view bytes, LogPosition max_position = kCurrentPosition);
+  void apply_operation(const Operation& operation, LogPosition position);
+  /// Writes the new blocks, after which readers see them. After a failure it can be called again.
+  IoResult<> publish_changes();
+
+  /// Of the named snapshots, ascending.
+  [[nodiscard]] std::vector<LogPosition> list_snapshot_positions() const;
+  /// Erases a few versions that nothing is pinned at any more. Returns whether there is more to do.
+  bool erase_unpinned_versions();
+  /// Call without `mutex`.
+  void unpin_position(LogPosition position, bool is_snapshot);
+
+  /// Encodes the changes since the previous checkpoint, or everything if those have piled up and
+  /// `may_compact`. `commit_checkpoint` must succeed before the next call.
+  IoResult<Checkpoint> encode_checkpoint(bool may_compact);
+  /// Call without `mutex`, after `Disk::sync_blocks`. After a failure it can be called again.
+  IoResult<> commit_checkpoint(const Checkpoint& checkpoint);
+  /// Encodes, syncs and commits. Call without `mutex`.
+  IoResult<> write_checkpoint();
+
+  /// Runs `read` on the version of a file at `position`, and again if it fails because the blocks
+  /// were reused meanwhile. Call without `mutex`; with kCurrentPosition it does not take it.
+  IoResult<> read_version(FileId file_id, LogPosition position, ReadMode mode, FileRead read);
+  /// Never null. Call without `mutex`.
+  IoResult<SharedBlockMap> find_map(FileId file_id, LogPosition position);
+
+  /// Thread-safe.
+  struct Counters {
+    std::atomic<uint64_t> used_bytes = 0;
+    std::atomic<uint64_t> free_bytes = 0;
+    std::atomic<uint64_t> released_bytes = 0;  ///< The next checkpoint frees them.
+    std::atomic<uint64_t> full_record_bytes = 0;
+    std::atomic<uint64_t> encoded_checkpoint_count = 0;
+    std::atomic<uint64_t> committed_checkpoint_count = 0;
+    std::atomic<bool> may_grow_pool = true;  ///< An input: see `BlockAllocator::set_may_grow`.
+  };
+
+  Disk& disk;
+  std::mutex mutex;
+  StateHeader header;
+  PinnedPositions pins;
+  Rows rows;
+  BlockAllocator allocator;
+  BlockWriter writer;
+  FileData files;
+  DamageList damage;  ///< Thread-safe.
+  Counters counters;
+
+ private:
+  void erase_rows(const MetadataKey& key, LogPosition position);
+  void update_counters();
+
+  /// Of the records on the disk. 0 forces a full record.
+  uint64_t stored_record_bytes_ = 0;
+  /// Where `erase_unpinned_versions` continues, in the rows and in the block maps.
+  std::optional<VersionKey> next_row_key_;
+  std::optional<VersionKey> next_map_key_;
+};
+
+}  // namespace rangefs

@@ -1,0 +1,243 @@
+#include "storage/apply/file_data.h"
+
+#include "storage/blocks/block_release.h"
+#include "storage/blocks/file_reader.h"
+
+namespace rangefs {
+
+using FillScope = TreeEditor::FillScope;
+
+std::vector<VersionKey> FileData::list_versions(FileId file_id) const {
+  std::vector<VersionKey> keys;
+  const Maps::Versions& versions = maps_.get_versions();
+  for (auto entry = versions.lower_bound({make_file_key(file_id), 0});
+       entry != versions.end() && entry->first.key.id == file_id; ++entry) {
+    keys.push_back(entry->first);
+  }
+  return keys;
+}
+
+std::vector<const BlockMap*> FileData::list_other_maps(const VersionKey& key) const {
+  std::vector<const BlockMap*> maps;
+  if (key.is_current() && maps_.get_old_keys().empty()) return maps;
+  const Maps::Versions& versions = maps_.get_versions();
+  for (auto entry = std::make_reverse_iterator(versions.upper_bound({key.key}));
+       entry != versions.rend() && entry->first.key == key.key; ++entry) {
+    if (entry->first != key) maps.push_back(entry->second.value.get());
+  }
+  return maps;
+}
+
+TreeEditor FileData::make_editor(const VersionKey& key, BlockMap& map) {
+  return {writer_, map, list_other_maps(key), [this, key](BlockRange range) {
+            if (key.is_current()) on_lost_(key.key.id, range);
+          }};
+}
+
+FileData::Edit& FileData::open_edit(FileId file_id, LogPosition position) {
+  const auto [entry, is_new] = edits_.try_emplace(file_id);
+  if (is_new) {
+    const auto* version = maps_.preserve_version(make_file_key(file_id), position, pins_);
+    if (version != nullptr) entry->second.map = *version->value;
+  }
+  entry->second.position = position;
+  return entry->second;
+}
+
+void FileData::patch_block(FileId file_id, Edit& edit, DataExtent extent, const char* bytes) {
+  if (extent.length == 0) return;
+  const uint64_t index = extent.offset / kBlockSize;
+  const auto [entry, is_new] = edit.dirty_blocks.try_emplace(index);
+  DirtyBlock& block = entry->second;
+  const LogPosition previous_change = std::exchange(block.change, edit.position);
+  if (!is_new && block.data == nullptr) return;
+  if (!block.copy) {
+    block.copy = std::make_unique_for_overwrite<std::array<char, kBlockSize>>();
+    if (!is_new) {
+      std::copy_n(block.data, kBlockSize, block.copy->data());
+    } else if (!FileReader{writer_, file_id, edit.map}.read_range(index * kBlockSize,
+                                                                  *block.copy)) {
+      // A checksum over the unverified rest would pass damage off as data.
+      on_lost_(file_id, {index, index + 1});
+      return;
+    }
+    block.data = block.copy->data();
+  }
+  const std::span<char> part{block.copy->data() + extent.offset % kBlockSize, extent.length};
+  if (bytes != nullptr) {
+    std::copy_n(bytes, part.size(), part.data());
+  } else if (std::any_of(part.begin(), part.end(), [](char byte) { return byte != 0; })) {
+    std::fill(part.begin(), part.end(), '\0');
+  } else if (is_new) {
+    edit.dirty_blocks.erase(entry);
+  } else {
+    block.change = previous_change;
+  }
+}
+
+void FileData::write_range(FileId file_id, Edit& edit, uint64_t offset, std::string_view data) {
+  while (!data.empty()) {
+    const size_t size = std::min(data.size(), kBlockSize - offset % kBlockSize);
+    if (size == kBlockSize) {
+      edit.dirty_blocks[offset / kBlockSize] = {.data = data.data(), .change = edit.position};
+    } else {
+      patch_block(file_id, edit, {offset, size}, data.data());
+    }
+    offset += size;
+    data.remove_prefix(size);
+  }
+}
+
+void FileData::zero_range(FileId file_id, Edit& edit, uint64_t offset, uint64_t end_offset) {
+  const uint64_t head_end_offset = std::min(round_up_to_block(offset), end_offset);
+  const uint64_t tail_offset = std::max(end_offset / kBlockSize * kBlockSize, head_end_offset);
+  patch_block(file_id, edit, {offset, head_end_offset - offset}, nullptr);
+  patch_block(file_id, edit, {tail_offset, end_offset - tail_offset}, nullptr);
+  if (head_end_offset == tail_offset) return;
+
+  const BlockRange range{head_end_offset / kBlockSize, tail_offset / kBlockSize};
+  const BlockPointer hole{.change = edit.position};
+  TreeEditor editor = make_editor({make_file_key(file_id)}, edit.map);
+  // A reader may have seen these blocks, so they count as changed even if the tree has a hole.
+  std::vector<BlockEntry> entries;
+  for (auto block = edit.dirty_blocks.lower_bound(range.first);
+       block != edit.dirty_blocks.end() && block->first < range.end;
+       block = edit.dirty_blocks.erase(block)) {
+    entries.push_back({block->first, hole});
+  }
+  editor.fill_range({range.first, std::min(range.end, count_blocks(edit.map.legacy_size))}, hole,
+                    FillScope::kAll);
+  editor.fill_range(range, hole, FillScope::kNonHoles);
+  editor.put_entries(entries);
+  if (tail_offset >= edit.map.legacy_size) {
+    edit.map.legacy_size = std::min(edit.map.legacy_size, head_end_offset);
+  }
+}
+
+void FileData::apply_operation(const Operation& operation, LogPosition position) {
+  const FileId file_id = operation.key.id;
+  if (operation.kind == OperationKind::kWrite) {
+    write_range(file_id, open_edit(file_id, position), operation.offset, operation.bytes);
+  } else if (edits_.contains(file_id) || maps_.get_versions().contains({operation.key})) {
+    zero_range(file_id, open_edit(file_id, position), operation.offset, operation.get_end_offset());
+  }
+}
+
+void FileData::begin_version(FileId file_id, LogPosition position, bool is_whole_copy) {
+  BlockMap& map = open_edit(file_id, position).map;
+  if (is_whole_copy) map.tracked_position = position;
+}
+
+void FileData::fill_blocks(FileId file_id, BlockRange range, uint64_t address,
+                           LogPosition position) {
+  Edit& edit = open_edit(file_id, position);
+  edit.dirty_blocks.erase(edit.dirty_blocks.lower_bound(range.first),
+                          edit.dirty_blocks.lower_bound(range.end));
+  TreeEditor editor = make_editor({make_file_key(file_id)}, edit.map);
+  const BlockPointer value{.address = address, .change = position};
+  if (range.get_count() > BlockMap::kMaxRecentCount) {
+    return editor.fill_range(range, value, FillScope::kAll);
+  }
+  for (uint64_t index = range.first; index < range.end; ++index) {
+    editor.put_entries({{{static_cast<uint32_t>(index), value}}});
+  }
+}
+
+void FileData::finish_edit(FileId file_id, Edit& edit) {
+  std::vector<BlockEntry> entries;
+  entries.reserve(edit.dirty_blocks.size());
+  for (const auto& [index, block] : edit.dirty_blocks) {
+    entries.push_back({index, block.data != nullptr
+                                  ? writer_.store_block({block.data, kBlockSize}, block.change)
+                                  : BlockPointer{BlockPointer::kLost, 0, block.change}});
+  }
+  const VersionKey key{make_file_key(file_id)};
+  make_editor(key, edit.map).put_entries(entries);
+  maps_.put_version(key, {edit.position, std::make_shared<BlockMap>(std::move(edit.map))});
+  unpublished_file_ids_.insert(unpublished_file_ids_.end(), file_id);
+}
+
+void FileData::finish_edits() {
+  for (auto& [file_id, edit] : edits_) finish_edit(file_id, edit);
+  edits_.clear();
+}
+
+void FileData::erase_file(FileId file_id, LogPosition position) {
+  if (auto edit = edits_.extract(file_id)) finish_edit(file_id, edit.mapped());
+  if (maps_.preserve_version(make_file_key(file_id), position, pins_) != nullptr) {
+    erase_version({make_file_key(file_id)});
+  }
+}
+
+void FileData::erase_version(VersionKey key) {
+  release_unshared_blocks(writer_, *maps_.get_versions().at(key).value, list_other_maps(key));
+  maps_.erase_version(key);
+  unpublished_file_ids_.insert(key.key.id);
+}
+
+void FileData::rewrite_version(const VersionKey& key,
+                               absl::FunctionRef<void(BlockMap&, TreeEditor&)> edit) {
+  const auto [start_position, old_map] = maps_.get_versions().at(key);
+  const auto map = std::make_shared<BlockMap>(*old_map);
+  TreeEditor editor = make_editor(key, *map);
+  edit(*map, editor);
+  maps_.put_version(key, {start_position, map});
+  unpublished_file_ids_.insert(key.key.id);
+}
+
+void FileData::reset_history(FileId file_id, LogPosition position, uint64_t legacy_size) {
+  const auto* entry = maps_.find_version(make_file_key(file_id), kCurrentPosition);
+  const auto map = std::make_shared<BlockMap>(entry != nullptr ? *entry->second.value : BlockMap{});
+  map->tracked_position = position;
+  map->legacy_size = legacy_size;
+  maps_.put_version({make_file_key(file_id)}, {position, map});
+  unpublished_file_ids_.insert(file_id);
+}
+
+IoResult<> FileData::publish_edits() {
+  finish_edits();
+  RANGEFS_RETURN_IF_ERROR(writer_.flush_blocks());
+  for (const FileId file_id : unpublished_file_ids_) {
+    const auto* entry = maps_.find_version(make_file_key(file_id), kCurrentPosition);
+    Shard& shard = published_shards_[file_id % published_shards_.size()];
+    SharedBlockMap old_map;
+    const std::lock_guard lock{shard.mutex};
+    if (entry == nullptr) {
+      shard.maps.erase(file_id);
+    } else {
+      old_map = std::exchange(shard.maps[file_id], entry->second.value);
+    }
+  }
+  unpublished_file_ids_.clear();
+  return {};
+}
+
+SharedBlockMap FileData::find_published_map(FileId file_id) const {
+  static const SharedBlockMap empty_map = std::make_shared<BlockMap>();
+  const Shard& shard = published_shards_[file_id % published_shards_.size()];
+  const std::lock_guard lock{shard.mutex};
+  const auto entry = shard.maps.find(file_id);
+  return entry == shard.maps.end() ? empty_map : entry->second;
+}
+
+void FileData::encode_checkpoint(XdrWriter& writer, bool is_full) {
+  maps_.encode_checkpoint(writer, is_full, [&](const SharedBlockMap& map) { writer(*map); });
+}
+
+void FileData::decode_checkpoint(XdrReader& reader) {
+  maps_.decode_checkpoint(reader, [&] {
+    const auto map = std::make_shared<BlockMap>();
+    if (!reader(*map) || !map->is_valid()) reader.fail();
+    map->recent_entries.shrink_to_fit();
+    return map;
+  });
+}
+
+void FileData::publish_decoded_maps() {
+  for (const auto& [key, version] : maps_.get_versions()) {
+    if (!key.is_current()) continue;
+    published_shards_[key.key.id % published_shards_.size()].maps[key.key.id] = version.value;
+  }
+}
+
+}  // namespace rangefs

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <mutex>
+
+#include "storage/apply/version_table.h"
+#include "storage/blocks/tree_editor.h"
+
+namespace rangefs {
+
+/// The block maps of all files, in every version that is still needed. Applies operations on data.
+/// Not thread-safe, except where noted.
+class FileData {
+ public:
+  using Maps = VersionTable<SharedBlockMap>;
+  /// Gets blocks of the current version that became lost because they could not be read.
+  using LossHandler = std::function<void(FileId, BlockRange)>;
+
+  FileData(BlockWriter& writer, const PinnedPositions& pins, LossHandler on_lost)
+      : writer_(writer), pins_(pins), on_lost_(std::move(on_lost)) {}
+
+  /// The bytes of a write must stay valid until `finish_edits`.
+  /// Precondition: `operation.changes_data()`.
+  void apply_operation(const Operation& operation, LogPosition position);
+  /// Makes `position` the start of a new current version, whether or not operations follow.
+  /// Precondition: no edit is open.
+  void begin_version(FileId file_id, LogPosition position, bool is_whole_copy);
+  /// Replaces every block of the range with a hole or with lost blocks, as a change at `position`.
+  void fill_blocks(FileId file_id, BlockRange range, uint64_t address, LogPosition position);
+  /// Ends the current version, if there is one.
+  void erase_file(FileId file_id, LogPosition position);
+  /// Turns the operations so far into versions. Must precede a new pinned position.
+  void finish_edits();
+  /// Finishes the edits, writes the new blocks, and then shows the new versions to
+  /// `find_published_map`. After a failure it can be called again.
+  IoResult<> publish_edits();
+  [[nodiscard]] bool has_unpublished_edits(FileId file_id) const {
+    return unpublished_file_ids_.contains(file_id);
+  }
+
+  // These require that no edit is open.
+
+  [[nodiscard]] const Maps& get_maps() const { return maps_; }
+  /// Oldest first.
+  [[nodiscard]] std::vector<VersionKey> list_versions(FileId file_id) const;
+  /// Changes how a version is stored, but not its position.
+  void rewrite_version(const VersionKey& key, absl::FunctionRef<void(BlockMap&, TreeEditor&)> edit);
+  /// Declares that the current version, which may be empty, is the file's data at `position`, and
+  /// that nothing is known of earlier changes.
+  void reset_history(FileId file_id, LogPosition position, uint64_t legacy_size);
+  void erase_version(VersionKey key);
+
+  void encode_checkpoint(XdrWriter& writer, bool is_full);
+  void decode_checkpoint(XdrReader& reader);
+  /// Call after the last `decode_checkpoint`.
+  void publish_decoded_maps();
+
+  /// The current version, as of the last `publish_edits`. Never null. Thread-safe.
+  [[nodiscard]] SharedBlockMap find_published_map(FileId file_id) const;
+
+ private:
+  /// The new contents of a block.
+  struct DirtyBlock {
+    const char* data = nullptr;  ///< Null if it is lost.
+    std::unique_ptr<std::array<char, kBlockSize>> copy;
+    LogPosition change = 0;
+  };
+
+  struct Edit {
+    BlockMap map;
+    absl::btree_map<uint32_t, DirtyBlock> dirty_blocks;
+    LogPosition position = 0;
+  };
+
+  struct alignas(64) Shard {
+    mutable std::mutex mutex;
+    absl::flat_hash_map<FileId, SharedBlockMap> maps;
+  };
+
+  Edit& open_edit(FileId file_id, LogPosition position);
+  void finish_edit(FileId file_id, Edit& edit);
+  /// The other versions of the file, newest first.
+  [[nodiscard]] std::vector<const BlockMap*> list_other_maps(const VersionKey& key) const;
+  TreeEditor make_editor(const VersionKey& key, BlockMap& map);
+  /// Replaces part of one block with `bytes`, or with zeros if that is null.
+  void patch_block(FileId file_id, Edit& edit, DataExtent extent, const char* bytes);
+  void write_range(FileId file_id, Edit& edit, uint64_t offset, std::string_view data);
+  void zero_range(FileId file_id, Edit& edit, uint64_t offset, uint64_t end_offset);
+
+  BlockWriter& writer_;
+  const PinnedPositions& pins_;
+  const LossHandler on_lost_;
+  Maps maps_;
+  absl::btree_map<FileId, Edit> edits_;
+  absl::btree_set<FileId> unpublished_file_ids_;
+  std::array<Shard, 256> published_shards_;
+};
+
+}  // namespace rangefs

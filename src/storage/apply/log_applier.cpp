@@ -1,0 +1,35 @@
+#include "storage/apply/log_applier.h"
+
+namespace rangefs {
+
+bool LogApplier::apply_frames() {
+  std::unique_lock lock{state_.mutex, std::defer_lock};
+  if (unpublished_frames_.empty()) {
+    unpublished_frames_ = log_.list_unapplied_frames(log_.get_file().get_max_frame_size());
+    if (unpublished_frames_.empty()) return false;
+    lock.lock();
+    for (const Frame& frame : unpublished_frames_) state_.apply_mutations(frame.get_payload());
+    state_.header.anchor.log_offset = unpublished_frames_.back().get_end_offset();
+  } else {
+    if (log_.get_failure()) return false;
+    lock.lock();
+  }
+  const auto published = state_.publish_changes();
+  lock.unlock();
+  if (!published) return space_.handle_write_error(published.error());
+
+  const std::vector<Frame> frames = std::exchange(unpublished_frames_, {});
+  for (const Frame& frame : frames) {
+    static_cast<void>(
+        visit_mutations(frame.get_payload(), [&](const Operation& operation, LogPosition position) {
+          if (operation.changes_data()) retire_operation_(operation, position);
+          return IoResult<>{};
+        }));
+  }
+  log_.release_applied_frames(frames.size());
+  space_.handle_write_success();
+  space_.refresh_space();
+  return true;
+}
+
+}  // namespace rangefs

@@ -1,0 +1,84 @@
+#include "storage/apply/space_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+namespace rangefs {
+namespace {
+
+/// The pool stops growing for the sake of sequential writes at this share of the file system.
+constexpr uint64_t kMinUnallocatedDivisor = 10;
+/// For the pool's next file, and for a new file of checkpoint records.
+constexpr uint64_t kMinAvailableFileCount = 16;
+
+constexpr uint64_t subtract_saturating(uint64_t left, uint64_t right) {
+  return left - std::min(left, right);
+}
+
+}  // namespace
+
+uint64_t SpaceMonitor::get_checkpoint_headroom() const {
+  return 4 * state_.counters.full_record_bytes;
+}
+
+bool SpaceMonitor::is_file_system_full() const {
+  return unallocated_bytes_ < reserve_bytes_ + get_checkpoint_headroom();
+}
+
+void SpaceMonitor::refresh_space() {
+  const std::lock_guard lock{mutex_};
+  Disk& disk = state_.disk;
+  const uint64_t pool_free_bytes = state_.counters.free_bytes;
+  auto space = disk.query_space();
+  // After a restart the reserve usually exists, and takes no further space.
+  if (!has_reserve_ || (space && !*has_reserve_ && space->available_bytes >= reserve_bytes_ &&
+                        space->available_bytes + pool_free_bytes >= 2 * reserve_bytes_)) {
+    has_reserve_ = disk.resize_reserve(reserve_bytes_).has_value();
+    space = disk.query_space();
+  }
+  if (space) {
+    total_bytes_ = space->total_bytes;
+    unallocated_bytes_ = space->available_bytes;
+    available_file_count_ = space->available_file_count;
+  }
+  const uint64_t growth_bytes = subtract_saturating(unallocated_bytes_, get_checkpoint_headroom());
+  spare_bytes_ = subtract_saturating(growth_bytes + pool_free_bytes, reserve_bytes_);
+  state_.counters.may_grow_pool =
+      growth_bytes >= std::max(total_bytes_ / kMinUnallocatedDivisor, 4 * reserve_bytes_);
+  const bool is_out_of_space = error_count_ > 0 || !*has_reserve_ || spare_bytes_ == 0 ||
+                               available_file_count_ < kMinAvailableFileCount;
+  if (is_out_of_space_.exchange(is_out_of_space) == is_out_of_space) return;
+  log_.set_out_of_space(is_out_of_space);
+  if (is_out_of_space) {
+    spdlog::error("{} is out of space (available_bytes={}, available_inodes={}): refusing writes",
+                  disk.get_name(), unallocated_bytes_.load(), available_file_count_.load());
+  } else {
+    spdlog::info("{} has space again: accepting writes", disk.get_name());
+  }
+}
+
+bool SpaceMonitor::handle_write_error(const IoError& error) {
+  if (error.kind == IoErrorKind::kWouldBlock) return false;
+  if (error.kind != IoErrorKind::kNoSpace) {
+    log_.report_failure(error);
+    return true;
+  }
+  {
+    const std::lock_guard lock{mutex_};
+    static_cast<void>(state_.disk.resize_reserve(0));
+    has_reserve_ = false;
+  }
+  const bool is_first_error = ++error_count_ == 1;
+  refresh_space();
+  return is_first_error;
+}
+
+SpaceUsage SpaceMonitor::get_space_usage() const {
+  const uint64_t available_bytes =
+      is_out_of_space_ ? 0 : spare_bytes_ + state_.counters.released_bytes;
+  return {.total_bytes = total_bytes_,
+          .available_bytes = available_bytes,
+          // A file takes no inode of the file system, and less than a block until it has data.
+          .available_file_count = available_bytes / kBlockSize};
+}
+
+}  // namespace rangefs

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "storage/apply/applied_state.h"
+#include "storage/log/log_writer.h"
+
+namespace rangefs {
+
+/// Decides when writes are refused for lack of space. They are refused well before the disk is
+/// full. If another program fills it anyway, releasing the reserve lets acknowledged writes, and
+/// the deletions queued behind them, reach the block pool. Thread-safe.
+class SpaceMonitor {
+ public:
+  /// `state` and `log` must outlive the monitor.
+  SpaceMonitor(AppliedState& state, LogWriter& log, uint64_t reserve_bytes)
+      : state_(state), log_(log), reserve_bytes_(reserve_bytes) {}
+
+  /// Queries the disk.
+  void refresh_space();
+  /// Releases the reserve if `error` is kNoSpace, and otherwise stops the store unless the error is
+  /// transient. Returns whether anything changed, so that the task should be tried again at once.
+  bool handle_write_error(const IoError& error);
+  void handle_write_success() { error_count_ = 0; }
+
+  [[nodiscard]] bool is_out_of_space() const { return is_out_of_space_; }
+  /// Whether a write has failed even without the reserve.
+  [[nodiscard]] bool is_stalled() const { return error_count_ > 1; }
+  /// What the file system has free.
+  [[nodiscard]] uint64_t get_unallocated_bytes() const { return unallocated_bytes_; }
+  /// How much more can be stored before writes are refused.
+  [[nodiscard]] uint64_t get_spare_bytes() const { return spare_bytes_; }
+  /// Whether the file system has too little left for checkpoints and the reserve.
+  [[nodiscard]] bool is_file_system_full() const;
+  /// As clients see it, without `file_count`.
+  [[nodiscard]] SpaceUsage get_space_usage() const;
+
+ private:
+  /// What checkpoint records may still add, until they are compacted.
+  [[nodiscard]] uint64_t get_checkpoint_headroom() const;
+
+  AppliedState& state_;
+  LogWriter& log_;
+  const uint64_t reserve_bytes_;
+  std::atomic<uint64_t> error_count_ = 0;  ///< Consecutive. The first one releases the reserve.
+  std::atomic<bool> is_out_of_space_ = false;
+  std::atomic<uint64_t> total_bytes_ = 0;
+  std::atomic<uint64_t> unallocated_bytes_ = 0;
+  std::atomic<uint64_t> spare_bytes_ = 0;
+  std::atomic<uint64_t> available_file_count_ = 0;
+
+  std::mutex mutex_;
+  std::optional<bool> has_reserve_;  ///< Unknown until the first attempt to allocate it.
+};
+
+}  // namespace rangefs

@@ -1,0 +1,1 @@
+rangefs_add_library(storage_blocks rangefs_storage_base)

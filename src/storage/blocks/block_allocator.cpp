@@ -1,0 +1,177 @@
+#include "storage/blocks/block_allocator.h"
+
+#include <bit>
+#include <numeric>
+
+#include "base/check.h"
+
+namespace rangefs {
+namespace {
+
+/// A region with at most this many used blocks is as good as a new one.
+constexpr uint64_t kMaxSparseRegionUsedCount = BlockAllocator::kRegionBlockCount / 8;
+constexpr uint64_t kMaxEndIndex = uint64_t{1} << 35;
+
+constexpr uint64_t get_bit(uint64_t index) { return uint64_t{1} << index % 64; }
+constexpr size_t get_word_index(uint64_t index) {
+  return index % BlockAllocator::kRegionBlockCount / 64;
+}
+
+}  // namespace
+
+void BlockAllocator::unlist_region(uint32_t region_index) {
+  const Region& region = regions_[region_index];
+  if (region.is_discarded) {
+    discarded_regions_.erase(region_index);
+  } else {
+    free_count_ -= region.free_count;
+    candidates_.erase({kRegionBlockCount - region.free_count, region_index});
+  }
+}
+
+void BlockAllocator::list_region(uint32_t region_index) {
+  Region& region = regions_[region_index];
+  region.free_count = 0;
+  for (const uint64_t word : region.free_bits) region.free_count += std::popcount(word);
+  if (region.is_discarded) {
+    discarded_regions_.insert(region_index);
+  } else if (region.free_count > 0) {
+    free_count_ += region.free_count;
+    if (region_index == current_region_) return;
+    candidates_.insert({kRegionBlockCount - region.free_count, region_index});
+  }
+}
+
+void BlockAllocator::mark_dirty(uint32_t region_index) {
+  if (!std::exchange(regions_[region_index].is_dirty, true)) dirty_regions_.push_back(region_index);
+}
+
+uint64_t BlockAllocator::get_used_count() const {
+  return end_index_ - free_count_ - released_count_ - checkpoint_count_ -
+         discarded_regions_.size() * kRegionBlockCount;
+}
+
+uint64_t BlockAllocator::get_slack_count() const {
+  return std::max(min_slack_count_, get_used_count() / 4);
+}
+
+void BlockAllocator::select_region() {
+  current_region_.reset();
+  const bool reuses_space =
+      !candidates_.empty() && (candidates_.begin()->first <= kMaxSparseRegionUsedCount ||
+                               !may_grow_ || free_count_ >= get_slack_count());
+  if (!reuses_space && discarded_regions_.empty()) {
+    append_count_ = kRegionBlockCount - end_index_ % kRegionBlockCount;
+    return;
+  }
+  const uint32_t index = reuses_space ? candidates_.begin()->second : *discarded_regions_.begin();
+  unlist_region(index);
+  current_region_ = index;
+  regions_[index].is_discarded = false;
+  list_region(index);
+}
+
+uint64_t BlockAllocator::allocate_block() {
+  const bool has_block = current_region_ ? regions_[*current_region_].free_count > 0
+                                         : append_count_ > 0 && (may_grow_ || candidates_.empty());
+  if (!has_block) select_region();
+  if (!current_region_) {
+    --append_count_;
+    regions_.resize(end_index_ / kRegionBlockCount + 1);
+    return end_index_++;
+  }
+  Region& region = regions_[*current_region_];
+  const auto word = std::find_if(region.free_bits.begin(), region.free_bits.end(),
+                                 [](uint64_t bits) { return bits != 0; });
+  const uint64_t index = *current_region_ * kRegionBlockCount +
+                         (word - region.free_bits.begin()) * 64 + std::countr_zero(*word);
+  *word &= *word - 1;
+  --region.free_count;
+  --free_count_;
+  mark_dirty(*current_region_);
+  return index;
+}
+
+bool BlockAllocator::is_used(uint64_t index) const {
+  if (index >= end_index_) return false;
+  uint64_t word = regions_[index / kRegionBlockCount].free_bits[get_word_index(index)];
+  for (const Bitmaps* bitmaps : {&released_bits_, &checkpoint_bits_}) {
+    const auto bitmap = bitmaps->find(index / kRegionBlockCount);
+    if (bitmap != bitmaps->end()) word |= bitmap->second[get_word_index(index)];
+  }
+  return (word & get_bit(index)) == 0;
+}
+
+void BlockAllocator::release_block(uint64_t index) {
+  RANGEFS_CHECK(is_used(index));
+  released_bits_[index / kRegionBlockCount][get_word_index(index)] |= get_bit(index);
+  ++released_count_;
+  mark_dirty(index / kRegionBlockCount);
+}
+
+void BlockAllocator::encode_checkpoint(XdrWriter& writer, bool is_full) {
+  RANGEFS_CHECK(checkpoint_bits_.empty());
+  checkpoint_bits_ = std::exchange(released_bits_, {});
+  checkpoint_count_ = std::exchange(released_count_, 0);
+  std::vector<uint32_t> region_indexes = std::exchange(dirty_regions_, {});
+  if (is_full) {
+    region_indexes.resize(regions_.size());
+    std::iota(region_indexes.begin(), region_indexes.end(), 0);
+  }
+  writer(end_index_);
+  for (const uint32_t region_index : region_indexes) {
+    Region& region = regions_[region_index];
+    region.is_dirty = false;
+    Bitmap bits = region.free_bits;
+    if (const auto released = checkpoint_bits_.find(region_index);
+        released != checkpoint_bits_.end()) {
+      std::transform(bits.begin(), bits.end(), released->second.begin(), bits.begin(),
+                     std::bit_or{});
+    }
+    if (is_full && bits == Bitmap{}) continue;
+    writer(true, region_index, region.is_discarded);
+    for (const uint64_t word : bits) writer(word);
+  }
+  writer(false);
+}
+
+void BlockAllocator::decode_checkpoint(XdrReader& reader) {
+  if (!reader(end_index_) || end_index_ > kMaxEndIndex) return reader.fail();
+  regions_.resize(
+      std::max<size_t>(regions_.size(), (end_index_ + kRegionBlockCount - 1) / kRegionBlockCount));
+  while (reader.read_value<bool>()) {
+    const auto region_index = reader.read_value<uint32_t>();
+    if (region_index >= regions_.size()) return reader.fail();
+    unlist_region(region_index);
+    reader(regions_[region_index].is_discarded);
+    for (uint64_t& word : regions_[region_index].free_bits) reader(word);
+    list_region(region_index);
+  }
+}
+
+void BlockAllocator::complete_checkpoint() {
+  for (const auto& [region_index, released] : std::exchange(checkpoint_bits_, {})) {
+    unlist_region(region_index);
+    Bitmap& bits = regions_[region_index].free_bits;
+    std::transform(bits.begin(), bits.end(), released.begin(), bits.begin(), std::bit_or{});
+    list_region(region_index);
+  }
+  checkpoint_count_ = 0;
+}
+
+std::optional<DataExtent> BlockAllocator::take_excess_region(bool is_space_low) {
+  // Twice the slack, so that a steady load does not discard and refill the same regions.
+  if (candidates_.empty() || candidates_.begin()->first > 0 ||
+      (!is_space_low && free_count_ <= 2 * get_slack_count())) {
+    return std::nullopt;
+  }
+  const uint32_t region_index = candidates_.begin()->second;
+  unlist_region(region_index);
+  regions_[region_index].is_discarded = true;
+  list_region(region_index);
+  mark_dirty(region_index);
+  constexpr uint64_t kRegionSize = kRegionBlockCount * kBlockSize;
+  return DataExtent{region_index * kRegionSize, kRegionSize};
+}
+
+}  // namespace rangefs

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "storage/blocks/block_allocator.h"
+#include "storage/blocks/block_source.h"
+
+namespace rangefs {
+
+/// Gives new blocks their addresses at once, and writes them later, together. As a BlockSource it
+/// also reads the blocks that it has not written yet. Not thread-safe.
+class BlockWriter final : public BlockSource {
+ public:
+  BlockWriter(Disk& disk, BlockAllocator& allocator)
+      : BlockSource(disk, ReadMode::kBlocking), allocator_(allocator) {}
+
+  /// `block` has `kBlockSize` bytes.
+  BlockPointer store_block(std::span<const char> block, LogPosition change);
+  /// See `BlockAllocator::release_block`.
+  void release_block(const BlockPointer& pointer) { allocator_.release_block(pointer.address - 1); }
+  /// Writes the stored blocks without syncing them. After a failure it can be called again.
+  IoResult<> flush_blocks();
+
+  IoResult<> read_unverified(uint64_t address, std::span<char> output) const override;
+
+ private:
+  BlockAllocator& allocator_;
+  std::vector<uint64_t> addresses_;
+  std::string blocks_;  ///< In the order of `addresses_`.
+  absl::flat_hash_map<uint64_t, size_t> offsets_by_address_;
+};
+
+}  // namespace rangefs

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "storage/blocks/block_writer.h"
+
+namespace rangefs {
+
+/// Changes a BlockMap by storing new nodes, and releases the blocks to which no version of the file
+/// refers any more. Never changes a stored block. Not thread-safe.
+class TreeEditor {
+ public:
+  /// The blocks that `fill_range` replaces.
+  enum class FillScope : uint8_t { kAll, kNonHoles, kUnwritten };
+
+  /// `other_maps` are the file's other versions, newest first. The children of a node that cannot
+  /// be read become lost, and `on_lost` gets their range.
+  TreeEditor(BlockWriter& writer, BlockMap& map, std::vector<const BlockMap*> other_maps,
+             std::function<void(BlockRange)> on_lost);
+
+  /// `entries` must be ascending.
+  void put_entries(std::span<const BlockEntry> entries);
+  /// Moves the recent entries into the tree.
+  void merge_recent_entries();
+  /// `value` is a hole or lost.
+  void fill_range(BlockRange range, const BlockPointer& value, FillScope scope);
+
+ private:
+  struct Fill {
+    BlockRange range;
+    BlockPointer value;
+    FillScope scope;
+
+    [[nodiscard]] bool replaces(const BlockPointer& pointer) const;
+  };
+
+  void load_node(const BlockPointer& pointer, uint32_t level, uint64_t first, IndexNode& node);
+  BlockPointer store_node(IndexNode& node);
+  void grow_tree(uint64_t end_index);
+  BlockPointer merge_subtree(const BlockPointer& pointer, uint32_t level, uint64_t first,
+                             std::span<const BlockEntry> entries);
+  BlockPointer fill_subtree(const BlockPointer& pointer, uint32_t level, uint64_t first,
+                            const Fill& fill);
+
+  BlockWriter& writer_;
+  BlockMap& map_;
+  std::vector<const BlockMap*> kept_maps_;
+  const std::function<void(BlockRange)> on_lost_;
+};
+
+}  // namespace rangefs

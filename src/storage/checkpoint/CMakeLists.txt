@@ -1,0 +1,1 @@
+rangefs_add_library(storage_checkpoint rangefs_storage_migration)

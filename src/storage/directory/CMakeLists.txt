@@ -1,0 +1,1 @@
+rangefs_add_library(storage_directory rangefs_storage_log)

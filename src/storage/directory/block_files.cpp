@@ -1,0 +1,166 @@
+#include "storage/directory/block_files.h"
+
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
+
+#include <algorithm>
+
+namespace rangefs {
+namespace {
+
+/// A log sync waits behind one batch of writeback. Batches grow with the backlog.
+constexpr uint64_t kMinWriteBackSize = 256 << 10;
+constexpr uint64_t kMaxWriteBackSize = 4 << 20;
+constexpr uint64_t kBatchesPerBacklog = 32;
+
+}  // namespace
+
+IoResult<std::unique_ptr<BlockFiles>> BlockFiles::open(const std::filesystem::path& path) {
+  auto files = std::make_unique<BlockFiles>();
+  files->path_ = path;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry{path, error}, end; !error && entry != end;
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    uint64_t index = 0;
+    if (absl::SimpleAtoi(name, &index) && std::to_string(index) == name && index < kMaxFileCount) {
+      RANGEFS_RETURN_IF_ERROR(files->open_file(index));
+    }
+  }
+  if (error) return make_system_error(error.value(), "list", path.native());
+  return files;
+}
+
+BlockFiles::~BlockFiles() {
+  for (const auto& file : files_) delete file.load();
+}
+
+BlockFiles::File* BlockFiles::find_file(uint64_t offset) const {
+  return offset / kFileSize < kMaxFileCount ? files_[offset / kFileSize].load() : nullptr;
+}
+
+IoResult<BlockFiles::File*> BlockFiles::open_file(uint64_t index) {
+  if (index >= kMaxFileCount) return make_system_error(ENOSPC, "extend", path_.native());
+  if (File* file = files_[index]) return file;
+  const std::filesystem::path path = path_ / std::to_string(index);
+  const std::lock_guard lock{mutex_};
+  if (File* file = files_[index]) return file;
+  auto descriptor = open_path(path, O_RDWR | O_CREAT | O_NOFOLLOW);
+  RANGEFS_RETURN_IF_ERROR(descriptor);
+  fcntl(descriptor->get(), F_SETFL, O_NOATIME);
+  // Neighboring blocks belong to unrelated files.
+  posix_fadvise(descriptor->get(), 0, 0, POSIX_FADV_RANDOM);
+  if (lseek(descriptor->get(), 0, SEEK_END) == 0) RANGEFS_RETURN_IF_ERROR(sync_path(path_));
+  return files_[index] = new File{path, std::move(*descriptor)};
+}
+
+IoResult<> BlockFiles::read_file_part(uint64_t offset, std::span<char> output, ReadMode mode) {
+  const File* file = find_file(offset);
+  if (file == nullptr) {
+    return make_io_error(IoErrorKind::kCorrupt, "{}/{} is missing", path_.native(),
+                         offset / kFileSize);
+  }
+  if (mode == ReadMode::kDirect) {
+    // Some file systems refuse direct I/O.
+    if (const auto direct_file = open_path(file->path, O_RDONLY | O_DIRECT)) {
+      const auto buffer = allocate_aligned_buffer(output.size());
+      RANGEFS_RETURN_IF_ERROR(read_exactly(direct_file->get(), offset % kFileSize,
+                                           {buffer.get(), output.size()}, mode, file->path));
+      std::copy_n(buffer.get(), output.size(), output.data());
+      return {};
+    }
+  }
+  return read_exactly(file->descriptor.get(), offset % kFileSize, output, mode, file->path);
+}
+
+IoResult<> BlockFiles::read_blocks(uint64_t offset, std::span<char> output, ReadMode mode) {
+  const size_t size = std::min(output.size(), kFileSize - offset % kFileSize);
+  RANGEFS_RETURN_IF_ERROR(read_file_part(offset, output.first(size), mode));
+  return size == output.size() ? IoResult<>{}
+                               : read_blocks(offset + size, output.subspan(size), mode);
+}
+
+void BlockFiles::read_ahead(DataExtent extent) {
+  if (const File* file = find_file(extent.offset)) {
+    posix_fadvise(file->descriptor.get(), extent.offset % kFileSize, extent.length,
+                  POSIX_FADV_WILLNEED);
+  }
+}
+
+IoResult<> BlockFiles::write_blocks(uint64_t offset, std::string_view data) {
+  while (!data.empty()) {
+    const std::string_view part =
+        data.substr(0, std::min(kMinWriteBackSize, kFileSize - offset % kFileSize));
+    const auto file = open_file(offset / kFileSize);
+    RANGEFS_RETURN_IF_ERROR(file);
+    const auto written = write_fully((*file)->descriptor.get(), offset % kFileSize, part);
+    if (!written) return make_system_error(written.error(), "write", (*file)->path.native());
+    (*file)->has_unsynced_writes = true;
+    const std::lock_guard lock{mutex_};
+    dirty_ranges_.push_back({offset, part.size()});
+    offset += part.size();
+    data.remove_prefix(part.size());
+  }
+  return {};
+}
+
+void BlockFiles::discard_blocks(DataExtent extent) {
+  const uint64_t end_offset = std::min(extent.offset + extent.length, kMaxFileCount * kFileSize);
+  for (uint64_t offset = extent.offset, size = 0; offset < end_offset; offset += size) {
+    size = std::min(end_offset - offset, kFileSize - offset % kFileSize);
+    if (const File* file = find_file(offset)) {
+      fallocate(file->descriptor.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                offset % kFileSize, size);
+    }
+  }
+}
+
+void BlockFiles::write_back_range(DataExtent range) {
+  const File& file = *find_file(range.offset);
+  const std::lock_guard lock{write_back_mutex_};
+  if (sync_file_range(file.descriptor.get(), range.offset % kFileSize, range.length,
+                      SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER) != 0 &&
+      errno != ENOSYS && errno != EPERM) {
+    write_back_result_ = make_system_error(errno, "sync", file.path.native());
+  }
+}
+
+void BlockFiles::write_back_blocks(Disk::ProgressCallback on_progress) {
+  std::unique_lock lock{mutex_};
+  std::vector<DataExtent> ranges = std::exchange(dirty_ranges_, {});
+  lock.unlock();
+  std::sort(ranges.begin(), ranges.end(),
+            [](DataExtent left, DataExtent right) { return left.offset < right.offset; });
+  uint64_t total_size = 0;
+  for (const DataExtent range : ranges) total_size += range.length;
+  const uint64_t batch_size =
+      std::clamp(total_size / kBatchesPerBacklog, kMinWriteBackSize, kMaxWriteBackSize);
+  uint64_t completed_size = 0;
+  for (auto range = ranges.begin(); range != ranges.end();) {
+    on_progress(static_cast<double>(completed_size) / static_cast<double>(total_size));
+    const uint64_t start_offset = range->offset;
+    uint64_t end_offset = start_offset;
+    for (const uint64_t limit = completed_size + batch_size;
+         range != ranges.end() && completed_size < limit &&
+         range->offset / kFileSize == start_offset / kFileSize;
+         ++range) {
+      completed_size += range->length;
+      end_offset = std::max(end_offset, range->offset + range->length);
+    }
+    write_back_range({start_offset, end_offset - start_offset});
+  }
+}
+
+IoResult<> BlockFiles::sync_blocks() {
+  write_back_blocks([](double) {});
+  const std::lock_guard lock{write_back_mutex_};
+  for (File* file : files_) {
+    if (file != nullptr && file->has_unsynced_writes.exchange(false) &&
+        fdatasync(file->descriptor.get()) != 0) {
+      write_back_result_ = make_system_error(errno, "sync", file->path.native());
+    }
+  }
+  return write_back_result_;
+}
+
+}  // namespace rangefs

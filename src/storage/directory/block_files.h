@@ -1,0 +1,51 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "storage/file_io.h"
+
+namespace rangefs {
+
+/// The block pool, as numbered files in one directory. Implements the block calls of Disk.
+/// Thread-safe.
+class BlockFiles {
+ public:
+  /// Opens every file, so that no read has to.
+  static IoResult<std::unique_ptr<BlockFiles>> open(const std::filesystem::path& path);
+  ~BlockFiles();
+
+  IoResult<> read_blocks(uint64_t offset, std::span<char> output, ReadMode mode);
+  void read_ahead(DataExtent extent);
+  IoResult<> write_blocks(uint64_t offset, std::string_view data);
+  void discard_blocks(DataExtent extent);
+  void write_back_blocks(Disk::ProgressCallback on_progress);
+  IoResult<> sync_blocks();
+
+ private:
+  /// Below the smallest limit of a Linux file system, which is 16 GiB for ext3 with 1 KiB blocks.
+  static constexpr uint64_t kFileSize = uint64_t{8} << 30;
+  static constexpr size_t kMaxFileCount = 16384;
+
+  struct File {
+    std::filesystem::path path;
+    UniqueFd descriptor;
+    std::atomic<bool> has_unsynced_writes = false;
+  };
+
+  /// Null if the file that holds `offset` does not exist.
+  [[nodiscard]] File* find_file(uint64_t offset) const;
+  IoResult<File*> open_file(uint64_t index);
+  IoResult<> read_file_part(uint64_t offset, std::span<char> output, ReadMode mode);
+  void write_back_range(DataExtent range);
+
+  std::filesystem::path path_;
+  std::array<std::atomic<File*>, kMaxFileCount> files_{};  ///< Owned.
+  std::mutex mutex_;
+  std::vector<DataExtent> dirty_ranges_;
+  /// The kernel reports a writeback error once, to whichever call waits first.
+  IoResult<> write_back_result_;
+  std::mutex write_back_mutex_;  ///< Held from such a call until its error is recorded.
+};
+
+}  // namespace rangefs

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <mutex>
+
+#include "storage/file_io.h"
+
+namespace rangefs {
+
+/// Checksummed records that are appended to one file. Implements the checkpoint calls of Disk.
+/// Thread-safe; the caller excludes other processes.
+///
+/// The first block holds the size that the file is known to have reached, so that a lost or
+/// damaged record is not mistaken for a torn append. Each record starts at a block boundary, and
+/// its checksum is seeded with that of the previous one.
+class CheckpointFile {
+ public:
+  explicit CheckpointFile(std::filesystem::path path) : path_(std::move(path)) {}
+
+  /// An absent or empty file has no records.
+  IoResult<> read_records(Disk::RecordVisitor visitor);
+  IoResult<> append_record(std::string_view record);
+  IoResult<> replace_records(std::string_view record);
+
+ private:
+  struct Tail {
+    uint64_t offset = kBlockSize;
+    uint64_t checksum = 0;
+  };
+
+  /// Durably writes `record` at `tail`, and then the header. Returns the new tail.
+  static IoResult<Tail> write_record(int descriptor, const std::filesystem::path& path, Tail tail,
+                                     std::string_view record);
+
+  const std::filesystem::path path_;
+  std::mutex mutex_;
+  UniqueFd descriptor_;
+  Tail tail_;
+};
+
+}  // namespace rangefs

@@ -1,0 +1,240 @@
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include "storage/directory/block_files.h"
+#include "storage/directory/checkpoint_file.h"
+#include "storage/directory/legacy_directory.h"
+#include "storage/log/log_file.h"
+
+namespace rangefs {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kLogName = "log";
+constexpr const char* kLogMarkName = "log.mark";
+constexpr const char* kMetadataName = "metadata";
+constexpr const char* kBlocksName = "blocks";
+constexpr const char* kReserveName = "reserve";
+constexpr size_t kMaxLogMarkSize = 512;
+
+IoResult<> allocate_file(int descriptor, uint64_t byte_count, const fs::path& path) {
+  const int error_number = posix_fallocate(descriptor, 0, byte_count);
+  if (error_number == 0) return {};
+  // A partial allocation would take the last free blocks.
+  std::ignore = ftruncate(descriptor, 0);
+  return make_system_error(error_number, fmt::format("allocate {} bytes for", byte_count),
+                           path.native());
+}
+
+class DataDirectory final : public Disk {
+ public:
+  DataDirectory(fs::path path, UniqueFd directory, UniqueFd log, UniqueFd log_mark,
+                std::unique_ptr<BlockFiles> block_files, std::unique_ptr<LegacyDirectory> legacy)
+      : path_(std::move(path)),
+        log_path_(path_ / kLogName),
+        directory_(std::move(directory)),
+        log_(std::move(log)),
+        log_mark_(std::move(log_mark)),
+        block_files_(std::move(block_files)),
+        checkpoints_(path_ / kMetadataName),
+        legacy_(std::move(legacy)) {}
+
+  [[nodiscard]] std::string get_name() const override { return path_; }
+
+  IoResult<SpaceUsage> query_space() override {
+    struct statvfs status {};
+    if (fstatvfs(directory_.get(), &status) != 0) {
+      return make_system_error(errno, "query the space of", path_.native());
+    }
+    // File systems without an inode limit report 0 inodes.
+    return SpaceUsage{.total_bytes = status.f_blocks * status.f_frsize,
+                      .available_bytes = status.f_bavail * status.f_frsize,
+                      .available_file_count = status.f_files == 0 ? UINT32_MAX : status.f_favail};
+  }
+
+  IoResult<> resize_reserve(uint64_t byte_count) override {
+    const fs::path path = path_ / kReserveName;
+    const auto file =
+        open_path(path, O_WRONLY | O_CREAT | O_NOFOLLOW | (byte_count == 0 ? O_TRUNC : 0));
+    RANGEFS_RETURN_IF_ERROR(file);
+    // Freed blocks become available when the file system commits its journal.
+    return byte_count == 0 ? sync_path(path) : allocate_file(file->get(), byte_count, path);
+  }
+
+  IoResult<> create_log(uint64_t byte_count) override {
+    if (static_cast<uint64_t>(lseek(log_.get(), 0, SEEK_END)) == byte_count) {
+      return resize_log(byte_count).and_then([&] { return sync_log(); });
+    }
+    const auto file = open_path(log_path_, O_RDWR | O_TRUNC);
+    RANGEFS_RETURN_IF_ERROR(file);
+    RANGEFS_RETURN_IF_ERROR(allocate_file(file->get(), byte_count, log_path_));
+    RANGEFS_RETURN_IF_ERROR(zero_log(*this, {0, byte_count}));
+    RANGEFS_RETURN_IF_ERROR(sync_path(log_path_));
+    RANGEFS_RETURN_IF_ERROR(sync_path(path_));
+    // The parent may be unreadable. Journaling file systems commit the new entry with its inode.
+    std::ignore = sync_path(path_ / "..");
+    return {};
+  }
+
+  IoResult<> resize_log(uint64_t byte_count) override {
+    // Not posix_fallocate: its emulation rewrites bytes of the file, which would race with commits.
+    if (ftruncate(log_.get(), byte_count) == 0 &&
+        (fallocate(log_.get(), 0, 0, byte_count) == 0 || errno == EOPNOTSUPP)) {
+      return {};
+    }
+    return make_system_error(errno, "resize", log_path_.native());
+  }
+
+  IoResult<> read_log(uint64_t offset, std::span<char> output) override {
+    return read_exactly(log_.get(), offset, output, ReadMode::kBlocking, log_path_);
+  }
+
+  IoResult<> write_log(uint64_t offset, std::string_view data) override {
+    const auto written = write_fully(log_.get(), offset, data);
+    if (!written) return make_system_error(written.error(), "write", log_path_.native());
+    return {};
+  }
+
+  IoResult<> sync_log() override {
+    if (fdatasync(log_.get()) != 0) return make_system_error(errno, "sync", log_path_.native());
+    return {};
+  }
+
+  std::shared_ptr<char> map_log() override {
+    const size_t size = lseek(log_.get(), 0, SEEK_END);
+    void* address = mmap(nullptr, size, PROT_READ, MAP_SHARED, log_.get(), 0);
+    if (address == MAP_FAILED) return nullptr;
+    const auto file = std::make_shared<UniqueFd>(fcntl(log_.get(), F_DUPFD_CLOEXEC, 0));
+    return {static_cast<char*>(address), [file, size](char* data) {
+              munmap(data, size);
+              // Direct writes would otherwise have to invalidate these pages.
+              posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
+            }};
+  }
+
+  IoResult<> write_log_mark(std::string_view mark) override {
+    auto written = write_fully(log_mark_.get(), 0, mark);
+    if (written && fdatasync(log_mark_.get()) != 0) written = tl::make_unexpected(errno);
+    if (written) return {};
+    return make_system_error(written.error(), "write", (path_ / kLogMarkName).native());
+  }
+
+  IoResult<std::string> read_log_mark() override {
+    std::string mark(kMaxLogMarkSize, '\0');
+    const auto size = read_fully(log_mark_.get(), 0, mark);
+    if (!size) return make_system_error(size.error(), "read", (path_ / kLogMarkName).native());
+    return mark.substr(0, *size);
+  }
+
+  IoResult<> read_blocks(uint64_t offset, std::span<char> output, ReadMode mode) override {
+    return block_files_->read_blocks(offset, output, mode);
+  }
+  void read_ahead(DataExtent extent) override { block_files_->read_ahead(extent); }
+  IoResult<> write_blocks(uint64_t offset, std::string_view data) override {
+    return block_files_->write_blocks(offset, data);
+  }
+  void discard_blocks(DataExtent extent) override { block_files_->discard_blocks(extent); }
+  void write_back_blocks(ProgressCallback on_progress) override {
+    block_files_->write_back_blocks(on_progress);
+  }
+  IoResult<> sync_blocks() override { return block_files_->sync_blocks(); }
+
+  IoResult<> read_checkpoints(RecordVisitor visitor) override {
+    return legacy_ && legacy_->has_table() ? IoResult<>{} : checkpoints_.read_records(visitor);
+  }
+  IoResult<> append_checkpoint(std::string_view record) override {
+    return checkpoints_.append_record(record);
+  }
+  IoResult<> replace_checkpoints(std::string_view record) override {
+    RANGEFS_RETURN_IF_ERROR(checkpoints_.replace_records(record));
+    return legacy_ && legacy_->has_table() ? legacy_->remove_table() : IoResult<>{};
+  }
+  LegacyFiles* get_legacy_files() override { return legacy_.get(); }
+
+ private:
+  const fs::path path_;
+  const fs::path log_path_;
+  const UniqueFd directory_;  ///< Holds the lock.
+  const UniqueFd log_;
+  const UniqueFd log_mark_;
+  const std::unique_ptr<BlockFiles> block_files_;
+  CheckpointFile checkpoints_;
+  const std::unique_ptr<LegacyDirectory> legacy_;
+};
+
+/// Files that the server's other components, or mkfs, may have created before the store.
+bool is_auxiliary_name(std::string_view name) {
+  return name == "lost+found" || name.starts_with("mount.") || name.starts_with("audit.log") ||
+         name.starts_with("replica");
+}
+
+IoResult<> check_directory_is_empty(const fs::path& path) {
+  std::error_code error;
+  for (fs::directory_iterator entry{path, error}, end; !error && entry != end;
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (is_auxiliary_name(name) || entry->is_socket(error)) continue;
+    return make_io_error(IoErrorKind::kInvalid,
+                         "{} is neither empty nor a data directory: it has \"{}\" but no {}; to "
+                         "serve existing files, copy them with `rangefs import`",
+                         path.native(), name, kMetadataName);
+  }
+  if (error) return make_system_error(error.value(), "list", path.native());
+  return {};
+}
+
+}  // namespace
+
+IoResult<std::shared_ptr<Disk>> open_data_directory(const fs::path& path,
+                                                    const DirectoryOptions& options) {
+  std::error_code error;
+  if (options.may_create) fs::create_directories(path, error);
+  if (error) return make_system_error(error.value(), "create", path.native());
+  auto directory = open_path(path, O_RDONLY | O_DIRECTORY);
+  RANGEFS_RETURN_IF_ERROR(directory);
+  if (flock(directory->get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return make_system_error(errno, "lock", path.native());
+    return make_io_error(IoErrorKind::kLocked,
+                         "the data directory {} is in use by another rangefs process",
+                         path.native());
+  }
+  auto legacy = std::make_unique<LegacyDirectory>(path);
+  const bool has_legacy_table = legacy->has_table();
+  if (!has_legacy_table && !fs::exists(path / kMetadataName, error)) {
+    if (error) return make_system_error(error.value(), "read", path.native());
+    if (!options.may_create) {
+      return make_io_error(IoErrorKind::kInvalid, "{} is not a data directory: it has no {}",
+                           path.native(), kMetadataName);
+    }
+    RANGEFS_RETURN_IF_ERROR(check_directory_is_empty(path));
+    RANGEFS_RETURN_IF_ERROR(open_path(path / kMetadataName, O_WRONLY | O_CREAT));
+    RANGEFS_RETURN_IF_ERROR(sync_path(path));
+  }
+  if (fchmod(directory->get(), 0700) != 0) {
+    return make_system_error(errno, "set mode 0700 on", path.native());
+  }
+
+  auto log = open_path(path / kLogName, O_RDWR | O_CREAT);
+  RANGEFS_RETURN_IF_ERROR(log);
+  // The log works through the page cache on a file system that refuses direct I/O.
+  fcntl(log->get(), F_SETFL, O_DIRECT | O_NOATIME);
+  auto log_mark = open_path(path / kLogMarkName, O_RDWR | O_CREAT);
+  RANGEFS_RETURN_IF_ERROR(log_mark);
+  // Otherwise the directory must exist: it may be a mount point whose file system is absent.
+  if (has_legacy_table || lseek(log->get(), 0, SEEK_END) == 0) {
+    mkdirat(directory->get(), kBlocksName, 0700);
+  }
+  for (const char* name : {kMetadataName, kBlocksName}) inherit_owner(directory->get(), name);
+  auto block_files = BlockFiles::open(path / kBlocksName);
+  RANGEFS_RETURN_IF_ERROR(block_files);
+  if (!has_legacy_table && !fs::exists(path / LegacyDirectory::kDataName, error)) legacy.reset();
+  return std::make_shared<DataDirectory>(path, std::move(*directory), std::move(*log),
+                                         std::move(*log_mark), std::move(*block_files),
+                                         std::move(legacy));
+}
+
+}  // namespace rangefs

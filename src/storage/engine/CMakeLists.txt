@@ -1,0 +1,1 @@
+rangefs_add_library(storage_engine rangefs_storage_snapshot rangefs_storage_directory)

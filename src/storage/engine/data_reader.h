@@ -1,0 +1,41 @@
+#pragma once
+
+#include "storage/engine/file_index.h"
+#include "storage/integrity/repairer.h"
+
+namespace rangefs {
+
+/// Reads the current data of files: from the writes that are still buffered, and otherwise from the
+/// block pool. Thread-safe. Methods that share a name with one of LogStore have its contract.
+///
+/// A write is published in the pool before it leaves the buffer, so the buffer is read first.
+class DataReader {
+ public:
+  /// The references must outlive the reader.
+  DataReader(const FileIndex& files, AppliedState& applied, Repairer& repairer)
+      : files_(files), applied_(applied), repairer_(repairer) {}
+
+  StoreResult<ReadOutcome> read_file(FileId file_id, uint64_t offset, std::span<char> output);
+  IoResult<> read_file_blocking(FileId file_id, uint64_t offset, std::span<char> output);
+  /// Blocks until the next `read_file` of the range can succeed, or will fail with kIo.
+  void load_range(FileId file_id, uint64_t offset, size_t length);
+  StoreResult<DataExtent> find_data_range(FileId file_id, uint64_t offset, ReadMode mode);
+  /// Precondition: the store has passed through `since_change`.
+  std::vector<DataExtent> list_changed_ranges(const FileMetadata& file, uint64_t since_change,
+                                              size_t max_count);
+
+ private:
+  /// Changes when a failed read of the file may succeed again.
+  [[nodiscard]] uint64_t get_retry_serial(FileId file_id) const;
+  IoResult<> read_stored_extents(FileId file_id, uint64_t offset, const ReadPlan& plan,
+                                 std::span<char> output);
+
+  const FileIndex& files_;
+  AppliedState& applied_;
+  Repairer& repairer_;
+  std::mutex mutex_;
+  /// The file and offset of each `load_range` that failed, with the retry serial at that time.
+  absl::flat_hash_map<std::pair<FileId, uint64_t>, uint64_t> failed_loads_;
+};
+
+}  // namespace rangefs

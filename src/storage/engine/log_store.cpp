@@ -1,0 +1,267 @@
+#include <unistd.h>
+
+#include "storage/checkpoint/recovery.h"
+#include "storage/engine/log_store_impl.h"
+
+namespace rangefs {
+namespace {
+
+/// Like /tmp: with root squashed, nobody could otherwise create the first directory.
+constexpr uint32_t kRootMode = 01777;
+
+}  // namespace
+
+IoResult<std::unique_ptr<LogStore>> LogStore::open(std::shared_ptr<Disk> disk,
+                                                   StoreOptions options) {
+  const std::string name = disk->get_name();
+  auto store = std::make_unique<LogStoreImpl>(std::move(disk), std::move(options));
+  if (const auto recovered = store->recover(); !recovered) {
+    return make_io_error(recovered.error().kind, "cannot open the store in {}: {}", name,
+                         recovered.error().message);
+  }
+  return store;
+}
+
+IoResult<std::unique_ptr<LogStore>> LogStore::open(const std::filesystem::path& data_directory,
+                                                   StoreOptions options) {
+  auto disk = open_data_directory(data_directory);
+  RANGEFS_RETURN_IF_ERROR(disk);
+  return open(std::move(*disk), std::move(options));
+}
+
+bool LogStore::run_pending_tasks() {
+  for (bool has_run = false;; has_run = true) {
+    bool has_progressed = false;
+    for (const StoreTask task : kStoreTasks) has_progressed |= run_task(task);
+    if (!has_progressed) return has_run;
+  }
+}
+
+LogStoreImpl::LogStoreImpl(std::shared_ptr<Disk> disk, StoreOptions options)
+    : disk_(std::move(disk)),
+      options_(std::move(options)),
+      random_source_(make_random_source(options_.random_seed)) {}
+
+LogStoreImpl::~LogStoreImpl() {
+  // Callbacks may use `pipeline_` until they have ended.
+  if (pipeline_) pipeline_->stop();
+}
+
+IoResult<> LogStoreImpl::initialize_disk() {
+  auto anchor = make_log_anchor(options_.log_bytes, random_source_());
+  RANGEFS_RETURN_IF_ERROR(anchor);
+  RANGEFS_RETURN_IF_ERROR(disk_->create_log(anchor->log_bytes));
+  const Timestamp now = get_current_time();
+  const std::string store_id = encode_value(random_source_()) + encode_value(random_source_());
+  const FileMetadata root{.file_id = kRootFileId,
+                          .parent_id = kRootFileId,
+                          .type = FileType::kDirectory,
+                          .mode = kRootMode,
+                          .link_count = 2,
+                          .uid = geteuid(),
+                          .gid = getegid(),
+                          .size = kBlockSize,
+                          .change = 1,
+                          .access_time = now,
+                          .modify_time = now,
+                          .change_time = now};
+  applied_->rows.put_version({kStoreIdKey}, {0, store_id});
+  applied_->rows.put_version({make_file_key(kRootFileId)}, {0, encode_value(root)});
+  anchor->cursor.history_hash = compute_checksum(store_id);
+  applied_->header = {.phase = StateHeader::Phase::kComplete,
+                      .anchor = *anchor,
+                      .scrub_start_seconds = now.seconds};
+  return write_first_checkpoint(*applied_);
+}
+
+IoResult<> LogStoreImpl::recover() {
+  auto applied = load_applied_state(*disk_, options_);
+  RANGEFS_RETURN_IF_ERROR(applied);
+  applied_ = std::move(*applied);
+  if (applied_->header.phase == StateHeader::Phase::kEmpty) {
+    RANGEFS_RETURN_IF_ERROR(initialize_disk());
+  }
+  if (applied_->header.phase != StateHeader::Phase::kComplete) {
+    return make_io_error(IoErrorKind::kIncompleteSnapshot,
+                         "it holds an incomplete copy; repeat the restore or resynchronization");
+  }
+  for (const auto& [key, row] : applied_->rows.get_versions()) {
+    if (!key.is_current()) continue;
+    RANGEFS_RETURN_IF_ERROR(
+        state_.apply_operation({OperationKind::kPutRow, key.key, 0, row.value}, 0));
+  }
+  pipeline_ = std::make_unique<StorePipeline>(
+      *applied_, state_, options_,
+      StorePipeline::Hooks{.on_damage = std::bind_front(&LogStoreImpl::report_damage, this),
+                           .get_time_seconds = [this] { return get_current_time().seconds; }});
+  log_ = &pipeline_->get_log();
+  reader_ = std::make_unique<DataReader>(state_.files, *applied_, pipeline_->get_repairer());
+  return pipeline_->start();
+}
+
+Timestamp LogStoreImpl::get_current_time() const {
+  if (options_.wall_clock) return options_.wall_clock();
+  timespec now{};
+  clock_gettime(CLOCK_REALTIME, &now);
+  return {now.tv_sec, static_cast<uint32_t>(now.tv_nsec)};
+}
+
+LogPosition LogStoreImpl::commit_operations(Lock& lock, const CallRecord* call) {
+  // A call record is the identity of a client row, so it is replicated but not backed up.
+  if (call != nullptr) operations_.put_value(make_client_key(call->record_id), *call);
+  const LogPosition position =
+      lock.is_primary() ? lock.append_mutation(operations_.get_bytes()) : UINT64_MAX;
+  operations_.clear();
+  return position;
+}
+
+std::vector<FileId> LogStoreImpl::list_orphans() const {
+  return state_.files.find_files([](const FileMetadata& file) { return file.link_count == 0; });
+}
+
+SpaceUsage LogStoreImpl::get_space_usage() const {
+  SpaceUsage usage = pipeline_->get_space().get_space_usage();
+  usage.file_count = state_.files.get_file_count();
+  return usage;
+}
+
+void LogStoreImpl::prefetch_range(FileId file_id, uint64_t offset, size_t length,
+                                  std::function<void()> callback) {
+  pipeline_->queue_prefetch([this, file_id, offset, length, callback = std::move(callback)] {
+    reader_->load_range(file_id, offset, length);
+    callback();
+  });
+}
+
+StoreResult<std::vector<DataExtent>> LogStoreImpl::list_changed_ranges(FileId file_id,
+                                                                       uint64_t since_change,
+                                                                       size_t max_count) {
+  const auto file = get_metadata(file_id);
+  RANGEFS_RETURN_IF_ERROR(file);
+  if (file->change == since_change || file->size == 0) return {};
+  if (file->type != FileType::kRegular || !log_->has_ancestor(since_change)) {
+    return std::vector<DataExtent>{{0, file->size}};
+  }
+  return reader_->list_changed_ranges(*file, since_change, max_count);
+}
+
+StoreResult<FileMetadata> LogStoreImpl::check_data_change(const Lock& lock, FileId file_id) const {
+  if (!lock.is_primary()) return tl::make_unexpected(StoreError::kIo);
+  auto file = get_metadata(file_id);
+  if (file && file->type != FileType::kRegular) {
+    return tl::make_unexpected(get_data_access_error(file->type));
+  }
+  return file;
+}
+
+StoreResult<LogPosition> LogStoreImpl::deallocate_range(FileId file_id, DataExtent range) {
+  Lock lock{*log_};
+  auto file = check_data_change(lock, file_id);
+  RANGEFS_RETURN_IF_ERROR(file);
+  range.length = std::min(range.length, file->size - std::min(file->size, range.offset));
+  if (range.length == 0) return get_last_position();
+  // The rest of the last block holds zeros, so that block can be freed too.
+  if (range.offset + range.length == file->size) {
+    range.length = round_up_to_block(file->size) - range.offset;
+  }
+  const uint64_t freed_size = (range.offset + range.length) / kBlockSize * kBlockSize -
+                              std::min(round_up_to_block(range.offset),
+                                       (range.offset + range.length) / kBlockSize * kBlockSize);
+  file->space_used = std::min(file->space_used, round_up_to_block(file->size) - freed_size);
+  mark_modified(lock, get_current_time(), *file);
+  operations_.deallocate_data(file_id, range);
+  operations_.put_metadata(*file);
+  return commit_operations(lock);
+}
+
+StoreResult<LogPosition> LogStoreImpl::write_file(FileId file_id, uint64_t offset,
+                                                  std::string_view data, const CallRecord* call) {
+  if (data.size() > log_->get_file().get_max_write_size()) {
+    return tl::make_unexpected(StoreError::kInvalid);
+  }
+  Lock lock{*log_};
+  auto file = check_data_change(lock, file_id);
+  RANGEFS_RETURN_IF_ERROR(file);
+  if (data.empty()) return get_last_position();
+  if (offset > kMaxFileSize - data.size()) return tl::make_unexpected(StoreError::kFileTooLarge);
+  if (lock.is_out_of_space()) return tl::make_unexpected(StoreError::kNoSpace);
+  if (!lock.admit_write()) return tl::make_unexpected(StoreError::kWouldBlock);
+
+  const uint64_t end_offset = offset + data.size();
+  file->size = std::max(file->size, end_offset);
+  // An upper bound, because every write is assumed to allocate its blocks.
+  file->space_used =
+      std::min(round_up_to_block(file->size),
+               file->space_used + round_up_to_block(offset % kBlockSize + data.size()));
+  mark_modified(lock, get_current_time(), *file);
+  operations_.write_data(file_id, offset, data);
+  operations_.put_metadata(*file);
+  return commit_operations(lock, call);
+}
+
+RecoveryRecords LogStoreImpl::get_recovery_records() const {
+  const Lock lock{*log_};
+  RecoveryRecords records{state_.lease_seconds};
+  for (const auto& [record_id, client] : state_.clients) {
+    if (record_id >= CallRecord::kIdFlag) break;
+    records.clients.push_back(
+        {record_id, client.identity, {client.file_ids.begin(), client.file_ids.end()}});
+  }
+  return records;
+}
+
+LogPosition LogStoreImpl::put_lease_seconds(uint32_t lease_seconds) {
+  Lock lock{*log_};
+  operations_.put_value(kLeaseSecondsKey, lease_seconds);
+  return commit_operations(lock);
+}
+
+LogPosition LogStoreImpl::put_client_record(uint64_t record_id, std::string_view identity) {
+  Lock lock{*log_};
+  operations_.put_row(make_client_key(record_id), identity);
+  return commit_operations(lock);
+}
+
+LogPosition LogStoreImpl::erase_client_record(uint64_t record_id) {
+  Lock lock{*log_};
+  operations_.erase_row(make_client_key(record_id));
+  return commit_operations(lock);
+}
+
+LogPosition LogStoreImpl::add_client_file(uint64_t record_id, FileId file_id) {
+  Lock lock{*log_};
+  if (!state_.clients.contains(record_id) || file_id == UINT64_MAX) return get_last_position();
+  operations_.put_row(make_client_file_key(record_id, file_id), {});
+  return commit_operations(lock);
+}
+
+LogPosition LogStoreImpl::remove_client_file(uint64_t record_id, FileId file_id) {
+  Lock lock{*log_};
+  if (!state_.clients.contains(record_id) || file_id == UINT64_MAX) return get_last_position();
+  operations_.erase_row(make_client_file_key(record_id, file_id));
+  return commit_operations(lock);
+}
+
+std::optional<CallRecord> LogStoreImpl::find_call_record(uint64_t record_id) const {
+  const Lock lock{*log_};
+  const auto row = state_.clients.find(record_id);
+  CallRecord call;
+  if (row == state_.clients.end() || !decode_value(row->second.identity, call)) return std::nullopt;
+  return call;
+}
+
+size_t LogStoreImpl::erase_call_records_before(int64_t time_seconds, size_t max_count) {
+  Lock lock{*log_};
+  size_t count = 0;
+  for (auto row = state_.clients.lower_bound(CallRecord::kIdFlag);
+       row != state_.clients.end() && count < max_count; ++row) {
+    CallRecord call;
+    if (decode_value(row->second.identity, call) && call.time_seconds >= time_seconds) continue;
+    operations_.erase_row(make_client_key(row->first));
+    ++count;
+  }
+  if (count > 0) commit_operations(lock);
+  return count;
+}
+
+}  // namespace rangefs

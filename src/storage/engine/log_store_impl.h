@@ -1,0 +1,176 @@
+#pragma once
+
+#include "storage/engine/data_reader.h"
+#include "storage/engine/store_pipeline.h"
+
+namespace rangefs {
+
+/// The implementation of LogStore. A mutating call takes the log's lock, validates against the
+/// state, and encodes the resulting operations; the log then applies them to the state.
+class LogStoreImpl final : public LogStore {
+ public:
+  LogStoreImpl(std::shared_ptr<Disk> disk, StoreOptions options);
+  ~LogStoreImpl() override;
+  /// Must succeed before any other call.
+  IoResult<> recover();
+
+  // namespace_mutations.cpp
+  StoreResult<CreatedFile> create_file(FileId directory_id, std::string_view name,
+                                       const NewFile& file,
+                                       const CallRecord* call = nullptr) override;
+  StoreResult<LogPosition> link_file(FileId file_id, FileId directory_id, std::string_view name,
+                                     const CallRecord* call = nullptr) override;
+  StoreResult<LogPosition> remove_entry(FileId directory_id, std::string_view name,
+                                        const CallRecord* call = nullptr) override;
+  StoreResult<LogPosition> rename_entry(FileId source_directory_id, std::string_view source_name,
+                                        FileId target_directory_id, std::string_view target_name,
+                                        const CallRecord* call = nullptr) override;
+  void delete_orphan(FileId file_id) override;
+  StoreResult<LogPosition> update_metadata(FileId file_id, const MetadataUpdate& update,
+                                           const CallRecord* call = nullptr) override;
+
+  // log_store.cpp
+  [[nodiscard]] Timestamp get_current_time() const override;
+  [[nodiscard]] std::vector<FileId> list_orphans() const override;
+  void prefetch_range(FileId file_id, uint64_t offset, size_t length,
+                      std::function<void()> callback) override;
+  StoreResult<LogPosition> write_file(FileId file_id, uint64_t offset, std::string_view data,
+                                      const CallRecord* call = nullptr) override;
+  [[nodiscard]] RecoveryRecords get_recovery_records() const override;
+  LogPosition put_lease_seconds(uint32_t lease_seconds) override;
+  LogPosition put_client_record(uint64_t record_id, std::string_view identity) override;
+  LogPosition erase_client_record(uint64_t record_id) override;
+  LogPosition add_client_file(uint64_t record_id, FileId file_id) override;
+  LogPosition remove_client_file(uint64_t record_id, FileId file_id) override;
+  [[nodiscard]] std::optional<CallRecord> find_call_record(uint64_t record_id) const override;
+  size_t erase_call_records_before(int64_t time_seconds, size_t max_count) override;
+  StoreResult<LogPosition> deallocate_range(FileId file_id, DataExtent range) override;
+  StoreResult<std::vector<DataExtent>> list_changed_ranges(FileId file_id, uint64_t since_change,
+                                                           size_t max_count) override;
+  [[nodiscard]] SpaceUsage get_space_usage() const override;
+
+  // snapshot_calls.cpp
+  StoreResult<NamedSnapshot> create_named_snapshot(std::string_view name) override;
+  StoreResult<LogPosition> delete_named_snapshot(std::string_view name) override;
+  [[nodiscard]] std::vector<NamedSnapshot> list_named_snapshots() const override;
+  IoResult<std::unique_ptr<StoreView>> open_view(
+      std::optional<std::string_view> snapshot_name) override;
+  IoResult<std::unique_ptr<SnapshotReader>> create_snapshot(std::string_view manifest) override;
+  [[nodiscard]] std::vector<DataDamage> list_damage() const override;
+  [[nodiscard]] std::string describe_damage(const DataDamage& damage) const override;
+  IoResult<std::vector<std::string>> check_allocation() override;
+
+  StoreResult<ReadOutcome> read_file(FileId file_id, uint64_t offset,
+                                     std::span<char> output) override {
+    return reader_->read_file(file_id, offset, output);
+  }
+  IoResult<> read_file_blocking(FileId file_id, uint64_t offset, std::span<char> output) override {
+    return reader_->read_file_blocking(file_id, offset, output);
+  }
+  StoreResult<DataExtent> find_data_range(FileId file_id, uint64_t offset) override {
+    return reader_->find_data_range(file_id, offset, ReadMode::kCachedOnly);
+  }
+  IoResult<DataExtent> find_data_extent(FileId file_id, uint64_t offset) override {
+    return reader_->find_data_range(file_id, offset, ReadMode::kBlocking).value_or(DataExtent{});
+  }
+  IoResult<> scrub_data(absl::FunctionRef<void(uint64_t byte_count)> on_progress) override {
+    return pipeline_->scrub_data(on_progress);
+  }
+  void set_repair_source(RepairSource source) override {
+    pipeline_->get_repairer().set_repair_source(std::move(source));
+  }
+  IoResult<std::string> read_repair_data(std::string_view request) override {
+    return pipeline_->get_repairer().read_repair_data(request);
+  }
+
+  [[nodiscard]] std::array<uint8_t, 16> get_store_id() const override { return state_.store_id; }
+  [[nodiscard]] StoreResult<FileMetadata> get_metadata(FileId file_id) const override {
+    return state_.files.get_metadata(file_id);
+  }
+  [[nodiscard]] StoreResult<FileId> lookup_name(FileId directory_id,
+                                                std::string_view name) const override {
+    return state_.files.find_entry(directory_id, name).map([](const DirectoryLink& link) {
+      return link.file_id;
+    });
+  }
+  [[nodiscard]] StoreResult<std::vector<StoredEntry>> list_directory(
+      FileId directory_id, uint64_t cookie, size_t max_count) const override {
+    return state_.files.list_directory(directory_id, cookie, max_count);
+  }
+  [[nodiscard]] StoreResult<std::string> read_symlink(FileId file_id) const override {
+    return state_.files.read_symlink(file_id);
+  }
+  [[nodiscard]] std::vector<std::string> list_paths(FileId file_id) const override {
+    return state_.files.get_links().list_paths(file_id);
+  }
+
+  [[nodiscard]] StoreStatistics get_statistics() const override {
+    return pipeline_->get_statistics();
+  }
+  [[nodiscard]] LogPosition get_last_position() const override { return log_->get_last_position(); }
+  [[nodiscard]] LogPosition get_durable_position() const override {
+    return log_->get_durable_position();
+  }
+  [[nodiscard]] LogPosition get_local_durable_position() const override {
+    return log_->get_local_durable_position();
+  }
+  [[nodiscard]] LogCursor get_last_cursor() const override { return log_->get_last_cursor(); }
+  void call_when_durable(LogPosition position, std::function<void()> callback) override {
+    log_->call_when_durable(position, std::move(callback));
+  }
+  void call_when_writable(std::function<void()> callback) override {
+    log_->call_when_writable(std::move(callback));
+  }
+  void stop() override { pipeline_->stop(); }
+  IoResult<> write_checkpoint() override { return pipeline_->write_checkpoint(); }
+  bool run_task(StoreTask task) override { return pipeline_->run_task(task); }
+  IoResult<> promote(uint64_t epoch) override { return log_->promote(epoch); }
+  void set_replicated_position(LogPosition position) override {
+    log_->set_replicated_position(position);
+  }
+  [[nodiscard]] std::optional<LogPosition> find_fork_position(LogPosition position) override {
+    return log_->find_fork_position(position);
+  }
+  void set_batch_listener(std::function<void(const LogBatch&)> listener) override {
+    log_->set_batch_listener(std::move(listener));
+  }
+  IoResult<LogBatch> read_batch(const LogCursor& cursor) override {
+    return log_->read_batch(cursor);
+  }
+  IoResult<LogPosition> append_batch(std::string_view bytes) override {
+    return log_->append_batch(bytes);
+  }
+
+ private:
+  using Lock = LogWriter::Lock;
+
+  IoResult<> initialize_disk();
+  void report_damage(const DataDamage& damage, bool is_repaired) const;
+  /// The file, if it is regular and the store accepts mutations.
+  [[nodiscard]] StoreResult<FileMetadata> check_data_change(const Lock& lock, FileId file_id) const;
+  /// Logs and clears `operations_`. Returns a position that never becomes durable if the store
+  /// does not accept mutations.
+  LogPosition commit_operations(Lock& lock, const CallRecord* call = nullptr);
+  /// Marks `metadata` as changed by the next mutation.
+  static void mark_changed(const Lock& lock, Timestamp now, FileMetadata& metadata);
+  static void mark_modified(const Lock& lock, Timestamp now, FileMetadata& metadata);
+  /// The directory, if `name` can be added to it.
+  [[nodiscard]] StoreResult<FileMetadata> check_new_name(const Lock& lock, FileId directory_id,
+                                                         std::string_view name) const;
+  /// The file, if one of its names can be removed.
+  [[nodiscard]] StoreResult<FileMetadata> check_removable(FileId file_id) const;
+  /// Encodes the loss of one name of `file`, and adjusts the link count of `directory`.
+  void unlink_file(const Lock& lock, Timestamp now, FileMetadata file, FileMetadata& directory);
+
+  const std::shared_ptr<Disk> disk_;
+  const StoreOptions options_;
+  StoreState state_;
+  std::function<uint64_t()> random_source_;  ///< Guarded by the log's lock.
+  OperationWriter operations_;               ///< Guarded by the log's lock.
+  std::unique_ptr<AppliedState> applied_;
+  std::unique_ptr<StorePipeline> pipeline_;
+  LogWriter* log_ = nullptr;  ///< The pipeline's.
+  std::unique_ptr<DataReader> reader_;
+};
+
+}  // namespace rangefs

@@ -1,0 +1,107 @@
+// Named snapshots, views, and the reports of damage.
+
+#include <spdlog/spdlog.h>
+
+#include "storage/engine/log_store_impl.h"
+#include "storage/snapshot/snapshot_reader.h"
+
+namespace rangefs {
+
+StoreResult<NamedSnapshot> LogStoreImpl::create_named_snapshot(std::string_view name) {
+  if (name.empty() || name.size() > kMaxSnapshotNameLength) {
+    return tl::make_unexpected(StoreError::kInvalid);
+  }
+  Lock lock{*log_};
+  if (!lock.is_primary()) return tl::make_unexpected(StoreError::kIo);
+  if (state_.find_snapshot(name) != nullptr) return tl::make_unexpected(StoreError::kExists);
+  if (state_.snapshots.size() >= kMaxSnapshotCount) {
+    return tl::make_unexpected(StoreError::kTooManyLinks);
+  }
+  const NamedSnapshot snapshot{lock.get_next_position(), std::string{name}, get_current_time()};
+  operations_.put_value(make_snapshot_key(snapshot.position),
+                        SnapshotRow{name, snapshot.create_time});
+  commit_operations(lock);
+  return snapshot;
+}
+
+StoreResult<LogPosition> LogStoreImpl::delete_named_snapshot(std::string_view name) {
+  Lock lock{*log_};
+  if (!lock.is_primary()) return tl::make_unexpected(StoreError::kIo);
+  const NamedSnapshot* snapshot = state_.find_snapshot(name);
+  if (snapshot == nullptr) return tl::make_unexpected(StoreError::kNotFound);
+  operations_.erase_row(make_snapshot_key(snapshot->position));
+  return commit_operations(lock);
+}
+
+std::vector<NamedSnapshot> LogStoreImpl::list_named_snapshots() const {
+  const Lock lock{*log_};
+  std::vector<NamedSnapshot> snapshots;
+  snapshots.reserve(state_.snapshots.size());
+  for (const auto& [position, snapshot] : state_.snapshots) snapshots.push_back(snapshot);
+  return snapshots;
+}
+
+IoResult<std::unique_ptr<StoreView>> LogStoreImpl::open_view(
+    std::optional<std::string_view> snapshot_name) {
+  std::optional<LogPosition> position;
+  if (snapshot_name) {
+    const Lock lock{*log_};
+    const NamedSnapshot* snapshot = state_.find_snapshot(*snapshot_name);
+    position = snapshot != nullptr ? snapshot->position : 0;
+  }
+  RANGEFS_RETURN_IF_ERROR(pipeline_->wait_until_applied());
+  const std::lock_guard lock{applied_->mutex};
+  if (position && !applied_->rows.find_version(make_snapshot_key(*position), kCurrentPosition)) {
+    return make_io_error(IoErrorKind::kInvalid, "no snapshot is named \"{}\"", *snapshot_name);
+  }
+  return std::make_unique<PinnedView>(*applied_, pipeline_->get_repairer(), position);
+}
+
+IoResult<std::unique_ptr<SnapshotReader>> LogStoreImpl::create_snapshot(std::string_view manifest) {
+  RANGEFS_RETURN_IF_ERROR(pipeline_->wait_until_applied());
+  return create_snapshot_reader(*applied_, pipeline_->get_repairer(), manifest);
+}
+
+std::vector<DataDamage> LogStoreImpl::list_damage() const {
+  std::vector<DataDamage> damage;
+  for (const auto& entry : applied_->damage.list_confirmed_entries()) {
+    damage.push_back(make_data_damage(entry.key, entry.range));
+  }
+  return damage;
+}
+
+std::string LogStoreImpl::describe_damage(const DataDamage& damage) const {
+  const std::vector<std::string> paths = list_paths(damage.file_id);
+  std::string text =
+      fmt::format("file {} ({})", damage.file_id, paths.empty() ? "no name" : paths[0]);
+  uint64_t end_offset = damage.range.offset + damage.range.length;
+  if (damage.snapshot_position != 0) {
+    const Lock lock{*log_};
+    const auto snapshot = state_.snapshots.find(damage.snapshot_position);
+    text += snapshot == state_.snapshots.end()
+                ? " in a deleted snapshot"
+                : fmt::format(" in the snapshot \"{}\"", snapshot->second.name);
+  } else if (const auto file = get_metadata(damage.file_id);
+             file && file->size > damage.range.offset) {
+    end_offset = std::min(end_offset, file->size);
+  }
+  return fmt::format("{}, bytes {} to {}", text, damage.range.offset, end_offset - 1);
+}
+
+void LogStoreImpl::report_damage(const DataDamage& damage, bool is_repaired) const {
+  const std::string description = describe_damage(damage);
+  // A path is a user's text.
+  if (is_repaired) {
+    spdlog::warn("repaired damaged data: {:?}", description);
+  } else {
+    spdlog::error("data is damaged: {:?}", description);
+  }
+  if (options_.on_damage) options_.on_damage(damage, description, is_repaired);
+}
+
+IoResult<std::vector<std::string>> LogStoreImpl::check_allocation() {
+  RANGEFS_RETURN_IF_ERROR(pipeline_->wait_until_applied());
+  return rangefs::check_allocation(*applied_);
+}
+
+}  // namespace rangefs

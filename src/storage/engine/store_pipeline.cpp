@@ -1,0 +1,292 @@
+#include "storage/engine/store_pipeline.h"
+
+#include "base/check.h"
+
+namespace rangefs {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The queue depth of cold reads.
+constexpr size_t kMaxPrefetchThreadCount = 64;
+/// The apply thread polls at this interval while frames arrive, which spares commits a wake-up.
+constexpr Worker::Schedule kApplySchedule{2ms, 500ms};
+constexpr uint64_t kMinApplyBatchBytes = 64 << 10;
+constexpr Worker::Schedule kMarkSchedule{25ms, 10s};
+/// Also the interval at which free space is queried.
+constexpr Worker::Schedule kCheckpointSchedule{0ms, 500ms};
+constexpr Worker::Schedule kMaintenanceSchedule{0ms, 500ms};
+constexpr Worker::Schedule kScrubSchedule{0ms, 500ms};
+constexpr auto kMaxCheckpointInterval = 30s;
+constexpr auto kPollInterval = 1ms;
+/// What a step of the scrub or of the migration counts for at least.
+constexpr uint64_t kMinStepBytes = 2 * kBlockSize;
+
+Duration get_paced_duration(uint64_t byte_count, uint64_t bytes_per_second) {
+  return Duration{1s} * std::max(byte_count, kMinStepBytes) /
+         std::max<uint64_t>(bytes_per_second, 1);
+}
+
+}  // namespace
+
+StorePipeline::StorePipeline(AppliedState& applied, StoreState& state, const StoreOptions& options,
+                             Hooks hooks)
+    : applied_(applied),
+      state_(state),
+      options_(options),
+      hooks_(std::move(hooks)),
+      log_(applied.disk, applied.header.anchor, applied.header.epochs, options,
+           {.publish_operation = std::bind_front(&StoreState::apply_operation, &state),
+            .on_synced =
+                [this] {
+                  apply_worker_.wake();
+                  mark_worker_.wake();
+                }}),
+      space_(applied, log_, options.write_buffer_bytes),
+      applier_(applied, log_, space_, std::bind_front(&FileIndex::retire_operation, &state.files)),
+      log_growth_(applied.disk, log_, options.max_log_bytes),
+      migrator_(applied, [this] { request_checkpoint(); }),
+      repairer_(applied, {hooks_.on_damage, [this] { request_checkpoint(); }}),
+      scrub_schedule_(applied, repairer_, options),
+      prefetch_queue_("store-prefetch", options.has_threads ? kMaxPrefetchThreadCount : 0) {}
+
+StorePipeline::~StorePipeline() {
+  stop();
+  stop_disk_workers();
+}
+
+IoResult<> StorePipeline::start() {
+  RANGEFS_RETURN_IF_ERROR(log_.replay_log(applied_.header.anchor));
+  const bool is_standalone = options_.role == StoreRole::kStandalone;
+  // From here on the log may get operations that format version 1 does not have.
+  if (applied_.counters.full_record_bytes == 0 && (is_standalone || options_.has_threads)) {
+    RANGEFS_RETURN_IF_ERROR(applied_.write_checkpoint());
+  }
+  checkpointer_.emplace(applied_, log_, space_, options_.has_threads);
+  space_.refresh_space();
+  if (is_standalone) {
+    // Positions serve as change attributes, so the epoch must be durable before one is seen.
+    RANGEFS_RETURN_IF_ERROR(log_.become_standalone());
+    RANGEFS_RETURN_IF_ERROR(run_tasks_until(
+        [&] { return log_.get_local_durable_position() == log_.get_last_position(); }));
+  }
+  if (options_.has_threads) start_threads();
+  return {};
+}
+
+void StorePipeline::start_threads() {
+  is_running_ = true;
+  checkpoint_deadline_ = BootClock::now() + kMaxCheckpointInterval;
+  log_.start_threads();
+  mark_worker_.start("store-mark", kMarkSchedule, [this] {
+    write_log_mark();
+    return false;
+  });
+  apply_worker_.start("store-apply", kApplySchedule, [this] {
+    const bool has_applied = applier_.apply_frames();
+    if (has_applied && checkpointer_->has_work()) checkpoint_worker_.wake();
+    // Small batches would rewrite a block, or a file's block map, for each change.
+    const LogProgress progress = log_.get_progress();
+    const uint64_t backlog_size = progress.synced_offset - progress.applied_offset;
+    if (has_applied && backlog_size > 0) apply_worker_.wake();
+    return has_applied && backlog_size >= kMinApplyBatchBytes;
+  });
+  checkpoint_worker_.start("store-checkpt", kCheckpointSchedule,
+                           [this] { return run_checkpoint_step(); });
+  maintenance_worker_.start("store-maintain", kMaintenanceSchedule,
+                            [this] { return run_maintenance_step(); });
+  scrub_worker_.start("store-scrub", kScrubSchedule, [this] { return run_scrub_step(); });
+}
+
+void StorePipeline::stop_disk_workers() {
+  for (Worker* worker : {&apply_worker_, &checkpoint_worker_, &maintenance_worker_}) worker->stop();
+}
+
+void StorePipeline::stop() {
+  const std::lock_guard lock{stop_mutex_};
+  for (Worker* worker : {&apply_worker_, &checkpoint_worker_, &maintenance_worker_}) {
+    worker->request_stop();
+  }
+  log_.stop_threads();
+  prefetch_queue_.stop();
+  scrub_worker_.stop();
+  mark_worker_.stop();
+  if (std::exchange(is_running_, false)) {
+    const auto is_synced = [&] {
+      const LogProgress progress = log_.get_progress();
+      return progress.synced_offset == progress.end_offset;
+    };
+    if (!log_.get_failure() && !is_synced()) {
+      // The log is full.
+      stop_disk_workers();
+      if (const auto flushed = run_tasks_until(is_synced); !flushed) {
+        log_.report_failure(flushed.error());
+      }
+    }
+    write_log_mark();
+  }
+  log_.complete_stop();
+}
+
+void StorePipeline::request_checkpoint() {
+  checkpointer_->request_checkpoint();
+  checkpoint_worker_.wake();
+}
+
+void StorePipeline::write_log_mark() {
+  const uint64_t offset = log_.get_progress().synced_offset;
+  if (offset == marked_offset_ || log_.get_failure()) return;
+  const auto written = log_.get_file().write_mark(offset);
+  if (written) marked_offset_ = offset;
+  if (!written && written.error().kind != IoErrorKind::kNoSpace) {
+    log_.report_failure(written.error());
+  }
+}
+
+bool StorePipeline::reclaim_or_grow() {
+  if (log_growth_.grow_log(state_.files.get_file_count(), space_.get_unallocated_bytes())) {
+    return true;
+  }
+  const std::lock_guard lock{applied_.mutex};
+  if (applied_.erase_unpinned_versions()) return true;
+  const auto region = applied_.allocator.take_excess_region(space_.is_file_system_full());
+  if (!region) return false;
+  applied_.disk.discard_blocks(*region);
+  applied_.counters.free_bytes = applied_.allocator.get_free_count() * kBlockSize;
+  return true;
+}
+
+bool StorePipeline::run_checkpoint_step() {
+  const uint64_t checkpoint_count = applied_.counters.committed_checkpoint_count;
+  if (checkpointer_->run_step()) {
+    if (applied_.counters.committed_checkpoint_count == checkpoint_count) return true;
+    checkpoint_deadline_ = BootClock::now() + kMaxCheckpointInterval;
+    maintenance_worker_.wake();
+    return true;
+  }
+  space_.refresh_space();
+  if (BootClock::now() < checkpoint_deadline_) return false;
+  checkpoint_deadline_ = BootClock::now() + kMaxCheckpointInterval;
+  const LogProgress progress = log_.get_progress();
+  if (progress.applied_offset > progress.checkpoint_offset ||
+      applied_.counters.released_bytes > 0 || scrubbed_bytes_ != checkpointed_scrub_bytes_) {
+    checkpointed_scrub_bytes_ = scrubbed_bytes_;
+    request_checkpoint();
+  }
+  return false;
+}
+
+bool StorePipeline::run_maintenance_step() {
+  if (log_.get_failure()) return false;
+  const TimePoint start_time = BootClock::now();
+  if (reclaim_or_grow()) {
+    // The apply thread needs the state's mutex too.
+    maintenance_worker_.sleep_for(BootClock::now() - start_time);
+    return true;
+  }
+  const auto byte_count = migrator_.migrate_data(space_.get_spare_bytes());
+  if (!byte_count) return false;
+  if (*byte_count == 0) return true;
+  applied_.disk.write_back_blocks([](double) {});
+  space_.refresh_space();
+  maintenance_worker_.sleep_for(
+      start_time + get_paced_duration(*byte_count, options_.migration_bytes_per_second) -
+      BootClock::now());
+  return true;
+}
+
+bool StorePipeline::run_scrub_step() {
+  const TimePoint start_time = BootClock::now();
+  const auto byte_count = scrub_schedule_.run_step(start_time, hooks_.get_time_seconds());
+  if (!byte_count) return false;
+  scrubbed_bytes_ += *byte_count;
+  scrub_worker_.sleep_for(start_time +
+                          get_paced_duration(*byte_count, options_.scrub_bytes_per_second) -
+                          BootClock::now());
+  return true;
+}
+
+IoResult<> StorePipeline::scrub_data(absl::FunctionRef<void(uint64_t byte_count)> on_progress) {
+  RANGEFS_RETURN_IF_ERROR(wait_until_applied());
+  Scrubber scrubber{applied_, repairer_};
+  scrubber.begin_scrub(0);
+  while (const auto byte_count = scrubber.scrub_blocks()) {
+    scrubbed_bytes_ += *byte_count;
+    on_progress(*byte_count);
+  }
+  scrubber.begin_recheck(true);
+  while (scrubber.recheck_damage()) {
+  }
+  return {};
+}
+
+bool StorePipeline::run_task(StoreTask task) {
+  RANGEFS_CHECK(!options_.has_threads);
+  if (!log_.check_running()) return false;
+  switch (task) {
+    case StoreTask::kWriteLog:
+      return log_.write_frame();
+    case StoreTask::kSyncLog:
+      return log_.sync_frame();
+    case StoreTask::kCallbacks:
+      return log_.run_callbacks();
+    case StoreTask::kPrefetch:
+      return prefetch_queue_.run_task();
+    case StoreTask::kApply:
+      write_log_mark();
+      return applier_.apply_frames();
+    case StoreTask::kCheckpoint:
+      space_.refresh_space();
+      return checkpointer_->run_checkpoint() || reclaim_or_grow() ||
+             migrator_.migrate_data(space_.get_spare_bytes()) ||
+             scrub_schedule_.check_suspected_damage();
+  }
+  return false;
+}
+
+IoResult<> StorePipeline::run_tasks_until(absl::FunctionRef<bool()> is_done) {
+  while (!is_done()) {
+    if (auto failure = log_.get_failure()) return tl::make_unexpected(std::move(*failure));
+    if (!log_.sync_frame() && !log_.write_frame() && !applier_.apply_frames() &&
+        !checkpointer_->run_checkpoint()) {
+      return make_io_error(IoErrorKind::kNoSpace,
+                           "cannot write to {}: no disk space or file descriptor is available",
+                           applied_.disk.get_name());
+    }
+  }
+  return {};
+}
+
+IoResult<> StorePipeline::wait_until(absl::FunctionRef<bool()> is_done) {
+  if (!options_.has_threads) return run_tasks_until(is_done);
+  checkpoint_worker_.wake();
+  while (!is_done()) {
+    RANGEFS_RETURN_IF_ERROR(log_.check_running());
+    if (space_.is_stalled()) return make_system_error(ENOSPC, "write to", applied_.disk.get_name());
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return {};
+}
+
+IoResult<> StorePipeline::write_checkpoint() {
+  const Checkpointer::Request request = checkpointer_->force_checkpoint();
+  return wait_until([&] { return checkpointer_->is_complete(request); });
+}
+
+IoResult<> StorePipeline::wait_until_applied() {
+  const LogPosition position = log_.get_last_position();
+  return wait_until([&] { return log_.get_progress().applied_position >= position; });
+}
+
+StoreStatistics StorePipeline::get_statistics() {
+  StoreStatistics statistics = log_.get_statistics();
+  statistics.pool_used_bytes = applied_.counters.used_bytes;
+  statistics.pool_free_bytes = applied_.counters.free_bytes;
+  statistics.unmigrated_bytes = migrator_.get_remaining_bytes();
+  statistics.scrubbed_bytes = scrubbed_bytes_;
+  statistics.repaired_bytes = repairer_.get_repaired_bytes();
+  statistics.damaged_file_count = applied_.damage.list_confirmed_entries().size();
+  return statistics;
+}
+
+}  // namespace rangefs

@@ -1,0 +1,84 @@
+#pragma once
+
+#include "storage/apply/log_applier.h"
+#include "storage/checkpoint/checkpointer.h"
+#include "storage/checkpoint/log_growth.h"
+#include "storage/engine/store_state.h"
+#include "storage/integrity/scrub_schedule.h"
+#include "storage/migration/data_migrator.h"
+#include "storage/worker.h"
+
+namespace rangefs {
+
+/// Connects the stages behind the log, and runs their tasks: on threads, or in `run_task`.
+/// Thread-safe. Methods that share a name with one of LogStore have its contract.
+class StorePipeline {
+ public:
+  struct Hooks {
+    DamageListener on_damage;
+    std::function<int64_t()> get_time_seconds;
+  };
+
+  /// The references must outlive the pipeline. `state` holds the checkpoint that `applied` holds.
+  StorePipeline(AppliedState& applied, StoreState& state, const StoreOptions& options, Hooks hooks);
+  ~StorePipeline();
+
+  /// Replays the log into the state, starts an epoch unless this is a standby, and starts threads.
+  IoResult<> start();
+  void stop();
+  bool run_task(StoreTask task);
+  IoResult<> write_checkpoint();
+  /// Blocks until every earlier mutation is applied. Without threads, runs the necessary tasks.
+  IoResult<> wait_until_applied();
+  /// Runs `task`, which may wait for the disk, on a prefetch thread.
+  void queue_prefetch(std::function<void()> task) { prefetch_queue_.queue_task(std::move(task)); }
+  [[nodiscard]] StoreStatistics get_statistics();
+  IoResult<> scrub_data(absl::FunctionRef<void(uint64_t byte_count)> on_progress);
+
+  [[nodiscard]] LogWriter& get_log() { return log_; }
+  [[nodiscard]] const SpaceMonitor& get_space() const { return space_; }
+  [[nodiscard]] Repairer& get_repairer() { return repairer_; }
+
+ private:
+  void start_threads();
+  void stop_disk_workers();
+  void request_checkpoint();
+  IoResult<> run_tasks_until(absl::FunctionRef<bool()> is_done);
+  IoResult<> wait_until(absl::FunctionRef<bool()> is_done);
+  void write_log_mark();
+  /// Log growth, the deletion of old versions, and the return of free space.
+  bool reclaim_or_grow();
+  bool run_checkpoint_step();
+  bool run_maintenance_step();
+  bool run_scrub_step();
+
+  AppliedState& applied_;
+  StoreState& state_;
+  const StoreOptions& options_;
+  const Hooks hooks_;
+  LogWriter log_;
+  SpaceMonitor space_;
+  LogApplier applier_;
+  std::optional<Checkpointer> checkpointer_;  ///< Present once the log is replayed.
+  LogGrowth log_growth_;
+  DataMigrator migrator_;
+  Repairer repairer_;
+  ScrubSchedule scrub_schedule_;
+
+  uint64_t marked_offset_ = 0;
+  TimePoint checkpoint_deadline_;
+  std::atomic<uint64_t> scrubbed_bytes_ = 0;
+  uint64_t checkpointed_scrub_bytes_ = 0;
+
+  std::mutex stop_mutex_;
+  bool is_running_ = false;
+  TaskQueue prefetch_queue_;
+  Worker mark_worker_;
+  Worker scrub_worker_;
+  /// These may be inside a long sync, for which `stop`, and with it a switchover, does not wait.
+  Worker apply_worker_;
+  Worker checkpoint_worker_;
+  Worker maintenance_worker_;
+};
+
+}  // namespace rangefs

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "storage/engine/file_index.h"
+
+namespace rangefs {
+
+/// Everything that the log determines, in memory. Only `apply_operation` changes it, whether the
+/// operation comes from a checkpoint, from replay, from a primary or from a caller.
+///
+/// `files` is thread-safe. The other members are guarded by the LogWriter's mutex.
+struct StoreState {
+  struct Client {
+    std::string identity;
+    absl::btree_set<FileId> file_ids;
+  };
+
+  /// Fails with kCorrupt if the operation contradicts the state.
+  IoResult<> apply_operation(const Operation& operation, LogPosition position);
+  /// Null if there is none.
+  [[nodiscard]] const NamedSnapshot* find_snapshot(std::string_view name) const;
+
+  FileIndex files;
+  std::array<uint8_t, 16> store_id{};  ///< Constant once the store is open.
+  FileId next_file_id = kRootFileId + 1;
+  uint32_t lease_seconds = 0;
+  absl::btree_map<uint64_t, Client> clients;
+  absl::btree_map<LogPosition, NamedSnapshot> snapshots;
+};
+
+}  // namespace rangefs

@@ -1,0 +1,1 @@
+rangefs_add_library(storage_integrity rangefs_storage_apply)

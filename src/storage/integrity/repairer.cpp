@@ -1,0 +1,149 @@
+#include "storage/integrity/repairer.h"
+
+#include "storage/integrity/repair_protocol.h"
+
+namespace rangefs {
+namespace {
+
+constexpr uint64_t kBlocksPerCheck = 256;
+
+BlockRange cover_runs(std::span<const BlockRun> runs) {
+  return runs.empty() ? BlockRange{} : BlockRange{runs.front().range.first, runs.back().range.end};
+}
+
+uint64_t count_run_blocks(std::span<const BlockRun> runs) {
+  uint64_t count = 0;
+  for (const BlockRun& run : runs) count += run.range.get_count();
+  return count;
+}
+
+}  // namespace
+
+DataDamage make_data_damage(const DamageList::Key& key, BlockRange range) {
+  return {key.file_id, key.position == kCurrentPosition ? 0 : key.position, range.get_extent()};
+}
+
+void Repairer::set_repair_source(RepairSource source) {
+  const std::lock_guard lock{source_mutex_};
+  source_ = std::move(source);
+}
+
+IoResult<std::string> Repairer::read_repair_data(std::string_view bytes) {
+  RepairRequest request;
+  if (!decode_value(bytes, request) || request.magic != RepairRequest::kMagic ||
+      request.range.end > kAllBlocks.end) {
+    return make_io_error(IoErrorKind::kInvalid, "the repair request is malformed");
+  }
+  return encode_repair_response(state_, request);
+}
+
+std::optional<DamageList::Key> Repairer::find_damage_key(FileId file_id, LogPosition position) {
+  if (position == kCurrentPosition) return DamageList::Key{file_id};
+  const std::lock_guard lock{state_.mutex};
+  const auto* entry = state_.files.get_maps().find_version(make_file_key(file_id), position);
+  if (entry == nullptr) return std::nullopt;
+  if (entry->first.is_current()) return DamageList::Key{file_id};
+  const auto snapshot = state_.pins.snapshots.lower_bound(entry->second.start_position);
+  if (snapshot == state_.pins.snapshots.end() || *snapshot >= entry->first.end_position) {
+    return std::nullopt;
+  }
+  return DamageList::Key{file_id, *snapshot};
+}
+
+bool Repairer::repair_locally(const BlockPointer& pointer, ReadMode failed_mode) {
+  const BlockSource source{
+      state_.disk, failed_mode == ReadMode::kDirect ? ReadMode::kCachedOnly : ReadMode::kDirect};
+  std::string block(kBlockSize, '\0');
+  // With the mutex held, a block that passes verification has not been reused.
+  const std::lock_guard lock{state_.mutex};
+  return pointer.is_stored() && source.read_block(pointer, block) &&
+         state_.disk.write_blocks(get_pool_offset(pointer.address), block);
+}
+
+void Repairer::repair_from_replica(FileId file_id, LogPosition position, BlockRange range,
+                                   LogPosition change) {
+  const auto map = state_.find_map(file_id, position);
+  const std::shared_lock lock{source_mutex_};
+  if (!map || !source_) return;
+  RepairRequest request{.file_id = file_id,
+                        .position = position,
+                        .range = range,
+                        .change = std::max(change, (*map)->tracked_position)};
+  while (request.range.first < range.end) {
+    const auto next_index = source_(encode_value(request)).and_then([&](const std::string& bytes) {
+      return apply_repair_response(state_, request, bytes);
+    });
+    request.range.first = next_index.value_or(range.end);
+  }
+}
+
+void Repairer::repair_runs(FileId file_id, LogPosition position, std::span<const BlockRun> runs,
+                           ReadMode failed_mode) {
+  BlockRange range;
+  LogPosition change = 0;
+  for (const BlockRun& run : runs) {
+    if (repair_locally(run.pointer, failed_mode)) continue;
+    if (run.range.first != range.end) {
+      repair_from_replica(file_id, position, range, std::exchange(change, 0));
+      range.first = run.range.first;
+    }
+    range.end = run.range.end;
+    change = std::max(change, run.pointer.change);
+  }
+  repair_from_replica(file_id, position, range, change);
+}
+
+Repairer::Check Repairer::check_blocks(FileId file_id, LogPosition position, BlockRange range,
+                                       const BlockMap* skipped_map, ReadMode mode) {
+  const auto verify_blocks = [&](BlockRange blocks, uint64_t max_block_count) {
+    FileReader::Verification result{.next_index = blocks.end};
+    static_cast<void>(state_.read_version(file_id, position, mode, [&](FileReader& reader) {
+      result = reader.verify_blocks(blocks, skipped_map, max_block_count);
+      return result.damaged_runs.empty() ? IoResult<>{} : tl::make_unexpected(IoError{});
+    }));
+    return result;
+  };
+  const FileReader::Verification before = verify_blocks(range, kBlocksPerCheck);
+  Check check{before.next_index, before.block_count};
+  if (before.damaged_runs.empty()) return check;
+
+  repair_runs(file_id, position, before.damaged_runs, mode);
+  // Below a repaired node there may be more blocks than one check reads.
+  const FileReader::Verification after =
+      verify_blocks(cover_runs(before.damaged_runs), kBlocksPerCheck);
+  if (after.next_index < cover_runs(before.damaged_runs).end) check.next_index = after.next_index;
+  check.damaged_range = cover_runs(after.damaged_runs);
+  const auto key = find_damage_key(file_id, position);
+  if (after.damaged_runs.empty()) {
+    repaired_bytes_ +=
+        std::min(count_run_blocks(before.damaged_runs), after.block_count) * kBlockSize;
+    if (key) hooks_.on_damage(make_data_damage(*key, cover_runs(before.damaged_runs)), true);
+  } else if (key && state_.damage.add_damage(*key, check.damaged_range, true)) {
+    hooks_.on_damage(make_data_damage(*key, check.damaged_range), false);
+  } else {
+    return check;
+  }
+  hooks_.request_checkpoint();
+  return check;
+}
+
+IoResult<> Repairer::read_range(FileId file_id, LogPosition position, uint64_t offset,
+                                std::span<char> output) {
+  const auto read_data = [&] {
+    return state_.read_version(file_id, position, ReadMode::kBlocking, [&](FileReader& reader) {
+      return reader.read_range(offset, output);
+    });
+  };
+  auto result = read_data();
+  if (result || result.error().kind == IoErrorKind::kWouldBlock) return result;
+  for (BlockRange range = BlockRange::cover_extent({offset, output.size()});
+       range.first < range.end;) {
+    range.first = check_blocks(file_id, position, range, nullptr, ReadMode::kBlocking).next_index;
+  }
+  result = read_data();
+  if (result) return result;
+  return make_io_error(result.error().kind, "cannot read {} bytes at offset {} of file {}: {}",
+                       output.size(), offset, file_id, result.error().message);
+}
+
+}  // namespace rangefs

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <shared_mutex>
+
+#include "storage/apply/applied_state.h"
+
+namespace rangefs {
+
+using DamageListener = std::function<void(const DataDamage&, bool is_repaired)>;
+
+/// Verifies blocks, repairs damaged ones from the page cache or from another replica, and lists
+/// the rest. Calls block. Thread-safe. A `position` selects a version of a file, as in
+/// `AppliedState::read_version`.
+class Repairer {
+ public:
+  struct Hooks {
+    DamageListener on_damage;
+    std::function<void()> request_checkpoint;
+  };
+
+  struct Check {
+    uint64_t next_index = 0;  ///< Where to continue.
+    uint64_t block_count = 0;
+    BlockRange damaged_range;  ///< Covers what could not be repaired.
+  };
+
+  /// `state` must outlive the repairer.
+  Repairer(AppliedState& state, Hooks hooks) : state_(state), hooks_(std::move(hooks)) {}
+
+  /// Reads file data, after repairing it if necessary.
+  IoResult<> read_range(FileId file_id, LogPosition position, uint64_t offset,
+                        std::span<char> output);
+  /// Verifies and repairs up to 1 MiB from the start of `range`; see `FileReader::verify_blocks`.
+  Check check_blocks(FileId file_id, LogPosition position, BlockRange range,
+                     const BlockMap* skipped_map, ReadMode mode);
+
+  // See LogStore.
+  void set_repair_source(RepairSource source);
+  IoResult<std::string> read_repair_data(std::string_view request);
+  [[nodiscard]] uint64_t get_repaired_bytes() const { return repaired_bytes_; }
+
+ private:
+  /// The key under which damage of that version is listed; nothing if only a view has it.
+  std::optional<DamageList::Key> find_damage_key(FileId file_id, LogPosition position);
+  /// Rewrites a block whose copy in the page cache or on the device is intact.
+  bool repair_locally(const BlockPointer& pointer, ReadMode failed_mode);
+  /// `change` is the latest one of the blocks of `range`.
+  void repair_from_replica(FileId file_id, LogPosition position, BlockRange range,
+                           LogPosition change);
+  void repair_runs(FileId file_id, LogPosition position, std::span<const BlockRun> runs,
+                   ReadMode failed_mode);
+
+  AppliedState& state_;
+  const Hooks hooks_;
+  std::atomic<uint64_t> repaired_bytes_ = 0;
+  std::shared_mutex source_mutex_;
+  RepairSource source_;
+};
+
+/// How a DamageList entry is reported.
+DataDamage make_data_damage(const DamageList::Key& key, BlockRange range);
+
+}  // namespace rangefs

@@ -1,0 +1,52 @@
+#include "storage/integrity/scrub_schedule.h"
+
+namespace rangefs {
+namespace {
+
+constexpr std::chrono::milliseconds kListingInterval{250};
+/// From the end of one attempt to repair the known damage to the next.
+constexpr std::chrono::seconds kRecheckInterval{2};
+
+}  // namespace
+
+void ScrubSchedule::begin_due_pass(int64_t time_seconds) {
+  std::unique_lock lock{state_.mutex};
+  StateHeader& header = state_.header;
+  const FileId file_id = header.scrub_file_id;
+  if (file_id == 0) {
+    // The clock may have gone back.
+    if (std::abs(time_seconds - header.scrub_start_seconds) < options_.scrub_interval_seconds) {
+      return;
+    }
+    header.scrub_start_seconds = time_seconds;
+  }
+  lock.unlock();
+  scrubber_.begin_scrub(file_id);
+}
+
+bool ScrubSchedule::check_suspected_damage() {
+  if (scrubber_.recheck_damage()) return true;
+  scrubber_.begin_recheck(false);
+  return scrubber_.recheck_damage().has_value();
+}
+
+std::optional<uint64_t> ScrubSchedule::run_step(TimePoint now, int64_t time_seconds) {
+  auto byte_count = scrubber_.recheck_damage();
+  if (!byte_count && now >= listing_time_) {
+    scrubber_.begin_recheck(now >= recheck_time_);
+    byte_count = scrubber_.recheck_damage();
+    listing_time_ = now + kListingInterval;
+  }
+  if (byte_count) {
+    recheck_time_ = now + kRecheckInterval;
+    return byte_count;
+  }
+  if (options_.scrub_interval_seconds == 0) return std::nullopt;
+  if (scrubber_.get_file_id() == 0) begin_due_pass(time_seconds);
+  byte_count = scrubber_.scrub_blocks();
+  const std::lock_guard lock{state_.mutex};
+  state_.header.scrub_file_id = scrubber_.get_file_id();
+  return byte_count;
+}
+
+}  // namespace rangefs

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "storage/integrity/repairer.h"
+
+namespace rangefs {
+
+/// Verifies every version of every file on the device, one part at a time. Each step returns the
+/// number of bytes that it read, or nothing if the pass is over. Not thread-safe.
+class Scrubber {
+ public:
+  /// The references must outlive the scrubber.
+  Scrubber(AppliedState& state, Repairer& repairer) : state_(state), repairer_(repairer) {}
+
+  /// Starts a pass over the files from `file_id` on.
+  void begin_scrub(FileId file_id);
+  std::optional<uint64_t> scrub_blocks();
+  /// The file that `scrub_blocks` has reached, or 0.
+  [[nodiscard]] FileId get_file_id() const { return version_ ? version_->file_id : 0; }
+
+  /// Starts a pass over the DamageList: all of it, or the entries that are not confirmed.
+  void begin_recheck(bool includes_confirmed);
+  /// Tries to repair a part of an entry. Removes the entry once it has no damage.
+  std::optional<uint64_t> recheck_damage();
+
+ private:
+  struct Version {
+    FileId file_id = 0;
+    LogPosition position = 0;
+    SharedBlockMap map;
+    SharedBlockMap previous_map;  ///< Its blocks have been verified.
+    uint64_t next_index = 0;
+  };
+
+  void find_next_version(VersionKey previous_key);
+
+  AppliedState& state_;
+  Repairer& repairer_;
+  std::optional<Version> version_;
+  VersionKey version_key_;
+  std::vector<DamageList::Entry> recheck_entries_;  ///< The last one is in progress.
+  std::optional<uint64_t> recheck_index_;
+  BlockRange remaining_range_;
+};
+
+/// See `LogStore::check_allocation`. Locks the state.
+IoResult<std::vector<std::string>> check_allocation(AppliedState& state);
+
+}  // namespace rangefs

@@ -1,0 +1,1 @@
+rangefs_add_library(storage_log rangefs_storage_base)

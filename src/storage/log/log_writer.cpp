@@ -1,0 +1,511 @@
+#include "storage/log/log_writer.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/smart_ptr/detail/sp_thread_pause.hpp>
+
+#include "base/check.h"
+#include "base/scheduling.h"
+#include "base/time.h"
+
+namespace rangefs {
+namespace {
+
+/// The mutex is held for about a microsecond, and a sleep with its wake-up costs ten or more.
+constexpr std::chrono::microseconds kMaxSpinDuration{10};
+/// Blocked writers retry this many at a time. There may be room for only a few of them, and the
+/// replies of the next commit wait behind the retries.
+constexpr size_t kWriterBatchSize = 16;
+
+}  // namespace
+
+LogWriter::Lock::Lock(LogWriter& log) : log_(log), guard_(log.mutex_, std::try_to_lock) {
+  if (guard_) return;
+  const TimePoint deadline = BootClock::now() + kMaxSpinDuration;
+  while (BootClock::now() < deadline) {
+    for (int count = 0; count < 8; ++count) boost::detail::sp_thread_pause();
+    if (guard_.try_lock()) return;
+  }
+  guard_.lock();
+}
+
+LogWriter::Lock::~Lock() {
+  guard_.unlock();
+  if (wakes_commit_thread_) log_.commit_condition_.notify_one();
+}
+
+bool LogWriter::Lock::admit_write() {
+  if (log_.is_writable()) return true;
+  ++log_.statistics_.blocked_write_count;
+  return false;
+}
+
+LogPosition LogWriter::Lock::append_mutation(std::string_view operations) {
+  return log_.append_mutation(*this, get_next_position(), operations);
+}
+
+LogWriter::LogWriter(Disk& disk, const LogAnchor& anchor, EpochHistory epochs,
+                     const StoreOptions& options, Hooks hooks)
+    : disk_(disk),
+      options_(options),
+      hooks_(std::move(hooks)),
+      file_(disk, anchor),
+      reader_(file_, anchor),
+      buffer_pool_(std::make_shared<LogBufferPool>(file_.get_max_frame_size())),
+      progress_{.end_offset = anchor.log_offset,
+                .applied_offset = anchor.log_offset,
+                .checkpoint_offset = anchor.log_offset,
+                .applied_position = anchor.cursor.position,
+                .committed_position = anchor.cursor.position},
+      last_cursor_(anchor.cursor),
+      epochs_(std::move(epochs)) {}
+
+IoResult<> LogWriter::replay_log(const LogAnchor& anchor) {
+  const std::shared_ptr<char> mapping = disk_.map_log();
+  auto replayed = file_.replay_frames(anchor, [&](Frame frame) -> IoResult<> {
+    // Beyond one write buffer, frames refer to the mapping, which bounds the memory of a restart.
+    const Frame loaded_frame = frame;
+    const uint64_t file_offset = frame.log_offset % file_.get_capacity();
+    if (mapping && file_offset + frame.get_size() <= file_.get_capacity() &&
+        frame.log_offset - anchor.log_offset >= options_.write_buffer_bytes) {
+      frame.data = {mapping, mapping.get() + file_offset};
+    }
+    for (std::string_view rest = loaded_frame.get_payload();
+         const auto mutation = take_mutation(rest);) {
+      RANGEFS_RETURN_IF_ERROR(visit_operations(mutation->operations, [&](Operation operation) {
+        if (operation.kind == OperationKind::kWrite) {
+          operation.bytes = {frame.data.get() + (operation.bytes.data() - loaded_frame.data.get()),
+                             operation.bytes.size()};
+        }
+        return hooks_.publish_operation(operation, mutation->cursor.position);
+      }));
+      advance_last_cursor(mutation->cursor);
+    }
+    progress_.end_offset = frame.get_end_offset();
+    // Without its data: the log file has it, and the mapping changes when the log wraps.
+    reader_.add_frame({nullptr, frame.payload_size, frame.log_offset, frame.previous, frame.last});
+    // The block pool catches up in the background; until then reads are served from these frames.
+    unapplied_frames_.push_back(std::move(frame));
+    return {};
+  });
+  if (!replayed) {
+    if (!options_.ignores_log_corruption) return replayed;
+    spdlog::warn("{}", replayed.error().message);
+  }
+  // A killed process may have written its last frame without syncing it.
+  RANGEFS_RETURN_IF_ERROR(disk_.sync_log());
+  progress_.replay_end_offset = progress_.synced_offset = progress_.end_offset;
+  last_position_ = durable_position_ = synced_position_ = last_cursor_.position;
+  return {};
+}
+
+IoResult<> LogWriter::become_standalone() {
+  Lock lock{*this};
+  progress_.committed_position = UINT64_MAX;
+  return begin_epoch(lock, get_epoch(last_cursor_.position) + 1);
+}
+
+void LogWriter::start_threads() {
+  for (size_t index = 0; index < 2; ++index) {
+    threads_.emplace_back([this] { run_commit_thread(); });
+    pthread_setname_np(threads_.back().native_handle(), "store-commit");
+  }
+}
+
+void LogWriter::stop_threads() {
+  Guard guard{mutex_};
+  is_stopping_ = true;
+  const auto durability_callbacks = std::exchange(durability_callbacks_, {});
+  const auto writability_callbacks = std::exchange(writability_callbacks_, {});
+  guard.unlock();
+  commit_condition_.notify_all();
+  threads_.clear();
+}
+
+void LogWriter::complete_stop() {
+  Guard guard{mutex_};
+  failure_condition_.wait(guard, [&] { return !failure_ || statistics_.has_failed; });
+  is_stopped_ = true;
+}
+
+tl::unexpected<IoError> LogWriter::make_halt_error() const {
+  return tl::make_unexpected(failure_.value_or(IoError{IoErrorKind::kIo, "the store is stopped"}));
+}
+
+bool LogWriter::is_writable() const {
+  return get_buffered_size() < options_.write_buffer_bytes &&
+         progress_.end_offset < write_limit_offset_;
+}
+
+void LogWriter::open_frame(size_t payload_size) {
+  const size_t buffer_size = file_.get_max_frame_size();
+  RANGEFS_CHECK(Frame::kHeaderSize + payload_size <= buffer_size);
+  if (!buffer_ || buffer_used_size_ + Frame::kHeaderSize + payload_size > buffer_size) {
+    buffer_ = buffer_pool_->take_buffer();
+    buffer_used_size_ = 0;
+  }
+  unwritten_frames_.push_back({.data = {buffer_, buffer_.get() + buffer_used_size_},
+                               .log_offset = progress_.end_offset,
+                               .previous = last_cursor_,
+                               .last = last_cursor_});
+  buffer_used_size_ += kBlockSize;
+  progress_.end_offset += kBlockSize;
+}
+
+char* LogWriter::extend_open_frame(Lock& lock, size_t size) {
+  const auto get_frame_end = [&] {
+    const Frame& frame = unwritten_frames_.back();
+    return frame.data.get() + Frame::kHeaderSize + frame.payload_size;
+  };
+  if (unwritten_frames_.empty() ||
+      static_cast<size_t>(get_frame_end() - buffer_.get()) + size > file_.get_max_frame_size()) {
+    open_frame(size);
+    lock.wakes_commit_thread_ = !unsynced_frame_;
+  }
+  char* output = get_frame_end();
+  Frame& frame = unwritten_frames_.back();
+  frame.payload_size += size;
+  buffer_used_size_ += frame.get_end_offset() - progress_.end_offset;
+  progress_.end_offset = frame.get_end_offset();
+  return output;
+}
+
+void LogWriter::advance_last_cursor(const LogCursor& cursor) {
+  if (get_epoch(cursor.position) != get_epoch(last_cursor_.position)) {
+    fork_positions_.emplace(get_epoch(cursor.position), last_cursor_.position);
+  }
+  epochs_.advance_position(last_cursor_.position, cursor.position);
+  last_cursor_ = cursor;
+}
+
+bool LogWriter::has_ancestor(LogPosition position) {
+  const LogPosition last_position = last_position_;
+  if (get_epoch(position) == get_epoch(last_position)) return position <= last_position;
+  const Lock lock{*this};
+  return epochs_.is_ancestor(position, last_cursor_.position);
+}
+
+std::optional<LogPosition> LogWriter::find_fork_position(LogPosition position) {
+  const Guard guard{mutex_};
+  const auto fork = fork_positions_.upper_bound(get_epoch(position));
+  if (fork == fork_positions_.end() || fork->second >= position) return std::nullopt;
+  return fork->second;
+}
+
+IoResult<> LogWriter::publish_mutation(const Mutation& mutation) {
+  advance_last_cursor(mutation.cursor);
+  unwritten_frames_.back().last = last_cursor_;
+  // Before the state changes: whoever sees the change must get a position that includes it.
+  last_position_ = mutation.cursor.position;
+  return visit_operations(mutation.operations, [&](const Operation& operation) {
+    return hooks_.publish_operation(operation, mutation.cursor.position);
+  });
+}
+
+LogPosition LogWriter::append_mutation(Lock& lock, LogPosition position,
+                                       std::string_view operations) {
+  char* output = extend_open_frame(lock, kMutationHeaderSize + operations.size());
+  RANGEFS_CHECK(publish_mutation(encode_mutation(last_cursor_, position, operations, output)));
+  return position;
+}
+
+IoResult<> LogWriter::begin_epoch(Lock& lock, uint64_t epoch) {
+  if (epoch <= get_epoch(last_cursor_.position) || epoch > kMaxEpoch) {
+    return make_io_error(IoErrorKind::kInvalid, "epoch={} must be above {} and at most {}", epoch,
+                         get_epoch(last_cursor_.position), kMaxEpoch);
+  }
+  is_primary_ = true;
+  append_mutation(lock, epoch << kEpochShift, {});
+  return {};
+}
+
+IoResult<> LogWriter::promote(uint64_t epoch) {
+  Lock lock{*this};
+  if (is_halted()) return make_halt_error();
+  if (is_primary_) return make_io_error(IoErrorKind::kInvalid, "the store is not a standby");
+  RANGEFS_RETURN_IF_ERROR(begin_epoch(lock, epoch));
+  replicated_position_ = 0;
+  return {};
+}
+
+IoResult<LogPosition> LogWriter::append_batch(std::string_view bytes) {
+  const LogCursor previous = get_last_cursor();
+  const bool is_intact = verify_mutations(bytes, previous).has_value();
+  Lock lock{*this};
+  if (is_halted()) return make_halt_error();
+  if (is_primary_) return make_io_error(IoErrorKind::kInvalid, "the store is not a standby");
+  if (!is_intact || previous != last_cursor_) {
+    return make_io_error(IoErrorKind::kNotInLog,
+                         "the batch is damaged or does not follow position {}",
+                         last_cursor_.position);
+  }
+  // A standby may use most of the log's last quarter: the batch may be a recovery record that the
+  // primary accepted while it refused writes.
+  if (get_buffered_size() >= 2 * options_.write_buffer_bytes ||
+      progress_.end_offset - progress_.checkpoint_offset >= file_.get_capacity() / 8 * 7) {
+    return make_io_error(IoErrorKind::kWouldBlock, "the write buffer is full");
+  }
+  for (std::string_view rest = bytes; const auto mutation = take_mutation(rest);) {
+    if (Frame::kHeaderSize + mutation->encoding.size() > file_.get_max_frame_size()) {
+      return make_io_error(IoErrorKind::kInvalid, "a mutation of {} bytes exceeds log_bytes={} / 8",
+                           mutation->encoding.size(), file_.get_capacity());
+    }
+  }
+  while (const auto mutation = take_mutation(bytes)) {
+    const size_t size = mutation->encoding.size();
+    char* output = extend_open_frame(lock, size);
+    mutation->encoding.copy(output, size);
+    std::string_view copy{output, size};
+    if (const auto published = publish_mutation(*take_mutation(copy)); !published) {
+      report_failure(lock.guard_, published.error());
+      return make_halt_error();
+    }
+  }
+  return last_cursor_.position;
+}
+
+void LogWriter::set_batch_listener(std::function<void(const LogBatch&)> listener) {
+  const std::lock_guard lock{listener_mutex_};
+  batch_listener_ = std::move(listener);
+}
+
+void LogWriter::advance_durable_position() {
+  if (failure_) return;
+  const LogPosition position = std::min(synced_position_.load(), replicated_position_);
+  if (position > durable_position_) durable_position_ = position;
+}
+
+void LogWriter::set_replicated_position(LogPosition position) {
+  Lock lock{*this};
+  replicated_position_ = std::max(replicated_position_, position);
+  progress_.committed_position = std::max(progress_.committed_position, position);
+  advance_durable_position();
+  lock.wakes_commit_thread_ = can_run_callbacks();
+}
+
+void LogWriter::call_when_durable(LogPosition position, std::function<void()> callback) {
+  Lock lock{*this};
+  if (is_halted()) return;
+  durability_callbacks_.insert(durability_callbacks_.end(), {position, std::move(callback)});
+  lock.wakes_commit_thread_ = position <= durable_position_;
+}
+
+void LogWriter::call_when_writable(std::function<void()> callback) {
+  Lock lock{*this};
+  if (is_halted()) return;
+  writability_callbacks_.push_back(std::move(callback));
+  lock.wakes_commit_thread_ = can_run_callbacks();
+}
+
+void LogWriter::report_failure(Guard& guard, const IoError& error) {
+  if (failure_) return;
+  // After a failed sync the kernel may have discarded the data, and a retry would report success.
+  // Only a restart, which replays the log, is safe.
+  failure_ = error;
+  commit_condition_.notify_all();
+  const bool has_handler = options_.on_failure && !is_stopped_;
+  guard.unlock();
+  if (has_handler) {
+    options_.on_failure(error);
+  } else {
+    spdlog::error("the store has stopped: {}", error.message);
+  }
+  guard.lock();
+  // Not earlier: if `on_failure` exits, clients retry after the restart instead of seeing EIO.
+  statistics_.has_failed = true;
+  failure_condition_.notify_all();
+}
+
+void LogWriter::report_failure(const IoError& error) {
+  Guard guard{mutex_};
+  report_failure(guard, error);
+}
+
+std::optional<IoError> LogWriter::get_failure() {
+  const Lock lock{*this};
+  return failure_;
+}
+
+IoResult<> LogWriter::check_running() {
+  const Lock lock{*this};
+  if (is_halted()) return make_halt_error();
+  return {};
+}
+
+bool LogWriter::can_write_frame() const {
+  // A frame that is not released yet may be read from the mapping of the log.
+  const uint64_t start_offset = std::min(progress_.checkpoint_offset, progress_.applied_offset);
+  return !failure_ && !unsynced_frame_ && !unwritten_frames_.empty() &&
+         unwritten_frames_.front().get_end_offset() - start_offset <= file_.get_capacity();
+}
+
+bool LogWriter::write_frame() {
+  Guard guard{mutex_};
+  return write_frame(guard);
+}
+
+bool LogWriter::sync_frame() {
+  Guard guard{mutex_};
+  return sync_frame(guard);
+}
+
+bool LogWriter::run_callbacks() {
+  Guard guard{mutex_};
+  return run_callbacks(guard);
+}
+
+bool LogWriter::write_frame(Guard& guard) {
+  if (!can_write_frame()) return false;
+  const Frame frame = std::move(unwritten_frames_.front());
+  unwritten_frames_.pop_front();
+  unsynced_frame_ = frame;
+  guard.unlock();
+  reader_.add_frame(frame);
+  if (frame.payload_size > 0) {
+    const std::lock_guard lock{listener_mutex_};
+    if (batch_listener_) batch_listener_(make_batch(frame));
+  }
+  const auto written = file_.write_frame(frame);
+  guard.lock();
+  if (!written) report_failure(guard, written.error());
+  return true;
+}
+
+bool LogWriter::sync_frame(Guard& guard) {
+  if (failure_ || !unsynced_frame_) return false;
+  guard.unlock();
+  const auto synced = disk_.sync_log();
+  guard.lock();
+  if (!synced) {
+    report_failure(guard, synced.error());
+    return true;
+  }
+  Frame frame = *std::exchange(unsynced_frame_, std::nullopt);
+  ++statistics_.log_sync_count;
+  statistics_.log_written_bytes += frame.get_size();
+  synced_position_ = frame.last.position;
+  advance_durable_position();
+  progress_.synced_offset = frame.get_end_offset();
+  unapplied_frames_.push_back(std::move(frame));
+  hooks_.on_synced();
+  return true;
+}
+
+bool LogWriter::can_run_callbacks() const {
+  if (is_halted() || is_running_callbacks_) return false;
+  return (!durability_callbacks_.empty() &&
+          durability_callbacks_.begin()->first <= durable_position_) ||
+         (!writability_callbacks_.empty() && (is_writable() || statistics_.is_out_of_space));
+}
+
+bool LogWriter::run_callbacks(Guard& guard) {
+  if (!can_run_callbacks()) return false;
+  std::vector<Callback> callbacks;
+  const auto due_end = durability_callbacks_.upper_bound(durable_position_.load());
+  for (auto entry = durability_callbacks_.begin(); entry != due_end; ++entry) {
+    callbacks.push_back(std::move(entry->second));
+  }
+  durability_callbacks_.erase(durability_callbacks_.begin(), due_end);
+  if (is_writable() || statistics_.is_out_of_space) {
+    const auto batch_end =
+        writability_callbacks_.begin() + std::min(writability_callbacks_.size(), kWriterBatchSize);
+    std::move(writability_callbacks_.begin(), batch_end, std::back_inserter(callbacks));
+    writability_callbacks_.erase(writability_callbacks_.begin(), batch_end);
+  }
+  is_running_callbacks_ = true;
+  const bool wakes_other_thread = can_write_frame();
+  guard.unlock();
+  if (wakes_other_thread) commit_condition_.notify_one();
+  for (const Callback& callback : callbacks) callback();
+  callbacks.clear();
+  guard.lock();
+  is_running_callbacks_ = false;
+  return true;
+}
+
+// Two threads run this loop. The one that completes a sync runs the callbacks itself, without a
+// thread handoff, while the other one starts the next sync.
+void LogWriter::run_commit_thread() {
+  request_short_time_slice();  // A commit sleeps twice: for the write and for the flush.
+  Guard guard{mutex_};
+  while (!failure_) {
+    if (run_callbacks(guard)) continue;
+    const TimePoint start_time = BootClock::now();
+    if (write_frame(guard)) {
+      sync_frame(guard);
+      statistics_.log_sync_nanoseconds += (BootClock::now() - start_time).count();
+    } else if (is_stopping_) {
+      return;
+    } else {
+      commit_condition_.wait(guard);
+    }
+  }
+}
+
+LogCursor LogWriter::get_last_cursor() {
+  const Guard guard{mutex_};
+  return last_cursor_;
+}
+
+LogProgress LogWriter::get_progress() {
+  const Lock lock{*this};
+  return progress_;
+}
+
+std::vector<Frame> LogWriter::list_unapplied_frames(size_t max_size) {
+  std::vector<Frame> frames;
+  const Lock lock{*this};
+  for (const Frame& frame : unapplied_frames_) {
+    if (failure_ || frame.log_offset - progress_.applied_offset >= max_size) break;
+    frames.push_back(frame);
+  }
+  return frames;
+}
+
+void LogWriter::release_applied_frames(size_t count) {
+  Lock lock{*this};
+  const auto end = unapplied_frames_.begin() + count;
+  progress_.applied_offset = std::prev(end)->get_end_offset();
+  progress_.applied_position = std::prev(end)->last.position;
+  unapplied_frames_.erase(unapplied_frames_.begin(), end);
+  lock.wakes_commit_thread_ = can_run_callbacks() || can_write_frame();
+}
+
+void LogWriter::set_checkpoint_offset(uint64_t offset) {
+  Lock lock{*this};
+  progress_.checkpoint_offset = offset;
+  ++statistics_.checkpoint_count;
+  lock.wakes_commit_thread_ = can_write_frame();
+}
+
+void LogWriter::set_write_limit(uint64_t offset) {
+  Lock lock{*this};
+  write_limit_offset_ = offset;
+  lock.wakes_commit_thread_ = can_run_callbacks();
+}
+
+void LogWriter::set_out_of_space(bool is_out_of_space) {
+  Lock lock{*this};
+  statistics_.is_out_of_space = is_out_of_space;
+  lock.wakes_commit_thread_ = can_run_callbacks();
+}
+
+void LogWriter::begin_growth(uint64_t capacity) {
+  Lock lock{*this};
+  file_.begin_growth(capacity, progress_.end_offset);
+  // The sync of this frame makes the file's size and the zeros durable.
+  open_frame(0);
+  lock.wakes_commit_thread_ = true;
+}
+
+StoreStatistics LogWriter::get_statistics() {
+  const Guard guard{mutex_};
+  StoreStatistics statistics = statistics_;
+  statistics.log_capacity_bytes = file_.get_capacity();
+  statistics.log_used_bytes = progress_.end_offset - progress_.checkpoint_offset;
+  statistics.buffered_bytes = progress_.end_offset - progress_.applied_offset;
+  return statistics;
+}
+
+}  // namespace rangefs

@@ -1,0 +1,1 @@
+rangefs_add_library(storage_migration rangefs_storage_apply)

@@ -1,0 +1,274 @@
+#include "storage/checkpoint/recovery.h"
+#include "storage/log/log_file.h"
+#include "storage/snapshot/replica_format.h"
+
+namespace rangefs {
+namespace {
+
+using Kind = ReplicaOperationKind;
+using Phase = StateHeader::Phase;
+
+/// The most that a crash makes the next attempt repeat.
+constexpr uint64_t kCheckpointIntervalBytes = uint64_t{128} << 20;
+/// A restored store skips epochs, so that it does not reuse the change attributes that its source
+/// issued after the backup.
+constexpr uint64_t kMinSkippedEpochs = 4096;
+
+std::string encode_manifest(const AppliedState& state) {
+  ManifestHeader header{.snapshot_positions = state.list_snapshot_positions(),
+                        .partial_copies = state.header.partial_copies};
+  // Without a store ID, the sender discards every file.
+  const auto* row = state.rows.find_version(kStoreIdKey, kCurrentPosition);
+  if (row != nullptr && state.header.phase != Phase::kInstallingVersion1) {
+    static_cast<void>(decode_value(row->second.value, header.store_id));
+  }
+  if (state.header.phase == Phase::kComplete) header.position = state.header.anchor.cursor.position;
+  XdrWriter writer;
+  writer(header);
+  const auto& versions = state.files.get_maps().get_versions();
+  for (auto entry = versions.begin(); entry != versions.end(); ++entry) {
+    const auto& [key, version] = *entry;
+    if (const auto next = std::next(entry); next != versions.end() && next->first.key == key.key) {
+      continue;
+    }
+    writer(ManifestEntry{key.key.id, key.is_current() ? version.start_position : key.end_position,
+                         !key.is_current()});
+  }
+  return std::string{writer.get_bytes()};
+}
+
+class SnapshotInstallerImpl final : public SnapshotInstaller {
+ public:
+  SnapshotInstallerImpl(std::shared_ptr<Disk> disk, StoreOptions options, SnapshotUse use)
+      : disk_(std::move(disk)),
+        options_(std::move(options)),
+        use_(use),
+        random_source_(make_random_source(options_.random_seed)) {}
+
+  ~SnapshotInstallerImpl() override {
+    if (is_resumable_ && uncommitted_bytes_ > 0) static_cast<void>(state_->write_checkpoint());
+  }
+
+  /// Starts with nothing if the disk holds no usable store.
+  IoResult<> load_state() {
+    auto state = load_applied_state(*disk_, options_);
+    if (state) {
+      state_ = std::move(*state);
+      // The checkpoint is exact at its own position, whether or not the log is intact.
+      if (state_->header.phase == Phase::kComplete) {
+        static_cast<void>(replay_into_state(*state_, kCurrentPosition));
+      }
+    } else if (state.error().kind == IoErrorKind::kCorrupt) {
+      state_ = make_empty_state(*disk_, options_);
+    } else {
+      return tl::make_unexpected(state.error());
+    }
+    manifest_ = encode_manifest(*state_);
+    return {};
+  }
+
+  [[nodiscard]] const std::string& get_manifest() const override { return manifest_; }
+
+  IoResult<bool> install_chunk(std::string_view bytes) override {
+    const auto chunk = decode_snapshot_chunk(bytes, chunk_count_);
+    RANGEFS_RETURN_IF_ERROR(chunk);
+    is_resumable_ = false;
+    const bool is_for_replica = chunk->magic == SnapshotChunk::kReplicaMagic;
+    const Phase phase = is_for_replica ? Phase::kInstalling : Phase::kInstallingVersion1;
+    if (chunk_count_++ == 0) RANGEFS_RETURN_IF_ERROR(begin_installation(phase));
+    if (phase != state_->header.phase || (is_for_replica && use_ != SnapshotUse::kReplica)) {
+      return make_io_error(IoErrorKind::kInvalid,
+                           "snapshot chunk {} is of the wrong format version", chunk->index);
+    }
+    RANGEFS_RETURN_IF_ERROR(is_for_replica ? apply_replica_operations(chunk->operations)
+                                           : apply_operations(chunk->operations));
+    RANGEFS_RETURN_IF_ERROR(state_->publish_changes());
+    disk_->write_back_blocks([](double) {});
+    if (chunk->is_last) {
+      RANGEFS_RETURN_IF_ERROR(complete_installation(chunk->cursor));
+      return true;
+    }
+    // Discarded files must become free before their replacements arrive.
+    uncommitted_bytes_ += bytes.size();
+    if (uncommitted_bytes_ + state_->counters.released_bytes >= kCheckpointIntervalBytes) {
+      RANGEFS_RETURN_IF_ERROR(state_->write_checkpoint());
+      uncommitted_bytes_ = 0;
+    }
+    is_resumable_ = is_for_replica;
+    return false;
+  }
+
+ private:
+  IoResult<> begin_installation(Phase phase) {
+    const uint64_t log_salt = make_log_salt(state_->header.anchor.log_salt, random_source_());
+    const bool is_new =
+        phase == Phase::kInstallingVersion1 || state_->header.phase == Phase::kEmpty;
+    if (is_new) state_ = make_empty_state(*disk_, options_);
+    // The store ID of the interrupted copy must not vouch for its data.
+    if (state_->header.phase == Phase::kInstallingVersion1) reset_rows();
+    const auto anchor = make_log_anchor(options_.log_bytes, log_salt);
+    RANGEFS_RETURN_IF_ERROR(anchor);
+    state_->header.phase = phase;
+    state_->header.anchor = *anchor;
+    state_->header.rewind_limit = 0;
+    // The file system's free space is not known here.
+    state_->counters.may_grow_pool = false;
+    RANGEFS_RETURN_IF_ERROR(state_->write_checkpoint());
+    if (is_new) disk_->discard_blocks({0, UINT64_MAX});
+    return disk_->create_log(anchor->log_bytes);
+  }
+
+  IoResult<> complete_installation(LogCursor cursor) {
+    if (use_ == SnapshotUse::kRestore) {
+      cursor.position += (kMinSkippedEpochs + random_source_() % kMinSkippedEpochs) << kEpochShift;
+    }
+    if (state_->header.phase == Phase::kInstallingVersion1) {
+      for (const auto& [key, row] : state_->rows.get_versions()) {
+        if (FileMetadata file; key.key == make_file_key(key.key.id) &&
+                               decode_value(row.value, file) && file.type == FileType::kRegular) {
+          state_->files.reset_history(file.file_id, file.change, 0);
+        }
+      }
+    }
+    state_->header.phase = Phase::kComplete;
+    state_->header.anchor.cursor = cursor;
+    return write_first_checkpoint(*state_);
+  }
+
+  IoResult<> apply_operations(std::string_view operations) {
+    return visit_operations(operations, [&](const Operation& operation) {
+      const MetadataTable table = operation.key.table;
+      if (table != MetadataTable::kSnapshots &&
+          (use_ == SnapshotUse::kReplica || table != MetadataTable::kClients)) {
+        state_->apply_operation(operation, 0);
+      }
+      return IoResult<>{};
+    });
+  }
+
+  void reset_rows() {
+    while (!state_->rows.get_versions().empty()) {
+      state_->rows.erase_version(state_->rows.get_versions().begin()->first);
+    }
+    state_->pins = {};
+  }
+
+  void forget_partial_copy(FileId file_id) {
+    std::erase_if(state_->header.partial_copies,
+                  [&](const PartialCopy& copy) { return copy.file_id == file_id; });
+  }
+
+  /// Records that the version in progress has reached `end_offset`. Fails if there is none.
+  bool advance_version(uint64_t offset, uint64_t end_offset) {
+    if (!version_position_ || offset % kBlockSize != 0 || end_offset % kBlockSize != 0 ||
+        offset > end_offset || end_offset > Store::kMaxFileSize) {
+      return false;
+    }
+    state_->header.partial_copies.back().end_offset = end_offset;
+    return true;
+  }
+
+  bool apply_replica_operation(Kind kind, XdrReader& reader) {
+    FileData& files = state_->files;
+    std::vector<PartialCopy>& partial_copies = state_->header.partial_copies;
+    const bool is_in_version =
+        kind == Kind::kWriteBlocks || kind == Kind::kFillBlocks || kind == Kind::kCompleteVersion;
+    if (is_in_version != version_position_.has_value()) return false;
+    const LogPosition version_position = version_position_.value_or(0);
+    FileId file_id = is_in_version ? partial_copies.back().file_id : 0;
+    LogPosition position = 0;
+    switch (kind) {
+      case Kind::kDiscardFile:
+        reader(file_id);
+        for (const VersionKey& key : files.list_versions(file_id)) files.erase_version(key);
+        forget_partial_copy(file_id);
+        return true;
+      case Kind::kResetRows:
+        reset_rows();
+        return reader(state_->header.epochs);
+      case Kind::kPutRow: {
+        VersionKey key;
+        std::string value;
+        reader(key, position, value);
+        state_->rows.put_version(key, {position, std::move(value)});
+        if (key.key.table == MetadataTable::kSnapshots) state_->pins.snapshots.insert(key.key.id);
+        return true;
+      }
+      case Kind::kBeginVersion: {
+        std::optional<LogPosition> base_position;
+        reader(file_id, position, base_position);
+        forget_partial_copy(file_id);
+        partial_copies.push_back({file_id, base_position});
+        version_position_ = position;
+        files.begin_version(file_id, position, !base_position);
+        return true;
+      }
+      case Kind::kWriteBlocks: {
+        Operation write{OperationKind::kWrite, make_file_key(file_id)};
+        if (!reader(write.offset, write.bytes) ||
+            !advance_version(write.offset, write.get_end_offset())) {
+          return false;
+        }
+        files.apply_operation(write, version_position);
+        return true;
+      }
+      case Kind::kFillBlocks: {
+        BlockRange range;
+        bool is_lost = false;
+        if (!reader(range, is_lost) || std::max(range.first, range.end) > kAllBlocks.end ||
+            !advance_version(range.first * kBlockSize, range.end * kBlockSize)) {
+          return false;
+        }
+        files.fill_blocks(file_id, range, is_lost ? BlockPointer::kLost : BlockPointer::kHole,
+                          version_position);
+        if (is_lost) state_->damage.add_damage({file_id}, range, false);
+        return true;
+      }
+      case Kind::kCompleteVersion:
+        files.finish_edits();
+        partial_copies.pop_back();
+        version_position_.reset();
+        return true;
+      case Kind::kEraseFile:
+        reader(file_id, position);
+        files.erase_file(file_id, position);
+        forget_partial_copy(file_id);
+        return true;
+    }
+    return false;
+  }
+
+  IoResult<> apply_replica_operations(std::string_view operations) {
+    for (XdrReader reader{operations}; !reader.get_remaining().empty();) {
+      if (!apply_replica_operation(reader.read_value<Kind>(), reader) || !reader.is_valid()) {
+        return make_io_error(IoErrorKind::kCorrupt, "a snapshot operation is malformed");
+      }
+    }
+    return {};
+  }
+
+  const std::shared_ptr<Disk> disk_;
+  const StoreOptions options_;
+  const SnapshotUse use_;
+  std::function<uint64_t()> random_source_;
+  std::unique_ptr<AppliedState> state_;
+  std::string manifest_;
+  uint64_t chunk_count_ = 0;
+  uint64_t uncommitted_bytes_ = 0;
+  bool is_resumable_ = false;  ///< Whether the state is between two chunks of a copy for a replica.
+  /// Of the version in progress, whose file is that of the last PartialCopy.
+  std::optional<LogPosition> version_position_;
+};
+
+}  // namespace
+
+IoResult<std::unique_ptr<SnapshotInstaller>> SnapshotInstaller::create(std::shared_ptr<Disk> disk,
+                                                                       StoreOptions options,
+                                                                       SnapshotUse use) {
+  auto installer =
+      std::make_unique<SnapshotInstallerImpl>(std::move(disk), std::move(options), use);
+  RANGEFS_RETURN_IF_ERROR(installer->load_state());
+  return installer;
+}
+
+}  // namespace rangefs

@@ -1,0 +1,273 @@
+#include "storage/snapshot/snapshot_reader.h"
+
+#include "storage/snapshot/copy_plan.h"
+
+namespace rangefs {
+namespace {
+
+using Kind = ReplicaOperationKind;
+
+constexpr size_t kChunkSize = size_t{1} << 20;
+constexpr uint64_t kBlocksPerStep = 256;
+
+/// Cuts the operations of a subclass into chunks.
+class ChunkedReader : public SnapshotReader {
+ public:
+  IoResult<std::string> read_chunk() final {
+    if (is_complete_) return std::string{};
+    while (!is_complete_ && output_.get_size() < kChunkSize) {
+      const auto has_more = copy_part();
+      RANGEFS_RETURN_IF_ERROR(has_more);
+      is_complete_ = !*has_more;
+    }
+    XdrWriter writer;
+    writer(SnapshotChunk{magic_, chunk_count_++, is_complete_, cursor_, output_.get_bytes()});
+    writer(compute_checksum(writer.get_bytes()));
+    output_.truncate(0);
+    progress_.byte_count += writer.get_size();
+    return std::string{writer.get_bytes()};
+  }
+
+  [[nodiscard]] SnapshotProgress get_progress() const final { return progress_; }
+
+ protected:
+  ChunkedReader(uint32_t magic, LogCursor cursor) : magic_(magic), cursor_(cursor) {}
+
+  /// Appends to `output_`, and returns whether more remains.
+  virtual IoResult<bool> copy_part() = 0;
+
+  XdrWriter output_;
+  SnapshotProgress progress_;
+  std::string buffer_;
+
+ private:
+  const uint32_t magic_;
+  const LogCursor cursor_;
+  uint64_t chunk_count_ = 0;
+  bool is_complete_ = false;
+};
+
+/// The current rows and data, for an empty receiver.
+class CurrentStateReader final : public ChunkedReader {
+ public:
+  explicit CurrentStateReader(std::unique_ptr<PinnedView> view)
+      : ChunkedReader(SnapshotChunk::kMagic, view->get_cursor()), view_(std::move(view)) {}
+
+ private:
+  void copy_row(const AppliedState::Rows::Entry& row) {
+    const MetadataKey& key = row.first.key;
+    if (!AppliedState::Rows::is_visible(row, view_->get_cursor().position) ||
+        key.table == MetadataTable::kSnapshots) {
+      return;
+    }
+    output_(Operation{OperationKind::kPutRow, key, 0, row.second.value});
+    if (key == make_file_key(key.id)) file_ids_.push_back(key.id);
+  }
+
+  IoResult<bool> copy_part() override {
+    if (!has_copied_rows_) {
+      has_copied_rows_ =
+          !view_->visit_row_versions(row_key_, [&](const auto& row) { copy_row(row); });
+      progress_.total_file_count = file_ids_.size();
+      return true;
+    }
+    if (progress_.copied_file_count == file_ids_.size()) return false;
+    const FileId file_id = file_ids_[progress_.copied_file_count];
+    if (extent_.length == 0) {
+      const auto extent = view_->find_data_extent(file_id, extent_.offset);
+      RANGEFS_RETURN_IF_ERROR(extent);
+      extent_ = *extent;
+      progress_.copied_file_count += extent_.length == 0;
+      return true;
+    }
+    buffer_.resize(std::min(extent_.length, kBlocksPerStep * kBlockSize));
+    RANGEFS_RETURN_IF_ERROR(view_->read_file_blocking(file_id, extent_.offset, buffer_));
+    output_(Operation{OperationKind::kWrite, make_file_key(file_id), extent_.offset, buffer_});
+    extent_ = {extent_.offset + buffer_.size(), extent_.length - buffer_.size()};
+    return true;
+  }
+
+  const std::unique_ptr<PinnedView> view_;
+  MetadataKey row_key_;
+  bool has_copied_rows_ = false;
+  std::vector<FileId> file_ids_;
+  DataExtent extent_;  ///< What remains of the current one.
+};
+
+/// Every version of the rows, and the blocks that a replica lacks.
+class ReplicaReader final : public ChunkedReader {
+ public:
+  ReplicaReader(AppliedState& state, Repairer& repairer, std::unique_ptr<CopyPlan> plan)
+      : ChunkedReader(SnapshotChunk::kReplicaMagic, plan->get_view().get_cursor()),
+        state_(state),
+        repairer_(repairer),
+        plan_(std::move(plan)),
+        file_ids_(plan_->list_files()) {
+    progress_.total_file_count = file_ids_.size();
+  }
+
+ private:
+  enum class Phase : uint8_t { kDiscardFiles, kRows, kData };
+
+  struct Segment {
+    BlockRange range;
+    bool is_hole = false;
+  };
+
+  IoResult<bool> copy_part() override {
+    if (phase_ == Phase::kDiscardFiles) {
+      discard_next_file();
+    } else if (phase_ == Phase::kRows) {
+      if (!plan_->get_view().visit_row_versions(row_key_,
+                                                [&](const auto& row) { copy_row(row); })) {
+        phase_ = Phase::kData;
+      }
+    } else if (progress_.copied_file_count < file_ids_.size()) {
+      RANGEFS_RETURN_IF_ERROR(copy_file_part(file_ids_[progress_.copied_file_count]));
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  void discard_next_file() {
+    if (discard_index_ < file_ids_.size()) {
+      const FileId file_id = file_ids_[discard_index_++];
+      if (plan_->plan_file(file_id).is_discarded) output_(Kind::kDiscardFile, file_id);
+      return;
+    }
+    // The receiver's manifest relies on these rows, so no checkpoint may lack them.
+    output_(Kind::kResetRows, plan_->get_view().get_epochs());
+    const std::lock_guard lock{state_.mutex};
+    const LogPosition position = plan_->get_view().get_cursor().position;
+    copy_row(*state_.rows.find_version(kStoreIdKey, position));
+    for (const LogPosition snapshot_position : plan_->get_snapshot_positions()) {
+      copy_row(*state_.rows.find_version(make_snapshot_key(snapshot_position), position));
+    }
+    phase_ = Phase::kRows;
+  }
+
+  void copy_row(const AppliedState::Rows::Entry& row) {
+    VersionKey key = row.first;
+    if (!plan_->has_version(key, row.second.start_position)) return;
+    if (key.end_position > plan_->get_view().get_cursor().position) key = {key.key};
+    output_(Kind::kPutRow, key, row.second.start_position, row.second.value);
+  }
+
+  IoResult<> copy_file_part(FileId file_id) {
+    if (!file_) {
+      file_ = plan_->plan_file(file_id);
+      version_index_ = 0;
+    }
+    if (version_index_ == file_->versions.size()) {
+      if (file_->erase_position) output_(Kind::kEraseFile, file_id, *file_->erase_position);
+      file_.reset();
+      ++progress_.copied_file_count;
+      return {};
+    }
+    const CopyPlan::Version& version = file_->versions[version_index_];
+    if (block_index_ == 0) {
+      output_(Kind::kBeginVersion, file_id, version.start_position, version.base_position);
+    }
+    const auto segments = list_segments(file_id, version);
+    RANGEFS_RETURN_IF_ERROR(segments);
+    for (const auto& [range, is_hole] : *segments) {
+      if (is_hole) {
+        output_(Kind::kFillBlocks, range, false);
+      } else {
+        RANGEFS_RETURN_IF_ERROR(copy_blocks(file_id, version.start_position, range));
+      }
+    }
+    if (block_index_ == kAllBlocks.end) {
+      output_(Kind::kCompleteVersion);
+      block_index_ = 0;
+      ++version_index_;
+    }
+    return {};
+  }
+
+  /// The next changed blocks, whose reads it starts. Advances `block_index_`.
+  IoResult<std::vector<Segment>> list_segments(FileId file_id, const CopyPlan::Version& version) {
+    const auto map = state_.find_map(file_id, version.start_position);
+    RANGEFS_RETURN_IF_ERROR(map);
+    const bool is_resumed = block_index_ < version.resume_index;
+    const BlockRange range{block_index_, is_resumed ? version.resume_index : kAllBlocks.end};
+    const BlockSource source{state_.disk, ReadMode::kBlocking};
+    FileReader reader{source, file_id, **map};
+    std::vector<Segment> segments;
+    uint64_t block_count = 0;
+    block_index_ = range.end;
+    const auto add_run = [&](const BlockRun& run) {
+      const bool is_hole = run.kind == BlockRun::Kind::kHole;
+      if (is_hole && run.pointer.is_unwritten()) return true;
+      BlockRange blocks = run.range;
+      if (run.kind == BlockRun::Kind::kLegacy) blocks = reader.find_data_blocks(blocks, 1);
+      if (!is_hole) blocks.end = std::min(blocks.end, blocks.first + kBlocksPerStep - block_count);
+      if (blocks.get_count() == 0) return true;
+      if (segments.empty() || segments.back().range.end != blocks.first ||
+          segments.back().is_hole != is_hole) {
+        segments.push_back({blocks, is_hole});
+        if (run.kind == BlockRun::Kind::kStored) source.read_ahead(run.pointer.address, 1);
+      }
+      segments.back().range.end = blocks.end;
+      block_count += is_hole ? 0 : blocks.get_count();
+      if (block_count < kBlocksPerStep && blocks.end == run.range.end) return true;
+      block_index_ = blocks.end;
+      return false;
+    };
+    TreeWalker{source, **map}.visit_runs(
+        range, is_resumed ? version.resume_position : version.base_position, add_run);
+    return segments;
+  }
+
+  IoResult<> copy_blocks(FileId file_id, LogPosition position, BlockRange range) {
+    const auto [offset, length] = range.get_extent();
+    buffer_.resize(length);
+    auto read = repairer_.read_range(file_id, position, offset, buffer_);
+    if (read) {
+      output_(Kind::kWriteBlocks, offset, buffer_);
+      return {};
+    }
+    if (read.error().kind == IoErrorKind::kWouldBlock) return read;
+    buffer_.resize(kBlockSize);
+    for (uint64_t index = range.first; index < range.end; ++index) {
+      if (state_.read_version(file_id, position, ReadMode::kBlocking, [&](FileReader& reader) {
+            return reader.read_range(index * kBlockSize, buffer_);
+          })) {
+        output_(Kind::kWriteBlocks, index * kBlockSize, buffer_);
+      } else {
+        output_(Kind::kFillBlocks, BlockRange{index, index + 1}, true);
+      }
+    }
+    return {};
+  }
+
+  AppliedState& state_;
+  Repairer& repairer_;
+  const std::unique_ptr<CopyPlan> plan_;
+  const std::vector<FileId> file_ids_;
+  Phase phase_ = Phase::kDiscardFiles;
+  size_t discard_index_ = 0;
+  MetadataKey row_key_;
+  std::optional<CopyPlan::File> file_;
+  size_t version_index_ = 0;
+  uint64_t block_index_ = 0;
+};
+
+}  // namespace
+
+IoResult<std::unique_ptr<SnapshotReader>> create_snapshot_reader(AppliedState& state,
+                                                                 Repairer& repairer,
+                                                                 std::string_view manifest) {
+  std::unique_lock lock{state.mutex};
+  if (manifest.empty()) {
+    return std::make_unique<CurrentStateReader>(
+        std::make_unique<PinnedView>(state, repairer, std::nullopt));
+  }
+  auto plan = std::make_unique<CopyPlan>(state, repairer);
+  lock.unlock();
+  RANGEFS_RETURN_IF_ERROR(plan->load_manifest(manifest));
+  return std::make_unique<ReplicaReader>(state, repairer, std::move(plan));
+}
+
+}  // namespace rangefs

@@ -1,0 +1,222 @@
+#include "storage/block_workload.h"
+#include "storage/replica_node.h"
+
+namespace rangefs {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr uint64_t kRecordCount = 200;
+
+std::string make_record(uint64_t index, std::string_view version = "first") {
+  std::string record = fmt::format("<{} record {}>", version, index);
+  record.resize(kBlockSize, '.');
+  return record;
+}
+
+/// A primary with one file of `kRecordCount` records, and a standby that it can use for repairs.
+class DamageTest : public testing::Test {
+ protected:
+  DamageTest() {
+    primary_.options.on_damage = [&](const DataDamage&, const std::string& text, bool is_repaired) {
+      events_.push_back((is_repaired ? "repaired " : "damaged ") + text);
+    };
+    primary_.open_store();
+    unwrap(get_store().promote(1));
+    get_store().set_replicated_position(UINT64_MAX);
+    copy_snapshot(primary_, standby_);
+    file_id_ = create_file(get_store(), "ledger");
+    for (uint64_t index = 0; index < kRecordCount; ++index) write_record(index, "first");
+  }
+
+  LogStore& get_store() { return *primary_.store; }
+  MemoryDisk& get_disk() { return *primary_.disk; }
+
+  void write_record(uint64_t index, std::string_view version) {
+    get_store().write_file(file_id_, index * kBlockSize, make_record(index, version)).value();
+    catch_up(primary_, standby_);
+  }
+
+  uint64_t find_record(uint64_t index) { return get_disk().find_blocks(make_record(index)).at(0); }
+  void damage_record(uint64_t index) { get_disk().replace_block(find_record(index), noise_); }
+  void damage_index_nodes() {
+    const std::vector<uint64_t> record_offsets = get_disk().find_blocks(" record ");
+    for (const uint64_t offset : get_disk().find_blocks("")) {
+      if (std::ranges::count(record_offsets, offset) == 0) get_disk().replace_block(offset, noise_);
+    }
+  }
+
+  void use_standby_for_repairs() {
+    get_store().set_repair_source(
+        [&](std::string_view request) { return standby_.store->read_repair_data(request); });
+  }
+
+  /// Reads as a server does.
+  StoreResult<std::string> read_record(uint64_t index) {
+    std::string data(kBlockSize, '?');
+    auto outcome = get_store().read_file(file_id_, index * kBlockSize, data);
+    if (get_error(outcome) == StoreError::kWouldBlock) {
+      get_store().prefetch_range(file_id_, index * kBlockSize, data.size(), [] {});
+      get_store().run_task(StoreTask::kPrefetch);
+      outcome = get_store().read_file(file_id_, index * kBlockSize, data);
+    }
+    return outcome.map([&](auto) { return data; });
+  }
+
+  void scrub_data() {
+    unwrap(get_store().scrub_data([](uint64_t) {}));
+  }
+
+  Node primary_{1};
+  Node standby_{2};
+  FileId file_id_ = 0;
+  const std::string noise_ = std::string(kBlockSize, '#');
+  std::vector<std::string> events_;
+};
+
+TEST_F(DamageTest, FlippedZeroedMisplacedAndLostWritesFailOnlyTheirRange) {
+  std::string flipped_record = make_record(1);
+  flipped_record[4000] ^= 1;
+  get_disk().replace_block(find_record(1), flipped_record);
+  get_disk().replace_block(find_record(3), std::string(kBlockSize, '\0'));
+  get_disk().replace_block(find_record(5), make_record(6));
+  get_disk().set_ignores_block_writes(true);
+  write_record(7, "second");
+  get_disk().set_ignores_block_writes(false);
+  for (uint64_t index = 0; index < 9; ++index) {
+    EXPECT_EQ(read_record(index), index % 2 == 0 ? StoreResult<std::string>{make_record(index)}
+                                                 : tl::make_unexpected(StoreError::kIo));
+  }
+  EXPECT_THAT(events_, ElementsAre("damaged file 2 (/ledger), bytes 4096 to 8191"));
+  EXPECT_EQ(get_store().list_damage().at(0).range, (DataExtent{kBlockSize, 7 * kBlockSize}));
+}
+
+TEST_F(DamageTest, TheScrubListsDamageDurablyUntilItIsOverwritten) {
+  damage_record(150);
+  scrub_data();
+  get_store().run_pending_tasks();
+  primary_.open_store();
+  unwrap(get_store().promote(2));
+  ASSERT_EQ(get_store().get_statistics().damaged_file_count, 1);
+  EXPECT_EQ(get_store().list_damage().at(0).range, (DataExtent{150 * kBlockSize, kBlockSize}));
+  write_record(150, "second");
+  scrub_data();
+  EXPECT_THAT(get_store().list_damage(), IsEmpty());
+}
+
+TEST_F(DamageTest, APartialWriteDoesNotGiveDamageAValidChecksum) {
+  damage_record(9);
+  get_store().write_file(file_id_, 9 * kBlockSize, "patch").value();
+  catch_up(primary_, standby_);
+  EXPECT_THAT(events_, ElementsAre(HasSubstr("damaged")));
+  EXPECT_EQ(get_error(read_record(9)), StoreError::kIo);
+  use_standby_for_repairs();
+  EXPECT_EQ(read_record(9), make_record(9).replace(0, 5, "patch"));
+}
+
+TEST_F(DamageTest, AReplicaRepairsABlockBeforeTheReadFails) {
+  use_standby_for_repairs();
+  damage_record(9);
+  EXPECT_EQ(read_record(9), make_record(9));
+  EXPECT_THAT(events_, ElementsAre(HasSubstr("repaired file 2 (/ledger)")));
+  EXPECT_THAT(get_store().list_damage(), IsEmpty());
+  EXPECT_EQ(get_store().get_statistics().repaired_bytes, kBlockSize);
+}
+
+TEST_F(DamageTest, AReplicaThatIsBehindOrAheadSuppliesNoOtherVersion) {
+  use_standby_for_repairs();
+  damage_record(9);
+  get_store().write_file(file_id_, 9 * kBlockSize, "patch").value();
+  get_store().run_pending_tasks();
+  EXPECT_EQ(get_error(read_record(9)), StoreError::kIo);
+
+  // The standby takes over without the patch, and changes both records.
+  damage_record(10);
+  unwrap(standby_.store->promote(2));
+  for (const uint64_t index : {9, 10}) {
+    standby_.store->write_file(file_id_, index * kBlockSize, make_record(index, "second")).value();
+  }
+  standby_.store->run_pending_tasks();
+  EXPECT_EQ(get_error(read_record(9)), StoreError::kIo);
+  EXPECT_EQ(get_error(read_record(10)), StoreError::kIo);
+}
+
+TEST_F(DamageTest, AReplicaRepairsTheBlocksBelowDamagedIndexNodes) {
+  damage_index_nodes();
+  EXPECT_EQ(get_error(read_record(0)), StoreError::kIo);
+  // These writes replace the damaged nodes.
+  for (uint64_t index = 100; index < 140; ++index) write_record(index, "second");
+  EXPECT_EQ(get_error(read_record(0)), StoreError::kIo);
+  EXPECT_EQ(read_record(100), make_record(100, "second"));
+
+  use_standby_for_repairs();
+  scrub_data();
+  EXPECT_THAT(get_store().list_damage(), IsEmpty());
+  get_store().set_repair_source({});
+  EXPECT_TRUE(read_all(get_store(), file_id_) == read_all(*standby_.store, file_id_));
+  EXPECT_THAT(unwrap(get_store().check_allocation()), ElementsAre(HasSubstr("are freed")));
+  EXPECT_THAT(unwrap(get_store().check_allocation()), IsEmpty());
+}
+
+TEST_F(DamageTest, DamageThatOnlyASnapshotHasIsNamedAndRepaired) {
+  get_store().create_named_snapshot("close").value();
+  write_record(9, "second");
+  damage_record(9);
+  scrub_data();
+  EXPECT_THAT(events_, ElementsAre(HasSubstr("(/ledger) in the snapshot \"close\"")));
+  use_standby_for_repairs();
+  std::string data(kBlockSize, '?');
+  unwrap(
+      unwrap(get_store().open_view("close"))->read_file_blocking(file_id_, 9 * kBlockSize, data));
+  EXPECT_EQ(data, make_record(9));
+}
+
+TEST_F(DamageTest, DamageIsNeverCopied) {
+  damage_record(9);
+  const auto reader = unwrap(get_store().create_snapshot({}));
+  EXPECT_EQ(get_error_kind(reader->read_chunk()), IoErrorKind::kCorrupt);
+
+  Node replica{3};
+  copy_snapshot(primary_, replica);
+  std::string data(kBlockSize, '?');
+  EXPECT_EQ(get_error_kind(replica.store->read_file_blocking(file_id_, 9 * kBlockSize, data)),
+            IoErrorKind::kCorrupt);
+  EXPECT_EQ(read_range(*replica.store, file_id_, 10 * kBlockSize, kBlockSize), make_record(10));
+  replica.store->set_repair_source(
+      [&](std::string_view request) { return standby_.store->read_repair_data(request); });
+  unwrap(replica.store->read_file_blocking(file_id_, 9 * kBlockSize, data));
+  EXPECT_EQ(data, make_record(9));
+}
+
+TEST(RandomDamageTest, AReplicaRepairsAnyBlocksOfThePool) {
+  for (uint64_t seed = 1; seed <= get_seed_count(8) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    BlockWorkload workload{seed};
+    Node primary{1};
+    Node standby{2};
+    unwrap(primary.store->promote(1));
+    copy_snapshot(primary, standby);
+    primary.store->set_repair_source(
+        [&](std::string_view request) { return standby.store->read_repair_data(request); });
+    StoreModel model;
+    for (int count = 1; count <= 200; ++count) {
+      workload.mutate(*primary.store, model);
+      catch_up(primary, standby);
+      const std::vector<uint64_t> offsets = primary.disk->find_blocks("");
+      if (!offsets.empty() && workload.draw(2) == 0) {
+        primary.disk->replace_block(offsets[workload.draw(offsets.size())],
+                                    std::string(kBlockSize, '#'));
+      }
+    }
+    for (int pass = 0; pass < 2; ++pass) unwrap(primary.store->scrub_data([](uint64_t) {}));
+    EXPECT_THAT(primary.store->list_damage(), IsEmpty());
+    primary.store->set_repair_source({});
+    unwrap(primary.store->check_allocation());
+    model.expect_store(*primary.store);
+  }
+}
+
+}  // namespace
+}  // namespace rangefs

@@ -1,0 +1,119 @@
+#include "storage/block_workload.h"
+#include "storage/replica_node.h"
+
+namespace rangefs {
+namespace {
+
+/// Installs up to `chunk_count` chunks. With `loses_power`, the installer cannot save its progress.
+/// Returns the bytes sent, and leaves the target's store closed unless the copy is complete.
+uint64_t copy_chunks(Node& source, Node& target, uint64_t chunk_count, bool loses_power = false) {
+  target.store.reset();
+  auto installer = unwrap(SnapshotInstaller::create(target.disk, target.options));
+  const auto reader = unwrap(source.store->create_snapshot(installer->get_manifest()));
+  bool is_complete = false;
+  for (; chunk_count > 0 && !is_complete; --chunk_count) {
+    is_complete = unwrap(installer->install_chunk(unwrap(reader->read_chunk())));
+  }
+  if (loses_power) target.disk->fail_after_operations(0);
+  installer.reset();
+  target.disk->crash(chunk_count);
+  if (is_complete) target.open_store();
+  return reader->get_progress().byte_count;
+}
+
+void promote_node(Node& node, uint64_t epoch) {
+  unwrap(node.store->promote(epoch));
+  node.store->set_replicated_position(UINT64_MAX);
+}
+
+TEST(RandomReplicaCopyTest, StaleDivergedAndInterruptedReplicasBecomeExact) {
+  for (uint64_t seed = 1; seed <= get_seed_count(8) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    BlockWorkload workload{seed};
+    std::array<Node, 2> nodes{Node{1}, Node{2}};
+    StoreModel model;
+    promote_node(nodes[0], 1);
+    for (uint64_t epoch = 2; epoch < 7 && !HasFailure(); ++epoch) {
+      auto& [source, target] = nodes;
+      const ModelFiles old_files = model.files;
+      for (uint64_t count = workload.draw(4); count > 0; --count) {
+        workload.run_mutations(*source.store, model, workload.draw(150));
+        copy_chunks(source, target, 1 + workload.draw(2), workload.draw(4) == 0);
+      }
+      workload.run_mutations(*source.store, model, workload.draw(60));
+      copy_chunks(source, target, UINT64_MAX);
+      ASSERT_EQ(target.store->get_last_cursor(), source.store->get_last_cursor());
+      model.expect_store(*target.store);
+      for (const auto& [file_id, old_file] : old_files) {
+        if (!model.files.contains(file_id)) continue;
+        expect_changed_ranges(*target.store->list_changed_ranges(file_id, old_file.change, 1000),
+                              old_file, model.files[file_id]);
+      }
+
+      // The old primary checkpoints mutations that its successor never gets.
+      StoreModel lost_model = model;
+      workload.run_mutations(*source.store, lost_model, workload.draw(2) * workload.draw(40));
+      unwrap(source.store->write_checkpoint());
+      promote_node(target, epoch);
+      std::swap(source, target);
+    }
+  }
+}
+
+class ReplicaCopyTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kFileSize = 8 << 20;
+
+  ReplicaCopyTest() {
+    promote_node(source_, 1);
+    file_id_ = create_file(*source_.store, "ledger");
+    for (uint64_t offset = 0; offset < kFileSize; offset += 32768) {
+      write_data(offset, std::string(32768, 'a'));
+    }
+  }
+
+  void write_data(uint64_t offset, std::string_view data) {
+    source_.store->write_file(file_id_, offset, data).value();
+    source_.store->run_pending_tasks();
+  }
+
+  void expect_equal_data() {
+    EXPECT_TRUE(read_all(*target_.store, file_id_) == read_all(*source_.store, file_id_));
+  }
+
+  Node source_{1};
+  Node target_{2};
+  FileId file_id_ = 0;
+};
+
+TEST_F(ReplicaCopyTest, AReturningReplicaReceivesOnlyTheChangedBlocks) {
+  copy_chunks(source_, target_, UINT64_MAX);
+  source_.store->create_named_snapshot("close").value();
+  for (uint64_t index = 0; index < 500; ++index) write_data(index % 10 * 800'000, "changed");
+  ASSERT_EQ(get_error_kind(source_.store->read_batch(target_.store->get_last_cursor())),
+            IoErrorKind::kNotInLog);
+  EXPECT_LT(copy_chunks(source_, target_, UINT64_MAX), 11 * kBlockSize);
+  expect_equal_data();
+  std::string data(1, '?');
+  unwrap(unwrap(target_.store->open_view("close"))->read_file_blocking(file_id_, 0, data));
+  EXPECT_EQ(data, "a");
+}
+
+TEST_F(ReplicaCopyTest, AnInterruptedCopyResumesInsideAFileThatHasChanged) {
+  const uint64_t first_size = copy_chunks(source_, target_, 5);
+  write_data(0, "changed");
+  EXPECT_LT(first_size + copy_chunks(source_, target_, UINT64_MAX), kFileSize + 4 * kBlockSize);
+  expect_equal_data();
+}
+
+TEST_F(ReplicaCopyTest, WritesThatOverrunTheLogDoNotFailACopy) {
+  const LogCursor cursor = source_.store->get_last_cursor();
+  copy_snapshot(source_, target_, [&] {
+    for (int count = 0; count < 8; ++count) write_data(kFileSize - 32768, std::string(32768, 'b'));
+  });
+  EXPECT_EQ(target_.store->get_last_cursor(), cursor);
+  EXPECT_TRUE(read_all(*target_.store, file_id_) == std::string(kFileSize, 'a'));
+}
+
+}  // namespace
+}  // namespace rangefs
