@@ -97,9 +97,19 @@ TEST_P(GroupMemberTest, ReplacesAPrimaryThatCannotSend) {
   EXPECT_NE(group_.find_serving_node(), &primary_);
 }
 
+TEST_P(GroupMemberTest, KeepsThePrimaryThroughAStallOfEveryDisk) {
+  for (Node& node : group_.nodes) node.is_disk_stalled = true;
+  group_.run_for(3s);
+  standby_.is_disk_stalled = other_standby_.is_disk_stalled = false;
+  group_.run_for(200ms);
+  primary_.is_disk_stalled = false;
+  EXPECT_LT(group_.measure_write_stall(), 200ms);
+  EXPECT_EQ(group_.find_serving_node(), &primary_);
+}
+
 TEST_P(GroupMemberTest, ReplacesAPrimaryWhoseDiskStalls) {
   primary_.is_disk_stalled = true;
-  EXPECT_LT(group_.measure_write_stall(), GroupTiming{}.disk_timeout + 1500ms);
+  EXPECT_LT(group_.measure_write_stall(), 1500ms);
 }
 
 TEST_P(GroupMemberTest, RecoversWhenThePrimaryLosesEtcdAndAStandby) {

@@ -29,7 +29,7 @@ GroupEffects GroupMember::run_timers(const DiskState& disk, TimePoint now) {
     step_down({}, now);  // A snapshot of the previous role began just as a claim took effect.
   }
   if (primary_ && disk.durable_position > disk_.durable_position) {
-    primary_->disk_progress_time = now;
+    primary_->disk_progress_time = primary_->disk_parity_time = now;
   }
   const bool was_ready = disk_.is_ready;
   disk_ = disk;

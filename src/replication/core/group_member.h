@@ -15,7 +15,8 @@ struct GroupTiming {
   Duration lease = std::chrono::milliseconds{1000};
   /// A standby that is silent or lags for this long leaves the in-sync set. Below `lease`.
   Duration standby_timeout = std::chrono::milliseconds{400};
-  /// A primary whose own disk makes no progress for this long hands over.
+  /// A primary whose own disk makes no progress for this long hands over. It does so after one
+  /// `lease` if two standbys are ahead of that disk.
   Duration disk_timeout = std::chrono::seconds{10};
 
   [[nodiscard]] Duration get_heartbeat_interval() const { return standby_timeout / 8; }
@@ -117,6 +118,9 @@ class GroupMember {
   [[nodiscard]] const Heartbeat* find_reachable_peer(const std::string& name, TimePoint now) const;
   /// Why the group cannot serve, as far as this member knows. Empty if it knows no reason.
   [[nodiscard]] std::string describe_unavailability(TimePoint now) const;
+  /// The members, this one included, whose disks or leases the next commit waits for. Empty if
+  /// everything is committed, or on a standby.
+  [[nodiscard]] std::vector<std::string> list_commit_blockers(TimePoint now) const;
 
  private:
   struct Standby {
@@ -135,7 +139,8 @@ class GroupMember {
     std::optional<uint64_t> epoch_start;
     uint64_t commit_position = 0;
     TimePoint disk_progress_time;
-    TimePoint serving_time;  ///< When this primary last held the lease.
+    TimePoint disk_parity_time;  ///< When this disk last progressed, or kept up with the standbys.
+    TimePoint serving_time;      ///< When this primary last held the lease.
     std::map<std::string, Standby> standbys;
     /// Counts as in sync already, because etcd may list it before the reply arrives.
     std::optional<Replica> joining;
@@ -162,6 +167,7 @@ class GroupMember {
   void promote(TimePoint now);
   [[nodiscard]] uint32_t get_protocol_version(const std::string& name) const;
   [[nodiscard]] bool has_older_standby() const;
+  [[nodiscard]] bool is_disk_behind_standbys(TimePoint now) const;
   [[nodiscard]] bool has_free_space(const std::string& name) const;
   [[nodiscard]] bool needs_handover_for_space(TimePoint now) const;
   [[nodiscard]] std::optional<std::string> plan_handover(TimePoint now) const;

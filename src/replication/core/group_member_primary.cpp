@@ -9,7 +9,10 @@
 namespace rangefs {
 
 void GroupMember::promote(TimePoint now) {
-  primary_.emplace(Primary{.disk_progress_time = now, .serving_time = now, .free_space_time = now});
+  primary_.emplace(Primary{.disk_progress_time = now,
+                           .disk_parity_time = now,
+                           .serving_time = now,
+                           .free_space_time = now});
   for (const Replica& replica : state_->in_sync) {
     if (replica.name != options_.name) static_cast<void>(find_or_reset_standby(replica, now));
   }
@@ -69,6 +72,14 @@ bool GroupMember::has_older_standby() const {
          (primary_->joining && is_older(*primary_->joining));
 }
 
+// Then the stall is not one that all members share, and the standbys can serve without this disk.
+bool GroupMember::is_disk_behind_standbys(TimePoint now) const {
+  return std::count_if(state_->in_sync.begin(), state_->in_sync.end(), [&](const Replica& replica) {
+           return is_healthy(replica, now) &&
+                  find_standby(replica)->acknowledged_position > disk_.durable_position;
+         }) >= 2;
+}
+
 bool GroupMember::has_free_space(const std::string& name) const {
   const auto peer = peers_.find(name);
   return peer != peers_.end() && !peer->second.disk.is_out_of_space;
@@ -88,7 +99,8 @@ bool GroupMember::needs_handover_for_space(TimePoint now) const {
 std::optional<std::string> GroupMember::plan_handover(TimePoint now) const {
   const GroupTiming& timing = options_.timing;
   const bool is_disk_stalled =
-      now - std::max(primary_->disk_progress_time, resume_time_) > timing.disk_timeout;
+      now - std::max(primary_->disk_progress_time, resume_time_) > timing.disk_timeout ||
+      now - std::max(primary_->disk_parity_time, resume_time_) > timing.lease;
   const bool needs_etcd = !is_etcd_available_ && now - primary_->serving_time > timing.lease;
   const bool is_too_new = is_established() && !primary_->may_serve;
   if (!is_disk_stalled && !needs_etcd && !is_too_new && !needs_handover_for_space(now)) {
@@ -109,6 +121,7 @@ void GroupMember::step_down(const std::string& successor, TimePoint now) {
 
 std::optional<GroupState> GroupMember::run_primary_timers(TimePoint now) {
   if (disk_.durable_position >= disk_.tail.position) primary_->disk_progress_time = now;
+  if (!is_disk_behind_standbys(now)) primary_->disk_parity_time = now;
   if (!disk_.is_out_of_space) primary_->free_space_time = now;
   record_local_position(state_->epoch, disk_.tail.position, now);
   if (now < get_lease_deadline()) primary_->serving_time = now;
@@ -250,6 +263,25 @@ void GroupMember::record_stream_failure(Epoch epoch, const std::string& name) {
     entry->second.has_stream_failed = true;
     entry->second.last_lag = Duration::max();
   }
+}
+
+std::vector<std::string> GroupMember::list_commit_blockers(TimePoint now) const {
+  if (!primary_) return {};
+  const uint64_t committed = std::min(primary_->commit_position, disk_.durable_position);
+  if (committed >= disk_.tail.position) return {};
+  std::vector<Replica> replicas = state_->in_sync;
+  if (primary_->joining) replicas.push_back(*primary_->joining);
+  std::vector<std::string> names;
+  for (const Replica& replica : replicas) {
+    const Standby* standby = find_standby(replica);
+    if (replica.name == options_.name
+            ? disk_.durable_position <= committed
+            : standby == nullptr || standby->acknowledged_position <= committed ||
+                  standby->lease_expiry <= now) {
+      names.push_back(replica.name);
+    }
+  }
+  return names;
 }
 
 bool GroupMember::is_established() const { return get_commit_position() != 0; }

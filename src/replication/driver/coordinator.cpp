@@ -49,7 +49,8 @@ void Coordinator::update_member(Action action) {
   const std::lock_guard lock(mutex_);
   const TimePoint now = BootClock::now();
   action(member_, now);
-  GroupEffects effects = member_.run_timers(disk_.get_state(), now);
+  const DiskState disk = disk_.get_state();
+  GroupEffects effects = member_.run_timers(disk, now);
   publish_commit();
   if (Role role = member_.get_role(); role != role_) {
     role_ = std::move(role);
@@ -65,6 +66,7 @@ void Coordinator::update_member(Action action) {
   }
   member_condition_.notify_all();
   log_changes(now);
+  log_stalls(disk.durable_position, now);
 }
 
 void Coordinator::record_acknowledgement(Epoch epoch, const Replica& replica,
@@ -130,6 +132,35 @@ void Coordinator::log_changes(TimePoint now) {
     spdlog::warn("group {}: {}", config_.name, unavailability_reason);
   }
   sampled_unavailability_reason_ = std::move(unavailability_reason);
+}
+
+// Says whether a pause that clients saw came from this process, its disk or another member.
+void Coordinator::log_stalls(LogPosition durable_position, TimePoint now) {
+  const Duration threshold = config_.timing.standby_timeout / 2;
+  const auto get_milliseconds = [&](TimePoint time) {
+    return (now - time) / std::chrono::milliseconds{1};
+  };
+  if (const TimePoint previous = std::exchange(update_time_, now); previous < now - threshold) {
+    spdlog::warn("group {}: this process did not run for {} ms", config_.name,
+                 get_milliseconds(previous));
+    commit_time_ = now;
+  }
+  const LogPosition position = std::min(member_.get_commit_position(), durable_position);
+  std::vector<std::string> blockers;
+  if (std::exchange(committed_position_, position) == position && member_.may_serve()) {
+    blockers = member_.list_commit_blockers(now);
+  }
+  if (!blockers.empty()) {
+    if (commit_blockers_.empty() && now - commit_time_ > threshold)
+      commit_blockers_ = std::move(blockers);
+    return;
+  }
+  if (!commit_blockers_.empty()) {
+    spdlog::warn("group {}: commits waited {} ms for member {}", config_.name,
+                 get_milliseconds(commit_time_),
+                 fmt::join(std::exchange(commit_blockers_, {}), ", "));
+  }
+  commit_time_ = now;
 }
 
 // Each request goes to every endpoint, and the first answer counts: a request often follows the

@@ -86,6 +86,7 @@ class Coordinator {
   [[nodiscard]] std::string describe_etcd_errors() const;
   [[nodiscard]] std::string describe_unavailability(TimePoint now) const;
   void log_changes(TimePoint now);
+  void log_stalls(LogPosition durable_position, TimePoint now);
   void run_etcd_requests(const std::stop_token& stop_token, const std::string& endpoint);
 
   const GroupConfig& config_;
@@ -108,6 +109,10 @@ class Coordinator {
   std::map<std::string, std::string> catch_up_;
   TimePoint next_catch_up_log_time_;
   uint64_t logged_version_ = 0;
+  TimePoint update_time_ = TimePoint::max();
+  LogPosition committed_position_ = 0;
+  TimePoint commit_time_;                     ///< When that last advanced, or nothing was pending.
+  std::vector<std::string> commit_blockers_;  ///< Once the current wait is long enough to log.
   std::string sampled_unavailability_reason_;
   size_t unavailability_sample_count_ = 0;
   TimePoint unavailability_log_time_;
