@@ -22,6 +22,18 @@ cthon04's lock suite. Linux 6.6 can allow it on a direct-I/O file. It was not en
 shared memory that is not shared, and because writing pages back at each unlock blocks the mount
 process on its own requests.
 
+## The two caches that were removed
+
+The one-second cache of directory names outlived a lock handoff: a holder renamed `current/` and created it
+again, and the next holder, on another mount, appended to the renamed directory. The listing cache could
+likewise answer a `stat` with attributes from before another client's change. Both are gone;
+`directory-leases.md` has the exact replacement for the first. `ls -l` is one round trip for each file again.
+
+Leaving all permission checks to the server was wrong too. NFS lets a client read a file that it may
+only execute, and lets an owner truncate a read-only file. Opening a FIFO and connecting to a socket send
+no request at all, so no check in the mount could have covered them. `default_permissions` is now always set.
+Its price: the kernel asks for the attributes of every component of every path, and answers `access` itself.
+
 ## Lock owners
 
 The kernel sends no unlock on close, and does not say whether an owner is a process or an open file

@@ -55,6 +55,39 @@ busy. A share reservation would have failed the open instead, and would stop `ta
 
 Other programs that use a mapped file as unlocked shared memory get no such protection, as on any NFS mount.
 
+The name alone was too weak a test: a program that locked bytes 120 to 127 of its own `*-shm` file then
+conflicted with the mount's claim. SQLite holds a lock on 510 bytes at 0x40000002 of the database for as long
+as it uses the index, so the rule now also needs that lock, through this mount, on the name without `-shm`.
+Reading the file's header would not work: SQLite locks the index before it writes one.
+
+## Failed write-backs
+
+The copy of a page was updated before the server had answered. After a full disk, the same store then
+differed in no byte, and every call succeeded. An unlock also ignored the error.
+
+| Option | Result |
+|---|---|
+| Restore the copy | The server may have part of the change, and the unlock drops the page, so a second unlock would succeed without the data. Not built. |
+| Keep the failed bytes, and give the kernel the error | Built first. The kernel reported it to the next `pwrite`, after space had been freed. It also skips FLUSH when a `close` finds an error, which keeps that process's locks. |
+| Keep the failed bytes, and tell the kernel that all is well | Chosen. Each unlock, `fsync` and `close` sends them again and reports the result. Page reads include them; a later write or truncation replaces them. |
+
+A `close` cannot keep its locks, so it discards the bytes: sent later, they could replace the next holder's.
+
+## A lock in one file guards a mapping of another
+
+Before an unlock, the mount also writes back the other files that `/proc/PID/maps` shows as shared mappings of
+that process. Writing back every mapping of the mount would drop an unrelated program's pages 200 times a
+second. The read of `maps` that was rejected above is harmless on the invalidator's thread, which waits for
+requests anyway. After a grant, the pages of every mapped file are dropped, but only if its change attribute
+has moved, so a program that is executed from the mount keeps its pages.
+
+## No thread waits
+
+An unlock of a mapped file used to occupy one of 1,024 threads until its write-back ended. With the server
+paused, 1,100 unlocks took them all, and none was left to read the write-back requests. Renames, listings and
+`flock` could exhaust the pool in the same way. The library now has an asynchronous form of every call, and
+the leader/followers pool is gone: one thread reads all requests.
+
 ## Linux 6.6 to 6.15 lost stores
 
 The first version allowed shared mappings from Linux 6.6, and was tested only on 7.3. A review ran it on Debian's

@@ -176,6 +176,11 @@ class Client {
   void get_usage_async(const Handle& handle, const Caller& caller,
                        Callback<FileSystemUsage> callback);
 
+  /// For a cache of names. The lease lasts some milliseconds, and other clients' changes wait for
+  /// it.
+  void lease_directory_async(const Handle& directory, const Caller& caller,
+                             Callback<DirectoryLease> callback);
+
   [[nodiscard]] Statistics get_statistics() const;
 
  private:

@@ -145,6 +145,13 @@ struct DirectoryPage {
   bool is_last = false;
 };
 
+/// Until the CLOCK_BOOTTIME value `deadline`, no other client changes a directory's entries or
+/// `attributes`. The deadline is in the past if the server has promised nothing.
+struct DirectoryLease {
+  Attributes attributes;
+  std::chrono::nanoseconds deadline{};
+};
+
 struct FileSystemUsage {
   uint64_t total_bytes = 0;
   uint64_t free_bytes = 0;

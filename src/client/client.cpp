@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
+#include "client/core/directory_lease_request.h"
 #include "client/core/namespace_requests.h"
 #include "client/core/open_request.h"
 #include "client/driver/open_file.h"
@@ -358,6 +359,13 @@ void Client::get_usage_async(const Handle& handle, const Caller& caller,
                              Callback<FileSystemUsage> callback) {
   start_on_handle(*driver_, handle, std::move(callback), [&](CoreState& core, auto done) {
     client::get_usage(core, handle, caller, std::move(done));
+  });
+}
+
+void Client::lease_directory_async(const Handle& directory, const Caller& caller,
+                                   Callback<DirectoryLease> callback) {
+  start_on_handle(*driver_, directory, std::move(callback), [&](CoreState& core, auto done) {
+    lease_directory(core, directory, caller, std::move(done));
   });
 }
 

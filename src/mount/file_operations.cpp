@@ -53,15 +53,18 @@ void FileSystem::record_truncation(Inode& inode, uint64_t size) {
 client::Callback<client::File> FileSystem::make_open_callback(InterruptMonitor::Ticket ticket,
                                                               int flags, fuse_ino_t node_id,
                                                               std::string name) {
+  const bool is_create = !name.empty();
+  const TimePoint expiry =
+      is_create ? directory_cache_.get_ticket(inodes_.get_inode(node_id)).expiry : TimePoint{};
   return [=, this, name = std::move(name)](client::Result<client::File> file) {
-    const bool is_create = !name.empty();
     interrupts_.finish_request(ticket);
+    if (is_create) record_change(node_id);
     if (!file) return reply_error(ticket.request, file.error());
     fuse_file_info info{};
     OpenHandle& handle = files_.create_handle(info);
     handle.file = std::move(*file);
     handle.access = get_access(flags);
-    const auto entry = is_create ? make_entry(node_id, name, handle.file.get_node())
+    const auto entry = is_create ? make_entry(node_id, name, handle.file.get_node(), expiry)
                                  : fuse_entry_param{.ino = node_id};
     Inode& inode = inodes_.get_inode(entry.ino);
     if (flags & O_TRUNC) record_truncation(inode, 0);

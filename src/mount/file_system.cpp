@@ -32,7 +32,8 @@ fuse_lowlevel_ops FileSystem::get_operations() {
   operations.mkdir = call_method<&FileSystem::make_directory>;
   operations.symlink = call_method<&FileSystem::make_symlink>;
   operations.link = call_method<&FileSystem::make_link>;
-  operations.unlink = operations.rmdir = call_method<&FileSystem::remove_name>;
+  operations.unlink = call_method<&FileSystem::remove_file>;
+  operations.rmdir = call_method<&FileSystem::remove_directory>;
   operations.rename = call_method<&FileSystem::rename_entry>;
   operations.opendir = call_method<&FileSystem::open_directory>;
   operations.readdir = call_method<&FileSystem::read_directory>;

@@ -4,6 +4,7 @@
 
 #include "mount/completion_group.h"
 #include "mount/credential_cache.h"
+#include "mount/directory_cache.h"
 #include "mount/handle_table.h"
 #include "mount/inode_table.h"
 #include "mount/interrupt_monitor.h"
@@ -42,26 +43,49 @@ struct DirectoryStream {
 class FileSystem {
  public:
   FileSystem(client::Client& client, const client::Node& root, PageInvalidator& invalidator)
-      : client_(client), invalidator_(invalidator), inodes_(root), interrupts_(client) {}
+      : client_(client),
+        invalidator_(invalidator),
+        inodes_(root),
+        directory_cache_(client),
+        interrupts_(client) {}
 
   /// The session's user data must be a FileSystem.
   static fuse_lowlevel_ops get_operations();
 
  private:
-  // namespace_operations.cpp
+  // lookup_operations.cpp
   void look_up_name(fuse_req_t request, fuse_ino_t parent, const char* name);
   void forget_inode(fuse_req_t request, fuse_ino_t node_id, uint64_t reference_count);
   void get_attributes(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
+  void read_link(fuse_req_t request, fuse_ino_t node_id);
+
+  struct Lookup {
+    InterruptMonitor::Ticket ticket;
+    std::shared_ptr<Inode> directory;
+    std::string name;
+    client::Caller caller;
+  };
+  void send_lookup(const std::shared_ptr<const Lookup>& lookup);
+  /// `link_target` is empty unless `node` is a symbolic link whose target has just been read.
+  void finish_lookup(const Lookup& lookup, DirectoryCache::Ticket lease,
+                     const client::Result<client::Node>& node, std::string link_target = {});
+  /// Adds a kernel reference to `node`. The kernel may cache the entry until `expiry`.
+  fuse_entry_param make_entry(fuse_ino_t parent, std::string_view name, const client::Node& node,
+                              TimePoint expiry = {});
+  static void reply_attributes(fuse_req_t request, Inode& inode,
+                               const client::Attributes& attributes, TimePoint expiry = {});
+
+  // namespace_operations.cpp
   void set_attributes(fuse_req_t request, fuse_ino_t node_id, struct stat* values, int mask,
                       fuse_file_info* info);
   void get_usage(fuse_req_t request, fuse_ino_t node_id);
-  void read_link(fuse_req_t request, fuse_ino_t node_id);
   void make_node(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
                  dev_t device);
   void make_directory(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode);
   void make_symlink(fuse_req_t request, const char* target, fuse_ino_t parent, const char* name);
   void make_link(fuse_req_t request, fuse_ino_t node_id, fuse_ino_t parent, const char* name);
-  void remove_name(fuse_req_t request, fuse_ino_t parent, const char* name);
+  void remove_file(fuse_req_t request, fuse_ino_t parent, const char* name);
+  void remove_directory(fuse_req_t request, fuse_ino_t parent, const char* name);
   void rename_entry(fuse_req_t request, fuse_ino_t source_parent, const char* source_name,
                     fuse_ino_t target_parent, const char* target_name, unsigned flags);
   void open_directory(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
@@ -71,10 +95,13 @@ class FileSystem {
 
   void create_node(fuse_req_t request, fuse_ino_t parent, const char* name,
                    const client::NodeSpecification& specification);
-  /// Adds a kernel reference to `node`.
-  fuse_entry_param make_entry(fuse_ino_t parent, std::string_view name, const client::Node& node);
-  void reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_view name,
-                   const client::Node& node);
+  /// The completion of a call that adds `name` to `parent`.
+  client::Callback<client::Node> make_creation_callback(fuse_req_t request, fuse_ino_t parent,
+                                                        const char* name);
+  /// Call after a change of an entry or attribute of `node_id`, before the reply, whatever its
+  /// result. A fatal signal does not end such a request: the call must not take effect after the
+  /// caller's locks are released.
+  void record_change(fuse_ino_t node_id);
   void reply_directory(fuse_req_t request, DirectoryStream& stream, size_t size, off_t offset);
 
   // file_operations.cpp
@@ -161,16 +188,6 @@ class FileSystem {
     };
   }
 
-  /// The completion of a change of names or attributes. A fatal signal does not end the request:
-  /// the call must not take effect after the caller's locks are released.
-  template <typename Value>
-  auto make_modification_callback(fuse_req_t request, auto reply) {
-    return [this, request, reply = std::move(reply)](client::Result<Value> result) {
-      inodes_.discard_lookups();
-      reply_result(request, std::move(result), reply);
-    };
-  }
-
   client::Client& client_;
   PageInvalidator& invalidator_;
   // Request loop only.
@@ -179,6 +196,7 @@ class FileSystem {
   uint64_t flock_owner_count_ = 0;
 
   InodeTable inodes_;
+  DirectoryCache directory_cache_;
   HandleTable<OpenHandle> files_;
   HandleTable<DirectoryStream> directories_;
   InterruptMonitor interrupts_;

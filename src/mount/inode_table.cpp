@@ -67,6 +67,9 @@ Inode& InodeTable::add_reference(const client::Node& node) {
     inode->handle = node.handle;
     inode->node_id = reinterpret_cast<fuse_ino_t>(inode.get());
     inode->inode_number = make_inode_number(node.attributes);
+    if (node.attributes.type == client::FileType::kDirectory) {
+      inode->directory = std::make_unique<DirectoryState>();
+    }
   }
   ++inode->lookup_count;
   return *inode;
@@ -108,10 +111,27 @@ std::optional<client::Attributes> InodeTable::take_lookup_attributes(Inode& inod
   const std::lock_guard lock(mutex_);
   if (std::exchange(inode.lookup_thread_id, 0) != thread_id || thread_id == 0 ||
       inode.open_count > 0 || inode.lookup_generation != lookup_generation_ ||
+      inode.lookup_time < inode.entry_expiry ||
       BootClock::now() > inode.lookup_time + kLookupLifetime) {
     return std::nullopt;
   }
   return inode.lookup_attributes;
+}
+
+void InodeTable::record_cached_entry(Inode& inode, TimePoint expiry) {
+  const std::lock_guard lock(mutex_);
+  inode.entry_expiry = std::max(inode.entry_expiry, expiry);
+}
+
+std::string InodeTable::get_link_target(const client::Handle& handle) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = inodes_.find(std::pair{handle.group_index, handle.bytes});
+  return entry == inodes_.end() ? std::string{} : entry->second->link_target;
+}
+
+void InodeTable::set_link_target(Inode& inode, std::string target) {
+  const std::lock_guard lock(mutex_);
+  inode.link_target = std::move(target);
 }
 
 ino_t InodeTable::get_inode_number(const client::Attributes& attributes) {

@@ -13,7 +13,18 @@
 
 namespace rangefs::mount {
 
+struct Inode;
 struct OpenHandle;
+
+/// What DirectoryCache knows about one directory.
+struct DirectoryState {
+  TimePoint expiry;  ///< Of the lease.
+  TimePoint renewal_time;
+  uint64_t version = 0;     ///< Counts this mount's changes of the directory.
+  uint64_t generation = 0;  ///< The DirectoryCache's, when the next two were read.
+  std::optional<client::Attributes> attributes;
+  absl::flat_hash_map<std::string, std::weak_ptr<Inode>> subdirectories;
+};
 
 /// The opens of one file that can be mapped for writing. Thread-safe.
 class ReadWriteFiles {
@@ -37,6 +48,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   client::Handle handle;
   fuse_ino_t node_id = 0;
   ino_t inode_number = 0;
+  std::unique_ptr<DirectoryState> directory;  ///< Null for other files.
   KernelFileSize kernel_size;
   /// The handle through which each lock owner last requested a lock. Request loop only.
   absl::flat_hash_map<uint64_t, OpenHandle*> handle_by_lock_owner;
@@ -53,6 +65,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
 
   // Guarded by the table's mutex.
   uint64_t lookup_count = 0;
+  std::string link_target;  ///< Of a symbolic link, once known. It never changes.
+  TimePoint entry_expiry;   ///< Until then the kernel can reach the file without a LOOKUP.
   client::Attributes lookup_attributes;
   pid_t lookup_thread_id = 0;  ///< 0 if `lookup_attributes` must not be used.
   TimePoint lookup_time;
@@ -80,8 +94,14 @@ class InodeTable {
   /// a LOOKUP.
   void record_lookup(Inode& inode, pid_t thread_id, const client::Attributes& attributes);
   std::optional<client::Attributes> take_lookup_attributes(Inode& inode, pid_t thread_id);
+  /// Call before a reply that lets the kernel cache an entry for `inode`.
+  void record_cached_entry(Inode& inode, TimePoint expiry);
   /// Call after a change of names or attributes, before its reply.
   void discard_lookups() { ++lookup_generation_; }
+
+  /// Empty if unknown.
+  [[nodiscard]] std::string get_link_target(const client::Handle& handle);
+  void set_link_target(Inode& inode, std::string target);
 
   /// An `st_ino` that is unique across the volumes of this mount.
   [[nodiscard]] ino_t get_inode_number(const client::Attributes& attributes);

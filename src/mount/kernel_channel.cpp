@@ -20,7 +20,8 @@ thread_local uint32_t additional_open_flags = 0;
 
 }  // namespace
 
-KernelChannel::KernelChannel(fuse_session* session) : writer_(fuse_session_fd(session)) {
+KernelChannel::KernelChannel(fuse_session* session)
+    : session_(session), writer_(fuse_session_fd(session)) {
   RANGEFS_CHECK(instance == nullptr);
   instance = this;
   const fuse_custom_io functions{.writev = write_reply, .read = read_request};
@@ -69,6 +70,10 @@ void KernelChannel::reply_open(fuse_req_t request, uint64_t file_handle,
   additional_open_flags = FOPEN_PARALLEL_DIRECT_WRITES;
   entry != nullptr ? fuse_reply_create(request, entry, &info) : fuse_reply_open(request, &info);
   additional_open_flags = 0;
+}
+
+void KernelChannel::invalidate_attributes(fuse_ino_t node_id) {
+  fuse_lowlevel_notify_inval_inode(instance->session_, node_id, /*off=*/-1, /*len=*/0);
 }
 
 }  // namespace rangefs::mount

@@ -20,11 +20,14 @@ class KernelChannel {
   /// Replies to OPEN, or to CREATE if `entry` is not null. The file bypasses the page cache, which
   /// locking would neither flush nor invalidate. Writes within its size do not exclude each other.
   static void reply_open(fuse_req_t request, uint64_t file_handle, const fuse_entry_param* entry);
+  /// Discards the kernel's copy of a file's attributes. Waits for no request.
+  static void invalidate_attributes(fuse_ino_t node_id);
 
  private:
   static ssize_t read_request(int descriptor, void* buffer, size_t size, void* user_data);
   static ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* user_data);
 
+  fuse_session* session_;
   uint32_t kernel_minor_version_ = 0;  ///< Used only by the thread that handles INIT.
   std::atomic<bool> has_sent_init_reply_ = false;
   ReplyWriter writer_;

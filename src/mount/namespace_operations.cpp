@@ -1,4 +1,4 @@
-// The FileSystem handlers for names, attributes and directories.
+// The FileSystem handlers that change names and attributes, and that list directories.
 
 #include <sys/sysmacros.h>
 
@@ -53,66 +53,35 @@ class DirectoryBuffer {
   size_t size_ = 0;
 };
 
-void reply_attributes(fuse_req_t request, Inode& inode, const client::Attributes& attributes) {
-  const struct stat status = make_stat(inode, attributes);
-  fuse_reply_attr(request, &status, /*attr_timeout=*/0);
-}
-
 }  // namespace
 
-fuse_entry_param FileSystem::make_entry(fuse_ino_t parent, std::string_view name,
-                                        const client::Node& node) {
-  Inode& inode = inodes_.add_reference(node);
-  WalIndexRegistry::record_name(inode, parent, name);
-  return {.ino = inode.node_id, .attr = make_stat(inode, node.attributes)};
+void FileSystem::record_change(fuse_ino_t node_id) {
+  inodes_.discard_lookups();
+  if (Inode& inode = inodes_.get_inode(node_id); inode.directory)
+    directory_cache_.record_change(inode);
 }
 
-void FileSystem::reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_view name,
-                             const client::Node& node) {
-  const fuse_entry_param entry = make_entry(parent, name, node);
-  inodes_.record_lookup(inodes_.get_inode(entry.ino), fuse_req_ctx(request)->pid, node.attributes);
-  fuse_reply_entry(request, &entry);
-}
-
-void FileSystem::look_up_name(fuse_req_t request, fuse_ino_t parent, const char* name) {
-  const Caller caller = credentials_.get_credentials(request);
-  const client::Handle directory = get_handle(parent);
-  client_.lookup_async(
-      directory, name, caller,
-      make_query_callback<client::Node>(
-          request, [this, request, parent, name = std::string{name}](const client::Node& node) {
-            reply_entry(request, parent, name, node);
-          }));
-}
-
-void FileSystem::forget_inode(fuse_req_t request, fuse_ino_t node_id, uint64_t reference_count) {
-  inodes_.remove_references(node_id, reference_count);
-  fuse_reply_none(request);
-}
-
-void FileSystem::get_attributes(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* /*info*/) {
-  Inode& inode = inodes_.get_inode(node_id);
-  if (const auto cached = inodes_.take_lookup_attributes(inode, fuse_req_ctx(request)->pid)) {
-    return reply_attributes(request, inode, *cached);
-  }
-  const Caller caller = credentials_.get_credentials(request);
-  const client::Handle handle = inode.handle;
-  client_.get_attributes_async(handle, caller,
-                               make_query_callback<client::Attributes>(
-                                   request, [request, &inode](const client::Attributes& values) {
-                                     reply_attributes(request, inode, values);
-                                   }));
+client::Callback<client::Node> FileSystem::make_creation_callback(fuse_req_t request,
+                                                                  fuse_ino_t parent,
+                                                                  const char* name) {
+  return [=, this, name = std::string{name}](const client::Result<client::Node>& node) {
+    record_change(parent);
+    if (!node) return reply_error(request, node.error());
+    const fuse_entry_param entry = make_entry(parent, name, *node);
+    fuse_reply_entry(request, &entry);
+  };
 }
 
 void FileSystem::set_attributes(fuse_req_t request, fuse_ino_t node_id, struct stat* values,
                                 int mask, fuse_file_info* info) {
   Inode& inode = inodes_.get_inode(node_id);
   const client::AttributeChanges changes = make_changes(*values, mask);
-  const auto callback = make_modification_callback<client::Attributes>(
-      request, [request, &inode, size = changes.size](const client::Attributes& result) {
-        if (size) record_truncation(inode, *size);
-        reply_attributes(request, inode, result);
-      });
+  const auto callback = [=, this, &inode](const client::Result<client::Attributes>& attributes) {
+    record_change(node_id);
+    if (!attributes) return reply_error(request, attributes.error());
+    if (changes.size) record_truncation(inode, *changes.size);
+    reply_attributes(request, inode, *attributes);
+  };
   // ftruncate. The server itself updates the times and clears the set-ID bits.
   if (info != nullptr && changes.size) {
     return files_.get_handle(info).file.set_size_async(*changes.size, callback);
@@ -139,23 +108,10 @@ void FileSystem::get_usage(fuse_req_t request, fuse_ino_t node_id) {
                           make_query_callback<client::FileSystemUsage>(request, reply));
 }
 
-void FileSystem::read_link(fuse_req_t request, fuse_ino_t node_id) {
-  const Caller caller = credentials_.get_credentials(request);
-  const client::Handle handle = get_handle(node_id);
-  client_.read_link_async(
-      handle, caller,
-      make_query_callback<std::string>(request, [request](const std::string& target) {
-        fuse_reply_readlink(request, target.c_str());
-      }));
-}
-
 void FileSystem::create_node(fuse_req_t request, fuse_ino_t parent, const char* name,
                              const client::NodeSpecification& specification) {
   const Caller caller = credentials_.get_credentials(request);
-  const auto callback = make_modification_callback<client::Node>(
-      request, [=, this, name = std::string{name}](const client::Node& node) {
-        reply_entry(request, parent, name, node);
-      });
+  const auto callback = make_creation_callback(request, parent, name);
   if (specification.type != client::FileType::kRegular) {
     return client_.create_node_async(get_handle(parent), name, specification, caller, callback);
   }
@@ -191,28 +147,40 @@ void FileSystem::make_symlink(fuse_req_t request, const char* target, fuse_ino_t
 
 void FileSystem::make_link(fuse_req_t request, fuse_ino_t node_id, fuse_ino_t parent,
                            const char* name) {
-  client_.create_link_async(
-      get_handle(node_id), get_handle(parent), name, credentials_.get_credentials(request),
-      make_modification_callback<client::Node>(
-          request, [=, this, name = std::string{name}](const client::Node& node) {
-            reply_entry(request, parent, name, node);
-          }));
+  client_.create_link_async(get_handle(node_id), get_handle(parent), name,
+                            credentials_.get_credentials(request),
+                            make_creation_callback(request, parent, name));
 }
 
-void FileSystem::remove_name(fuse_req_t request, fuse_ino_t parent, const char* name) {
-  client_.remove_async(
-      get_handle(parent), name, credentials_.get_credentials(request),
-      make_modification_callback<void>(request, [request] { fuse_reply_err(request, 0); }));
+void FileSystem::remove_file(fuse_req_t request, fuse_ino_t parent, const char* name) {
+  client_.remove_async(get_handle(parent), name, credentials_.get_credentials(request),
+                       [=, this](const client::Result<void>& result) {
+                         record_change(parent);
+                         reply_status(request, result);
+                       });
+}
+
+void FileSystem::remove_directory(fuse_req_t request, fuse_ino_t parent, const char* name) {
+  client_.remove_async(get_handle(parent), name, credentials_.get_credentials(request),
+                       [=, this](const client::Result<void>& result) {
+                         directory_cache_.discard_all();
+                         record_change(parent);
+                         reply_status(request, result);
+                       });
 }
 
 void FileSystem::rename_entry(fuse_req_t request, fuse_ino_t source_parent, const char* source_name,
                               fuse_ino_t target_parent, const char* target_name, unsigned flags) {
   // NFS cannot do RENAME_NOREPLACE or RENAME_EXCHANGE atomically. EINVAL makes callers fall back.
   if (flags != 0) return static_cast<void>(fuse_reply_err(request, EINVAL));
-  client_.rename_async(
-      get_handle(source_parent), source_name, get_handle(target_parent), target_name,
-      credentials_.get_credentials(request),
-      make_modification_callback<void>(request, [request] { fuse_reply_err(request, 0); }));
+  client_.rename_async(get_handle(source_parent), source_name, get_handle(target_parent),
+                       target_name, credentials_.get_credentials(request),
+                       [=, this](const client::Result<void>& result) {
+                         directory_cache_.discard_all();
+                         record_change(source_parent);
+                         if (target_parent != source_parent) record_change(target_parent);
+                         reply_status(request, result);
+                       });
 }
 
 void FileSystem::open_directory(fuse_req_t request, fuse_ino_t /*node_id*/, fuse_file_info* info) {

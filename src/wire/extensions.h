@@ -24,10 +24,12 @@ inline constexpr Features kFeatureReplacedFiles = 1 << 10;
 
 /// The operations of range_types.h.
 inline constexpr Features kFeatureRanges = 1;
+/// LEASE_DIRECTORY (directory_lease_types.h).
+inline constexpr Features kFeatureDirectoryLeases = 1 << 12;
 
 /// All that this build implements.
-inline constexpr Features kAllFeatures =
-    kFeatureRanges | kFeatureManyGroups | kFeatureProcesses | kFeatureReplacedFiles;
+inline constexpr Features kAllFeatures = kFeatureRanges | kFeatureManyGroups | kFeatureProcesses |
+                                         kFeatureReplacedFiles | kFeatureDirectoryLeases;
 
 /// Sent once for each client ID.
 struct ExtensionsArgs {

@@ -80,6 +80,7 @@ enum class Op : uint32_t {
   kReleaseDead = 0x52460023,
   kListBlockers = 0x52460024,
   kReportWaits = 0x52460025,
+  kLeaseDirectory = 0x52460030,
 };
 
 /// nfs_cb_opnum4 (RFC 8881 section 19.2.1).

@@ -2,6 +2,7 @@
 
 #include <boost/mp11.hpp>
 
+#include "wire/directory_lease_types.h"
 #include "wire/extensions.h"
 #include "wire/file_types.h"
 #include "wire/process_types.h"
@@ -59,8 +60,8 @@ using Operations = boost::mp11::mp_push_back<
     Operation<SetGroupsArgs>, Operation<RegisterProcessArgs>,
     Operation<ListDisconnectedArgs, std::vector<std::string_view>>, Operation<ReleaseDeadArgs>,
     Operation<ListBlockersArgs, std::vector<Blocker>>,
-    Operation<ReportWaitsArgs, std::optional<uint32_t>>, Operation<DestroySessionArgs>,
-    Operation<DestroyClientidArgs>, Operation<BackchannelCtlArgs>,
+    Operation<ReportWaitsArgs, std::optional<uint32_t>>, Operation<LeaseDirectoryArgs, uint32_t>,
+    Operation<DestroySessionArgs>, Operation<DestroyClientidArgs>, Operation<BackchannelCtlArgs>,
     Operation<BindConnToSessionArgs, BindConnToSessionResult>>;
 
 }  // namespace rangefs::nfs

@@ -179,6 +179,32 @@ TEST_F(FileSystemTest, DirectoryAttributesFollowEachChangeAtOnce) {
   }
 }
 
+TEST_F(FileSystemTest, NameThatIsReplacedWithoutAPauseAlwaysOpens) {
+  write_text_file(first_ / "file", "data");
+  fs::create_symlink("file", first_ / "link");
+  const std::jthread replacer([&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      write_text_file(first_ / "new", "data");
+      fs::rename(first_ / "new", first_ / "file");
+      fs::create_symlink("file", first_ / "new");
+      fs::rename(first_ / "new", first_ / "link");
+    }
+  });
+  const TimePoint deadline = BootClock::now() + std::chrono::seconds{2};
+  while (BootClock::now() < deadline) {
+    ASSERT_TRUE(UniqueFd(open((second_ / "link").c_str(), O_RDONLY | O_CLOEXEC))) << errno;
+  }
+}
+
+TEST_F(FileSystemTest, RenamedEntryIsNotCachedBeyondItsNewDirectorysLease) {
+  for (const char* name : {"source", "target"}) fs::create_directory(first_ / name);
+  const auto file = open_file(first_ / "source/file");
+  ASSERT_TRUE(fs::exists(first_ / "source/file"));
+  fs::rename(first_ / "source/file", first_ / "target/file");
+  fs::rename(second_ / "target/file", second_ / "target/other");
+  EXPECT_FALSE(fs::exists(first_ / "target/file"));
+}
+
 TEST_F(FileSystemTest, UsesEachCallersCredentials) {
   const fs::path directory = first_ / "accounts";
   fs::create_directories(directory / "public");

@@ -184,6 +184,7 @@ AccessLevel get_required_level(Op op) {
     case Op::kVerify:
     case Op::kNVerify:
     case Op::kReadDir:
+    case Op::kLeaseDirectory:
       return kTraverse;
     case Op::kReadLink:
     case Op::kLockT:

@@ -54,6 +54,8 @@ struct NfsServerOptions {
   /// doubles, up to the maximum, each time that a delegation is recalled soon after its grant.
   Duration min_delegation_holdoff = std::chrono::seconds{1};
   Duration max_delegation_holdoff = std::chrono::seconds{3};
+  /// How long a client may cache a directory; 0 for not at all. The same in every instance.
+  Duration directory_lease{};
   /// Required, thread-safe. The source of client IDs, session IDs and the write verifier.
   std::function<void(std::span<uint8_t>)> fill_random;
   /// Thread-safe. If set and false when a reply is ready, the connection is closed instead.
@@ -61,7 +63,7 @@ struct NfsServerOptions {
   std::function<bool()> may_reply;
   /// If set, must outlive the server.
   ServerObserver* observer = nullptr;
-  /// Times waits that end in a store callback, for `observer` only. Affects no decision.
+  /// Times directory leases, and waits that end in a store callback.
   std::function<TimePoint()> read_clock = BootClock::now;
 };
 

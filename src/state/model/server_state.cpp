@@ -12,7 +12,8 @@ ServerState::ServerState(Store& store, NfsServerOptions options, EventHandlers h
       write_verifier(generate_random<nfs::Verifier>()),
       lifetime(std::make_shared<ServerLifetime>()),
       last_tick_time(now),
-      files(store) {
+      files(store),
+      directory_leases(this->options.directory_lease, now) {
   lifetime->server = this;
 }
 

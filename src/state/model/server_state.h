@@ -8,6 +8,7 @@
 #include <shared_mutex>
 
 #include "locks/wait_graph.h"
+#include "state/model/directory_lease_table.h"
 #include "state/model/file_table.h"
 #include "state/model/server_options.h"
 #include "state/model/statistics.h"
@@ -80,6 +81,7 @@ struct ServerState {
   FileTable files;
   /// Keeps a name bound to one file from its lookup to its removal or creation.
   std::mutex namespace_mutex;
+  DirectoryLeaseTable directory_leases;  ///< Guarded by `namespace_mutex`.
 
   std::shared_mutex volume_mutex;
   std::map<uint32_t, RemoteVolume> remote_volumes;

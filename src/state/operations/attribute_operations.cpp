@@ -6,6 +6,7 @@
 #include "state/linux_compat/attribute_queries.h"
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/operations/attributes.h"
+#include "state/operations/directory_leases.h"
 #include "state/operations/operations.h"
 
 namespace rangefs {
@@ -63,6 +64,8 @@ Status execute_operation(Compound& compound, const nfs::SetAttrArgs& args) {
     return Status::kOk;
   }
   MetadataUpdate& update = requested.update;
+  std::unique_lock namespace_lock{compound.get_server().namespace_mutex, std::defer_lock};
+  if (compound.current.type == FileType::kDirectory) namespace_lock.lock();
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
   RANGEFS_ASSIGN_OR_RETURN(metadata, store.get_metadata(file->id));
 
@@ -77,6 +80,7 @@ Status execute_operation(Compound& compound, const nfs::SetAttrArgs& args) {
   if (update.size) {
     RANGEFS_RETURN_IF_ERROR(guard_truncation(compound, *file, metadata.size, *update.size));
   }
+  RANGEFS_RETURN_IF_ERROR(wait_for_directory_leases(compound, {get_directory_id(metadata)}));
   RANGEFS_ASSIGN_OR_RETURN(position, store.update_metadata(file->id, update));
   record_update(compound, metadata, update);
   compound.require_durable(position);

@@ -8,6 +8,7 @@
 #include "state/model/file_waits.h"
 #include "state/model/filehandles.h"
 #include "state/operations/attributes.h"
+#include "state/operations/directory_leases.h"
 #include "state/operations/operations.h"
 
 namespace rangefs {
@@ -92,6 +93,7 @@ Status execute_operation(Compound& compound, const nfs::CreateArgs& args) {
                            get_modified_directory(compound, compound.current, args.name));
   if (store.lookup_name(directory.file_id, args.name)) return Status::kExist;
   RANGEFS_RETURN_IF_ERROR(authorize_creation(compound.caller, directory, file));
+  RANGEFS_RETURN_IF_ERROR(wait_for_directory_leases(compound, {directory.file_id}));
   RANGEFS_ASSIGN_OR_RETURN(created, store.create_file(directory.file_id, args.name, file));
   compound.require_durable(created.position);
   compound.reply(nfs::CreateResult{get_change_info(compound, directory), args.attributes.mask});
@@ -111,6 +113,7 @@ Status execute_operation(Compound& compound, const nfs::LinkArgs& args) {
   RANGEFS_RETURN_IF_ERROR(check_permissions(compound.caller, directory, kMayWrite));
   RANGEFS_RETURN_IF_ERROR(check_io_permissions(compound.caller, source, nfs::kShareBoth));
   RANGEFS_ASSIGN_OR_RETURN(file, lock_for_name_change(compound, source));
+  RANGEFS_RETURN_IF_ERROR(wait_for_directory_leases(compound, {directory.file_id}));
   RANGEFS_ASSIGN_OR_RETURN(position, store.link_file(file->id, directory.file_id, args.name));
   compound.require_durable(position);
   compound.reply(get_change_info(compound, directory));
@@ -125,6 +128,8 @@ Status execute_operation(Compound& compound, const nfs::RemoveArgs& args) {
   RANGEFS_ASSIGN_OR_RETURN(metadata, lookup_child(compound, directory.file_id, args.name));
   RANGEFS_ASSIGN_OR_RETURN(file, lock_for_unlink(compound, directory, metadata));
   if (has_share_conflict(compound, *file, nfs::kShareWrite, 0)) return Status::kFileOpen;
+  RANGEFS_RETURN_IF_ERROR(
+      wait_for_directory_leases(compound, {directory.file_id, get_directory_id(metadata)}));
   RANGEFS_ASSIGN_OR_RETURN(position, store.remove_entry(directory.file_id, args.name));
   record_removal(compound, directory.file_id, args.name);
   mark_if_orphan(store, *file);
@@ -160,6 +165,11 @@ Status execute_operation(Compound& compound, const nfs::RenameArgs& args) {
         return Status::kFileOpen;
       }
     }
+    RANGEFS_RETURN_IF_ERROR(wait_for_directory_leases(
+        compound, {source_directory.file_id, target_directory.file_id, get_directory_id(source),
+                   target ? get_directory_id(*target) : 0}));
+    compound.get_server().directory_leases.copy_lease(
+        source_directory.file_id, target_directory.file_id, compound.get_client().serial);
     RANGEFS_ASSIGN_OR_RETURN(position,
                              store.rename_entry(source_directory.file_id, args.source_name,
                                                 target_directory.file_id, args.target_name));

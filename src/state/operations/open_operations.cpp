@@ -9,6 +9,7 @@
 #include "state/model/filehandles.h"
 #include "state/model/stateids.h"
 #include "state/operations/attributes.h"
+#include "state/operations/directory_leases.h"
 #include "state/operations/operations.h"
 #include "state/recovery/grace.h"
 
@@ -53,6 +54,7 @@ NfsResult<OpenTarget> create_or_find_file(Compound& compound, const FileMetadata
   }
   if (existing.error() != Status::kNoEnt) return Failure{existing.error()};
   RANGEFS_RETURN_IF_ERROR(authorize_creation(compound.caller, directory, new_file));
+  RANGEFS_RETURN_IF_ERROR(wait_for_directory_leases(compound, {directory.file_id}));
   RANGEFS_ASSIGN_OR_RETURN(created, store.create_file(directory.file_id, name, new_file));
   compound.require_durable(created.position);
   compound.progress.created_file_id = created.metadata.file_id;

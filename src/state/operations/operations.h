@@ -5,6 +5,7 @@
 // the second group also have a current filehandle that is not a referral.
 
 #include "state/model/compound.h"
+#include "wire/directory_lease_types.h"
 #include "wire/extensions.h"
 #include "wire/process_types.h"
 #include "wire/range_types.h"
@@ -37,6 +38,7 @@ namespace rangefs {
 
 #define RANGEFS_OPERATIONS_ON_FILE(X) \
   X(GetFhArgs)                        \
+  X(LeaseDirectoryArgs)               \
   X(SaveFhArgs)                       \
   X(LookupArgs)                       \
   X(LookupPArgs)                      \

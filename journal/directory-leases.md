@@ -1,0 +1,36 @@
+# Directory leases
+
+## Problem
+
+The mount let the kernel keep directory names for a second, and a lock holder could then write into a directory
+that the previous holder had renamed. With no caching, and with the kernel checking permissions, each
+component of each path is two round trips. A SQLite commit one directory deep went from 28 requests to 51,
+and `ls -l` from none to 12 for each file.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Drop all names at each lock grant (`FUSE_NOTIFY_INC_EPOCH`) | It is exact only for lock holders, needs Linux 6.16, and an invalidated name detaches the mounts below it. |
+| Let the server check a version with the path's last operation, and answer ESTALE | The kernel repeats a path only once, and the mount cannot tell whether a walk used a cached name. |
+| NFSv4.1 directory delegations | A sleeping laptop would block every creation in its directories for 90 s. |
+| A lease that covers only subdirectories and the mode | The kernel's permission check and `stat` send the same request, so the directory's times and link count would be stale. |
+
+None of these was built.
+
+## Chosen: 50 ms, no recall
+
+`LEASE_DIRECTORY` promises that no other client changes the directory's entries or attributes. A change waits
+for the expiry, so a stopped holder costs nothing more, and the server keeps no record of it: a new instance
+waits 50 ms before its first change.
+
+- A change keeps other clients from leasing that directory for 1 s, or for 10 s if it had to wait. A directory
+  that several clients change is therefore uncached, and a directory that one client changes stays cached there.
+- The kernel gets half of the remaining time. When it asks again, the mount answers from its own copy and renews
+  in the background. Otherwise the paths that meet an expiry, about one in ten during a close, would each take
+  two more round trips for each level.
+- The kernel keeps a renamed entry's timeout, so a rename copies the lease to the target directory.
+- A file's entry is cached only while the file is open. For other files the LOOKUP also brings the attributes,
+  which would take the same round trip.
+
+The cost: an occasional creation in a directory that another mount is using at that moment waits up to 50 ms.
