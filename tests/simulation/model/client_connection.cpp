@@ -91,7 +91,15 @@ void ClientConnection::transmit_record(std::string_view record) {
       rejected_states_.insert(recall->second);
     }
   }
-  if (send_to_server_) send_to_server_(record);
+  if (!send_to_server_) return;
+  // Later requests can overtake a reply to a callback, as they do on a server with several threads.
+  if (summarize_message(record, false).is_call || scheduler_.draw_percent(90)) {
+    return send_to_server_(record);
+  }
+  host_.schedule(scheduler_.draw_skewed_duration(300ms),
+                 [this, link = link_, bytes = std::string{record}] {
+                   if (link == link_) send_to_server_(bytes);
+                 });
 }
 
 void ClientConnection::delay_callbacks(Duration duration) {

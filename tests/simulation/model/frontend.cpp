@@ -104,6 +104,8 @@ Frontend::Frontend(World& world, ServerAddress& address, Store& store,
                            .max_delegation_holdoff = parameters.max_delegation_holdoff,
                            .may_reply = may_reply_,
                            .observer = this};
+  options.grant_range_delegations = parameters.has_range_delegations;
+  options.has_server_wide_grace = parameters.has_server_wide_grace;
   options.fill_random = [&scheduler = world.scheduler](std::span<uint8_t> bytes) {
     for (uint8_t& byte : bytes) byte = scheduler.draw_bits();
   };

@@ -10,6 +10,8 @@ using namespace nfs;
 
 /// Repeats: open a file of volume 0, lock one record, write it, unlock, write with the old stateid,
 /// close. After a disconnect or an error it starts again as a new instance of the client.
+///
+/// Or it takes a read delegation, and locks and reads one record under it without a message.
 class MinimalClient final : public ClientHost {
  public:
   MinimalClient(World& world, size_t client_index)
@@ -54,8 +56,10 @@ class MinimalClient final : public ClientHost {
     begin_call();
     builder_.add_operations(CreateSessionArgs{.client_id = exchange.client_id,
                                               .sequence_id = exchange.sequence_id,
+                                              .flags = kSessionBindBackchannel,
                                               .fore_channel = channel,
-                                              .back_channel = channel});
+                                              .back_channel = channel,
+                                              .callback_security = {CallbackSecurity{}}});
     send_call([this](Status, XdrReader& reader) {
       sequence_ = {.session_id = reader.read_value<CreateSessionResult>().session_id};
       begin_call();
@@ -73,11 +77,56 @@ class MinimalClient final : public ClientHost {
       return run_later([this] { open_file(); });
     }
     world_.oracle.record_open(holder_, file_index);
+    if (scheduler_.draw_percent(world_.parameters.sharing == Sharing::kReaders ? 70 : 20)) {
+      return open_for_reading();
+    }
     const OpenArgs open{.share_access = kShareBoth | kWantNoDelegation, .owner = {.name = "open"}};
     call_on_file(open, [this](Status, XdrReader& reader) {
       open_stateid_ = reader.read_value<Stateid>();
       run_later([this] { lock_record(); });
     });
+  }
+
+  void open_for_reading() {
+    const OpenArgs open{.share_access = kShareRead | kWantReadDelegation,
+                        .owner = {.name = "open"}};
+    call_on_file(open, [this](Status, XdrReader& reader) {
+      const auto result = reader.read_value<OpenResult>();
+      open_stateid_ = result.stateid;
+      if (result.delegation.type != DelegationType::kRead) return close_file();
+      delegation_stateid_ = result.delegation.stateid;
+      scheduler_.trace("{} has a read delegation of file {}", holder_.name, holder_.file_index);
+      scheduler_.count_event("read_delegations");
+      read_record();
+    });
+  }
+
+  void read_record() {
+    record_index_ = scheduler_.draw_index(kRecordCount);
+    const ReadArgs read{delegation_stateid_, get_offset(), sizeof(uint64_t)};
+    call_on_file(read, [this](Status, XdrReader& reader) {
+      uint64_t value = 0;
+      const std::string_view data = reader.read_value<ReadResult>().data;
+      data.copy(reinterpret_cast<char*>(&value), sizeof value);
+      // As Linux does. No other client may have an exclusive lock.
+      world_.oracle.record_grant(holder_, {record_index_, record_index_}, Mode::kShared);
+      run_later([this, value] { read_cache_and_return(value); });
+    });
+  }
+
+  void read_cache_and_return(uint64_t cached_value) {
+    if (world_.oracle.is_valid(holder_)) {
+      world_.oracle.record_read({holder_, holder_, record_index_}, world_.oracle.advance_step(),
+                                cached_value);
+    }
+    world_.oracle.record_release(holder_, {}, Mode::kUnlocked);
+    call_on_file(DelegReturnArgs{delegation_stateid_},
+                 [this](Status, XdrReader&) { close_file(); });
+  }
+
+  void close_file() {
+    call_on_file(CloseArgs{.stateid = open_stateid_},
+                 [this](Status, XdrReader&) { run_later([this] { open_file(); }); });
   }
 
   void lock_record() {
@@ -123,8 +172,7 @@ class MinimalClient final : public ClientHost {
         scheduler_.report_violation("fencing: a WRITE with an old seqid got {}",
                                     format_status(status));
       }
-      call_on_file(CloseArgs{.stateid = open_stateid_},
-                   [this](Status, XdrReader&) { run_later([this] { open_file(); }); });
+      close_file();
     });
   }
 
@@ -206,6 +254,7 @@ class MinimalClient final : public ClientHost {
   SequenceArgs sequence_;
   Stateid open_stateid_;
   Stateid lock_stateid_;
+  Stateid delegation_stateid_;
   size_t record_index_ = 0;
   bool is_finished_ = false;
 };

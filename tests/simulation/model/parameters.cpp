@@ -47,6 +47,8 @@ Parameters draw_parameters(Scheduler& scheduler, bool is_group, FeatureSet allow
       .request_fault_permille = scheduler.draw_choice<size_t>({0, 5, 30}),
       .sharing = scheduler.draw_choice({Sharing::kUniform, Sharing::kUniform, Sharing::kVisitors,
                                         Sharing::kVisitors, Sharing::kReaders}),
+      .has_range_delegations = scheduler.draw_percent(90),
+      .has_server_wide_grace = scheduler.draw_percent(5),
       .is_group = is_group};
   if (parameters.sharing != Sharing::kUniform) {
     parameters.ledger_count = 1 + scheduler.draw_index(2);
