@@ -41,6 +41,21 @@ class File {
   /// Writes all of `data` through to the server. After a failure, any part may have been written.
   [[nodiscard]] Result<void> write(uint64_t offset, std::span<const std::byte> data,
                                    Stability stability = Stability::kStable) const;
+  /// Writes `data` at the end of the file, atomically and exactly once, and returns its offset. It
+  /// needs no lock. Fails with EMSGSIZE above 1 MiB, and with EOPNOTSUPP on other servers.
+  [[nodiscard]] Result<uint64_t> append(std::span<const std::byte> data,
+                                        Stability stability = Stability::kStable) const;
+
+  /// `lock`, then `read` at `request.range.offset`, in at most one round trip. The timeout bounds
+  /// the wait for the lock. If the read fails, the owner holds nothing in the range afterwards.
+  [[nodiscard]] Result<LockedRead> lock_and_read(const LockRequest& request,
+                                                 std::span<std::byte> buffer) const;
+  /// `write` at `range.offset`, then `unlock`, in one round trip. If the write fails, the lock stays
+  /// held.
+  [[nodiscard]] Result<void> write_and_unlock(Range range, std::span<const std::byte> data,
+                                              Stability stability = Stability::kStable,
+                                              LockOwner owner = {}) const;
+
   /// Makes all completed writes of this client to the file stable.
   [[nodiscard]] Result<void> commit() const;
   [[nodiscard]] Result<Attributes> get_attributes() const;
@@ -61,6 +76,12 @@ class File {
   void read_async(uint64_t offset, std::span<std::byte> buffer, Callback<size_t> callback) const;
   void write_async(uint64_t offset, std::span<const std::byte> data, Stability stability,
                    Callback<void> callback) const;
+  void append_async(std::span<const std::byte> data, Stability stability,
+                    Callback<uint64_t> callback) const;
+  RequestId lock_and_read_async(const LockRequest& request, std::span<std::byte> buffer,
+                                Callback<LockedRead> callback) const;
+  void write_and_unlock_async(Range range, std::span<const std::byte> data, Stability stability,
+                              LockOwner owner, Callback<void> callback) const;
   void commit_async(Callback<void> callback) const;
   void set_size_async(uint64_t size, Callback<Attributes> callback) const;
   void close_async(Callback<void> callback) const;

@@ -76,6 +76,8 @@ typedef struct rangefs_client_options {
   /* Runs on any thread. It must not block or call this library. */
   void (*on_event)(void* context, rangefs_event event);
   void* event_context;
+  /* The most file data to cache, in bytes. Default: 256 MiB. Below 4096, nothing is cached. */
+  uint64_t cache_size;
 } rangefs_client_options;
 
 /* `addresses` is a comma-separated list of the servers of one replica group: HOST, HOST:PORT,
@@ -95,6 +97,7 @@ typedef struct rangefs_statistics {
   uint64_t handoff_count; /* Recalled delegations returned. */
   uint64_t reconnect_count;
   uint64_t lost_lock_count;
+  uint64_t cached_read_count; /* Reads served from the cache. */
 } rangefs_statistics;
 
 rangefs_status rangefs_get_statistics(rangefs_client* client, rangefs_statistics* statistics);
@@ -156,6 +159,10 @@ enum {
 /* Writes all of `data`; without flags, to stable storage. */
 rangefs_status rangefs_write(rangefs_file* file, uint64_t offset, const void* data, size_t size,
                              uint32_t flags);
+/* Writes `data`, at most 1 MiB, at the end of the file: atomically, exactly once, and without a lock.
+ * Sets `*offset`, unless `offset` is NULL, to where it starts. */
+rangefs_status rangefs_append(rangefs_file* file, const void* data, size_t size, uint32_t flags,
+                              uint64_t* offset);
 rangefs_status rangefs_commit(rangefs_file* file);
 rangefs_status rangefs_get_size(rangefs_file* file, uint64_t* size);
 rangefs_status rangefs_set_size(rangefs_file* file, uint64_t size);
@@ -183,6 +190,17 @@ rangefs_status rangefs_unlock(rangefs_file* file, uint64_t owner, uint64_t offse
 /* Releases all locks of `owner` on this file, and its state at the server. */
 rangefs_status rangefs_unlock_all(rangefs_file* file, uint64_t owner);
 
+/* rangefs_lock, then rangefs_read at `offset`, in one round trip. If the read fails, `owner` holds
+ * nothing in the range afterwards. */
+rangefs_status rangefs_lock_and_read(rangefs_file* file, uint64_t owner, uint64_t offset,
+                                     uint64_t length, rangefs_lock_type type, int64_t timeout_ns,
+                                     void* buffer, size_t size, size_t* read_size);
+/* rangefs_write at `offset`, then rangefs_unlock, in one round trip. If the write fails, the lock
+ * stays held. */
+rangefs_status rangefs_write_and_unlock(rangefs_file* file, uint64_t owner, uint64_t offset,
+                                        uint64_t length, const void* data, size_t size,
+                                        uint32_t flags);
+
 typedef struct rangefs_conflict {
   size_t struct_size;
   uint64_t offset;
@@ -199,7 +217,7 @@ rangefs_status rangefs_test_lock(rangefs_file* file, uint64_t owner, uint64_t of
 
 /* Cancellable waits
  *
- * The rangefs_begin functions act like rangefs_open and rangefs_lock, but return RANGEFS_PENDING
+ * The rangefs_begin functions act like those without "begin", but return RANGEFS_PENDING
  * and set `*request` where those would wait. Pass each request to rangefs_finish_request once. */
 
 rangefs_status rangefs_begin_open(rangefs_client* client, const char* path, uint32_t flags,
@@ -208,6 +226,11 @@ rangefs_status rangefs_begin_open(rangefs_client* client, const char* path, uint
 rangefs_status rangefs_begin_lock(rangefs_file* file, uint64_t owner, uint64_t offset,
                                   uint64_t length, rangefs_lock_type type, int64_t timeout_ns,
                                   rangefs_request** request);
+/* `buffer` and `read_size` must stay valid until the request has completed. */
+rangefs_status rangefs_begin_lock_and_read(rangefs_file* file, uint64_t owner, uint64_t offset,
+                                           uint64_t length, rangefs_lock_type type,
+                                           int64_t timeout_ns, void* buffer, size_t size,
+                                           size_t* read_size, rangefs_request** request);
 /* Returns RANGEFS_OK once the request has completed, with whatever result, or RANGEFS_PENDING
  * after `timeout_ns`. The request keeps its position in the queue of waiters. */
 rangefs_status rangefs_wait_for_request(rangefs_request* request, int64_t timeout_ns);

@@ -50,6 +50,12 @@ struct LockRequest {
 /// Who arbitrated a granted lock.
 enum class Grantor : uint8_t { kLocal, kServer };
 
+/// The result of `File::lock_and_read`.
+struct LockedRead {
+  Grantor grantor = Grantor::kLocal;
+  size_t byte_count = 0;  ///< Less than the buffer's size only at the end of the file.
+};
+
 /// A lock that conflicts with a tested one.
 struct ConflictingLock {
   Range range;
@@ -218,6 +224,8 @@ struct Event {
   std::string detail;
 };
 
+inline constexpr size_t kDefaultCacheSize = size_t{256} << 20;
+
 struct ClientOptions {
   /// The members of one replica group, tried in turn: "HOST:PORT", "HOST" (port 2049),
   /// "[IPV6]:PORT", or "unix:PATH".
@@ -233,6 +241,8 @@ struct ClientOptions {
   Timeout connect_timeout = std::chrono::seconds{10};
   /// Called under the rules of Callback.
   std::function<void(const Event&)> on_event;
+  /// The most file data to cache, in bytes. Memory is allocated only as the cache fills.
+  size_t cache_size = kDefaultCacheSize;
 };
 
 /// Counters since `Client::connect`, summed over replica groups.

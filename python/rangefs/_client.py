@@ -66,6 +66,7 @@ class Statistics:
     handoff_count: int
     reconnect_count: int
     lost_lock_count: int
+    cached_read_count: int
 
 
 def _get_members(structure: ctypes.Structure) -> dict[str, int]:
@@ -77,7 +78,8 @@ class Client:
 
     `addresses` are the servers of one replica group: HOST, HOST:PORT, [IPV6]:PORT or unix:PATH.
     Administrators see `name` beside the host name and process ID. Paths are relative to the root
-    of the export. A child process must create its own Client.
+    of the export. `cache_size` is the most file data to cache, in bytes; the default is 256 MiB.
+    A child process must create its own Client.
     """
 
     def __init__(
@@ -88,6 +90,7 @@ class Client:
         delegations: bool = True,
         tls: TlsOptions | None = None,
         connect_timeout: float | None = 10,
+        cache_size: int | None = None,
     ) -> None:
         self._handle = ctypes.c_void_p()
         options = _native.ClientOptions(
@@ -95,6 +98,8 @@ class Client:
             name=encode_text(name),
             connect_timeout_ns=_native.convert_timeout(connect_timeout) or 1,
         )
+        if cache_size is not None:
+            options.cache_size = check_unsigned("cache_size", cache_size) or 1
         for member, value in vars(tls).items() if tls else ():
             setattr(options, f"tls_{member}", None if value is None else encode_text(value))
         address_list = addresses if isinstance(addresses, str) else ",".join(addresses)

@@ -8,11 +8,14 @@ import itertools
 import operator
 import threading
 import time
+from collections.abc import Callable
 from typing import Self
 
 from rangefs import _native
 from rangefs._errors import BadFileError, ClientClosedError, Error
 from rangefs._native import check_status, check_unsigned, library
+
+Data = bytes | bytearray | memoryview
 
 _owner_ids = itertools.count(1)
 
@@ -24,6 +27,11 @@ def _convert_range(offset: int, length: int | None) -> tuple[int, int]:
     if not 0 < operator.index(length) <= _native.TO_END - offset:
         raise ValueError(f"length={length} must be positive, and offset + length below 2**64")
     return offset, length
+
+
+def _convert_data(data: Data, stable: bool) -> tuple[bytes, int, int]:
+    content = data if isinstance(data, bytes) else memoryview(data).tobytes()
+    return content, len(content), 0 if stable else _native.WRITE_UNSTABLE
 
 
 @dataclasses.dataclass(frozen=True)
@@ -64,6 +72,21 @@ class Lock:
         elif not file.closed or file.is_lost:
             check_status(status)
 
+    def write_and_release(self, data: Data, *, stable: bool = True) -> None:
+        """Writes `data` at the start of the locked range and releases it, in one round trip.
+
+        If the write fails, the lock stays held.
+        """
+        arguments = _convert_data(data, stable)
+        try:
+            owner = self._owners.pop()
+        except IndexError:
+            raise RuntimeError("the lock has been released") from None
+        file = self._file
+        status = library.rangefs_write_and_unlock(file._handle, owner, *self._range, *arguments)
+        (file._idle_owners if status == _native.OK else self._owners).append(owner)
+        check_status(status)
+
     def __enter__(self) -> Self:
         return self
 
@@ -96,6 +119,29 @@ class File:
         raises WaitTimeoutError. Signals, such as Ctrl-C, interrupt the wait.
         """
         byte_range = _convert_range(offset, length)
+        return self._acquire_lock(byte_range, shared, timeout, library.rangefs_begin_lock)
+
+    def lock_and_read(
+        self, offset: int, length: int, *, shared: bool = False, timeout: float | None = None
+    ) -> tuple[Lock, bytes]:
+        """`lock` and then `read` of the same bytes, in one round trip."""
+        byte_range = _convert_range(offset, length)
+        buffer = ctypes.create_string_buffer(length)
+        read_size = ctypes.c_size_t()
+        begin_call = library.rangefs_begin_lock_and_read
+        lock = self._acquire_lock(
+            byte_range, shared, timeout, begin_call, buffer, length, read_size
+        )
+        return lock, bytes(memoryview(buffer)[: read_size.value])
+
+    def _acquire_lock(
+        self,
+        byte_range: tuple[int, int],
+        shared: bool,
+        timeout: float | None,
+        begin_call: Callable[..., int],
+        *read_arguments: object,
+    ) -> Lock:
         timeout_ns = _native.convert_timeout(timeout)
         lock_type = _native.SHARED if shared else _native.EXCLUSIVE
         try:
@@ -109,8 +155,8 @@ class File:
         try:
             if self.closed:
                 raise BadFileError(errno.EBADF, "the file is closed")
-            status = library.rangefs_begin_lock(
-                self._handle, owner, *byte_range, lock_type, timeout_ns, request
+            status = begin_call(
+                self._handle, owner, *byte_range, lock_type, timeout_ns, *read_arguments, request
             )
             if status == _native.PENDING:
                 status = _native.wait_for_request(request, lambda: self.closed)
@@ -151,18 +197,20 @@ class File:
         check_status(library.rangefs_read(self._handle, offset, buffer, length, read_size))
         return bytes(memoryview(buffer)[: read_size.value])
 
-    def write(
-        self, offset: int, data: bytes | bytearray | memoryview, *, stable: bool = True
-    ) -> None:
+    def write(self, offset: int, data: Data, *, stable: bool = True) -> None:
         """Writes all of `data` at `offset`, to stable storage unless `stable` is false.
 
         Other clients see unstable data at once. It becomes stable at `commit` or `close`, and
         before another client can lock the range.
         """
         check_unsigned("offset", offset)
-        content = data if isinstance(data, bytes) else memoryview(data).tobytes()
-        flags = 0 if stable else _native.WRITE_UNSTABLE
-        check_status(library.rangefs_write(self._handle, offset, content, len(content), flags))
+        check_status(library.rangefs_write(self._handle, offset, *_convert_data(data, stable)))
+
+    def append(self, data: Data, *, stable: bool = True) -> int:
+        """Writes up to 1 MiB at the end of the file, atomically, and returns its offset."""
+        offset = ctypes.c_uint64()
+        check_status(library.rangefs_append(self._handle, *_convert_data(data, stable), offset))
+        return offset.value
 
     def commit(self) -> None:
         """Makes all completed writes stable."""

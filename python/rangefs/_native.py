@@ -54,6 +54,9 @@ class ClientOptions(SizedStructure):
         ("tls_certificate_file", c_char_p),
         ("tls_key_file", c_char_p),
         ("tls_server_name", c_char_p),
+        ("on_event", c_void_p),
+        ("event_context", c_void_p),
+        ("cache_size", c_uint64),
     ]
 
 
@@ -65,6 +68,7 @@ class Statistics(SizedStructure):
         ("handoff_count", c_uint64),
         ("reconnect_count", c_uint64),
         ("lost_lock_count", c_uint64),
+        ("cached_read_count", c_uint64),
     ]
 
 
@@ -102,6 +106,7 @@ def _load_library() -> ctypes.CDLL:
         ) from error
     handle, output = c_void_p, POINTER(c_void_p)
     owner_range = [handle, c_uint64, c_uint64, c_uint64]
+    buffer, data = [c_void_p, c_size_t, POINTER(c_size_t)], [c_char_p, c_size_t, c_uint32]
     signatures: dict[str, tuple[type[Any] | None, list[type[Any]]]] = {
         "get_version": (c_char_p, []),
         "get_error_message": (c_char_p, []),
@@ -119,8 +124,9 @@ def _load_library() -> ctypes.CDLL:
         "begin_open": (c_int, [handle, c_char_p, c_uint32, c_uint32, c_int64, output, output]),
         "close": (c_int, [handle]),
         "free_file": (None, [handle]),
-        "read": (c_int, [handle, c_uint64, c_void_p, c_size_t, POINTER(c_size_t)]),
-        "write": (c_int, [handle, c_uint64, c_char_p, c_size_t, c_uint32]),
+        "read": (c_int, [handle, c_uint64, *buffer]),
+        "write": (c_int, [handle, c_uint64, *data]),
+        "append": (c_int, [handle, *data, POINTER(c_uint64)]),
         "commit": (c_int, [handle]),
         "get_size": (c_int, [handle, POINTER(c_uint64)]),
         "set_size": (c_int, [handle, c_uint64]),
@@ -128,6 +134,8 @@ def _load_library() -> ctypes.CDLL:
         "is_lost": (c_int, [handle]),
         "get_lease_deadline": (c_int64, [handle]),
         "begin_lock": (c_int, [*owner_range, c_int, c_int64, output]),
+        "begin_lock_and_read": (c_int, [*owner_range, c_int, c_int64, *buffer, output]),
+        "write_and_unlock": (c_int, [*owner_range, *data]),
         "unlock": (c_int, owner_range),
         "unlock_all": (c_int, [handle, c_uint64]),
         "test_lock": (c_int, [*owner_range, c_int, POINTER(Conflict)]),

@@ -55,6 +55,7 @@ ClientOptions convert_options(const char* addresses, const rangefs_client_option
   }
   converted.use_delegations = (options.flags & RANGEFS_CLIENT_NO_DELEGATIONS) == 0;
   converted.name = copy_optional_text(options.name);
+  if (options.cache_size != 0) converted.cache_size = options.cache_size;
   if (options.connect_timeout_ns != 0) {
     converted.connect_timeout = convert_timeout(options.connect_timeout_ns);
   }
@@ -148,7 +149,8 @@ rangefs_status rangefs_get_statistics(rangefs_client* client, rangefs_statistics
                                                .message_count = counts.message_count,
                                                .handoff_count = counts.handoff_count,
                                                .reconnect_count = counts.reconnect_count,
-                                               .lost_lock_count = counts.lost_lock_count},
+                                               .lost_lock_count = counts.lost_lock_count,
+.cached_read_count = counts.cached_read_count},
                                               statistics);
   });
 }

@@ -44,6 +44,23 @@ LockRequest convert_lock_request(uint64_t owner, uint64_t offset, uint64_t lengt
           .timeout = convert_timeout(timeout_ns)};
 }
 
+std::span<std::byte> convert_buffer(void* buffer, size_t size, size_t* read_size) {
+  require_argument((buffer != nullptr || size == 0) && read_size != nullptr,
+                   "buffer or read_size is NULL");
+  *read_size = 0;
+  return {static_cast<std::byte*>(buffer), size};
+}
+
+std::span<const std::byte> convert_data(const void* data, size_t size) {
+  require_argument(data != nullptr || size == 0, "data is NULL");
+  return {static_cast<const std::byte*>(data), size};
+}
+
+Stability convert_write_flags(uint32_t flags) {
+  require_argument(flags <= RANGEFS_WRITE_UNSTABLE, "flags has an unknown bit");
+  return flags == 0 ? Stability::kStable : Stability::kUnstable;
+}
+
 /// Calls `start(callback)`, and returns its result at once if the callback has already run.
 template <typename Start>
 rangefs_status begin_request(const std::shared_ptr<Client>& client, rangefs_file** file_output,
@@ -85,9 +102,7 @@ void rangefs_free_file(rangefs_file* file) {
 rangefs_status rangefs_read(rangefs_file* file, uint64_t offset, void* buffer, size_t size,
                             size_t* read_size) {
   return run_call(file, [&] {
-    require_argument((buffer != nullptr || size == 0) && read_size != nullptr,
-                     "buffer or read_size is NULL");
-    const auto result = file->file.read(offset, {static_cast<std::byte*>(buffer), size});
+    const auto result = file->file.read(offset, convert_buffer(buffer, size, read_size));
     *read_size = result.value_or(0);
     return report_result(result);
   });
@@ -96,10 +111,16 @@ rangefs_status rangefs_read(rangefs_file* file, uint64_t offset, void* buffer, s
 rangefs_status rangefs_write(rangefs_file* file, uint64_t offset, const void* data, size_t size,
                              uint32_t flags) {
   return run_call(file, [&] {
-    require_argument(data != nullptr || size == 0, "data is NULL");
-    require_argument(flags <= RANGEFS_WRITE_UNSTABLE, "flags has an unknown bit");
-    return report_result(file->file.write(offset, {static_cast<const std::byte*>(data), size},
-                                          flags == 0 ? Stability::kStable : Stability::kUnstable));
+    return report_result(file->file.write(offset, convert_data(data, size), convert_write_flags(flags)));
+  });
+}
+
+rangefs_status rangefs_append(rangefs_file* file, const void* data, size_t size, uint32_t flags,
+                              uint64_t* offset) {
+  return run_call(file, [&] {
+    const auto result = file->file.append(convert_data(data, size), convert_write_flags(flags));
+    if (result && offset != nullptr) *offset = *result;
+    return report_result(result);
   });
 }
 
@@ -149,6 +170,27 @@ rangefs_status rangefs_unlock_all(rangefs_file* file, uint64_t owner) {
   return run_call(file, [&] { return report_result(file->file.unlock_all({.id = owner})); });
 }
 
+rangefs_status rangefs_lock_and_read(rangefs_file* file, uint64_t owner, uint64_t offset,
+                                     uint64_t length, rangefs_lock_type type, int64_t timeout_ns,
+                                     void* buffer, size_t size, size_t* read_size) {
+  return run_call(file, [&] {
+    const auto result =
+        file->file.lock_and_read(convert_lock_request(owner, offset, length, type, timeout_ns),
+                                 convert_buffer(buffer, size, read_size));
+    if (result) *read_size = result->byte_count;
+    return report_result(result);
+  });
+}
+
+rangefs_status rangefs_write_and_unlock(rangefs_file* file, uint64_t owner, uint64_t offset,
+                                        uint64_t length, const void* data, size_t size,
+                                        uint32_t flags) {
+  return run_call(file, [&] {
+    return report_result(file->file.write_and_unlock({offset, length}, convert_data(data, size),
+                                                     convert_write_flags(flags), {.id = owner}));
+  });
+}
+
 rangefs_status rangefs_test_lock(rangefs_file* file, uint64_t owner, uint64_t offset,
                                  uint64_t length, rangefs_lock_type type,
                                  rangefs_conflict* conflict) {
@@ -190,6 +232,23 @@ rangefs_status rangefs_begin_lock(rangefs_file* file, uint64_t owner, uint64_t o
       return file->file.lock_async(lock, [complete](Result<Grantor> result) {
         complete(result.map([](Grantor) { return File{}; }));
       });
+    });
+  });
+}
+
+rangefs_status rangefs_begin_lock_and_read(rangefs_file* file, uint64_t owner, uint64_t offset,
+                                           uint64_t length, rangefs_lock_type type,
+                                           int64_t timeout_ns, void* buffer, size_t size,
+                                           size_t* read_size, rangefs_request** request) {
+  return run_call(file, [&] {
+    const LockRequest lock = convert_lock_request(owner, offset, length, type, timeout_ns);
+    const std::span<std::byte> output = convert_buffer(buffer, size, read_size);
+    return begin_request(file->client, nullptr, request, [&](const auto& complete) {
+      return file->file.lock_and_read_async(
+          lock, output, [complete, read_size](const Result<LockedRead>& result) {
+            if (result) *read_size = result->byte_count;
+            complete(result.map([](const LockedRead&) { return File{}; }));
+          });
     });
   });
 }

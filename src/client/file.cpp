@@ -1,4 +1,6 @@
+#include "client/core/combined_calls.h"
 #include "client/core/namespace_requests.h"
+#include "client/data/read_requests.h"
 #include "client/driver/open_file.h"
 #include "client/model/file_state.h"
 #include "rangefs/client.h"
@@ -33,15 +35,46 @@ void call_async(const FilePointer& file, Callback<T> callback, const Start& star
   });
 }
 
+bool may_use_fast_path(const FilePointer& file) {
+  return file && ClientCore::may_lock_locally(*file->open) && !file->driver->is_inherited();
+}
+
 bool try_local_lock(const FilePointer& file, const LockRequest& request) {
-  return file && ClientCore::may_lock_locally(*file->open) && !file->driver->is_inherited() &&
-         ClientCore::try_local_lock(*file->open, request, BootClock::now());
+  return may_use_fast_path(file) && ClientCore::try_local_lock(*file->open, request, BootClock::now());
 }
 
 bool try_local_unlock(const FilePointer& file, Range range, LockOwner owner) {
   return file && !file->driver->is_inherited() &&
          ClientCore::try_local_unlock(*file->open, range, owner);
 }
+
+std::optional<size_t> try_cached_read(const FilePointer& file, uint64_t offset,
+                                      std::span<std::byte> buffer) {
+  if (!may_use_fast_path(file)) return std::nullopt;
+  return try_cached_read(*file->open, offset, buffer, BootClock::now());
+}
+
+/// The part of a lock-and-read that needs no mutex.
+struct LocalAttempt {
+  LocalAttempt(const FilePointer& file, const LockRequest& request, std::span<std::byte> buffer) {
+    if (!may_use_fast_path(file) || (file->open->share_access & nfs::kShareRead) == 0) return;
+    const TimePoint now = BootClock::now();
+    is_locked = ClientCore::try_local_lock(*file->open, request, now);
+    if (is_locked) size = try_cached_read(*file->open, request.range.offset, buffer, now);
+  }
+
+  /// Does the rest. Requires the mutex.
+  void continue_call(const OpenFile& file, RequestId id, const LockRequest& request,
+                     std::span<std::byte> buffer, TimePoint now, Callback<LockedRead> done) const {
+    if (!is_locked) return file.get_core().lock_and_read(id, file.open, request, buffer, now, std::move(done));
+    file.get_core().execute(now, [&](CoreState& core) {
+      read_locked_range(core, file.open, request, Grantor::kLocal, buffer, std::move(done));
+    });
+  }
+
+  bool is_locked = false;
+  std::optional<size_t> size;
+};
 
 }  // namespace
 
@@ -114,6 +147,7 @@ void File::test_lock_async(const LockRequest& request,
 }
 
 Result<size_t> File::read(uint64_t offset, std::span<std::byte> buffer) const {
+  if (const auto size = try_cached_read(open_file_, offset, buffer)) return *size;
   return call_blocking<size_t>(open_file_, [&](ClientCore& core, TimePoint now, auto done) {
     core.read(open_file_->open, offset, buffer, now, std::move(done));
   });
@@ -121,6 +155,10 @@ Result<size_t> File::read(uint64_t offset, std::span<std::byte> buffer) const {
 
 void File::read_async(uint64_t offset, std::span<std::byte> buffer,
                       Callback<size_t> callback) const {
+  if (const auto size = try_cached_read(open_file_, offset, buffer)) {
+    if (callback) callback(*size);
+    return;
+  }
   call_async(open_file_, std::move(callback), [&](ClientCore& core, TimePoint now, auto done) {
     core.read(open_file_->open, offset, buffer, now, std::move(done));
   });
@@ -137,6 +175,55 @@ void File::write_async(uint64_t offset, std::span<const std::byte> data, Stabili
                        Callback<void> callback) const {
   call_async(open_file_, std::move(callback), [&](ClientCore& core, TimePoint now, auto done) {
     core.write(open_file_->open, offset, data, stability, now, std::move(done));
+  });
+}
+
+Result<uint64_t> File::append(std::span<const std::byte> data, Stability stability) const {
+  return call_blocking<uint64_t>(open_file_, [&](ClientCore& core, TimePoint now, auto done) {
+    core.append(open_file_->open, data, stability, now, std::move(done));
+  });
+}
+
+void File::append_async(std::span<const std::byte> data, Stability stability,
+                        Callback<uint64_t> callback) const {
+  call_async(open_file_, std::move(callback), [&](ClientCore& core, TimePoint now, auto done) {
+    core.append(open_file_->open, data, stability, now, std::move(done));
+  });
+}
+
+Result<LockedRead> File::lock_and_read(const LockRequest& request, std::span<std::byte> buffer) const {
+  const LocalAttempt attempt{open_file_, request, buffer};
+  if (attempt.size) return LockedRead{Grantor::kLocal, *attempt.size};
+  return call_blocking<LockedRead>(open_file_, [&](ClientCore& /*core*/, TimePoint now, auto done) {
+    attempt.continue_call(*open_file_, RequestId{}, request, buffer, now, std::move(done));
+  });
+}
+
+RequestId File::lock_and_read_async(const LockRequest& request, std::span<std::byte> buffer,
+                                    Callback<LockedRead> callback) const {
+  const LocalAttempt attempt{open_file_, request, buffer};
+  if (attempt.size) {
+    if (callback) callback(LockedRead{Grantor::kLocal, *attempt.size});
+    return RequestId{};
+  }
+  const RequestId id = open_file_ ? open_file_->driver->allocate_request_id() : RequestId{};
+  call_async(open_file_, std::move(callback), [&](ClientCore& /*core*/, TimePoint now, auto done) {
+    attempt.continue_call(*open_file_, id, request, buffer, now, std::move(done));
+  });
+  return id;
+}
+
+Result<void> File::write_and_unlock(Range range, std::span<const std::byte> data,
+                                    Stability stability, LockOwner owner) const {
+  return call_blocking<void>(open_file_, [&](ClientCore& core, TimePoint now, auto done) {
+    core.write_and_unlock(open_file_->open, range, data, stability, owner, now, std::move(done));
+  });
+}
+
+void File::write_and_unlock_async(Range range, std::span<const std::byte> data, Stability stability,
+                                  LockOwner owner, Callback<void> callback) const {
+  call_async(open_file_, std::move(callback), [&](ClientCore& core, TimePoint now, auto done) {
+    core.write_and_unlock(open_file_->open, range, data, stability, owner, now, std::move(done));
   });
 }
 

@@ -5,6 +5,7 @@
 #include "state/delegation/recalls.h"
 #include "state/model/file_waits.h"
 #include "state/operations/compound_runner.h"
+#include "state/recovery/call_records.h"
 #include "state/recovery/grace.h"
 #include "state/session/callbacks.h"
 #include "state/session/leases.h"
@@ -29,6 +30,7 @@ NfsServer::NfsServer(Store& store, NfsServerOptions options, TimePoint now)
     : state_(std::make_unique<ServerState>(store, std::move(options),
                                            EventHandlers{run_deferred_work, check_file}, now)) {
   start_grace(*state_);
+  start_call_record_expiry(*state_);
 }
 
 NfsServer::~NfsServer() {

@@ -27,8 +27,11 @@ inline constexpr Features kFeatureRanges = 1;
 /// LEASE_DIRECTORY (directory_lease_types.h).
 inline constexpr Features kFeatureDirectoryLeases = 1 << 12;
 
+/// The operations of call_types.h.
+inline constexpr Features kFeatureCallRecords = 1 << 4;
+
 /// All that this build implements.
-inline constexpr Features kAllFeatures = kFeatureRanges | kFeatureManyGroups | kFeatureProcesses |
+inline constexpr Features kAllFeatures = kFeatureRanges | kFeatureCallRecords | kFeatureManyGroups | kFeatureProcesses |
                                          kFeatureReplacedFiles | kFeatureDirectoryLeases;
 
 /// Sent once for each client ID.

@@ -47,6 +47,25 @@ class CApiTest : public testing::Test {
   FilePointer file_ = open_file(client_);
 };
 
+TEST_F(CApiTest, AppendsAndUpdatesARecordWithTheCombinedCalls) {
+  uint64_t offset = 0;
+  ASSERT_EQ(rangefs_append(file_.get(), "head", 4, 0, nullptr), RANGEFS_OK);
+  ASSERT_EQ(rangefs_append(file_.get(), "100", 3, RANGEFS_WRITE_UNSTABLE, &offset), RANGEFS_OK);
+  EXPECT_EQ(offset, 4);
+  std::string record(8, '.');
+  size_t read_size = 0;
+  const auto lock_and_read = [&](uint64_t owner) {
+    return rangefs_lock_and_read(file_.get(), owner, 4, 8, RANGEFS_EXCLUSIVE, RANGEFS_NO_WAIT,
+                                 record.data(), record.size(), &read_size);
+  };
+  ASSERT_EQ(lock_and_read(1), RANGEFS_OK);
+  EXPECT_EQ(record.substr(0, read_size), "100");
+  EXPECT_EQ(lock_and_read(2), RANGEFS_WOULD_BLOCK);
+  ASSERT_EQ(rangefs_write_and_unlock(file_.get(), 1, 4, 8, "2500", 4, 0), RANGEFS_OK);
+  ASSERT_EQ(lock_and_read(2), RANGEFS_OK);
+  EXPECT_EQ(record.substr(0, read_size), "2500");
+}
+
 TEST_F(CApiTest, LocalLockExcludesOtherOwnersAndClients) {
   ASSERT_EQ(lock_record(file_, RANGEFS_NO_WAIT), RANGEFS_OK);
   EXPECT_EQ(rangefs_is_delegated(file_.get()), 1);

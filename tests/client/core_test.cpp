@@ -251,7 +251,7 @@ TEST_F(CoreTest, NeverResendsBytesThatALaterWriteReplaced) {
     get_value(run_until_done(write));
   };
   write_bytes(0, "head-superseded-tail", Stability::kUnstable);
-  write_bytes(5, "0123456789", Stability::kStable);
+  write_bytes(5, "0123456789", Stability::kUnstable);
   server_.restart();
   core_.handle_disconnect(now_);
   connect_core();

@@ -86,7 +86,7 @@ TEST_F(DelegationTest, CachesOnlyUntilTheRecall) {
   get_value(write_text(file_, 0, "first"));
   EXPECT_EQ(read_text(file_, 0, 5), "first");
   EXPECT_EQ(read_text(file_, 1, 3), "irs");
-  EXPECT_EQ(holder_.get_statistics().cached_read_count, 1);
+  EXPECT_EQ(holder_.get_statistics().cached_read_count, 2);
   EXPECT_EQ(get_value(file_.get_attributes()).size, 5);
 
   get_value(write_text(file_, 4, "stage", Stability::kUnstable));

@@ -2,6 +2,7 @@
 
 #include <boost/mp11.hpp>
 
+#include "wire/call_types.h"
 #include "wire/directory_lease_types.h"
 #include "wire/extensions.h"
 #include "wire/file_types.h"
@@ -52,7 +53,7 @@ using Operations = boost::mp11::mp_push_back<
     Operation<SecInfoArgs, std::vector<AuthFlavor>>,
     Operation<SecInfoNoNameArgs, std::vector<AuthFlavor>>, Operation<AccessArgs, AccessResult>,
     Operation<GetAttrArgs, Attributes>, Operation<SetAttrArgs, Bitmap>, Operation<VerifyArgs>,
-    Operation<NVerifyArgs>, Operation<CommitArgs, Verifier>,
+    Operation<NVerifyArgs>, Operation<CommitArgs, Verifier>, Operation<TagCallArgs>, Operation<FindCallArgs, FindCallResult>, Operation<AppendArgs, AppendResult>,
     Operation<TestStateidArgs, std::vector<Status>>, Operation<ReclaimCompleteArgs>,
     Operation<ExtensionsArgs, ExtensionsResult>, Operation<SequenceArgs, SequenceResult>,
     Operation<ExchangeIdArgs, ExchangeIdResult>, Operation<CreateSessionArgs, CreateSessionResult>,

@@ -24,6 +24,31 @@ def test_delegated_locks_send_no_message(client):
     assert statistics.message_count - message_count <= 1  # A lease renewal.
 
 
+def test_combined_calls_hand_a_record_to_a_waiter(client, other_client):
+    ledger = client.open("ledger", "x+")
+    assert [ledger.append(b"head"), ledger.append(b"100", stable=False)] == [0, 4]
+    other = other_client.open("ledger")
+    lock, record = ledger.lock_and_read(4, 8)
+    assert record == b"100"
+    with pytest.raises(rangefs.LockConflictError):
+        other.lock_and_read(4, 8, timeout=0)
+    with ThreadPoolExecutor() as executor, lock:
+        waiter = executor.submit(other.lock_and_read, 4, 8)
+        lock.write_and_release(b"250")
+        assert waiter.result(TIMEOUT_SECONDS)[1] == b"250"
+    with pytest.raises(RuntimeError):
+        lock.write_and_release(b"0")
+
+
+@pytest.mark.parametrize("cache_size, expected_count", [(None, 1), (0, 0)])
+def test_cache_size_limits_the_cache(server, cache_size, expected_count):
+    with rangefs.Client(server.address, cache_size=cache_size) as client:
+        ledger = client.open("ledger", "x+")
+        ledger.write(0, b"record")
+        assert ledger.read(0, 6) == b"record"
+        assert client.get_statistics().cached_read_count == expected_count
+
+
 def test_conflicts_raise_specific_exceptions(client, other_client):
     with client.open("ledger", "x+") as ledger, ledger.lock(4096, shared=True):
         other = other_client.open("ledger")

@@ -1,42 +1,177 @@
 #include "client/cache/file_cache.h"
 
+#include <algorithm>
 #include <cstring>
 
 namespace rangefs::client {
 namespace {
 
-constexpr size_t kExtentOverhead = 64;
+/// Removes [offset, end) from the block's interval. If that splits it, the longer part stays.
+void trim_block(Block& block, uint64_t offset, uint64_t end) {
+  const uint64_t base = block.index * Block::kSize;
+  if (end <= base + block.begin || offset >= base + block.end) return;
+  const size_t left_size = std::max(offset, base + block.begin) - (base + block.begin);
+  const size_t right_size = base + block.end - std::min(end, base + block.end);
+  if (left_size >= right_size) {
+    block.end = block.begin + left_size;
+  } else {
+    block.begin = block.end - right_size;
+  }
+}
 
 }  // namespace
 
-bool FileCache::read_data(uint64_t offset, std::span<std::byte> buffer) const {
-  const auto extent = extents_.upper_bound(offset);
-  if (extent == extents_.end()) return false;
-  const auto& [end, data] = *extent;
-  if (end - offset > data.size() || end - offset < buffer.size()) return false;
-  std::memcpy(buffer.data(), data.data() + data.size() - (end - offset), buffer.size());
-  return true;
+std::optional<size_t> FileCache::read_data(uint64_t offset, std::span<std::byte> buffer,
+                                           AccessPattern pattern) const {
+  const std::lock_guard lock{mutex_};
+  const size_t size =
+      std::min<uint64_t>(buffer.size(), end_of_file_ - std::min(offset, end_of_file_));
+  for (size_t position = 0; position < size;) {
+    const size_t begin = (offset + position) % Block::kSize;
+    const size_t count = std::min(size - position, Block::kSize - begin);
+    const auto entry = blocks_.find((offset + position) / Block::kSize);
+    if (entry == blocks_.end()) return std::nullopt;
+    Block& block = *entry->second;
+    if (begin < block.begin || begin + count > block.end) return std::nullopt;
+    // With memcpy, GCC sees the bound on `count` and inlines a slower `rep movsq`.
+    std::memmove(buffer.data() + position, block.data.data() + begin, count);
+    if (pattern == AccessPattern::kRandom) {
+      block.is_referenced.store(true, std::memory_order_relaxed);
+    }
+    position += count;
+  }
+  return size;
 }
 
-void FileCache::store_data(uint64_t offset, std::string_view data) {
-  if (data.empty()) return;
-  erase_range(offset, data.size());
-  extents_.emplace(offset + data.size(), data);
-  total_size_ += data.size() + kExtentOverhead;
+uint64_t FileCache::find_missing_offset(uint64_t offset, uint64_t end) const {
+  while (offset < std::min(end, end_of_file_)) {
+    const size_t begin = offset % Block::kSize;
+    const auto entry = blocks_.find(offset / Block::kSize);
+    if (entry == blocks_.end() || begin < entry->second->begin || begin >= entry->second->end) {
+      return offset;
+    }
+    offset += entry->second->end - begin;
+  }
+  return end;
+}
+
+void FileCache::track_io(PendingIo& io, uint64_t offset, uint64_t size) {
+  io.unlink();
+  io.offset_ = offset;
+  io.end_ = offset + size;
+  io.version_ = version_;
+  io.is_overtaken_ = false;
+  pending_ios_.push_back(io);
+}
+
+void FileCache::store_read(PendingIo& io, std::span<const std::byte> data, AccessPattern pattern) {
+  if (io.is_linked() && !io.is_overtaken_) store_data(io.offset_, data, pattern);
+}
+
+void FileCache::store_end_of_file(const PendingIo& io, size_t size) {
+  if (io.is_linked() && io.version_ == version_) {
+    set_end_of_file(std::min(end_of_file_, io.offset_ + size));
+  }
+}
+
+void FileCache::store_write(PendingIo& io, uint64_t offset, std::span<const std::byte> data) {
+  const uint64_t end = offset + data.size();
+  if (io.is_linked() && !io.is_overtaken_) {
+    store_data(offset, data, AccessPattern::kRandom);
+  } else {
+    erase_data(offset, end);
+  }
+  if (end > end_of_file_) set_end_of_file(end);
+  note_change(offset, end);
 }
 
 void FileCache::invalidate_range(uint64_t offset, uint64_t size) {
-  ++version_;
-  attributes.reset();
-  erase_range(offset, size);
+  const uint64_t end = offset + std::min(size, kUnknownOffset - offset);
+  erase_data(offset, end);
+  set_end_of_file(kUnknownOffset);
+  note_change(offset, end);
 }
 
-void FileCache::erase_range(uint64_t offset, uint64_t size) {
-  auto extent = extents_.upper_bound(offset);
-  while (extent != extents_.end() && extent->first - extent->second.size() < offset + size) {
-    total_size_ -= extent->second.size() + kExtentOverhead;
-    extent = extents_.erase(extent);
+void FileCache::invalidate_attributes() { invalidate_range(0, 0); }
+
+void FileCache::store_attributes(const VersionedAttributes& attributes, uint64_t version) {
+  if (version != version_) return;
+  attributes_ = attributes;
+  set_end_of_file(attributes.attributes.size);
+}
+
+void FileCache::store_data(uint64_t offset, std::span<const std::byte> data,
+                           AccessPattern pattern) {
+  if (pool_.get_capacity_bytes() == 0) return;
+  while (!data.empty()) {
+    const uint64_t index = offset / Block::kSize;
+    const size_t begin = offset % Block::kSize;
+    const size_t end = std::min(begin + data.size(), Block::kSize);
+    if (!blocks_.contains(index)) add_block(index, pattern);
+    Block& block = *blocks_.find(index)->second;
+    const std::lock_guard lock{mutex_};
+    std::memmove(block.data.data() + begin, data.data(), end - begin);
+    const bool is_contiguous = begin <= block.end && end >= block.begin;
+    block.begin = is_contiguous ? std::min<size_t>(block.begin, begin) : begin;
+    block.end = is_contiguous ? std::max<size_t>(block.end, end) : end;
+    offset += end - begin;
+    data = data.subspan(end - begin);
   }
+}
+
+void FileCache::add_block(uint64_t index, AccessPattern pattern) {
+  Block* victim = pool_.select_victim();
+  std::unique_ptr<Block> block = victim != nullptr ? victim->owner->take_block(*victim)
+                                                   : std::make_unique_for_overwrite<Block>();
+  block->owner = this;
+  block->index = index;
+  block->begin = block->end = 0;
+  block->queue = pattern;
+  block->is_referenced.store(false, std::memory_order_relaxed);
+  pool_.add_block(*block);
+  const std::lock_guard lock{mutex_};
+  blocks_.emplace(index, std::move(block));
+}
+
+std::unique_ptr<Block> FileCache::take_block(Block& block) {
+  pool_.remove_block(block);
+  const std::lock_guard lock{mutex_};
+  return std::move(blocks_.extract(block.index).mapped());
+}
+
+void FileCache::erase_data(uint64_t offset, uint64_t end) {
+  if (offset == end || blocks_.empty()) return;
+  const std::lock_guard lock{mutex_};
+  const auto erase_from_block = [&](auto entry) {
+    Block& block = *entry->second;
+    trim_block(block, offset, end);
+    if (block.begin < block.end) return;
+    pool_.remove_block(block);
+    blocks_.erase(entry);
+  };
+  const uint64_t first_index = offset / Block::kSize;
+  const uint64_t last_index = (end - 1) / Block::kSize;
+  if (last_index - first_index >= blocks_.size()) {
+    for (auto entry = blocks_.begin(); entry != blocks_.end();) erase_from_block(entry++);
+    if (blocks_.empty()) blocks_.rehash(0);
+    return;
+  }
+  for (uint64_t index = first_index; index <= last_index; ++index) {
+    if (const auto entry = blocks_.find(index); entry != blocks_.end()) erase_from_block(entry);
+  }
+}
+
+void FileCache::note_change(uint64_t offset, uint64_t end) {
+  ++version_;
+  attributes_.reset();
+  for (PendingIo& io : pending_ios_) {
+    if (io.offset_ < end && offset < io.end_) io.is_overtaken_ = true;
+  }
+}
+
+void FileCache::set_end_of_file(uint64_t offset) {
+  const std::lock_guard lock{mutex_};
+  end_of_file_ = offset;
 }
 
 }  // namespace rangefs::client

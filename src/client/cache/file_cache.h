@@ -1,44 +1,91 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
+#include <memory>
+#include <mutex>
 #include <optional>
 #include <span>
-#include <string>
 
+#include "client/cache/block_pool.h"
 #include "rangefs/types.h"
 
 namespace rangefs::client {
 
-/// Data and attributes of one file, as read under the current delegation. Not thread-safe.
+/// A READ or WRITE in flight. Its data may be stored only if no invalidation and no write of this
+/// client has touched its range since it was sent: the server may have executed it before them.
+class PendingIo : public boost::intrusive::list_base_hook<
+                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+ private:
+  friend class FileCache;
+
+  uint64_t offset_ = 0;
+  uint64_t end_ = 0;
+  uint64_t version_ = 0;
+  bool is_overtaken_ = false;
+};
+
+/// Cached data and attributes of one file. It does not know who may use them: the caller checks its
+/// authority first, and invalidates what others have changed before the authority returns.
 ///
-/// A reply may be stored only if `get_version` has not changed since its request was sent;
-/// otherwise it could predate a modification that completed in between.
+/// `read_data` is thread-safe. All other calls, on all caches of one pool, must be serialized.
 class FileCache {
  public:
-  /// `total_size` counts the memory of all caches of the client, and must outlive this one.
-  explicit FileCache(size_t& total_size) : total_size_(total_size) {}
+  /// The cache must be cleared before it or `pool` is destroyed.
+  explicit FileCache(BlockPool& pool) : pool_(pool) {}
 
-  /// Fills `buffer` and returns true if one stored extent covers it.
-  [[nodiscard]] bool read_data(uint64_t offset, std::span<std::byte> buffer) const;
-  void store_data(uint64_t offset, std::string_view data);
-  /// Forgets the attributes, and the extents that overlap `size` bytes at `offset`.
+  /// Fills `buffer`, up to the end of the file if that is known, and returns the number of bytes.
+  /// Returns nothing if one of them is not cached.
+  [[nodiscard]] std::optional<size_t> read_data(uint64_t offset, std::span<std::byte> buffer,
+                                                AccessPattern pattern) const;
+  /// The first offset in [offset, end) that a READ would have to fetch, or `end`.
+  [[nodiscard]] uint64_t find_missing_offset(uint64_t offset, uint64_t end) const;
+
+  /// Call it when a request for `size` bytes at `offset` is sent.
+  void track_io(PendingIo& io, uint64_t offset, uint64_t size);
+  /// Stores the result of a tracked READ, unless it was overtaken.
+  void store_read(PendingIo& io, std::span<const std::byte> data, AccessPattern pattern);
+  /// Records that the tracked READ, which returned `size` bytes, reached the end of the file.
+  void store_end_of_file(const PendingIo& io, size_t size);
+  /// Applies a successful WRITE. If it was overtaken or is not tracked, its range is invalidated.
+  void store_write(PendingIo& io, uint64_t offset, std::span<const std::byte> data);
+
+  /// Forgets the attributes and `size` bytes at `offset`. `size` may be kToEndOfFile.
   void invalidate_range(uint64_t offset, uint64_t size);
-  void invalidate_attributes() { invalidate_range(0, 0); }
   void clear() { invalidate_range(0, kToEndOfFile); }
-  [[nodiscard]] uint64_t get_version() const { return version_; }
+  /// Forgets the attributes and the end of the file, and keeps the data.
+  void invalidate_attributes();
 
   struct VersionedAttributes {
     Attributes attributes;
     uint64_t namespace_version = 0;
   };
-  std::optional<VersionedAttributes> attributes;
+  /// Changes with each invalidation and write.
+  [[nodiscard]] uint64_t get_version() const { return version_; }
+  /// Does nothing unless `version`, from the time of the request, is still current.
+  void store_attributes(const VersionedAttributes& attributes, uint64_t version);
+  [[nodiscard]] const std::optional<VersionedAttributes>& get_attributes() const {
+    return attributes_;
+  }
 
  private:
-  void erase_range(uint64_t offset, uint64_t size);
+  static constexpr uint64_t kUnknownOffset = std::numeric_limits<uint64_t>::max();
 
-  size_t& total_size_;
-  absl::btree_map<uint64_t, std::string> extents_;  // Disjoint, by end offset.
+  void store_data(uint64_t offset, std::span<const std::byte> data, AccessPattern pattern);
+  void add_block(uint64_t index, AccessPattern pattern);
+  std::unique_ptr<Block> take_block(Block& block);
+  void erase_data(uint64_t offset, uint64_t end);
+  void note_change(uint64_t offset, uint64_t end);
+  void set_end_of_file(uint64_t offset);
+
+  BlockPool& pool_;
+  /// Taken by `read_data`, and by changes of the blocks and of the next two members.
+  mutable std::mutex mutex_;
+  absl::flat_hash_map<uint64_t, std::unique_ptr<Block>> blocks_;
+  uint64_t end_of_file_ = kUnknownOffset;  // The file's size is at most this.
+
+  boost::intrusive::list<PendingIo, boost::intrusive::constant_time_size<false>> pending_ios_;
+  std::optional<VersionedAttributes> attributes_;
   uint64_t version_ = 0;
 };
 

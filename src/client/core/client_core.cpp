@@ -4,7 +4,9 @@
 #include "client/core/file_lifecycle.h"
 #include "client/core/open_request.h"
 #include "client/core/recovery.h"
-#include "client/data/io_requests.h"
+#include "client/core/combined_calls.h"
+#include "client/data/read_requests.h"
+#include "client/data/write_requests.h"
 #include "client/locking/lock_operation.h"
 #include "client/locking/lock_requests.h"
 
@@ -155,6 +157,7 @@ void ClientCore::test_lock(const OpenReference& file, const LockRequest& request
 
 void ClientCore::read(const OpenReference& file, uint64_t offset, std::span<std::byte> buffer,
                       TimePoint now, Callback<size_t> callback) {
+  if (const auto size = try_cached_read(*file, offset, buffer, now)) return callback(*size);
   execute(now,
           [&](CoreState& core) { read_file(core, file, offset, buffer, std::move(callback)); });
 }
@@ -163,6 +166,27 @@ void ClientCore::write(const OpenReference& file, uint64_t offset, std::span<con
                        Stability stability, TimePoint now, Callback<void> callback) {
   execute(now, [&](CoreState& core) {
     write_file(core, file, offset, data, stability, std::move(callback));
+  });
+}
+
+void ClientCore::append(const OpenReference& file, std::span<const std::byte> data,
+                        Stability stability, TimePoint now, Callback<uint64_t> callback) {
+  execute(now, [&](CoreState& core) { append_file(core, file, data, stability, std::move(callback)); });
+}
+
+void ClientCore::lock_and_read(RequestId id, const OpenReference& file, const LockRequest& request,
+                               std::span<std::byte> buffer, TimePoint now,
+                               Callback<LockedRead> callback) {
+  execute(now, [&](CoreState& core) {
+    client::lock_and_read(core, id, file, request, buffer, std::move(callback));
+  });
+}
+
+void ClientCore::write_and_unlock(const OpenReference& file, Range range,
+                                  std::span<const std::byte> data, Stability stability,
+                                  LockOwner owner, TimePoint now, Callback<void> callback) {
+  execute(now, [&](CoreState& core) {
+    client::write_and_unlock(core, file, range, data, stability, owner, std::move(callback));
   });
 }
 
@@ -207,6 +231,7 @@ Statistics ClientCore::get_statistics() const {
   Statistics statistics = state_->statistics;
   for (const auto& [handle, file] : state_->files) {
     statistics.local_lock_count += file->locks.get_local_grant_count();
+    statistics.cached_read_count += file->locks.get_cached_read_count();
   }
   return statistics;
 }

@@ -53,6 +53,12 @@ class ClientCore {
             Callback<size_t> callback);
   void write(const OpenReference& file, uint64_t offset, std::span<const std::byte> data,
              Stability stability, TimePoint now, Callback<void> callback);
+  void append(const OpenReference& file, std::span<const std::byte> data, Stability stability,
+              TimePoint now, Callback<uint64_t> callback);
+  void lock_and_read(RequestId id, const OpenReference& file, const LockRequest& request,
+                     std::span<std::byte> buffer, TimePoint now, Callback<LockedRead> callback);
+  void write_and_unlock(const OpenReference& file, Range range, std::span<const std::byte> data,
+                        Stability stability, LockOwner owner, TimePoint now, Callback<void> callback);
   void commit(const OpenReference& file, TimePoint now, Callback<void> callback);
   void close(const OpenReference& file, TimePoint now, Callback<void> callback);
 

@@ -171,6 +171,7 @@ void retire_file(CoreState& core, FileState& file, const Error& error) {
   file.cache.clear();
   file.final_deadline = std::min(core.now, file.lease.get_deadline());
   core.statistics.local_lock_count += file.locks.get_local_grant_count();
+  core.statistics.cached_read_count += file.locks.get_cached_read_count();
   core.files.erase(file.handle);
   fail_lock_operations(file, error);
   discard_uncommitted_writes(core, file, error);

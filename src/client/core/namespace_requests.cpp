@@ -36,9 +36,9 @@ void submit_getattr(CoreState& core, const std::string& handle,
                     const EncodedCredentials& credentials, bool requires_open,
                     Callback<Attributes> callback) {
   FileState* file = core.find_file(handle);
-  if (file != nullptr && core.may_cache(*file) && file->cache.attributes &&
-      file->cache.attributes->namespace_version == core.namespace_version) {
-    return callback(file->cache.attributes->attributes);
+  if (file != nullptr && core.may_cache(*file) && file->cache.get_attributes() &&
+      file->cache.get_attributes()->namespace_version == core.namespace_version) {
+    return callback(file->cache.get_attributes()->attributes);
   }
   auto& request = submit_request<Attributes>(
       core, credentials, Effect::kReadOnly,
@@ -49,9 +49,8 @@ void submit_getattr(CoreState& core, const std::string& handle,
        cache_version = file != nullptr ? file->cache.get_version() : 0](Reply& reply) {
         reply.skip_results(1);
         const Attributes attributes = take_attributes(reply);
-        if (file != nullptr && reply.get_status() == Status::kOk && core.may_cache(*file) &&
-            cache_version == file->cache.get_version()) {
-          file->cache.attributes = {attributes, namespace_version};
+        if (file != nullptr && reply.get_status() == Status::kOk && core.may_cache(*file)) {
+          file->cache.store_attributes({attributes, namespace_version}, cache_version);
         }
         return attributes;
       },
@@ -60,15 +59,31 @@ void submit_getattr(CoreState& core, const std::string& handle,
   if (file != nullptr) request.bind_to_file(*file);
 }
 
+/// Completes a mutation whose reply was lost. `node` has the attributes to report if the file has
+/// been removed since.
+void recover_node(CoreState& core, Node node, const EncodedCredentials& credentials,
+                  Callback<Node> callback) {
+  const std::string handle = node.handle.bytes;
+  submit_getattr(core, handle, credentials, false,
+                 [node = std::move(node), callback = std::move(callback)](const Result<Attributes>& attributes) {
+                   callback(Node{node.handle, attributes.value_or(node.attributes)});
+                 });
+}
+
 /// `open` may be null; a size change then needs write permission instead of write access.
 void submit_setattr(CoreState& core, const std::string& handle, const OpenReference& open,
                     const AttributeChanges& changes, const EncodedCredentials& credentials,
                     Callback<Attributes> callback) {
   FileState* file = core.find_file(handle);
   FilePin pin = file != nullptr ? FilePin{core, file->shared_from_this()} : FilePin{};
-  auto submit = [&core, handle, open, credentials, pin, values = AttributeValues{changes},
+  auto submit = [&core, handle, open, credentials, pin, values = AttributeValues{changes}, size = changes.size,
                  callback = std::move(callback)]() mutable {
     const uint64_t write_serial = pin.get() != nullptr ? pin->uncommitted.last_serial : 0;
+    const auto invalidate_cache = [&core, handle, size] {
+      FileState* changed_file = core.find_file(handle);
+      if (changed_file == nullptr) return;
+      changed_file->cache.invalidate_range(size.value_or(0), size ? kToEndOfFile : 0);
+    };
     auto& request = submit_request<Attributes>(
         core, credentials, Effect::kModifies,
         [handle, open, values](CompoundBuilder& builder) {
@@ -76,8 +91,8 @@ void submit_setattr(CoreState& core, const std::string& handle, const OpenRefere
           builder.add_operations(PutFhArgs{handle}, nfs::SetAttrArgs{stateid, values.get_view()},
                                  make_getattr());
         },
-        [&core, handle, file = pin.get(), write_serial](Reply& reply) {
-          if (FileState* changed_file = core.find_file(handle)) changed_file->cache.clear();
+        [&core, invalidate_cache, file = pin.get(), write_serial](Reply& reply) {
+          invalidate_cache();
           nfs::Bitmap attributes_set;
           reply.skip_results(1);
           if (reply.take_result(attributes_set) && file != nullptr) {
@@ -86,6 +101,13 @@ void submit_setattr(CoreState& core, const std::string& handle, const OpenRefere
           return take_attributes(reply);
         },
         std::move(callback));
+    request.recover = [&core, handle, credentials, size, invalidate_cache, file = pin.get(), write_serial](
+                          const nfs::FindCallResult& /*result*/, const Callback<Attributes>& done) {
+      invalidate_cache();
+      if (file != nullptr) confirm_writes(core, *file, write_serial);
+      recover_node(core, {{handle}, {.size = size.value_or(0)}}, credentials,
+                   [done](const Result<Node>& node) { done(node->attributes); });
+    };
     request.requires_open = open != nullptr;
     if (pin.get() != nullptr) request.bind_to_file(*pin);
     pin.release();
@@ -288,7 +310,11 @@ void create_node(CoreState& core, const Handle& directory, std::string name,
         reply.take_result(result);
         return take_node(core, reply);
       },
-      std::move(callback));
+      std::move(callback))
+      .recover = [&core, caller, type = specification.type, mode = specification.mode](const nfs::FindCallResult& result, Callback<Node> done) {
+    recover_node(core, {{std::string{result.created_filehandle}, core.options.group_index}, {.type = type, .mode = mode}},
+                 core.session.encode_credentials(caller), std::move(done));
+  };
 }
 
 void read_link(CoreState& core, const Handle& link, const Caller& caller,
@@ -322,7 +348,10 @@ void create_link(CoreState& core, const Handle& file, const Handle& directory, s
         reply.skip_results(1);
         return Node{file, take_attributes(reply)};
       },
-      std::move(callback));
+      std::move(callback))
+      .recover = [&core, caller, file](const nfs::FindCallResult& /*result*/, Callback<Node> done) {
+    recover_node(core, {file}, core.session.encode_credentials(caller), std::move(done));
+  };
 }
 
 void remove_entry(CoreState& core, const Handle& directory, std::string name, const Caller& caller,

@@ -41,6 +41,8 @@ class OpenRequest final : public Request {
     open_->credentials = credentials;
     open_->share_access = static_cast<uint32_t>(options.access);
     open_->private_owner = OwnerId{kPrivateOwnerBase + core.next_serial++};
+    is_recorded = options.creation != Creation::kOpenExisting;
+    if (is_recorded) fixed_call_serial = core.session.allocate_call_serial();
   }
 
   void start(RequestId id) {
@@ -74,8 +76,7 @@ class OpenRequest final : public Request {
     std::optional<AttributeValues> values;
     if (options_.creation != Creation::kOpenExisting) {
       // The verifier identifies this creation if the call is repeated after a server restart.
-      const uint64_t verifier =
-          core_.options.verifier + static_cast<uint64_t>(open_->private_owner);
+      const uint64_t verifier = boost::endian::native_to_big(fixed_call_serial);
       args.create = {options_.creation == Creation::kCreateNew ? nfs::CreateMode::kExclusive41
                                                                : nfs::CreateMode::kUnchecked,
                      std::bit_cast<nfs::Verifier>(verifier),
@@ -120,6 +121,15 @@ class OpenRequest final : public Request {
     }
     attach_to_file(*file_);
     finish_open();
+  }
+
+  /// The file was created. Its name may lead to another one by now.
+  void handle_recorded_result(const nfs::FindCallResult& result) override {
+    if (options_.creation != Creation::kOpenExisting) {
+      creation_.emplace(std::exchange(location_, {{std::string{result.created_filehandle}}}),
+                        std::exchange(options_.creation, Creation::kOpenExisting));
+    }
+    core_.session.submit(shared_from_this());
   }
 
   void handle_failure(const Error& error) override {
@@ -190,7 +200,11 @@ class OpenRequest final : public Request {
   void retry_or_fail(Status status) {
     pin_.release();
     if (is_transient(status)) return core_.session.retry_later(shared_from_this());
-    handle_failure(convert_status(status));
+    if (status != Status::kStale || !creation_) return handle_failure(convert_status(status));
+    // The created file is gone, so the call counts as one that followed its removal.
+    std::tie(location_, options_.creation) = *std::exchange(creation_, std::nullopt);
+    fixed_call_serial = core_.session.allocate_call_serial();
+    core_.session.submit(shared_from_this());
   }
 
   /// The OPEN used the open-owner of a file that is open already.
@@ -283,6 +297,7 @@ class OpenRequest final : public Request {
   FilePin pin_;                         // Set if `file_` was open before that attempt.
   std::optional<HeldLock> first_lock_;  // Set if it is part of that attempt.
   LockChangeList lock_changes_;
+  std::optional<std::pair<Location, Creation>> creation_;  // Of a file that is now opened by handle.
   bool needs_time_reset_ = false;
 };
 

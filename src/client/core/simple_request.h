@@ -53,6 +53,17 @@ class SimpleRequest final : public Request {
 
   void handle_failure(const Error& error) override { finish(tl::make_unexpected(error)); }
 
+  void handle_recorded_result(const nfs::FindCallResult& result) override {
+    ++core_.namespace_version;
+    if (!callback_) return;
+    if constexpr (std::is_void_v<T>) {
+      if (!recover) return finish({});
+    }
+    recover(result, [self = share(this)](Result<T> value) { self->finish(std::move(value)); });
+  }
+
+  /// Completes a call that took effect, but whose reply was lost. Required unless T is void.
+  std::function<void(const nfs::FindCallResult&, Callback<T>)> recover;
   bool requires_open = false;
   /// The status that means success if an earlier attempt may have been executed before a restart.
   std::optional<nfs::Status> status_after_repeat;
@@ -83,6 +94,7 @@ SimpleRequest<T>& submit_request(CoreState& core, const EncodedCredentials& cred
                                                           std::move(decoder), std::move(callback));
   request->credentials = credentials;
   request->is_idempotent = effect == Effect::kReadOnly;
+  request->is_recorded = effect == Effect::kModifies;
   core.session.submit(request);
   return *request;
 }

@@ -94,7 +94,7 @@ CoreOptions make_core_options(const ClientOptions& options) {
           .process_id = static_cast<uint32_t>(getpid()),
           .credentials = options.credentials.value_or(get_process_credentials()),
           .use_delegations = options.use_delegations,
-          .shared_state = std::make_shared<SharedState>()};
+          .shared_state = std::make_shared<SharedState>(options.cache_size)};
 }
 
 }  // namespace

@@ -5,7 +5,7 @@
 namespace rangefs::client {
 
 FileState::FileState(CoreState& core)
-    : cache(core.cached_byte_count), lease(core.session.get_lease()) {}
+    : cache(core.shared->block_pool), lease(core.session.get_lease()) {}
 
 void Interruption::arm(CoreState& core, RequestId id, Timeout timeout,
                        const std::function<void(Error)>& interrupt) {
@@ -39,6 +39,8 @@ CoreState::~CoreState() {
     file->submitted_lock_operations.clear();
     file->close_callbacks.clear();
     file->uncommitted = {};
+    file->read_ahead.fetches.clear();
+    file->cache.clear();
   }
 }
 

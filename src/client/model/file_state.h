@@ -6,6 +6,7 @@
 #include <list>
 
 #include "client/cache/file_cache.h"
+#include "client/cache/scan_detector.h"
 #include "client/model/local_locks.h"
 #include "client/model/location.h"
 #include "client/model/range_state.h"
@@ -66,6 +67,21 @@ struct UncommittedWrites {
   std::optional<Error> error;
 };
 
+struct ReadAhead {
+  /// A READ in flight, and the reads that wait for it.
+  struct Fetch {
+    uint64_t offset = 0;
+    uint64_t end = 0;
+    std::vector<std::function<void()>> waiters;
+  };
+
+  ScanDetector detector;
+  std::list<Fetch> fetches;
+  uint64_t end_offset = 0;  ///< Of the bytes that have been requested, or were found in the cache.
+  /// A scan's read that ends above it leaves the fast path, to request more.
+  std::atomic<uint64_t> trigger_offset{0};
+};
+
 /// The client's state for one open file, shared by all its opens. The server sees one open-owner.
 struct FileState : std::enable_shared_from_this<FileState> {
   explicit FileState(CoreState& core);
@@ -113,6 +129,7 @@ struct FileState : std::enable_shared_from_this<FileState> {
 
   UncommittedWrites uncommitted;
   FileCache cache;
+  ReadAhead read_ahead;
 
   /// Set once the file has left `CoreState::files`: the result of every later call.
   std::optional<Error> final_error;
@@ -210,7 +227,6 @@ struct CoreState : CoreContext, SessionListener {
   size_t resending_file_count = 0;
   /// Requests that must not see or change a file before its resend is complete.
   std::vector<std::shared_ptr<Request>> blocked_requests;
-  size_t cached_byte_count = 0;
   /// Counts this client's links, removals and renames, which change attributes without a recall.
   uint64_t namespace_version = 0;
   size_t reserved_lock_count = 0;  ///< At least the sum of the files' lock quotas.

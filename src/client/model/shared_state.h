@@ -5,6 +5,9 @@
 #include <cstdint>
 #include <vector>
 
+#include "client/cache/block_pool.h"
+#include "rangefs/types.h"
+
 namespace rangefs::client {
 
 struct CoreState;
@@ -18,6 +21,9 @@ struct SharedState {
     FileState* file = nullptr;
   };
 
+  explicit SharedState(size_t cache_size = kDefaultCacheSize) : block_pool(cache_size) {}
+
+  BlockPool block_pool;
   std::vector<CoreState*> cores;
   /// The files with an unstable write, acknowledged or in flight, by group index and serial.
   absl::btree_map<std::pair<uint32_t, uint64_t>, CoreFile> unstable_files;

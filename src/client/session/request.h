@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "rangefs/error.h"
+#include "wire/call_types.h"
 #include "wire/compound_builder.h"
 
 namespace rangefs::client {
@@ -63,11 +64,18 @@ class Request : public std::enable_shared_from_this<Request> {
   virtual void handle_reply(Reply& reply) = 0;
   /// Called instead of `handle_reply` if the server rejected the call or the client aborted.
   virtual void handle_failure(const Error& error) = 0;
+  /// Called instead of `handle_reply` if the reply to a recorded call was lost with its session,
+  /// and the call's mutation took effect. Precedes reclaim.
+  virtual void handle_recorded_result(const nfs::FindCallResult& /*result*/) {}
 
   EncodedCredentials credentials;  ///< Null means the client's default.
   Priority priority = Priority::kNormal;
   bool is_idempotent = false;      ///< The server need not cache the reply.
   bool may_have_executed = false;  ///< An earlier attempt was in flight when its session was lost.
+  /// The compound has one mutation, which must not be repeated. A server with call records stores
+  /// one with it, and `may_have_executed` then stays false.
+  bool is_recorded = false;
+  uint64_t fixed_call_serial = 0;  ///< Identifies all attempts. If 0, each gets its own serial.
   uint32_t retry_count = 0;
   TimePoint send_time;  ///< Of the first transmission of the latest attempt.
 

@@ -160,6 +160,11 @@ void Session::send_request(std::shared_ptr<Request> request) {
                                              .slot_id = slot_index,
                                              .highest_slot_id = highest_busy_index_,
                                              .cache_this = !request->is_idempotent});
+  slot.call_serial = 0;
+  if (request->is_recorded && has_feature(nfs::kFeatureCallRecords)) {
+    slot.call_serial = request->fixed_call_serial != 0 ? request->fixed_call_serial : allocate_call_serial();
+    slot.call.add_operations(nfs::TagCallArgs{slot.call_serial});
+  }
   if (!request->encode(slot.call)) return;
   // A server may close the connection instead of answering, and the call would be resent forever.
   if (slot.call.get_size() - kRecordMarkerSize > limits_.max_request_size) {
@@ -229,6 +234,7 @@ void Session::handle_slot_reply(uint32_t slot_index, Status status, Reply& reply
   Slot& slot = slots_[slot_index];
   ++slot.sequence_id;
   reply.is_retransmitted = slot.is_retransmitted;
+  if (slot.call_serial != 0) reply.skip_results(1);
   const auto deferred_actions = std::move(slot.deferred_actions);
   const std::shared_ptr<Request> request = release_slot(slot_index);
   if (request->priority != Priority::kRecovery) last_activity_time_ = context_.now;
@@ -275,17 +281,20 @@ void Session::handle_sequence_error(uint32_t slot_index, Status status) {
 }
 
 void Session::discard_session() {
-  std::vector<std::shared_ptr<Request>> requests;
+  std::vector<UnresolvedCall> calls;
   for (uint32_t index = 0; index < slots_.size(); ++index) {
-    if (slots_[index].request) requests.push_back(release_slot(index));
+    if (slots_[index].request) calls.push_back({index, slots_[index].call_serial, release_slot(index)});
   }
-  std::stable_sort(requests.begin(), requests.end(), [](const auto& left, const auto& right) {
-    return left->send_time > right->send_time;
+  std::stable_sort(calls.begin(), calls.end(), [](const auto& left, const auto& right) {
+    return left.request->send_time > right.request->send_time;
   });
-  for (auto& request : requests) {
-    request->may_have_executed = true;
-    auto& queue = queues_[static_cast<size_t>(request->priority)];
-    queue.push_front(std::move(request));
+  for (UnresolvedCall& call : calls) {
+    if (call.serial != 0) {
+      unresolved_calls_.push_back(std::move(call));
+    } else {
+      call.request->may_have_executed = true;
+      requeue_request(std::move(call.request));
+    }
   }
   queues_[static_cast<size_t>(Priority::kRecovery)].clear();
   absl::erase_if(delayed_requests_,
@@ -295,6 +304,11 @@ void Session::discard_session() {
   highest_busy_index_ = 0;
   session_id_.reset();
   probe_start_time_.reset();
+}
+
+void Session::requeue_request(std::shared_ptr<Request> request) {
+  auto& queue = queues_[static_cast<size_t>(request->priority)];
+  queue.push_front(std::move(request));
 }
 
 bool Session::defer_until_reply(const std::vector<nfs::ReferringCallList>& calls,
@@ -373,6 +387,7 @@ void Session::handle_timer() {
 void Session::abort(const Error& error) {
   if (abort_error_) return;
   discard_session();
+  abandon_resolution();
   abort_error_ = error;
   phase_ = Phase::kAborted;
   setup_handler_ = nullptr;

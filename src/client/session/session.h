@@ -63,6 +63,10 @@ class Session {
   /// Encodes and sends queued requests while slots are free.
   void dispatch_requests();
   void complete_reclaim();
+  /// Not 0, and distinct from those of other instances of this client.
+  [[nodiscard]] uint64_t allocate_call_serial() {
+    return (context_.options.verifier >> 1) + ++call_count_;
+  }
 
   /// If one of `calls` awaits its reply, arranges for `action` to run after that reply is
   /// processed, and returns true (RFC 8881 section 2.10.6.3).
@@ -86,7 +90,7 @@ class Session {
   void set_idle_timeout(Duration timeout) { idle_timeout_ = timeout; }
   [[nodiscard]] bool needs_connection() const;
 
-  [[nodiscard]] bool is_ready() const { return phase_ == Phase::kBound && !needs_reclaim_; }
+  [[nodiscard]] bool is_ready() const { return phase_ == Phase::kBound && !needs_reclaim_ && unresolved_calls_.empty(); }
   /// Changes when the server loses the client's state. Stateids of other epochs are invalid.
   [[nodiscard]] uint64_t get_epoch() const { return epoch_; }
   [[nodiscard]] bool is_server_rangefs() const { return is_server_rangefs_; }
@@ -106,6 +110,7 @@ class Session {
   static constexpr uint32_t kMaxCallbackOperationCount = 64;
 
  private:
+  class CallResolution;
   class Negotiation;
   class Probe;
   class ReclaimCompletion;
@@ -116,10 +121,18 @@ class Session {
     uint32_t sequence_id = 1;  // Of the call in flight, or of the next one.
     uint32_t xid = 0;
     bool is_retransmitted = false;
+    uint64_t call_serial = 0;  // Of the TAG_CALL in the call, or 0.
     std::shared_ptr<Request> request;
     nfs::CompoundBuilder call;
     TimerQueue::Key resend_timer;
     std::vector<std::function<void()>> deferred_actions;
+  };
+
+  /// A recorded call that was unanswered when its session ended.
+  struct UnresolvedCall {
+    uint32_t slot_index = 0;
+    uint64_t serial = 0;
+    std::shared_ptr<Request> request;
   };
 
   static constexpr uint32_t kMaxSlotCount = 1024;
@@ -138,6 +151,10 @@ class Session {
   void handle_sequence_error(uint32_t slot_index, nfs::Status status);
   std::shared_ptr<Request> release_slot(uint32_t slot_index);
   void discard_session();
+  void requeue_request(std::shared_ptr<Request> request);
+  /// Asks the server about the unresolved calls, then calls `on_done` unless the session ends first.
+  void resolve_calls(std::function<void()> on_done);
+  void abandon_resolution();
   void update_lease_state();
   [[nodiscard]] TimePoint get_probe_time() const;
   [[nodiscard]] TimePoint get_silence_deadline() const;
@@ -153,6 +170,7 @@ class Session {
   void handle_create_reply(Reply& reply);
   void handle_destroy_session_reply(Reply& reply);
   void handle_destroy_client_reply(Reply& reply);
+  void start_recovery();
   void enter_ready_state();
   [[nodiscard]] bool has_requests() const;
   [[nodiscard]] TimePoint get_idle_deadline() const;
@@ -199,6 +217,8 @@ class Session {
   /// Requests in `retry_later`, in the order of that call.
   absl::btree_map<uint64_t, std::shared_ptr<Request>> delayed_requests_;
   uint64_t delay_serial_ = 0;
+  std::deque<UnresolvedCall> unresolved_calls_;  // The latest first.
+  uint64_t call_count_ = 0;
 
   Lease lease_;
   bool is_expiry_reported_ = false;

@@ -37,9 +37,9 @@ class Session::Negotiation : public Request {
       session_.features_ = result.features;
       session_.max_lock_count_ = result.max_lock_count;
     }
-    session_.listener_.start_reclaim();
+    session_.start_recovery();
   }
-  void handle_failure(const Error& /*error*/) override { session_.listener_.start_reclaim(); }
+  void handle_failure(const Error& /*error*/) override { session_.start_recovery(); }
 
  private:
   Session& session_;
@@ -193,12 +193,16 @@ void Session::handle_create_reply(Reply& reply) {
   limits_.max_requests = std::min(limits_.max_requests, kMaxSlotCount);
   phase_ = Phase::kBound;
   silence_factor_ = 1;
-  if (!needs_reclaim_) return enter_ready_state();
+  if (!needs_reclaim_) return resolve_calls([this] { enter_ready_state(); });
   ++epoch_;
   features_ = 0;
   listener_.forget_server_state();
-  if (!is_server_rangefs_) return listener_.start_reclaim();
+  if (!is_server_rangefs_) return start_recovery();
   submit(std::make_shared<Negotiation>(*this));
+}
+
+void Session::start_recovery() {
+  resolve_calls([this] { listener_.start_reclaim(); });
 }
 
 void Session::complete_reclaim() { submit(std::make_shared<ReclaimCompletion>(*this)); }
@@ -215,7 +219,7 @@ void Session::destroy_when_idle(std::function<void()> on_done) {
 
 bool Session::has_requests() const {
   const auto has_entries = [](const auto& queue) { return !queue.empty(); };
-  return get_busy_slot_count() > 0 || !delayed_requests_.empty() ||
+  return get_busy_slot_count() > 0 || !delayed_requests_.empty() || !unresolved_calls_.empty() ||
          std::any_of(queues_.begin(), queues_.end(), has_entries);
 }
 

@@ -140,6 +140,7 @@ struct Client {
   /// Open connections whose `latest_client` this is.
   std::atomic<int> own_connection_count = 0;
   std::atomic<uint64_t> next_stateid_serial = 0;
+  std::atomic<uint32_t> recorded_slot_count = 0;  ///< No higher slot has stored a call record.
   std::atomic<size_t> reserved_bytes = 0;
   std::atomic<size_t> lock_waiter_count = 0;
   std::atomic<int64_t> stateid_count = 0;

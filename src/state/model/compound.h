@@ -49,6 +49,8 @@ struct Compound : std::enable_shared_from_this<Compound> {
   nfs::ReferringCall call;
   bool cache_this = false;
 
+  std::optional<CallRecord> call_record;  ///< Set by TAG_CALL.
+
   CurrentFile current;
   CurrentFile saved;
   /// As the latest LOOKUP found it. Answers a GETATTR if the file is removed in between.
@@ -71,6 +73,10 @@ struct Compound : std::enable_shared_from_this<Compound> {
   [[nodiscard]] ServerState& get_server() const { return context->server; }
   [[nodiscard]] Store& get_store() const { return context->server.store; }
   [[nodiscard]] Client& get_client() const { return *session->client; }
+  /// For the store call of an operation that must take effect only once.
+  [[nodiscard]] const CallRecord* get_call_record() const {
+    return call_record ? &*call_record : nullptr;
+  }
   void add_statistic(ShardedStatistics::Field field, int64_t amount = 1) const {
     context->server.statistics.add(field, amount);
   }

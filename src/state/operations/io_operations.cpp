@@ -1,10 +1,11 @@
-// READ, WRITE and COMMIT (RFC 8881 sections 18.22, 18.32 and 18.3).
+// READ, WRITE and COMMIT (RFC 8881 sections 18.22, 18.32 and 18.3), and APPEND.
 
 #include "state/arbitration/io_access.h"
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/model/filehandles.h"
 #include "state/model/stateids.h"
 #include "state/operations/operations.h"
+#include "state/recovery/call_records.h"
 
 namespace rangefs {
 namespace {
@@ -21,7 +22,7 @@ bool may_write_unstable(const Compound& compound, const FileState& file) {
 Status store_data(Compound& compound, FileId file_id, uint64_t offset, std::string_view data,
                   bool is_stable) {
   Store& store = compound.get_store();
-  const auto position = store.write_file(file_id, offset, data);
+  const auto position = store.write_file(file_id, offset, data, compound.get_call_record());
   if (!position && position.error() == StoreError::kWouldBlock) {
     if (!try_reserve_memory(compound)) return Status::kDelay;
     store.call_when_writable(make_wake_callback(compound));
@@ -43,6 +44,33 @@ Status store_guarded_data(Compound& compound, FileState& file, const nfs::WriteA
                    data.substr(part.offset - args.offset, part.end - part.offset), is_stable));
   }
   for (const ByteSpan part : parts) forget_extents(compound, file, part);
+  return Status::kOk;
+}
+
+/// Appends a WriteResult to the reply.
+Status write_data(Compound& compound, FileState& file, const FileMetadata& metadata, const nfs::WriteArgs& args) {
+  if (args.stability > nfs::Stability::kFileSync) return Status::kBadXdr;
+  Store& store = compound.get_store();
+  RANGEFS_RETURN_IF_ERROR(authorize_io(compound, file, metadata, args.stateid, nfs::kShareWrite,
+                                       get_io_range(args.offset, args.data.size())));
+
+  const std::string_view data = args.data.substr(0, kMaxIoSize);
+  const bool is_stable =
+      args.stability != nfs::Stability::kUnstable || !may_write_unstable(compound, file);
+  if (!data.empty()) {
+    if (const auto mode = get_mode_after_write(compound.caller, metadata)) {
+      if (const auto result = store.update_metadata(file.id, {.mode = mode}); !result) {
+        return convert_error(result.error());
+      }
+    }
+    RANGEFS_RETURN_IF_ERROR(file.stale_pages
+                                ? store_guarded_data(compound, file, args, data, is_stable)
+                                : store_data(compound, file.id, args.offset, data, is_stable));
+  }
+  compound.reply(nfs::WriteResult{static_cast<uint32_t>(data.size()),
+                                  is_stable ? nfs::Stability::kFileSync : nfs::Stability::kUnstable,
+                                  compound.get_server().write_verifier});
+  compound.add_statistic(&ServerStatistics::written_bytes, data.size());
   return Status::kOk;
 }
 
@@ -83,31 +111,18 @@ Status execute_operation(Compound& compound, const nfs::ReadArgs& args) {
 }
 
 Status execute_operation(Compound& compound, const nfs::WriteArgs& args) {
-  if (args.stability > nfs::Stability::kFileSync) return Status::kBadXdr;
-  Store& store = compound.get_store();
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
-  RANGEFS_ASSIGN_OR_RETURN(metadata, store.get_metadata(file->id));
-  RANGEFS_RETURN_IF_ERROR(authorize_io(compound, *file, metadata, args.stateid, nfs::kShareWrite,
-                                       get_io_range(args.offset, args.data.size())));
+  RANGEFS_ASSIGN_OR_RETURN(metadata, compound.get_store().get_metadata(file->id));
+  return write_data(compound, *file, metadata, args);
+}
 
-  const std::string_view data = args.data.substr(0, kMaxIoSize);
-  const bool is_stable =
-      args.stability != nfs::Stability::kUnstable || !may_write_unstable(compound, *file);
-  if (!data.empty()) {
-    if (const auto mode = get_mode_after_write(compound.caller, metadata)) {
-      if (const auto result = store.update_metadata(file->id, {.mode = mode}); !result) {
-        return convert_error(result.error());
-      }
-    }
-    RANGEFS_RETURN_IF_ERROR(file->stale_pages
-                                ? store_guarded_data(compound, *file, args, data, is_stable)
-                                : store_data(compound, file->id, args.offset, data, is_stable));
-  }
-  compound.reply(nfs::WriteResult{static_cast<uint32_t>(data.size()),
-                                  is_stable ? nfs::Stability::kFileSync : nfs::Stability::kUnstable,
-                                  compound.get_server().write_verifier});
-  compound.add_statistic(&ServerStatistics::written_bytes, data.size());
-  return Status::kOk;
+Status execute_operation(Compound& compound, const nfs::AppendArgs& args) {
+  if (args.data.size() > kMaxIoSize) return Status::kInval;
+  const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
+  RANGEFS_ASSIGN_OR_RETURN(metadata, compound.get_store().get_metadata(file->id));
+  set_append_offset(compound, metadata.size);
+  compound.reply(metadata.size);
+  return write_data(compound, *file, metadata, {args.stateid, metadata.size, args.stability, args.data});
 }
 
 Status execute_operation(Compound& compound, const nfs::CommitArgs& args) {

@@ -5,6 +5,7 @@
 // the second group also have a current filehandle that is not a referral.
 
 #include "state/model/compound.h"
+#include "wire/call_types.h"
 #include "wire/directory_lease_types.h"
 #include "wire/extensions.h"
 #include "wire/process_types.h"
@@ -26,6 +27,8 @@ namespace rangefs {
   X(ListDisconnectedArgs)                  \
   X(ReleaseDeadArgs)                       \
   X(ReportWaitsArgs)                       \
+  X(TagCallArgs) \
+  X(FindCallArgs) \
   X(SequenceArgs)                          \
   X(BackchannelCtlArgs)                    \
   X(ReclaimCompleteArgs)                   \
@@ -71,6 +74,7 @@ namespace rangefs {
   X(DeallocateArgs)                   \
   X(SeekArgs)                         \
   X(ReadArgs)                         \
+  X(AppendArgs) \
   X(WriteArgs)                        \
   X(CommitArgs)
 

@@ -1,6 +1,7 @@
 // The operations that create, bind and destroy client IDs and sessions.
 
 #include "state/operations/operations.h"
+#include "state/recovery/call_records.h"
 #include "state/recovery/grace.h"
 #include "state/session/callbacks.h"
 #include "state/session/client_eviction.h"
@@ -225,6 +226,7 @@ Status execute_operation(Compound& compound, const nfs::DestroyClientidArgs& arg
   const auto client = find_client(compound, args.client_id);
   if (!client) return Status::kStaleClientid;
   if (has_state(*client)) return Status::kClientidBusy;
+  erase_call_records(compound.get_server(), *client);
   revoke_client(*compound.context, client, RevocationReason::kClientRestarted);
   return Status::kOk;
 }
@@ -268,6 +270,15 @@ Status execute_operation(Compound& compound, const nfs::ExtensionsArgs& args) {
   compound.reply(nfs::ExtensionsResult{
       features, std::min(limits.max_locks_per_client, limits.max_stateids_per_client)});
   return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::TagCallArgs& args) {
+  tag_call(compound, args.serial);
+  return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::FindCallArgs& args) {
+  return reply_call_record(compound, args);
 }
 
 }  // namespace rangefs

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "wire/call_types.h"
 #include "wire/range_types.h"
 
 namespace rangefs::simulation {
@@ -52,11 +53,13 @@ std::optional<std::string> describe_operation(Op operation, XdrReader& reader) {
       return fmt::format("LOOKUP({})", reader.read_value<LookupArgs>().name);
       // clang-format off
     case Op::kBindConnToSession: return skip(BindConnToSessionArgs{}, "BIND_CONN_TO_SESSION");
+    case Op::kAppend: return skip(AppendArgs{}, "APPEND");
     case Op::kClose: return skip(CloseArgs{}, "CLOSE");
     case Op::kCommit: return skip(CommitArgs{}, "COMMIT");
     case Op::kCreateSession: return skip(CreateSessionArgs{}, "CREATE_SESSION");
     case Op::kDelegReturn: return skip(DelegReturnArgs{}, "DELEGRETURN");
     case Op::kExchangeId: return skip(ExchangeIdArgs{}, "EXCHANGE_ID");
+    case Op::kFindCall: return skip(FindCallArgs{}, "FIND_CALL");
     case Op::kFreeStateid: return skip(FreeStateidArgs{}, "FREE_STATEID");
     case Op::kGetAttr: return skip(GetAttrArgs{}, "GETATTR");
     case Op::kGetFh: return "GETFH";
@@ -66,6 +69,7 @@ std::optional<std::string> describe_operation(Op operation, XdrReader& reader) {
     case Op::kPutFh: return skip(PutFhArgs{}, "PUTFH");
     case Op::kPutRootFh: return "PUTROOTFH";
     case Op::kReclaimComplete: return skip(ReclaimCompleteArgs{}, "RECLAIM_COMPLETE");
+    case Op::kTagCall: return skip(TagCallArgs{}, "TAG_CALL");
     case Op::kTestStateid: return skip(TestStateidArgs{}, "TEST_STATEID");
     case Op::kWantDelegation: return skip(WantDelegationArgs{}, "WANT_DELEGATION");
     default: return std::nullopt;

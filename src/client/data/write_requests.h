@@ -4,11 +4,12 @@
 
 namespace rangefs::client {
 
-void read_file(CoreState& core, const OpenReference& open, uint64_t offset,
-               std::span<std::byte> buffer, Callback<size_t> callback);
-
 void write_file(CoreState& core, const OpenReference& open, uint64_t offset,
                 std::span<const std::byte> data, Stability stability, Callback<void> callback);
+
+/// The result is the offset that the server chose.
+void append_file(CoreState& core, const OpenReference& open, std::span<const std::byte> data,
+                 Stability stability, Callback<uint64_t> callback);
 
 void commit_file(CoreState& core, const OpenReference& open, Callback<void> callback);
 

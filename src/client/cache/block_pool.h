@@ -1,0 +1,65 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <boost/intrusive/list.hpp>
+#include <cstddef>
+#include <cstdint>
+
+namespace rangefs::client {
+
+class FileCache;
+
+/// How the application reached the data of a block.
+enum class AccessPattern : uint8_t {
+  kRandom,
+  kScan,  ///< A sequential or large read, whose data is unlikely to be read again soon.
+};
+
+/// The cached bytes of one aligned block of a file: one interval of it.
+struct Block : boost::intrusive::list_base_hook<> {
+  static constexpr size_t kSize = 4096;
+
+  FileCache* owner = nullptr;
+  uint64_t index = 0;
+  uint16_t begin = 0;
+  uint16_t end = 0;
+  AccessPattern queue = AccessPattern::kRandom;
+  /// Set by a random access, on any thread, and cleared by eviction.
+  std::atomic<bool> is_referenced{false};
+  std::array<std::byte, kSize> data;
+};
+
+/// The memory limit and the eviction order of all FileCaches of a client. Not thread-safe.
+///
+/// Blocks are evicted by CLOCK. Those of scans have their own queue, which is evicted first while
+/// it holds over a quarter of the capacity, so that a scan cannot displace the working set.
+class BlockPool {
+ public:
+  explicit BlockPool(size_t capacity_bytes) : capacity_(capacity_bytes / Block::kSize) {}
+
+  [[nodiscard]] size_t get_capacity_bytes() const { return capacity_ * Block::kSize; }
+  [[nodiscard]] size_t get_used_bytes() const { return get_block_count() * Block::kSize; }
+  /// The most that scans can hold when other blocks compete with them.
+  [[nodiscard]] size_t get_scan_bytes() const { return get_capacity_bytes() / kScanDivisor; }
+
+  /// Returns the block to evict before another is added, or null while there is room.
+  [[nodiscard]] Block* select_victim();
+  void add_block(Block& block) { get_queue(block.queue).push_back(block); }
+  void remove_block(Block& block) { get_queue(block.queue).erase(Queue::s_iterator_to(block)); }
+
+ private:
+  using Queue = boost::intrusive::list<Block>;
+  static constexpr size_t kScanDivisor = 4;
+
+  [[nodiscard]] size_t get_block_count() const { return random_queue_.size() + scan_queue_.size(); }
+  Queue& get_queue(AccessPattern pattern) {
+    return pattern == AccessPattern::kScan ? scan_queue_ : random_queue_;
+  }
+
+  size_t capacity_;
+  Queue random_queue_;
+  Queue scan_queue_;
+};
+
+}  // namespace rangefs::client

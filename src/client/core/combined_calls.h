@@ -1,0 +1,21 @@
+#pragma once
+
+// A lock with the read that follows it, and a write with the unlock that follows it.
+
+#include "client/model/file_state.h"
+
+namespace rangefs::client {
+
+void lock_and_read(CoreState& core, RequestId id, const OpenReference& open,
+                   const LockRequest& request, std::span<std::byte> buffer,
+                   Callback<LockedRead> callback);
+
+/// The second half of `lock_and_read`, once `request` is granted.
+void read_locked_range(CoreState& core, const OpenReference& open, const LockRequest& request,
+                       Grantor grantor, std::span<std::byte> buffer, Callback<LockedRead> callback);
+
+void write_and_unlock(CoreState& core, const OpenReference& open, Range range,
+                      std::span<const std::byte> data, Stability stability, LockOwner owner,
+                      Callback<void> callback);
+
+}  // namespace rangefs::client

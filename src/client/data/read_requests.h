@@ -1,0 +1,15 @@
+#pragma once
+
+#include "client/model/file_state.h"
+
+namespace rangefs::client {
+
+void read_file(CoreState& core, const OpenReference& open, uint64_t offset,
+               std::span<std::byte> buffer, Callback<size_t> callback);
+
+/// Thread-safe, also against calls of the core. Returns nothing unless the read needs only the
+/// cache; the caller then continues with `read_file`.
+[[nodiscard]] std::optional<size_t> try_cached_read(OpenInstance& open, uint64_t offset,
+                                                    std::span<std::byte> buffer, TimePoint now);
+
+}  // namespace rangefs::client

@@ -1,0 +1,79 @@
+#pragma once
+
+// What reads and writes have in common: the division of one call into concurrent requests.
+
+#include "client/model/file_state.h"
+
+namespace rangefs::client {
+
+inline constexpr uint64_t kMaxFileOffset = std::numeric_limits<int64_t>::max();
+
+/// True while no other client can change the `size` bytes at `offset`. `size` must be positive.
+[[nodiscard]] inline bool may_cache_bytes(const CoreState& core, const FileState& file, uint64_t offset,
+                                          uint64_t size) {
+  return core.may_cache(file, {offset, offset + size - 1});
+}
+
+/// One read or write call. Its streams take consecutive chunks until none is left.
+struct Transfer {
+  OpenReference open;
+  uint64_t offset = 0;
+  size_t size = 0;  ///< A read lowers it at the end of the file.
+
+  FilePin pin;
+  size_t next_position = 0;
+  size_t stream_count = 0;
+  std::optional<Error> error;
+};
+
+class TransferStream : public Request {
+ public:
+  /// `transfer` must outlive the stream.
+  TransferStream(CoreState& core, Transfer& transfer);
+
+  bool encode(nfs::CompoundBuilder& builder) final;
+  void handle_reply(Reply& reply) final;
+  void handle_failure(const Error& error) final;
+
+ protected:
+  /// Appends the operation for `size` bytes at `position` of the transfer.
+  virtual void encode_chunk(nfs::CompoundBuilder& builder, size_t position, uint32_t size) = 0;
+  /// Returns the number of bytes transferred, or nothing if the result is a failure or is invalid.
+  virtual std::optional<size_t> decode_chunk(Reply& reply, size_t position, uint32_t size) = 0;
+  /// Follows each `encode_chunk` at least once, whatever became of the request.
+  virtual void end_attempt() = 0;
+  /// Called on the stream that ends last.
+  virtual void complete_transfer() = 0;
+
+  /// Continues after `size` bytes of the current chunk.
+  void advance_stream(size_t size);
+  [[nodiscard]] size_t get_position() const { return position_; }
+  [[nodiscard]] uint32_t get_attempt_size() const { return attempt_size_; }
+
+  CoreState& core_;
+  FileState& file_;
+
+ private:
+  /// Returns false if this stream has nothing more to do.
+  bool select_chunk();
+  void finish_stream();
+
+  Transfer& transfer_;
+  size_t position_ = 0;
+  size_t end_position_ = 0;
+  uint32_t attempt_size_ = 0;
+};
+
+/// Submits the streams of `transfer`, whose size must be positive.
+template <typename Stream, typename Call>
+void start_transfer(CoreState& core, Call transfer) {
+  constexpr size_t kMaxStreamCount = 8;
+  const auto call = std::make_shared<Call>(std::move(transfer));
+  call->pin = FilePin{core, call->open->file};
+  const size_t chunk_count = (call->size - 1) / core.session.get_max_io_size() + 1;
+  for (size_t index = 0; index < std::min(chunk_count, kMaxStreamCount); ++index) {
+    core.session.submit(std::make_shared<Stream>(core, call));
+  }
+}
+
+}  // namespace rangefs::client

@@ -1,0 +1,225 @@
+#include "client/data/write_requests.h"
+
+#include <fmt/core.h>
+
+#include "client/data/transfer.h"
+#include "client/data/uncommitted_writes.h"
+#include "client/session/errors.h"
+
+namespace rangefs::client {
+namespace {
+
+/// The cache keeps written records, but not the data of a bulk copy.
+constexpr size_t kMaxCachedWriteSize = 64 << 10;
+
+std::string_view view_data(std::span<const std::byte> data) {
+  return {reinterpret_cast<const char*>(data.data()), data.size()};
+}
+
+nfs::Stability convert_stability(Stability stability) {
+  return stability == Stability::kStable ? nfs::Stability::kFileSync : nfs::Stability::kUnstable;
+}
+
+struct WriteCall : Transfer {
+  std::span<const std::byte> data;
+  Stability stability = Stability::kStable;
+  Callback<void> callback;
+};
+
+class WriteStream final : public TransferStream {
+ public:
+  WriteStream(CoreState& core, std::shared_ptr<WriteCall> call)
+      : TransferStream(core, *call), call_(std::move(call)) {
+    priority = Priority::kStorage;
+    is_recorded = true;
+  }
+
+  void handle_recorded_result(const nfs::FindCallResult& /*result*/) override {
+    if (file_.final_error) return handle_failure(*file_.final_error);
+    end_attempt();
+    // The earlier writes have survived too, and their resend would replace this one.
+    confirm_writes(core_, file_, earlier_serial_);
+    file_.cache.invalidate_range(call_->offset + get_position(), get_attempt_size());
+    advance_stream(get_attempt_size());
+  }
+
+ private:
+  void encode_chunk(nfs::CompoundBuilder& builder, size_t position, uint32_t size) override {
+    const uint64_t offset = call_->offset + position;
+    attempt_ = begin_write_attempt(core_, file_, call_->stability);
+    earlier_serial_ = file_.uncommitted.last_serial;
+    if (call_->size <= kMaxCachedWriteSize && may_cache_bytes(core_, file_, offset, size)) {
+      file_.cache.track_io(io_, offset, size);
+    }
+    builder.add_operations(nfs::WriteArgs{file_.open_stateid, offset, convert_stability(*attempt_),
+                                          view_data(call_->data.subspan(position, size))});
+  }
+
+  std::optional<size_t> decode_chunk(Reply& reply, size_t position, uint32_t size) override {
+    nfs::WriteResult result;
+    if (!reply.take_result(result) || result.count == 0 || result.count > size) return std::nullopt;
+    const uint64_t offset = call_->offset + position;
+    const auto data = call_->data.subspan(position, result.count);
+    record_write(core_, file_, offset, view_data(data), result);
+    if (result.committed != nfs::Stability::kUnstable && core_.session.is_server_rangefs()) {
+      confirm_writes(core_, file_, earlier_serial_);
+    }
+    if (!may_cache_bytes(core_, file_, offset, data.size())) io_.unlink();
+    file_.cache.store_write(io_, offset, data);
+    return result.count;
+  }
+
+  void end_attempt() override {
+    io_.unlink();
+    if (const auto stability = std::exchange(attempt_, std::nullopt)) {
+      end_write_attempt(core_, file_, *stability);
+    }
+  }
+
+  void complete_transfer() override {
+    if (!call_->error) return complete_once(call_->callback, {});
+    file_.cache.invalidate_range(call_->offset, call_->size);
+    complete_once(call_->callback, tl::make_unexpected(*call_->error));
+  }
+
+  std::shared_ptr<WriteCall> call_;
+  PendingIo io_;
+  std::optional<Stability> attempt_;  // Set while a WRITE is in flight.
+  uint64_t earlier_serial_ = 0;  // Of the last write that was acknowledged before it was sent.
+};
+
+/// An unanswered APPEND is repeated only if the server has no record of it. An acknowledged
+/// unstable one is resent at its offset, which the delegation has kept free.
+class AppendRequest final : public Request {
+ public:
+  AppendRequest(CoreState& core, const OpenReference& open, std::span<const std::byte> data,
+                Stability stability, Callback<uint64_t> callback)
+      : core_(core),
+        file_(open->file),
+        pin_(core, file_),
+        data_(data),
+        stability_(stability),
+        callback_(std::move(callback)) {
+    credentials = open->credentials;
+    priority = Priority::kStorage;
+    is_recorded = true;
+  }
+
+  bool encode(nfs::CompoundBuilder& builder) override {
+    end_attempt();
+    if (const auto valid = check_call(); !valid) {
+      handle_failure(valid.error());
+      return false;
+    }
+    if (defer_during_resend(core_, file_.get(), *this)) return false;
+    // A crash must not leave a gap where an unanswered append preceded an acknowledged one.
+    UncommittedWrites& state = file_->uncommitted;
+    if (state.unstable_in_flight_count > 0) {
+      stability_ = Stability::kStable;  // So that concurrent appends share their commits.
+      state.drain_waiters.emplace_back([self = share(this)] { self->core_.session.submit(self); });
+      return false;
+    }
+    attempt_ = begin_write_attempt(
+        core_, *file_, state.write_in_flight_count == 0 ? stability_ : Stability::kStable);
+    builder.add_operations(
+        nfs::PutFhArgs{file_->handle},
+        nfs::AppendArgs{file_->open_stateid, convert_stability(*attempt_), view_data(data_)});
+    return true;
+  }
+
+  void handle_reply(Reply& reply) override {
+    nfs::AppendResult result;
+    reply.skip_results(1);
+    if (!reply.take_result(result)) {
+      end_attempt();
+      if (is_transient(reply.get_status())) return core_.session.retry_later(shared_from_this());
+      return handle_failure(handle_file_status(core_, *file_, reply.get_status()));
+    }
+    if (!file_->final_error) {
+      record_write(core_, *file_, result.offset, view_data(data_), result.write);
+    } else if (result.write.committed == nfs::Stability::kUnstable) {
+      return handle_failure(*file_->final_error);
+    }
+    finish_append(result.offset);
+  }
+
+  void handle_recorded_result(const nfs::FindCallResult& result) override {
+    finish_append(result.append_offset);
+  }
+
+  void handle_failure(const Error& error) override {
+    file_->cache.invalidate_attributes();
+    finish_call(tl::make_unexpected(error));
+  }
+
+ private:
+  [[nodiscard]] Result<void> check_call() const {
+    if (file_->final_error) return tl::make_unexpected(*file_->final_error);
+    if (!core_.session.has_feature(nfs::kFeatureCallRecords)) {
+      return tl::make_unexpected(make_errno_error(EOPNOTSUPP, "the server has no atomic append"));
+    }
+    if (data_.size() <= core_.session.get_max_io_size()) return {};
+    return tl::make_unexpected(
+        make_errno_error(EMSGSIZE, fmt::format("append size={} exceeds {}", data_.size(),
+                                               core_.session.get_max_io_size())));
+  }
+
+  void end_attempt() {
+    if (const auto stability = std::exchange(attempt_, std::nullopt)) {
+      end_write_attempt(core_, *file_, *stability);
+    }
+  }
+
+  void finish_append(uint64_t offset) {
+    PendingIo untracked_io;
+    file_->cache.store_write(untracked_io, offset, data_);
+    finish_call(offset);
+  }
+
+  void finish_call(Result<uint64_t> result) {
+    end_attempt();
+    pin_.release();
+    complete_once(callback_, std::move(result));
+  }
+
+  CoreState& core_;
+  FileReference file_;
+  FilePin pin_;
+  std::span<const std::byte> data_;
+  Stability stability_;
+  Callback<uint64_t> callback_;
+  std::optional<Stability> attempt_;  // Set while an APPEND is in flight.
+};
+
+}  // namespace
+
+void write_file(CoreState& core, const OpenReference& open, uint64_t offset,
+                std::span<const std::byte> data, Stability stability, Callback<void> callback) {
+  if (auto usable = check_open(core, *open, nfs::kShareWrite); !usable || data.empty()) {
+    return callback(std::move(usable));
+  }
+  if (offset > kMaxFileOffset || data.size() > kMaxFileOffset - offset) {
+    return callback(tl::make_unexpected(
+        make_errno_error(EFBIG, fmt::format("write offset={} size={}", offset, data.size()))));
+  }
+  start_transfer<WriteStream>(
+      core, WriteCall{{.open = open, .offset = offset, .size = data.size()}, data, stability, std::move(callback)});
+}
+
+void append_file(CoreState& core, const OpenReference& open, std::span<const std::byte> data,
+                 Stability stability, Callback<uint64_t> callback) {
+  if (const auto usable = check_open(core, *open, nfs::kShareWrite); !usable) {
+    return callback(tl::make_unexpected(usable.error()));
+  }
+  core.session.submit(
+      std::make_shared<AppendRequest>(core, open, data, stability, std::move(callback)));
+}
+
+void commit_file(CoreState& core, const OpenReference& open, Callback<void> callback) {
+  if (auto usable = check_open(core, *open); !usable) return callback(std::move(usable));
+  call_when_committed(core, *open->file, [file = open->file, callback = std::move(callback)] {
+    callback(take_commit_result(*file));
+  });
+}
+
+}  // namespace rangefs::client

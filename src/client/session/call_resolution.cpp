@@ -1,0 +1,87 @@
+// Finds out which of the recorded calls that were unanswered when a session ended took effect. It
+// precedes all other work in the next session, whose calls replace the server's records.
+
+#include "client/session/errors.h"
+#include "client/session/session.h"
+
+namespace rangefs::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kArgumentSize = 16;
+constexpr size_t kResultSize = 160;
+/// A day is left for a difference between the clocks.
+constexpr Duration kMaxCallAge = std::chrono::seconds{nfs::kCallRecordLifetimeSeconds} - 24h;
+
+}  // namespace
+
+class Session::CallResolution : public Request {
+ public:
+  CallResolution(Session& session, std::function<void()> on_done)
+      : session_(session), on_done_(std::move(on_done)) {
+    priority = Priority::kRecovery;
+    is_idempotent = true;
+  }
+
+  bool encode(nfs::CompoundBuilder& builder) override {
+    const auto& calls = session_.unresolved_calls_;
+    encoded_count_ =
+        std::min(calls.size(), session_.get_operation_budget(kArgumentSize, kResultSize));
+    for (size_t index = 0; index < encoded_count_; ++index) {
+      builder.add_operations(nfs::FindCallArgs{calls[index].slot_index, calls[index].serial});
+    }
+    return true;
+  }
+
+  void handle_reply(Reply& reply) override {
+    for (size_t index = 0; index < encoded_count_; ++index) {
+      nfs::FindCallResult result;
+      if (!reply.take_result(result)) {
+        if (is_transient(reply.get_status())) return session_.retry_later(shared_from_this());
+        return handle_failure(convert_status(reply.get_status()));
+      }
+      std::shared_ptr<Request> request = take_next_request();
+      if (result.is_found) {
+        request->handle_recorded_result(result);
+      } else if (session_.context_.now - request->send_time > kMaxCallAge) {
+        request->handle_failure(make_errno_error(EIO, "the call's result is no longer known"));
+      } else {
+        session_.requeue_request(std::move(request));
+      }
+    }
+    session_.resolve_calls(std::move(on_done_));
+  }
+
+  /// A repeat could take effect twice, so the calls fail.
+  void handle_failure(const Error& error) override {
+    while (!session_.unresolved_calls_.empty()) take_next_request()->handle_failure(error);
+    on_done_();
+  }
+
+ private:
+  std::shared_ptr<Request> take_next_request() {
+    std::shared_ptr<Request> request = std::move(session_.unresolved_calls_.front().request);
+    session_.unresolved_calls_.pop_front();
+    return request;
+  }
+
+  Session& session_;
+  std::function<void()> on_done_;
+  size_t encoded_count_ = 0;
+};
+
+void Session::resolve_calls(std::function<void()> on_done) {
+  if (!has_feature(nfs::kFeatureCallRecords)) abandon_resolution();
+  if (unresolved_calls_.empty()) return on_done();
+  submit(std::make_shared<CallResolution>(*this, std::move(on_done)));
+}
+
+void Session::abandon_resolution() {
+  for (UnresolvedCall& call : std::exchange(unresolved_calls_, {})) {
+    call.request->may_have_executed = true;
+    requeue_request(std::move(call.request));
+  }
+}
+
+}  // namespace rangefs::client

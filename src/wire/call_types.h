@@ -1,0 +1,45 @@
+#pragma once
+
+// The private operations of kFeatureCallRecords (docs/protocol.md).
+
+#include "wire/file_types.h"
+
+namespace rangefs::nfs {
+
+/// The server keeps a call record for at least this long.
+inline constexpr int64_t kCallRecordLifetimeSeconds = 15 * 24 * 3600;
+
+/// Makes the compound's mutation store `serial` atomically, as the record of the client's owner and
+/// the compound's slot.
+struct TagCallArgs {
+  static constexpr Op kOp = Op::kTagCall;
+  uint64_t serial = 0;
+};
+
+/// Asks whether a tagged call of an earlier session took effect.
+struct FindCallArgs {
+  static constexpr Op kOp = Op::kFindCall;
+  uint32_t slot_id = 0;
+  uint64_t serial = 0;
+};
+
+struct FindCallResult {
+  bool is_found = false;
+  uint64_t append_offset = 0;
+  std::string_view created_filehandle;
+};
+
+/// Writes all of `data` at the end of the file.
+struct AppendArgs {
+  static constexpr Op kOp = Op::kAppend;
+  Stateid stateid;
+  Stability stability = Stability::kFileSync;
+  std::string_view data;
+};
+
+struct AppendResult {
+  uint64_t offset = 0;
+  WriteResult write;
+};
+
+}  // namespace rangefs::nfs
