@@ -3,9 +3,13 @@
 #include "client/data/read_requests.h"
 #include "client/data/write_requests.h"
 #include "client/locking/lock_requests.h"
+#include "client/locking/write_and_unlock.h"
 
 namespace rangefs::client {
 namespace {
+
+/// The reply to a LOCK is cached, so it must fit the session's limit of 32 KiB.
+constexpr size_t kMaxAttachedReadSize = 30 << 10;
 
 void unlock_range(CoreState& core, const OpenReference& open, Range range, LockOwner owner,
                   Callback<void> callback) {
@@ -20,11 +24,14 @@ void lock_and_read(CoreState& core, RequestId id, const OpenReference& open,
   if (const auto usable = check_open(core, *open, nfs::kShareRead); !usable) {
     return callback(tl::make_unexpected(usable.error()));
   }
-  acquire_lock(core, id, open, request,
-               [&core, open, request, buffer, callback = std::move(callback)](Result<Grantor> grantor) mutable {
-                 if (!grantor) return callback(tl::make_unexpected(std::move(grantor.error())));
-                 read_locked_range(core, open, request, *grantor, buffer, std::move(callback));
-               });
+  const bool fits_reply = !buffer.empty() && buffer.size() <= kMaxAttachedReadSize;
+  const auto read = fits_reply ? std::make_shared<AttachedRead>(AttachedRead{buffer}) : nullptr;
+  auto on_locked = [&core, open, request, buffer, read, callback = std::move(callback)](Result<Grantor> grantor) mutable {
+    if (!grantor) return callback(tl::make_unexpected(std::move(grantor.error())));
+    if (read && read->byte_count) return callback(LockedRead{*grantor, *read->byte_count});
+    read_locked_range(core, open, request, *grantor, buffer, std::move(callback));
+  };
+  acquire_lock(core, id, open, request, std::move(on_locked), read);
 }
 
 void read_locked_range(CoreState& core, const OpenReference& open, const LockRequest& request,
@@ -42,12 +49,17 @@ void read_locked_range(CoreState& core, const OpenReference& open, const LockReq
 void write_and_unlock(CoreState& core, const OpenReference& open, Range range,
                       std::span<const std::byte> data, Stability stability, LockOwner owner,
                       Callback<void> callback) {
-  if (const auto valid = convert_range(range); !valid) return callback(tl::make_unexpected(valid.error()));
-  write_file(core, open, range.offset, data, stability,
-             [&core, open, range, owner, callback = std::move(callback)](Result<void> result) mutable {
-               if (!result) return callback(std::move(result));
-               unlock_range(core, open, range, owner, std::move(callback));
-             });
+  const Result<LockRange> lock_range = convert_range(range);
+  if (!lock_range) return callback(tl::make_unexpected(lock_range.error()));
+  auto on_tried = [&core, open, range, data, stability, owner, callback = std::move(callback)](const Result<bool>& is_done) mutable {
+    if (!is_done || *is_done) return callback(is_done.map([](bool) {}));
+    write_file(core, open, range.offset, data, stability,
+               [&core, open, range, owner, callback = std::move(callback)](Result<void> result) mutable {
+                 if (!result) return callback(std::move(result));
+                 unlock_range(core, open, range, owner, std::move(callback));
+               });
+  };
+  try_write_and_unlock(core, open, {open->resolve_owner(owner), *lock_range}, data, std::move(on_tried));
 }
 
 }  // namespace rangefs::client

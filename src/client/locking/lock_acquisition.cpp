@@ -24,8 +24,8 @@ constexpr Duration kMaxYieldTime = 1s;
 class AcquireOperation final : public LockOperation {
  public:
   AcquireOperation(CoreState& core, const OpenReference& open, const HeldLock& lock,
-                   Callback<Grantor> callback)
-      : LockOperation(core, open, lock), callback_(std::move(callback)) {}
+                   Callback<Grantor> callback, std::shared_ptr<AttachedRead> read)
+      : LockOperation(core, open, lock), callback_(std::move(callback)), read_(std::move(read)) {}
 
   void start(RequestId id, Timeout timeout) {
     is_blocking_ = timeout > kNoWait;
@@ -171,6 +171,7 @@ class AcquireOperation final : public LockOperation {
     phase_ = phase;
     epoch_ = core_.session.get_epoch();
     changes_.clear();
+    if (read_) read_->byte_count.reset();
     // RFC 8881 section 9.6: a nonblocking request ends an abandoned wait.
     changes_.is_blocking = phase == Phase::kAcquire && is_blocking_ && callback_;
     if (phase == Phase::kDowngrade || (phase == Phase::kAcquire && !is_downgrade())) {
@@ -207,7 +208,10 @@ class AcquireOperation final : public LockOperation {
     }
     is_notified_ = false;
     is_in_flight_ = encode_changes(builder);
-    if (is_in_flight_) return true;
+    if (is_in_flight_) {
+      encode_read(builder);
+      return true;
+    }
     handle_phase_end();
     return false;
   }
@@ -215,6 +219,7 @@ class AcquireOperation final : public LockOperation {
   void handle_results(Reply& reply) override {
     may_have_executed = is_in_flight_ = false;
     if (decode_changes(reply)) {
+      decode_read(reply);
       if (changes_.is_complete()) return handle_phase_end();
       return core_.session.submit(shared_from_this());
     }
@@ -233,6 +238,24 @@ class AcquireOperation final : public LockOperation {
     is_notification_expected_ = status == Status::kDenied && file_.server_notifies_waiters;
     needs_restore_ = needs_restore_ || changes_.get_completed_count() > 0;
     end_failed_attempt();
+  }
+
+  void encode_read(nfs::CompoundBuilder& builder) {
+    is_read_encoded_ = read_ && callback_ && phase_ == Phase::kAcquire && !is_downgrade();
+    if (!is_read_encoded_) return;
+    builder.add_operations(nfs::ReadArgs{file_.open_stateid, lock_.range.first,
+                                         static_cast<uint32_t>(read_->buffer.size())});
+  }
+
+  /// A failed or short read is left to the caller, which repeats it under the lock.
+  void decode_read(Reply& reply) {
+    nfs::ReadResult result;
+    if (!is_read_encoded_ || !callback_ || !reply.take_result(result) ||
+        result.data.size() > read_->buffer.size() ||
+        (result.data.size() < read_->buffer.size() && !result.is_end_of_file)) {
+      return;
+    }
+    read_->byte_count = result.data.copy(reinterpret_cast<char*>(read_->buffer.data()), result.data.size());
   }
 
   void submit_phase(Phase phase) {
@@ -273,6 +296,7 @@ class AcquireOperation final : public LockOperation {
   void wait_for_next_poll() {
     phase_ = Phase::kAcquire;
     changes_.clear();
+    if (read_) read_->byte_count.reset();
 
     const Duration interval =
         (is_notification_expected_ ? kMinNotifiedPollInterval : kMinPollInterval) *
@@ -294,6 +318,7 @@ class AcquireOperation final : public LockOperation {
   }
 
   Callback<Grantor> callback_;  // Empty once the call is complete or abandoned.
+  std::shared_ptr<AttachedRead> read_;
   Interruption interruption_;
   TimerQueue::Key poll_timer_;
   Phase phase_ = Phase::kAcquire;
@@ -302,6 +327,7 @@ class AcquireOperation final : public LockOperation {
   std::optional<TimePoint> yield_deadline_;
   bool has_requested_ranges_ = false;
   bool is_in_flight_ = false;
+  bool is_read_encoded_ = false;
   bool is_withdrawal_pending_ = false;
   bool awaits_withdrawal_ = false;
   bool needs_restore_ = false;
@@ -313,7 +339,7 @@ class AcquireOperation final : public LockOperation {
 }  // namespace
 
 void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,
-                  const LockRequest& request, Callback<Grantor> callback) {
+                  const LockRequest& request, Callback<Grantor> callback, std::shared_ptr<AttachedRead> read) {
   const Result<HeldLock> lock =
       check_open(core, *open, get_required_access(request.type)).and_then([&] {
         return convert_lock_request(*open, request);
@@ -327,7 +353,7 @@ void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,
     open->file->locks.take_contents().process_ids.try_emplace(lock->owner,
                                                               request.owner.process_id);
   }
-  auto operation = std::make_shared<AcquireOperation>(core, open, *lock, std::move(callback));
+  auto operation = std::make_shared<AcquireOperation>(core, open, *lock, std::move(callback), std::move(read));
   operation->start(id, request.timeout);
   enqueue_operation(core, *open->file, std::move(operation));
 }

@@ -14,8 +14,15 @@ namespace rangefs::client {
   return type == LockType::kShared ? nfs::kShareRead : nfs::kShareWrite;
 }
 
+/// A read of the start of a lock's range, for the compound that acquires the lock at the server.
+struct AttachedRead {
+  std::span<std::byte> buffer;
+  std::optional<size_t> byte_count;  ///< Set if the read was complete when the lock was granted.
+};
+
 void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,
-                  const LockRequest& request, Callback<Grantor> callback);
+                  const LockRequest& request, Callback<Grantor> callback,
+                  std::shared_ptr<AttachedRead> read = nullptr);
 
 /// Without a `range`, releases all locks of `owner` and its state at the server.
 void release_locks(CoreState& core, const OpenReference& open, OwnerId owner,

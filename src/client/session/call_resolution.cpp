@@ -47,6 +47,7 @@ class Session::CallResolution : public Request {
       } else if (session_.context_.now - request->send_time > kMaxCallAge) {
         request->handle_failure(make_errno_error(EIO, "the call's result is no longer known"));
       } else {
+        request->handle_missing_record();
         session_.requeue_request(std::move(request));
       }
     }

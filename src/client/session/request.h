@@ -67,6 +67,8 @@ class Request : public std::enable_shared_from_this<Request> {
   /// Called instead of `handle_reply` if the reply to a recorded call was lost with its session,
   /// and the call's mutation took effect. Precedes reclaim.
   virtual void handle_recorded_result(const nfs::FindCallResult& /*result*/) {}
+  /// The same if the mutation took no effect. The request is then encoded again.
+  virtual void handle_missing_record() {}
 
   EncodedCredentials credentials;  ///< Null means the client's default.
   Priority priority = Priority::kNormal;

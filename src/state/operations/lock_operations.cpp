@@ -202,6 +202,11 @@ Status execute_operation(Compound& compound, const nfs::LockTArgs& args) {
 Status execute_operation(Compound& compound, const nfs::LockUArgs& args) {
   RANGEFS_ASSIGN_OR_RETURN(lock, decode_lock(compound, args));
   ServerState& server = compound.get_server();
+  // The next holder must not get the lock while a crash could undo a write earlier in the compound.
+  if (compound.required_position > server.store.get_durable_position()) {
+    server.store.call_when_durable(compound.required_position, make_wake_callback(compound));
+    return kSuspended;
+  }
   const LockedFile file = server.files.lock_file(compound.current.file_id);
   RANGEFS_ASSIGN_OR_RETURN(
       state, find_state(compound, *file, resolve_current_stateid(compound, args.stateid)));
