@@ -50,8 +50,8 @@ class File {
   /// the wait for the lock. If the read fails, the owner holds nothing in the range afterwards.
   [[nodiscard]] Result<LockedRead> lock_and_read(const LockRequest& request,
                                                  std::span<std::byte> buffer) const;
-  /// `write` at `range.offset`, then `unlock`, in one round trip. If the write fails, the lock stays
-  /// held.
+  /// `write` at `range.offset`, then `unlock`, in one round trip. If the write fails, the lock
+  /// stays held.
   [[nodiscard]] Result<void> write_and_unlock(Range range, std::span<const std::byte> data,
                                               Stability stability = Stability::kStable,
                                               LockOwner owner = {}) const;

@@ -150,7 +150,7 @@ rangefs_status rangefs_get_statistics(rangefs_client* client, rangefs_statistics
                                                .handoff_count = counts.handoff_count,
                                                .reconnect_count = counts.reconnect_count,
                                                .lost_lock_count = counts.lost_lock_count,
-.cached_read_count = counts.cached_read_count},
+                                               .cached_read_count = counts.cached_read_count},
                                               statistics);
   });
 }

@@ -111,7 +111,8 @@ rangefs_status rangefs_read(rangefs_file* file, uint64_t offset, void* buffer, s
 rangefs_status rangefs_write(rangefs_file* file, uint64_t offset, const void* data, size_t size,
                              uint32_t flags) {
   return run_call(file, [&] {
-    return report_result(file->file.write(offset, convert_data(data, size), convert_write_flags(flags)));
+    return report_result(
+        file->file.write(offset, convert_data(data, size), convert_write_flags(flags)));
   });
 }
 

@@ -40,7 +40,8 @@ bool may_use_fast_path(const FilePointer& file) {
 }
 
 bool try_local_lock(const FilePointer& file, const LockRequest& request) {
-  return may_use_fast_path(file) && ClientCore::try_local_lock(*file->open, request, BootClock::now());
+  return may_use_fast_path(file) &&
+         ClientCore::try_local_lock(*file->open, request, BootClock::now());
 }
 
 bool try_local_unlock(const FilePointer& file, Range range, LockOwner owner) {
@@ -66,7 +67,8 @@ struct LocalAttempt {
   /// Does the rest. Requires the mutex.
   void continue_call(const OpenFile& file, RequestId id, const LockRequest& request,
                      std::span<std::byte> buffer, TimePoint now, Callback<LockedRead> done) const {
-    if (!is_locked) return file.get_core().lock_and_read(id, file.open, request, buffer, now, std::move(done));
+    if (!is_locked)
+      return file.get_core().lock_and_read(id, file.open, request, buffer, now, std::move(done));
     file.get_core().execute(now, [&](CoreState& core) {
       read_locked_range(core, file.open, request, Grantor::kLocal, buffer, std::move(done));
     });
@@ -191,7 +193,8 @@ void File::append_async(std::span<const std::byte> data, Stability stability,
   });
 }
 
-Result<LockedRead> File::lock_and_read(const LockRequest& request, std::span<std::byte> buffer) const {
+Result<LockedRead> File::lock_and_read(const LockRequest& request,
+                                       std::span<std::byte> buffer) const {
   const LocalAttempt attempt{open_file_, request, buffer};
   if (attempt.size) return LockedRead{Grantor::kLocal, *attempt.size};
   return call_blocking<LockedRead>(open_file_, [&](ClientCore& /*core*/, TimePoint now, auto done) {

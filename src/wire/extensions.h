@@ -31,8 +31,9 @@ inline constexpr Features kFeatureDirectoryLeases = 1 << 12;
 inline constexpr Features kFeatureCallRecords = 1 << 4;
 
 /// All that this build implements.
-inline constexpr Features kAllFeatures = kFeatureRanges | kFeatureCallRecords | kFeatureManyGroups | kFeatureProcesses |
-                                         kFeatureReplacedFiles | kFeatureDirectoryLeases;
+inline constexpr Features kAllFeatures = kFeatureRanges | kFeatureCallRecords | kFeatureManyGroups |
+                                         kFeatureProcesses | kFeatureReplacedFiles |
+                                         kFeatureDirectoryLeases;
 
 /// Sent once for each client ID.
 struct ExtensionsArgs {

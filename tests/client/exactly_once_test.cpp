@@ -20,7 +20,8 @@ class ExactlyOnceTest : public ClientFixture {
   /// Runs `call`. Once the server has answered it, runs `interleaved`, restarts the server and
   /// discards the answer.
   template <typename Call>
-  auto lose_reply(const Call& call, const std::function<void()>& interleaved = [] {}) {
+  auto lose_reply(
+      const Call& call, const std::function<void()>& interleaved = [] {}) {
     return restart_during_call(Direction::kToClient, call, interleaved);
   }
   template <typename Call>
@@ -147,9 +148,9 @@ TEST_F(ExactlyOnceTest, OpensTheReadOnlyFileThatItCreatedAfterARename) {
                               .mode = 0444,
                               .want_delegation = false,
                               .caller = Credentials{1234, 1234}};
-    const File file =
-        get_value(lose_reply([&] { return caller_.open("new", options); },
-                             [&] { get_value(other_.rename(other_root_, "new", other_root_, "moved")); }));
+    const File file = get_value(
+        lose_reply([&] { return caller_.open("new", options); },
+                   [&] { get_value(other_.rename(other_root_, "new", other_root_, "moved")); }));
     EXPECT_EQ(file.get_node().handle, get_value(caller_.resolve_path("moved")).handle);
     EXPECT_FALSE(caller_.resolve_path("new"));
   }

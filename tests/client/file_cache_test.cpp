@@ -97,6 +97,18 @@ TEST_F(FileCacheTest, DropsRepliesThatAChangeOvertook) {
   EXPECT_FALSE(read_text(2, 2));
 }
 
+TEST_F(FileCacheTest, ServesNeitherTheRangeNorTheSizeThatACallIsChanging) {
+  store_text(cache_, 0, "abcdef");
+  cache_.store_attributes({{.size = 6}}, cache_.get_version());
+  cache_.begin_change({2, 2});
+  EXPECT_EQ(read_text(0, 2), "ab");
+  EXPECT_EQ(read_text(4, 2), "ef");
+  for (const uint64_t offset : {1, 3, 5}) EXPECT_FALSE(read_text(offset, 2)) << offset;
+  EXPECT_EQ(cache_.get_attributes(), nullptr);
+  cache_.end_change({2, 2});
+  EXPECT_EQ(read_text(0, 9), "abcdef");
+}
+
 TEST_F(FileCacheTest, MovesTheEndOfTheFileWithAWrite) {
   store_text(cache_, 0, "head");
   cache_.store_attributes({{.size = 4}}, cache_.get_version());
@@ -112,7 +124,8 @@ TEST_F(FileCacheTest, MovesTheEndOfTheFileWithAWrite) {
 }
 
 TEST_F(FileCacheTest, KeepsTheWorkingSetDuringAScan) {
-  for (uint64_t index = 0; index < kCapacity / 2; ++index) store_text(cache_, index * kBlockSize, "x");
+  for (uint64_t index = 0; index < kCapacity / 2; ++index)
+    store_text(cache_, index * kBlockSize, "x");
   for (uint64_t index = 0; index < 10 * kCapacity; ++index) {
     store_text(other_cache_, index * kBlockSize, "s", AccessPattern::kScan);
   }

@@ -1,1 +1,1 @@
-rangefs_add_library(client_cache absl::flat_hash_map)
+rangefs_add_library(client_cache absl::flat_hash_map absl::inlined_vector)

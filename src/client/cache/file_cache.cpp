@@ -26,6 +26,11 @@ std::optional<size_t> FileCache::read_data(uint64_t offset, std::span<std::byte>
   const std::lock_guard lock{mutex_};
   const size_t size =
       std::min<uint64_t>(buffer.size(), end_of_file_ - std::min(offset, end_of_file_));
+  for (const Range& range : changing_ranges_) {
+    const bool overlaps = offset >= range.offset ? offset - range.offset < range.length
+                                                 : range.offset - offset < size;
+    if (overlaps || size < buffer.size()) return std::nullopt;
+  }
   for (size_t position = 0; position < size;) {
     const size_t begin = (offset + position) % Block::kSize;
     const size_t count = std::min(size - position, Block::kSize - begin);
@@ -53,6 +58,17 @@ uint64_t FileCache::find_missing_offset(uint64_t offset, uint64_t end) const {
     offset += entry->second->end - begin;
   }
   return end;
+}
+
+void FileCache::begin_change(Range range) {
+  const std::lock_guard lock{mutex_};
+  changing_ranges_.push_back(range);
+}
+
+void FileCache::end_change(Range range) {
+  const std::lock_guard lock{mutex_};
+  *std::ranges::find(changing_ranges_, range) = changing_ranges_.back();
+  changing_ranges_.pop_back();
 }
 
 void FileCache::track_io(PendingIo& io, uint64_t offset, uint64_t size) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <memory>
 #include <mutex>
@@ -41,6 +42,11 @@ class FileCache {
   /// The first offset in [offset, end) that a READ would have to fetch, or `end`.
   [[nodiscard]] uint64_t find_missing_offset(uint64_t offset, uint64_t end) const;
 
+  /// These enclose each call that changes `range` or the size. Meanwhile the range, the end of the
+  /// file and the attributes are not served: another client may already have seen the change.
+  void begin_change(Range range);
+  void end_change(Range range);
+
   /// Call it when a request for `size` bytes at `offset` is sent.
   void track_io(PendingIo& io, uint64_t offset, uint64_t size);
   /// Stores the result of a tracked READ, unless it was overtaken.
@@ -64,8 +70,8 @@ class FileCache {
   [[nodiscard]] uint64_t get_version() const { return version_; }
   /// Does nothing unless `version`, from the time of the request, is still current.
   void store_attributes(const VersionedAttributes& attributes, uint64_t version);
-  [[nodiscard]] const std::optional<VersionedAttributes>& get_attributes() const {
-    return attributes_;
+  [[nodiscard]] const VersionedAttributes* get_attributes() const {
+    return attributes_ && changing_ranges_.empty() ? &*attributes_ : nullptr;
   }
 
  private:
@@ -83,6 +89,7 @@ class FileCache {
   mutable std::mutex mutex_;
   absl::flat_hash_map<uint64_t, std::unique_ptr<Block>> blocks_;
   uint64_t end_of_file_ = kUnknownOffset;  // The file's size is at most this.
+  absl::InlinedVector<Range, 2> changing_ranges_;
 
   boost::intrusive::list<PendingIo, boost::intrusive::constant_time_size<false>> pending_ios_;
   std::optional<VersionedAttributes> attributes_;

@@ -1,10 +1,10 @@
 #include "client/core/client_core.h"
 
 #include "client/core/callback_service.h"
+#include "client/core/combined_calls.h"
 #include "client/core/file_lifecycle.h"
 #include "client/core/open_request.h"
 #include "client/core/recovery.h"
-#include "client/core/combined_calls.h"
 #include "client/data/read_requests.h"
 #include "client/data/write_requests.h"
 #include "client/locking/lock_operation.h"
@@ -171,7 +171,8 @@ void ClientCore::write(const OpenReference& file, uint64_t offset, std::span<con
 
 void ClientCore::append(const OpenReference& file, std::span<const std::byte> data,
                         Stability stability, TimePoint now, Callback<uint64_t> callback) {
-  execute(now, [&](CoreState& core) { append_file(core, file, data, stability, std::move(callback)); });
+  execute(now,
+          [&](CoreState& core) { append_file(core, file, data, stability, std::move(callback)); });
 }
 
 void ClientCore::lock_and_read(RequestId id, const OpenReference& file, const LockRequest& request,

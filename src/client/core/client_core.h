@@ -58,7 +58,8 @@ class ClientCore {
   void lock_and_read(RequestId id, const OpenReference& file, const LockRequest& request,
                      std::span<std::byte> buffer, TimePoint now, Callback<LockedRead> callback);
   void write_and_unlock(const OpenReference& file, Range range, std::span<const std::byte> data,
-                        Stability stability, LockOwner owner, TimePoint now, Callback<void> callback);
+                        Stability stability, LockOwner owner, TimePoint now,
+                        Callback<void> callback);
   void commit(const OpenReference& file, TimePoint now, Callback<void> callback);
   void close(const OpenReference& file, TimePoint now, Callback<void> callback);
 

@@ -26,7 +26,8 @@ void lock_and_read(CoreState& core, RequestId id, const OpenReference& open,
   }
   const bool fits_reply = !buffer.empty() && buffer.size() <= kMaxAttachedReadSize;
   const auto read = fits_reply ? std::make_shared<AttachedRead>(AttachedRead{buffer}) : nullptr;
-  auto on_locked = [&core, open, request, buffer, read, callback = std::move(callback)](Result<Grantor> grantor) mutable {
+  auto on_locked = [&core, open, request, buffer, read,
+                    callback = std::move(callback)](Result<Grantor> grantor) mutable {
     if (!grantor) return callback(tl::make_unexpected(std::move(grantor.error())));
     if (read && read->byte_count) return callback(LockedRead{*grantor, *read->byte_count});
     read_locked_range(core, open, request, *grantor, buffer, std::move(callback));
@@ -35,15 +36,16 @@ void lock_and_read(CoreState& core, RequestId id, const OpenReference& open,
 }
 
 void read_locked_range(CoreState& core, const OpenReference& open, const LockRequest& request,
-                       Grantor grantor, std::span<std::byte> buffer, Callback<LockedRead> callback) {
-  read_file(core, open, request.range.offset, buffer,
-            [&core, open, request, grantor, callback = std::move(callback)](Result<size_t> size) mutable {
-              if (size) return callback(LockedRead{grantor, *size});
-              unlock_range(core, open, request.range, request.owner,
-                           [error = std::move(size.error()), callback = std::move(callback)](const Result<void>&) {
-                             callback(tl::make_unexpected(error));
-                           });
-            });
+                       Grantor grantor, std::span<std::byte> buffer,
+                       Callback<LockedRead> callback) {
+  read_file(
+      core, open, request.range.offset, buffer,
+      [&core, open, request, grantor, callback = std::move(callback)](Result<size_t> size) mutable {
+        if (size) return callback(LockedRead{grantor, *size});
+        unlock_range(core, open, request.range, request.owner,
+                     [error = std::move(size.error()), callback = std::move(callback)](
+                         const Result<void>&) { callback(tl::make_unexpected(error)); });
+      });
 }
 
 void write_and_unlock(CoreState& core, const OpenReference& open, Range range,
@@ -51,15 +53,18 @@ void write_and_unlock(CoreState& core, const OpenReference& open, Range range,
                       Callback<void> callback) {
   const Result<LockRange> lock_range = convert_range(range);
   if (!lock_range) return callback(tl::make_unexpected(lock_range.error()));
-  auto on_tried = [&core, open, range, data, stability, owner, callback = std::move(callback)](const Result<bool>& is_done) mutable {
+  auto on_tried = [&core, open, range, data, stability, owner,
+                   callback = std::move(callback)](const Result<bool>& is_done) mutable {
     if (!is_done || *is_done) return callback(is_done.map([](bool) {}));
-    write_file(core, open, range.offset, data, stability,
-               [&core, open, range, owner, callback = std::move(callback)](Result<void> result) mutable {
-                 if (!result) return callback(std::move(result));
-                 unlock_range(core, open, range, owner, std::move(callback));
-               });
+    write_file(
+        core, open, range.offset, data, stability,
+        [&core, open, range, owner, callback = std::move(callback)](Result<void> result) mutable {
+          if (!result) return callback(std::move(result));
+          unlock_range(core, open, range, owner, std::move(callback));
+        });
   };
-  try_write_and_unlock(core, open, {open->resolve_owner(owner), *lock_range}, data, std::move(on_tried));
+  try_write_and_unlock(core, open, {open->resolve_owner(owner), *lock_range}, data,
+                       std::move(on_tried));
 }
 
 }  // namespace rangefs::client

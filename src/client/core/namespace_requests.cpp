@@ -76,13 +76,21 @@ void submit_setattr(CoreState& core, const std::string& handle, const OpenRefere
                     Callback<Attributes> callback) {
   FileState* file = core.find_file(handle);
   FilePin pin = file != nullptr ? FilePin{core, file->shared_from_this()} : FilePin{};
-  auto submit = [&core, handle, open, credentials, pin, values = AttributeValues{changes}, size = changes.size,
+  const Range changed_range = changes.size ? Range{*changes.size} : Range{0, 0};
+  if (file != nullptr) {
+    file->cache.begin_change(changed_range);
+    callback = [reference = file->shared_from_this(), changed_range, callback = std::move(callback)](Result<Attributes> result) {
+      reference->cache.end_change(changed_range);
+      callback(std::move(result));
+    };
+  }
+  auto submit = [&core, handle, open, credentials, pin, values = AttributeValues{changes}, size = changes.size, changed_range,
                  callback = std::move(callback)]() mutable {
     const uint64_t write_serial = pin.get() != nullptr ? pin->uncommitted.last_serial : 0;
-    const auto invalidate_cache = [&core, handle, size] {
+    const auto invalidate_cache = [&core, handle, changed_range] {
       FileState* changed_file = core.find_file(handle);
       if (changed_file == nullptr) return;
-      changed_file->cache.invalidate_range(size.value_or(0), size ? kToEndOfFile : 0);
+      changed_file->cache.invalidate_range(changed_range.offset, changed_range.length);
     };
     auto& request = submit_request<Attributes>(
         core, credentials, Effect::kModifies,

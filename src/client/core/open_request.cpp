@@ -297,7 +297,8 @@ class OpenRequest final : public Request {
   FilePin pin_;                         // Set if `file_` was open before that attempt.
   std::optional<HeldLock> first_lock_;  // Set if it is part of that attempt.
   LockChangeList lock_changes_;
-  std::optional<std::pair<Location, Creation>> creation_;  // Of a file that is now opened by handle.
+  std::optional<std::pair<Location, Creation>>
+      creation_;  // Of a file that is now opened by handle.
   bool needs_time_reset_ = false;
 };
 

@@ -75,7 +75,8 @@ uint64_t find_cacheable_end(const CoreState& core, FileState& file, uint64_t off
                             uint64_t limit) {
   uint64_t low_index = offset / Block::kSize;
   uint64_t high_index = std::min(limit, kMaxFileOffset) / Block::kSize;
-  for (uint64_t index = high_index; low_index < high_index; index = (low_index + high_index + 1) / 2) {
+  for (uint64_t index = high_index; low_index < high_index;
+       index = (low_index + high_index + 1) / 2) {
     if (may_cache_bytes(core, file, offset, index * Block::kSize - offset)) {
       low_index = index;
     } else {
@@ -92,9 +93,11 @@ void start_read_ahead(CoreState& core, const OpenReference& open, uint64_t missi
   FileState& file = *open->file;
   ReadAhead& state = file.read_ahead;
   const uint64_t window_size = get_window_size(core, state);
-  if (window_size == 0) return state.trigger_offset.store(kMaxFileOffset, std::memory_order_relaxed);
+  if (window_size == 0)
+    return state.trigger_offset.store(kMaxFileOffset, std::memory_order_relaxed);
   if (state.end_offset > end + 2 * kMaxWindowSize) state.end_offset = 0;  // Of an earlier scan.
-  if (missing_offset < std::min(end, state.end_offset) && find_fetch(file, missing_offset) == nullptr) {
+  if (missing_offset < std::min(end, state.end_offset) &&
+      find_fetch(file, missing_offset) == nullptr) {
     // What was read ahead has been evicted or invalidated, so a large window may be wasted again.
     state.end_offset = 0;
     return state.detector.restart_run(end);

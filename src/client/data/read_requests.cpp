@@ -29,7 +29,8 @@ class ReadStream final : public TransferStream {
     const uint64_t offset = call_->offset + position;
     // Whole blocks also serve the neighbors of a small record.
     const uint32_t prefix_size = offset % Block::kSize;
-    const uint32_t block_size = (prefix_size + size + Block::kSize - 1) / Block::kSize * Block::kSize;
+    const uint32_t block_size =
+        (prefix_size + size + Block::kSize - 1) / Block::kSize * Block::kSize;
     const bool reads_blocks = std::exchange(may_read_blocks_, false) &&
                               block_size <= core_.session.get_max_io_size() &&
                               core_.shared->block_pool.get_capacity_bytes() > 0 &&
@@ -85,7 +86,8 @@ void continue_read(CoreState& core, ReadCall call, bool reads_ahead) {
     return start_transfer<ReadStream>(core, std::move(call));
   }
   const uint64_t end = call.offset + call.size;
-  if (const auto size = file.cache.read_data(call.offset, {call.destination, call.size}, call.pattern)) {
+  if (const auto size =
+          file.cache.read_data(call.offset, {call.destination, call.size}, call.pattern)) {
     if (reads_ahead) start_read_ahead(core, open, end, end);
     ++file.ranges.server_read_count;
     ++core.statistics.cached_read_count;
@@ -125,8 +127,8 @@ void read_file(CoreState& core, const OpenReference& open, uint64_t offset,
 std::optional<size_t> try_cached_read(OpenInstance& open, uint64_t offset,
                                       std::span<std::byte> buffer, TimePoint now) {
   FileState& file = *open.file;
-  if (buffer.empty() || buffer.size() > kMaxSmallReadSize || offset > kMaxFileOffset - buffer.size() ||
-      (open.share_access & nfs::kShareRead) == 0) {
+  if (buffer.empty() || buffer.size() > kMaxSmallReadSize ||
+      offset > kMaxFileOffset - buffer.size() || (open.share_access & nfs::kShareRead) == 0) {
     return std::nullopt;
   }
   const uint64_t end = offset + buffer.size();

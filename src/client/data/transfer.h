@@ -9,8 +9,8 @@ namespace rangefs::client {
 inline constexpr uint64_t kMaxFileOffset = std::numeric_limits<int64_t>::max();
 
 /// True while no other client can change the `size` bytes at `offset`. `size` must be positive.
-[[nodiscard]] inline bool may_cache_bytes(const CoreState& core, const FileState& file, uint64_t offset,
-                                          uint64_t size) {
+[[nodiscard]] inline bool may_cache_bytes(const CoreState& core, const FileState& file,
+                                          uint64_t offset, uint64_t size) {
   return core.may_cache(file, {offset, offset + size - 1});
 }
 

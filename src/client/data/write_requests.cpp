@@ -12,6 +12,8 @@ namespace {
 /// The cache keeps written records, but not the data of a bulk copy.
 constexpr size_t kMaxCachedWriteSize = 64 << 10;
 
+constexpr Range kNoBytes{0, 0};
+
 std::string_view view_data(std::span<const std::byte> data) {
   return {reinterpret_cast<const char*>(data.data()), data.size()};
 }
@@ -24,6 +26,7 @@ struct WriteCall : Transfer {
   std::span<const std::byte> data;
   Stability stability = Stability::kStable;
   Callback<void> callback;
+  bool is_changing = false;  ///< A WRITE has been sent.
 };
 
 class WriteStream final : public TransferStream {
@@ -46,6 +49,8 @@ class WriteStream final : public TransferStream {
  private:
   void encode_chunk(nfs::CompoundBuilder& builder, size_t position, uint32_t size) override {
     const uint64_t offset = call_->offset + position;
+    if (!std::exchange(call_->is_changing, true))
+      file_.cache.begin_change({call_->offset, call_->size});
     attempt_ = begin_write_attempt(core_, file_, call_->stability);
     earlier_serial_ = file_.uncommitted.last_serial;
     if (call_->size <= kMaxCachedWriteSize && may_cache_bytes(core_, file_, offset, size)) {
@@ -77,6 +82,7 @@ class WriteStream final : public TransferStream {
   }
 
   void complete_transfer() override {
+    if (call_->is_changing) file_.cache.end_change({call_->offset, call_->size});
     if (!call_->error) return complete_once(call_->callback, {});
     file_.cache.invalidate_range(call_->offset, call_->size);
     complete_once(call_->callback, tl::make_unexpected(*call_->error));
@@ -85,7 +91,7 @@ class WriteStream final : public TransferStream {
   std::shared_ptr<WriteCall> call_;
   PendingIo io_;
   std::optional<Stability> attempt_;  // Set while a WRITE is in flight.
-  uint64_t earlier_serial_ = 0;  // Of the last write that was acknowledged before it was sent.
+  uint64_t earlier_serial_ = 0;       // Of the last write that was acknowledged before it was sent.
 };
 
 /// An unanswered APPEND is repeated only if the server has no record of it. An acknowledged
@@ -103,6 +109,7 @@ class AppendRequest final : public Request {
     credentials = open->credentials;
     priority = Priority::kStorage;
     is_recorded = true;
+    file_->cache.begin_change(kNoBytes);
   }
 
   bool encode(nfs::CompoundBuilder& builder) override {
@@ -159,9 +166,9 @@ class AppendRequest final : public Request {
       return tl::make_unexpected(make_errno_error(EOPNOTSUPP, "the server has no atomic append"));
     }
     if (data_.size() <= core_.session.get_max_io_size()) return {};
-    return tl::make_unexpected(
-        make_errno_error(EMSGSIZE, fmt::format("append size={} exceeds {}", data_.size(),
-                                               core_.session.get_max_io_size())));
+    return tl::make_unexpected(make_errno_error(
+        EMSGSIZE,
+        fmt::format("append size={} exceeds {}", data_.size(), core_.session.get_max_io_size())));
   }
 
   void end_attempt() {
@@ -178,6 +185,7 @@ class AppendRequest final : public Request {
 
   void finish_call(Result<uint64_t> result) {
     end_attempt();
+    file_->cache.end_change(kNoBytes);
     pin_.release();
     complete_once(callback_, std::move(result));
   }
@@ -202,8 +210,10 @@ void write_file(CoreState& core, const OpenReference& open, uint64_t offset,
     return callback(tl::make_unexpected(
         make_errno_error(EFBIG, fmt::format("write offset={} size={}", offset, data.size()))));
   }
-  start_transfer<WriteStream>(
-      core, WriteCall{{.open = open, .offset = offset, .size = data.size()}, data, stability, std::move(callback)});
+  start_transfer<WriteStream>(core, WriteCall{{.open = open, .offset = offset, .size = data.size()},
+                                              data,
+                                              stability,
+                                              std::move(callback)});
 }
 
 void append_file(CoreState& core, const OpenReference& open, std::span<const std::byte> data,

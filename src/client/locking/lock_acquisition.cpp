@@ -255,7 +255,8 @@ class AcquireOperation final : public LockOperation {
         (result.data.size() < read_->buffer.size() && !result.is_end_of_file)) {
       return;
     }
-    read_->byte_count = result.data.copy(reinterpret_cast<char*>(read_->buffer.data()), result.data.size());
+    read_->byte_count =
+        result.data.copy(reinterpret_cast<char*>(read_->buffer.data()), result.data.size());
   }
 
   void submit_phase(Phase phase) {
@@ -339,7 +340,8 @@ class AcquireOperation final : public LockOperation {
 }  // namespace
 
 void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,
-                  const LockRequest& request, Callback<Grantor> callback, std::shared_ptr<AttachedRead> read) {
+                  const LockRequest& request, Callback<Grantor> callback,
+                  std::shared_ptr<AttachedRead> read) {
   const Result<HeldLock> lock =
       check_open(core, *open, get_required_access(request.type)).and_then([&] {
         return convert_lock_request(*open, request);
@@ -353,7 +355,8 @@ void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,
     open->file->locks.take_contents().process_ids.try_emplace(lock->owner,
                                                               request.owner.process_id);
   }
-  auto operation = std::make_shared<AcquireOperation>(core, open, *lock, std::move(callback), std::move(read));
+  auto operation =
+      std::make_shared<AcquireOperation>(core, open, *lock, std::move(callback), std::move(read));
   operation->start(id, request.timeout);
   enqueue_operation(core, *open->file, std::move(operation));
 }

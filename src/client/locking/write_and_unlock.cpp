@@ -8,7 +8,8 @@ namespace {
 
 bool may_combine(const CoreState& core, const FileState& file, LockRange range, size_t size) {
   return core.session.has_feature(nfs::kFeatureCallRecords) && size > 0 &&
-         size <= core.session.get_max_io_size() && file.delegation == DelegationState::kNone &&
+         size <= range.get_length() && size <= core.session.get_max_io_size() &&
+         file.delegation == DelegationState::kNone &&
          file.locks.get_delegated_bytes().list_gaps(range) == std::vector{range};
 }
 
@@ -56,7 +57,8 @@ class WriteUnlockOperation final : public LockOperation {
       core_.lose_file(file_, nfs::Status::kServerFault);
       return false;
     }
-    if (may_combine(core_, file_, lock_.range, data_.size()) && file_.owners.at(lock_.owner).stateid) {
+    if (may_combine(core_, file_, lock_.range, data_.size()) &&
+        file_.owners.at(lock_.owner).stateid) {
       released_locks_ = get_table().list_locks(lock_.owner, lock_.range);
     }
     if (released_locks_.empty()) {
@@ -64,8 +66,11 @@ class WriteUnlockOperation final : public LockOperation {
       return false;
     }
     get_table().release_lock(lock_.owner, lock_.range);
-    builder.add_operations(nfs::WriteArgs{file_.open_stateid, lock_.range.first, nfs::Stability::kFileSync,
-                                          {reinterpret_cast<const char*>(data_.data()), data_.size()}});
+    builder.add_operations(
+        nfs::WriteArgs{file_.open_stateid,
+                       lock_.range.first,
+                       nfs::Stability::kFileSync,
+                       {reinterpret_cast<const char*>(data_.data()), data_.size()}});
     changes_.clear();
     changes_.add_change({lock_.owner, lock_.range, LockAction::kUnlock});
     return encode_changes(builder);
@@ -113,11 +118,13 @@ class WriteUnlockOperation final : public LockOperation {
 
 void try_write_and_unlock(CoreState& core, const OpenReference& open, const HeldLock& lock,
                           std::span<const std::byte> data, Callback<bool> callback) {
-  if (!check_open(core, *open, nfs::kShareWrite) || !may_combine(core, *open->file, lock.range, data.size())) {
+  if (!check_open(core, *open, nfs::kShareWrite) ||
+      !may_combine(core, *open->file, lock.range, data.size())) {
     return callback(false);
   }
-  enqueue_operation(core, *open->file,
-                    std::make_shared<WriteUnlockOperation>(core, open, lock, data, std::move(callback)));
+  enqueue_operation(
+      core, *open->file,
+      std::make_shared<WriteUnlockOperation>(core, open, lock, data, std::move(callback)));
 }
 
 }  // namespace rangefs::client

@@ -162,7 +162,8 @@ void Session::send_request(std::shared_ptr<Request> request) {
                                              .cache_this = !request->is_idempotent});
   slot.call_serial = 0;
   if (request->is_recorded && has_feature(nfs::kFeatureCallRecords)) {
-    slot.call_serial = request->fixed_call_serial != 0 ? request->fixed_call_serial : allocate_call_serial();
+    slot.call_serial =
+        request->fixed_call_serial != 0 ? request->fixed_call_serial : allocate_call_serial();
     slot.call.add_operations(nfs::TagCallArgs{slot.call_serial});
   }
   if (!request->encode(slot.call)) return;
@@ -283,7 +284,8 @@ void Session::handle_sequence_error(uint32_t slot_index, Status status) {
 void Session::discard_session() {
   std::vector<UnresolvedCall> calls;
   for (uint32_t index = 0; index < slots_.size(); ++index) {
-    if (slots_[index].request) calls.push_back({index, slots_[index].call_serial, release_slot(index)});
+    if (slots_[index].request)
+      calls.push_back({index, slots_[index].call_serial, release_slot(index)});
   }
   std::stable_sort(calls.begin(), calls.end(), [](const auto& left, const auto& right) {
     return left.request->send_time > right.request->send_time;

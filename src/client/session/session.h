@@ -90,7 +90,9 @@ class Session {
   void set_idle_timeout(Duration timeout) { idle_timeout_ = timeout; }
   [[nodiscard]] bool needs_connection() const;
 
-  [[nodiscard]] bool is_ready() const { return phase_ == Phase::kBound && !needs_reclaim_ && unresolved_calls_.empty(); }
+  [[nodiscard]] bool is_ready() const {
+    return phase_ == Phase::kBound && !needs_reclaim_ && unresolved_calls_.empty();
+  }
   /// Changes when the server loses the client's state. Stateids of other epochs are invalid.
   [[nodiscard]] uint64_t get_epoch() const { return epoch_; }
   [[nodiscard]] bool is_server_rangefs() const { return is_server_rangefs_; }
@@ -152,7 +154,8 @@ class Session {
   std::shared_ptr<Request> release_slot(uint32_t slot_index);
   void discard_session();
   void requeue_request(std::shared_ptr<Request> request);
-  /// Asks the server about the unresolved calls, then calls `on_done` unless the session ends first.
+  /// Asks the server about the unresolved calls, then calls `on_done` unless the session ends
+  /// first.
   void resolve_calls(std::function<void()> on_done);
   void abandon_resolution();
   void update_lease_state();

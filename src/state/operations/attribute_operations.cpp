@@ -81,7 +81,8 @@ Status execute_operation(Compound& compound, const nfs::SetAttrArgs& args) {
     RANGEFS_RETURN_IF_ERROR(guard_truncation(compound, *file, metadata.size, *update.size));
   }
   RANGEFS_RETURN_IF_ERROR(wait_for_directory_leases(compound, {get_directory_id(metadata)}));
-  RANGEFS_ASSIGN_OR_RETURN(position, store.update_metadata(file->id, update, compound.get_call_record()));
+  RANGEFS_ASSIGN_OR_RETURN(position,
+                           store.update_metadata(file->id, update, compound.get_call_record()));
   record_update(compound, metadata, update);
   compound.require_durable(position);
   compound.reply(args.attributes.mask);

@@ -94,7 +94,8 @@ Status execute_operation(Compound& compound, const nfs::CreateArgs& args) {
   if (store.lookup_name(directory.file_id, args.name)) return Status::kExist;
   RANGEFS_RETURN_IF_ERROR(authorize_creation(compound.caller, directory, file));
   RANGEFS_RETURN_IF_ERROR(wait_for_directory_leases(compound, {directory.file_id}));
-  RANGEFS_ASSIGN_OR_RETURN(created, store.create_file(directory.file_id, args.name, file, compound.get_call_record()));
+  RANGEFS_ASSIGN_OR_RETURN(
+      created, store.create_file(directory.file_id, args.name, file, compound.get_call_record()));
   compound.require_durable(created.position);
   compound.reply(nfs::CreateResult{get_change_info(compound, directory), args.attributes.mask});
   set_current_file(compound, created.metadata);
@@ -114,7 +115,8 @@ Status execute_operation(Compound& compound, const nfs::LinkArgs& args) {
   RANGEFS_RETURN_IF_ERROR(check_io_permissions(compound.caller, source, nfs::kShareBoth));
   RANGEFS_ASSIGN_OR_RETURN(file, lock_for_name_change(compound, source));
   RANGEFS_RETURN_IF_ERROR(wait_for_directory_leases(compound, {directory.file_id}));
-  RANGEFS_ASSIGN_OR_RETURN(position, store.link_file(file->id, directory.file_id, args.name, compound.get_call_record()));
+  RANGEFS_ASSIGN_OR_RETURN(position, store.link_file(file->id, directory.file_id, args.name,
+                                                     compound.get_call_record()));
   compound.require_durable(position);
   compound.reply(get_change_info(compound, directory));
   return Status::kOk;
@@ -130,7 +132,8 @@ Status execute_operation(Compound& compound, const nfs::RemoveArgs& args) {
   if (has_share_conflict(compound, *file, nfs::kShareWrite, 0)) return Status::kFileOpen;
   RANGEFS_RETURN_IF_ERROR(
       wait_for_directory_leases(compound, {directory.file_id, get_directory_id(metadata)}));
-  RANGEFS_ASSIGN_OR_RETURN(position, store.remove_entry(directory.file_id, args.name, compound.get_call_record()));
+  RANGEFS_ASSIGN_OR_RETURN(
+      position, store.remove_entry(directory.file_id, args.name, compound.get_call_record()));
   record_removal(compound, directory.file_id, args.name);
   mark_if_orphan(store, *file);
   compound.require_durable(position);
@@ -170,9 +173,10 @@ Status execute_operation(Compound& compound, const nfs::RenameArgs& args) {
                    target ? get_directory_id(*target) : 0}));
     compound.get_server().directory_leases.copy_lease(
         source_directory.file_id, target_directory.file_id, compound.get_client().serial);
-    RANGEFS_ASSIGN_OR_RETURN(position,
-                             store.rename_entry(source_directory.file_id, args.source_name,
-                                                target_directory.file_id, args.target_name, compound.get_call_record()));
+    RANGEFS_ASSIGN_OR_RETURN(
+        position,
+        store.rename_entry(source_directory.file_id, args.source_name, target_directory.file_id,
+                           args.target_name, compound.get_call_record()));
     record_rename(compound, args, target.has_value());
     if (target_file) {
       mark_if_orphan(store, *target_file);

@@ -48,7 +48,8 @@ Status store_guarded_data(Compound& compound, FileState& file, const nfs::WriteA
 }
 
 /// Appends a WriteResult to the reply.
-Status write_data(Compound& compound, FileState& file, const FileMetadata& metadata, const nfs::WriteArgs& args) {
+Status write_data(Compound& compound, FileState& file, const FileMetadata& metadata,
+                  const nfs::WriteArgs& args) {
   if (args.stability > nfs::Stability::kFileSync) return Status::kBadXdr;
   Store& store = compound.get_store();
   RANGEFS_RETURN_IF_ERROR(authorize_io(compound, file, metadata, args.stateid, nfs::kShareWrite,
@@ -122,7 +123,8 @@ Status execute_operation(Compound& compound, const nfs::AppendArgs& args) {
   RANGEFS_ASSIGN_OR_RETURN(metadata, compound.get_store().get_metadata(file->id));
   set_append_offset(compound, metadata.size);
   compound.reply(metadata.size);
-  return write_data(compound, *file, metadata, {args.stateid, metadata.size, args.stability, args.data});
+  return write_data(compound, *file, metadata,
+                    {args.stateid, metadata.size, args.stability, args.data});
 }
 
 Status execute_operation(Compound& compound, const nfs::CommitArgs& args) {

@@ -30,7 +30,8 @@ struct OpenTarget {
 };
 
 uint64_t get_create_verifier(const Compound& compound, const nfs::CreateHow& create) {
-  if (create.mode < CreateMode::kExclusive) return compound.call_record.value_or(CallRecord{}).serial;
+  if (create.mode < CreateMode::kExclusive)
+    return compound.call_record.value_or(CallRecord{}).serial;
   return std::max(boost::endian::load_big_u64(create.verifier.data()), uint64_t{1});
 }
 
@@ -38,7 +39,8 @@ NfsResult<OpenTarget> create_or_find_file(Compound& compound, const FileMetadata
                                           std::string_view name, const nfs::CreateHow& create) {
   Store& store = compound.get_store();
   RANGEFS_ASSIGN_OR_RETURN(requested, decode_update(store, create.attributes));
-  NewFile new_file{.metadata = requested.update, .create_verifier = get_create_verifier(compound, create)};
+  NewFile new_file{.metadata = requested.update,
+                   .create_verifier = get_create_verifier(compound, create)};
   const std::scoped_lock lock{compound.get_server().namespace_mutex};
   const auto existing = lookup_child(compound, directory.file_id, name);
   if (existing) {
@@ -55,7 +57,8 @@ NfsResult<OpenTarget> create_or_find_file(Compound& compound, const FileMetadata
   if (existing.error() != Status::kNoEnt) return Failure{existing.error()};
   RANGEFS_RETURN_IF_ERROR(authorize_creation(compound.caller, directory, new_file));
   RANGEFS_RETURN_IF_ERROR(wait_for_directory_leases(compound, {directory.file_id}));
-  RANGEFS_ASSIGN_OR_RETURN(created, store.create_file(directory.file_id, name, new_file, compound.get_call_record()));
+  RANGEFS_ASSIGN_OR_RETURN(
+      created, store.create_file(directory.file_id, name, new_file, compound.get_call_record()));
   compound.require_durable(created.position);
   compound.progress.created_file_id = created.metadata.file_id;
   return OpenTarget{.file_id = created.metadata.file_id, .is_created = true};
@@ -65,11 +68,14 @@ NfsResult<OpenTarget> create_or_find_file(Compound& compound, const FileMetadata
 bool is_created_by_call(const Compound& compound) {
   if (!compound.call_record || compound.call_record->serial == 0) return false;
   const auto file = compound.get_store().get_metadata(compound.current.file_id);
-  return file && file->create_verifier == compound.call_record->serial && compound.caller.is_owner_of(*file);
+  return file && file->create_verifier == compound.call_record->serial &&
+         compound.caller.is_owner_of(*file);
 }
 
 NfsResult<OpenTarget> find_target(Compound& compound, const nfs::OpenArgs& args) {
-  if (!args.claim.has_name()) return OpenTarget{.file_id = compound.current.file_id, .is_created = is_created_by_call(compound)};
+  if (!args.claim.has_name())
+    return OpenTarget{.file_id = compound.current.file_id,
+                      .is_created = is_created_by_call(compound)};
   RANGEFS_ASSIGN_OR_RETURN(directory,
                            get_parent_directory(compound, compound.current, args.claim.name));
   Store& store = compound.get_store();

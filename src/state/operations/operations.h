@@ -27,8 +27,8 @@ namespace rangefs {
   X(ListDisconnectedArgs)                  \
   X(ReleaseDeadArgs)                       \
   X(ReportWaitsArgs)                       \
-  X(TagCallArgs) \
-  X(FindCallArgs) \
+  X(TagCallArgs)                           \
+  X(FindCallArgs)                          \
   X(SequenceArgs)                          \
   X(BackchannelCtlArgs)                    \
   X(ReclaimCompleteArgs)                   \
@@ -74,7 +74,7 @@ namespace rangefs {
   X(DeallocateArgs)                   \
   X(SeekArgs)                         \
   X(ReadArgs)                         \
-  X(AppendArgs) \
+  X(AppendArgs)                       \
   X(WriteArgs)                        \
   X(CommitArgs)
 

@@ -24,7 +24,8 @@ uint64_t compute_record_id(const Client& client, uint32_t slot_id) {
 
 void note_slot(Client& client, uint32_t slot_id) {
   uint32_t count = client.recorded_slot_count.load(std::memory_order_relaxed);
-  while (count <= slot_id && !client.recorded_slot_count.compare_exchange_weak(count, slot_id + 1)) {
+  while (count <= slot_id &&
+         !client.recorded_slot_count.compare_exchange_weak(count, slot_id + 1)) {
   }
 }
 
@@ -63,7 +64,8 @@ void set_append_offset(Compound& compound, uint64_t offset) {
 Status reply_call_record(Compound& compound, const nfs::FindCallArgs& args) {
   if (is_predecessor_executing(compound.get_server(), compound.get_client())) return Status::kDelay;
   Store& store = compound.get_store();
-  const auto record = store.find_call_record(compute_record_id(compound.get_client(), args.slot_id));
+  const auto record =
+      store.find_call_record(compute_record_id(compound.get_client(), args.slot_id));
   if (!record || record->serial != args.serial) {
     compound.reply(nfs::FindCallResult{});
     return Status::kOk;
@@ -76,7 +78,8 @@ Status reply_call_record(Compound& compound, const nfs::FindCallArgs& args) {
     result.append_offset = record->result & ~kOffsetFlag;
   } else if (record->result != 0) {
     // A file that has been removed since gets a stale filehandle.
-    const uint64_t generation = store.get_metadata(record->result).value_or(FileMetadata{}).generation;
+    const uint64_t generation =
+        store.get_metadata(record->result).value_or(FileMetadata{}).generation;
     handle = encode_filehandle(compound.get_server(), record->result, generation);
     result.created_filehandle = handle;
   }

@@ -90,6 +90,8 @@ class Application {
 
   // application_data.cpp
   void access_unlocked_record();
+  /// `buffer_` has the result of a read that began at `start_step`.
+  void check_read(size_t record_index, Step start_step, size_t byte_count);
   void read_record(size_t record_index);
   void write_record(size_t record_index);
   void truncate_file();

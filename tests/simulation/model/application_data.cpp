@@ -31,18 +31,21 @@ void Application::access_unlocked_record() {
   write_record(record_index);
 }
 
+void Application::check_read(size_t record_index, Step start_step, size_t byte_count) {
+  uint64_t value = 0;
+  std::memcpy(&value, buffer_.data(), std::min(byte_count, sizeof value));
+  scheduler_.trace("{} reads value {}", holder_.name, value);
+  oracle_.record_read(make_access(record_index), start_step, value);
+  if (value != 0) minimum_size_ = record_index * parameters_.record_size + sizeof value;
+}
+
 void Application::read_record(size_t record_index) {
   OpenFile& file = get_record_file();
   const uint64_t offset = record_index * parameters_.record_size;
   buffer_.assign(scheduler_.draw_percent(50) ? sizeof(uint64_t) : parameters_.record_size, {});
   const auto handle_result = [=, this,
                               step = oracle_.advance_step()](const Result<size_t>& result) {
-    uint64_t value = 0;
-    if (!result) return;
-    std::memcpy(&value, buffer_.data(), std::min(*result, sizeof value));
-    scheduler_.trace("{} reads value {}", holder_.name, value);
-    oracle_.record_read(make_access(record_index), step, value);
-    if (value != 0) minimum_size_ = offset + sizeof value;
+    if (result) check_read(record_index, step, *result);
   };
   get_core(file).read(
       file.reference, offset, buffer_, read_clock(),
@@ -66,13 +69,28 @@ void Application::write_record(size_t record_index) {
     minimum_size_ = (record_index + 1) * buffer_.size();
     if (has_data_file()) scheduler_.count_event("guarded_writes");
   };
-  get_core(file).write(file.reference, record_index * buffer_.size(), buffer_,
-                       is_stable ? client::Stability::kStable : client::Stability::kUnstable,
-                       read_clock(),
-                       begin_call<void>(file,
-                                        fmt::format("write {}, value {}, {}", record_index,
-                                                    write.value, is_stable ? "stable" : "unstable"),
-                                        true, handle_result));
+  const auto stability = is_stable ? client::Stability::kStable : client::Stability::kUnstable;
+  const std::string description = fmt::format("write {}, value {}, {}", record_index, write.value,
+                                              is_stable ? "stable" : "unstable");
+  if (has_data_file() || holder_.modes[record_index] != Mode::kExclusive ||
+      !scheduler_.draw_percent(30)) {
+    return get_core(file).write(file.reference, record_index * buffer_.size(), buffer_, stability,
+                                read_clock(),
+                                begin_call<void>(file, description, true, handle_result));
+  }
+  scheduler_.count_event("combined_writes");
+  const RecordRange range{record_index, record_index};
+  oracle_.record_release(holder_, range, Mode::kUnlocked);
+  std::erase(unread_records_, record_index);
+  get_core(file).write_and_unlock(
+      file.reference, convert_range(range), buffer_, stability, owner_, read_clock(),
+      begin_call<void>(file, description + ", and unlock", true,
+                       [=, this](const Result<void>& result) {
+                         handle_result(result);
+                         minimum_size_ = 0;
+                         if (!result && !lock_file_.is_lost)
+                           oracle_.record_grant(holder_, range, Mode::kExclusive);
+                       }));
 }
 
 void Application::truncate_file() {

@@ -44,11 +44,28 @@ void Application::lock_range(RecordRange range, Mode mode, client::Timeout timeo
     for (size_t index = range.first; index <= range.last; ++index) unread_records_.push_back(index);
   };
   const client::RequestId id = make_request_id(lock_file_);
+  const client::LockRequest request = make_request(range, mode, timeout);
+  const std::string description =
+      fmt::format("lock {}, timeout {}", describe_lock(range, mode), timeout);
+  const bool has_bounded_wait = timeout == client::kNoWait;
+  // A failed read releases the range, so the owner must hold nothing yet.
+  if (has_data_file() || !may_read() || has_locks() || !scheduler_.draw_percent(30)) {
+    return get_core(lock_file_)
+        .lock(id, lock_file_.reference, request, read_clock(),
+              begin_call<Grantor>(lock_file_, description, has_bounded_wait, handle_result));
+  }
+  scheduler_.count_event("combined_reads");
+  buffer_.assign(parameters_.record_size, {});
+  const auto handle_read =
+      [=, this, step = oracle_.advance_step()](const Result<client::LockedRead>& result) {
+        // The lease can end between a local grant and its read.
+        handle_result(result.map([](const auto& /*read*/) { return Grantor::kServer; }));
+        if (result && !lock_file_.is_lost) check_read(range.first, step, result->byte_count);
+      };
   get_core(lock_file_)
-      .lock(id, lock_file_.reference, make_request(range, mode, timeout), read_clock(),
-            begin_call<Grantor>(
-                lock_file_, fmt::format("lock {}, timeout {}", describe_lock(range, mode), timeout),
-                timeout == client::kNoWait, handle_result));
+      .lock_and_read(id, lock_file_.reference, request, buffer_, read_clock(),
+                     begin_call<client::LockedRead>(lock_file_, description + ", and read",
+                                                    has_bounded_wait, handle_read));
 }
 
 void Application::lock_random_range(RecordRange range, size_t exclusive_percent) {
