@@ -44,7 +44,7 @@ tl::expected<void, HeldLock> LockTable::acquire_lock(const HeldLock& lock) {
     array_.push_back(lock);
     return {};
   }
-  if (const auto conflict = find_conflict(lock)) return tl::make_unexpected(*conflict);
+  if (const auto conflict = find_any_conflict(lock)) return tl::make_unexpected(*conflict);
   if (index_ && std::none_of(array_.begin(), array_.end(), is_touching) &&
       !index_->find_first_lock(lock.owner, include_adjacent_bytes(lock.range))) {
     if (array_.size() == kMaximumUnindexedCount) move_array_to_index();
@@ -56,6 +56,17 @@ tl::expected<void, HeldLock> LockTable::acquire_lock(const HeldLock& lock) {
 }
 
 std::optional<HeldLock> LockTable::find_conflict(const HeldLock& lock) const {
+  std::optional<HeldLock> conflict = find_any_conflict(lock);
+  while (conflict && conflict->range.first > lock.range.first) {
+    const LockRange lower_range{lock.range.first, conflict->range.first - 1};
+    const auto lower_conflict = find_any_conflict({lock.owner, lower_range, lock.kind});
+    if (!lower_conflict) break;
+    conflict = lower_conflict;
+  }
+  return conflict;
+}
+
+std::optional<HeldLock> LockTable::find_any_conflict(const HeldLock& lock) const {
   for (const HeldLock& held : array_) {
     if (held.conflicts_with(lock)) return held;
   }

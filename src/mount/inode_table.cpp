@@ -69,6 +69,8 @@ Inode& InodeTable::add_reference(const client::Node& node) {
     inode->inode_number = make_inode_number(node.attributes);
     if (node.attributes.type == client::FileType::kDirectory) {
       inode->directory = std::make_unique<DirectoryState>();
+      inode->has_alias = std::ranges::any_of(
+          detached_directories_, [&](const auto& other) { return other->handle == node.handle; });
     }
   }
   ++inode->lookup_count;
@@ -80,8 +82,46 @@ void InodeTable::remove_references(fuse_ino_t node_id, uint64_t reference_count)
   const std::lock_guard lock(mutex_);
   Inode& inode = get_inode(node_id);
   inode.lookup_count -= reference_count;
-  if (inode.lookup_count == 0)
+  if (inode.lookup_count > 0) return;
+  if (inode.directory) move_directory(inode, {});
+  if (detached_directories_.erase(inode.shared_from_this()) == 0) {
     inodes_.erase(std::pair{inode.handle.group_index, inode.handle.bytes});
+  }
+}
+
+void InodeTable::move_directory(Inode& directory, std::pair<fuse_ino_t, std::string> location) {
+  const auto entry = directory_by_location_.find(directory.location);
+  if (entry != directory_by_location_.end() && entry->second == &directory) {
+    directory_by_location_.erase(entry);
+  }
+  directory.location = std::move(location);
+  if (directory.location.first != 0) directory_by_location_[directory.location] = &directory;
+}
+
+void InodeTable::set_location(Inode& directory, fuse_ino_t parent, std::string_view name) {
+  const std::lock_guard lock(mutex_);
+  move_directory(directory, {parent, std::string{name}});
+}
+
+void InodeTable::record_rename(fuse_ino_t source_parent, const std::string& source_name,
+                               fuse_ino_t target_parent, const std::string& target_name) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = directory_by_location_.find(std::pair{source_parent, source_name});
+  if (entry != directory_by_location_.end()) move_directory(*entry->second, {target_parent, target_name});
+}
+
+bool InodeTable::has_other_parent(const client::Handle& directory, fuse_ino_t parent) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = inodes_.find(std::pair{directory.group_index, directory.bytes});
+  return entry != inodes_.end() && entry->second.get() != root_ && entry->second->location.first != parent;
+}
+
+void InodeTable::detach_directory(const client::Handle& directory) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = inodes_.extract(std::pair{directory.group_index, directory.bytes});
+  if (!entry) return;
+  entry.mapped()->has_alias = true;
+  detached_directories_.insert(entry.mapped());
 }
 
 void InodeTable::set_mapped(Inode& inode, bool is_mapped) {

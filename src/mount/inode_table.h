@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <fuse_lowlevel.h>
 
 #include <atomic>
@@ -49,6 +50,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   fuse_ino_t node_id = 0;
   ino_t inode_number = 0;
   std::unique_ptr<DirectoryState> directory;  ///< Null for other files.
+  /// The kernel has had two inodes for this directory, and would keep only one of them current.
+  std::atomic<bool> has_alias = false;
   KernelFileSize kernel_size;
   /// The handle through which each lock owner last requested a lock. Request loop only.
   absl::flat_hash_map<uint64_t, OpenHandle*> handle_by_lock_owner;
@@ -65,6 +68,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
 
   // Guarded by the table's mutex.
   uint64_t lookup_count = 0;
+  std::pair<fuse_ino_t, std::string> location;  ///< Of a directory: its parent and name.
   std::string link_target;  ///< Of a symbolic link, once known. It never changes.
   TimePoint entry_expiry;   ///< Until then the kernel can reach the file without a LOOKUP.
   client::Attributes lookup_attributes;
@@ -84,6 +88,14 @@ class InodeTable {
   /// The node ID of the result stays valid until its references are removed.
   Inode& add_reference(const client::Node& node);
   void remove_references(fuse_ino_t node_id, uint64_t reference_count);
+
+  /// These track where the kernel has each directory, of which it allows only one entry.
+  void set_location(Inode& directory, fuse_ino_t parent, std::string_view name);
+  void record_rename(fuse_ino_t source_parent, const std::string& source_name,
+                     fuse_ino_t target_parent, const std::string& target_name);
+  [[nodiscard]] bool has_other_parent(const client::Handle& directory, fuse_ino_t parent);
+  /// Makes the next `add_reference` of `directory` use a new node ID.
+  void detach_directory(const client::Handle& directory);
 
   /// Sets `is_mapped`.
   void set_mapped(Inode& inode, bool is_mapped);
@@ -107,10 +119,13 @@ class InodeTable {
   [[nodiscard]] ino_t get_inode_number(const client::Attributes& attributes);
 
  private:
+  void move_directory(Inode& directory, std::pair<fuse_ino_t, std::string> location);
   ino_t make_inode_number(const client::Attributes& attributes);
 
   std::mutex mutex_;
   absl::flat_hash_map<std::pair<uint32_t, std::string>, std::shared_ptr<Inode>> inodes_;
+  absl::flat_hash_set<std::shared_ptr<Inode>> detached_directories_;
+  absl::flat_hash_map<std::pair<fuse_ino_t, std::string>, Inode*> directory_by_location_;
   std::vector<std::shared_ptr<Inode>> mapped_inodes_;
   std::atomic<uint64_t> lookup_generation_ = 0;
   absl::flat_hash_map<uint64_t, uint64_t> index_by_volume_id_;

@@ -1,6 +1,7 @@
 // The FileSystem handlers with which the kernel resolves a path.
 
 #include "mount/file_system.h"
+#include "mount/thread_status.h"
 
 namespace rangefs::mount {
 
@@ -8,6 +9,7 @@ fuse_entry_param FileSystem::make_entry(fuse_ino_t parent, std::string_view name
                                         const client::Node& node, TimePoint expiry) {
   Inode& inode = inodes_.add_reference(node);
   WalIndexRegistry::record_name(inode, parent, name);
+  if (inode.directory) inodes_.set_location(inode, parent, name);
   const double timeout = DirectoryCache::get_kernel_timeout(expiry);
   if (timeout > 0) inodes_.record_cached_entry(inode, expiry);
   return {
@@ -63,6 +65,13 @@ void FileSystem::finish_lookup(const Lookup& lookup, DirectoryCache::Ticket leas
     if (client::get_errno(node.error()) != ENOENT) return reply_error(request, node.error());
     const fuse_entry_param entry{.entry_timeout = DirectoryCache::get_kernel_timeout(lease.expiry)};
     return static_cast<void>(fuse_reply_entry(request, &entry));
+  }
+  // Another client has moved the directory. During a rename the kernel cannot move its own entry for
+  // it, and would fail with ESTALE.
+  if (node->attributes.type == client::FileType::kDirectory &&
+      inodes_.has_other_parent(node->handle, lookup.directory->node_id) &&
+      is_renaming(fuse_req_ctx(request)->pid)) {
+    inodes_.detach_directory(node->handle);
   }
   fuse_entry_param entry = make_entry(lookup.directory->node_id, lookup.name, *node);
   Inode& inode = inodes_.get_inode(entry.ino);

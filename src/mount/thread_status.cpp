@@ -104,6 +104,14 @@ int read_write_flags(pid_t thread_id) {
   return call.number == SYS_pwritev2 ? static_cast<int>(call.arguments.back()) : 0;
 }
 
+bool is_renaming(pid_t thread_id) {
+  const int number = read_system_call(thread_id).number;
+#ifdef SYS_rename
+  if (number == SYS_rename) return true;
+#endif
+  return number == SYS_renameat || number == SYS_renameat2;
+}
+
 std::optional<std::vector<ino_t>> list_shared_mappings(pid_t thread_id) {
   std::ifstream maps(fmt::format("/proc/{}/maps", thread_id));
   if (!maps) return std::nullopt;

@@ -21,6 +21,9 @@ namespace rangefs::mount {
 /// if this process may not trace the thread.
 [[nodiscard]] int read_write_flags(pid_t thread_id);
 
+/// Whether the thread waits in a rename call; false if this process may not trace it.
+[[nodiscard]] bool is_renaming(pid_t thread_id);
+
 /// The inode numbers of the shared mappings of the thread's process; no value if they are hidden.
 /// Can wait for a page fault of that process.
 [[nodiscard]] std::optional<std::vector<ino_t>> list_shared_mappings(pid_t thread_id);
