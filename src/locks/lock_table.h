@@ -31,8 +31,8 @@ class LockTable {
   /// On conflict, returns one conflicting lock and changes nothing.
   [[nodiscard]] tl::expected<void, HeldLock> acquire_lock(const HeldLock& lock);
 
-  /// Returns a lock of another owner that covers the lowest byte on which `lock` conflicts. Programs
-  /// list a file's locks by repeating F_GETLK past each result.
+  /// Returns a lock of another owner that covers the lowest byte on which `lock` conflicts.
+  /// Programs list a file's locks by repeating F_GETLK past each result.
   [[nodiscard]] std::optional<HeldLock> find_conflict(const HeldLock& lock) const;
 
   /// Unlocks `range` for `owner`. Bytes that the owner does not hold are ignored.

@@ -34,7 +34,7 @@ void DirectoryCache::request_lease(Inode& directory, const client::Caller& calle
        callback = std::move(callback)](const client::Result<client::DirectoryLease>& lease) {
         if (!lease) return callback(tl::make_unexpected(lease.error()));
         const TimePoint now = BootClock::now();
-        const TimePoint expiry{lease->deadline};
+        const TimePoint expiry = inode->has_alias ? TimePoint{} : TimePoint{lease->deadline};
         std::unique_lock state_lock(mutex_);
         DirectoryState& state = *inode->directory;
         if (now >= state.expiry || generation != state.generation) {

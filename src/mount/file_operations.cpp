@@ -69,6 +69,7 @@ client::Callback<client::File> FileSystem::make_open_callback(InterruptMonitor::
     Inode& inode = inodes_.get_inode(entry.ino);
     if (flags & O_TRUNC) record_truncation(inode, 0);
     if (inode.open_count++ == 0) inode.kernel_size.record_first_open();
+    if (handle.access != client::Access::kRead) inode.writable_files.add_file(handle.file);
     if (handle.access == client::Access::kReadWrite) inode.read_write_files.add_file(handle.file);
     KernelChannel::reply_open(ticket.request, info.fh, is_create ? &entry : nullptr);
   };
@@ -109,6 +110,23 @@ void FileSystem::read_file(fuse_req_t request, fuse_ino_t node_id, size_t size, 
                   }));
 }
 
+void FileSystem::append_data(Inode& inode, const client::File& file,
+                             std::span<const std::byte> data, client::Stability stability,
+                             const client::Callback<uint64_t>& callback) {
+  const auto write_at_end = [=](const client::Result<client::Attributes>& attributes) {
+    if (!attributes) return callback(tl::make_unexpected(attributes.error()));
+    file.write_async(attributes->size, data, stability,
+                     [callback, offset = attributes->size](const client::Result<void>& result) {
+                       callback(result.map([&] { return offset; }));
+                     });
+  };
+  file.append_async(data, stability, [=, this, &inode](const client::Result<uint64_t>& offset) {
+    if (offset || client::get_errno(offset.error()) != EOPNOTSUPP) return callback(offset);
+    // Another kind of server. The kernel serializes the appends of this mount.
+    client_.get_attributes_async(inode.handle, {}, write_at_end);
+  });
+}
+
 void FileSystem::write_file(fuse_req_t request, fuse_ino_t node_id, const char* data, size_t size,
                             off_t offset, fuse_file_info* info) {
   if (info->writepage) return write_pages(request, node_id, {data, size}, offset, info);
@@ -124,33 +142,35 @@ void FileSystem::write_file(fuse_req_t request, fuse_ino_t node_id, const char* 
     inode.kernel_size.record_write(offset + size);
     reply_written(request, inode, *written_offset, copy->size());
   };
-  if (is_append(request, inode, offset, info->flags)) {
-    return client_.get_attributes_async(
-        inode.handle, {}, [=](const client::Result<client::Attributes>& attributes) {
-          if (!attributes) return reply_error(request, attributes.error());
-          file.write_async(attributes->size, *copy, stability,
-                           [finish, end = attributes->size](const client::Result<void>& result) {
-                             finish(result.map([&] { return end; }));
-                           });
-        });
-  }
-  file.write_async(offset, *copy, stability, [finish, offset](const client::Result<void>& result) {
-    finish(result.map([&] { return static_cast<uint64_t>(offset); }));
+  const bool is_at_end = is_append(request, inode, offset, info->flags);
+  inode.pending_attributes.call_when_stable(FUSE_SET_ATTR_MTIME, [=, this, &inode] {
+    if (is_at_end) return append_data(inode, file, *copy, stability, finish);
+    file.write_async(offset, *copy, stability,
+                     [finish, offset](const client::Result<void>& result) {
+                       finish(result.map([&] { return static_cast<uint64_t>(offset); }));
+                     });
   });
 }
 
 void FileSystem::sync_file(fuse_req_t request, fuse_ino_t node_id, int /*is_data_only*/,
                            fuse_file_info* info) {
-  const auto commit = [request, file = files_.get_handle(info).file](int error_number) {
-    if (error_number != 0) return static_cast<void>(fuse_reply_err(request, error_number));
-    file.commit_async(make_status_callback(request));
+  Inode& inode = inodes_.get_inode(node_id);
+  const auto reply = std::make_shared<CompletionGroup>(
+      [request](int error_number) { fuse_reply_err(request, error_number); });
+  inode.pending_attributes.call_when_stable(PendingAttributes::kAll, [reply] {});
+  const auto commit = [reply, file = files_.get_handle(info).file](int error_number) {
+    reply->record_error(error_number);
+    file.commit_async([reply](const client::Result<void>& result) {
+      if (!result) reply->record_error(client::get_errno(result.error()));
+    });
   };
-  resend_failed_changes(inodes_.get_inode(node_id), std::make_shared<CompletionGroup>(commit));
+  resend_failed_changes(inode, std::make_shared<CompletionGroup>(commit));
 }
 
 void FileSystem::release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
   const auto handle = files_.remove_handle(info);
   Inode& inode = inodes_.get_inode(node_id);
+  inode.writable_files.remove_file(handle->file);
   inode.read_write_files.remove_file(handle->file);
   if (--inode.open_count == 0) {
     wal_indexes_.remove_file(inode);

@@ -75,9 +75,15 @@ class FileSystem {
   static void reply_attributes(fuse_req_t request, Inode& inode,
                                const client::Attributes& attributes, TimePoint expiry = {});
 
-  // namespace_operations.cpp
+  // attribute_operations.cpp
   void set_attributes(fuse_req_t request, fuse_ino_t node_id, struct stat* values, int mask,
                       fuse_file_info* info);
+  /// Replies once the change is visible. Precondition: it is in `inode.pending_attributes`.
+  void set_attributes_unstable(fuse_req_t request, Inode& inode,
+                               const client::AttributeChanges& changes, int mask,
+                               const client::Caller& caller);
+
+  // namespace_operations.cpp
   void get_usage(fuse_req_t request, fuse_ino_t node_id);
   void make_node(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
                  dev_t device);
@@ -98,10 +104,11 @@ class FileSystem {
   /// The completion of a call that adds `name` to `parent`.
   client::Callback<client::Node> make_creation_callback(fuse_req_t request, fuse_ino_t parent,
                                                         const char* name);
-  /// Call after a change of an entry or attribute of `node_id`, before the reply, whatever its
+  /// Call after a change of an entry or attribute of `inode`, before the reply, whatever its
   /// result. A fatal signal does not end such a request: the call must not take effect after the
   /// caller's locks are released.
-  void record_change(fuse_ino_t node_id);
+  void record_change(Inode& inode);
+  void record_change(fuse_ino_t node_id) { record_change(inodes_.get_inode(node_id)); }
   void reply_directory(fuse_req_t request, DirectoryStream& stream, size_t size, off_t offset);
 
   // file_operations.cpp
@@ -118,6 +125,9 @@ class FileSystem {
   /// For a CREATE, `name` is not empty and `node_id` is the parent directory.
   client::Callback<client::File> make_open_callback(InterruptMonitor::Ticket ticket, int flags,
                                                     fuse_ino_t node_id, std::string name = {});
+  /// Calls `callback` with the offset at which the data was written.
+  void append_data(Inode& inode, const client::File& file, std::span<const std::byte> data,
+                   client::Stability stability, const client::Callback<uint64_t>& callback);
   static void record_truncation(Inode& inode, uint64_t size);
 
   // mapping_operations.cpp

@@ -29,27 +29,27 @@ client::FileType get_file_type(mode_t mode) {
       std::find(kTypeBits.begin(), kTypeBits.end(), mode & S_IFMT) - kTypeBits.begin());
 }
 
-void ReadWriteFiles::add_file(const client::File& file) {
+void OpenFileList::add_file(const client::File& file) {
   const std::lock_guard lock(mutex_);
   files_.push_back(&file);
 }
 
-void ReadWriteFiles::remove_file(const client::File& file) {
+void OpenFileList::remove_file(const client::File& file) {
   const std::lock_guard lock(mutex_);
   std::erase(files_, &file);
 }
 
-bool ReadWriteFiles::is_empty() const {
+bool OpenFileList::is_empty() const {
   const std::lock_guard lock(mutex_);
   return files_.empty();
 }
 
-bool ReadWriteFiles::has_lost_file() const {
+bool OpenFileList::has_lost_file() const {
   const std::lock_guard lock(mutex_);
   return std::any_of(files_.begin(), files_.end(), std::mem_fn(&client::File::is_lost));
 }
 
-client::File ReadWriteFiles::get_any_file() const {
+client::File OpenFileList::get_any_file() const {
   const std::lock_guard lock(mutex_);
   return files_.empty() ? client::File{} : *files_.back();
 }
@@ -107,13 +107,15 @@ void InodeTable::record_rename(fuse_ino_t source_parent, const std::string& sour
                                fuse_ino_t target_parent, const std::string& target_name) {
   const std::lock_guard lock(mutex_);
   const auto entry = directory_by_location_.find(std::pair{source_parent, source_name});
-  if (entry != directory_by_location_.end()) move_directory(*entry->second, {target_parent, target_name});
+  if (entry != directory_by_location_.end())
+    move_directory(*entry->second, {target_parent, target_name});
 }
 
 bool InodeTable::has_other_parent(const client::Handle& directory, fuse_ino_t parent) {
   const std::lock_guard lock(mutex_);
   const auto entry = inodes_.find(std::pair{directory.group_index, directory.bytes});
-  return entry != inodes_.end() && entry->second.get() != root_ && entry->second->location.first != parent;
+  return entry != inodes_.end() && entry->second.get() != root_ &&
+         entry->second->location.first != parent;
 }
 
 void InodeTable::detach_directory(const client::Handle& directory) {

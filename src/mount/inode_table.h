@@ -10,6 +10,7 @@
 #include "base/time.h"
 #include "mount/kernel_file_size.h"
 #include "mount/mapped_file.h"
+#include "mount/pending_attributes.h"
 #include "rangefs/client.h"
 
 namespace rangefs::mount {
@@ -27,8 +28,8 @@ struct DirectoryState {
   absl::flat_hash_map<std::string, std::weak_ptr<Inode>> subdirectories;
 };
 
-/// The opens of one file that can be mapped for writing. Thread-safe.
-class ReadWriteFiles {
+/// Some of the opens of one file. Thread-safe.
+class OpenFileList {
  public:
   /// `file` must stay valid until it is removed.
   void add_file(const client::File& file);
@@ -56,7 +57,9 @@ struct Inode : std::enable_shared_from_this<Inode> {
   /// The handle through which each lock owner last requested a lock. Request loop only.
   absl::flat_hash_map<uint64_t, OpenHandle*> handle_by_lock_owner;
   std::atomic<size_t> open_count = 0;
-  ReadWriteFiles read_write_files;
+  OpenFileList writable_files;
+  OpenFileList read_write_files;  ///< These can be mapped for writing.
+  PendingAttributes pending_attributes;
   /// True from the first read into the kernel's page cache until the last close.
   std::atomic<bool> is_mapped = false;
   std::unique_ptr<MappedFile> mapped_file;  ///< Set once, by the request loop, before `is_mapped`.

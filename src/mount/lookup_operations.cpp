@@ -66,8 +66,8 @@ void FileSystem::finish_lookup(const Lookup& lookup, DirectoryCache::Ticket leas
     const fuse_entry_param entry{.entry_timeout = DirectoryCache::get_kernel_timeout(lease.expiry)};
     return static_cast<void>(fuse_reply_entry(request, &entry));
   }
-  // Another client has moved the directory. During a rename the kernel cannot move its own entry for
-  // it, and would fail with ESTALE.
+  // Another client has moved the directory. During a rename the kernel cannot move its own entry
+  // for it, and would fail with ESTALE.
   if (node->attributes.type == client::FileType::kDirectory &&
       inodes_.has_other_parent(node->handle, lookup.directory->node_id) &&
       is_renaming(fuse_req_ctx(request)->pid)) {

@@ -1,4 +1,4 @@
-// The FileSystem handlers that change names and attributes, and that list directories.
+// The FileSystem handlers that change names and that list directories.
 
 #include <sys/sysmacros.h>
 
@@ -15,20 +15,6 @@ constexpr unsigned long kUsageBlockSize = 4096;
 constexpr off_t kFirstEntryOffset = 2;
 /// FUSE_UNKNOWN_INO. Zero would hide the entry from readdir(3).
 constexpr ino_t kUnknownInodeNumber = 0xffffffff;
-
-client::AttributeChanges make_changes(const struct stat& values, int mask) {
-  constexpr timespec kServerTime{.tv_nsec = UTIME_NOW};
-  client::AttributeChanges changes;
-  if (mask & FUSE_SET_ATTR_SIZE) changes.size = values.st_size;
-  if (mask & FUSE_SET_ATTR_MODE) changes.mode = values.st_mode & ALLPERMS;
-  if (mask & FUSE_SET_ATTR_UID) changes.uid = values.st_uid;
-  if (mask & FUSE_SET_ATTR_GID) changes.gid = values.st_gid;
-  if (mask & FUSE_SET_ATTR_ATIME) changes.access_time = values.st_atim;
-  if (mask & FUSE_SET_ATTR_MTIME) changes.modify_time = values.st_mtim;
-  if (mask & FUSE_SET_ATTR_ATIME_NOW) changes.access_time = kServerTime;
-  if (mask & FUSE_SET_ATTR_MTIME_NOW) changes.modify_time = kServerTime;
-  return changes;
-}
 
 /// The reply to a READDIR request.
 class DirectoryBuffer {
@@ -55,10 +41,9 @@ class DirectoryBuffer {
 
 }  // namespace
 
-void FileSystem::record_change(fuse_ino_t node_id) {
+void FileSystem::record_change(Inode& inode) {
   inodes_.discard_lookups();
-  if (Inode& inode = inodes_.get_inode(node_id); inode.directory)
-    directory_cache_.record_change(inode);
+  if (inode.directory) directory_cache_.record_change(inode);
 }
 
 client::Callback<client::Node> FileSystem::make_creation_callback(fuse_req_t request,
@@ -70,24 +55,6 @@ client::Callback<client::Node> FileSystem::make_creation_callback(fuse_req_t req
     const fuse_entry_param entry = make_entry(parent, name, *node);
     fuse_reply_entry(request, &entry);
   };
-}
-
-void FileSystem::set_attributes(fuse_req_t request, fuse_ino_t node_id, struct stat* values,
-                                int mask, fuse_file_info* info) {
-  Inode& inode = inodes_.get_inode(node_id);
-  const client::AttributeChanges changes = make_changes(*values, mask);
-  const auto callback = [=, this, &inode](const client::Result<client::Attributes>& attributes) {
-    record_change(node_id);
-    if (!attributes) return reply_error(request, attributes.error());
-    if (changes.size) record_truncation(inode, *changes.size);
-    reply_attributes(request, inode, *attributes);
-  };
-  // ftruncate. The server itself updates the times and clears the set-ID bits.
-  if (info != nullptr && changes.size) {
-    return files_.get_handle(info).file.set_size_async(*changes.size, callback);
-  }
-  client_.set_attributes_async(inode.handle, changes, credentials_.get_credentials(request),
-                               callback);
 }
 
 void FileSystem::get_usage(fuse_req_t request, fuse_ino_t node_id) {
@@ -175,7 +142,10 @@ void FileSystem::rename_entry(fuse_req_t request, fuse_ino_t source_parent, cons
   if (flags != 0) return static_cast<void>(fuse_reply_err(request, EINVAL));
   client_.rename_async(get_handle(source_parent), source_name, get_handle(target_parent),
                        target_name, credentials_.get_credentials(request),
-                       [=, this](const client::Result<void>& result) {
+                       [=, this, source = std::string{source_name},
+                        target = std::string{target_name}](const client::Result<void>& result) {
+                         if (result)
+                           inodes_.record_rename(source_parent, source, target_parent, target);
                          directory_cache_.discard_all();
                          record_change(source_parent);
                          if (target_parent != source_parent) record_change(target_parent);

@@ -2,8 +2,7 @@
 if(RANGEFS_SANITIZERS)
   set(options --library-count 0)
 endif()
-list(APPEND options --without allocate_range append_with_flag append_concurrently
-     rename_during_restart open_during_replacement change_names)
+list(APPEND options --without allocate_range)
 
 foreach(run single:1 single:2 group:3)
   string(REPLACE ":" ";" topology_and_seed ${run})

@@ -114,8 +114,10 @@ void compare_with_model(uint64_t seed, size_t& peak_lock_count) {
                         random() % 100 < shared_percent ? kShared : kExclusive};
     ASSERT_EQ(table.list_locks(lock.owner, lock.range), model.list_locks(lock.owner, lock.range));
     ASSERT_EQ(table.find_conflict(lock).has_value(), model.has_conflict(lock)) << "step=" << step;
-    if (const auto found = table.find_conflict(lock); found && found->range.first > lock.range.first) {
-      ASSERT_FALSE(model.has_conflict({lock.owner, {lock.range.first, found->range.first - 1}, lock.kind}));
+    if (const auto found = table.find_conflict(lock);
+        found && found->range.first > lock.range.first) {
+      ASSERT_FALSE(
+          model.has_conflict({lock.owner, {lock.range.first, found->range.first - 1}, lock.kind}));
     }
     if (random() % 100 >= (is_growing ? 85 : 10)) {
       table.release_lock(lock.owner, lock.range);

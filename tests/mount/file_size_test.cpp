@@ -85,7 +85,7 @@ TEST_F(FileSizeTest, MappingUnderALockReachesTheNewEnd) {
   EXPECT_EQ(mapping.load_text(kRecordSize), "tail");
 }
 
-TEST_F(FileSizeTest, DISABLED_AppendsWithoutALockLoseNoLine) {
+TEST_F(FileSizeTest, AppendsWithoutALockLoseNoLine) {
   constexpr int kLineCount = 300;
   for (const auto& [open_flags, write_flags] : {std::pair{O_APPEND, 0}, {0, RWF_APPEND}}) {
     write_text_file(path_, "");

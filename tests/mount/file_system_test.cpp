@@ -93,6 +93,29 @@ TEST_F(FileSystemTest, SetsAttributes) {
   EXPECT_GT(fs::space(first_).capacity, 0);
 }
 
+TEST_F(FileSystemTest, AttributesOfADelegatedFileAreVisibleAtOnceAndSurviveACrash) {
+  const UniqueFd file(open((first_ / "file").c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  for (time_t round = 1; round <= 60; ++round) {
+    const std::array times{timespec{round, 1}, timespec{round, 2}};
+    const mode_t mode = 0600 | (round % 8);
+    ASSERT_EQ(write(file.get(), "x", 1), 1);
+    ASSERT_EQ(futimens(file.get(), times.data()), 0);
+    ASSERT_EQ(fchmod(file.get(), 0400), 0);
+    ASSERT_EQ(fchmod(file.get(), mode), 0);
+    if (round % 20 == 0) {
+      server_->restart();
+      ASSERT_EQ(fsync(file.get()), 0);
+    }
+    const struct stat status = get_status(second_ / "file");
+    ASSERT_EQ(std::tuple(status.st_size, status.st_mtim.tv_sec, status.st_mode),
+              std::tuple(round, round, S_IFREG | mode));
+  }
+  Agent& user = start_user(1001);
+  ASSERT_EQ(chmod(first_.c_str(), 0777), 0);
+  EXPECT_EQ(user.make_call(SYS_fchown, {open_file(user, first_ / "own").descriptor, 1002, -1}),
+            -EPERM);
+}
+
 TEST_F(FileSystemTest, TransfersLargeUnalignedData) {
   std::string data(5'000'003, '\0');
   std::generate(data.begin(), data.end(), std::minstd_rand(1));
@@ -203,6 +226,25 @@ TEST_F(FileSystemTest, RenamedEntryIsNotCachedBeyondItsNewDirectorysLease) {
   fs::rename(first_ / "source/file", first_ / "target/file");
   fs::rename(second_ / "target/file", second_ / "target/other");
   EXPECT_FALSE(fs::exists(first_ / "target/file"));
+}
+
+TEST_F(FileSystemTest, RenamesADirectoryThatAnotherMountHasMoved) {
+  for (const char* name : {"archive", "current"}) fs::create_directory(first_ / name);
+  const UniqueFd archive(open((first_ / "archive").c_str(), O_RDONLY | O_CLOEXEC));
+  fs::rename(second_ / "archive", second_ / "current/old");
+  ASSERT_EQ(rename((first_ / "current/old").c_str(), (first_ / "archive").c_str()), 0) << errno;
+  ASSERT_FALSE(fs::exists(first_ / "archive/child"));
+  ASSERT_EQ(mkdirat(archive.get(), "child", 0755), 0);
+  EXPECT_TRUE(fs::exists(first_ / "archive/child"));
+}
+
+TEST_F(FileSystemTest, DescriptorFollowsTheRenamesOfItsOwnMount) {
+  for (const char* name : {"moved", "a", "b"}) fs::create_directory(first_ / name);
+  const UniqueFd moved(open((first_ / "moved").c_str(), O_RDONLY | O_CLOEXEC));
+  fs::rename(first_ / "moved", first_ / "a/moved");
+  std::this_thread::sleep_for(std::chrono::milliseconds{100});  // The cached entry expires.
+  fs::rename(first_ / "a/moved", first_ / "b/moved");
+  EXPECT_EQ(fs::read_symlink(fmt::format("/proc/self/fd/{}", moved.get())), first_ / "b/moved");
 }
 
 TEST_F(FileSystemTest, UsesEachCallersCredentials) {
