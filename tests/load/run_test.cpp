@@ -137,8 +137,9 @@ TEST_F(RunTest, DesktopsOnTheirOwnMountsWorkThroughAScanningClose) {
 TEST_F(RunTest, RacingRangesLoseNoUpdate) {
   json summary = run_workload(
       "range-recall-race",
-      {"--set=duration_seconds=2", "--set=throughput.library_processes=4",
-       "--set=throughput.operations_per_second=200", "--set=throughput.files_per_process=64"});
+      {"--set=duration_seconds=2", "--set=throughput.library_processes=6",
+       "--set=throughput.operations_per_second=300", "--set=throughput.files_per_process=64"});
+  EXPECT_GT(summary["counters"]["range_grants"], 0);
   EXPECT_GT(summary["history"]["updates"], 0);
 }
 

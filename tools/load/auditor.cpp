@@ -34,7 +34,7 @@ void run_auditor(Worker& worker) {
       worker.probe_held_lock(file, index);
     }
     for (const uint32_t record : records) {
-      if (const auto hold = worker.acquire_lock(file, {record, false})) {
+      if (const auto hold = worker.lock_and_read(file, {record, false})) {
         worker.complete_hold(file, *hold, Access::kRead);
         worker.get_shared().add_count(Counter::kAuditedRecords);
       }

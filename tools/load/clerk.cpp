@@ -152,8 +152,8 @@ class Clerk {
     if (task.kind == Task::Kind::kProbe) return worker_.probe_held_lock(file, task.record);
 
     const bool is_scan = task.kind == Task::Kind::kScan;
-    const auto hold = is_scan ? worker_.lock_and_read(file, {task.record, false})
-                              : worker_.acquire_lock(file, {task.record});
+    // The lock's wait includes the read only if one call does both.
+    const auto hold = worker_.lock_and_read(file, {task.record, !is_scan});
     if (!hold) return;
     const Duration completed_at = is_scan ? worker_.get_time() : worker_.get_grant_time(*hold);
     if (task.kind == Task::Kind::kHandoff) {

@@ -43,7 +43,7 @@ class Desktop {
     if (workload_.desktops.read_fraction == 0) return;
     for (DesktopFile& entry : files_) {
       for (uint32_t rank = 0; rank < working_set_size_; ++rank) {
-        const auto hold = worker_.acquire_lock(entry.file, {plan_.get_data_record(rank), false});
+        const auto hold = worker_.lock_and_read(entry.file, {plan_.get_data_record(rank), false});
         if (hold) worker_.complete_hold(entry.file, *hold, Access::kRead);
       }
     }

@@ -30,6 +30,18 @@ struct RecordLock {
 
 using RecordBuffer = std::span<std::byte, kRecordSize>;
 
+/// Calls that do the work of two, in one round trip.
+class CombinedCalls {
+ public:
+  /// After a failure the record is not locked.
+  virtual Outcome<history::Grantor> lock_and_read(const RecordLock& lock, RecordBuffer buffer) = 0;
+  /// After a failure the record may still be locked.
+  virtual Outcome<void> write_and_unlock(uint32_t record, std::span<const std::byte> data) = 0;
+
+ protected:
+  ~CombinedCalls() = default;
+};
+
 /// An open file of records, with one lock owner. For one thread at a time.
 class LedgerFile {
  public:
@@ -42,6 +54,8 @@ class LedgerFile {
   virtual Outcome<void> write_records(uint32_t record, std::span<const std::byte> data) = 0;
   virtual Outcome<void> set_size(uint64_t size) = 0;
   virtual Outcome<void> close() = 0;
+  /// Null if the interface has none.
+  virtual CombinedCalls* get_combined_calls() { return nullptr; }
   [[nodiscard]] virtual bool is_delegated() const { return false; }
   /// The time until which the interface guarantees the file's locks, if it states one.
   [[nodiscard]] virtual std::optional<TimePoint> get_lease_deadline() const { return {}; }

@@ -26,15 +26,25 @@ client::LockRequest convert_lock(const RecordLock& lock) {
           .timeout = lock.is_blocking ? client::kWaitForever : client::kNoWait};
 }
 
-class LibraryFile final : public LedgerFile {
+history::Grantor convert_grantor(client::Grantor grantor) {
+  return grantor == client::Grantor::kLocal ? history::Grantor::kClient : history::Grantor::kServer;
+}
+
+class LibraryFile final : public LedgerFile, public CombinedCalls {
  public:
   explicit LibraryFile(client::File file) : file_(std::move(file)) {}
 
   Outcome<history::Grantor> lock_record(const RecordLock& lock) override {
-    const auto grantor = file_.lock(convert_lock(lock));
-    if (!grantor) return tl::make_unexpected(convert_error(grantor.error()));
-    return *grantor == client::Grantor::kLocal ? history::Grantor::kClient
-                                               : history::Grantor::kServer;
+    return file_.lock(convert_lock(lock)).map(convert_grantor).map_error(convert_error);
+  }
+  CombinedCalls* get_combined_calls() override { return this; }
+  Outcome<history::Grantor> lock_and_read(const RecordLock& lock, RecordBuffer buffer) override {
+    const auto result = file_.lock_and_read(convert_lock(lock), buffer);
+    if (!result) return tl::make_unexpected(convert_error(result.error()));
+    return convert_grantor(result->grantor);
+  }
+  Outcome<void> write_and_unlock(uint32_t record, std::span<const std::byte> data) override {
+    return convert_status(file_.write_and_unlock({record * kRecordSize, kRecordSize}, data));
   }
   Outcome<void> unlock_record(uint32_t record) override {
     return convert_status(file_.unlock({record * kRecordSize, kRecordSize}));

@@ -84,8 +84,8 @@ std::vector<Process> Plan::get_processes(uint32_t part, uint32_t part_count) con
     uint32_t& index = next_indexes[static_cast<int>(role)];
     for (const uint32_t end = index + count; index < end; ++index) {
       uint32_t group_size = role == Role::kDesktop ? workload_.desktops.users_per_file : 1;
-      // The two processes of a race need one clock.
-      if (role == Role::kThroughput && workload_.throughput.is_paired()) group_size = 2;
+      // The processes of a race need one clock.
+      if (role == Role::kThroughput) group_size = workload_.throughput.get_group_size();
       if (index / group_size % part_count == part) {
         processes.push_back({role, index, interface});
       }

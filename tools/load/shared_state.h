@@ -67,27 +67,20 @@ enum class Counter : uint8_t {
   kDelegations,
   kRecalls,
   kRecallRaces,
+  kRangeGrants,
+  kRangeRecalls,
+  kRangeRaces,
   kTransferredLocks,
   kRecoveries,
   kReclaimedLocks,
   kLostLocks,
 };
-inline constexpr std::array kCounterNames = {"errors",
-                                             "unstarted_operations",
-                                             "held_locks",
-                                             "delegated_at_start",
-                                             "delegated_at_end",
-                                             "denied_probes",
-                                             "audited_records",
-                                             "messages",
-                                             "lock_messages",
-                                             "delegations",
-                                             "recalls",
-                                             "recall_races",
-                                             "transferred_locks",
-                                             "recoveries",
-                                             "reclaimed_locks",
-                                             "lost_locks"};
+inline constexpr std::array kCounterNames = {
+    "errors",           "unstarted_operations", "held_locks",      "delegated_at_start",
+    "delegated_at_end", "denied_probes",        "audited_records", "messages",
+    "lock_messages",    "delegations",          "recalls",         "recall_races",
+    "range_grants",     "range_recalls",        "range_races",     "transferred_locks",
+    "recoveries",       "reclaimed_locks",      "lost_locks"};
 
 /// Buckets of nanoseconds: 16 for each power of two, up to 73 minutes.
 inline constexpr size_t kBucketCount = 624;

@@ -66,11 +66,11 @@ class ThroughputProcess {
   void lock_record(Duration scheduled_at) {
     WorkFile& file = files_[random_.draw_index(files_.size())];
     const bool is_exclusive = !random_.draw_flag(load_.shared_fraction);
-    const auto hold = worker_.acquire_lock(file, {plan_.draw_record(random_), is_exclusive});
+    const RecordLock lock{plan_.draw_record(random_), is_exclusive};
+    const bool reads = load_.operation != Operation::kLock;
+    const auto hold = reads ? worker_.lock_and_read(file, lock) : worker_.acquire_lock(file, lock);
     if (!hold) return;
-    const Access access = is_exclusive ? Access::kUpdate : Access::kRead;
-    worker_.complete_hold(file, *hold,
-                          load_.operation == Operation::kLock ? Access::kNone : access);
+    worker_.complete_hold(file, *hold, reads && is_exclusive ? Access::kUpdate : Access::kNone);
     worker_.add_sample(Metric::kOperation, scheduled_at, worker_.get_time());
   }
 
@@ -100,25 +100,30 @@ class ThroughputProcess {
     worker_.add_sample(Metric::kOperation, scheduled_at, worker_.get_time());
   }
 
-  /// The first process of a pair is busy in the next file: its first lock makes the server grant
-  /// it ranges. At about that moment the second process asks for a record inside them. Both update
-  /// that record.
+  /// The first process of three becomes busy in the next file, and asks for ranges. The second
+  /// writes another record, so that the grant's reply waits for the disk. The third asks for a
+  /// record in the ranges, so that a recall can overtake that reply. The first updates it too.
   void race_for_range(Duration scheduled_at) {
     constexpr uint32_t kBusyLockCount = 12;
     constexpr uint32_t kContendedRecord = 2;
-    constexpr double kMaxOffsetSeconds = 300e-6;
+    constexpr uint32_t kOtherRecord = 2 * kBusyLockCount;
+    constexpr double kMaxDelaySeconds = 0.001;
     WorkFile& file = files_[operation_count_++ % files_.size()];
-    const auto access_record = [&](uint32_t record) {
-      const auto hold = worker_.acquire_lock(file, {record});
-      const Access access = record == kContendedRecord ? Access::kUpdate : Access::kNone;
-      if (hold) worker_.complete_hold(file, *hold, access);
+    const auto access_record = [&](uint32_t record, Access access) {
+      if (const auto hold = worker_.lock_and_read(file, {record})) {
+        worker_.complete_hold(file, *hold, access);
+      }
     };
-    if (index_ % 2 == 0) {
-      for (uint32_t index = 0; index < kBusyLockCount; ++index) access_record(2 * index);
+    if (index_ % 3 == 0) {
+      for (uint32_t record = 0; record < kOtherRecord; record += 2) {
+        access_record(record, record == kContendedRecord ? Access::kUpdate : Access::kNone);
+      }
+    } else if (index_ % 3 == 1) {
+      access_record(kOtherRecord, Access::kUpdate);
     } else {
       worker_.wait_for_arrival(scheduled_at +
-                               convert_from_seconds(kMaxOffsetSeconds * random_.draw_fraction()));
-      access_record(kContendedRecord);
+                               convert_from_seconds(kMaxDelaySeconds * random_.draw_fraction()));
+      access_record(kContendedRecord, Access::kUpdate);
     }
     worker_.add_sample(Metric::kOperation, scheduled_at, worker_.get_time());
   }
@@ -139,9 +144,9 @@ void run_throughput(Worker& worker) {
   const Workload& workload = worker.get_plan().get_workload();
   const auto& load = workload.throughput;
   ThroughputProcess process(worker);
-  // The two processes of a race have the same files and the same schedule.
+  // The processes of a race have the same files and the same schedule.
   const uint32_t index = worker.get_process().index;
-  const uint32_t leader_index = load.is_paired() ? index & ~1U : index;
+  const uint32_t leader_index = index - index % load.get_group_size();
   auto operate = &ThroughputProcess::lock_record;
   if (load.operation == Operation::kLock || load.operation == Operation::kUpdate) {
     process.open_shared_files();

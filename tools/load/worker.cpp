@@ -76,6 +76,9 @@ void Worker::wait_for_exit() {
         {Counter::kDelegations, statistics.delegation_count},
         {Counter::kRecalls, statistics.recall_count},
         {Counter::kRecallRaces, statistics.recall_race_count},
+        {Counter::kRangeGrants, statistics.range_grant_count},
+        {Counter::kRangeRecalls, statistics.range_recall_count},
+        {Counter::kRangeRaces, statistics.range_race_count},
         {Counter::kTransferredLocks, statistics.transferred_lock_count},
         {Counter::kRecoveries, statistics.recovery_count},
         {Counter::kReclaimedLocks, statistics.reclaimed_lock_count},
@@ -141,7 +144,11 @@ std::optional<history::Hold> Worker::acquire_lock(WorkFile& file, const RecordLo
           return opened.grantor;
         });
   };
-  const auto grantor = file.handle ? file.handle->lock_record(lock) : open_and_lock();
+  return begin_hold(file, lock, file.handle ? file.handle->lock_record(lock) : open_and_lock());
+}
+
+std::optional<history::Hold> Worker::begin_hold(WorkFile& file, const RecordLock& lock,
+                                                const Outcome<history::Grantor>& grantor) {
   if (!grantor) {
     if (grantor.error().kind == Failure::Kind::kDenied && !lock.is_blocking) {
       get_shared().add_count(Counter::kDeniedProbes);
@@ -167,11 +174,20 @@ std::optional<history::Hold> Worker::acquire_lock(WorkFile& file, const RecordLo
 }
 
 std::optional<history::Hold> Worker::lock_and_read(WorkFile& file, const RecordLock& lock) {
+  if (CombinedCalls* calls = file.handle ? file.handle->get_combined_calls() : nullptr) {
+    RecordArray words{};
+    auto hold = begin_hold(file, lock,
+                           calls->lock_and_read(lock, std::as_writable_bytes(std::span{words})));
+    if (!hold) return {};
+    hold->has_read = true;
+    hold->read_version = decode_record(locate_record(get_plan(), *hold), context_.run_id, words);
+    return hold;
+  }
   std::optional<history::Hold> hold = acquire_lock(file, lock);
   if (!hold) return {};
   Outcome<void> result = read_record(*file.handle, *hold);
   if (result) return hold;
-  release_hold(file, *hold, std::move(result));
+  end_hold(file, *hold, std::move(result));
   return {};
 }
 
@@ -184,13 +200,18 @@ Outcome<void> Worker::read_record(LedgerFile& file, history::Hold& hold) const {
   });
 }
 
-Outcome<void> Worker::update_record(LedgerFile& file, history::Hold& hold) {
+Outcome<void> Worker::update_record(LedgerFile& file, CombinedCalls* combined_calls,
+                                    history::Hold& hold) {
   if (hold.read_version.number == history::kCorruptVersion) return {};
   const RecordLocation location = locate_record(get_plan(), hold);
   RecordArray words;
   encode_record(location, {hold.read_version.number + 1, owner_}, context_.run_id, words);
   const Duration started_at = get_time();
-  auto result = file.write_records(location.record, std::as_bytes(std::span{words}));
+  const auto data = std::as_bytes(std::span{words});
+  const history::Timestamp held_at = get_timestamp(BootClock::now());
+  auto result = combined_calls != nullptr ? combined_calls->write_and_unlock(location.record, data)
+                                          : file.write_records(location.record, data);
+  if (combined_calls != nullptr) hold.released_at = held_at;
   hold.write = result ? history::WriteOutcome::kAcknowledged : history::WriteOutcome::kUnknown;
   if (result) {
     const Duration now = get_time();
@@ -209,15 +230,19 @@ Outcome<void> Worker::update_record(LedgerFile& file, history::Hold& hold) {
 void Worker::complete_hold(WorkFile& file, history::Hold hold, Access access) {
   Outcome<void> result;
   if (access != Access::kNone && !hold.has_read) result = read_record(*file.handle, hold);
-  if (access == Access::kUpdate && result) result = update_record(*file.handle, hold);
-  release_hold(file, hold, std::move(result));
+  if (access == Access::kUpdate && result) {
+    result = update_record(*file.handle, file.handle->get_combined_calls(), hold);
+  }
+  end_hold(file, hold, std::move(result));
 }
 
-void Worker::release_hold(WorkFile& file, history::Hold hold, Outcome<void> result) {
-  hold.released_at = get_timestamp(BootClock::now());
+void Worker::end_hold(WorkFile& file, history::Hold hold, Outcome<void> result) {
+  const bool is_unlocked = hold.released_at != 0 && result;
+  if (hold.released_at == 0) hold.released_at = get_timestamp(BootClock::now());
   const std::optional<TimePoint> lease_deadline = file.handle->get_lease_deadline();
-  if (auto unlocked = file.handle->unlock_record(hold.offset / kRecordSize); !unlocked && result) {
-    result = std::move(unlocked);
+  if (!is_unlocked) {
+    Outcome<void> unlocked = file.handle->unlock_record(hold.offset / kRecordSize);
+    if (result) result = std::move(unlocked);
   }
   if (!result) {
     report_failure(file.number, result.error());
@@ -257,6 +282,7 @@ void run_process(RunContext& context, const Process& process) {
                          ? "batch-job"
                          : role_name);
   context.client_options.name = fmt::format("{}-{}", role_name, process.index);
+  context.client_options.cache_size = size_t{context.plan.get_workload().cache_mib} << 20;
   context.client_options.on_event = [&shared = context.shared](const client::Event& event) {
     if (event.type != client::EventType::kRecovered) return;
     shared.mark_activity(kRecoveryActivity,

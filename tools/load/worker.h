@@ -84,7 +84,8 @@ class Worker {
 
   /// Opens a closed `file`, without a delegation. Empty if the lock was denied or the call failed.
   std::optional<history::Hold> acquire_lock(WorkFile& file, const RecordLock& lock);
-  /// Also reads the record. Empty, with the record unlocked, if a call failed.
+  /// Also reads the record, in the same call if the interface has one. Empty, with the record
+  /// unlocked, if a call failed.
   std::optional<history::Hold> lock_and_read(WorkFile& file, const RecordLock& lock);
   /// Performs what remains of `access` on the locked record, unlocks it and records the hold.
   void complete_hold(WorkFile& file, history::Hold hold, Access access);
@@ -92,10 +93,15 @@ class Worker {
   void probe_held_lock(WorkFile& file, uint32_t lock_index);
 
  private:
+  /// Starts the hold of `lock` if it was granted, and otherwise reports the failure.
+  std::optional<history::Hold> begin_hold(WorkFile& file, const RecordLock& lock,
+                                          const Outcome<history::Grantor>& grantor);
   Outcome<void> read_record(LedgerFile& file, history::Hold& hold) const;
-  Outcome<void> update_record(LedgerFile& file, history::Hold& hold);
-  /// `result` is that of the accesses under the lock.
-  void release_hold(WorkFile& file, history::Hold hold, Outcome<void> result);
+  /// With `combined_calls`, a successful call also unlocks the record.
+  Outcome<void> update_record(LedgerFile& file, CombinedCalls* combined_calls, history::Hold& hold);
+  /// `result` is that of the accesses. Unlocks the record, unless they succeeded and set
+  /// `hold.released_at`.
+  void end_hold(WorkFile& file, history::Hold hold, Outcome<void> result);
   void report_failure(uint32_t file, const Failure& failure) const;
 
   const RunContext& context_;

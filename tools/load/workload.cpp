@@ -243,8 +243,8 @@ void require_at_most(std::string_view name, double value, std::string_view limit
 }
 
 void validate_workload(Workload& workload) {
-  const auto& [name, seed, duration, use_delegations, files, desktops, close, bystanders, load,
-               server] = workload;
+  const auto& [name, seed, duration, use_delegations, cache_mib, files, desktops, close, bystanders,
+               load, server] = workload;
   const double seconds = convert_to_seconds(duration);
   if (desktops.count + bystanders.count + load.get_process_count() == 0) {
     throw std::runtime_error("the workload has no desktops, bystanders or throughput processes");
@@ -300,6 +300,7 @@ Workload read_workload(const std::filesystem::path& path, const std::vector<std:
   settings.read_number("seed", workload.seed, 0, UINT32_MAX);
   settings.read_seconds("duration_seconds", workload.duration, 0.1);
   settings.read_flag("delegations", workload.use_delegations);
+  settings.read_number("cache_mib", workload.cache_mib, 0, 1 << 20);
   read_section(settings, workload.files);
   read_section(settings, workload.desktops);
   read_section(settings, workload.close);

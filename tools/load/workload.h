@@ -24,6 +24,8 @@ struct Workload {
   uint32_t seed = 1;
   Duration duration = std::chrono::seconds{10};
   bool use_delegations = true;
+  /// Of each library client.
+  uint32_t cache_mib = 256;
 
   struct Files {
     uint32_t count = 0;
@@ -97,9 +99,10 @@ struct Workload {
     [[nodiscard]] uint32_t get_process_count() const {
       return library_processes + mount_processes + wire_processes;
     }
-    /// Whether processes 2n and 2n + 1 share their files and their schedule.
-    [[nodiscard]] bool is_paired() const {
-      return operation == Operation::kRace || operation == Operation::kRangeRace;
+    /// So many consecutive processes share their files and their schedule.
+    [[nodiscard]] uint32_t get_group_size() const {
+      if (operation == Operation::kRangeRace) return 3;
+      return operation == Operation::kRace ? 2 : 1;
     }
   } throughput;
 
