@@ -118,6 +118,7 @@ void Application::run_random_step() {
   if (const auto index = draw_locked_record(Mode::kShared); index && may_read() && choice < 25) {
     return read_record(*index);
   }
+  if (writable_index && choice < 30 && !has_data_file()) return write_and_unlock(*writable_index);
   if (writable_index && choice < 50) return write_record(*writable_index);
   if (has_locks() && choice < 65) return unlock_range(draw_range());
   if (has_locks() && choice < 78) return unlock_all();
@@ -132,7 +133,7 @@ void Application::run_transaction_step() {
   if (!std::exchange(unread_records_, {}).empty() && may_read()) return read_record(*index);
   const size_t write_percent = role_ == Role::kVisitor ? 55 : 20;
   if (holder_.modes[*index] == Mode::kExclusive && scheduler_.draw_percent(write_percent)) {
-    return write_record(*index);
+    return has_data_file() || scheduler_.draw_percent(60) ? write_record(*index) : write_and_unlock(*index);
   }
   unlock_range({*index, *index});
 }

@@ -72,6 +72,8 @@ class Application {
 
   // application_locks.cpp
   void lock_range(RecordRange range, Mode mode, client::Timeout timeout);
+  /// Records a grant, or that a failure changed no lock.
+  void finish_lock(RecordRange range, Mode mode, const client::Grantor* grantor, const RecordModes& previous_modes);
   void lock_random_range(RecordRange range, size_t exclusive_percent);
   /// Sometimes lets the next call start before this one completes, as the mount does.
   client::Callback<void> begin_unlock(std::string description);
@@ -94,6 +96,12 @@ class Application {
   void check_read(size_t record_index, Step start_step, size_t byte_count);
   void read_record(size_t record_index);
   void write_record(size_t record_index);
+  /// Precondition for these two: the ledger has no data file.
+  void lock_and_read(RecordRange range, Mode mode, client::Timeout timeout);
+  void write_and_unlock(size_t record_index);
+  void record_read(size_t record_index, Step start_step, size_t byte_count);
+  /// Fills `buffer_`.
+  Write& begin_write(size_t record_index);
   void truncate_file();
   void check_size();
   void commit_writes();

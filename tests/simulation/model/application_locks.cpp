@@ -18,54 +18,36 @@ std::string describe_lock(RecordRange range, Mode mode) {
 }  // namespace
 
 void Application::lock_range(RecordRange range, Mode mode, client::Timeout timeout) {
-  const auto previous_modes = holder_.modes;
-  oracle_.record_release(holder_, range, mode);
-  const auto handle_result = [=, this](const Result<Grantor>& result) {
-    if (lock_file_.is_lost) return;
-    if (!result) {
-      // A failure changes no lock.
-      for (size_t index = range.first; index <= range.last; ++index) {
-        oracle_.record_grant(holder_, {index, index}, previous_modes[index]);
-      }
-      return;
-    }
-    last_grantor_ = *result;
-    scheduler_.count_event(*result == Grantor::kLocal ? "local_grants" : "server_grants");
-    if (*result == Grantor::kLocal && !oracle_.is_valid(holder_)) {
-      scheduler_.report_violation("exclusion: {} got a local grant after its lease deadline",
-                                  holder_.name);
-    }
-    oracle_.record_grant(holder_, range, mode);
-    if (*result == Grantor::kLocal && oracle_.is_shared(holder_)) {
-      scheduler_.count_event(may_write() ? "local_grants_on_shared_files"
-                                         : "local_grants_to_readers");
-    }
-    unread_records_.clear();
-    for (size_t index = range.first; index <= range.last; ++index) unread_records_.push_back(index);
-  };
-  const client::RequestId id = make_request_id(lock_file_);
-  const client::LockRequest request = make_request(range, mode, timeout);
-  const std::string description =
-      fmt::format("lock {}, timeout {}", describe_lock(range, mode), timeout);
-  const bool has_bounded_wait = timeout == client::kNoWait;
-  // A failed read releases the range, so the owner must hold nothing yet.
-  if (has_data_file() || !may_read() || has_locks() || !scheduler_.draw_percent(30)) {
-    return get_core(lock_file_)
-        .lock(id, lock_file_.reference, request, read_clock(),
-              begin_call<Grantor>(lock_file_, description, has_bounded_wait, handle_result));
+  const auto handle_result = [=, this, previous_modes = holder_.modes](const Result<Grantor>& result) {
+    if (result == Grantor::kLocal && !lock_file_.is_lost && !oracle_.is_valid(holder_)) {
+    scheduler_.report_violation("exclusion: {} got a local grant after its lease deadline", holder_.name);
   }
-  scheduler_.count_event("combined_reads");
-  buffer_.assign(parameters_.record_size, {});
-  const auto handle_read =
-      [=, this, step = oracle_.advance_step()](const Result<client::LockedRead>& result) {
-        // The lease can end between a local grant and its read.
-        handle_result(result.map([](const auto& /*read*/) { return Grantor::kServer; }));
-        if (result && !lock_file_.is_lost) check_read(range.first, step, result->byte_count);
-      };
-  get_core(lock_file_)
-      .lock_and_read(id, lock_file_.reference, request, buffer_, read_clock(),
-                     begin_call<client::LockedRead>(lock_file_, description + ", and read",
-                                                    has_bounded_wait, handle_read));
+    finish_lock(range, mode, result ? &*result : nullptr, previous_modes);
+  };
+  oracle_.record_release(holder_, range, mode);
+  const client::RequestId id = make_request_id(lock_file_);
+  get_core(lock_file_).lock(id, lock_file_.reference, make_request(range, mode, timeout), read_clock(),
+      begin_call<Grantor>(lock_file_, fmt::format("lock {}, timeout {}", describe_lock(range, mode), timeout),
+                          timeout == client::kNoWait, handle_result));
+}
+
+void Application::finish_lock(RecordRange range, Mode mode, const Grantor* grantor, const RecordModes& previous_modes) {
+  if (lock_file_.is_lost) return;
+  if (grantor == nullptr) {
+    for (size_t index = range.first; index <= range.last; ++index) {
+      oracle_.record_grant(holder_, {index, index}, previous_modes[index]);
+    }
+    return;
+  }
+  last_grantor_ = *grantor;
+  const bool is_local = *grantor == Grantor::kLocal;
+  scheduler_.count_event(is_local ? "local_grants" : "server_grants");
+  if (is_local && oracle_.is_shared(holder_)) {
+    scheduler_.count_event(may_write() ? "local_grants_on_shared_files" : "local_grants_to_readers");
+  }
+  oracle_.record_grant(holder_, range, mode);
+  unread_records_.clear();
+  for (size_t index = range.first; index <= range.last; ++index) unread_records_.push_back(index);
 }
 
 void Application::lock_random_range(RecordRange range, size_t exclusive_percent) {
@@ -73,8 +55,13 @@ void Application::lock_random_range(RecordRange range, size_t exclusive_percent)
       may_write() && (!may_read() || scheduler_.draw_percent(exclusive_percent));
   // Only an owner without locks waits indefinitely, so that owners cannot deadlock.
   const bool waits_forever = !has_locks() && scheduler_.draw_percent(40);
-  lock_range(range, is_exclusive ? Mode::kExclusive : Mode::kShared,
-             waits_forever ? client::kWaitForever : draw_timeout());
+  const Mode mode = is_exclusive ? Mode::kExclusive : Mode::kShared;
+  const client::Timeout timeout = waits_forever ? client::kWaitForever : draw_timeout();
+  // A failed read releases the range, which a caller with earlier locks could not tell.
+  if (!has_locks() && may_read() && !has_data_file() && scheduler_.draw_percent(30)) {
+    return lock_and_read(range, mode, timeout);
+  }
+  lock_range(range, mode, timeout);
 }
 
 client::Callback<void> Application::begin_unlock(std::string description) {

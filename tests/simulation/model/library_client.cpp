@@ -2,6 +2,7 @@
 
 #include "client/model/shared_state.h"
 #include "simulation/model/administrator.h"
+#include "simulation/model/appender.h"
 #include "simulation/model/application.h"
 #include "simulation/model/clients.h"
 
@@ -64,6 +65,7 @@ class LibraryClient final : public ClientHost {
   [[nodiscard]] std::string describe_pending_work() const override {
     if (context_.cores.empty()) return host_.get_name() + " is not running";
     std::string description = administrator_ ? administrator_->describe_pending_work() : "";
+    if (appender_) description += appender_->describe_pending_work();
     for (const Application& application : applications_) {
       const std::string work = application.describe_pending_work();
       if (!work.empty()) description += work + "; ";
@@ -88,6 +90,9 @@ class LibraryClient final : public ClientHost {
       applications_.emplace_back(context_, holders_[index], ApplicationOptions{role, owner_id});
     }
     if (administrator_) administrator_->start_thread();
+    if (world_.parameters.features[kAppends]) {
+ appender_.emplace(context_, journal_holder_, role_ == Role::kAuditor);
+}
   }
 
   void start_cores() {
@@ -99,7 +104,7 @@ class LibraryClient final : public ClientHost {
         .machine_name = host_.get_name(),
         .use_delegations =
             role_ == Role::kAuditor || scheduler_.draw_percent(role_ == Role::kRandom ? 90 : 97)};
-    options.shared_state = std::make_shared<client::SharedState>();
+    options.shared_state = std::make_shared<client::SharedState>(scheduler_.draw_choice<size_t>({12 << 10, 1 << 20, 1 << 20}));
     // The process of a mount has no access of its own to its users' files.
     if (world_.parameters.features[kUsers] && role_ != Role::kAuditor) {
       options.credentials = {.uid = kFirstUserId + kUserCount, .gid = kFirstGroupId + kGroupCount};
@@ -115,6 +120,7 @@ class LibraryClient final : public ClientHost {
   void handle_kill() override {
     context_.cores.clear();
     applications_.clear();
+    appender_.reset();
   }
 
   void handle_connect(size_t volume_index) override {
@@ -157,6 +163,8 @@ class LibraryClient final : public ClientHost {
   std::deque<SimulatedEffects> effects_;
   std::list<Application> applications_;
   std::optional<Administrator> administrator_;
+  Holder& journal_holder_ = world_.oracle.add_holder(host_.get_name() + "/journal", client_index_);
+  std::optional<Appender> appender_;
   ProcessContext context_{world_, host_, fault_end_, {}, [this] { finish_core_call(); }};
   Time timer_time_ = Time::max();
 };

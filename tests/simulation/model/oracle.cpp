@@ -137,9 +137,9 @@ void Oracle::end_write(RecordAccess access, Write& write, WriteOutcome outcome) 
   if (outcome == WriteOutcome::kAbandoned) return;
   write.end_step = std::min(write.end_step, advance_step());
   if (outcome == WriteOutcome::kRefused) return;
-  write.is_acknowledged = true;
-  write.is_stable = write.is_stable || outcome == WriteOutcome::kStable;
-  if (write.must_fail || (write.is_stable && write.is_missed)) {
+  write.acknowledgement_step = step_;
+  if (outcome == WriteOutcome::kStable) write.mark_stable(step_);
+  if (write.must_fail || (write.is_stable() && write.is_missed)) {
     scheduler_.report_violation(
         "fencing: {} wrote value {} to record {} of file {} after another owner held it",
         access.guard.name, write.value, access.record_index, access.file.file_index);
@@ -149,15 +149,18 @@ void Oracle::end_write(RecordAccess access, Write& write, WriteOutcome outcome) 
 }
 
 void Oracle::record_commit(const Holder& holder, Step start_step) {
-  for (RecordHistory& record : files_[holder.file_index]) {
-    for (Write& write : record.get_writes()) {
-      if (write.is_acknowledged && write.client_index == holder.client_index &&
-          write.end_step < start_step &&
-          (write.open_id == holder.open_id || !may_be_lost(write, get_volume(holder)))) {
-        write.is_stable = true;
+  const auto mark_writes = [&](std::deque<Write>& writes) {
+    for (Write& write : writes) {
+      if (write.client_index == holder.client_index && write.acknowledgement_step < start_step &&
+          (write.open_id == holder.open_id || !may_be_lost(write, get_volume(holder), step_))) {
+        write.mark_stable(advance_step());
       }
     }
+  };
+  if (parameters_.features[kAppends] && holder.file_index == parameters_.get_journal_index()) {
+    return mark_writes(appends_);
   }
+  for (RecordHistory& record : files_[holder.file_index]) mark_writes(record.get_writes());
 }
 
 void Oracle::record_read(RecordAccess access, Step start_step, uint64_t value) {
@@ -166,7 +169,7 @@ void Oracle::record_read(RecordAccess access, Step start_step, uint64_t value) {
   const Volume& volume = get_volume(file);
   RecordHistory& record = files_[file.file_index][record_index];
   std::vector<Write*> candidates = record.find_visible_writes(
-      start_step, [&](const Write& write) { return may_be_lost(write, volume); });
+      start_step, [&](const Write& write) { return may_be_lost(write, volume, start_step); });
   std::vector<uint64_t> expected_values;
   for (const Write* write : candidates) expected_values.push_back(write->value);
   std::erase_if(candidates, [value](const Write* write) { return write->value != value; });
@@ -184,9 +187,46 @@ void Oracle::record_read(RecordAccess access, Step start_step, uint64_t value) {
   // The lock has passed to another client, so no later crash may undo the write.
   if (write.guard_open_id != 0 && write.client_index != file.client_index && is_valid(guard) &&
       guard.modes[record_index] != Mode::kUnlocked && candidates.size() == 1) {
-    write.is_stable = true;
+    write.mark_stable(advance_step());
   }
   record.record_content(write, start_step, advance_step(), volume.start_count);
+}
+
+Write& Oracle::begin_append(const Holder& holder) {
+  return appends_.emplace_back(Write{.value = appends_.size() + 1,
+                                     .client_index = holder.client_index,
+                                     .open_id = holder.open_id,
+                                     .start_time = scheduler_.get_time()});
+}
+
+void Oracle::end_append(Write& write, uint64_t offset, bool is_stable) {
+  scheduler_.count_event("appends");
+  write.append_offset = offset;
+  write.acknowledgement_step = advance_step();
+  if (is_stable) write.mark_stable(step_);
+}
+
+void Oracle::record_journal_read(const Holder& holder, Step start_step,
+                                 std::span<const uint64_t> values) {
+  std::vector<bool> is_present(appends_.size() + 1);
+  for (size_t index = 0; index < values.size(); ++index) {
+    const uint64_t value = values[index];
+    if (value == 0 || value > appends_.size() || is_present[value]) {
+      return scheduler_.report_violation("data: {} read the unknown or repeated value {} at {}",
+                                         holder.name, value, index * sizeof value);
+    }
+    is_present[value] = true;
+  }
+  for (const Write& write : appends_) {
+    const size_t index = write.append_offset / sizeof write.value;
+    if (write.acknowledgement_step > start_step ||
+        (index < values.size() && values[index] == write.value) ||
+        (!is_present[write.value] && may_be_lost(write, get_volume(holder), start_step))) {
+      continue;
+    }
+    scheduler_.report_violation("data: {} did not read the appended value {} at {}", holder.name,
+                                write.value, write.append_offset);
+  }
 }
 
 const Oracle::Volume& Oracle::get_volume(const Holder& holder) const {
@@ -200,9 +240,9 @@ bool Oracle::may_be_revoked(size_t client_index, const Volume& volume, Time time
   });
 }
 
-bool Oracle::may_be_lost(const Write& write, const Volume& volume) const {
-  return !write.is_stable && volume.start_time >= write.start_time &&
-         (!write.is_acknowledged || may_be_revoked(write.client_index, volume, write.start_time));
+bool Oracle::may_be_lost(const Write& write, const Volume& volume, Step step) const {
+  return write.stable_step > step && volume.start_time >= write.start_time &&
+         (write.acknowledgement_step > step || may_be_revoked(write.client_index, volume, write.start_time));
 }
 
 void Oracle::permit_revocation(size_t client_index, size_t volume_index, Time time) {

@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 #include <optional>
+#include <span>
 
 #include "simulation/model/parameters.h"
 #include "simulation/model/record_history.h"
@@ -14,6 +15,8 @@ inline constexpr size_t kRecordCount = 5;
 
 /// In order of strength.
 enum class Mode : uint8_t { kUnlocked, kShared, kExclusive };
+
+using RecordModes = std::array<Mode, kRecordCount>;
 
 /// The records `first` to `last`, both inclusive.
 struct RecordRange {
@@ -28,7 +31,7 @@ struct Holder {
   size_t file_index = 0;
   /// Differs for each open, among all holders.
   uint64_t open_id = 0;
-  std::array<Mode, kRecordCount> modes{};
+  RecordModes modes{};
   /// The locks count as held only before this time.
   Time deadline{};
   /// Names an owner that held a conflicting lock after `deadline`. Then the state must be lost.
@@ -84,6 +87,12 @@ class Oracle {
   void record_commit(const Holder& holder, Step start_step);
   void record_read(RecordAccess access, Step start_step, uint64_t value);
 
+  /// The reference stays valid.
+  Write& begin_append(const Holder& holder);
+  void end_append(Write& write, uint64_t offset, bool is_stable);
+  /// `values` is the whole journal.
+  void record_journal_read(const Holder& holder, Step start_step, std::span<const uint64_t> values);
+
   /// The client's state on a volume may be revoked until `time`: it was silent for a full lease,
   /// its process ended, or an administrator revoked it.
   void permit_revocation(size_t client_index, size_t volume_index, Time time);
@@ -100,12 +109,15 @@ class Oracle {
   void fence_previous_writes(const Holder& holder);
   [[nodiscard]] const Volume& get_volume(const Holder& holder) const;
   [[nodiscard]] bool may_be_revoked(size_t client_index, const Volume& volume, Time time) const;
-  [[nodiscard]] bool may_be_lost(const Write& write, const Volume& volume) const;
+  /// Judged by what had been acknowledged before `step`.
+  [[nodiscard]] bool may_be_lost(const Write& write, const Volume& volume, Step step) const;
 
   Scheduler& scheduler_;
   const Parameters& parameters_;
   std::deque<Holder> holders_;
   std::vector<std::array<RecordHistory, kRecordCount>> files_;
+  /// The value of each is its index plus 1.
+  std::deque<Write> appends_;
   std::vector<Volume> volumes_;
   Step step_ = 0;
   uint64_t last_value_ = 0;

@@ -14,6 +14,7 @@ void draw_files(Scheduler& scheduler, Parameters& parameters) {
     parameters.files[index].data_file_index = parameters.files.size();
     add_file();
   }
+  if (parameters.features[kAppends]) add_file();
 }
 
 void trace_parameters(const Scheduler& scheduler, const Parameters& parameters) {

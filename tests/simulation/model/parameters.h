@@ -14,10 +14,11 @@ enum Feature : uint8_t {
   kUnlockedAccess,  ///< Reads and writes without a lock.
   kUsers,           ///< Several users, while an administrator changes modes and owners.
   kRenames,         ///< An administrator renames and links files that are in use.
+  kAppends,  ///< Appends to one more file, the journal, without a lock.
   kFeatureCount
 };
 inline constexpr std::array<std::string_view, kFeatureCount> kFeatureNames = {
-    "guarded_data", "second_volume", "unlocked_access", "users", "renames"};
+    "guarded_data", "second_volume", "unlocked_access", "users", "renames", "appends"};
 using FeatureSet = std::bitset<kFeatureCount>;
 
 /// How the library clients share the files.
@@ -37,7 +38,7 @@ struct FileLayout {
 struct Parameters {
   std::chrono::seconds lease{};
   size_t library_client_count = 0;
-  /// Applications lock the first `ledger_count` of `files`. The rest hold guarded records.
+  /// Applications lock the first `ledger_count` of `files`. Guarded files and the journal follow.
   size_t ledger_count = 0;
   uint64_t record_size = 0;
   Duration max_latency{};
@@ -59,6 +60,8 @@ struct Parameters {
   /// The library clients, then one client without a lease deadline, then the auditor.
   [[nodiscard]] size_t get_client_count() const { return library_client_count + 2; }
   [[nodiscard]] size_t get_volume_count() const { return features[kSecondVolume] ? 2 : 1; }
+  /// Precondition: `features[kAppends]`.
+  [[nodiscard]] size_t get_journal_index() const { return files.size() - 1; }
   /// If true, the administrator creates all files.
   [[nodiscard]] bool has_administrator() const { return features[kUsers] || features[kRenames]; }
 };

@@ -20,10 +20,10 @@ void RecordHistory::record_content(const Write& current, Step start_step, Step e
                                    uint64_t server_start_count) {
   for (Write& write : writes_) {
     if (write.value == current.value) continue;
-    if (!write.replacements.empty() && write.replacements.back().write->is_stable) continue;
+    if (!write.replacements.empty() && write.replacements.back().write->is_stable()) continue;
     // A crash can undo a write that is still in flight after a read has returned it, and its retry
     // is then its only effect. But a later stable write has made it stable too.
-    const bool was_read = current.is_stable && write.read_step < current.start_step &&
+    const bool was_read = current.is_stable() && write.read_step < current.start_step &&
                           write.read_start_count == server_start_count;
     if (write.end_step >= start_step && !was_read) continue;
     write.is_missed = write.is_missed || current.end_step < write.start_step;

@@ -31,12 +31,16 @@ struct Write {
   /// When a read first returned the value, and how often the server had started by then.
   Step read_step = kUnboundedStep;
   uint64_t read_start_count = 0;
+  Step acknowledgement_step = kUnboundedStep;
+  Step stable_step = kUnboundedStep;
+  uint64_t append_offset = 0;
   bool must_fail = false;
-  bool is_acknowledged = false;
-  bool is_stable = false;
   /// A read after `end_step` returned an earlier value.
   bool is_missed = false;
   std::vector<Replacement> replacements;
+
+  [[nodiscard]] bool is_stable() const { return stable_step != kUnboundedStep; }
+  void mark_stable(Step step) { stable_step = std::min(stable_step, step); }
 };
 
 /// The writes to one record, and which of them a read may return: any that is not known to
@@ -45,7 +49,7 @@ class RecordHistory {
  public:
   using LossPredicate = std::function<bool(const Write&)>;
 
-  RecordHistory() { writes_.push_back({.end_step = 0, .is_stable = true}); }
+  RecordHistory() { writes_.push_back({.end_step = 0, .stable_step = 0}); }
 
   /// The reference stays valid.
   Write& add_write(Write write) { return writes_.emplace_back(std::move(write)); }
