@@ -135,6 +135,18 @@ TEST_F(RangeDelegationTest, ReadsAndWritesPastTheEndRecallNothing) {
   EXPECT_FALSE(clerk_.has_reply(clerk_.send_request(put, make_write(1))));
 }
 
+TEST_F(RangeDelegationTest, AHolderReadsAWritePastTheEndOnlyOnceItIsDurable) {
+  request_ranges();
+  is_disk_stalled = true;
+  clerk_.send_request(PutFhArgs{visited_.filehandle},
+                      WriteArgs{.stateid = visited_.stateid, .offset = 9 * kRecordSize, .data = "x"});
+  const uint32_t xid = desktop_.send_request(PutFhArgs{held_.filehandle},
+                                             ReadArgs{held_.stateid, 9 * kRecordSize, 1});
+  EXPECT_FALSE(desktop_.has_reply(xid));
+  is_disk_stalled = false;
+  EXPECT_EQ(desktop_.get_reply(xid).status, Status::kOk);
+}
+
 TEST_F(RangeDelegationTest, AnUnlockedWriteWaitsForAnAbsentHolderAfterARestart) {
   ASSERT_EQ(clerk_.lock_record(visited_, 1), Status::kOk);
   request_ranges();

@@ -102,6 +102,12 @@ Status execute_operation(Compound& compound, const nfs::ReadArgs& args) {
     outcome = *result;
     forget_extents(compound, *file, {args.offset, args.offset + outcome.byte_count});
   }
+  // A write past the end recalls no range, so its holder can read it before it is durable. If a
+  // crash undid it, no list of changes would remove it from the holder's cache.
+  if (const Delegation* own = file->delegations.find_delegation(compound.get_client());
+      own != nullptr && own->kind == DelegationKind::kRanges) {
+    compound.require_durable(std::min(metadata.change, store.get_last_position()));
+  }
   reply.truncate(header_offset + 8 + outcome.byte_count);
   const size_t padding_size = get_padded_size(outcome.byte_count) - outcome.byte_count;
   std::fill_n(reply.extend(padding_size), padding_size, 0);
