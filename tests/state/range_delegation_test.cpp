@@ -138,8 +138,9 @@ TEST_F(RangeDelegationTest, ReadsAndWritesPastTheEndRecallNothing) {
 TEST_F(RangeDelegationTest, AHolderReadsAWritePastTheEndOnlyOnceItIsDurable) {
   request_ranges();
   is_disk_stalled = true;
-  clerk_.send_request(PutFhArgs{visited_.filehandle},
-                      WriteArgs{.stateid = visited_.stateid, .offset = 9 * kRecordSize, .data = "x"});
+  clerk_.send_request(
+      PutFhArgs{visited_.filehandle},
+      WriteArgs{.stateid = visited_.stateid, .offset = 9 * kRecordSize, .data = "x"});
   const uint32_t xid = desktop_.send_request(PutFhArgs{held_.filehandle},
                                              ReadArgs{held_.stateid, 9 * kRecordSize, 1});
   EXPECT_FALSE(desktop_.has_reply(xid));

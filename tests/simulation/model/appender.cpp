@@ -29,8 +29,8 @@ std::string Appender::describe_pending_work() const {
 }
 
 void Appender::schedule_step() {
-  const Duration delay = file_ ? scheduler_.draw_skewed_duration(1s)
-                               : scheduler_.draw_duration({}, max_closed_time_);
+  const Duration delay =
+      file_ ? scheduler_.draw_skewed_duration(1s) : scheduler_.draw_duration({}, max_closed_time_);
   process_.host.schedule(delay, [this] {
     run_step();
     process_.finish_core_call();

@@ -133,7 +133,8 @@ void Application::run_transaction_step() {
   if (!std::exchange(unread_records_, {}).empty() && may_read()) return read_record(*index);
   const size_t write_percent = role_ == Role::kVisitor ? 55 : 20;
   if (holder_.modes[*index] == Mode::kExclusive && scheduler_.draw_percent(write_percent)) {
-    return has_data_file() || scheduler_.draw_percent(60) ? write_record(*index) : write_and_unlock(*index);
+    return has_data_file() || scheduler_.draw_percent(60) ? write_record(*index)
+                                                          : write_and_unlock(*index);
   }
   unlock_range({*index, *index});
 }

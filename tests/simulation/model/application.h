@@ -73,7 +73,8 @@ class Application {
   // application_locks.cpp
   void lock_range(RecordRange range, Mode mode, client::Timeout timeout);
   /// Records a grant, or that a failure changed no lock.
-  void finish_lock(RecordRange range, Mode mode, const client::Grantor* grantor, const RecordModes& previous_modes);
+  void finish_lock(RecordRange range, Mode mode, const client::Grantor* grantor,
+                   const RecordModes& previous_modes);
   void lock_random_range(RecordRange range, size_t exclusive_percent);
   /// Sometimes lets the next call start before this one completes, as the mount does.
   client::Callback<void> begin_unlock(std::string description);

@@ -43,7 +43,8 @@ void Application::read_record(size_t record_index) {
   OpenFile& file = get_record_file();
   const uint64_t offset = record_index * parameters_.record_size;
   buffer_.assign(scheduler_.draw_percent(50) ? sizeof(uint64_t) : parameters_.record_size, {});
-  const auto handle_result = [=, this, step = oracle_.advance_step()](const Result<size_t>& result) {
+  const auto handle_result = [=, this,
+                              step = oracle_.advance_step()](const Result<size_t>& result) {
     if (result) record_read(record_index, step, *result);
   };
   get_core(file).read(
@@ -64,18 +65,24 @@ void Application::record_read(size_t record_index, Step start_step, size_t byte_
 
 void Application::lock_and_read(RecordRange range, Mode mode, client::Timeout timeout) {
   buffer_.assign(parameters_.record_size, {});
-  const auto handle_result = [=, this, call_step = oracle_.advance_step()](const Result<client::LockedRead>& result) {
-    finish_lock(range, mode, result ? &result->grantor : nullptr, {});
-    if (!result) return;
-    scheduler_.count_event("combined_calls");
-    // If all writers lock, the record has not changed since the grant.
-    const bool is_exact = !parameters_.features[kUnlockedAccess] && oracle_.is_valid(holder_);
-    record_read(range.first, is_exact ? oracle_.advance_step() : call_step, result->byte_count);
-  };
+  const auto handle_result =
+      [=, this, call_step = oracle_.advance_step()](const Result<client::LockedRead>& result) {
+        finish_lock(range, mode, result ? &result->grantor : nullptr, {});
+        if (!result) return;
+        scheduler_.count_event("combined_calls");
+        // If all writers lock, the record has not changed since the grant.
+        const bool is_exact = !parameters_.features[kUnlockedAccess] && oracle_.is_valid(holder_);
+        record_read(range.first, is_exact ? oracle_.advance_step() : call_step, result->byte_count);
+      };
   const client::RequestId id = make_request_id(lock_file_);
-  get_core(lock_file_).lock_and_read(id, lock_file_.reference, make_request(range, mode, timeout), buffer_, read_clock(),
-      begin_call<client::LockedRead>(lock_file_, fmt::format("lock {}-{} in mode {} and read, timeout {}", range.first, range.last, fmt::underlying(mode), timeout),
-                                     timeout == client::kNoWait, handle_result));
+  get_core(lock_file_)
+      .lock_and_read(id, lock_file_.reference, make_request(range, mode, timeout), buffer_,
+                     read_clock(),
+                     begin_call<client::LockedRead>(
+                         lock_file_,
+                         fmt::format("lock {}-{} in mode {} and read, timeout {}", range.first,
+                                     range.last, fmt::underlying(mode), timeout),
+                         timeout == client::kNoWait, handle_result));
 }
 
 Write& Application::begin_write(size_t record_index) {
@@ -94,10 +101,15 @@ void Application::write_and_unlock(size_t record_index) {
     oracle_.end_write(make_access(record_index), write, get_outcome(result, is_stable));
     if (!result && !lock_file_.is_lost) oracle_.record_grant(holder_, range, Mode::kExclusive);
   };
-  const auto callback = begin_call<void>(lock_file_, fmt::format("write {} and unlock, value {}, stable {}", record_index, write.value, is_stable), true, handle_result);
+  const auto callback = begin_call<void>(
+      lock_file_,
+      fmt::format("write {} and unlock, value {}, stable {}", record_index, write.value, is_stable),
+      true, handle_result);
   oracle_.record_release(holder_, range, Mode::kUnlocked);
-  get_core(lock_file_).write_and_unlock(lock_file_.reference, convert_range(range), buffer_,
-      is_stable ? client::Stability::kStable : client::Stability::kUnstable, owner_, read_clock(), callback);
+  get_core(lock_file_)
+      .write_and_unlock(lock_file_.reference, convert_range(range), buffer_,
+                        is_stable ? client::Stability::kStable : client::Stability::kUnstable,
+                        owner_, read_clock(), callback);
 }
 
 void Application::write_record(size_t record_index) {

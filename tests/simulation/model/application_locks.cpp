@@ -18,20 +18,25 @@ std::string describe_lock(RecordRange range, Mode mode) {
 }  // namespace
 
 void Application::lock_range(RecordRange range, Mode mode, client::Timeout timeout) {
-  const auto handle_result = [=, this, previous_modes = holder_.modes](const Result<Grantor>& result) {
+  const auto handle_result = [=, this,
+                              previous_modes = holder_.modes](const Result<Grantor>& result) {
     if (result == Grantor::kLocal && !lock_file_.is_lost && !oracle_.is_valid(holder_)) {
-    scheduler_.report_violation("exclusion: {} got a local grant after its lease deadline", holder_.name);
-  }
+      scheduler_.report_violation("exclusion: {} got a local grant after its lease deadline",
+                                  holder_.name);
+    }
     finish_lock(range, mode, result ? &*result : nullptr, previous_modes);
   };
   oracle_.record_release(holder_, range, mode);
   const client::RequestId id = make_request_id(lock_file_);
-  get_core(lock_file_).lock(id, lock_file_.reference, make_request(range, mode, timeout), read_clock(),
-      begin_call<Grantor>(lock_file_, fmt::format("lock {}, timeout {}", describe_lock(range, mode), timeout),
-                          timeout == client::kNoWait, handle_result));
+  get_core(lock_file_)
+      .lock(id, lock_file_.reference, make_request(range, mode, timeout), read_clock(),
+            begin_call<Grantor>(
+                lock_file_, fmt::format("lock {}, timeout {}", describe_lock(range, mode), timeout),
+                timeout == client::kNoWait, handle_result));
 }
 
-void Application::finish_lock(RecordRange range, Mode mode, const Grantor* grantor, const RecordModes& previous_modes) {
+void Application::finish_lock(RecordRange range, Mode mode, const Grantor* grantor,
+                              const RecordModes& previous_modes) {
   if (lock_file_.is_lost) return;
   if (grantor == nullptr) {
     for (size_t index = range.first; index <= range.last; ++index) {
@@ -43,7 +48,8 @@ void Application::finish_lock(RecordRange range, Mode mode, const Grantor* grant
   const bool is_local = *grantor == Grantor::kLocal;
   scheduler_.count_event(is_local ? "local_grants" : "server_grants");
   if (is_local && oracle_.is_shared(holder_)) {
-    scheduler_.count_event(may_write() ? "local_grants_on_shared_files" : "local_grants_to_readers");
+    scheduler_.count_event(may_write() ? "local_grants_on_shared_files"
+                                       : "local_grants_to_readers");
   }
   oracle_.record_grant(holder_, range, mode);
   unread_records_.clear();

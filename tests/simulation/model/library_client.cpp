@@ -91,8 +91,8 @@ class LibraryClient final : public ClientHost {
     }
     if (administrator_) administrator_->start_thread();
     if (world_.parameters.features[kAppends]) {
- appender_.emplace(context_, journal_holder_, role_ == Role::kAuditor);
-}
+      appender_.emplace(context_, journal_holder_, role_ == Role::kAuditor);
+    }
   }
 
   void start_cores() {
@@ -104,7 +104,8 @@ class LibraryClient final : public ClientHost {
         .machine_name = host_.get_name(),
         .use_delegations =
             role_ == Role::kAuditor || scheduler_.draw_percent(role_ == Role::kRandom ? 90 : 97)};
-    options.shared_state = std::make_shared<client::SharedState>(scheduler_.draw_choice<size_t>({12 << 10, 1 << 20, 1 << 20}));
+    options.shared_state = std::make_shared<client::SharedState>(
+        scheduler_.draw_choice<size_t>({12 << 10, 1 << 20, 1 << 20}));
     // The process of a mount has no access of its own to its users' files.
     if (world_.parameters.features[kUsers] && role_ != Role::kAuditor) {
       options.credentials = {.uid = kFirstUserId + kUserCount, .gid = kFirstGroupId + kGroupCount};

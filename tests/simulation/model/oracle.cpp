@@ -242,7 +242,8 @@ bool Oracle::may_be_revoked(size_t client_index, const Volume& volume, Time time
 
 bool Oracle::may_be_lost(const Write& write, const Volume& volume, Step step) const {
   return write.stable_step > step && volume.start_time >= write.start_time &&
-         (write.acknowledgement_step > step || may_be_revoked(write.client_index, volume, write.start_time));
+         (write.acknowledgement_step > step ||
+          may_be_revoked(write.client_index, volume, write.start_time));
 }
 
 void Oracle::permit_revocation(size_t client_index, size_t volume_index, Time time) {

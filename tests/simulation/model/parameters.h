@@ -14,7 +14,7 @@ enum Feature : uint8_t {
   kUnlockedAccess,  ///< Reads and writes without a lock.
   kUsers,           ///< Several users, while an administrator changes modes and owners.
   kRenames,         ///< An administrator renames and links files that are in use.
-  kAppends,  ///< Appends to one more file, the journal, without a lock.
+  kAppends,         ///< Appends to one more file, the journal, without a lock.
   kFeatureCount
 };
 inline constexpr std::array<std::string_view, kFeatureCount> kFeatureNames = {
