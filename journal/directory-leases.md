@@ -24,7 +24,7 @@ None of these was built.
 for the expiry, so a stopped holder costs nothing more, and the server keeps no record of it: a new instance
 waits 50 ms before its first change.
 
-- A change keeps other clients from leasing that directory for 1 s, or for 10 s if it had to wait. A directory
+- A change keeps other clients from leasing that directory for 0.1 s, or for 2 s if it had to wait. A directory
   that several clients change is therefore uncached, and a directory that one client changes stays cached there.
 - The kernel gets half of the remaining time. When it asks again, the mount answers from its own copy and renews
   in the background. Otherwise the paths that meet an expiry, about one in ten during a close, would each take
@@ -34,3 +34,10 @@ waits 50 ms before its first change.
   which would take the same round trip.
 
 The cost: an occasional creation in a directory that another mount is using at that moment waits up to 50 ms.
+
+The first hold-offs were 1 s and 10 s. One file that another mount had just created in the root then took a
+SQLite commit from 26 requests to 38.
+
+Two more things are known under a lease, and each saves a round trip for a file: the name that was last looked
+up or removed (`ls -l` and SQLite repeat it), and that a directory which this mount created has only the names
+that it added (`cp` and `tar`). After a lapse these survive if the directory's change attribute is the same.

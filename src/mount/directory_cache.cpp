@@ -6,6 +6,7 @@ namespace rangefs::mount {
 namespace {
 
 constexpr size_t kMaxSubdirectoryCount = 1024;
+constexpr size_t kMaxPossibleNameCount = 65'536;
 
 /// The kernel rounds a timeout up to whole ticks, and keeps the entry through the last one.
 Duration get_kernel_rounding() {
@@ -37,8 +38,13 @@ void DirectoryCache::request_lease(Inode& directory, const client::Caller& calle
         const TimePoint expiry = inode->has_alias ? TimePoint{} : TimePoint{lease->deadline};
         std::unique_lock state_lock(mutex_);
         DirectoryState& state = *inode->directory;
-        if (now >= state.expiry || generation != state.generation) {
+        const bool may_have_foreign_change =
+            now >= state.expiry &&
+            (!state.attributes || state.attributes->change != lease->attributes.change);
+        if (may_have_foreign_change) state.possible_names.reset();
+        if (may_have_foreign_change || generation != state.generation) {
           state.subdirectories.clear();
+          state.latest_name.clear();
           state.attributes.reset();
         }
         state.generation = generation;
@@ -83,7 +89,9 @@ void DirectoryCache::get_attributes(Inode& directory, const client::Caller& call
 }
 
 DirectoryCache::Ticket DirectoryCache::get_ticket(Inode& directory) {
-  return {renew_lease_if_due(directory), generation_};
+  const TimePoint expiry = renew_lease_if_due(directory);
+  const std::lock_guard lock(mutex_);
+  return {expiry, generation_, directory.directory->version};
 }
 
 void DirectoryCache::add_subdirectory(Inode& directory, std::string_view name, Inode& child,
@@ -95,12 +103,48 @@ void DirectoryCache::add_subdirectory(Inode& directory, std::string_view name, I
   state.subdirectories[std::string{name}] = child.weak_from_this();
 }
 
-std::shared_ptr<Inode> DirectoryCache::find_subdirectory(Inode& directory, std::string_view name) {
+void DirectoryCache::add_entry(Inode& directory, std::string_view name,
+                               std::optional<client::Node> node, Ticket ticket) {
   const std::lock_guard lock(mutex_);
+  DirectoryState& state = *directory.directory;
+  if (BootClock::now() >= ticket.expiry || ticket.version != state.version) return;
+  state.latest_name = name;
+  state.latest_node = std::move(node);
+}
+
+std::optional<client::Node> DirectoryCache::find_entry(Inode& directory, std::string_view name) {
+  std::unique_lock lock(mutex_);
   const DirectoryState& state = *directory.directory;
-  if (state.generation != generation_ || BootClock::now() >= state.expiry) return nullptr;
+  if (state.generation != generation_ || BootClock::now() >= state.expiry) return std::nullopt;
+  if (name == state.latest_name) return state.latest_node.value_or(client::Node{});
+  if (state.possible_names && !state.possible_names->contains(absl::HashOf(name)))
+    return client::Node{};
   const auto entry = state.subdirectories.find(absl::string_view{name.data(), name.size()});
-  return entry == state.subdirectories.end() ? nullptr : entry->second.lock();
+  const auto child = entry == state.subdirectories.end() ? nullptr : entry->second.lock();
+  lock.unlock();
+  const auto cached = child ? find_attributes(*child) : std::nullopt;
+  if (!cached) return std::nullopt;
+  return client::Node{child->handle, cached->attributes};
+}
+
+void DirectoryCache::record_creation(Inode& directory, const client::Attributes& attributes) {
+  const std::lock_guard lock(mutex_);
+  DirectoryState& state = *directory.directory;
+  // The times differ if another client has added a name before the attributes were read.
+  if (state.expiry != TimePoint{} || state.version != 0 ||
+      attributes.access_time.tv_sec != attributes.change_time.tv_sec ||
+      attributes.access_time.tv_nsec != attributes.change_time.tv_nsec) {
+    return;
+  }
+  state = {.generation = generation_, .attributes = attributes};
+  state.possible_names.emplace();
+}
+
+void DirectoryCache::record_new_name(Inode& directory, std::string_view name) {
+  const std::lock_guard lock(mutex_);
+  auto& names = directory.directory->possible_names;
+  if (names) names->insert(absl::HashOf(name));
+  if (names && names->size() > kMaxPossibleNameCount) names.reset();
 }
 
 void DirectoryCache::record_change(Inode& directory) {
@@ -108,6 +152,7 @@ void DirectoryCache::record_change(Inode& directory) {
     const std::lock_guard lock(mutex_);
     DirectoryState& state = *directory.directory;
     ++state.version;
+    state.latest_name.clear();
     state.attributes.reset();
     state.renewal_time = {};
   }

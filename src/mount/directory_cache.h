@@ -20,6 +20,7 @@ class DirectoryCache {
   struct Ticket {
     TimePoint expiry;
     uint64_t generation = 0;
+    uint64_t version = 0;
   };
 
   /// Answers from the cache if it can.
@@ -30,9 +31,17 @@ class DirectoryCache {
   [[nodiscard]] Ticket get_ticket(Inode& directory);
 
   void add_subdirectory(Inode& directory, std::string_view name, Inode& child, Ticket ticket);
-  /// Null if unknown.
-  [[nodiscard]] std::shared_ptr<Inode> find_subdirectory(Inode& directory, std::string_view name);
+  /// For any other entry. `node` has no value if the name does not exist.
+  void add_entry(Inode& directory, std::string_view name, std::optional<client::Node> node,
+                 Ticket ticket);
+  /// Returns no value if the name is unknown, and an empty handle if it does not exist. The
+  /// attributes of a file other than a directory may be stale.
+  [[nodiscard]] std::optional<client::Node> find_entry(Inode& directory, std::string_view name);
 
+  /// Call when this mount has created `directory`.
+  void record_creation(Inode& directory, const client::Attributes& attributes);
+  /// Call before this mount adds `name`.
+  void record_new_name(Inode& directory, std::string_view name);
   /// Call after this mount has changed `directory`, before the reply.
   void record_change(Inode& directory);
   /// The same for a change that can also affect a subdirectory.

@@ -87,6 +87,7 @@ void FileSystem::open_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_inf
 void FileSystem::create_file(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
                              fuse_file_info* info) {
   const client::Handle directory = get_handle(parent);
+  directory_cache_.record_new_name(inodes_.get_inode(parent), name);
   auto options = make_open_options(info->flags, credentials_.get_credentials(request));
   options.creation =
       info->flags & O_EXCL ? client::Creation::kCreateNew : client::Creation::kCreateIfMissing;

@@ -103,12 +103,13 @@ void InodeTable::set_location(Inode& directory, fuse_ino_t parent, std::string_v
   move_directory(directory, {parent, std::string{name}});
 }
 
-void InodeTable::record_rename(fuse_ino_t source_parent, const std::string& source_name,
+bool InodeTable::record_rename(fuse_ino_t source_parent, const std::string& source_name,
                                fuse_ino_t target_parent, const std::string& target_name) {
   const std::lock_guard lock(mutex_);
   const auto entry = directory_by_location_.find(std::pair{source_parent, source_name});
-  if (entry != directory_by_location_.end())
-    move_directory(*entry->second, {target_parent, target_name});
+  if (entry == directory_by_location_.end()) return false;
+  move_directory(*entry->second, {target_parent, target_name});
+  return true;
 }
 
 bool InodeTable::has_other_parent(const client::Handle& directory, fuse_ino_t parent) {
@@ -163,6 +164,12 @@ std::optional<client::Attributes> InodeTable::take_lookup_attributes(Inode& inod
 void InodeTable::record_cached_entry(Inode& inode, TimePoint expiry) {
   const std::lock_guard lock(mutex_);
   inode.entry_expiry = std::max(inode.entry_expiry, expiry);
+}
+
+bool InodeTable::is_open(const client::Handle& handle) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = inodes_.find(std::pair{handle.group_index, handle.bytes});
+  return entry != inodes_.end() && entry->second->open_count > 0;
 }
 
 std::string InodeTable::get_link_target(const client::Handle& handle) {

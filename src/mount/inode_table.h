@@ -23,9 +23,14 @@ struct DirectoryState {
   TimePoint expiry;  ///< Of the lease.
   TimePoint renewal_time;
   uint64_t version = 0;     ///< Counts this mount's changes of the directory.
-  uint64_t generation = 0;  ///< The DirectoryCache's, when the next two were read.
+  uint64_t generation = 0;  ///< The DirectoryCache's, when the members below were read.
   std::optional<client::Attributes> attributes;
   absl::flat_hash_map<std::string, std::weak_ptr<Inode>> subdirectories;
+  /// The latest other name that was looked up or removed. Programs often repeat that lookup.
+  std::string latest_name;
+  std::optional<client::Node> latest_node;  ///< No value if the name does not exist.
+  /// For a directory that this mount has created: the hashes of all names that it can have.
+  std::optional<absl::flat_hash_set<size_t>> possible_names;
 };
 
 /// Some of the opens of one file. Thread-safe.
@@ -94,7 +99,8 @@ class InodeTable {
 
   /// These track where the kernel has each directory, of which it allows only one entry.
   void set_location(Inode& directory, fuse_ino_t parent, std::string_view name);
-  void record_rename(fuse_ino_t source_parent, const std::string& source_name,
+  /// Returns whether it has moved a directory.
+  bool record_rename(fuse_ino_t source_parent, const std::string& source_name,
                      fuse_ino_t target_parent, const std::string& target_name);
   [[nodiscard]] bool has_other_parent(const client::Handle& directory, fuse_ino_t parent);
   /// Makes the next `add_reference` of `directory` use a new node ID.
@@ -114,6 +120,7 @@ class InodeTable {
   /// Call after a change of names or attributes, before its reply.
   void discard_lookups() { ++lookup_generation_; }
 
+  [[nodiscard]] bool is_open(const client::Handle& handle);
   /// Empty if unknown.
   [[nodiscard]] std::string get_link_target(const client::Handle& handle);
   void set_link_target(Inode& inode, std::string target);

@@ -4,6 +4,14 @@
 #include "mount/thread_status.h"
 
 namespace rangefs::mount {
+namespace {
+
+void reply_absent_entry(fuse_req_t request, TimePoint expiry) {
+  const fuse_entry_param entry{.entry_timeout = DirectoryCache::get_kernel_timeout(expiry)};
+  fuse_reply_entry(request, &entry);
+}
+
+}  // namespace
 
 fuse_entry_param FileSystem::make_entry(fuse_ino_t parent, std::string_view name,
                                         const client::Node& node, TimePoint expiry) {
@@ -25,10 +33,14 @@ void FileSystem::reply_attributes(fuse_req_t request, Inode& inode,
 void FileSystem::look_up_name(fuse_req_t request, fuse_ino_t parent, const char* name) {
   Inode& directory = inodes_.get_inode(parent);
   const DirectoryCache::Ticket lease = directory_cache_.get_ticket(directory);
-  if (const auto child = directory_cache_.find_subdirectory(directory, name)) {
-    if (const auto cached = directory_cache_.find_attributes(*child)) {
+  if (const auto node = directory_cache_.find_entry(directory, name)) {
+    if (node->handle.bytes.empty()) return reply_absent_entry(request, lease.expiry);
+    const bool is_directory = node->attributes.type == client::FileType::kDirectory;
+    // The kernel asks for attributes again before it uses them, but takes an open file's size.
+    if (is_directory || !inodes_.is_open(node->handle)) {
       const fuse_entry_param entry =
-          make_entry(parent, name, {child->handle, cached->attributes}, lease.expiry);
+          make_entry(parent, name, *node, is_directory ? lease.expiry : TimePoint{});
+      inodes_.record_lookup(inodes_.get_inode(entry.ino), /*thread_id=*/0, {});
       return static_cast<void>(fuse_reply_entry(request, &entry));
     }
   }
@@ -63,8 +75,7 @@ void FileSystem::finish_lookup(const Lookup& lookup, DirectoryCache::Ticket leas
   fuse_req_t request = lookup.ticket.request;
   if (!node) {
     if (client::get_errno(node.error()) != ENOENT) return reply_error(request, node.error());
-    const fuse_entry_param entry{.entry_timeout = DirectoryCache::get_kernel_timeout(lease.expiry)};
-    return static_cast<void>(fuse_reply_entry(request, &entry));
+    return reply_absent_entry(request, lease.expiry);
   }
   // Another client has moved the directory. During a rename the kernel cannot move its own entry
   // for it, and would fail with ESTALE.
@@ -84,6 +95,7 @@ void FileSystem::finish_lookup(const Lookup& lookup, DirectoryCache::Ticket leas
     inodes_.record_cached_entry(inode, lease.expiry);
   } else {
     inodes_.record_lookup(inode, fuse_req_ctx(request)->pid, node->attributes);
+    directory_cache_.add_entry(*lookup.directory, lookup.name, *node, lease);
   }
   fuse_reply_entry(request, &entry);
 }

@@ -49,10 +49,14 @@ void FileSystem::record_change(Inode& inode) {
 client::Callback<client::Node> FileSystem::make_creation_callback(fuse_req_t request,
                                                                   fuse_ino_t parent,
                                                                   const char* name) {
+  directory_cache_.record_new_name(inodes_.get_inode(parent), name);
   return [=, this, name = std::string{name}](const client::Result<client::Node>& node) {
     record_change(parent);
     if (!node) return reply_error(request, node.error());
     const fuse_entry_param entry = make_entry(parent, name, *node);
+    if (Inode& inode = inodes_.get_inode(entry.ino); inode.directory) {
+      directory_cache_.record_creation(inode, node->attributes);
+    }
     fuse_reply_entry(request, &entry);
   };
 }
@@ -120,11 +124,18 @@ void FileSystem::make_link(fuse_req_t request, fuse_ino_t node_id, fuse_ino_t pa
 }
 
 void FileSystem::remove_file(fuse_req_t request, fuse_ino_t parent, const char* name) {
-  client_.remove_async(get_handle(parent), name, credentials_.get_credentials(request),
-                       [=, this](const client::Result<void>& result) {
-                         record_change(parent);
-                         reply_status(request, result);
-                       });
+  Inode& directory = inodes_.get_inode(parent);
+  const TimePoint expiry = directory_cache_.get_ticket(directory).expiry;
+  client_.remove_async(
+      directory.handle, name, credentials_.get_credentials(request),
+      [=, this, &directory, name = std::string{name}](const client::Result<void>& result) {
+        record_change(directory);
+        // The kernel allows no other change of the directory until the reply.
+        DirectoryCache::Ticket lease = directory_cache_.get_ticket(directory);
+        lease.expiry = expiry;
+        if (result) directory_cache_.add_entry(directory, name, std::nullopt, lease);
+        reply_status(request, result);
+      });
 }
 
 void FileSystem::remove_directory(fuse_req_t request, fuse_ino_t parent, const char* name) {
@@ -140,17 +151,19 @@ void FileSystem::rename_entry(fuse_req_t request, fuse_ino_t source_parent, cons
                               fuse_ino_t target_parent, const char* target_name, unsigned flags) {
   // NFS cannot do RENAME_NOREPLACE or RENAME_EXCHANGE atomically. EINVAL makes callers fall back.
   if (flags != 0) return static_cast<void>(fuse_reply_err(request, EINVAL));
-  client_.rename_async(get_handle(source_parent), source_name, get_handle(target_parent),
-                       target_name, credentials_.get_credentials(request),
-                       [=, this, source = std::string{source_name},
-                        target = std::string{target_name}](const client::Result<void>& result) {
-                         if (result)
-                           inodes_.record_rename(source_parent, source, target_parent, target);
-                         directory_cache_.discard_all();
-                         record_change(source_parent);
-                         if (target_parent != source_parent) record_change(target_parent);
-                         reply_status(request, result);
-                       });
+  directory_cache_.record_new_name(inodes_.get_inode(target_parent), target_name);
+  client_.rename_async(
+      get_handle(source_parent), source_name, get_handle(target_parent), target_name,
+      credentials_.get_credentials(request),
+      [=, this, source = std::string{source_name},
+       target = std::string{target_name}](const client::Result<void>& result) {
+        if (result && inodes_.record_rename(source_parent, source, target_parent, target)) {
+          directory_cache_.discard_all();
+        }
+        record_change(source_parent);
+        if (target_parent != source_parent) record_change(target_parent);
+        reply_status(request, result);
+      });
 }
 
 void FileSystem::open_directory(fuse_req_t request, fuse_ino_t /*node_id*/, fuse_file_info* info) {

@@ -247,6 +247,24 @@ TEST_F(FileSystemTest, DescriptorFollowsTheRenamesOfItsOwnMount) {
   EXPECT_EQ(fs::read_symlink(fmt::format("/proc/self/fd/{}", moved.get())), first_ / "b/moved");
 }
 
+TEST_F(FileSystemTest, NewDirectoryShowsEveryNameThatIsAdded) {
+  const fs::path directory = first_ / "new";
+  fs::create_directory(directory);
+  const std::vector<std::function<void(const fs::path&)>> creators{
+      [](const fs::path& path) { write_text_file(path, ""); },
+      [](const fs::path& path) { fs::create_directory(path); },
+      [&](const fs::path& path) { fs::create_hard_link(directory / "0", path); },
+      [&](const fs::path& path) { fs::rename(directory / "2", path); },
+      [&](const fs::path& path) { write_text_file(second_ / "new" / path.filename(), ""); }};
+  for (size_t index = 0; index < creators.size(); ++index) {
+    const fs::path path = directory / std::to_string(index);
+    ASSERT_FALSE(fs::exists(path));
+    creators[index](path);
+    std::this_thread::sleep_for(std::chrono::milliseconds{60});  // The kernel's entry expires.
+    EXPECT_TRUE(fs::exists(path)) << path;
+  }
+}
+
 TEST_F(FileSystemTest, UsesEachCallersCredentials) {
   const fs::path directory = first_ / "accounts";
   fs::create_directories(directory / "public");

@@ -24,10 +24,10 @@ TEST(DirectoryLeaseTableTest, ChangeWaitsOnlyForTheLeasesOfOtherClients) {
 TEST(DirectoryLeaseTableTest, OnlyTheClientThatChangesADirectoryKeepsLeasingIt) {
   DirectoryLeaseTable table{50ms, {}};
   ASSERT_EQ(table.request_change(kDirectory, 1, kNow), 0ms);
-  ASSERT_EQ(table.request_change(kDirectory, 2, kNow + 500ms), 0ms);
-  EXPECT_EQ(table.grant_lease(kDirectory, 2, kNow + 999ms), 0ms);
-  EXPECT_EQ(table.grant_lease(kDirectory, 2, kNow + 1s), 50ms);
-  EXPECT_EQ(table.grant_lease(kDirectory, 1, kNow + 1s), 0ms);
+  ASSERT_EQ(table.request_change(kDirectory, 2, kNow + 50ms), 0ms);
+  EXPECT_EQ(table.grant_lease(kDirectory, 2, kNow + 99ms), 0ms);
+  EXPECT_EQ(table.grant_lease(kDirectory, 2, kNow + 100ms), 50ms);
+  EXPECT_EQ(table.grant_lease(kDirectory, 1, kNow + 100ms), 0ms);
 }
 
 TEST(DirectoryLeaseTableTest, RenewalsCannotStarveAChange) {
