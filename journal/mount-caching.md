@@ -34,6 +34,10 @@ only execute, and lets an owner truncate a read-only file. Opening a FIFO and co
 no request at all, so no check in the mount could have covered them. `default_permissions` is now always set.
 Its price: the kernel asks for the attributes of every component of every path, and answers `access` itself.
 
+That would add a GETATTR to every `open`. Instead, the LOOKUP reply for a file that is not open has an attribute
+timeout of one tick, and its entry none: every later path needs a LOOKUP, which replaces the attributes, and an
+OPEN discards them. This replaces the mount's own copy, and saves a request for each `stat` too.
+
 ## Lock owners
 
 The kernel sends no unlock on close, and does not say whether an owner is a process or an open file

@@ -73,7 +73,6 @@ void FileSystem::set_attributes_unstable(fuse_req_t request, Inode& inode,
   const auto reply_once = [=, this, has_replied = std::make_shared<std::atomic<bool>>()](
                               const client::Result<client::Attributes>& attributes) {
     if (has_replied->exchange(true)) return false;
-    record_change(*file);
     attributes ? reply_attributes(request, *file, *attributes)
                : reply_error(request, attributes.error());
     return true;

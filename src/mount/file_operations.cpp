@@ -69,6 +69,7 @@ client::Callback<client::File> FileSystem::make_open_callback(InterruptMonitor::
     Inode& inode = inodes_.get_inode(entry.ino);
     if (flags & O_TRUNC) record_truncation(inode, 0);
     if (inode.open_count++ == 0) inode.kernel_size.record_first_open();
+    inodes_.revoke_attribute_timeout(inode);
     if (handle.access != client::Access::kRead) inode.writable_files.add_file(handle.file);
     if (handle.access == client::Access::kReadWrite) inode.read_write_files.add_file(handle.file);
     KernelChannel::reply_open(ticket.request, info.fh, is_create ? &entry : nullptr);

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "mount/kernel_channel.h"
+
 namespace rangefs::mount {
 namespace {
 
@@ -12,8 +14,11 @@ namespace {
 constexpr std::array<mode_t, 8> kTypeBits{0,       S_IFREG, S_IFDIR,  S_IFBLK,
                                           S_IFCHR, S_IFLNK, S_IFSOCK, S_IFIFO};
 constexpr int kVolumeIndexShift = 48;
-/// Bounds the age of attributes for an O_PATH descriptor, whose open the kernel does not report.
-constexpr std::chrono::milliseconds kLookupLifetime{10};
+/// Rounded up to a tick. Bounds the age of attributes for an O_PATH descriptor, whose open the
+/// kernel does not report.
+constexpr double kLookupTimeoutSeconds = 0.001;
+/// From a reply to the time at which its thread runs and the kernel takes the attributes.
+constexpr std::chrono::seconds kMaxReplyDelay{1};
 /// Programs size their I/O by st_blksize, and each call is a round trip.
 constexpr blksize_t kPreferredIoSize = 128 * 1024;
 
@@ -139,26 +144,27 @@ std::vector<std::shared_ptr<Inode>> InodeTable::list_mapped_inodes() {
   return mapped_inodes_;
 }
 
-void InodeTable::record_lookup(Inode& inode, pid_t thread_id,
-                               const client::Attributes& attributes) {
-  if (attributes.type == client::FileType::kDirectory) return;
-  const std::lock_guard lock(mutex_);
-  inode.lookup_attributes = attributes;
-  inode.lookup_thread_id = thread_id;
-  inode.lookup_time = BootClock::now();
-  inode.lookup_generation = lookup_generation_;
+double InodeTable::grant_attribute_timeout(Inode& inode, pid_t thread_id) {
+  std::unique_lock lock(mutex_);
+  // The kernel can take another thread's earlier reply last, and would then discard this one.
+  const TimePoint now = BootClock::now();
+  const bool may_race = inode.lookup_thread_id != 0 && inode.lookup_thread_id != thread_id &&
+                        now < inode.lookup_time + kMaxReplyDelay;
+  if (thread_id != 0 && !may_race && inode.open_count == 0 && now >= inode.entry_expiry) {
+    inode.lookup_time = now;
+    inode.lookup_thread_id = thread_id;
+    return kLookupTimeoutSeconds;
+  }
+  lock.unlock();
+  revoke_attribute_timeout(inode);
+  return 0;
 }
 
-std::optional<client::Attributes> InodeTable::take_lookup_attributes(Inode& inode,
-                                                                     pid_t thread_id) {
+void InodeTable::revoke_attribute_timeout(Inode& inode, pid_t thread_id) {
   const std::lock_guard lock(mutex_);
-  if (std::exchange(inode.lookup_thread_id, 0) != thread_id || thread_id == 0 ||
-      inode.open_count > 0 || inode.lookup_generation != lookup_generation_ ||
-      inode.lookup_time < inode.entry_expiry ||
-      BootClock::now() > inode.lookup_time + kLookupLifetime) {
-    return std::nullopt;
-  }
-  return inode.lookup_attributes;
+  if (inode.lookup_thread_id == 0 || inode.lookup_thread_id == thread_id) return;
+  inode.lookup_thread_id = 0;
+  KernelChannel::invalidate_attributes(inode.node_id);
 }
 
 void InodeTable::record_cached_entry(Inode& inode, TimePoint expiry) {

@@ -77,12 +77,10 @@ struct Inode : std::enable_shared_from_this<Inode> {
   // Guarded by the table's mutex.
   uint64_t lookup_count = 0;
   std::pair<fuse_ino_t, std::string> location;  ///< Of a directory: its parent and name.
-  std::string link_target;  ///< Of a symbolic link, once known. It never changes.
-  TimePoint entry_expiry;   ///< Until then the kernel can reach the file without a LOOKUP.
-  client::Attributes lookup_attributes;
-  pid_t lookup_thread_id = 0;  ///< 0 if `lookup_attributes` must not be used.
+  std::string link_target;     ///< Of a symbolic link, once known. It never changes.
+  TimePoint entry_expiry;      ///< Until then the kernel can reach the file without a LOOKUP.
+  pid_t lookup_thread_id = 0;  ///< Whose LOOKUP last let the kernel cache the attributes, or 0.
   TimePoint lookup_time;
-  uint64_t lookup_generation = 0;
 };
 
 /// Maps the kernel's node IDs to filehandles, and counts the kernel's references. Thread-safe.
@@ -110,15 +108,14 @@ class InodeTable {
   void set_mapped(Inode& inode, bool is_mapped);
   [[nodiscard]] std::vector<std::shared_ptr<Inode>> list_mapped_inodes();
 
-  /// stat(2) and open(2) send a LOOKUP and then a GETATTR, and the first reply can answer both.
-  /// That is exact for a file that is neither open nor a directory, because it is reachable only by
-  /// a LOOKUP.
-  void record_lookup(Inode& inode, pid_t thread_id, const client::Attributes& attributes);
-  std::optional<client::Attributes> take_lookup_attributes(Inode& inode, pid_t thread_id);
+  /// A file that is neither open nor a directory is reachable only by a LOOKUP, so the kernel may
+  /// keep that reply's attributes for the rest of the system call. Returns the timeout for such a
+  /// reply.
+  [[nodiscard]] double grant_attribute_timeout(Inode& inode, pid_t thread_id);
+  /// Call before any other reply with which a thread reaches `inode`. 0 stands for any thread.
+  void revoke_attribute_timeout(Inode& inode, pid_t thread_id = 0);
   /// Call before a reply that lets the kernel cache an entry for `inode`.
   void record_cached_entry(Inode& inode, TimePoint expiry);
-  /// Call after a change of names or attributes, before its reply.
-  void discard_lookups() { ++lookup_generation_; }
 
   [[nodiscard]] bool is_open(const client::Handle& handle);
   /// Empty if unknown.
@@ -137,7 +134,6 @@ class InodeTable {
   absl::flat_hash_set<std::shared_ptr<Inode>> detached_directories_;
   absl::flat_hash_map<std::pair<fuse_ino_t, std::string>, Inode*> directory_by_location_;
   std::vector<std::shared_ptr<Inode>> mapped_inodes_;
-  std::atomic<uint64_t> lookup_generation_ = 0;
   absl::flat_hash_map<uint64_t, uint64_t> index_by_volume_id_;
   Inode* root_ = nullptr;
 };

@@ -40,7 +40,7 @@ void FileSystem::look_up_name(fuse_req_t request, fuse_ino_t parent, const char*
     if (is_directory || !inodes_.is_open(node->handle)) {
       const fuse_entry_param entry =
           make_entry(parent, name, *node, is_directory ? lease.expiry : TimePoint{});
-      inodes_.record_lookup(inodes_.get_inode(entry.ino), /*thread_id=*/0, {});
+      inodes_.revoke_attribute_timeout(inodes_.get_inode(entry.ino), fuse_req_ctx(request)->pid);
       return static_cast<void>(fuse_reply_entry(request, &entry));
     }
   }
@@ -94,7 +94,7 @@ void FileSystem::finish_lookup(const Lookup& lookup, DirectoryCache::Ticket leas
     entry.entry_timeout = DirectoryCache::get_kernel_timeout(lease.expiry);
     inodes_.record_cached_entry(inode, lease.expiry);
   } else {
-    inodes_.record_lookup(inode, fuse_req_ctx(request)->pid, node->attributes);
+    entry.attr_timeout = inodes_.grant_attribute_timeout(inode, fuse_req_ctx(request)->pid);
     directory_cache_.add_entry(*lookup.directory, lookup.name, *node, lease);
   }
   fuse_reply_entry(request, &entry);
@@ -107,9 +107,6 @@ void FileSystem::forget_inode(fuse_req_t request, fuse_ino_t node_id, uint64_t r
 
 void FileSystem::get_attributes(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* /*info*/) {
   const std::shared_ptr<Inode> inode = inodes_.get_inode(node_id).shared_from_this();
-  if (const auto cached = inodes_.take_lookup_attributes(*inode, fuse_req_ctx(request)->pid)) {
-    return reply_attributes(request, *inode, *cached);
-  }
   const client::Caller caller = credentials_.get_credentials(request);
   if (inode->directory) {
     using CachedAttributes = DirectoryCache::CachedAttributes;

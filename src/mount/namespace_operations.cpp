@@ -42,7 +42,6 @@ class DirectoryBuffer {
 }  // namespace
 
 void FileSystem::record_change(Inode& inode) {
-  inodes_.discard_lookups();
   if (inode.directory) directory_cache_.record_change(inode);
 }
 
