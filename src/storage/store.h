@@ -212,7 +212,8 @@ class Store {
   /// Runs `callback` once, on a store thread, when a retry of the write can make progress.
   virtual void call_when_writable(std::function<void()> callback) = 0;
   /// Makes the part of the range that is within the file a hole. Accepted on a full disk.
-  virtual StoreResult<LogPosition> deallocate_range(FileId file_id, DataExtent range) = 0;
+  virtual StoreResult<LogPosition> deallocate_range(FileId file_id, DataExtent range,
+                                                    const CallRecord* call = nullptr) = 0;
   /// The first range of 4 KiB blocks at or after `offset` that may hold data, clipped to the file
   /// and to `offset`. A hole or the end of the file follows it. Its length is 0 if there is none.
   /// A hole counts as data if only the disk could tell, or if 256 MiB of data precede it.

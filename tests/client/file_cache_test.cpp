@@ -144,6 +144,16 @@ TEST_F(FileCacheTest, KeepsABusyBlockWhileAnotherFileEvictsTheRest) {
   EXPECT_FALSE(read_text(kBlockSize, 4));
 }
 
+TEST(BlockPoolTest, MapsMemoryOnlyWhileItIsUsed) {
+  BlockPool pool{kDefaultCacheSize};
+  EXPECT_EQ(pool.get_mapped_bytes(), 0);
+  std::vector<Block*> blocks(5120);
+  for (Block*& block : blocks) block = pool.allocate_block(AccessPattern::kScan);
+  EXPECT_EQ(pool.get_mapped_bytes(), blocks.size() * kBlockSize);
+  for (Block* block : blocks) pool.free_block(*block);
+  EXPECT_LE(pool.get_mapped_bytes(), 8 << 20);
+}
+
 TEST_F(FileCacheTest, ServesAnotherThreadDuringEviction) {
   const auto make_text = [](uint64_t index) { return std::string(100, static_cast<char>(index)); };
   std::jthread reader{[&](const std::stop_token& stop_token) {

@@ -1,14 +1,15 @@
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <boost/intrusive/list.hpp>
 #include <cstddef>
 #include <cstdint>
+#include <list>
 
 namespace rangefs::client {
 
 class FileCache;
+struct Slab;
 
 /// How the application reached the data of a block.
 enum class AccessPattern : uint8_t {
@@ -20,6 +21,8 @@ enum class AccessPattern : uint8_t {
 struct Block : boost::intrusive::list_base_hook<> {
   static constexpr size_t kSize = 4096;
 
+  Slab* slab = nullptr;
+  std::byte* data = nullptr;
   FileCache* owner = nullptr;
   uint64_t index = 0;
   uint16_t begin = 0;
@@ -27,26 +30,29 @@ struct Block : boost::intrusive::list_base_hook<> {
   AccessPattern queue = AccessPattern::kRandom;
   /// Set by a random access, on any thread, and cleared by eviction.
   std::atomic<bool> is_referenced{false};
-  std::array<std::byte, kSize> data;
 };
 
-/// The memory limit and the eviction order of all FileCaches of a client. Not thread-safe.
+/// The memory and the eviction order of all FileCaches of a client. Not thread-safe.
 ///
 /// Blocks are evicted by CLOCK. Those of scans have their own queue, which is evicted first while
 /// it holds over a quarter of the capacity, so that a scan cannot displace the working set.
 class BlockPool {
  public:
-  explicit BlockPool(size_t capacity_bytes) : capacity_(capacity_bytes / Block::kSize) {}
+  explicit BlockPool(size_t capacity_bytes);
+  ~BlockPool();
 
   [[nodiscard]] size_t get_capacity_bytes() const { return capacity_ * Block::kSize; }
   [[nodiscard]] size_t get_used_bytes() const { return get_block_count() * Block::kSize; }
   /// The most that scans can hold when other blocks compete with them.
   [[nodiscard]] size_t get_scan_bytes() const { return get_capacity_bytes() / kScanDivisor; }
+  /// At least the resident memory of the blocks.
+  [[nodiscard]] size_t get_mapped_bytes() const;
 
-  /// Returns the block to evict before another is added, or null while there is room.
+  /// Returns the block to free before another is allocated, or null while there is room.
   [[nodiscard]] Block* select_victim();
-  void add_block(Block& block) { get_queue(block.queue).push_back(block); }
-  void remove_block(Block& block) { get_queue(block.queue).erase(Queue::s_iterator_to(block)); }
+  /// Returns an empty block, or null if the pool is full or the system has no memory.
+  [[nodiscard]] Block* allocate_block(AccessPattern pattern);
+  void free_block(Block& block);
 
  private:
   using Queue = boost::intrusive::list<Block>;
@@ -56,8 +62,11 @@ class BlockPool {
   Queue& get_queue(AccessPattern pattern) {
     return pattern == AccessPattern::kScan ? scan_queue_ : random_queue_;
   }
+  void add_slab();
 
   size_t capacity_;
+  std::list<Slab> slabs_;
+  Queue free_blocks_;
   Queue random_queue_;
   Queue scan_queue_;
 };

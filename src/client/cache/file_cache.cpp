@@ -38,8 +38,8 @@ std::optional<size_t> FileCache::read_data(uint64_t offset, std::span<std::byte>
     if (entry == blocks_.end()) return std::nullopt;
     Block& block = *entry->second;
     if (begin < block.begin || begin + count > block.end) return std::nullopt;
-    // With memcpy, GCC sees the bound on `count` and inlines a slower `rep movsq`.
-    std::memmove(buffer.data() + position, block.data.data() + begin, count);
+    // GCC would inline a memcpy of bounded size as a slower `rep movsq`.
+    std::memmove(buffer.data() + position, block.data + begin, count);
     if (pattern == AccessPattern::kRandom) {
       block.is_referenced.store(true, std::memory_order_relaxed);
     }
@@ -118,15 +118,15 @@ void FileCache::store_attributes(const VersionedAttributes& attributes, uint64_t
 
 void FileCache::store_data(uint64_t offset, std::span<const std::byte> data,
                            AccessPattern pattern) {
-  if (pool_.get_capacity_bytes() == 0) return;
   while (!data.empty()) {
-    const uint64_t index = offset / Block::kSize;
     const size_t begin = offset % Block::kSize;
     const size_t end = std::min(begin + data.size(), Block::kSize);
-    if (!blocks_.contains(index)) add_block(index, pattern);
-    Block& block = *blocks_.find(index)->second;
+    Block* const stored = get_or_add_block(offset / Block::kSize, pattern);
+    // Later blocks may hold older bytes of the range.
+    if (stored == nullptr) return erase_data(offset, offset + data.size());
+    Block& block = *stored;
     const std::lock_guard lock{mutex_};
-    std::memmove(block.data.data() + begin, data.data(), end - begin);
+    std::memmove(block.data + begin, data.data(), end - begin);
     const bool is_contiguous = begin <= block.end && end >= block.begin;
     block.begin = is_contiguous ? std::min<size_t>(block.begin, begin) : begin;
     block.end = is_contiguous ? std::max<size_t>(block.end, end) : end;
@@ -135,24 +135,22 @@ void FileCache::store_data(uint64_t offset, std::span<const std::byte> data,
   }
 }
 
-void FileCache::add_block(uint64_t index, AccessPattern pattern) {
-  Block* victim = pool_.select_victim();
-  std::unique_ptr<Block> block = victim != nullptr ? victim->owner->take_block(*victim)
-                                                   : std::make_unique_for_overwrite<Block>();
+Block* FileCache::get_or_add_block(uint64_t index, AccessPattern pattern) {
+  if (const auto entry = blocks_.find(index); entry != blocks_.end()) return entry->second;
+  if (Block* victim = pool_.select_victim()) victim->owner->evict_block(*victim);
+  Block* block = pool_.allocate_block(pattern);
+  if (block == nullptr) return nullptr;
   block->owner = this;
   block->index = index;
-  block->begin = block->end = 0;
-  block->queue = pattern;
-  block->is_referenced.store(false, std::memory_order_relaxed);
-  pool_.add_block(*block);
   const std::lock_guard lock{mutex_};
-  blocks_.emplace(index, std::move(block));
+  blocks_.emplace(index, block);
+  return block;
 }
 
-std::unique_ptr<Block> FileCache::take_block(Block& block) {
-  pool_.remove_block(block);
+void FileCache::evict_block(Block& block) {
   const std::lock_guard lock{mutex_};
-  return std::move(blocks_.extract(block.index).mapped());
+  blocks_.erase(block.index);
+  pool_.free_block(block);
 }
 
 void FileCache::erase_data(uint64_t offset, uint64_t end) {
@@ -162,7 +160,7 @@ void FileCache::erase_data(uint64_t offset, uint64_t end) {
     Block& block = *entry->second;
     trim_block(block, offset, end);
     if (block.begin < block.end) return;
-    pool_.remove_block(block);
+    pool_.free_block(block);
     blocks_.erase(entry);
   };
   const uint64_t first_index = offset / Block::kSize;

@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
-#include <memory>
 #include <mutex>
 #include <optional>
 #include <span>
@@ -78,8 +77,9 @@ class FileCache {
   static constexpr uint64_t kUnknownOffset = std::numeric_limits<uint64_t>::max();
 
   void store_data(uint64_t offset, std::span<const std::byte> data, AccessPattern pattern);
-  void add_block(uint64_t index, AccessPattern pattern);
-  std::unique_ptr<Block> take_block(Block& block);
+  /// Null if there is no memory.
+  Block* get_or_add_block(uint64_t index, AccessPattern pattern);
+  void evict_block(Block& block);
   void erase_data(uint64_t offset, uint64_t end);
   void note_change(uint64_t offset, uint64_t end);
   void set_end_of_file(uint64_t offset);
@@ -87,7 +87,7 @@ class FileCache {
   BlockPool& pool_;
   /// Taken by `read_data`, and by changes of the blocks and of the next two members.
   mutable std::mutex mutex_;
-  absl::flat_hash_map<uint64_t, std::unique_ptr<Block>> blocks_;
+  absl::flat_hash_map<uint64_t, Block*> blocks_;
   uint64_t end_of_file_ = kUnknownOffset;  // The file's size is at most this.
   absl::InlinedVector<Range, 2> changing_ranges_;
 

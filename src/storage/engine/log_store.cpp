@@ -154,7 +154,8 @@ StoreResult<FileMetadata> LogStoreImpl::check_data_change(const Lock& lock, File
   return file;
 }
 
-StoreResult<LogPosition> LogStoreImpl::deallocate_range(FileId file_id, DataExtent range) {
+StoreResult<LogPosition> LogStoreImpl::deallocate_range(FileId file_id, DataExtent range,
+                                                        const CallRecord* call) {
   Lock lock{*log_};
   auto file = check_data_change(lock, file_id);
   RANGEFS_RETURN_IF_ERROR(file);
@@ -171,7 +172,7 @@ StoreResult<LogPosition> LogStoreImpl::deallocate_range(FileId file_id, DataExte
   mark_modified(lock, get_current_time(), *file);
   operations_.deallocate_data(file_id, range);
   operations_.put_metadata(*file);
-  return commit_operations(lock);
+  return commit_operations(lock, call);
 }
 
 StoreResult<LogPosition> LogStoreImpl::write_file(FileId file_id, uint64_t offset,

@@ -44,7 +44,8 @@ class LogStoreImpl final : public LogStore {
   LogPosition remove_client_file(uint64_t record_id, FileId file_id) override;
   [[nodiscard]] std::optional<CallRecord> find_call_record(uint64_t record_id) const override;
   size_t erase_call_records_before(int64_t time_seconds, size_t max_count) override;
-  StoreResult<LogPosition> deallocate_range(FileId file_id, DataExtent range) override;
+  StoreResult<LogPosition> deallocate_range(FileId file_id, DataExtent range,
+                                            const CallRecord* call = nullptr) override;
   StoreResult<std::vector<DataExtent>> list_changed_ranges(FileId file_id, uint64_t since_change,
                                                            size_t max_count) override;
   [[nodiscard]] SpaceUsage get_space_usage() const override;

@@ -1,8 +1,10 @@
 // Times the client library against a real server on loopback.
 
 #include <benchmark/benchmark.h>
+#include <sys/resource.h>
 
 #include <latch>
+#include <random>
 
 #include "base/check.h"
 #include "rangefs/client.h"
@@ -138,9 +140,138 @@ BENCHMARK_CAPTURE(measure_read, server, false)
     ->MeasureProcessCPUTime()
     ->UseRealTime();
 
-void measure_write(benchmark::State& state, Stability stability) {
+Range get_record(uint64_t index) { return {index * kRecordSize, kRecordSize}; }
+
+/// Returns the name of a closed file with data.
+std::string create_ledger(uint64_t record_count) {
   Environment& environment = get_environment();
-  const File file = environment.create_file(environment.make_name(), true);
+  std::string name = environment.make_name();
+  const File file = environment.create_file(name, true);
+  get_value(file.write(0, std::vector(record_count * kRecordSize, std::byte{1})));
+  get_value(file.close());
+  return name;
+}
+
+void read_record(const File& file, uint64_t index, std::span<std::byte> buffer, bool is_combined) {
+  if (is_combined) {
+    get_value(file.lock_and_read({get_record(index)}, buffer));
+  } else {
+    get_value(file.lock({get_record(index)}));
+    get_value(file.read(index * kRecordSize, buffer));
+  }
+}
+
+/// Reports the requests, and the sleeps of all threads, in each iteration since its construction.
+class RequestCounter {
+ public:
+  explicit RequestCounter(benchmark::State& state) : state_(state) {}
+  ~RequestCounter() {
+    state_.counters["requests"] = {static_cast<double>(get_count() - initial_count_),
+                                   benchmark::Counter::kAvgIterations};
+    state_.counters["sleeps"] = {static_cast<double>(get_sleep_count() - initial_sleep_count_),
+                                 benchmark::Counter::kAvgIterations};
+  }
+
+ private:
+  static uint64_t get_count() { return get_environment().client->get_statistics().message_count; }
+  static int64_t get_sleep_count() {
+    rusage usage{};
+    getrusage(RUSAGE_SELF, &usage);
+    return usage.ru_nvcsw;
+  }
+
+  benchmark::State& state_;
+  uint64_t initial_count_ = get_count();
+  int64_t initial_sleep_count_ = get_sleep_count();
+};
+
+/// Locks, reads and unlocks random records. The argument is their number; all have been read.
+void measure_record_read(benchmark::State& state, bool is_delegated, bool is_combined) {
+  const File file = get_value(get_environment().client->open(create_ledger(state.range(0)),
+                                                             {.want_delegation = is_delegated}));
+  std::vector<std::byte> buffer(kRecordSize);
+  for (int64_t index = 0; index < state.range(0); ++index)
+    get_value(file.read(index * kRecordSize, buffer));
+  std::minstd_rand random;
+  const RequestCounter counter{state};
+  for ([[maybe_unused]] auto iteration : state) {
+    const uint64_t index = random() % state.range(0);
+    read_record(file, index, buffer, is_combined);
+    get_value(file.unlock(get_record(index)));
+  }
+}
+BENCHMARK_CAPTURE(measure_record_read, cached, true, false)
+    ->Arg(4)
+    ->Arg(512)
+    ->Arg(38400)
+    ->UseRealTime();
+BENCHMARK_CAPTURE(measure_record_read, cached_combined, true, true)->Arg(512)->UseRealTime();
+BENCHMARK_CAPTURE(measure_record_read, server, false, false)
+    ->Arg(512)
+    ->MeasureProcessCPUTime()
+    ->UseRealTime();
+BENCHMARK_CAPTURE(measure_record_read, server_combined, false, true)
+    ->Arg(512)
+    ->MeasureProcessCPUTime()
+    ->UseRealTime();
+
+/// Locks a record at the server, writes it durably and unlocks it.
+void measure_record_write(benchmark::State& state, bool is_combined) {
+  const File file = get_environment().create_file(get_environment().make_name(), false);
+  const std::vector data(kRecordSize, std::byte{1});
+  const RequestCounter counter{state};
+  for ([[maybe_unused]] auto iteration : state) {
+    get_value(file.lock({get_record(0)}));
+    get_value(is_combined
+                  ? file.write_and_unlock(get_record(0), data)
+                  : file.write(0, data).and_then([&] { return file.unlock(get_record(0)); }));
+  }
+}
+BENCHMARK_CAPTURE(measure_record_write, server, false)->MeasureProcessCPUTime()->UseRealTime();
+BENCHMARK_CAPTURE(measure_record_write, server_combined, true)
+    ->MeasureProcessCPUTime()
+    ->UseRealTime();
+
+/// Opens a 50 MiB ledger, and locks, reads and unlocks each record.
+void measure_scan(benchmark::State& state) {
+  constexpr uint64_t kRecordCount = 12800;
+  const std::string name = create_ledger(kRecordCount);
+  std::vector<std::byte> buffer(kRecordSize);
+  const RequestCounter counter{state};
+  for ([[maybe_unused]] auto iteration : state) {
+    const File file = get_value(get_environment().client->open(name));
+    for (uint64_t index = 0; index < kRecordCount; ++index) {
+      read_record(file, index, buffer, false);
+      get_value(file.unlock(get_record(index)));
+    }
+    get_value(file.close());
+  }
+}
+BENCHMARK(measure_scan)->MeasureProcessCPUTime()->UseRealTime()->Unit(benchmark::kMillisecond);
+
+/// Reads a file that is not cached. The argument is the size of each call.
+void measure_cold_read(benchmark::State& state) {
+  constexpr uint64_t kRecordCount = 32768;
+  const std::string name = create_ledger(kRecordCount);
+  std::vector<std::byte> buffer(state.range(0));
+  for ([[maybe_unused]] auto iteration : state) {
+    const File file = get_value(get_environment().client->open(name));
+    for (uint64_t offset = 0; get_value(file.read(offset, buffer)) > 0;) offset += buffer.size();
+    get_value(file.close());
+  }
+  state.SetBytesProcessed(state.iterations() * kRecordCount * kRecordSize);
+}
+BENCHMARK(measure_cold_read)
+    ->Arg(128 << 10)
+    ->Arg(1 << 20)
+    ->Arg(16 << 20)
+    ->MeasureProcessCPUTime()
+    ->UseRealTime()
+    ->Unit(benchmark::kMillisecond);
+
+void measure_write(benchmark::State& state, Stability stability, bool is_delegated = true) {
+  Environment& environment = get_environment();
+  const File file = environment.create_file(environment.make_name(), is_delegated);
   const std::vector<std::byte> buffer(state.range(0), std::byte{1});
   for ([[maybe_unused]] auto iteration : state) get_value(file.write(0, buffer, stability));
   state.SetBytesProcessed(state.iterations() * state.range(0));
@@ -151,6 +282,11 @@ BENCHMARK_CAPTURE(measure_write, stable, Stability::kStable)
     ->MeasureProcessCPUTime()
     ->UseRealTime();
 BENCHMARK_CAPTURE(measure_write, unstable, Stability::kUnstable)
+    ->Arg(kRecordSize)
+    ->Arg(1 << 20)
+    ->MeasureProcessCPUTime()
+    ->UseRealTime();
+BENCHMARK_CAPTURE(measure_write, unstable_undelegated, Stability::kUnstable, false)
     ->Arg(kRecordSize)
     ->Arg(1 << 20)
     ->MeasureProcessCPUTime()
