@@ -61,6 +61,15 @@ class File {
   [[nodiscard]] Result<Attributes> get_attributes() const;
   /// As ftruncate: relies on the open's write access, not on the file's mode.
   [[nodiscard]] Result<Attributes> set_size(uint64_t size) const;
+  /// Extends the file to include `range`. Fails with ENOSPC if the holes in it do not fit the disk
+  /// now. A rangefs server reserves no space, because it never overwrites data in place.
+  [[nodiscard]] Result<void> allocate(Range range) const;
+  /// Makes `range` a hole, which reads as zeros. The size does not change. Stable on return.
+  [[nodiscard]] Result<void> deallocate(Range range) const;
+  /// As lseek with SEEK_DATA and SEEK_HOLE: fail with ENXIO if there is none from `offset` on.
+  /// These four calls fail with EOPNOTSUPP on a server without NFSv4.2.
+  [[nodiscard]] Result<uint64_t> find_data(uint64_t offset) const;
+  [[nodiscard]] Result<uint64_t> find_hole(uint64_t offset) const;
   /// Commits, releases the locks of the File's private owner and cancels its waits. Closing the
   /// client's last File on a file releases the locks of all owners. The File is closed even if
   /// this fails.
@@ -84,6 +93,10 @@ class File {
                               LockOwner owner, Callback<void> callback) const;
   void commit_async(Callback<void> callback) const;
   void set_size_async(uint64_t size, Callback<Attributes> callback) const;
+  void allocate_async(Range range, Callback<void> callback) const;
+  void deallocate_async(Range range, Callback<void> callback) const;
+  void find_data_async(uint64_t offset, Callback<uint64_t> callback) const;
+  void find_hole_async(uint64_t offset, Callback<uint64_t> callback) const;
   void close_async(Callback<void> callback) const;
 
   /// The handle, and the attributes at the time of the open. Precondition: not default-constructed.
@@ -116,6 +129,12 @@ class Client {
   /// Fails pending calls with kShutDown, closes all files and ends the client's state at the
   /// server. Gives up on a server that is silent for 2 s. Not callable from a callback.
   void shut_down();
+
+  /// Call it before the host suspends. Commits all writes, returns all delegations, and takes none
+  /// until `resume`, even if it fails with kTimedOut. Others then need not wait for this client,
+  /// and it keeps the locks that nobody else requests.
+  [[nodiscard]] Result<void> prepare_for_suspend(Timeout timeout);
+  void resume();
 
   [[nodiscard]] Result<File> open(std::string_view path, const OpenOptions& options = {});
   [[nodiscard]] Result<File> open_at(const Handle& directory, std::string_view name,

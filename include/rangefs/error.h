@@ -18,6 +18,7 @@ enum class ErrorCode : uint8_t {
   kShutDown,          ///< ESHUTDOWN: the client was shut down.
   kConnectionFailed,  ///< ECONNREFUSED: `Client::connect` reached no server.
   kFileSystem,        ///< Any other failure; `Error::system_errno` identifies it (ENOENT, ...).
+  kDeadlock,          ///< EDEADLK: the lock's holders wait for the caller. Release locks and retry.
 };
 
 struct Error {

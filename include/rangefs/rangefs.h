@@ -37,7 +37,8 @@ typedef enum rangefs_status {
   RANGEFS_SHUT_DOWN = 7,         /* The client was shut down. */
   RANGEFS_CONNECTION_FAILED = 8, /* rangefs_connect reached no server. */
   RANGEFS_SYSTEM_ERROR = 9,      /* See rangefs_get_errno: ENOENT, EACCES, EINVAL, ENOSPC, ... */
-  RANGEFS_PENDING = 10           /* Not a failure: the request has not completed. */
+  RANGEFS_PENDING = 10,          /* Not a failure: the request has not completed. */
+  RANGEFS_DEADLOCK = 11          /* The lock would never be granted. Release locks and retry. */
 } rangefs_status;
 
 /* Timeouts are in nanoseconds. */
@@ -88,6 +89,12 @@ rangefs_status rangefs_connect(const char* addresses, const rangefs_client_optio
 void rangefs_shut_down(rangefs_client* client);
 /* Shuts the client down and frees it. Its files must still be freed. Accepts NULL. */
 void rangefs_free_client(rangefs_client* client);
+
+/* Call it before the host suspends. Commits all writes, returns all delegations, and takes none
+ * until rangefs_resume, even if it fails. Others then need not wait for this client, and it keeps
+ * the locks that nobody else requests. */
+rangefs_status rangefs_prepare_for_suspend(rangefs_client* client, int64_t timeout_ns);
+rangefs_status rangefs_resume(rangefs_client* client);
 
 typedef struct rangefs_statistics {
   size_t struct_size;
@@ -159,13 +166,20 @@ enum {
 /* Writes all of `data`; without flags, to stable storage. */
 rangefs_status rangefs_write(rangefs_file* file, uint64_t offset, const void* data, size_t size,
                              uint32_t flags);
-/* Writes `data`, at most 1 MiB, at the end of the file: atomically, exactly once, and without a lock.
- * Sets `*offset`, unless `offset` is NULL, to where it starts. */
+/* Writes `data`, at most 1 MiB, at the end of the file: atomically, exactly once, and without a
+ * lock. Sets `*offset`, unless `offset` is NULL, to where it starts. */
 rangefs_status rangefs_append(rangefs_file* file, const void* data, size_t size, uint32_t flags,
                               uint64_t* offset);
 rangefs_status rangefs_commit(rangefs_file* file);
 rangefs_status rangefs_get_size(rangefs_file* file, uint64_t* size);
 rangefs_status rangefs_set_size(rangefs_file* file, uint64_t size);
+/* Extends the file to include the range. Fails with ENOSPC if its holes do not fit the disk now. */
+rangefs_status rangefs_allocate(rangefs_file* file, uint64_t offset, uint64_t length);
+/* Makes the range a hole, which reads as zeros. The file's size does not change. */
+rangefs_status rangefs_deallocate(rangefs_file* file, uint64_t offset, uint64_t length);
+/* As lseek with SEEK_DATA and SEEK_HOLE. Fail with ENXIO if there is none at or after `offset`. */
+rangefs_status rangefs_find_data(rangefs_file* file, uint64_t offset, uint64_t* found_offset);
+rangefs_status rangefs_find_hole(rangefs_file* file, uint64_t offset, uint64_t* found_offset);
 /* 1 while the locks of this file are granted without a message, otherwise 0. */
 int rangefs_is_delegated(const rangefs_file* file);
 /* 1 once the server has revoked the locks of this file, otherwise 0. */
@@ -234,6 +248,9 @@ rangefs_status rangefs_begin_lock_and_read(rangefs_file* file, uint64_t owner, u
 /* Returns RANGEFS_OK once the request has completed, with whatever result, or RANGEFS_PENDING
  * after `timeout_ns`. The request keeps its position in the queue of waiters. */
 rangefs_status rangefs_wait_for_request(rangefs_request* request, int64_t timeout_ns);
+/* The same, for a thread that will repeat the call until the request completes, and returns every
+ * `interval_ns` only to handle signals. Deadlock detection counts such a thread as waiting. */
+rangefs_status rangefs_await_request(rangefs_request* request, int64_t interval_ns);
 /* Completes the request with RANGEFS_CANCELLED, unless it has completed already. */
 void rangefs_cancel_request(rangefs_request* request);
 /* Waits for the request, frees it and returns its result. A successful open sets the `*file` that

@@ -44,6 +44,7 @@ struct LockRequest {
   /// kNoWait fails with kWouldBlock on conflict; it still waits for a delegation recall, so the
   /// answer is exact. A positive timeout bounds the whole call and fails with kTimedOut, except
   /// once the server has been asked to downgrade an exclusive lock, which cannot be undone.
+  /// kWaitForever fails with kDeadlock in one process of a cycle in which every thread waits.
   Timeout timeout = kWaitForever;
 };
 
@@ -68,7 +69,7 @@ struct ConflictingLock {
 /// Identifies an asynchronous lock or open for `Client::cancel`. 0 identifies nothing.
 enum class RequestId : uint64_t {};
 
-/// AUTH_SYS identity. Only the first 16 supplementary groups are sent.
+/// AUTH_SYS identity. The first 1,024 supplementary groups count, or 16 with other servers.
 struct Credentials {
   uint32_t uid = 0;
   uint32_t gid = 0;
@@ -241,6 +242,10 @@ struct ClientOptions {
   Timeout connect_timeout = std::chrono::seconds{10};
   /// Called under the rules of Callback.
   std::function<void(const Event&)> on_event;
+  /// For a client that holds locks on behalf of other processes, as the mount does. Its death then
+  /// releases nothing before the lease ends, and deadlock detection examines the process that
+  /// `LockOwner::process_id` names, one of whose threads each waiting lock call must block.
+  bool serves_other_processes = false;
   /// The most file data to cache, in bytes. Memory is allocated only as the cache fills.
   size_t cache_size = kDefaultCacheSize;
 };

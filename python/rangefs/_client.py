@@ -169,6 +169,18 @@ class Client:
     def rename(self, source: PathLike, target: PathLike) -> None:
         check_status(library.rangefs_rename(self._handle, encode_text(source), encode_text(target)))
 
+    def prepare_for_suspend(self, timeout: float | None = 5) -> None:
+        """Commits, returns all delegations, and takes none until `resume`, even if this raises.
+
+        Call it before the host suspends. Others then need not wait for this client, and it keeps
+        the locks that nobody else requests.
+        """
+        timeout_ns = _native.convert_timeout(timeout)
+        check_status(library.rangefs_prepare_for_suspend(self._handle, timeout_ns))
+
+    def resume(self) -> None:
+        check_status(library.rangefs_resume(self._handle))
+
     def get_statistics(self) -> Statistics:
         statistics = _native.Statistics()
         check_status(library.rangefs_get_statistics(self._handle, statistics))

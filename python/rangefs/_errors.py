@@ -17,6 +17,10 @@ class WaitTimeoutError(Error, TimeoutError):
     """The timeout elapsed. No lock was acquired."""
 
 
+class DeadlockError(Error):
+    """The lock would never be granted: its holders wait for this process. Release and retry."""
+
+
 class LockLostError(Error):
     """The server revoked the file's locks. Close the file, open it again and redo the work."""
 

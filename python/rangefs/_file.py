@@ -116,7 +116,8 @@ class File:
         """Locks `length` bytes at `offset`, or all bytes from `offset` if `length` is None.
 
         With `timeout` 0 a conflict raises LockConflictError; a positive `timeout`, in seconds,
-        raises WaitTimeoutError. Signals, such as Ctrl-C, interrupt the wait.
+        raises WaitTimeoutError. Without one, a wait that can never end raises DeadlockError.
+        Signals, such as Ctrl-C, interrupt the wait.
         """
         byte_range = _convert_range(offset, length)
         return self._acquire_lock(byte_range, shared, timeout, library.rangefs_begin_lock)
@@ -223,6 +224,30 @@ class File:
 
     def set_size(self, size: int) -> None:
         check_status(library.rangefs_set_size(self._handle, check_unsigned("size", size)))
+
+    def allocate(self, offset: int, length: int) -> None:
+        """Extends the file to include the range. Raises OSError if its holes do not fit now."""
+        check_status(library.rangefs_allocate(self._handle, *_convert_range(offset, length)))
+
+    def deallocate(self, offset: int, length: int | None = None) -> None:
+        """Makes the range a hole, which reads as zeros. The file's size does not change."""
+        check_status(library.rangefs_deallocate(self._handle, *_convert_range(offset, length)))
+
+    def find_data(self, offset: int = 0) -> int | None:
+        """Returns the first offset from `offset` on that is not in a hole, if there is one."""
+        return self._find_offset(library.rangefs_find_data, offset)
+
+    def find_hole(self, offset: int = 0) -> int | None:
+        """Returns the start of the next hole, or the file's size; None if `offset` is past both."""
+        return self._find_offset(library.rangefs_find_hole, offset)
+
+    def _find_offset(self, find: Callable[..., int], offset: int) -> int | None:
+        found_offset = ctypes.c_uint64()
+        status = find(self._handle, check_unsigned("offset", offset), found_offset)
+        if status != _native.OK and library.rangefs_get_errno() == errno.ENXIO:
+            return None
+        check_status(status)
+        return found_offset.value
 
     @property
     def is_delegated(self) -> bool:

@@ -35,6 +35,7 @@ _EXCEPTION_TYPES: dict[int, type[OSError]] = {
     6: _errors.BadFileError,
     7: _errors.ClientClosedError,
     8: _errors.ConnectionFailedError,
+    11: _errors.DeadlockError,
 }
 
 
@@ -114,6 +115,8 @@ def _load_library() -> ctypes.CDLL:
         "connect": (c_int, [c_char_p, POINTER(ClientOptions), output]),
         "shut_down": (None, [handle]),
         "free_client": (None, [handle]),
+        "prepare_for_suspend": (c_int, [handle, c_int64]),
+        "resume": (c_int, [handle]),
         "get_statistics": (c_int, [handle, POINTER(Statistics)]),
         "get_attributes": (c_int, [handle, c_char_p, POINTER(Attributes)]),
         "make_directory": (c_int, [handle, c_char_p, c_uint32]),
@@ -130,6 +133,10 @@ def _load_library() -> ctypes.CDLL:
         "commit": (c_int, [handle]),
         "get_size": (c_int, [handle, POINTER(c_uint64)]),
         "set_size": (c_int, [handle, c_uint64]),
+        "allocate": (c_int, [handle, c_uint64, c_uint64]),
+        "deallocate": (c_int, [handle, c_uint64, c_uint64]),
+        "find_data": (c_int, [handle, c_uint64, POINTER(c_uint64)]),
+        "find_hole": (c_int, [handle, c_uint64, POINTER(c_uint64)]),
         "is_delegated": (c_int, [handle]),
         "is_lost": (c_int, [handle]),
         "get_lease_deadline": (c_int64, [handle]),
@@ -139,7 +146,7 @@ def _load_library() -> ctypes.CDLL:
         "unlock": (c_int, owner_range),
         "unlock_all": (c_int, [handle, c_uint64]),
         "test_lock": (c_int, [*owner_range, c_int, POINTER(Conflict)]),
-        "wait_for_request": (c_int, [handle, c_int64]),
+        "await_request": (c_int, [handle, c_int64]),
         "cancel_request": (None, [handle]),
         "finish_request": (c_int, [handle]),
     }
@@ -165,7 +172,7 @@ def wait_for_request(request: c_void_p, is_abandoned: Callable[[], bool]) -> int
 
     The request is cancelled when `is_abandoned` returns true.
     """
-    while library.rangefs_wait_for_request(request, _SIGNAL_CHECK_INTERVAL_NS) == PENDING:
+    while library.rangefs_await_request(request, _SIGNAL_CHECK_INTERVAL_NS) == PENDING:
         if is_abandoned():
             library.rangefs_cancel_request(request)
     address, request.value = request.value, None

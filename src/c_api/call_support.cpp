@@ -34,6 +34,8 @@ rangefs_status convert_error_code(ErrorCode code) {
       return RANGEFS_SHUT_DOWN;
     case ErrorCode::kConnectionFailed:
       return RANGEFS_CONNECTION_FAILED;
+    case ErrorCode::kDeadlock:
+      return RANGEFS_DEADLOCK;
     case ErrorCode::kFileSystem:
       break;
   }

@@ -141,6 +141,19 @@ void rangefs_free_client(rangefs_client* client) {
   if (is_usable(client)) delete client;
 }
 
+rangefs_status rangefs_prepare_for_suspend(rangefs_client* client, int64_t timeout_ns) {
+  return run_call(client, [&] {
+    return report_result(client->client->prepare_for_suspend(convert_timeout(timeout_ns)));
+  });
+}
+
+rangefs_status rangefs_resume(rangefs_client* client) {
+  return run_call(client, [&] {
+    client->client->resume();
+    return RANGEFS_OK;
+  });
+}
+
 rangefs_status rangefs_get_statistics(rangefs_client* client, rangefs_statistics* statistics) {
   return run_call(client, [&] {
     const Statistics counts = client->client->get_statistics();

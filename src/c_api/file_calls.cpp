@@ -5,6 +5,7 @@
 #include <future>
 
 #include "c_api/call_support.h"
+#include "client/driver/deadlock_detector.h"
 
 using namespace rangefs::c_api;
 using namespace rangefs::client;
@@ -78,6 +79,16 @@ rangefs_status begin_request(const std::shared_ptr<Client>& client, rangefs_file
   return RANGEFS_PENDING;
 }
 
+rangefs_status find_offset(rangefs_file* file, Result<uint64_t> (File::*find)(uint64_t) const,
+                           uint64_t offset, uint64_t* found_offset) {
+  return run_call(file, [&] {
+    require_argument(found_offset != nullptr, "found_offset is NULL");
+    const Result<uint64_t> result = (file->file.*find)(offset);
+    *found_offset = result.value_or(0);
+    return report_result(result);
+  });
+}
+
 }  // namespace
 
 rangefs_status rangefs_open(rangefs_client* client, const char* path, uint32_t flags, uint32_t mode,
@@ -140,6 +151,22 @@ rangefs_status rangefs_get_size(rangefs_file* file, uint64_t* size) {
 
 rangefs_status rangefs_set_size(rangefs_file* file, uint64_t size) {
   return run_call(file, [&] { return report_result(file->file.set_size(size)); });
+}
+
+rangefs_status rangefs_allocate(rangefs_file* file, uint64_t offset, uint64_t length) {
+  return run_call(file, [&] { return report_result(file->file.allocate({offset, length})); });
+}
+
+rangefs_status rangefs_deallocate(rangefs_file* file, uint64_t offset, uint64_t length) {
+  return run_call(file, [&] { return report_result(file->file.deallocate({offset, length})); });
+}
+
+rangefs_status rangefs_find_data(rangefs_file* file, uint64_t offset, uint64_t* found_offset) {
+  return find_offset(file, &File::find_data, offset, found_offset);
+}
+
+rangefs_status rangefs_find_hole(rangefs_file* file, uint64_t offset, uint64_t* found_offset) {
+  return find_offset(file, &File::find_hole, offset, found_offset);
 }
 
 int rangefs_is_delegated(const rangefs_file* file) {
@@ -263,6 +290,13 @@ rangefs_status rangefs_wait_for_request(rangefs_request* request, int64_t timeou
     }
     const auto status = request->result.wait_for(Timeout{timeout_ns});
     return status == std::future_status::ready ? RANGEFS_OK : RANGEFS_PENDING;
+  });
+}
+
+rangefs_status rangefs_await_request(rangefs_request* request, int64_t interval_ns) {
+  return run_call(request, [&] {
+    const WaitingThreadScope scope;
+    return rangefs_wait_for_request(request, interval_ns);
   });
 }
 

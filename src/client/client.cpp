@@ -6,6 +6,7 @@
 #include "client/core/directory_lease_request.h"
 #include "client/core/namespace_requests.h"
 #include "client/core/open_request.h"
+#include "client/core/suspension.h"
 #include "client/driver/open_file.h"
 #include "client/driver/referrals.h"
 #include "client/session/errors.h"
@@ -367,6 +368,16 @@ void Client::lease_directory_async(const Handle& directory, const Caller& caller
   start_on_handle(*driver_, directory, std::move(callback), [&](CoreState& core, auto done) {
     lease_directory(core, directory, caller, std::move(done));
   });
+}
+
+Result<void> Client::prepare_for_suspend(Timeout timeout) {
+  return call_on_handle<void>(*driver_, {}, [&](CoreState& core, Callback<void> done) {
+    client::prepare_for_suspend(core, timeout, std::move(done));
+  });
+}
+
+void Client::resume() {
+  driver_->visit_cores([](CoreState& core) { core.shared->is_suspended = false; });
 }
 
 Statistics Client::get_statistics() const { return driver_->get_statistics(); }

@@ -1,5 +1,6 @@
 #include "client/core/combined_calls.h"
 #include "client/core/namespace_requests.h"
+#include "client/core/sparse_requests.h"
 #include "client/data/read_requests.h"
 #include "client/driver/open_file.h"
 #include "client/model/file_state.h"
@@ -46,7 +47,7 @@ bool try_local_lock(const FilePointer& file, const LockRequest& request) {
 
 bool try_local_unlock(const FilePointer& file, Range range, LockOwner owner) {
   return file && !file->driver->is_inherited() &&
-         ClientCore::try_local_unlock(*file->open, range, owner);
+         ClientCore::try_local_unlock(*file->open, range, owner, BootClock::get_recent_time());
 }
 
 std::optional<size_t> try_cached_read(const FilePointer& file, uint64_t offset,
@@ -77,6 +78,15 @@ struct LocalAttempt {
   bool is_locked = false;
   std::optional<size_t> size;
 };
+
+/// A `start` for the two functions above that calls `function(state, open, arguments...,
+/// callback)`.
+auto bind_request(const FilePointer& file, auto function, auto... arguments) {
+  return [&file, function, arguments...](ClientCore& core, TimePoint now, auto done) {
+    core.execute(
+        now, [&](CoreState& state) { function(state, file->open, arguments..., std::move(done)); });
+  };
+}
 
 }  // namespace
 
@@ -276,6 +286,42 @@ void File::set_size_async(uint64_t size, Callback<Attributes> callback) const {
       set_attributes(state, open_file_->open, {.size = size}, std::move(done));
     });
   });
+}
+
+Result<void> File::allocate(Range range) const {
+  return call_blocking<void>(open_file_, bind_request(open_file_, allocate_range, range));
+}
+
+void File::allocate_async(Range range, Callback<void> callback) const {
+  call_async(open_file_, std::move(callback), bind_request(open_file_, allocate_range, range));
+}
+
+Result<void> File::deallocate(Range range) const {
+  return call_blocking<void>(open_file_, bind_request(open_file_, deallocate_range, range));
+}
+
+void File::deallocate_async(Range range, Callback<void> callback) const {
+  call_async(open_file_, std::move(callback), bind_request(open_file_, deallocate_range, range));
+}
+
+Result<uint64_t> File::find_data(uint64_t offset) const {
+  return call_blocking<uint64_t>(
+      open_file_, bind_request(open_file_, find_content, nfs::DataContent::kData, offset));
+}
+
+void File::find_data_async(uint64_t offset, Callback<uint64_t> callback) const {
+  call_async(open_file_, std::move(callback),
+             bind_request(open_file_, find_content, nfs::DataContent::kData, offset));
+}
+
+Result<uint64_t> File::find_hole(uint64_t offset) const {
+  return call_blocking<uint64_t>(
+      open_file_, bind_request(open_file_, find_content, nfs::DataContent::kHole, offset));
+}
+
+void File::find_hole_async(uint64_t offset, Callback<uint64_t> callback) const {
+  call_async(open_file_, std::move(callback),
+             bind_request(open_file_, find_content, nfs::DataContent::kHole, offset));
 }
 
 const Node& File::get_node() const { return ClientCore::get_node(*open_file_->open); }

@@ -40,6 +40,7 @@ tl::expected<MountOptions, std::string> parse_mount_options(
   };
   MountOptions result{.source = source, .mountpoint = make_absolute(mountpoint)};
   result.client.name = "mount";
+  result.client.serves_other_processes = true;
   std::string addresses = source;
   split_export_path(addresses, result.export_path);
   for (const absl::string_view part : absl::StrSplit(addresses, ',')) {

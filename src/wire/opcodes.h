@@ -83,6 +83,7 @@ enum class Op : uint32_t {
   kReleaseDead = 0x52460023,
   kListBlockers = 0x52460024,
   kReportWaits = 0x52460025,
+  kSetDeadline = 0x52460026,
   kLeaseDirectory = 0x52460030,
 };
 

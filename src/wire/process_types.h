@@ -1,7 +1,7 @@
 #pragma once
 
-// Private operations about the processes behind a client: their groups, their death, and their
-// waits for each other. See docs/protocol.md.
+// Private operations about the processes behind a client: their groups, their locks on other
+// servers, their death, and their waits for each other. See docs/protocol.md.
 
 #include <algorithm>
 #include <string_view>
@@ -18,6 +18,14 @@ struct SetGroupsArgs {
 
   uint32_t gid = 0;
   std::vector<uint32_t> groups;
+};
+
+/// Makes the compound's changes of file data fail with NFS4ERR_DELAY from `server_time_ns` on. A
+/// lock on another server may guard them. The result is the server's time, on the same clock.
+struct SetDeadlineArgs {
+  static constexpr Op kOp = Op::kSetDeadline;
+
+  int64_t server_time_ns = 0;
 };
 
 /// Names the process of a client, so that its waits can be followed across clients and servers.

@@ -59,7 +59,7 @@ using Operations = boost::mp11::mp_push_back<
     Operation<ExtensionsArgs, ExtensionsResult>, Operation<SequenceArgs, SequenceResult>,
     Operation<ExchangeIdArgs, ExchangeIdResult>, Operation<CreateSessionArgs, CreateSessionResult>,
     Operation<AllocateArgs>, Operation<DeallocateArgs>, Operation<SeekArgs, SeekResult>,
-    Operation<SetGroupsArgs>, Operation<RegisterProcessArgs>,
+    Operation<SetDeadlineArgs, int64_t>, Operation<SetGroupsArgs>, Operation<RegisterProcessArgs>,
     Operation<ListDisconnectedArgs, std::vector<std::string_view>>, Operation<ReleaseDeadArgs>,
     Operation<ListBlockersArgs, std::vector<Blocker>>,
     Operation<ReportWaitsArgs, std::optional<uint32_t>>, Operation<LeaseDirectoryArgs, uint32_t>,

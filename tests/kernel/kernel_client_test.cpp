@@ -25,7 +25,7 @@ class KernelClientTest : public MountFixture {
 
   /// An idle Linux client notices a restart only when it renews, after two thirds of the lease.
   void start_guest(int lease_seconds, const std::string& options = "vers=4.2") {
-    start_server({.lease_seconds = lease_seconds});
+    start_server({.lease_seconds = lease_seconds, .extra_arguments = server_arguments_});
     proxy_.emplace(server_->get_address());
     guest_.emplace();
     guest_->mount_server(proxy_->get_address(), options);
@@ -63,6 +63,7 @@ class KernelClientTest : public MountFixture {
               -ENOENT);
   }
 
+  std::vector<std::string> server_arguments_{"--delegate-to-all-clients"};
   std::optional<TcpProxy> proxy_;
   std::optional<Guest> guest_;
   int name_count_ = 0;
@@ -230,12 +231,102 @@ TEST_F(KernelClientTest, FailsWritesAfterRevocation) {
   for (const char* name : names) EXPECT_EQ(read_text_file(mount.get_path(name)), "new");
 }
 
+class KernelDefaultsTest : public KernelClientTest {
+ protected:
+  KernelDefaultsTest() { server_arguments_.clear(); }
+};
+
+TEST_F(KernelDefaultsTest, ClientThatIsCutOffGrantsNoLock) {
+  start_guest(6);
+  MountProcess& mount = start_mount();
+  const AgentFile writer = open_in_guest();
+  ASSERT_EQ(writer.try_lock(0), 0);
+  ASSERT_EQ(writer.agent.write_text(writer.descriptor, 0, "old"), 3);
+  ASSERT_EQ(writer.unlock_record(0), 0);
+  const AgentFile reader = open_file(fork_agent(guest_->get_agent()), "/mnt/ledger", O_RDONLY);
+  ASSERT_EQ(reader.agent.read_text(reader.descriptor), "old");
+  EXPECT_EQ(guest_->get_call_count("LOCK"), 1);
+
+  proxy_->hold_traffic();
+  std::this_thread::sleep_for(std::chrono::seconds{7});
+  const AgentFile successor = open_file(mount.get_path());
+  ASSERT_EQ(successor.wait_for_lock(0), 0);
+  ASSERT_EQ(successor.agent.write_text(successor.descriptor, 0, "new"), 3);
+  writer.agent.start_lock(writer.descriptor, F_SETLK, 0);
+  reader.agent.start_lock(reader.descriptor, F_SETLK, 0, F_RDLCK);
+  EXPECT_TRUE(writer.agent.is_call_pending(std::chrono::seconds{1}));
+  EXPECT_TRUE(reader.agent.is_call_pending());
+  proxy_->release_traffic();
+  EXPECT_EQ(writer.agent.finish_call(), -EAGAIN);
+  EXPECT_EQ(reader.agent.finish_call(), -EAGAIN);
+  ASSERT_EQ(successor.unlock_record(0), 0);
+  ASSERT_EQ(reader.try_lock(0, F_RDLCK), 0);
+  EXPECT_EQ(reader.agent.read_text(reader.descriptor), "new");
+}
+
+TEST_F(KernelDefaultsTest, LocksOutlastAModeChangeAndARestart) {
+  start_guest(90);
+  const std::string path = start_mount().get_path();
+  const AgentFile other = open_file(path);
+  std::filesystem::permissions(path, std::filesystem::perms{0666});
+  Agent& user = fork_agent(guest_->get_agent());
+  user.set_credentials(1000, 1000);
+  const AgentFile holder = open_file(user, "/mnt/ledger", O_RDWR);
+  for (int index = 0; index < kLockCount; ++index) ASSERT_EQ(holder.try_lock(2 * index), 0);
+  std::filesystem::permissions(path, std::filesystem::perms{0400});
+  server_->restart();
+  contact_server();
+  expect_locks_held(holder, other);
+}
+
+TEST_F(KernelDefaultsTest, AllocatesPunchesAndSeeks) {
+  constexpr off_t kSize = 1 << 20;
+  start_guest(90);
+  const auto [agent, descriptor] = open_in_guest();
+  ASSERT_EQ(agent.make_call(SYS_fallocate, {descriptor, 0, 0, kSize}), 0);
+  EXPECT_EQ(agent.get_file_size(descriptor), kSize);
+  ASSERT_EQ(agent.write_text(descriptor, 0, std::string(3 * kRecordSize, 'x')), 3 * kRecordSize);
+  ASSERT_EQ(agent.make_call(SYS_fallocate, {descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                            0, kRecordSize}),
+            0);
+  EXPECT_EQ(agent.read_text(descriptor, kRecordSize - 1, 2), std::string("\0x", 2));
+  EXPECT_EQ(agent.make_call(SYS_lseek, {descriptor, 0, SEEK_DATA}), kRecordSize);
+  EXPECT_EQ(agent.make_call(SYS_lseek, {descriptor, kRecordSize, SEEK_HOLE}), 3 * kRecordSize);
+  EXPECT_EQ(agent.make_call(SYS_lseek, {descriptor, 3 * kRecordSize, SEEK_DATA}), -ENXIO);
+}
+
+TEST_F(KernelClientTest, FlushPastTheGuardsLimitFailsAndKeepsTheAdjacentRecord) {
+  constexpr int kExtentLimit = 262'144;
+  start_guest(90);
+  const AgentFile holder = open_in_guest();
+  ASSERT_EQ(holder.agent.write_text(holder.descriptor, 0, "........"), 8);
+  ASSERT_EQ(holder.agent.make_call(SYS_fsync, {holder.descriptor}), 0);
+  ASSERT_EQ(holder.try_lock(100'000), 0);
+  ASSERT_EQ(holder.agent.write_text(holder.descriptor, 0, "AAAA"), 4);
+
+  const auto library = client::Client::connect({.addresses = {server_->get_address()}}).value();
+  const auto other = library->open("ledger").value();
+  const auto record = std::as_bytes(std::span{std::string_view{"BBBB"}});
+  std::atomic<int> written_count = 0;
+  for (int index = 0; index < kExtentLimit; ++index) {
+    other.write_async((1 << 20) + 4 * index, record, client::Stability::kStable,
+                      [&](const auto& result) { written_count += result ? 1 : 0; });
+  }
+  ASSERT_TRUE(wait_until([&] { return written_count == kExtentLimit; }));
+  ASSERT_TRUE(other.write(4, record));
+  const int64_t result = holder.agent.make_call(SYS_fsync, {holder.descriptor});
+  // On a slow machine Linux may have flushed by itself before the limit was reached.
+  std::string contents(8, '?');
+  ASSERT_TRUE(other.read(0, std::as_writable_bytes(std::span{contents})));
+  EXPECT_EQ(contents, result == -EIO ? "....BBBB" : "AAAABBBB");
+}
+
 TEST_F(KernelClientTest, WiresharkDecodesAllTraffic) {
   if (run_command({"sh", "-c", "command -v tshark"}).exit_code != 0)
     GTEST_SKIP() << "this test needs tshark";
   const TemporaryDirectory directory;
   const std::string capture_path = directory.get_path("nfs.pcapng");
-  start_server({});
+  start_server({.extra_arguments = server_arguments_});
   const std::string port = std::to_string(server_->get_port());
   ChildProcess capture({"dumpcap", "-q", "-i", "lo", "-f", "tcp port " + port, "-w", capture_path});
   ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(capture_path); }))

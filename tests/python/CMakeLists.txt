@@ -3,7 +3,7 @@ if(RANGEFS_SANITIZERS)
   return()
 endif()
 
-foreach(name client install live_page)
+foreach(name client processes install live_page)
   add_test(NAME python.${name}
            COMMAND /usr/bin/python3 -B -m pytest -q --tb=short -p no:cacheprovider
                    ${CMAKE_CURRENT_SOURCE_DIR}/test_${name}.py)

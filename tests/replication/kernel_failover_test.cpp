@@ -14,6 +14,7 @@ TEST(KernelFailoverTest, KeepsItsLocksWhenThePrimaryIsPausedAndThenKilled) {
     GTEST_SKIP() << "this test needs " << *missing;
   }
   TestGroup group;
+  group.extra_arguments.emplace_back("--delegate-to-all-clients");
   group.start_all();
   Guest guest;
   guest.mount_server(group.start_haproxy(), "vers=4.2");

@@ -130,5 +130,16 @@ TEST_F(ClientRetentionTest, UnfinishedReclaimDelaysOthersByOneGracePeriodAndOneL
   EXPECT_EQ(clerk.lock_record(clerk.open_file("ledger"), 0), Status::kOk);
 }
 
+TEST_F(ClientRetentionTest, ClientThatIsCutOffDuringItsReclaimHasAFullLease) {
+  TestClient& holder = add_client("holder");
+  OpenFile held = holder.open_file("ledger", kShareBoth | kWantNoDelegation);
+  restart_server();
+  advance_time(kLease / 2);
+  holder.establish_session();
+  held = holder.get_opened_file(holder.send_reclaim(held));
+  advance_time(kLease - 100ms);
+  EXPECT_EQ(holder.lock_record(held, 0, LockType::kWrite, true), Status::kOk);
+}
+
 }  // namespace
 }  // namespace rangefs::nfs

@@ -162,7 +162,8 @@ FileState* install_delegation(CoreState& core, std::string_view handle,
   }
   // RFC 8881 section 10.4.2: a read delegation does not allow local locks.
   if (file == nullptr || has_delegation || file->is_delegation_busy ||
-      delegation.type == nfs::DelegationType::kRead || !core.options.use_delegations) {
+      delegation.type == nfs::DelegationType::kRead || !core.options.use_delegations ||
+      core.shared->is_suspended) {
     return_delegation(core, std::string{handle}, stateid);
     return nullptr;
   }
@@ -183,7 +184,8 @@ void accept_delegation(CoreState& core, std::string_view handle,
 }
 
 bool is_delegation_request_due(const CoreState& core, const FileState& file) {
-  return file.wants_delegation && core.now >= file.next_delegation_request_time &&
+  return file.wants_delegation && !core.shared->is_suspended &&
+         core.now >= file.next_delegation_request_time &&
          file.delegation == DelegationState::kNone && core.server_supports_want_delegation &&
          file.open_count > 0 && !file.locks.get_delegated_bytes().has_ranges();
 }

@@ -180,8 +180,9 @@ bool request_ranges(CoreState& core, FileState& file, LockRange range, LockKind 
   RangeState& state = file.ranges;
   const bool is_busy = core.now - std::exchange(state.last_use_time, core.now) < kIdleTime ||
                        file.locks.get_delegated_bytes().has_ranges();
-  if (!is_busy || !state.is_wanted || !core.session.has_feature(nfs::kFeatureRanges) ||
-      core.now < state.next_request_time || state.credit.get_balance(get_use_count(file)) < 0 ||
+  if (!is_busy || !state.is_wanted || core.shared->is_suspended ||
+      !core.session.has_feature(nfs::kFeatureRanges) || core.now < state.next_request_time ||
+      state.credit.get_balance(get_use_count(file)) < 0 ||
       file.delegation != DelegationState::kNone || is_range_change_pending(file) ||
       !file.submitted_lock_operations.empty() || file.open_count == 0 ||
       file.open_epoch != core.session.get_epoch()) {

@@ -30,6 +30,7 @@ struct Core final : CoreState {
     final_error = error;
     if (error.code != ErrorCode::kShutDown) handle_revocation();
     for (const FileReference& file : list_files()) retire_file(*this, *file, error);
+    for (const auto& call : polled_calls) complete_once(*call, tl::make_unexpected(error));
     session.abort(error);
   }
 };
@@ -103,10 +104,10 @@ bool ClientCore::try_local_lock(OpenInstance& file, const LockRequest& request, 
   });
 }
 
-bool ClientCore::try_local_unlock(OpenInstance& file, Range range, LockOwner owner) {
+bool ClientCore::try_local_unlock(OpenInstance& file, Range range, LockOwner owner, TimePoint now) {
   const auto lock_range = LockRange::from_length(range.offset, range.length);
   return lock_range && file.file->locks.try_fast_path([&](LocalLocks::Contents& contents) {
-    if (file.is_closed.load(std::memory_order_relaxed) ||
+    if (now >= file.file->lease.get_deadline() || file.is_closed.load(std::memory_order_relaxed) ||
         contents.delegated.get_authority(*lock_range) == Authority::kNone ||
         contents.table.get_lock_count() > contents.lock_quota) {
       return false;
@@ -133,7 +134,7 @@ void ClientCore::cancel(RequestId id, TimePoint now) {
 
 void ClientCore::unlock(const OpenReference& file, Range range, LockOwner owner, TimePoint now,
                         Callback<void> callback) {
-  if (try_local_unlock(*file, range, owner)) return callback({});
+  if (try_local_unlock(*file, range, owner, now)) return callback({});
   execute(now, [&](CoreState& core) {
     const auto lock_range = check_open(core, *file).and_then([&] { return convert_range(range); });
     if (!lock_range) return callback(tl::make_unexpected(lock_range.error()));

@@ -91,7 +91,8 @@ class ClientCore {
   /// them first.
   [[nodiscard]] static bool try_local_lock(OpenInstance& file, const LockRequest& request,
                                            TimePoint now);
-  [[nodiscard]] static bool try_local_unlock(OpenInstance& file, Range range, LockOwner owner);
+  [[nodiscard]] static bool try_local_unlock(OpenInstance& file, Range range, LockOwner owner,
+                                             TimePoint now);
   [[nodiscard]] static const Node& get_node(const OpenInstance& file);
   [[nodiscard]] static bool is_delegated(const OpenInstance& file);
   /// False if `try_local_lock` would fail. Cheaper than reading the clock for it.

@@ -107,6 +107,37 @@ void close_unused_file(CoreState& core, FileState& file) {
                   });
 }
 
+void end_lost_file(CoreState& core, FileState& file, nfs::Status status, Callback<void> on_closed) {
+  if (file.final_error) return;
+  const FileReference reference = file.shared_from_this();
+  const size_t lock_count = file.locks.take_contents().table.get_lock_count();
+  file.is_lost = true;
+  core.statistics.lost_lock_count += lock_count;
+  core.effects.report_event({.type = EventType::kLocksLost,
+                             .file = {file.handle, core.options.group_index},
+                             .lock_count = lock_count});
+  retire_file(core, file,
+              {.code = ErrorCode::kLockLost, .nfs_status = static_cast<uint32_t>(status)});
+  close_at_server(core, reference, std::move(on_closed));
+}
+
+/// `losing_core` has lost a lock or a write.
+void fence_client(CoreState& losing_core, nfs::Status status) {
+  const auto count_close = [&losing_core](const Result<void>& /*result*/) {
+    --losing_core.fencing_close_count;
+  };
+  for (CoreState* core : losing_core.shared->cores) {
+    core->execute(losing_core.now, [&](CoreState& fenced) {
+      for (const FileReference& file : fenced.list_files()) {
+        const bool is_awaited = core != &losing_core && fenced.session.is_lease_valid() &&
+                                file->pending_request_count > 0 && !file->final_error;
+        losing_core.fencing_close_count += is_awaited ? 1 : 0;
+        end_lost_file(fenced, *file, status, is_awaited ? Callback<void>{count_close} : nullptr);
+      }
+    });
+  }
+}
+
 }  // namespace
 
 void advance_file(CoreState& core, FileState& file) {
@@ -132,6 +163,7 @@ void close_open(CoreState& core, const OpenReference& open, Callback<void> callb
   FileState& file = *open->file;
   const Result<void> usable = check_open(core, *open);
   if (open->is_closed.exchange(true) || !usable) return callback(usable);
+  if (file.locks.has_locks()) core.last_release_time = core.now;
   cancel_lock_waits(core, file, open.get(), {.code = ErrorCode::kCancelled});
   core.schedule_advance(file);
   file.has_committed_for_close = false;
@@ -178,18 +210,20 @@ void retire_file(CoreState& core, FileState& file, const Error& error) {
   complete_closes(file, tl::make_unexpected(error));
 }
 
+bool has_locks_or_writes(const CoreState& core, FileState& file) {
+  // With call records, the client knows whether each unanswered write took effect.
+  return file.locks.take_contents().table.get_lock_count() > 0 ||
+         core.last_release_time >= core.session.get_lease().get_deadline() ||
+         !file.uncommitted.extents.empty() ||
+         (file.uncommitted.write_in_flight_count > 0 &&
+          !core.session.has_feature(nfs::kFeatureCallRecords));
+}
+
 void lose_file(CoreState& core, FileState& file, nfs::Status status) {
   if (file.final_error) return;
-  const FileReference reference = file.shared_from_this();
-  const size_t lock_count = file.locks.take_contents().table.get_lock_count();
-  file.is_lost = true;
-  core.statistics.lost_lock_count += lock_count;
-  core.effects.report_event({.type = EventType::kLocksLost,
-                             .file = {file.handle, core.options.group_index},
-                             .lock_count = lock_count});
-  retire_file(core, file,
-              {.code = ErrorCode::kLockLost, .nfs_status = static_cast<uint32_t>(status)});
-  close_at_server(core, reference, nullptr);
+  const bool must_fence = has_locks_or_writes(core, file);
+  end_lost_file(core, file, status, nullptr);
+  if (must_fence) fence_client(core, status);
 }
 
 }  // namespace rangefs::client

@@ -13,7 +13,11 @@ void close_open(CoreState& core, const OpenReference& open, Callback<void> callb
 /// `core.files`.
 void close_at_server(CoreState& core, const FileReference& file, Callback<void> callback);
 
-/// Implements `CoreState::lose_file`.
+/// True if the application would miss something if the server's state of `file` were gone.
+[[nodiscard]] bool has_locks_or_writes(const CoreState& core, FileState& file);
+
+/// Implements `CoreState::lose_file`. If `file` had locks or writes, it also ends the client's
+/// other files, on every server: a lock can guard any file.
 void lose_file(CoreState& core, FileState& file, nfs::Status status);
 
 /// Ends `file` and fails its pending and later calls with `error`.

@@ -52,6 +52,10 @@ class OpenRequest final : public Request {
       const Timeout lock_timeout = std::exchange(options_.first_lock->timeout, kWaitForever);
       timeout = timeout > kNoWait ? std::min(timeout, lock_timeout) : lock_timeout;
     }
+    // The lock gets a timeout that never elapses, which keeps deadlock detection away from it.
+    if (options_.first_lock && options_.first_lock->timeout > kNoWait && timeout != kWaitForever) {
+      options_.first_lock->timeout = kWaitForever - Timeout{1};
+    }
     if (Interruption::is_needed(id, timeout)) {
       interruption_.arm(core_, id, timeout,
                         [self = share(this)](const Error& error) { self->fail_call(error); });

@@ -5,7 +5,9 @@
 #include "client/authority/delegation.h"
 #include "client/authority/lock_changes.h"
 #include "client/authority/range_delegation.h"
+#include "client/core/file_lifecycle.h"
 #include "client/core/open_request.h"
+#include "client/core/reopen_request.h"
 #include "client/data/uncommitted_writes.h"
 #include "client/session/errors.h"
 
@@ -20,6 +22,19 @@ constexpr size_t kOpenArgumentSize = 112;
 constexpr size_t kOpenResultSize = 96;
 /// A PUTFH costs as much as this many lock changes.
 constexpr size_t kPutFhCost = 2;
+
+constexpr Duration kFencingPollInterval = std::chrono::milliseconds{5};
+
+/// RECLAIM_COMPLETE lets the server release what an administrator has revoked. The writes that
+/// those locks guarded on other servers must first have ended, by a CLOSE or by their deadline.
+void complete_reclaim(CoreState& core) {
+  if (core.fencing_close_count == 0 || !core.session.is_lease_valid()) {
+    return core.session.complete_reclaim();
+  }
+  core.timers.add_timer(core.now + kFencingPollInterval, [&core, epoch = core.session.get_epoch()] {
+    if (epoch == core.session.get_epoch()) complete_reclaim(core);
+  });
+}
 
 /// Reclaims the opens and delegations of files that share credentials, then their locks.
 class ReclaimBatch final : public Request {
@@ -43,14 +58,14 @@ class ReclaimBatch final : public Request {
     } else {
       encode_locks(builder);
     }
-    if (encoded_count_ == 0 && --*pending_batch_count_ == 0) core_.session.complete_reclaim();
+    if (encoded_count_ == 0 && --*pending_batch_count_ == 0) complete_reclaim(core_);
     return encoded_count_ > 0;
   }
 
   void handle_reply(Reply& reply) override {
     FileState* failed_file = files_to_open_.empty() ? decode_locks(reply) : decode_opens(reply);
     if (is_transient(reply.get_status())) return core_.session.retry_later(shared_from_this());
-    if (failed_file != nullptr) core_.lose_file(*failed_file, reply.get_status());
+    if (failed_file != nullptr) handle_refusal(*failed_file, reply.get_status());
     core_.session.submit(shared_from_this());
   }
 
@@ -58,7 +73,7 @@ class ReclaimBatch final : public Request {
     const auto status = static_cast<Status>(error.nfs_status);
     for (const FileReference& file : files_to_open_) core_.lose_file(*file, status);
     for (const FileLocks& entry : files_to_lock_) core_.lose_file(*entry.file, status);
-    if (--*pending_batch_count_ == 0) core_.session.complete_reclaim();
+    if (--*pending_batch_count_ == 0) complete_reclaim(core_);
   }
 
  private:
@@ -66,6 +81,14 @@ class ReclaimBatch final : public Request {
     FileReference file;
     LockChangeList changes;
   };
+
+  void handle_refusal(FileState& file, Status status) {
+    if (files_to_open_.empty() || file.final_error || has_locks_or_writes(core_, file)) {
+      return core_.lose_file(file, status);
+    }
+    reopen_file(core_, file);
+    files_to_open_.pop_front();
+  }
 
   void encode_opens(nfs::CompoundBuilder& builder) {
     const size_t budget = core_.session.get_operation_budget(kOpenArgumentSize, kOpenResultSize);
@@ -100,6 +123,7 @@ class ReclaimBatch final : public Request {
   void restore_open(const FileReference& file, const nfs::OpenResult& result) {
     file->open_stateid = make_unversioned(result.stateid);
     file->open_epoch = core_.session.get_epoch();
+    if (!file->final_error) file->final_deadline = TimePoint::max();
     const nfs::OpenDelegation& delegation = result.delegation;
     const LockTable& table = file->locks.take_contents().table;
     core_.schedule_advance(*file);
@@ -176,9 +200,9 @@ void forget_server_state(CoreState& core) {
 void start_reclaim(CoreState& core) {
   std::map<std::string_view, std::vector<FileReference>> files_by_credentials;
   for (const auto& [handle, file] : core.files) {
-    files_by_credentials[*file->credentials].push_back(file);
+    files_by_credentials[file->credentials->body].push_back(file);
   }
-  if (core.files.empty()) return core.session.complete_reclaim();
+  if (core.files.empty()) return complete_reclaim(core);
   const auto pending_batch_count = std::make_shared<size_t>(0);
   for (const auto& [credentials, group] : files_by_credentials) {
     for (size_t first = 0; first < group.size(); first += kFilesPerBatch) {

@@ -12,6 +12,7 @@
 
 #include "base/check.h"
 #include "client/driver/addresses.h"
+#include "client/driver/deadlock_detector.h"
 #include "client/model/file_state.h"
 #include "client/session/errors.h"
 #include "net/socket.h"
@@ -63,7 +64,36 @@ size_t get_complete_size(std::string_view input) {
   return size;
 }
 
-/// Starts a thread on which none of the application's signals is delivered.
+Credentials get_process_credentials() {
+  std::vector<gid_t> groups(std::max(getgroups(0, nullptr), 0));
+  groups.resize(std::max(getgroups(static_cast<int>(groups.size()), groups.data()), 0));
+  return {geteuid(), getegid(), std::move(groups)};
+}
+
+CoreOptions make_core_options(const ClientOptions& options, const InstanceFile* instance_file) {
+  std::array<char, HOST_NAME_MAX + 1> host_name{};
+  gethostname(host_name.data(), host_name.size() - 1);
+  std::random_device device;
+  const uint64_t instance_id = std::uniform_int_distribution<uint64_t>{}(device);
+  const std::string_view name =
+      options.name.empty() ? program_invocation_short_name : options.name.c_str();
+  const std::string token =
+      instance_file != nullptr ? instance_file->get_token() : fmt::format("{:016x}", instance_id);
+  return {.client_owner = fmt::format("{} on {} pid {} {}", name.substr(0, kMaxNameSize),
+                                      host_name.data(), getpid(), token),
+          .verifier = instance_id,
+          .machine_name = host_name.data(),
+          .process_id = static_cast<uint32_t>(getpid()),
+          .credentials = options.credentials.value_or(get_process_credentials()),
+          .use_delegations = options.use_delegations,
+          .serves_other_processes = options.serves_other_processes,
+          .process_secret = get_process_secret(),
+          .prove_death = InstanceFile::prove_death,
+          .shared_state = std::make_shared<SharedState>(options.cache_size)};
+}
+
+}  // namespace
+
 std::thread start_thread(std::function<void()> body) {
   sigset_t all_signals;
   sigset_t previous_signals;
@@ -73,31 +103,6 @@ std::thread start_thread(std::function<void()> body) {
   pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
   return thread;
 }
-
-Credentials get_process_credentials() {
-  std::vector<gid_t> groups(std::max(getgroups(0, nullptr), 0));
-  groups.resize(std::max(getgroups(static_cast<int>(groups.size()), groups.data()), 0));
-  return {geteuid(), getegid(), std::move(groups)};
-}
-
-CoreOptions make_core_options(const ClientOptions& options) {
-  std::array<char, HOST_NAME_MAX + 1> host_name{};
-  gethostname(host_name.data(), host_name.size() - 1);
-  std::random_device device;
-  const uint64_t instance_id = std::uniform_int_distribution<uint64_t>{}(device);
-  const std::string_view name =
-      options.name.empty() ? program_invocation_short_name : options.name.c_str();
-  return {.client_owner = fmt::format("{} on {} pid {} {:016x}", name.substr(0, kMaxNameSize),
-                                      host_name.data(), getpid(), instance_id),
-          .verifier = instance_id,
-          .machine_name = host_name.data(),
-          .process_id = static_cast<uint32_t>(getpid()),
-          .credentials = options.credentials.value_or(get_process_credentials()),
-          .use_delegations = options.use_delegations,
-          .shared_state = std::make_shared<SharedState>(options.cache_size)};
-}
-
-}  // namespace
 
 struct Driver::Connection {
   explicit Connection(Stream connected_stream) : stream(std::move(connected_stream)) {}
@@ -130,6 +135,7 @@ struct Driver::Channel final : CoreEffects {
       connection->output.append(reinterpret_cast<const char*>(record.data()), record.size());
   }
   void drop_connection() override { driver.detach_connection(*this); }
+  void report_long_wait() override { start_deadlock_detection(); }
   void report_event(const Event& event) override {
     if (!driver.options_.on_event) return;
     driver.defer_action([&on_event = driver.options_.on_event, event] { on_event(event); });
@@ -156,7 +162,9 @@ struct Driver::Channel final : CoreEffects {
 };
 
 Driver::Driver(ClientOptions options)
-    : options_(std::move(options)), core_options_(make_core_options(options_)) {
+    : options_(std::move(options)),
+      instance_file_(options_.serves_other_processes ? nullptr : InstanceFile::create()),
+      core_options_(make_core_options(options_, instance_file_.get())) {
   static std::once_flag registration_flag;
   std::call_once(registration_flag,
                  [] { pthread_atfork(nullptr, nullptr, [] { ++fork_count_; }); });
@@ -178,6 +186,7 @@ Result<std::shared_ptr<Driver>> Driver::create(ClientOptions options) {
     driver->shut_down();
     return tl::make_unexpected(std::move(started.error()));
   }
+  register_for_deadlock_detection(driver);
   return driver;
 }
 
@@ -240,6 +249,10 @@ void Driver::shut_down() {
           lock, [&] { return pending_count == 0; },
           [&] { return std::max(start_time, last_receive_time_) + kShutdownTimeout; });
     }
+    // Otherwise the file stays, so that a successor can release what is left at a server.
+    if (instance_file_ && (pending_count == 0 || !background_thread_.joinable())) {
+      instance_file_->remove_file();
+    }
     is_stopping_ = true;
     for (const auto& channel : channels_) {
       channel->core.abort({.code = ErrorCode::kShutDown});
@@ -247,6 +260,7 @@ void Driver::shut_down() {
       detach_connection(*channel);
     }
     apply_effects(lock);
+    instance_file_.reset();
     if (timer_) arm_timer(start_time);
     lock.unlock();
     if (background_thread_.joinable()) background_thread_.join();
@@ -300,6 +314,12 @@ Result<uint32_t> Driver::find_or_add_group(const std::vector<std::string>& serve
 void Driver::cancel(RequestId id) {
   call_async([&](TimePoint now) {
     for (const auto& channel : channels_) channel->core.cancel(id, now);
+  });
+}
+
+void Driver::visit_cores(absl::FunctionRef<void(CoreState&)> visit) {
+  call_async([&](TimePoint now) {
+    for (const auto& channel : channels_) channel->core.execute(now, visit);
   });
 }
 

@@ -8,8 +8,12 @@
 
 #include "client/core/client_core.h"
 #include "client/driver/connector.h"
+#include "client/driver/instance_file.h"
 
 namespace rangefs::client {
+
+/// Starts a thread on which none of the application's signals is delivered.
+[[nodiscard]] std::thread start_thread(std::function<void()> body);
 
 /// Runs one ClientCore for each replica group in use, with its socket and timers. Thread-safe.
 ///
@@ -86,6 +90,12 @@ class Driver {
   [[nodiscard]] RequestId allocate_request_id() { return RequestId{++request_serial_}; }
   void cancel(RequestId id);
   [[nodiscard]] Statistics get_statistics();
+  /// Executes `visit` in each core, under the mutex.
+  void visit_cores(absl::FunctionRef<void(CoreState&)> visit);
+  /// A thread that waits in one of these runs no code of the application.
+  [[nodiscard]] std::array<int, 2> list_epoll_descriptors() const {
+    return {caller_epoll_.get(), background_epoll_.get()};
+  }
 
   /// These require the mutex.
   void defer_action(std::function<void()> action) {
@@ -134,6 +144,7 @@ class Driver {
   const uint32_t initial_fork_count_ = fork_count_;
 
   ClientOptions options_;
+  std::unique_ptr<InstanceFile> instance_file_;  // May be null.
   CoreOptions core_options_;
   std::optional<TlsSettings> tls_;
   std::atomic<uint64_t> request_serial_{0};

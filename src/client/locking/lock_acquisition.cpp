@@ -6,6 +6,7 @@
 #include "client/locking/lock_operation.h"
 #include "client/locking/lock_requests.h"
 #include "client/session/errors.h"
+#include "locks/yield_policy.h"
 
 namespace rangefs::client {
 namespace {
@@ -17,9 +18,6 @@ using nfs::Status;
 constexpr Duration kMinPollInterval = 250us;
 constexpr Duration kMinNotifiedPollInterval = 50ms;
 constexpr Duration kMaxPollInterval = 400ms;
-/// How long a grantable local request yields to an earlier waiter. POSIX would grant it, so an
-/// unbounded wait could deadlock a correct program.
-constexpr Duration kMaxYieldTime = 1s;
 
 class AcquireOperation final : public LockOperation {
  public:
@@ -29,6 +27,8 @@ class AcquireOperation final : public LockOperation {
 
   void start(RequestId id, Timeout timeout) {
     is_blocking_ = timeout > kNoWait;
+    is_unbounded_ = timeout == kWaitForever;
+    if (is_unbounded_) watch_lock_waits(core_);
     if (!Interruption::is_needed(id, timeout)) return;
     interruption_.arm(core_, id, timeout,
                       [self = share(this)](const Error& error) { self->interrupt(error); });
@@ -80,6 +80,8 @@ class AcquireOperation final : public LockOperation {
   }
 
   [[nodiscard]] bool is_blocking() const override { return is_blocking_; }
+  [[nodiscard]] bool is_unbounded() const override { return is_unbounded_ && callback_; }
+  [[nodiscard]] bool is_pending() const override { return callback_ != nullptr; }
 
   void poll_now() override {
     is_notified_ = true;
@@ -143,21 +145,35 @@ class AcquireOperation final : public LockOperation {
 
   /// Keeps a stream of shared locks from starving an exclusive one.
   bool yields_to_earlier_waiter() {
-    if (!is_blocking_ || get_table().find_conflict(lock_) || get_table().has_locks(lock_.owner)) {
-      return false;
-    }
+    if (!is_blocking_ || get_table().find_conflict(lock_)) return false;
     const auto& operations = file_.lock_operations;
     const auto first = std::find_if(operations.begin(), operations.end(), [&](const auto& other) {
       return other.get() == this || (other->is_blocking() && other->get_state() == State::kQueued &&
                                      other->get_lock().conflicts_with(lock_));
     });
     if (first->get() == this) return false;
+    const Duration waiter_age = core_.now - (*first)->get_start_time();
+    if (get_table().has_locks(lock_.owner) &&
+        (waiter_age < kStarvationThreshold || is_blocking_a_waiter())) {
+      return false;
+    }
     if (!yield_deadline_) {
-      yield_deadline_ = core_.now + kMaxYieldTime;
+      yield_deadline_ = core_.now + get_yield_duration(waiter_age);
       core_.timers.add_timer(*yield_deadline_,
                              [&core = core_, file = open_->file] { core.schedule_advance(*file); });
     }
     return core_.now < *yield_deadline_;
+  }
+
+  /// Only then can this owner's yielding close a cycle on this file.
+  [[nodiscard]] bool is_blocking_a_waiter() const {
+    return std::ranges::any_of(list_operations(file_), [&](const auto& other) {
+      const HeldLock& request = other->get_lock();
+      return other->is_blocking() &&
+             std::ranges::any_of(
+                 get_table().list_locks(lock_.owner, request.range),
+                 [&](const HeldLock& held) { return held.conflicts_with(request); });
+    });
   }
 
   [[nodiscard]] bool is_downgrade() const {
@@ -225,7 +241,9 @@ class AcquireOperation final : public LockOperation {
     }
     const Status status = reply.get_status();
     if (phase_ != Phase::kAcquire) {
-      if (is_transient(status)) return core_.session.retry_later(shared_from_this());
+      // NFS4ERR_IO: the recall of this client's own range is overdue, which costs it no lock.
+      if (is_transient(status) || status == Status::kIo)
+        return core_.session.retry_later(shared_from_this());
       return core_.lose_file(file_, status);
     }
     if (is_state_lost(status)) return core_.lose_file(file_, status);
@@ -325,6 +343,7 @@ class AcquireOperation final : public LockOperation {
   Phase phase_ = Phase::kAcquire;
   uint64_t epoch_ = 0;  // In which `changes_` was planned.
   bool is_blocking_ = false;
+  bool is_unbounded_ = false;
   std::optional<TimePoint> yield_deadline_;
   bool has_requested_ranges_ = false;
   bool is_in_flight_ = false;

@@ -82,15 +82,32 @@ void advance_shared_file_operations(FileState& file) {
   }
 }
 
-/// A copy, because acting on an operation can move it between the lists.
+void check_lock_waits(CoreState& core) {
+  core.is_watching_lock_waits = false;
+  TimePoint start_time = TimePoint::max();
+  for (const auto& [handle, file] : core.files) {
+    for (const auto& operation : list_operations(*file)) {
+      if (operation->is_unbounded()) start_time = std::min(start_time, operation->get_start_time());
+    }
+  }
+  if (start_time == TimePoint::max()) return;
+  if (core.now - start_time >= kLongLockWait) core.effects.report_long_wait();
+  watch_lock_waits(core);
+}
+
+}  // namespace
+
+void watch_lock_waits(CoreState& core) {
+  if (std::exchange(core.is_watching_lock_waits, true)) return;
+  core.timers.add_timer(core.now + kLongLockWait, [&core] { check_lock_waits(core); });
+}
+
 std::vector<std::shared_ptr<LockOperation>> list_operations(const FileState& file) {
   std::vector operations(file.submitted_lock_operations.begin(),
                          file.submitted_lock_operations.end());
   operations.insert(operations.end(), file.lock_operations.begin(), file.lock_operations.end());
   return operations;
 }
-
-}  // namespace
 
 LockOperation::LockOperation(CoreState& core, OpenReference open, const HeldLock& lock)
     : core_(core), open_(std::move(open)), file_(*open_->file), lock_(lock) {

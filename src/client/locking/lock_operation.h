@@ -4,6 +4,9 @@
 
 namespace rangefs::client {
 
+/// Deadlock detection starts when a call has waited for this long.
+inline constexpr Duration kLongLockWait = std::chrono::milliseconds{400};
+
 /// One lock, unlock or test call. It stays in one of the file's two lists until it is done, and
 /// moves between local and server arbitration as the delegation comes and goes.
 ///
@@ -41,6 +44,10 @@ class LockOperation : public Request {
   [[nodiscard]] virtual bool is_unlocking() const { return false; }
   /// True if a conflict makes the operation wait instead of ending it.
   [[nodiscard]] virtual bool is_blocking() const { return false; }
+  /// True if it then waits without a timeout.
+  [[nodiscard]] virtual bool is_unbounded() const { return false; }
+  /// False once the caller has its result.
+  [[nodiscard]] virtual bool is_pending() const { return state_ != State::kDone; }
 
   /// `position` is this operation's in `FileState::lock_operations`.
   void submit_to_session(LockOperationList::iterator position);
@@ -49,6 +56,8 @@ class LockOperation : public Request {
   void handle_reply(Reply& reply) final;
 
   [[nodiscard]] State get_state() const { return state_; }
+  [[nodiscard]] uint64_t get_serial() const { return serial_; }
+  [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   [[nodiscard]] const HeldLock& get_lock() const { return lock_; }
   [[nodiscard]] const OpenInstance* get_open() const { return open_.get(); }
 
@@ -76,6 +85,8 @@ class LockOperation : public Request {
   LockChangeList changes_;
 
  private:
+  uint64_t serial_ = core_.next_serial++;
+  TimePoint start_time_ = core_.now;
   State state_ = State::kQueued;
   LockOperationList::iterator position_;  // Valid in kSubmitted.
   bool is_commit_requested_ = false;
@@ -83,6 +94,12 @@ class LockOperation : public Request {
 };
 
 void enqueue_operation(CoreState& core, FileState& file, std::shared_ptr<LockOperation> operation);
+
+/// A copy, because acting on an operation can move it between the lists.
+[[nodiscard]] std::vector<std::shared_ptr<LockOperation>> list_operations(const FileState& file);
+
+/// Reports long waits to `core.effects`, for as long as any call waits without a timeout.
+void watch_lock_waits(CoreState& core);
 
 /// Grants, sends or keeps waiting each lock operation of `file`, in order of arrival.
 void advance_lock_operations(CoreState& core, FileState& file);

@@ -175,6 +175,7 @@ void release_locks(CoreState& core, const OpenReference& open, OwnerId owner,
   FileState& file = *open->file;
   const auto held =
       file.locks.take_contents().table.find_first_lock(owner, range.value_or(LockRange{}));
+  if (held) core.last_release_time = core.now;
   if (range && held && held->range.first < range->first && held->range.last > range->last &&
       !reserve_lock(core, file, true)) {
     core.schedule_advance(file);

@@ -70,6 +70,21 @@ void CoreState::run_pending_work() {
   if (files.empty()) session.destroy_if_idle();
 }
 
+TimePoint CoreState::get_write_deadline() {
+  TimePoint earliest = TimePoint::max();
+  for (const CoreState* other : shared->cores) {
+    if (other == this || other->files.empty()) continue;
+    const TimePoint deadline = other->session.get_lease().get_deadline();
+    // Until its deadline the other core can grant a lock at any moment, so it is not examined.
+    if (now < deadline || std::ranges::any_of(other->files, [](const auto& entry) {
+          return entry.second->locks.has_locks();
+        })) {
+      earliest = std::min(earliest, deadline);
+    }
+  }
+  return earliest;
+}
+
 FileState* CoreState::find_file(std::string_view handle) const {
   const auto entry = files.find(absl::string_view{handle.data(), handle.size()});
   return entry == files.end() ? nullptr : entry->second.get();

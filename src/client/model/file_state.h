@@ -216,6 +216,7 @@ struct CoreState : CoreContext, SessionListener {
   /// Ends `file` because the server revoked or refused its state, and reports the loss.
   virtual void lose_file(FileState& file, nfs::Status status) = 0;
   [[nodiscard]] bool has_open_files() const override { return !files.empty(); }
+  [[nodiscard]] TimePoint get_write_deadline() override;
 
   const std::shared_ptr<SharedState> shared;
   Session session;
@@ -232,6 +233,14 @@ struct CoreState : CoreContext, SessionListener {
   size_t reserved_lock_count = 0;  ///< At least the sum of the files' lock quotas.
   TimePoint range_check_time;      ///< The latest deadline of an idle check.
   bool server_supports_want_delegation = true;
+  /// Of the latest unlock or close that dropped a lock, apart from those of the fast path, which
+  /// all precede the lease deadline. A lock that was held past the deadline may have been lost.
+  TimePoint last_release_time = TimePoint::min();
+  bool is_watching_lock_waits = false;
+  /// Calls that only a timer completes. An abort fails them.
+  std::vector<std::shared_ptr<Callback<void>>> polled_calls;
+  /// CLOSE requests on other servers that this core's loss of a lock has caused.
+  size_t fencing_close_count = 0;
   /// Delegations returned without having been seen, in case their grant is still in flight.
   std::deque<nfs::Stateid> unknown_delegations;
   /// Set by shutdown and abort: the result of every later call.

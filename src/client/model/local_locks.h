@@ -34,6 +34,17 @@ class LocalLocks {
     return is_done;
   }
 
+  /// For the core. Leaves the fast path as it is.
+  [[nodiscard]] bool has_locks() {
+    bool result = false;
+    const auto test = [&](const Contents& contents) {
+      result = contents.table.get_lock_count() > 0;
+      return true;
+    };
+    if (!try_fast_path(test)) test(contents_);
+    return result;
+  }
+
   /// For the core. Disables the fast path, waiting for a thread that is in it.
   Contents& take_contents() {
     disable_fast_path();

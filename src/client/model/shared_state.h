@@ -25,6 +25,7 @@ struct SharedState {
 
   BlockPool block_pool;
   std::vector<CoreState*> cores;
+  bool is_suspended = false;  ///< No core takes a delegation.
   /// The files with an unstable write, acknowledged or in flight, by group index and serial.
   absl::btree_map<std::pair<uint32_t, uint64_t>, CoreFile> unstable_files;
   size_t uncommitted_byte_count = 0;

@@ -20,6 +20,8 @@ class CoreEffects {
   /// needed. The core is then disconnected, as after `handle_disconnect`.
   virtual void drop_connection() = 0;
   virtual void report_event(const Event& event) = 0;
+  /// A lock call without a timeout has waited for long, and may be part of a deadlock.
+  virtual void report_long_wait() {}
 };
 
 struct SharedState;
@@ -32,6 +34,11 @@ struct CoreOptions {
   Credentials credentials;
   uint32_t group_index = 0;  ///< Copied into every Handle.
   bool use_delegations = true;
+  bool serves_other_processes = false;
+  uint64_t process_secret = 0;  ///< For REGISTER_PROCESS. If 0, that is not sent.
+  /// Returns the instance token of the client with this public name, if it is proven dead. May be
+  /// empty.
+  std::function<std::optional<std::string>(std::string_view name)> prove_death;
   /// If positive, the core probes the server after half this much silence, and drops the
   /// connection after all of it, so that the caller can try another address.
   Duration failover_timeout{};

@@ -72,6 +72,8 @@ std::string describe_code(const Error& error) {
       return "the client was shut down";
     case ErrorCode::kConnectionFailed:
       return "cannot connect to the server";
+    case ErrorCode::kDeadlock:
+      return "waiting for the lock would never end, because its holders wait for this process";
     case ErrorCode::kBadFile:
     case ErrorCode::kFileSystem:
       break;
@@ -123,6 +125,8 @@ int get_errno(const Error& error) {
       return ESHUTDOWN;
     case ErrorCode::kConnectionFailed:
       return ECONNREFUSED;
+    case ErrorCode::kDeadlock:
+      return EDEADLK;
     case ErrorCode::kFileSystem:
       break;
   }

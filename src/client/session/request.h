@@ -7,6 +7,7 @@
 #include "rangefs/error.h"
 #include "wire/call_types.h"
 #include "wire/compound_builder.h"
+#include "wire/process_types.h"
 
 namespace rangefs::client {
 
@@ -40,8 +41,11 @@ class Reply {
   nfs::Status status_ = nfs::Status::kOk;
 };
 
-/// The body of an AUTH_SYS credential.
-using EncodedCredentials = std::shared_ptr<const std::string>;
+struct CallCredentials {
+  std::string body;                              ///< Of an AUTH_SYS credential.
+  std::optional<nfs::SetGroupsArgs> all_groups;  ///< Set if `body` has no room for them.
+};
+using EncodedCredentials = std::shared_ptr<const CallCredentials>;
 
 enum class Priority : uint8_t {
   kRecovery,  ///< Sent before the session is ready, and dropped with the session.
@@ -78,6 +82,7 @@ class Request : public std::enable_shared_from_this<Request> {
   /// one with it, and `may_have_executed` then stays false.
   bool is_recorded = false;
   uint64_t fixed_call_serial = 0;  ///< Identifies all attempts. If 0, each gets its own serial.
+  uint32_t minor_version = 1;
   uint32_t retry_count = 0;
   TimePoint send_time;  ///< Of the first transmission of the latest attempt.
 

@@ -56,14 +56,20 @@ EncodedCredentials Session::encode_credentials(const Caller& caller) const {
       .machine_name = context_.options.machine_name, .uid = caller->uid, .gid = caller->gid};
   const size_t group_count = std::min(caller->groups.size(), AuthSys::kMaxGroupCount);
   body.groups.assign(caller->groups.begin(), caller->groups.begin() + group_count);
-  return std::make_shared<const std::string>(encode_xdr(body));
+  CallCredentials credentials{encode_xdr(body)};
+  if (group_count < caller->groups.size()) {
+    credentials.all_groups = {caller->gid, caller->groups};
+    credentials.all_groups->groups.resize(
+        std::min(caller->groups.size(), nfs::SetGroupsArgs::kMaxGroupCount));
+  }
+  return std::make_shared<const CallCredentials>(std::move(credentials));
 }
 
 size_t Session::get_operation_budget(size_t argument_size, size_t result_size) const {
   const auto divide = [](size_t limit, size_t overhead, size_t size) {
     return limit > overhead + size ? (limit - overhead) / size : 1;
   };
-  return std::min({divide(limits_.max_operations, 3, 1),
+  return std::min({divide(limits_.max_operations, is_server_rangefs_ ? 6 : 3, 1),
                    divide(limits_.max_request_size, kCallOverhead, argument_size),
                    divide(limits_.max_cached_response_size, kReplyOverhead, result_size)});
 }
@@ -114,6 +120,7 @@ bool Session::may_send(Priority priority) const {
   if (is_destroying_ || !(priority == Priority::kRecovery ? phase_ == Phase::kBound : is_ready())) {
     return false;
   }
+  if (hold_count_ > 0 && priority > Priority::kUrgent) return false;
   if (priority == Priority::kStorage && 2 * storage_request_count_ >= limits_.max_requests)
     return false;
   // One slot is kept for lease renewal and one for returns, which parked requests must not block.
@@ -140,9 +147,43 @@ void Session::dispatch_requests() {
   }
 }
 
+size_t Session::count_requests(Priority last_priority) const {
+  const auto is_counted = [&](const std::shared_ptr<Request>& request) {
+    return request && request->priority != Priority::kRecovery &&
+           request->priority <= last_priority;
+  };
+  size_t count = std::ranges::count_if(slots_, is_counted, &Slot::request) +
+                 std::ranges::count_if(unresolved_calls_, is_counted, &UnresolvedCall::request);
+  for (const auto& queue : queues_) count += std::ranges::count_if(queue, is_counted);
+  for (const auto& [serial, request] : delayed_requests_) count += is_counted(request) ? 1 : 0;
+  return count;
+}
+
 void Session::begin_call(nfs::CompoundBuilder& builder, uint32_t xid,
-                         const EncodedCredentials& caller) {
-  builder.begin_call(xid, {AuthFlavor::kSys, *(caller ? caller : default_credentials_)});
+                         const EncodedCredentials& caller, uint32_t minor_version) {
+  builder.begin_call(xid, {AuthFlavor::kSys, (caller ? caller : default_credentials_)->body},
+                     minor_version);
+}
+
+void Session::encode_call_context(Slot& slot, const Request& request) {
+  slot.has_groups = slot.has_deadline = false;
+  if (request.priority == Priority::kRecovery) return;
+  const auto& groups =
+      (request.credentials ? request.credentials : default_credentials_)->all_groups;
+  slot.has_groups = groups && has_feature(nfs::kFeatureManyGroups);
+  if (slot.has_groups) slot.call.add_operations(*groups);
+  const TimePoint deadline = listener_.get_write_deadline();
+  slot.has_deadline = deadline != TimePoint::max() && has_feature(nfs::kFeatureProcesses);
+  if (!slot.has_deadline) return;
+  slot.call.add_operations(
+      nfs::SetDeadlineArgs{context_.now < deadline ? server_clock_.convert_deadline(deadline) : 0});
+}
+
+void Session::decode_call_context(const Slot& slot, Reply& reply) {
+  if (slot.has_groups) reply.skip_results(1);
+  if (int64_t server_time_ns = 0; slot.has_deadline && reply.take_result(server_time_ns)) {
+    server_clock_.add_sample(server_time_ns, context_.now);
+  }
 }
 
 void Session::send_request(std::shared_ptr<Request> request) {
@@ -154,12 +195,13 @@ void Session::send_request(std::shared_ptr<Request> request) {
   Slot& slot = slots_[slot_index];
   highest_busy_index_ = std::max(highest_busy_index_, slot_index);
   slot.xid = allocate_xid(slot_index);
-  begin_call(slot.call, slot.xid, request->credentials);
+  begin_call(slot.call, slot.xid, request->credentials, request->minor_version);
   slot.call.add_operations(nfs::SequenceArgs{.session_id = *session_id_,
                                              .sequence_id = slot.sequence_id,
                                              .slot_id = slot_index,
                                              .highest_slot_id = highest_busy_index_,
                                              .cache_this = !request->is_idempotent});
+  encode_call_context(slot, *request);
   slot.call_serial = 0;
   if (request->is_recorded && has_feature(nfs::kFeatureCallRecords)) {
     slot.call_serial =
@@ -235,12 +277,14 @@ void Session::handle_slot_reply(uint32_t slot_index, Status status, Reply& reply
   Slot& slot = slots_[slot_index];
   ++slot.sequence_id;
   reply.is_retransmitted = slot.is_retransmitted;
+  decode_call_context(slot, reply);
   if (slot.call_serial != 0) reply.skip_results(1);
   const auto deferred_actions = std::move(slot.deferred_actions);
   const std::shared_ptr<Request> request = release_slot(slot_index);
   if (request->priority != Priority::kRecovery) last_activity_time_ = context_.now;
   // A restarted server can still refuse a reclaim, so its replies do not extend the old locks.
   if (!needs_reclaim_) lease_.renew(request->send_time);
+  if (is_transient(status) || status == Status::kDenied) check_for_dead_clients(*request);
   if (status == Status::kRetryUncachedRep) {
     submit(request);
   } else {

@@ -8,6 +8,7 @@
 #include "client/session/core_effects.h"
 #include "client/session/lease.h"
 #include "client/session/request.h"
+#include "client/session/server_clock.h"
 #include "client/session/timer_queue.h"
 #include "wire/extensions.h"
 
@@ -37,6 +38,9 @@ class SessionListener {
   /// The client's state is revoked and cannot be reclaimed.
   virtual void handle_revocation() = 0;
   [[nodiscard]] virtual bool has_open_files() const = 0;
+  /// When the locks that the client has on other servers stop being certain, or the maximum. One of
+  /// them may guard any write.
+  [[nodiscard]] virtual TimePoint get_write_deadline() = 0;
   /// No session can be established with this server.
   virtual void handle_fatal_error(const Error& error) = 0;
 };
@@ -63,6 +67,11 @@ class Session {
   /// Encodes and sends queued requests while slots are free.
   void dispatch_requests();
   void complete_reclaim();
+  /// While any hold exists, only kRecovery and kUrgent requests are sent.
+  void add_hold() { ++hold_count_; }
+  void remove_hold() { --hold_count_; }
+  /// The requests, queued or in flight, from kUrgent to `last_priority`.
+  [[nodiscard]] size_t count_requests(Priority last_priority = Priority::kNormal) const;
   /// Not 0, and distinct from those of other instances of this client.
   [[nodiscard]] uint64_t allocate_call_serial() {
     return (context_.options.verifier >> 1) + ++call_count_;
@@ -102,7 +111,7 @@ class Session {
   [[nodiscard]] size_t get_max_lock_count() const { return max_lock_count_; }
   [[nodiscard]] nfs::ClientId get_client_id() const { return client_id_; }
   /// How many operations of the given encoded sizes fit one compound, with room for SEQUENCE,
-  /// PUTFH and one final operation. At least 1.
+  /// the session's private operations, PUTFH and one final operation. At least 1.
   [[nodiscard]] size_t get_operation_budget(size_t argument_size, size_t result_size) const;
   [[nodiscard]] uint32_t get_max_io_size() const { return max_io_size_; }
   [[nodiscard]] EncodedCredentials encode_credentials(const Caller& caller) const;
@@ -113,6 +122,7 @@ class Session {
 
  private:
   class CallResolution;
+  class DeathCheck;
   class Negotiation;
   class Probe;
   class ReclaimCompletion;
@@ -123,7 +133,9 @@ class Session {
     uint32_t sequence_id = 1;  // Of the call in flight, or of the next one.
     uint32_t xid = 0;
     bool is_retransmitted = false;
-    uint64_t call_serial = 0;  // Of the TAG_CALL in the call, or 0.
+    bool has_groups = false;    // The call has a SET_GROUPS.
+    bool has_deadline = false;  // The call has a SET_DEADLINE.
+    uint64_t call_serial = 0;   // Of the TAG_CALL in the call, or 0.
     std::shared_ptr<Request> request;
     nfs::CompoundBuilder call;
     TimerQueue::Key resend_timer;
@@ -142,7 +154,10 @@ class Session {
   static constexpr uint32_t kXidIndexCount = 2 * kMaxSlotCount;
 
   uint32_t allocate_xid(uint32_t index) { return ++xid_serial_ * kXidIndexCount + index; }
-  void begin_call(nfs::CompoundBuilder& builder, uint32_t xid, const EncodedCredentials& caller);
+  void begin_call(nfs::CompoundBuilder& builder, uint32_t xid, const EncodedCredentials& caller,
+                  uint32_t minor_version = 1);
+  void encode_call_context(Slot& slot, const Request& request);
+  void decode_call_context(const Slot& slot, Reply& reply);
   [[nodiscard]] size_t get_busy_slot_count() const {
     return slots_.size() - free_slot_indexes_.size();
   }
@@ -159,6 +174,9 @@ class Session {
   void resolve_calls(std::function<void()> on_done);
   void abandon_resolution();
   void update_lease_state();
+  /// `reply` is at the result of LIST_DISCONNECTED.
+  void release_dead_clients(Reply& reply);
+  void check_for_dead_clients(const Request& refused_request);
   [[nodiscard]] TimePoint get_probe_time() const;
   [[nodiscard]] TimePoint get_silence_deadline() const;
 
@@ -220,6 +238,9 @@ class Session {
   /// Requests in `retry_later`, in the order of that call.
   absl::btree_map<uint64_t, std::shared_ptr<Request>> delayed_requests_;
   uint64_t delay_serial_ = 0;
+  size_t hold_count_ = 0;
+  ServerClock server_clock_;
+  TimePoint last_death_check_time_;
   std::deque<UnresolvedCall> unresolved_calls_;  // The latest first.
   uint64_t call_count_ = 0;
 

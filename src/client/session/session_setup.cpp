@@ -29,7 +29,14 @@ class Session::Negotiation : public Request {
   explicit Negotiation(Session& session) : session_(session) { priority = Priority::kRecovery; }
 
   bool encode(nfs::CompoundBuilder& builder) override {
+    const CoreOptions& options = session_.context_.options;
     builder.add_operations(nfs::ExtensionsArgs{});
+    if (options.process_secret == 0) return true;
+    builder.add_operations(
+        nfs::RegisterProcessArgs{options.process_secret, options.serves_other_processes});
+    // Not after a restart, when all other clients are disconnected too.
+    lists_disconnected_ = options.prove_death && !session_.was_ever_ready_;
+    if (lists_disconnected_) builder.add_operations(nfs::ListDisconnectedArgs{});
     return true;
   }
   void handle_reply(Reply& reply) override {
@@ -37,12 +44,14 @@ class Session::Negotiation : public Request {
       session_.features_ = result.features;
       session_.max_lock_count_ = result.max_lock_count;
     }
+    if (lists_disconnected_ && reply.skip_results(1)) session_.release_dead_clients(reply);
     session_.start_recovery();
   }
   void handle_failure(const Error& /*error*/) override { session_.start_recovery(); }
 
  private:
   Session& session_;
+  bool lists_disconnected_ = false;
 };
 
 /// Ends reclaim (RFC 8881 section 18.51) and fetches the lease period and the I/O limits.
@@ -196,6 +205,7 @@ void Session::handle_create_reply(Reply& reply) {
   if (!needs_reclaim_) return resolve_calls([this] { enter_ready_state(); });
   ++epoch_;
   features_ = 0;
+  server_clock_ = {};
   listener_.forget_server_state();
   if (!is_server_rangefs_) return start_recovery();
   submit(std::make_shared<Negotiation>(*this));

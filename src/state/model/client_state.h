@@ -130,6 +130,9 @@ struct Client {
   /// Silent for so long that its recovery record is erased. Its state remains in memory.
   bool is_dormant = false;
   LeaseTime reclaim_time{};  ///< Of its return after a restart, or of its latest reclaim.
+  /// Since `reclaim_time`: its requests, and whether one of them was only a renewal.
+  uint64_t request_count_since_reclaim = 0;
+  bool has_renewed_since_reclaim = false;
   std::unique_ptr<Recovery> recovery;
 
   Duration longest_recall{};

@@ -51,6 +51,8 @@ struct Compound : std::enable_shared_from_this<Compound> {
 
   std::optional<CallRecord> call_record;  ///< Set by TAG_CALL.
 
+  TimePoint write_deadline = TimePoint::max();  ///< Set by SET_DEADLINE.
+
   CurrentFile current;
   CurrentFile saved;
   /// As the latest LOOKUP found it. Answers a GETATTR if the file is removed in between.

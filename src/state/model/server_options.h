@@ -63,7 +63,7 @@ struct NfsServerOptions {
   std::function<bool()> may_reply;
   /// If set, must outlive the server.
   ServerObserver* observer = nullptr;
-  /// Times directory leases, and waits that end in a store callback.
+  /// Times directory leases, and events that start in a store callback.
   std::function<TimePoint()> read_clock = BootClock::now;
 };
 

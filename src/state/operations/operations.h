@@ -22,6 +22,7 @@ namespace rangefs {
   X(BindConnToSessionArgs)                 \
   X(DestroyClientidArgs)                   \
   X(ExtensionsArgs)                        \
+  X(SetDeadlineArgs)                       \
   X(SetGroupsArgs)                         \
   X(RegisterProcessArgs)                   \
   X(ListDisconnectedArgs)                  \

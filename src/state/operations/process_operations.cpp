@@ -55,6 +55,12 @@ Status execute_operation(Compound& compound, const nfs::SetGroupsArgs& args) {
   return Status::kOk;
 }
 
+Status execute_operation(Compound& compound, const nfs::SetDeadlineArgs& args) {
+  compound.write_deadline = TimePoint{Duration{args.server_time_ns}};
+  compound.reply(int64_t{compound.context->now.time_since_epoch().count()});
+  return Status::kOk;
+}
+
 Status execute_operation(Compound& compound, const nfs::RegisterProcessArgs& args) {
   Client& client = compound.get_client();
   client.serves_other_processes = args.serves_other_processes;

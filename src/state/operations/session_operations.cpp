@@ -278,6 +278,10 @@ Status execute_operation(Compound& compound, const nfs::TagCallArgs& args) {
 }
 
 Status execute_operation(Compound& compound, const nfs::FindCallArgs& args) {
+  {
+    const std::scoped_lock lock{compound.get_client().mutex};
+    record_reclaim_progress(compound.get_server(), compound.get_client());
+  }
   return reply_call_record(compound, args);
 }
 

@@ -77,6 +77,10 @@ Status execute_operation(Compound& compound, const nfs::SequenceArgs& args) {
   slot.uid = compound.principal_uid;
   slot.is_used = slot.is_executing = true;
   ++client.executing_count;
+  if (client.recovery) {
+    ++client.request_count_since_reclaim;
+    client.has_renewed_since_reclaim |= compound.operation_count == 1;
+  }
   compound.session = session;
   compound.call = {args.sequence_id, args.slot_id};
   compound.cache_this = args.cache_this;

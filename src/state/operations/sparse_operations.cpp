@@ -37,13 +37,16 @@ Status execute_operation(Compound& compound, const nfs::AllocateArgs& args) {
   RANGEFS_ASSIGN_OR_RETURN(metadata, store.get_metadata(file->id));
   RANGEFS_RETURN_IF_ERROR(check_space_range(args.offset, args.length));
   const ByteSpan span{args.offset, args.offset + args.length};
-  RANGEFS_RETURN_IF_ERROR(authorize_io(compound, *file, metadata, args.stateid, nfs::kShareWrite));
+  RANGEFS_RETURN_IF_ERROR(
+      authorize_io(compound, *file, metadata, args.stateid, nfs::kShareWrite,
+                   get_io_range(std::max(args.offset, metadata.size), args.length)));
   if (span.end > Store::kMaxFileSize) return Status::kFBig;
   RANGEFS_RETURN_IF_ERROR(check_available_space(store, file->id, span));
   if (span.end > metadata.size) {
     const MetadataUpdate update{.mode = get_mode_after_write(compound.caller, metadata),
                                 .size = span.end};
-    if (const auto result = store.update_metadata(file->id, update); !result) {
+    if (const auto result = store.update_metadata(file->id, update, compound.get_call_record());
+        !result) {
       return convert_error(result.error());
     }
   }
@@ -57,7 +60,8 @@ Status execute_operation(Compound& compound, const nfs::DeallocateArgs& args) {
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
   RANGEFS_ASSIGN_OR_RETURN(metadata, store.get_metadata(file->id));
   RANGEFS_RETURN_IF_ERROR(check_space_range(args.offset, args.length));
-  RANGEFS_RETURN_IF_ERROR(authorize_io(compound, *file, metadata, args.stateid, nfs::kShareWrite));
+  RANGEFS_RETURN_IF_ERROR(authorize_io(compound, *file, metadata, args.stateid, nfs::kShareWrite,
+                                       get_io_range(args.offset, args.length)));
   if (args.offset >= metadata.size) return Status::kOk;
   const ByteSpan span{args.offset, std::min(args.offset + args.length, metadata.size)};
   RANGEFS_RETURN_IF_ERROR(guard_deallocation(compound, *file, span));

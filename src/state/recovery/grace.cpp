@@ -9,25 +9,34 @@
 namespace rangefs {
 namespace {
 
-/// A returning client is fenced at the end of the grace period if it has stopped reclaiming, and
-/// after this many periods in any case.
+/// A returning client is fenced at the end of the grace period if it is in contact but has stopped
+/// reclaiming, and after this many periods in any case. A silent one has its whole lease.
 constexpr int kMaxGracePeriodCount = 2;
+/// More than a client needs between two reclaims.
+constexpr uint64_t kMaxRequestCountWithoutReclaim = 8;
 
 void expire_absent_clients(EventContext& context) {
   revoke_absent_clients(context, RevocationReason::kMissedGrace,
                         [](const ClientName&, const Principal&) { return true; });
 }
 
-void fence_if_reclaiming(EventContext& context, const std::shared_ptr<Client>& client) {
-  if (client->is_reclaim_complete) return;
-  ServerState& server = context.server;
+bool has_stopped_reclaiming(const ServerState& server, Client& client) {
   const Duration max_pause = std::max<Duration>(server.grace_end / 10, std::chrono::seconds{1});
-  std::unique_lock lock{client->mutex};
-  const LeaseTime deadline =
-      std::min(client->reclaim_time + max_pause, kMaxGracePeriodCount * server.grace_end);
-  lock.unlock();
-  if (server.get_lease_time() >= deadline) return fence_client(server, client);
-  server.timers.add_timer(deadline, client, fence_if_reclaiming);
+  const std::scoped_lock lock{client.mutex};
+  return server.get_lease_time() >= client.reclaim_time + max_pause &&
+         client.executing_count == 0 &&
+         (client.has_renewed_since_reclaim ||
+          client.request_count_since_reclaim > kMaxRequestCountWithoutReclaim);
+}
+
+void fence_if_reclaiming(EventContext& context, const std::shared_ptr<Client>& client) {
+  if (client->is_reclaim_complete || client->is_revoked) return;
+  ServerState& server = context.server;
+  const LeaseTime now = server.get_lease_time();
+  if (now >= kMaxGracePeriodCount * server.grace_end || has_stopped_reclaiming(server, *client)) {
+    return fence_client(server, client);
+  }
+  server.timers.add_timer(now + kMaxTickGap, client, fence_if_reclaiming);
 }
 
 /// Loads the records of the stale page guards, and erases the records that serve no purpose.
@@ -166,6 +175,12 @@ void revoke_absent_clients(
   }
 }
 
+void record_reclaim_progress(const ServerState& server, Client& client) {
+  client.reclaim_time = server.get_lease_time();
+  client.request_count_since_reclaim = 0;
+  client.has_renewed_since_reclaim = false;
+}
+
 Status authorize_reclaim(Compound& compound, uint32_t access) {
   Client& client = compound.get_client();
   const FileId file_id = compound.current.file_id;
@@ -173,7 +188,7 @@ Status authorize_reclaim(Compound& compound, uint32_t access) {
   if (client.is_reclaim_complete || !client.recovery) return Status::kNoGrace;
   const auto entry = client.recovery->files.find(file_id);
   if (entry == client.recovery->files.end()) return Status::kNoGrace;
-  client.reclaim_time = compound.get_server().get_lease_time();
+  record_reclaim_progress(compound.get_server(), client);
   return (access & ~entry->second) == 0 ? Status::kOk : Status::kReclaimBad;
 }
 

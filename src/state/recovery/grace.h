@@ -20,6 +20,9 @@ void start_grace(ServerState& server);
 /// mutex must be held.
 void adopt_recovery(ServerState& server, const std::shared_ptr<Client>& client);
 
+/// For a request that is a step of the client's recovery. `client.mutex` must be held.
+void record_reclaim_progress(const ServerState& server, Client& client);
+
 /// Fails unless the client may reclaim state with the kShare* bits of `access` on the current file.
 /// Its recovery record decides, whoever the caller is.
 Status authorize_reclaim(Compound& compound, uint32_t access);

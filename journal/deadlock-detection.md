@@ -1,0 +1,42 @@
+# Deadlock detection
+
+**Problem.** Two programs that waited for each other's locks hung for ever. A local file system reports
+`EDEADLK`.
+
+**The server's lock table is not enough.** The usual detector follows waiters to holders in one table. Here
+that table lacks the locks and waiters under a delegation, the other half of a cycle that spans two replica
+groups, and the fact that decides everything: whether a holder can still run. A lock owner is not a thread.
+FUSE does not mark open file description locks, each Python `Lock` is its own owner, and one process can have
+one thread waiting while another is about to unlock. Linux has false reports for that reason. A false
+`EDEADLK` breaks a correct program, while a missed one leaves things as they were, so every doubt resolves to
+"no deadlock".
+
+| Option | Why not |
+|---|---|
+| The server follows lock owners | See above. |
+| Recall the delegation when a local waiter blocks | Every local wait would cost a handoff, and the other two gaps remain. |
+| Clients pass probes along the edges | Needs a callback, and a rule for stale probes in each client. |
+| Follow the one holder that NFS4ERR_DENIED names | Misses a cycle through the second of two readers. |
+
+**Chosen.** Nothing happens for half a second. Then a thread in the waiting client checks in `/proc` that every
+thread of the process waits. It asks the file's server for the holders (LIST_BLOCKERS), adds the local ones
+from its own table, and sends the edges to the client's first group (REPORT_WAITS), which all clients of a
+namespace share. The server's `WaitGraph` knows nothing about locks.
+
+- A request needs *all* its blockers to release, and a process runs when *any* of its requests is granted. The
+  deadlocked set is the greatest fixed point of that rule.
+- Reports are snapshots from different times. A cycle counts only when each member has repeated an equal
+  report after the last one joined, which proves one instant at which all of them waited. A report includes the
+  threads' context switch counts, so a process that ran in between differs.
+- The member that began to wait last fails, as on Linux. Its report is erased at once, so only one does.
+- A wait with a timeout is never part of a deadlock. The manual recommended timeouts against deadlocks, and
+  those programs expect `kTimedOut`.
+
+**Which threads count as waiting.** Counting only threads inside a lock call would miss the commonest threaded
+program, whose main thread joins its workers. A thread also counts if it is in a futex wait without a timeout
+on private memory, since only a sibling can wake it. The first version tested `FUTEX_PRIVATE_FLAG`, but
+`pthread_join` and `std::future` do not set it; the address is now looked up in the process's mappings. Python
+waits in 50 ms slices to handle signals, so the C API has a call that declares such a loop.
+
+A process with a thread that sleeps on a timer, such as a JVM, is never reported. Neither is a cycle through a
+kernel NFS client, which does not say which process holds a lock.

@@ -1,0 +1,85 @@
+#include "client/core/reopen_request.h"
+
+#include "client/authority/delegation.h"
+#include "client/authority/revalidation.h"
+#include "client/core/file_lifecycle.h"
+#include "client/core/open_request.h"
+#include "client/session/errors.h"
+
+namespace rangefs::client {
+namespace {
+
+class ReopenRequest final : public Request {
+ public:
+  ReopenRequest(CoreState& core, FileState& file)
+      : core_(core), file_(file.shared_from_this()), pin_(core, file_) {
+    credentials = file.credentials;
+    priority = Priority::kUrgent;
+    core.session.add_hold();
+  }
+
+  bool encode(nfs::CompoundBuilder& builder) override {
+    // After another restart or revocation, reclaim has decided about the file again.
+    if (file_->final_error || epoch_ != core_.session.get_epoch()) {
+      finish();
+      return false;
+    }
+    const std::string owner_name = format_open_owner(file_->serial);
+    builder.add_operations(
+        nfs::PutFhArgs{file_->handle},
+        nfs::OpenArgs{.share_access = file_->share_access | nfs::kWantNoDelegation,
+                      .owner = {core_.session.get_client_id(), owner_name},
+                      .claim = {.type = nfs::ClaimType::kFilehandle}});
+    return true;
+  }
+
+  void handle_reply(Reply& reply) override {
+    nfs::OpenResult result;
+    reply.skip_results(1);
+    if (!reply.take_result(result)) {
+      if (is_transient(reply.get_status())) return core_.session.retry_later(shared_from_this());
+      return handle_failure(convert_status(reply.get_status()));
+    }
+    file_->open_stateid = make_unversioned(result.stateid);
+    file_->open_epoch = epoch_;
+    accept_delegation(core_, file_->handle, result.delegation, reply);
+    if (file_->final_error) {
+      close_at_server(core_, file_, nullptr);
+    } else {
+      file_->final_deadline = TimePoint::max();
+    }
+    core_.schedule_advance(*file_);
+    finish();
+  }
+
+  void handle_failure(const Error& error) override {
+    core_.lose_file(*file_, static_cast<nfs::Status>(error.nfs_status));
+    finish();
+  }
+
+ private:
+  void finish() {
+    pin_.release();
+    core_.session.remove_hold();
+  }
+
+  CoreState& core_;
+  FileReference file_;
+  FilePin pin_;
+  uint64_t epoch_ = core_.session.get_epoch();
+};
+
+}  // namespace
+
+void reopen_file(CoreState& core, FileState& file) {
+  // The new lease covers the file only once it is open again.
+  file.final_deadline = std::min({core.now, file.lease.get_deadline(), file.final_deadline.load()});
+  file.delegation = DelegationState::kNone;
+  file.is_recalled = false;
+  file.is_delegated = false;
+  file.locks.take_contents().delegated = {};
+  discard_cache(file);
+  core.session.submit(std::make_shared<ReopenRequest>(core, file));
+}
+
+}  // namespace rangefs::client

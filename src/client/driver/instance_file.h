@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace rangefs::client {
+
+/// Lets a later process of the same user prove that this one has ended.
+///
+/// The file is in /dev/shm and holds a secret. It is locked with flock until this process, and
+/// every child that it has forked without exec, has exited. Whoever can lock it then may use the
+/// secret. The file records its own identity, so a copy in a cloned host or container proves
+/// nothing.
+class InstanceFile {
+ public:
+  /// Returns null if the host has no usable directory. The client then keeps its locks for a lease.
+  [[nodiscard]] static std::unique_ptr<InstanceFile> create();
+  /// Unlocks the file.
+  ~InstanceFile();
+  InstanceFile(const InstanceFile&) = delete;
+  InstanceFile& operator=(const InstanceFile&) = delete;
+
+  /// The instance token of wire/process_types.h.
+  [[nodiscard]] const std::string& get_token() const { return token_; }
+  /// For a client that has left no state at any server.
+  void remove_file() const;
+
+  /// Returns the token of the instance with the public `name`, if it ran here and has ended.
+  /// `name` comes from the server, and may be any bytes.
+  [[nodiscard]] static std::optional<std::string> prove_death(std::string_view name);
+
+ private:
+  InstanceFile(std::string token, void* mapping) : token_(std::move(token)), mapping_(mapping) {}
+
+  std::string token_;
+  void* mapping_;
+};
+
+}  // namespace rangefs::client

@@ -1,0 +1,70 @@
+// Releases the state of processes of this host that have died. See journal/proof-of-death.md.
+
+#include "client/session/session.h"
+
+namespace rangefs::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A request that was refused after this long was parked behind another client.
+constexpr Duration kMinParkedTime = 500ms;
+constexpr Duration kMinCheckInterval = 900ms;
+
+/// Its failure only means that those clients keep their state until their leases end.
+class ReleaseRequest final : public Request {
+ public:
+  explicit ReleaseRequest(std::vector<std::string> tokens) : tokens_(std::move(tokens)) {
+    priority = Priority::kRecovery;
+  }
+  bool encode(nfs::CompoundBuilder& builder) override {
+    builder.add_operations(nfs::ReleaseDeadArgs{{tokens_.begin(), tokens_.end()}});
+    return true;
+  }
+  void handle_reply(Reply& /*reply*/) override {}
+  void handle_failure(const Error& /*error*/) override {}
+
+ private:
+  std::vector<std::string> tokens_;
+};
+
+}  // namespace
+
+class Session::DeathCheck final : public Request {
+ public:
+  explicit DeathCheck(Session& session) : session_(session) {
+    priority = Priority::kRecovery;
+    is_idempotent = true;
+  }
+  bool encode(nfs::CompoundBuilder& builder) override {
+    builder.add_operations(nfs::ListDisconnectedArgs{});
+    return true;
+  }
+  void handle_reply(Reply& reply) override { session_.release_dead_clients(reply); }
+  void handle_failure(const Error& /*error*/) override {}
+
+ private:
+  Session& session_;
+};
+
+void Session::release_dead_clients(Reply& reply) {
+  std::vector<std::string_view> names;
+  if (!reply.take_result(names) || names.size() > nfs::ListDisconnectedArgs::kMaxNameCount) return;
+  std::vector<std::string> tokens;
+  for (const std::string_view name : names) {
+    if (auto token = context_.options.prove_death(name)) tokens.push_back(std::move(*token));
+  }
+  if (!tokens.empty()) submit(std::make_shared<ReleaseRequest>(std::move(tokens)));
+}
+
+void Session::check_for_dead_clients(const Request& refused_request) {
+  if (context_.now < refused_request.send_time + kMinParkedTime ||
+      context_.now < last_death_check_time_ + kMinCheckInterval || !context_.options.prove_death ||
+      !has_feature(nfs::kFeatureProcesses)) {
+    return;
+  }
+  last_death_check_time_ = context_.now;
+  submit(std::make_shared<DeathCheck>(*this));
+}
+
+}  // namespace rangefs::client

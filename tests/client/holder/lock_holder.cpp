@@ -1,0 +1,32 @@
+// Usage: lock_holder ADDRESS[,ADDRESS] plain|serves|forks PATH...
+// Locks each PATH whole, prints "locked" and its child's process ID, and waits to be killed.
+
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include "rangefs/client.h"
+
+using namespace rangefs::client;
+
+int main(int argument_count, char** arguments) {
+  const std::string_view mode = arguments[2];
+  const auto client = Client::connect(
+      {.addresses = absl::StrSplit(arguments[1], ','), .serves_other_processes = mode == "serves"});
+  if (!client) return 1;
+  std::vector<File> files;
+  for (int index = 3; index < argument_count; ++index) {
+    const auto file = (*client)->open(
+        arguments[index], {.creation = Creation::kCreateIfMissing, .first_lock = LockRequest{}});
+    if (!file) return 1;
+    files.push_back(*file);
+  }
+  const pid_t child_id = mode == "forks" ? fork() : -1;
+  if (child_id == 0) {
+    closefrom(0);
+    sleep(60);
+    _exit(0);
+  }
+  fmt::print(stderr, "locked {}\n", child_id);
+  pause();
+}

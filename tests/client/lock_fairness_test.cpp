@@ -1,0 +1,36 @@
+#include <thread>
+
+#include "client/client_fixture.h"
+
+namespace rangefs::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The parameter enables delegations.
+class LockFairnessTest : public ClientFixture, public testing::WithParamInterface<bool> {};
+
+TEST_P(LockFairnessTest, StaggeredReadersDoNotStarveAWriter) {
+  constexpr auto kHoldTime = 1500ms;
+  const File file = open_file(connect_client({.use_delegations = GetParam()}));
+  std::vector<std::jthread> readers;
+  for (uint64_t owner_id = 1; owner_id <= 4; ++owner_id) {
+    readers.emplace_back([&, owner_id](const std::stop_token& stop_token) {
+      while (file.lock({get_record(0), LockType::kShared, {owner_id}}) &&
+             !stop_token.stop_requested()) {
+        std::this_thread::sleep_for(kHoldTime);
+        get_value(file.unlock_all({owner_id}));
+      }
+    });
+    std::this_thread::sleep_for(kHoldTime / 4);
+  }
+  EXPECT_TRUE(file.lock({.range = get_record(0), .timeout = 20s}));
+  for (std::jthread& reader : readers) reader.request_stop();
+  get_value(file.unlock_all());
+}
+
+INSTANTIATE_TEST_SUITE_P(Arbiters, LockFairnessTest, testing::Bool(),
+                         [](const auto& info) { return info.param ? "Local" : "Server"; });
+
+}  // namespace
+}  // namespace rangefs::client
