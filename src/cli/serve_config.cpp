@@ -163,6 +163,7 @@ class ConfigLoader {
     });
     config.store.log_bytes = settings_.log_size_mib << 20;
     config.store.max_log_bytes = settings_.max_log_size_mib << 20;
+    config.store.scrub_bytes_per_second = settings_.scrub_mib_per_second << 20;
     config.store.write_buffer_bytes =
         std::min(config.store.write_buffer_bytes, config.store.log_bytes / 4);
     if (!settings_.mount.empty()) config.mountpoint = fs::absolute(settings_.mount);

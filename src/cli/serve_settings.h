@@ -46,6 +46,7 @@ struct ServeSettings {
   std::string node;
   int64_t log_size_mib = StoreOptions{}.log_bytes >> 20;
   int64_t max_log_size_mib = 4096;
+  int64_t scrub_mib_per_second = StoreOptions{}.scrub_bytes_per_second >> 20;
   int64_t max_connections = TransportLimits{}.max_connections;
   int64_t max_connections_per_host = TransportLimits{}.max_connections_per_host;
   int64_t max_buffered_mib = TransportLimits{}.max_buffered_bytes >> 20;
@@ -98,6 +99,9 @@ struct ServeSettings {
     visit(Info{"max_log_size_mib", "N", "Limit for the log's growth with the file count, in MiB",
                16, 65'536},
           max_log_size_mib);
+    visit(Info{"scrub_mib_per_second", "N", "Pace of the background verification; 0 for none", 0,
+               65'536},
+          scrub_mib_per_second);
     visit(Info{"max_connections", "N", "Connections in total"}, max_connections);
     visit(Info{"max_connections_per_host", "N", "Connections from one remote address"},
           max_connections_per_host);

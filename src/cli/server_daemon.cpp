@@ -33,6 +33,7 @@ void announce_endpoints(const Transport& transport, const AccessPolicy& policy) 
 
 ServerDaemon::ServerDaemon(ServeConfig config, AccessService::ConfigLoader load_config)
     : config_(std::move(config)), load_config_(std::move(load_config)) {
+  config_.store.on_damage = std::bind_front(&StoreMonitor::report_damage, &store_monitor_);
   if (!config_.mountpoint.empty()) {
     config_.transport.listen_endpoints.push_back(config_.get_mount_endpoint());
   }
@@ -41,6 +42,7 @@ ServerDaemon::ServerDaemon(ServeConfig config, AccessService::ConfigLoader load_
 ServerDaemon::~ServerDaemon() {
   take_mount();
   if (node_) node_->stop();
+  store_monitor_.detach_admin();
   if (admin_) admin_->stop();
   stop_service();
   volumes_.reset();
@@ -114,6 +116,10 @@ tl::expected<void, std::string> ServerDaemon::start_admin() {
   config_.transport.access = access_->get_control();
   config_.transport.listen_endpoints.push_back(access_->get_administrator_endpoint());
   backups_ = std::make_unique<BackupService>(*admin_, config_.data_directory);
+  store_monitor_.attach_admin(*admin_, [this](const auto& visit_store) {
+    if (store_) return visit_store(*store_);
+    if (const auto reference = node_->acquire_current_store()) visit_store((*reference)->store);
+  });
   admin_->add_metrics([this] { return collect_metrics(); });
   admin_->add_health_check([this] { return check_health(); });
   if (config_.monitor) {
@@ -200,7 +206,7 @@ std::vector<MetricSample> ServerDaemon::collect_metrics() {
   add("log_used_bytes", "Bytes of the log that a restart would replay", store.log_used_bytes);
   add("checkpoints_total", "Checkpoints completed", store.checkpoint_count);
   add("blocked_writes_total", "Writes that waited for the write buffer", store.blocked_write_count);
-  add("write_buffer_bytes", "Logged bytes not yet in the data files", store.buffered_bytes);
+  add("write_buffer_bytes", "Logged bytes not yet in the block pool", store.buffered_bytes);
   return samples;
 }
 

@@ -12,6 +12,7 @@
 #include "cli/mount_supervisor.h"
 #include "cli/nfs_service.h"
 #include "cli/serve_config.h"
+#include "cli/store_monitor.h"
 #include "cluster/shared_rules.h"
 #include "cluster/volume_service.h"
 #include "replication/driver/replica_node.h"
@@ -47,6 +48,7 @@ class ServerDaemon {
 
   ServeConfig config_;
   const AccessService::ConfigLoader load_config_;
+  StoreMonitor store_monitor_;
   std::unique_ptr<LogStore> store_;  ///< Null in a group, where `node_` owns the store.
   std::unique_ptr<ReplicaNode> node_;
   std::unique_ptr<BackupService> backups_;

@@ -46,10 +46,10 @@ struct StoreOptions {
   uint64_t max_log_bytes = 0;
   /// Writes get kWouldBlock while this many logged bytes have not reached the block pool.
   uint64_t write_buffer_bytes = uint64_t{32} << 20;
-  /// The pace at which a store with threads verifies its data on the device.
+  /// The pace at which a store with threads verifies its data on the device; 0 for never.
   uint64_t scrub_bytes_per_second = uint64_t{16} << 20;
-  /// The least time between the starts of two such passes; 0 for none.
-  int64_t scrub_interval_seconds = int64_t{7} * 24 * 3600;
+  /// The most time between the starts of two such passes, unless a pass takes longer.
+  int64_t max_scrub_interval_seconds = int64_t{7} * 24 * 3600;
   /// The pace at which a store with threads moves data of format version 1 into the block pool.
   uint64_t migration_bytes_per_second = uint64_t{100} << 20;
   /// For salvage: recovery stops at a corrupt frame instead of failing. Only for a standby without

@@ -233,7 +233,10 @@ LogPosition LogStoreImpl::add_client_file(uint64_t record_id, FileId file_id) {
   Lock lock{*log_};
   if (!state_.clients.contains(record_id) || file_id == UINT64_MAX) return get_last_position();
   operations_.put_row(make_client_file_key(record_id, file_id), {});
-  return commit_operations(lock);
+  const LogPosition position = commit_operations(lock);
+  // The OPEN may first wait for a recall, during which the record becomes durable.
+  lock.request_sync();
+  return position;
 }
 
 LogPosition LogStoreImpl::remove_client_file(uint64_t record_id, FileId file_id) {

@@ -200,8 +200,11 @@ bool StorePipeline::run_scrub_step() {
   const auto byte_count = scrub_schedule_.run_step(start_time, hooks_.get_time_seconds());
   if (!byte_count) return false;
   scrubbed_bytes_ += *byte_count;
-  scrub_worker_.sleep_for(start_time +
-                          get_paced_duration(*byte_count, options_.scrub_bytes_per_second) -
+  // Known damage is verified again even if the scrub is off.
+  const uint64_t bytes_per_second = options_.scrub_bytes_per_second > 0
+                                        ? options_.scrub_bytes_per_second
+                                        : StoreOptions{}.scrub_bytes_per_second;
+  scrub_worker_.sleep_for(start_time + get_paced_duration(*byte_count, bytes_per_second) -
                           BootClock::now());
   return true;
 }
@@ -275,6 +278,7 @@ IoResult<> StorePipeline::write_checkpoint() {
 
 IoResult<> StorePipeline::wait_until_applied() {
   const LogPosition position = log_.get_last_position();
+  LogWriter::Lock{log_}.request_sync();
   return wait_until([&] { return log_.get_progress().applied_position >= position; });
 }
 

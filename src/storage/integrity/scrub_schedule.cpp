@@ -6,6 +6,9 @@ namespace {
 constexpr std::chrono::milliseconds kListingInterval{250};
 /// From the end of one attempt to repair the known damage to the next.
 constexpr std::chrono::seconds kRecheckInterval{2};
+/// A small store is verified more often: each pass starts after this many times its duration.
+constexpr int64_t kIdleFactor = 10;
+constexpr int64_t kMinIntervalSeconds = 60;
 
 }  // namespace
 
@@ -14,10 +17,12 @@ void ScrubSchedule::begin_due_pass(int64_t time_seconds) {
   StateHeader& header = state_.header;
   const FileId file_id = header.scrub_file_id;
   if (file_id == 0) {
+    const int64_t pass_seconds =
+        state_.counters.used_bytes / std::max<uint64_t>(options_.scrub_bytes_per_second, 1);
+    const int64_t interval_seconds = std::min(
+        options_.max_scrub_interval_seconds, std::max(kMinIntervalSeconds, kIdleFactor * pass_seconds));
     // The clock may have gone back.
-    if (std::abs(time_seconds - header.scrub_start_seconds) < options_.scrub_interval_seconds) {
-      return;
-    }
+    if (std::abs(time_seconds - header.scrub_start_seconds) < interval_seconds) return;
     header.scrub_start_seconds = time_seconds;
   }
   lock.unlock();
@@ -41,7 +46,7 @@ std::optional<uint64_t> ScrubSchedule::run_step(TimePoint now, int64_t time_seco
     recheck_time_ = now + kRecheckInterval;
     return byte_count;
   }
-  if (options_.scrub_interval_seconds == 0) return std::nullopt;
+  if (options_.scrub_bytes_per_second == 0) return std::nullopt;
   if (scrubber_.get_file_id() == 0) begin_due_pass(time_seconds);
   byte_count = scrubber_.scrub_blocks();
   const std::lock_guard lock{state_.mutex};

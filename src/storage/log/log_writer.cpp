@@ -7,13 +7,15 @@
 
 #include "base/check.h"
 #include "base/scheduling.h"
-#include "base/time.h"
 
 namespace rangefs {
 namespace {
 
 /// The mutex is held for about a microsecond, and a sleep with its wake-up costs ten or more.
 constexpr std::chrono::microseconds kMaxSpinDuration{10};
+/// A frame that nobody waits for is written after this time, or at this size.
+constexpr std::chrono::milliseconds kMaxSyncDelay{5};
+constexpr size_t kMaxDelayedSize = 256 << 10;
 /// Blocked writers retry this many at a time. There may be room for only a few of them, and the
 /// replies of the next commit wait behind the retries.
 constexpr size_t kWriterBatchSize = 16;
@@ -31,8 +33,14 @@ LogWriter::Lock::Lock(LogWriter& log) : log_(log), guard_(log.mutex_, std::try_t
 }
 
 LogWriter::Lock::~Lock() {
+  const bool notifies = wakes_commit_thread_ && !std::exchange(log_.is_wake_up_pending_, true);
   guard_.unlock();
-  if (wakes_commit_thread_) log_.commit_condition_.notify_one();
+  if (notifies) log_.commit_condition_.notify_one();
+}
+
+void LogWriter::Lock::request_sync() {
+  log_.requested_position_ = log_.last_cursor_.position;
+  wakes_commit_thread_ |= log_.can_write_frame();
 }
 
 bool LogWriter::Lock::admit_write() {
@@ -145,6 +153,7 @@ void LogWriter::open_frame(size_t payload_size) {
     buffer_ = buffer_pool_->take_buffer();
     buffer_used_size_ = 0;
   }
+  if (unwritten_frames_.empty()) sync_deadline_ = BootClock::now() + kMaxSyncDelay;
   unwritten_frames_.push_back({.data = {buffer_, buffer_.get() + buffer_used_size_},
                                .log_offset = progress_.end_offset,
                                .previous = last_cursor_,
@@ -166,6 +175,7 @@ char* LogWriter::extend_open_frame(Lock& lock, size_t size) {
   char* output = get_frame_end();
   Frame& frame = unwritten_frames_.back();
   frame.payload_size += size;
+  lock.wakes_commit_thread_ |= frame.payload_size >= kMaxDelayedSize && !unsynced_frame_;
   buffer_used_size_ += frame.get_end_offset() - progress_.end_offset;
   progress_.end_offset = frame.get_end_offset();
   return output;
@@ -217,6 +227,7 @@ IoResult<> LogWriter::begin_epoch(Lock& lock, uint64_t epoch) {
   }
   is_primary_ = true;
   append_mutation(lock, epoch << kEpochShift, {});
+  lock.request_sync();
   return {};
 }
 
@@ -262,6 +273,7 @@ IoResult<LogPosition> LogWriter::append_batch(std::string_view bytes) {
       return make_halt_error();
     }
   }
+  lock.request_sync();
   return last_cursor_.position;
 }
 
@@ -288,7 +300,8 @@ void LogWriter::call_when_durable(LogPosition position, std::function<void()> ca
   Lock lock{*this};
   if (is_halted()) return;
   durability_callbacks_.insert(durability_callbacks_.end(), {position, std::move(callback)});
-  lock.wakes_commit_thread_ = position <= durable_position_;
+  requested_position_ = std::max(requested_position_, std::min(position, last_cursor_.position));
+  lock.wakes_commit_thread_ = position <= durable_position_ || can_write_frame();
 }
 
 void LogWriter::call_when_writable(std::function<void()> callback) {
@@ -338,6 +351,13 @@ bool LogWriter::can_write_frame() const {
   const uint64_t start_offset = std::min(progress_.checkpoint_offset, progress_.applied_offset);
   return !failure_ && !unsynced_frame_ && !unwritten_frames_.empty() &&
          unwritten_frames_.front().get_end_offset() - start_offset <= file_.get_capacity();
+}
+
+bool LogWriter::is_sync_due(TimePoint now) const {
+  const Frame& frame = unwritten_frames_.front();
+  return requested_position_ > frame.previous.position || now >= sync_deadline_ || is_stopping_ ||
+         unwritten_frames_.size() > 1 || frame.payload_size >= kMaxDelayedSize ||
+         !writability_callbacks_.empty();
 }
 
 bool LogWriter::write_frame() {
@@ -430,9 +450,12 @@ void LogWriter::run_commit_thread() {
   request_short_time_slice();  // A commit sleeps twice: for the write and for the flush.
   Guard guard{mutex_};
   while (!failure_) {
+    is_wake_up_pending_ = false;
     if (run_callbacks(guard)) continue;
     const TimePoint start_time = BootClock::now();
-    if (write_frame(guard)) {
+    if (can_write_frame() && !is_sync_due(start_time)) {
+      commit_condition_.wait_for(guard, sync_deadline_ - start_time);
+    } else if (write_frame(guard)) {
       sync_frame(guard);
       statistics_.log_sync_nanoseconds += (BootClock::now() - start_time).count();
     } else if (is_stopping_) {

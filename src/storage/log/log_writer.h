@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <thread>
 
+#include "base/time.h"
 #include "storage/epoch_history.h"
 #include "storage/log/log_reader.h"
 
@@ -47,6 +48,9 @@ class LogWriter {
     [[nodiscard]] bool is_out_of_space() const { return log_.statistics_.is_out_of_space; }
     /// Whether a write fits the write buffer and the log. Counts a refusal.
     [[nodiscard]] bool admit_write();
+    /// Starts the sync of the mutations so far. Otherwise it waits a few milliseconds for a
+    /// `call_when_durable`, so that an awaited sync does not queue behind one that nobody awaits.
+    void request_sync();
     /// Logs a mutation and publishes it. Precondition: `is_primary()`.
     LogPosition append_mutation(std::string_view operations);
 
@@ -144,6 +148,8 @@ class LogWriter {
   void advance_durable_position();
   void report_failure(Guard& guard, const IoError& error);
   [[nodiscard]] bool can_write_frame() const;
+  /// Precondition: `can_write_frame()`.
+  [[nodiscard]] bool is_sync_due(TimePoint now) const;
   bool write_frame(Guard& guard);
   bool sync_frame(Guard& guard);
   [[nodiscard]] bool can_run_callbacks() const;
@@ -178,6 +184,8 @@ class LogWriter {
   std::shared_ptr<char> buffer_;  ///< New frames are consecutive parts of it.
   size_t buffer_used_size_ = 0;
   std::deque<Frame> unwritten_frames_;  ///< The last one is open: it takes new mutations.
+  LogPosition requested_position_ = 0;
+  TimePoint sync_deadline_;  ///< Of the first unwritten frame.
   std::optional<Frame> unsynced_frame_;
   std::deque<Frame> unapplied_frames_;
 
@@ -188,6 +196,7 @@ class LogWriter {
   std::mutex listener_mutex_;
   std::function<void(const LogBatch&)> batch_listener_;
 
+  bool is_wake_up_pending_ = false;  ///< Whether a commit thread is notified but not running yet.
   std::condition_variable commit_condition_;
   std::condition_variable failure_condition_;
   std::vector<std::jthread> threads_;

@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "storage/server/append_load.h"
+#include "storage/store_fixture.h"
 #include "support/server_process.h"
 
 namespace rangefs {
@@ -101,6 +102,34 @@ TEST_F(ServerFaultTest, RefusesToStartOnACorruptLogAndLeavesItUnchanged) {
   EXPECT_EQ(result.exit_code, 1);
   EXPECT_THAT(result.output, HasSubstr("the log is corrupt at byte"));
   EXPECT_TRUE(read_text_file(log_path) == log);
+}
+
+TEST_F(ServerFaultTest, DamagedDataGivesAnErrorAHealthProblemAndAnAuditEvent) {
+  ServerProcess server{{.lease_seconds = 3, .log_size_mib = 16}};
+  write_ledger(server, {"opening balance"});
+  ASSERT_EQ(server.terminate(), 0);
+  const std::string path = server.get_data_directory();
+  unwrap(unwrap(LogStore::open(path))->write_checkpoint());
+  std::string blocks = read_text_file(path + "/blocks/0");
+  blocks.at(blocks.rfind("opening balance")) ^= 1;
+  write_text_file(path + "/blocks/0", blocks);
+  server.start();
+
+  const auto client = connect_client(server);
+  const auto file = client->open("ledger").value();
+  std::array<std::byte, 4096> record{};
+  EXPECT_EQ(get_errno(file.read(0, record).error()), EIO);
+  const auto check_health = [&] {
+    return run_command({get_program_path(), "admin", "--data-dir", path, "health"});
+  };
+  EXPECT_THAT(check_health().output, HasSubstr("damaged data gives I/O errors: file 2 (/ledger)"));
+  EXPECT_TRUE(wait_until([&] {
+    return testing::Value(read_text_file(path + "/audit.log"),
+                          testing::ContainsRegex("data_damaged.*/ledger"));
+  }));
+
+  ASSERT_TRUE(file.write(0, record));
+  EXPECT_TRUE(wait_until([&] { return check_health().exit_code == 0; }));
 }
 
 TEST_F(ServerFaultTest, AFalseEndOfFileFromANonblockingReadIsNotServedAsZeros) {

@@ -1,0 +1,75 @@
+#include <absl/cleanup/cleanup.h>
+
+#include <semaphore>
+#include <thread>
+
+#include "storage/store_fixture.h"
+
+namespace rangefs {
+namespace {
+
+TEST(ThrottlingTest, AdmitsWritesAsWritebackProgresses) {
+  constexpr uint64_t kLogSize = 8 << 20;
+  const std::string record(16 << 10, 'r');
+  const auto disk = std::make_shared<MemoryDisk>();
+  std::counting_semaphore<> permits{0};
+  bool is_first_pass = true;
+  disk->write_back_hook = [&](Disk::ProgressCallback on_progress) {
+    if (!std::exchange(is_first_pass, false)) return;
+    for (const double completed_fraction : {0.25, 0.5, 0.75}) {
+      permits.acquire();
+      on_progress(completed_fraction);
+    }
+    permits.acquire();
+  };
+  const auto store = unwrap(LogStore::open(disk, {.log_bytes = kLogSize}));
+  const absl::Cleanup finish_writeback = [&] { permits.release(4); };
+  const FileId file_id = create_file(*store, "ledger");
+
+  for (int step = 0; step < 3; ++step) {
+    while (store->write_file(file_id, 0, record)) wait_until_durable(*store);
+    const uint64_t used_size = store->get_statistics().log_used_bytes;
+    EXPECT_GE(used_size, kLogSize / 2);
+    EXPECT_LT(used_size, kLogSize / 4 * 3);
+    wait_for_callback([&](auto callback) {
+      store->call_when_writable(callback);
+      permits.release();
+    });
+    EXPECT_TRUE(store->write_file(file_id, 0, record));
+  }
+  EXPECT_EQ(store->get_statistics().checkpoint_count, 0);
+}
+
+TEST(GroupCommitTest, MutationsThatNobodyAwaitsShareASyncAndStillBecomeDurable) {
+  constexpr uint64_t kMutationCount = 200;
+  const auto store = unwrap(LogStore::open(std::make_shared<MemoryDisk>(), {.log_bytes = 8 << 20}));
+  const uint64_t first_sync_count = store->get_statistics().log_sync_count;
+  const auto start_time = std::chrono::steady_clock::now();
+  for (uint32_t index = 0; index < kMutationCount; ++index) {
+    store->put_lease_seconds(index);
+    std::this_thread::sleep_for(std::chrono::microseconds{100});
+  }
+  while (store->get_durable_position() < store->get_last_position()) std::this_thread::yield();
+  const auto delay_count = (std::chrono::steady_clock::now() - start_time) / std::chrono::milliseconds{5};
+  EXPECT_LE(store->get_statistics().log_sync_count - first_sync_count, delay_count + 1);
+}
+
+TEST(ScrubTest, FindsDamageInTheBackgroundOnceAPassIsDue) {
+  const auto disk = std::make_shared<MemoryDisk>();
+  std::atomic<int64_t> time_seconds = 1'800'000'000;
+  std::promise<std::string> description;
+  const auto store = unwrap(LogStore::open(
+      disk, {.log_bytes = 8 << 20,
+             .wall_clock = [&] { return Timestamp{time_seconds}; },
+             .on_damage = [&](const DataDamage&, const std::string& text,
+                              bool) { description.set_value(text); }}));
+  write_blocking(*store, create_file(*store, "ledger"), 0, "balance");
+  unwrap(store->write_checkpoint());
+  disk->replace_block(disk->find_blocks("balance").at(0), std::string(kBlockSize, '#'));
+  EXPECT_EQ(store->get_statistics().scrubbed_bytes, 0);
+  time_seconds += 60;
+  EXPECT_EQ(description.get_future().get(), "file 2 (/ledger), bytes 0 to 6");
+}
+
+}  // namespace
+}  // namespace rangefs
