@@ -1,0 +1,101 @@
+#pragma once
+
+#include <absl/random/random.h>
+#include <fmt/core.h>
+
+#include <deque>
+#include <filesystem>
+#include <future>
+#include <thread>
+
+#include "base/time.h"
+
+namespace rangefs {
+
+using Seconds = std::chrono::duration<double>;
+
+inline constexpr size_t kRecordSize = 4096;
+
+struct BenchmarkSettings {
+  std::filesystem::path directory;
+  uint64_t file_count = 20'000;
+  uint64_t records_per_file = 32;
+  uint64_t record_spacing = 1;
+  uint64_t client_count = 460;
+  double update_rate = 0;
+  double probe_rate = 2000;
+  double seconds = 10;
+  bool is_uniform = false;
+  bool skips_reads = false;
+  bool takes_snapshot = false;
+};
+
+struct RecordAddress {
+  uint64_t file_id = 0;
+  uint64_t offset = 0;
+};
+
+/// Files are skewed (Zipf, exponent 1.1) unless `is_uniform`, records uniform. The first file has
+/// ID 2.
+inline RecordAddress draw_record(const BenchmarkSettings& settings) {
+  thread_local absl::InsecureBitGen random;
+  return {2 + (settings.is_uniform ? absl::Uniform<uint64_t>(random, 0, settings.file_count)
+                                   : absl::Zipf<uint64_t>(random, settings.file_count - 1, 1.1, 100)),
+          absl::Uniform<uint64_t>(random, 0, settings.records_per_file) * settings.record_spacing *
+              kRecordSize};
+}
+
+inline double get_seconds_since(TimePoint start_time) {
+  return Seconds{BootClock::now() - start_time}.count();
+}
+
+inline TimePoint get_end_time(double seconds) {
+  return BootClock::now() + std::chrono::duration_cast<Duration>(Seconds{seconds});
+}
+
+/// Thread-safe.
+class Latencies {
+ public:
+  void add_sample(TimePoint start_time) {
+    const std::lock_guard lock{mutex_};
+    milliseconds_.push_back(1000 * get_seconds_since(start_time));
+  }
+  size_t get_count() {
+    const std::lock_guard lock{mutex_};
+    return milliseconds_.size();
+  }
+  std::string format_quantiles() {
+    const std::lock_guard lock{mutex_};
+    if (milliseconds_.empty()) return "no samples";
+    std::sort(milliseconds_.begin(), milliseconds_.end());
+    const auto get_quantile = [&](double fraction) {
+      return milliseconds_[fraction * (milliseconds_.size() - 1)];
+    };
+    return fmt::format("p50 {:.3f} p99 {:.3f} p99.9 {:.2f} max {:.2f} ms", get_quantile(0.5),
+                       get_quantile(0.99), get_quantile(0.999), get_quantile(1));
+  }
+
+ private:
+  std::mutex mutex_;
+  std::deque<float> milliseconds_;
+};
+
+template <typename Start>
+void wait_for_callback(const Start& start) {
+  const auto promise = std::make_shared<std::promise<void>>();
+  start([promise] { promise->set_value(); });
+  promise->get_future().wait();
+}
+
+/// Calls `issue` with each scheduled time of an open-loop arrival process.
+inline void run_open_loop(double rate, TimePoint end_time,
+                          const std::function<void(TimePoint)>& issue) {
+  if (rate == 0) return;
+  const auto interval = std::chrono::duration_cast<Duration>(Seconds{1 / rate});
+  for (TimePoint time = BootClock::now(); time < end_time; time += interval) {
+    std::this_thread::sleep_for(time - BootClock::now());
+    issue(time);
+  }
+}
+
+}  // namespace rangefs
