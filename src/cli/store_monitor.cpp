@@ -21,8 +21,9 @@ void check_store_health(const LogStore& store, Health& health) {
   }
   const StoreStatistics statistics = store.get_statistics();
   if (statistics.repaired_bytes > 0) {
-    health.warnings.push_back(fmt::format(
-        "{} damaged bytes were repaired since the start; check the disk", statistics.repaired_bytes));
+    health.warnings.push_back(
+        fmt::format("{} damaged bytes were repaired since the start; check the disk",
+                    statistics.repaired_bytes));
   }
   if (statistics.unmigrated_bytes > 0) {
     health.warnings.push_back(

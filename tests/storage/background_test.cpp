@@ -50,7 +50,8 @@ TEST(GroupCommitTest, MutationsThatNobodyAwaitsShareASyncAndStillBecomeDurable) 
     std::this_thread::sleep_for(std::chrono::microseconds{100});
   }
   while (store->get_durable_position() < store->get_last_position()) std::this_thread::yield();
-  const auto delay_count = (std::chrono::steady_clock::now() - start_time) / std::chrono::milliseconds{5};
+  const auto delay_count =
+      (std::chrono::steady_clock::now() - start_time) / std::chrono::milliseconds{5};
   EXPECT_LE(store->get_statistics().log_sync_count - first_sync_count, delay_count + 1);
 }
 
@@ -58,11 +59,11 @@ TEST(ScrubTest, FindsDamageInTheBackgroundOnceAPassIsDue) {
   const auto disk = std::make_shared<MemoryDisk>();
   std::atomic<int64_t> time_seconds = 1'800'000'000;
   std::promise<std::string> description;
-  const auto store = unwrap(LogStore::open(
-      disk, {.log_bytes = 8 << 20,
-             .wall_clock = [&] { return Timestamp{time_seconds}; },
-             .on_damage = [&](const DataDamage&, const std::string& text,
-                              bool) { description.set_value(text); }}));
+  const auto store =
+      unwrap(LogStore::open(disk, {.log_bytes = 8 << 20,
+                                   .wall_clock = [&] { return Timestamp{time_seconds}; },
+                                   .on_damage = [&](const DataDamage&, const std::string& text,
+                                                    bool) { description.set_value(text); }}));
   write_blocking(*store, create_file(*store, "ledger"), 0, "balance");
   unwrap(store->write_checkpoint());
   disk->replace_block(disk->find_blocks("balance").at(0), std::string(kBlockSize, '#'));

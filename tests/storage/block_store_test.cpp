@@ -165,6 +165,20 @@ TEST_F(BlockStoreTest, ASnapshotKeepsNamesAndAttributesButNoClientRecords) {
   }));
 }
 
+TEST_F(BlockStoreTest, ATruncationOfALargeFileIsAppliedWithoutReadingItsIndex) {
+  write_blocks(0, 1000, 'a');
+  write_blocks(100'000, 100, 'a');
+  store_->update_metadata(file_id_, {.size = 0}).value();
+  commit_log();
+  disk_->inject_failure(DiskOperation::kReadData, IoErrorKind::kIo);
+  ASSERT_TRUE(store_->run_task(StoreTask::kApply));
+  disk_->clear_failures();
+  unwrap(store_->write_checkpoint());
+  restart_after_power_loss();
+  store_->run_pending_tasks();
+  EXPECT_EQ(count_used_blocks(), 0);
+}
+
 TEST_F(BlockStoreTest, OverwritesReuseSpaceAndDeletionsReturnIt) {
   constexpr uint64_t kBlockCount = 6000;
   const uint64_t slack_bytes = 32 * options_.write_buffer_bytes;
@@ -175,6 +189,7 @@ TEST_F(BlockStoreTest, OverwritesReuseSpaceAndDeletionsReturnIt) {
   }
   EXPECT_LT(disk_->get_pool_bytes(), kBlockCount * kBlockSize + 2 * slack_bytes);
   store_->update_metadata(file_id_, {.size = 0}).value();
+  store_->run_pending_tasks();
   unwrap(store_->write_checkpoint());
   store_->run_pending_tasks();
   EXPECT_LE(disk_->get_pool_bytes(), 2 * slack_bytes);

@@ -6,17 +6,16 @@ namespace rangefs {
 namespace {
 
 /// The records on the disk, which a start reads, stay below this many full records, or this size.
-constexpr uint64_t kMaxRecordAmplification = 3;
+constexpr uint64_t kMaxRecordAmplification = 2;
 constexpr uint64_t kMinCompactionBytes = 1 << 20;
 constexpr size_t kMaxStoredDamageCount = 4096;
-constexpr size_t kRowsPerStep = 1024;
-constexpr size_t kMapsPerStep = 16;
+constexpr size_t kVersionsPerStep = 1024;
 
-/// Visits up to `max_count` old versions from `next_key` on, and advances that.
+/// Visits a few old versions from `next_key` on, and advances that.
 template <typename Table, typename Eraser>
 void erase_unpinned(const Table& table, const PinnedPositions& pins,
-                    std::optional<VersionKey>& next_key, size_t max_count, const Eraser& erase) {
-  for (size_t count = 0; next_key && count < max_count; ++count) {
+                    std::optional<VersionKey>& next_key, const Eraser& erase) {
+  for (size_t count = 0; next_key && count < kVersionsPerStep; ++count) {
     const auto found = table.get_old_keys().upper_bound(*next_key);
     if (found == table.get_old_keys().end()) return next_key.reset();
     const VersionKey key = *found;
@@ -51,6 +50,7 @@ IoResult<> AppliedState::load_checkpoint() {
     return {};
   }));
   files.publish_decoded_maps();
+  allocator.list_decoded_regions();
   for (const auto& entry : damage_entries) {
     damage.add_damage(entry.key, entry.range, entry.is_confirmed);
   }
@@ -127,12 +127,16 @@ IoResult<> AppliedState::publish_changes() {
 }
 
 bool AppliedState::erase_unpinned_versions() {
+  if (files.erase_queued_version()) {
+    // After a failure, the next checkpoint or mutation writes the new nodes, or reports the error.
+    static_cast<void>(publish_changes());
+    return true;
+  }
   if (!next_row_key_ && !next_map_key_) return false;
-  erase_unpinned(rows, pins, next_row_key_, kRowsPerStep,
+  erase_unpinned(rows, pins, next_row_key_,
                  [&](const VersionKey& key) { rows.erase_version(key); });
-  erase_unpinned(files.get_maps(), pins, next_map_key_, kMapsPerStep,
-                 [&](const VersionKey& key) { files.erase_version(key); });
-  update_counters();
+  erase_unpinned(files.get_maps(), pins, next_map_key_,
+                 [&](const VersionKey& key) { files.queue_erasure(key); });
   return true;
 }
 
@@ -151,12 +155,17 @@ IoResult<AppliedState::Checkpoint> AppliedState::encode_checkpoint(bool may_comp
                                    (may_compact && stored_record_bytes_ >= max_stored_bytes),
                         .anchor = header.anchor};
   XdrWriter& record = checkpoint.record;
+  // Growing by doubling would copy the record, and touch twice its memory.
+  record.extend((checkpoint.is_full ? counters.full_record_bytes.load() : last_record_bytes_) / 8 *
+                9);
+  record.truncate(0);
   auto damage_entries = damage.list_entries();
   damage_entries.resize(std::min(damage_entries.size(), kMaxStoredDamageCount));
   record(header, damage_entries);
   rows.encode_checkpoint(record, checkpoint.is_full, std::ref(record));
   files.encode_checkpoint(record, checkpoint.is_full);
   allocator.encode_checkpoint(record, checkpoint.is_full);
+  if (!checkpoint.is_full) last_record_bytes_ = record.get_size();
   ++counters.encoded_checkpoint_count;
   update_counters();
   return checkpoint;

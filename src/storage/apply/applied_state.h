@@ -111,6 +111,7 @@ class AppliedState {
 
   /// Of the records on the disk. 0 forces a full record.
   uint64_t stored_record_bytes_ = 0;
+  uint64_t last_record_bytes_ = 0;  ///< Of the latest record that was not full.
   /// Where `erase_unpinned_versions` continues, in the rows and in the block maps.
   std::optional<VersionKey> next_row_key_;
   std::optional<VersionKey> next_map_key_;

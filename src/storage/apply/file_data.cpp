@@ -4,8 +4,15 @@
 #include "storage/blocks/file_reader.h"
 
 namespace rangefs {
+namespace {
 
 using FillScope = TreeEditor::FillScope;
+
+constexpr uint64_t kMinDeferredReleaseSize = 4 << 20;
+/// One step reads the nodes of one subtree of this level.
+constexpr uint32_t kErasureStepLevel = 2;
+
+}  // namespace
 
 std::vector<VersionKey> FileData::list_versions(FileId file_id) const {
   std::vector<VersionKey> keys;
@@ -32,6 +39,20 @@ TreeEditor FileData::make_editor(const VersionKey& key, BlockMap& map) {
   return {writer_, map, list_other_maps(key), [this, key](BlockRange range) {
             if (key.is_current()) on_lost_(key.key.id, range);
           }};
+}
+
+void FileData::defer_release(FileId file_id, LogPosition position) {
+  if (auto edit = edits_.extract(file_id)) finish_edit(file_id, edit.mapped());
+  const VersionKey key{make_file_key(file_id), position};
+  const auto* entry = maps_.find_version(key.key, kCurrentPosition);
+  if (entry == nullptr) return;
+  const Maps::Version version = entry->second;
+  if (version.value->root_level > 1 && version.value->root.is_stored() &&
+      version.start_position < position && !pins_.needs_version(key, version.start_position) &&
+      !maps_.get_versions().contains(key)) {
+    maps_.put_version(key, version);
+    queue_erasure(key);
+  }
 }
 
 FileData::Edit& FileData::open_edit(FileId file_id, LogPosition position) {
@@ -119,6 +140,9 @@ void FileData::apply_operation(const Operation& operation, LogPosition position)
   if (operation.kind == OperationKind::kWrite) {
     write_range(file_id, open_edit(file_id, position), operation.offset, operation.bytes);
   } else if (edits_.contains(file_id) || maps_.get_versions().contains({operation.key})) {
+    if (operation.get_end_offset() - operation.offset >= kMinDeferredReleaseSize) {
+      defer_release(file_id, position);
+    }
     zero_range(file_id, open_edit(file_id, position), operation.offset, operation.get_end_offset());
   }
 }
@@ -163,7 +187,7 @@ void FileData::finish_edits() {
 }
 
 void FileData::erase_file(FileId file_id, LogPosition position) {
-  if (auto edit = edits_.extract(file_id)) finish_edit(file_id, edit.mapped());
+  defer_release(file_id, position);
   if (maps_.preserve_version(make_file_key(file_id), position, pins_) != nullptr) {
     erase_version({make_file_key(file_id)});
   }
@@ -172,7 +196,32 @@ void FileData::erase_file(FileId file_id, LogPosition position) {
 void FileData::erase_version(VersionKey key) {
   release_unshared_blocks(writer_, *maps_.get_versions().at(key).value, list_other_maps(key));
   maps_.erase_version(key);
+  queued_erasures_.erase(key);
   unpublished_file_ids_.insert(key.key.id);
+}
+
+bool FileData::erase_queued_version() {
+  if (queued_erasures_.empty()) return false;
+  const VersionKey key = *queued_erasures_.begin();
+  const BlockMap& map = *maps_.get_versions().at(key).value;
+  const BlockMap tree{map.root_level, map.root};
+  std::optional<uint64_t> first_index;
+  if (tree.root_level > kErasureStepLevel) {
+    TreeWalker{writer_, tree}.visit_runs(kAllBlocks, std::nullopt, [&](const BlockRun& run) {
+      if (run.kind == BlockRun::Kind::kStored) first_index = run.range.first;
+      return !first_index;
+    });
+  }
+  if (!first_index) {
+    erase_version(key);
+    return true;
+  }
+  constexpr uint64_t kSpan = get_level_span(kErasureStepLevel);
+  const uint64_t first = *first_index / kSpan * kSpan;
+  rewrite_version(key, [&](BlockMap&, TreeEditor& editor) {
+    editor.fill_range({first, first + kSpan}, {.change = key.end_position}, FillScope::kNonHoles);
+  });
+  return true;
 }
 
 void FileData::rewrite_version(const VersionKey& key,
@@ -227,8 +276,12 @@ void FileData::encode_checkpoint(XdrWriter& writer, bool is_full) {
 void FileData::decode_checkpoint(XdrReader& reader) {
   maps_.decode_checkpoint(reader, [&] {
     const auto map = std::make_shared<BlockMap>();
+    // The count of the entries follows the root, and an exact reservation spares reallocations.
+    XdrReader preview = reader;
+    preview(map->root_level, map->root);
+    map->recent_entries.reserve(
+        std::min<size_t>(preview.read_value<uint32_t>(), BlockMap::kMaxRecentCount));
     if (!reader(*map) || !map->is_valid()) reader.fail();
-    map->recent_entries.shrink_to_fit();
     return map;
   });
 }

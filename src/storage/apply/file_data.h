@@ -51,6 +51,11 @@ class FileData {
   /// that nothing is known of earlier changes.
   void reset_history(FileId file_id, LogPosition position, uint64_t legacy_size);
   void erase_version(VersionKey key);
+  /// Leaves an old version that nothing is pinned at to `erase_queued_version`.
+  void queue_erasure(const VersionKey& key) { queued_erasures_.insert(key); }
+  /// Releases the blocks of one such version, or part of a large one. Returns false if there is
+  /// none.
+  bool erase_queued_version();
 
   void encode_checkpoint(XdrWriter& writer, bool is_full);
   void decode_checkpoint(XdrReader& reader);
@@ -79,6 +84,9 @@ class FileData {
     absl::flat_hash_map<FileId, SharedBlockMap> maps;
   };
 
+  /// If the current version is large, keeps a copy of it for `erase_queued_version`, so that the
+  /// mutation at `position` does not wait for its nodes to be read.
+  void defer_release(FileId file_id, LogPosition position);
   Edit& open_edit(FileId file_id, LogPosition position);
   void finish_edit(FileId file_id, Edit& edit);
   /// The other versions of the file, newest first.
@@ -94,6 +102,7 @@ class FileData {
   const LossHandler on_lost_;
   Maps maps_;
   absl::btree_map<FileId, Edit> edits_;
+  absl::btree_set<VersionKey> queued_erasures_;
   absl::btree_set<FileId> unpublished_file_ids_;
   std::array<Shard, 256> published_shards_;
 };

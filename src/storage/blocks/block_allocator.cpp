@@ -17,6 +17,12 @@ constexpr size_t get_word_index(uint64_t index) {
   return index % BlockAllocator::kRegionBlockCount / 64;
 }
 
+uint16_t count_bits(std::span<const uint64_t> words) {
+  uint16_t count = 0;
+  for (const uint64_t word : words) count += word == 0 ? 0 : std::popcount(word);
+  return count;
+}
+
 }  // namespace
 
 void BlockAllocator::unlist_region(uint32_t region_index) {
@@ -31,8 +37,7 @@ void BlockAllocator::unlist_region(uint32_t region_index) {
 
 void BlockAllocator::list_region(uint32_t region_index) {
   Region& region = regions_[region_index];
-  region.free_count = 0;
-  for (const uint64_t word : region.free_bits) region.free_count += std::popcount(word);
+  region.free_count = count_bits(region.free_bits);
   if (region.is_discarded) {
     discarded_regions_.insert(region_index);
   } else if (region.free_count > 0) {
@@ -130,7 +135,10 @@ void BlockAllocator::encode_checkpoint(XdrWriter& writer, bool is_full) {
     }
     if (is_full && bits == Bitmap{}) continue;
     writer(true, region_index, region.is_discarded);
-    for (const uint64_t word : bits) writer(word);
+    auto* output = reinterpret_cast<unsigned char*>(writer.extend(sizeof(bits)));
+    for (size_t index = 0; index < bits.size(); ++index) {
+      boost::endian::store_big_u64(output + index * sizeof(uint64_t), bits[index]);
+    }
   }
   writer(false);
 }
@@ -142,11 +150,18 @@ void BlockAllocator::decode_checkpoint(XdrReader& reader) {
   while (reader.read_value<bool>()) {
     const auto region_index = reader.read_value<uint32_t>();
     if (region_index >= regions_.size()) return reader.fail();
-    unlist_region(region_index);
-    reader(regions_[region_index].is_discarded);
-    for (uint64_t& word : regions_[region_index].free_bits) reader(word);
-    list_region(region_index);
+    Region& region = regions_[region_index];
+    reader(region.is_discarded);
+    const std::string_view bytes = reader.take_bytes(sizeof(Bitmap));
+    for (size_t index = 0; index < bytes.size() / sizeof(uint64_t); ++index) {
+      region.free_bits[index] = boost::endian::load_big_u64(
+          reinterpret_cast<const unsigned char*>(bytes.data()) + index * sizeof(uint64_t));
+    }
   }
+}
+
+void BlockAllocator::list_decoded_regions() {
+  for (uint32_t index = 0; index < regions_.size(); ++index) list_region(index);
 }
 
 void BlockAllocator::complete_checkpoint() {

@@ -33,6 +33,8 @@ class BlockAllocator {
   void encode_checkpoint(XdrWriter& writer, bool is_full);
   void complete_checkpoint();
   void decode_checkpoint(XdrReader& reader);
+  /// Call once, after the last `decode_checkpoint`.
+  void list_decoded_regions();
 
   /// If the pool has more free blocks than its slack, or `is_space_low`: a free region whose space
   /// the caller must return to the file system before the next allocation.

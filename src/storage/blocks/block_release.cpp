@@ -104,6 +104,10 @@ class BlockReleaser {
     std::vector<Children> kept_children;
     kept_children.reserve(kept.size());
     for (const Subtree& subtree : kept) kept_children.emplace_back(subtree, level);
+    for (size_t index = 0; kept.empty() && level > 1 && index < IndexNode::kChildCount; ++index) {
+      const auto child = old_children.get_child(writer_, index);
+      if (child && child->pointer.is_stored()) writer_.read_ahead(child->pointer.address, 1);
+    }
     const uint64_t span = get_level_span(level - 1);
     for (size_t index = 0; index < IndexNode::kChildCount; ++index) {
       const auto child = old_children.get_child(writer_, index);

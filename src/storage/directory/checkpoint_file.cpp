@@ -68,6 +68,8 @@ IoResult<> CheckpointFile::read_records(Disk::RecordVisitor visitor) {
   descriptor_ = std::move(*descriptor);
   const uint64_t file_size = lseek(descriptor_.get(), 0, SEEK_END);
   if (file_size == 0) return {};
+  // A killed process may have renamed the file without syncing the directory.
+  RANGEFS_RETURN_IF_ERROR(sync_path(path_.parent_path()));
   std::string bytes;
   const auto read_bytes = [&](uint64_t offset, size_t size) {
     bytes.resize(size);

@@ -18,6 +18,7 @@ constexpr Worker::Schedule kCheckpointSchedule{0ms, 500ms};
 constexpr Worker::Schedule kMaintenanceSchedule{0ms, 500ms};
 constexpr Worker::Schedule kScrubSchedule{0ms, 500ms};
 constexpr auto kMaxCheckpointInterval = 30s;
+constexpr auto kMaintenanceSlice = 1ms;
 constexpr auto kPollInterval = 1ms;
 /// What a step of the scrub or of the migration counts for at least.
 constexpr uint64_t kMinStepBytes = 2 * kBlockSize;
@@ -179,7 +180,12 @@ bool StorePipeline::run_checkpoint_step() {
 bool StorePipeline::run_maintenance_step() {
   if (log_.get_failure()) return false;
   const TimePoint start_time = BootClock::now();
-  if (reclaim_or_grow()) {
+  bool has_worked = false;
+  while ((!has_worked || BootClock::now() < start_time + kMaintenanceSlice) && reclaim_or_grow()) {
+    has_worked = true;
+  }
+  if (has_worked) {
+    if (checkpointer_->has_work()) checkpoint_worker_.wake();
     // The apply thread needs the state's mutex too.
     maintenance_worker_.sleep_for(BootClock::now() - start_time);
     return true;

@@ -19,8 +19,9 @@ void ScrubSchedule::begin_due_pass(int64_t time_seconds) {
   if (file_id == 0) {
     const int64_t pass_seconds =
         state_.counters.used_bytes / std::max<uint64_t>(options_.scrub_bytes_per_second, 1);
-    const int64_t interval_seconds = std::min(
-        options_.max_scrub_interval_seconds, std::max(kMinIntervalSeconds, kIdleFactor * pass_seconds));
+    const int64_t interval_seconds =
+        std::min(options_.max_scrub_interval_seconds,
+                 std::max(kMinIntervalSeconds, kIdleFactor * pass_seconds));
     // The clock may have gone back.
     if (std::abs(time_seconds - header.scrub_start_seconds) < interval_seconds) return;
     header.scrub_start_seconds = time_seconds;

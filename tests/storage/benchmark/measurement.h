@@ -39,10 +39,11 @@ struct RecordAddress {
 /// ID 2.
 inline RecordAddress draw_record(const BenchmarkSettings& settings) {
   thread_local absl::InsecureBitGen random;
-  return {2 + (settings.is_uniform ? absl::Uniform<uint64_t>(random, 0, settings.file_count)
-                                   : absl::Zipf<uint64_t>(random, settings.file_count - 1, 1.1, 100)),
-          absl::Uniform<uint64_t>(random, 0, settings.records_per_file) * settings.record_spacing *
-              kRecordSize};
+  return {
+      2 + (settings.is_uniform ? absl::Uniform<uint64_t>(random, 0, settings.file_count)
+                               : absl::Zipf<uint64_t>(random, settings.file_count - 1, 1.1, 100)),
+      absl::Uniform<uint64_t>(random, 0, settings.records_per_file) * settings.record_spacing *
+          kRecordSize};
 }
 
 inline double get_seconds_since(TimePoint start_time) {

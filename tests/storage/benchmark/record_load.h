@@ -39,7 +39,8 @@ class RecordLoad {
     end_time_ = get_end_time(settings_.seconds);
     std::jthread request_thread{[&] {
       run_open_loop(settings_.update_rate, end_time_, [&](TimePoint time) { start_request(time); });
-      for (size_t index = 0; settings_.update_rate == 0 && index < settings_.client_count; ++index) {
+      for (size_t index = 0; settings_.update_rate == 0 && index < settings_.client_count;
+           ++index) {
         start_request(start_time);
       }
     }};
@@ -62,10 +63,11 @@ class RecordLoad {
                after.checkpoint_count - before.checkpoint_count,
                after.blocked_write_count - before.blocked_write_count, 100 * cold_count_ / count,
                usage.ru_maxrss / 1024);
-    fmt::print("{:.1f} us of CPU and {:.1f} KiB written for each request; pool {} MiB used, {} free\n",
-               1e6 * (std::clock() - start_clock) / CLOCKS_PER_SEC / count,
-               (get_written_bytes(settings_.directory) - written_bytes) / 1024.0 / count, after.pool_used_bytes >> 20,
-               after.pool_free_bytes >> 20);
+    fmt::print(
+        "{:.1f} us of CPU and {:.1f} KiB written for each request; pool {} MiB used, {} free\n",
+        1e6 * (std::clock() - start_clock) / CLOCKS_PER_SEC / count,
+        (get_written_bytes(settings_.directory) - written_bytes) / 1024.0 / count,
+        after.pool_used_bytes >> 20, after.pool_free_bytes >> 20);
     fmt::print("recovery record {}\n{} {}, {:.0f}/s\n", probes_.format_quantiles(),
                writes_records_ ? "update" : "read", requests_.format_quantiles(), rate);
   }
@@ -101,7 +103,8 @@ class RecordLoad {
       record = draw_record(settings_);
     }
     ++data[0];
-    const auto position = store_.write_file(record.file_id, record.offset, {data.data(), data.size()});
+    const auto position =
+        store_.write_file(record.file_id, record.offset, {data.data(), data.size()});
     if (!position) {
       RANGEFS_CHECK(position.error() == StoreError::kWouldBlock);
       return store_.call_when_writable(retry());

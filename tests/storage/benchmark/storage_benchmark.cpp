@@ -115,7 +115,8 @@ void measure_device_records(int descriptor, uint64_t file_size, bool writes) {
       const auto buffer = allocate_aligned_buffer(kRecordSize);
       std::fill_n(buffer.get(), kRecordSize, 'd');
       for (TimePoint time; (time = BootClock::now()) < end_time; requests.add_sample(time)) {
-        const off_t offset = absl::Uniform<uint64_t>(random, 0, file_size / kRecordSize) * kRecordSize;
+        const off_t offset =
+            absl::Uniform<uint64_t>(random, 0, file_size / kRecordSize) * kRecordSize;
         RANGEFS_CHECK((writes ? pwrite(descriptor, buffer.get(), kRecordSize, offset)
                               : pread(descriptor, buffer.get(), kRecordSize, offset)) > 0);
       }
