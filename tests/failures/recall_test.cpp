@@ -106,6 +106,8 @@ TEST_P(BackchannelFailureTest, LeaksNoSlotAndStallsNoOtherClient) {
     if (rejects_callbacks) record[kProgramOffset] ^= 1;
     return rejects_callbacks ? Verdict::kForward : Verdict::kHold;
   });
+  // The first creation can wait for the directory leases of an earlier server.
+  const int64_t parked_count = get_statistic(server, "parked_requests");
   WireClient waiter{server.get_address()};
   for (size_t index = 0; index < kFileCount; ++index) {
     ASSERT_EQ(waiter.probe_lock(std::to_string(index), 0, kRecordSize), Status::kDelay);
@@ -124,7 +126,7 @@ TEST_P(BackchannelFailureTest, LeaksNoSlotAndStallsNoOtherClient) {
     get_value(unrelated_file.unlock(get_record_range(0)));
   }
   EXPECT_EQ(get_statistic(server, "active_recalls"), kFileCount);
-  EXPECT_EQ(get_statistic(server, "parked_requests"), 0);
+  EXPECT_EQ(get_statistic(server, "parked_requests"), parked_count);
 
   proxy.set_filter({});
   proxy.release_records();

@@ -15,9 +15,10 @@ using Verdict = RecordProxy::Verdict;
 
 constexpr size_t kLockCount = 10;
 
-/// The operations of a handoff: SEQUENCE, PUTFH, LOCK_TRANSFER, LIST_CHANGES and DELEGRETURN.
+/// The operations of a handoff: SEQUENCE, PUTFH, LOCK_TRANSFER, LIST_CHANGES and DELEGRETURN. A
+/// request for ranges may follow.
 constexpr size_t kTransferIndex = 2;
-constexpr size_t kOperationCount = 5;
+constexpr size_t kReturnIndex = 4;
 
 /// The parameter is the number of those operations that the server has executed when it is killed.
 class InterruptedReturnTest : public testing::TestWithParam<size_t> {};
@@ -45,7 +46,7 @@ TEST_P(InterruptedReturnTest, HolderKeepsEveryLock) {
     const auto compound = simulation::summarize_compound(record);
     if (compound.count_operations(nfs::Op::kLockTransfer) == 1) {
       transfer_xid = message.xid;
-      EXPECT_EQ(compound.operations.size(), kOperationCount);
+      EXPECT_EQ(compound.operations.at(kReturnIndex).op, nfs::Op::kDelegReturn);
       record.replace(compound.operation_count_offset, sizeof executed_count,
                      encode_xdr(executed_count));
     }
@@ -54,7 +55,7 @@ TEST_P(InterruptedReturnTest, HolderKeepsEveryLock) {
   ASSERT_EQ(probe_record(server, "ledger", 0), Status::kDelay);
   ASSERT_TRUE(wait_until([&] { return is_acknowledged.load(); }));
   ASSERT_EQ(get_statistic(server, "locks"), executed_count > kTransferIndex ? kLockCount : 0);
-  ASSERT_EQ(get_statistic(server, "delegations"), executed_count < kOperationCount ? 1 : 0);
+  ASSERT_EQ(get_statistic(server, "delegations"), executed_count <= kReturnIndex ? 1 : 0);
 
   partition.set_refusing(true);
   server.restart();
@@ -71,7 +72,7 @@ TEST_P(InterruptedReturnTest, HolderKeepsEveryLock) {
 }
 
 INSTANTIATE_TEST_SUITE_P(ExecutedCount, InterruptedReturnTest,
-                         testing::Range<size_t>(kTransferIndex, kOperationCount + 1));
+                         testing::Range<size_t>(kTransferIndex, kReturnIndex + 2));
 
 /// Holds record 0 of its own file, behind a proxy that can keep it from reclaiming.
 struct Desktop {

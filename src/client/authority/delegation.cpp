@@ -3,6 +3,7 @@
 #include "client/authority/delegation_request.h"
 #include "client/authority/lock_changes.h"
 #include "client/authority/lock_transfer.h"
+#include "client/authority/range_grant.h"
 #include "client/authority/revalidation.h"
 #include "client/session/errors.h"
 #include "wire/range_types.h"
@@ -15,6 +16,7 @@ using nfs::Status;
 
 constexpr Duration kDelegationRequestInterval = 500ms;
 constexpr size_t kMaxUnknownDelegationCount = 256;
+constexpr size_t kMaxEarlyRequestLockCount = 256;
 /// About 25 s of retries while this client's own closing state denies a transferred lock.
 constexpr uint32_t kMaxTransferRetryCount = 200;
 
@@ -95,8 +97,9 @@ class HandoffRequest final : public DelegationRequest {
   void begin_return() override {
     file_->delegation = DelegationState::kReturning;
     is_extended_ = core_.session.has_feature(nfs::kFeatureRanges);
-    if (is_extended_) return transfer_.select_locks(*file_, std::array{LockRange{}});
-    changes_.add_locks(file_->locks.take_contents().table);
+    if (!is_extended_) return changes_.add_locks(file_->locks.take_contents().table);
+    transfer_.select_locks(*file_, std::array{LockRange{}});
+    range_kind_ = select_range_kind();
   }
 
   void encode_operations(nfs::CompoundBuilder& builder) override {
@@ -107,6 +110,26 @@ class HandoffRequest final : public DelegationRequest {
     is_version_encoded_ = is_extended_ && !may_have_executed;
     if (is_version_encoded_) builder.add_operations(nfs::ListChangesArgs{});
     builder.add_operations(nfs::DelegReturnArgs{file_->delegation_stateid});
+    if (!range_kind_) return;
+    encode_range_request(core_, *file_, *range_kind_, builder);
+    // Unless the request that caused the recall writes, the change attribute stays the same.
+    builder.add_operations(nfs::ListChangesArgs{});
+  }
+
+  /// A client that is working in the file asks for ranges at once, which saves its next lock a
+  /// round trip. Not with many locks: they would leave the server again while the opener waits.
+  [[nodiscard]] std::optional<LockKind> select_range_kind() const {
+    const LocalLocks::Contents& contents = file_->locks.take_contents();
+    if (!file_->ranges.is_wanted || core_.shared->is_suspended || file_->open_count == 0 ||
+        contents.table.get_lock_count() > kMaxEarlyRequestLockCount ||
+        file_->ranges.credit.get_balance(get_use_count(*file_)) < 0) {
+      return std::nullopt;
+    }
+    for (const LockKind kind : {LockKind::kExclusive, LockKind::kShared}) {
+      if (core_.now - contents.grant_times.at(static_cast<size_t>(kind)) < kRangeIdleTime)
+        return kind;
+    }
+    return std::nullopt;
   }
 
   void handle_results(Reply& reply) override {
@@ -129,6 +152,7 @@ class HandoffRequest final : public DelegationRequest {
     core_.statistics.transferred_lock_count +=
         transfer_.get_lock_count() + changes_.get_completed_count();
     finish();
+    if (range_kind_) apply_range_grant(core_, *file_, reply, may_have_executed);
   }
 
   /// True for a conflict with another open of this file, whose CLOSE is on its way.
@@ -143,6 +167,7 @@ class HandoffRequest final : public DelegationRequest {
   LockChangeList changes_;
   bool is_return_encoded_ = false;
   bool is_version_encoded_ = false;
+  std::optional<LockKind> range_kind_;  // Set if RANGE_GET follows the return.
 };
 
 /// Returns the file if the delegation is new to it.

@@ -4,6 +4,7 @@
 // that are outside its delegated bytes. A grant or a return moves locks across that border, so no
 // lock operation of the file is submitted while one is pending.
 
+#include "client/authority/range_grant.h"
 #include "client/model/file_state.h"
 #include "wire/range_types.h"
 
@@ -21,9 +22,6 @@ bool request_ranges_for_lock(CoreState& core, FileState& file, LockRange range, 
 /// Handles CB_RECALL_RANGE. Idempotent.
 nfs::CallbackRecallRangeResult recall_ranges(CoreState& core,
                                              const nfs::CallbackRecallRangeArgs& args);
-
-/// Stops using all the file's ranges, and returns them.
-void return_all_ranges(CoreState& core, FileState& file);
 
 /// Starts a return or a request that is due.
 void advance_ranges(CoreState& core, FileState& file);

@@ -99,6 +99,7 @@ bool ClientCore::try_local_lock(OpenInstance& file, const LockRequest& request, 
     if (request.owner.process_id != 0) {
       contents.process_ids.try_emplace(lock.owner, request.owner.process_id);
     }
+    contents.grant_times[static_cast<size_t>(lock.kind)] = now;
     state.locks.count_local_grant();
     return true;
   });

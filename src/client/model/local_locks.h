@@ -2,9 +2,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <atomic>
 #include <thread>
 
+#include "base/time.h"
 #include "client/model/delegated_bytes.h"
 #include "locks/lock_table.h"
 
@@ -19,6 +21,8 @@ class LocalLocks {
   struct Contents {
     LockTable table;
     DelegatedBytes delegated;
+    /// When the fast path last granted a lock of each LockKind.
+    std::array<TimePoint, 2> grant_times{};
     /// The table may grow to this many locks without a check of the client's limit.
     size_t lock_quota = 0;
     /// `LockOwner::process_id` of the owners that gave one.

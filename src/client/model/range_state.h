@@ -17,9 +17,9 @@ class RangeCredit {
   [[nodiscard]] int64_t get_balance(uint64_t use_count) const {
     return balance_ + static_cast<int64_t>(use_count - settled_use_count_);
   }
-  /// How many foreign accesses the balance covers. Precondition: it is not negative.
+  /// How many foreign accesses the balance covers.
   [[nodiscard]] uint32_t get_affordable_count(uint64_t use_count) const {
-    return std::min<int64_t>(get_balance(use_count) / kForeignAccessCost, UINT32_MAX);
+    return std::clamp<int64_t>(get_balance(use_count) / kForeignAccessCost, 0, UINT32_MAX);
   }
   void settle(uint64_t use_count, uint32_t foreign_access_count) {
     balance_ = std::clamp(get_balance(use_count) - kForeignAccessCost * foreign_access_count,

@@ -55,6 +55,9 @@ Status transfer_lock(Compound& compound, FileState& file, std::span<const HeldLo
 
 Status execute_operation(Compound& compound, const nfs::RangeGetArgs& args) {
   if ((compound.get_client().features & nfs::kFeatureRanges) == 0) return Status::kNotSupp;
+  // The requests that waited for a DELEGRETURN of this compound go first, and their locks are
+  // holes.
+  compound.context->run_deferred_work();
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
   RANGEFS_ASSIGN_OR_RETURN(state,
                            find_sequenced_open(compound, *file, args.open_stateid, args.sequence));

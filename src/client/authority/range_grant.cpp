@@ -1,0 +1,105 @@
+#include "client/authority/range_grant.h"
+
+#include "client/authority/revalidation.h"
+#include "client/session/errors.h"
+#include "wire/range_types.h"
+
+namespace rangefs::client {
+namespace {
+
+constexpr Duration kErrorRetryTime = std::chrono::seconds{5};
+
+/// The files of a client share their deadlines, so that it wakes once for all of them.
+void schedule_idle_check(CoreState& core, FileState& file) {
+  RangeState& state = file.ranges;
+  if (state.idle_timer != TimerQueue::Key{} || !file.locks.take_contents().delegated.has_ranges())
+    return;
+  if (core.range_check_time < core.now + kRangeIdleTime / 2)
+    core.range_check_time = core.now + kRangeIdleTime;
+  state.idle_check_use_count = get_use_count(file);
+  state.idle_timer =
+      core.timers.add_timer(core.range_check_time, [&core, weak = file.weak_from_this()] {
+        const FileReference checked = weak.lock();
+        if (!checked || checked->final_error) return;
+        checked->ranges.idle_timer = {};
+        core.schedule_advance(*checked);
+        if (get_use_count(*checked) == checked->ranges.idle_check_use_count) {
+          return return_all_ranges(core, *checked);
+        }
+        schedule_idle_check(core, *checked);
+      });
+}
+
+}  // namespace
+
+uint64_t get_use_count(const FileState& file) {
+  return std::max(file.locks.get_local_grant_count() + file.ranges.server_lock_count,
+                  file.locks.get_cached_read_count() + file.ranges.server_read_count);
+}
+
+void encode_range_request(CoreState& core, FileState& file, LockKind kind,
+                          nfs::CompoundBuilder& builder) {
+  builder.add_operations(nfs::RangeGetArgs{
+      .open_stateid = file.open_stateid,
+      .sequence = core.next_serial++,
+      .is_exclusive =
+          kind == LockKind::kExclusive || file.locks.get_delegated_bytes().has_exclusive_range(),
+      .wants_file = file.wants_delegation,
+      .max_foreign_access_count = file.ranges.credit.get_affordable_count(get_use_count(file))});
+}
+
+bool apply_range_grant(CoreState& core, FileState& file, Reply& reply, bool may_have_executed) {
+  RangeState& state = file.ranges;
+  nfs::RangeGetResult result;
+  if (!reply.take_result(result)) {
+    // An attempt whose reply was lost may have moved locks out of the server.
+    if (may_have_executed) {
+      give_up_range(file, {});
+    } else if (is_state_lost(reply.get_status())) {
+      core.lose_file(file, reply.get_status());
+    }
+    state.next_request_time = core.now + kErrorRetryTime;
+    return false;
+  }
+  DelegatedBytes& delegated = file.locks.take_contents().delegated;
+  apply_changes(core, file, reply, delegated);
+  delegated.remove_range({});
+  for (const auto& [range, is_exclusive] : result.extents) {
+    delegated.add_range({range.first, range.last},
+                        is_exclusive ? LockKind::kExclusive : LockKind::kShared);
+  }
+  // These recalls overtook the reply.
+  for (const LockRange range : state.recalled) delegated.remove_range(range);
+
+  // A request that brings nothing is a wasted round trip too.
+  state.credit.settle(get_use_count(file),
+                      result.foreign_access_count + (delegated.has_ranges() ? 0 : 1));
+  if (state.credit.get_balance(get_use_count(file)) < 0 || !state.is_wanted)
+    return_all_ranges(core, file);
+  schedule_idle_check(core, file);
+  if (result.retry_milliseconds > 0) {
+    state.next_request_time = core.now + std::chrono::milliseconds{result.retry_milliseconds};
+    return false;
+  }
+  ++core.statistics.range_grant_count;
+  return true;
+}
+
+void give_up_range(FileState& file, LockRange range) {
+  std::vector<LockRange>& recalled = file.ranges.recalled;
+  if (recalled.size() == nfs::kMaxExtentCount) range = {};
+  file.locks.take_contents().delegated.remove_range(range);
+  std::erase_if(recalled, [&](LockRange other) { return range.contains(other); });
+  if (std::ranges::none_of(recalled, [&](LockRange other) { return other.contains(range); })) {
+    recalled.push_back(range);
+  }
+}
+
+void return_all_ranges(CoreState& core, FileState& file) {
+  if (!file.locks.take_contents().delegated.has_ranges()) return;
+  if (!file.is_delegation_busy) file.ranges.returned_bytes = file.locks.take_contents().delegated;
+  give_up_range(file, {});
+  core.schedule_advance(file);
+}
+
+}  // namespace rangefs::client

@@ -1,0 +1,28 @@
+#pragma once
+
+// How ranges enter and leave the client's authority. range_delegation.h has the requests.
+
+#include "client/model/file_state.h"
+
+namespace rangefs::client {
+
+/// Ranges that go unused for this long are returned, so that a client that stops blocks only the
+/// files that it was working in.
+inline constexpr Duration kRangeIdleTime = std::chrono::seconds{2};
+
+/// The running count for RangeCredit. A record operation is a lock and a read, and counts once.
+[[nodiscard]] uint64_t get_use_count(const FileState& file);
+
+/// Appends RANGE_GET. LIST_CHANGES must follow it.
+void encode_range_request(CoreState& core, FileState& file, LockKind kind,
+                          nfs::CompoundBuilder& builder);
+/// Reads the results of both. Returns false if the request was refused or failed.
+bool apply_range_grant(CoreState& core, FileState& file, Reply& reply, bool may_have_executed);
+
+/// Stops using `range`, and queues it for a RANGE_RETURN.
+void give_up_range(FileState& file, LockRange range);
+
+/// Stops using all the file's ranges, and returns them.
+void return_all_ranges(CoreState& core, FileState& file);
+
+}  // namespace rangefs::client
