@@ -53,3 +53,18 @@ The first run of the simulator failed 38 of 64,000 schedules:
   ranges, that is 500 ms of server locks, although the viewer gives everything up after four recalls. The
   server now says 1 ms for causes that end soon, and a refusal costs the client credit, so it asks at most
   once in eight uses.
+
+## Ranges in the handoff's compound
+
+RANGE_GET can follow DELEGRETURN in one compound if the server first runs the requests that the return woke,
+so that the visitor's lock is a hole. We expected one request less for each handoff. At a tenth of the size
+(2,000 handoffs, one run each; the counts do not depend on the machine's load much) it saved 400: 232,353
+messages against 232,751. The early grant always has the visitor's record as a hole, visitors and desktops like
+the same records, and so most desktops ask again later. A grant at the desktop's next lock usually came after the
+visitor's unlock. It stays because it moves those requests out of the storm's second, and the desktop's first
+lock after a handoff no longer waits behind the storm.
+
+## Result
+
+With the store's list of changed blocks and the block cache, the same close sends 0.07 to 0.08 requests for each
+desktop operation on contended files, of which 0.03 are its writes and cold reads. It was 3.0.
