@@ -74,6 +74,8 @@ struct Credentials {
   uint32_t uid = 0;
   uint32_t gid = 0;
   std::vector<uint32_t> groups;
+  /// The process or thread on whose behalf the call is made, for administrators; 0 means this one.
+  uint32_t process_id = 0;
   bool operator==(const Credentials&) const = default;
 };
 
@@ -242,6 +244,9 @@ struct ClientOptions {
   Timeout connect_timeout = std::chrono::seconds{10};
   /// Called under the rules of Callback.
   std::function<void(const Event&)> on_event;
+  /// For a client that serves other processes, such as a mount: an administrator ends the locks of
+  /// this process. Stop serving it, then release them. Called under the rules of Callback.
+  std::function<void(uint32_t process_id)> on_process_revoked;
   /// For a client that holds locks on behalf of other processes, as the mount does. Its death then
   /// releases nothing before the lease ends, and deadlock detection examines the process that
   /// `LockOwner::process_id` names, one of whose threads each waiting lock call must block.

@@ -13,6 +13,6 @@ configure_file(embedded.h.in ${PROJECT_BINARY_DIR}/generated/admin_embedded.h @O
 
 rangefs_add_library(admin rangefs_net rangefs_state absl::time nlohmann_json::nlohmann_json)
 target_include_directories(rangefs_admin PRIVATE ${PROJECT_BINARY_DIR}/generated)
-target_link_libraries(rangefs_admin PRIVATE rangefs_version CLI11::CLI11 PkgConfig::HTTPLIB
+target_link_libraries(rangefs_admin PRIVATE rangefs_access rangefs_version CLI11::CLI11 PkgConfig::HTTPLIB
                                             prometheus-cpp::core absl::flat_hash_map absl::strings
                                             spdlog::spdlog tomlplusplus::tomlplusplus)

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "admin/admin_service.h"
 #include "admin/report_json.h"
 #include "admin/text_format.h"
 

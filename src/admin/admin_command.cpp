@@ -171,6 +171,13 @@ void add_inspection_subcommands(CLI::App& app) {
   locks.add_option<uint64_t>("--offset", "offset", "First byte of the range");
   locks.add_option<uint64_t>("--length", "length", "Bytes in the range (default: unbounded)");
 
+  SubcommandBuilder waits{app, "waits", "Show who waits for whom, longest first, and what to do"};
+  waits.add_option<std::string>("SEARCH", "search", "Words from a path, host, user or program");
+  waits.add_option<uint32_t>("--limit", "limit", "Rows", 50);
+
+  SubcommandBuilder timeline{app, "timeline", "Show waits and activity over time"};
+  timeline.add_option<uint32_t>("--window-seconds", "window_seconds", "Up to one day", 60);
+
   SubcommandBuilder delegations{app, "delegations", "List delegations and their recalls"};
   delegations.add_path();
   delegations.add_flag("--recalled", "recalled", "Only those that are being recalled");
@@ -190,9 +197,13 @@ void add_control_subcommands(CLI::App& app) {
   recall.add_option<double>("--wait-seconds", "wait_seconds",
                             "Time to wait for the returns before listing the missing ones", 10);
 
-  SubcommandBuilder revoke{app, "revoke", "Revoke all locks and delegations of a client"};
+  SubcommandBuilder revoke{app, "revoke",
+                           "Revoke the locks of a client, or of one program on a mount"};
   revoke.add_option<std::string>("CLIENT_ID", "client_id", "From `rangefs admin clients`")
       ->required();
+  revoke.add_option<uint32_t>("--pid", "pid", "Only the locks of this process on a mount");
+  revoke.add_option<double>("--wait-seconds", "wait_seconds",
+                            "With --pid: time to wait for the release", 10);
   revoke.add_option<std::string>("--reason", "reason", "Text for the audit log");
 }
 

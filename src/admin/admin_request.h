@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 #include <tl/expected.hpp>
+#include <vector>
 
 namespace rangefs {
 
@@ -37,5 +38,16 @@ enum class AdminAccess : uint8_t {
   kReadOnly,    ///< Also served on the monitoring listener.
   kPrivileged,  ///< Served only on the local socket, and recorded in the audit log.
 };
+
+/// One Prometheus sample. Samples with the same name must have different labels.
+struct MetricSample {
+  std::string name;  ///< Without the prefix "rangefs_". A name ending in "_total" is a counter.
+  std::string help;
+  double value = 0;
+  std::vector<std::pair<std::string, std::string>> labels;
+};
+
+/// In a Requester, for a connection that was refused before its first request.
+inline constexpr uint32_t kUnknownUser = UINT32_MAX;
 
 }  // namespace rangefs

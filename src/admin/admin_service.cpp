@@ -13,6 +13,7 @@
 #include "admin/report_json.h"
 #include "admin/state_commands.h"
 #include "admin/text_format.h"
+#include "admin/wait_monitor.h"
 #include "base/periodic_thread.h"
 #include "version/version.h"
 
@@ -160,6 +161,7 @@ class AdminService::Implementation : public ServerObserver {
     Health health;
     for (const auto& source : copy_registered(&Registry::health_sources)) source(health);
     if (const auto attached = slot.get_server()) check_server_health(*attached, health);
+    waits.check_health(health);
     for (auto* messages : {&health.problems, &health.warnings}) {
       if (!may_see_names)
         std::ranges::fill(*messages, "`sudo rangefs admin health` has the details");
@@ -188,7 +190,8 @@ class AdminService::Implementation : public ServerObserver {
                      {"uptime_seconds", to_seconds(BootClock::now() - start_time)},
                      {"monitor_port", monitor_port == 0 ? AdminJson{} : AdminJson(monitor_port)},
                      {"problems", health.problems},
-                     {"warnings", health.warnings}};
+                     {"warnings", health.warnings},
+                     {"shows_names", request.may_see_names}};
     if (const auto attached = slot.get_server()) {
       status["state"] = attached->server.get_grace_report().is_active ? "grace" : "serving";
       if (!attached->is_serving()) status["state"] = "suspended";
@@ -201,7 +204,7 @@ class AdminService::Implementation : public ServerObserver {
 #undef RANGEFS_ADD_GAUGE
 #undef RANGEFS_ADD_COUNTER
     }
-    status["waits"] = waits.summarize_waits();
+    status["waits"] = waits.get_histograms().summarize_waits();
     return status;
   }
 
@@ -221,6 +224,8 @@ class AdminService::Implementation : public ServerObserver {
           static_cast<double>(health.problems.size())},
          {"health_warnings", "Warnings that /health reports",
           static_cast<double>(health.warnings.size())},
+         {"longest_wait_seconds", "Age of the longest wait that has not ended, if above 0.5 s",
+          to_seconds(waits.get_longest_wait())},
          {"access_refusals_total", "Connections and operations that were denied access",
           static_cast<double>(access_audit.get_refusal_count())},
          {"uptime_seconds", "Age of the process", to_seconds(BootClock::now() - start_time)},
@@ -229,14 +234,21 @@ class AdminService::Implementation : public ServerObserver {
     for (const auto& collect : copy_registered(&Registry::metric_collectors)) {
       for (auto& sample : collect()) samples.push_back(std::move(sample));
     }
-    return {{"text", format_metrics(samples, waits)}};
+    return {{"text", format_metrics(samples, waits.get_histograms())}};
   }
 
   const TimePoint start_time = BootClock::now();
   std::atomic<bool> is_stopping = false;
   uint16_t monitor_port = 0;
   ServerSlot slot;
-  WaitHistograms waits;
+  WaitMonitor waits;
+  std::jthread sampling_thread = start_periodic_thread([this] {
+    waits.take_sample(slot.get_server().get());
+    // At the middle of each second of the clock, so that every second gets one sample.
+    const auto now = std::chrono::system_clock::now().time_since_epoch();
+    return WaitMonitor::kSampleInterval -
+           (now + WaitMonitor::kSampleInterval / 2) % WaitMonitor::kSampleInterval;
+  });
   AuditLog audit_log;
   AccessAudit access_audit{audit_log};
   std::jthread audit_thread = start_periodic_thread([this] {
@@ -265,7 +277,12 @@ tl::expected<std::unique_ptr<AdminService>, std::string> AdminService::start(
   });
   service->add_command("metrics", AdminAccess::kReadOnly,
                        [&self](const AdminRequest&) { return self.describe_metrics(); });
-  add_state_commands(*service, self.slot);
+  service->add_command("timeline", AdminAccess::kReadOnly, [&self](const AdminRequest& request) {
+    const Duration window = get_duration_argument(request.arguments, "window_seconds");
+    return self.waits.get_timeline().describe_window(
+        get_calendar_time(), std::chrono::ceil<std::chrono::seconds>(window));
+  });
+  add_state_commands(std::bind_front(&AdminService::add_command, service.get()), self.slot);
 
   auto& admin_listener = self.admin_listener.emplace();
   const auto bound = admin_listener.bind_admin_socket(options.data_directory);

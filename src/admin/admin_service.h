@@ -17,9 +17,6 @@
 
 namespace rangefs {
 
-/// In a Requester, for a connection that was refused before its first request.
-inline constexpr uint32_t kUnknownUser = UINT32_MAX;
-
 struct AdminOptions {
   /// Receives admin.sock (mode 0600) and audit.log. The caller must hold this directory
   /// exclusively, because an existing admin.sock is replaced.
@@ -27,14 +24,6 @@ struct AdminOptions {
   /// The read-only HTTP listener: /metrics, /health and the live page. Empty disables it.
   std::string monitor_host;
   uint16_t monitor_port = 0;  ///< 0 selects a free port.
-};
-
-/// One Prometheus sample. Samples with the same name must have different labels.
-struct MetricSample {
-  std::string name;  ///< Without the prefix "rangefs_". A name ending in "_total" is a counter.
-  std::string help;
-  double value = 0;
-  std::vector<std::pair<std::string, std::string>> labels;
 };
 
 /// Administration socket, monitoring listener and audit log of one server process. It owns its

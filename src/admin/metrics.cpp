@@ -8,6 +8,7 @@
 #include <map>
 
 #include "admin/report_json.h"
+#include "admin/timeline.h"
 
 namespace rangefs {
 namespace {
@@ -20,9 +21,13 @@ struct WaitDescription {
 /// Indexed by WaitKind.
 constexpr std::array kWaitDescriptions{
     WaitDescription{"recall", "Time from the start of a recall to the return or revocation"},
-    WaitDescription{"handoff",
-                    "Time from the arrival of a request that needs a recall to its reply"},
+    WaitDescription{
+        "handoff",
+        "Time from the first attempt of a request that needs a recall of a file to its last reply"},
     WaitDescription{"lock", "Time from the first conflict of a blocking lock request to its grant"},
+    WaitDescription{"range",
+                    "Time from the first attempt of a request that needs a recall of a range to "
+                    "its last reply"},
 };
 
 prometheus::Histogram make_wait_histogram() {
@@ -46,10 +51,12 @@ AdminJson find_quantile_bound(const prometheus::ClientMetric::Histogram& histogr
 }  // namespace
 
 WaitHistograms::WaitHistograms()
-    : histograms_{make_wait_histogram(), make_wait_histogram(), make_wait_histogram()} {}
+    : histograms_{make_wait_histogram(), make_wait_histogram(), make_wait_histogram(),
+                  make_wait_histogram()} {}
 
 void WaitHistograms::record_wait(WaitKind kind, Duration wait) {
   histograms_.at(static_cast<size_t>(kind)).Observe(to_seconds(std::max(wait, Duration{})));
+  raise_maximum(max_nanoseconds_.at(static_cast<size_t>(kind)), wait.count());
 }
 
 AdminJson WaitHistograms::summarize_waits() const {
@@ -62,7 +69,9 @@ AdminJson WaitHistograms::summarize_waits() const {
          {"count", count},
          {"mean_seconds", count > 0 ? AdminJson(histogram.sample_sum / count) : AdminJson{}},
          {"p50_at_most_seconds", find_quantile_bound(histogram, 0.5)},
-         {"p99_at_most_seconds", find_quantile_bound(histogram, 0.99)}});
+         {"p99_at_most_seconds", find_quantile_bound(histogram, 0.99)},
+         {"max_seconds",
+          count > 0 ? AdminJson(to_seconds(Duration{max_nanoseconds_[index]})) : AdminJson{}}});
   }
   return rows;
 }

@@ -3,10 +3,11 @@
 #include <prometheus/histogram.h>
 
 #include <array>
+#include <atomic>
 #include <string>
 #include <vector>
 
-#include "admin/admin_service.h"
+#include "admin/admin_request.h"
 #include "admin/server_slot.h"
 
 namespace rangefs {
@@ -17,14 +18,16 @@ class WaitHistograms {
   WaitHistograms();
 
   void record_wait(WaitKind kind, Duration wait);
-  /// One row per kind with the count, the mean, and the bucket bounds of the median and the p99.
+  /// One row per kind with the count, the mean, the maximum, and the bucket bounds of the median
+  /// and the p99.
   [[nodiscard]] AdminJson summarize_waits() const;
   [[nodiscard]] prometheus::ClientMetric collect_histogram(size_t kind_index) const {
     return histograms_.at(kind_index).Collect();
   }
 
  private:
-  std::array<prometheus::Histogram, 3> histograms_;
+  std::array<prometheus::Histogram, kWaitKindCount> histograms_;
+  std::array<std::atomic<int64_t>, kWaitKindCount> max_nanoseconds_{};
 };
 
 /// The counters and gauges of the protocol core and its store.

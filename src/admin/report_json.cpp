@@ -16,11 +16,6 @@ const char* get_state_name(const ClientReport& client) {
   return "active";
 }
 
-const char* get_state_name(const DelegationReport& delegation) {
-  if (delegation.is_overdue) return "overdue";
-  return delegation.recall_age ? "recalled" : "held";
-}
-
 /// Drops the random numbers that make an owner unguessable. With the whole owner, EXCHANGE_ID would
 /// return the client ID, or end the client's state.
 std::string remove_secrets(std::string_view owner) {
@@ -67,14 +62,17 @@ AdminJson describe_client(const ClientReport& client) {
       client.name);
 }
 
-AdminJson describe_delegation(const std::string& path, const DelegationReport& delegation) {
-  const auto& recall_age = delegation.recall_age;
-  return append_client_columns(
-      {{"path", path},
-       {"state", get_state_name(delegation)},
-       {"age_seconds", to_seconds(delegation.age)},
-       {"recall_age_seconds", recall_age ? AdminJson(to_seconds(*recall_age)) : AdminJson{}}},
-      delegation.client);
+AdminJson append_range_columns(AdminJson row, LockRange range) {
+  row["offset"] = range.first;
+  row["length"] =
+      range.last == LockRange::kLastOffset ? AdminJson{} : AdminJson(range.get_length());
+  return row;
+}
+
+Duration get_duration_argument(const AdminJson& arguments, const char* name) {
+  constexpr double kSecondsPerYear = 365 * 86'400;
+  const double seconds = std::clamp(arguments.at(name).get<double>(), 0.0, kSecondsPerYear);
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>{seconds});
 }
 
 }  // namespace rangefs

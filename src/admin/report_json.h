@@ -21,6 +21,10 @@ std::string format_client_id(uint64_t client_id);
 AdminJson append_client_columns(AdminJson row, const ClientName& client);
 
 AdminJson describe_client(const ClientReport& client);
-AdminJson describe_delegation(const std::string& path, const DelegationReport& delegation);
+/// The length is null for a range without an end.
+AdminJson append_range_columns(AdminJson row, LockRange range);
+
+/// From a number of seconds. Bounded, so that adding it to a time point cannot overflow.
+Duration get_duration_argument(const AdminJson& arguments, const char* name);
 
 }  // namespace rangefs

@@ -9,6 +9,9 @@
 
 namespace rangefs {
 
+inline constexpr const char* kNotServingMessage =
+    "this server is not serving files: it is a standby, or is starting or stopping";
+
 struct AttachedServer {
   NfsServer& server;
   const Store& store;

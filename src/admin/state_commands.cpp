@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/match.h>
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -10,23 +9,16 @@
 #include <tuple>
 
 #include "admin/encoded_table.h"
+#include "admin/party_names.h"
 #include "admin/report_json.h"
+#include "admin/revoke_command.h"
 #include "admin/text_format.h"
+#include "admin/wait_command.h"
 
 namespace rangefs {
 namespace {
 
 using namespace std::chrono_literals;
-
-constexpr const char* kNotServingMessage =
-    "this server is not serving files: it is a standby, or is starting or stopping";
-
-/// Bounded, so that adding it to a time point cannot overflow.
-Duration get_duration_argument(const AdminJson& arguments, const char* name) {
-  constexpr double kSecondsPerYear = 365 * 86'400;
-  const double seconds = std::clamp(arguments.at(name).get<double>(), 0.0, kSecondsPerYear);
-  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>{seconds});
-}
 
 /// Keeps the `limit` elements with the largest keys, largest first.
 template <typename Element, typename KeyFunction>
@@ -62,13 +54,37 @@ tl::expected<std::vector<NamedFile>, std::string> list_sorted_files(const Attach
   return files;
 }
 
-AdminJson describe_lock(const std::string& path, const LockReport& lock) {
-  const bool is_unbounded = lock.range.last == LockRange::kLastOffset;
-  return {{"path", path},
-          {"offset", lock.range.first},
-          {"length", is_unbounded ? AdminJson{} : AdminJson(lock.range.get_length())},
-          {"kind", lock.kind == LockKind::kExclusive ? "exclusive" : "shared"},
-          {"lock_owner", make_printable(lock.owner)}};
+AdminJson append_process_columns(AdminJson row, const PartyName& name) {
+  row["user"] = name.user;
+  row["program"] = name.program;
+  row["pid"] = name.process_id == 0 ? AdminJson{} : AdminJson(name.process_id);
+  return row;
+}
+
+AdminJson describe_lock(const std::string& path, const LockReport& lock, PartyNamer& namer) {
+  AdminJson row = append_range_columns({{"path", path}}, lock.range);
+  row["kind"] = lock.kind == LockKind::kExclusive ? "exclusive" : "shared";
+  row =
+      append_process_columns(std::move(row), namer.name_party({lock.client, lock.uid, lock.owner}));
+  row["lock_owner"] = make_printable(lock.owner.substr(0, lock.owner.find(" uid ")));
+  return row;
+}
+
+AdminJson describe_delegation(const std::string& path, const DelegationReport& delegation,
+                              PartyNamer& namer) {
+  static constexpr std::array kKindNames{"write", "read", "ranges"};
+  const auto& recall_age = delegation.recall_age;
+  const char* state = recall_age ? "recalled" : "held";
+  const AdminJson row{
+      {"path", path},
+      {"kind", kKindNames.at(static_cast<size_t>(delegation.kind))},
+      {"state", delegation.is_overdue ? "overdue" : state},
+      {"age_seconds", to_seconds(delegation.age)},
+      {"recall_age_seconds", recall_age ? AdminJson(to_seconds(*recall_age)) : AdminJson{}}};
+  return append_client_columns(
+      append_process_columns(
+          row, namer.name_party({delegation.client, delegation.uid, delegation.process})),
+      delegation.client);
 }
 
 AdminResult list_locks(AttachedServer& attached, const AdminJson& arguments) {
@@ -82,6 +98,7 @@ AdminResult list_locks(AttachedServer& attached, const AdminJson& arguments) {
   const auto files = list_sorted_files(attached, arguments);
   if (!files) return tl::make_unexpected(files.error());
 
+  PartyNamer namer;
   EncodedTable holders;
   EncodedTable waiters;
   EncodedTable delegations;
@@ -93,15 +110,17 @@ AdminResult list_locks(AttachedServer& attached, const AdminJson& arguments) {
     });
     for (const auto& lock : report.locks) {
       if (!lock.range.overlaps(*range)) continue;
-      holders.append_row(append_client_columns(describe_lock(path, lock), lock.client));
+      holders.append_row(append_client_columns(describe_lock(path, lock, namer), lock.client));
     }
     for (const auto& waiter : report.lock_waiters) {
       if (!waiter.range.overlaps(*range)) continue;
-      AdminJson row = describe_lock(path, waiter);
+      AdminJson row = describe_lock(path, waiter, namer);
       row["wait_seconds"] = to_seconds(waiter.wait);
       waiters.append_row(append_client_columns(std::move(row), waiter.client));
     }
-    if (report.delegation) delegations.append_row(describe_delegation(path, *report.delegation));
+    for (const auto& delegation : report.delegations) {
+      delegations.append_row(describe_delegation(path, delegation, namer));
+    }
     for (const auto& client : report.parked_clients) {
       parked_requests.append_row(append_client_columns(
           {{"path", path}, {"waits_for", report.is_in_grace ? "grace" : "recall"}}, client));
@@ -124,16 +143,18 @@ AdminResult list_delegations(AttachedServer& attached, const AdminJson& argument
   const auto files = list_sorted_files(attached, arguments);
   if (!files) return tl::make_unexpected(files.error());
 
-  absl::flat_hash_map<FileId, DelegationReport> delegations;
+  absl::flat_hash_map<FileId, std::vector<DelegationReport>> delegations;
   for (auto& delegation : attached.server.list_delegations(only_recalled)) {
     if (only_overdue && !delegation.is_overdue) continue;
     const FileId file_id = delegation.file_id;
-    delegations[file_id] = std::move(delegation);
+    delegations[file_id].push_back(std::move(delegation));
   }
+  PartyNamer namer;
   EncodedTable rows;
   for (const auto& [file_id, path] : *files) {
     if (const auto entry = delegations.extract(file_id)) {
-      rows.append_row(describe_delegation(path, entry.mapped()));
+      for (const auto& delegation : entry.mapped())
+        rows.append_row(describe_delegation(path, delegation, namer));
     }
   }
   return AdminJson{{"delegations", std::move(rows).finish_table()}};
@@ -152,8 +173,9 @@ AdminResult describe_grace(AttachedServer& attached, const AdminJson& /*argument
                    {"missing_clients", std::move(missing_clients)}};
 }
 
-AdminJson list_hottest_files(AttachedServer& attached, size_t limit) {
+void add_hottest_files(AdminJson& result, AttachedServer& attached, size_t limit) {
   auto files = attached.server.list_file_activity();
+  result["active_files"] = files.size();
   keep_largest(files, limit, [](const FileActivity& file) {
     return std::tuple{file.waiter_count, file.lock_conflict_count, file.lock_request_count};
   });
@@ -164,11 +186,11 @@ AdminJson list_hottest_files(AttachedServer& attached, size_t limit) {
                     {"conflicts", file.lock_conflict_count},
                     {"lock_requests", file.lock_request_count}});
   }
-  return rows;
+  result["hottest_files"] = std::move(rows);
 }
 
 /// Clients with unanswered recalls come first, then those with the longest completed recall.
-AdminJson list_slowest_holders(const AttachedServer& attached, size_t limit) {
+void add_slowest_holders(AdminJson& result, const AttachedServer& attached, size_t limit) {
   struct OpenRecalls {
     Duration oldest_age{};
     size_t count = 0;
@@ -183,6 +205,7 @@ AdminJson list_slowest_holders(const AttachedServer& attached, size_t limit) {
   std::erase_if(clients, [&](const ClientReport& client) {
     return open_recalls[client.name.client_id].count == 0 && client.longest_recall == Duration{};
   });
+  result["recalled_clients"] = clients.size();
   keep_largest(clients, limit, [&](const ClientReport& client) {
     return std::tuple{open_recalls[client.name.client_id].oldest_age, client.longest_recall};
   });
@@ -199,36 +222,15 @@ AdminJson list_slowest_holders(const AttachedServer& attached, size_t limit) {
          {"silent_seconds", to_seconds(client.silence)}},
         client.name));
   }
-  return rows;
+  result["slowest_holders"] = std::move(rows);
 }
 
 AdminResult describe_contention(AttachedServer& attached, const AdminJson& arguments) {
   const size_t limit = arguments.value("limit", size_t{10});
-  return AdminJson{{"hottest_files", list_hottest_files(attached, limit)},
-                   {"slowest_holders", list_slowest_holders(attached, limit)}};
-}
-
-AdminResult revoke_client(AttachedServer& attached, const AdminJson& arguments) {
-  const auto text = arguments.at("client_id").get<std::string>();
-  uint64_t client_id = 0;
-  if (!absl::SimpleHexAtoi(text, &client_id)) {
-    return tl::make_unexpected(fmt::format(
-        "client_id={} is not a hexadecimal number; `rangefs admin clients` lists the IDs", text));
-  }
-  const auto clients = attached.server.list_clients();
-  const auto client = std::find_if(clients.begin(), clients.end(), [&](const auto& candidate) {
-    return format_client_id(candidate.name.client_id) == fmt::format("{:016x}", client_id);
-  });
-  if (client == clients.end() || !attached.server.revoke_client(client->name.client_id)) {
-    return tl::make_unexpected(fmt::format("no client has client_id={}", text));
-  }
-  return append_client_columns(
-      {{"note",
-        "the client's requests are refused; its locks are released when it acknowledges "
-        "the loss or when its lease expires"},
-       {"locks", client->lock_count},
-       {"delegations", client->delegation_count}},
-      client->name);
+  AdminJson result;
+  add_hottest_files(result, attached, limit);
+  add_slowest_holders(result, attached, limit);
+  return result;
 }
 
 /// Starts the recalls, then waits for the returns without holding the server between polls.
@@ -264,10 +266,12 @@ AdminResult recall_subtree(const ServerSlot& slot, const AdminRequest& request) 
     if (!attached) return tl::make_unexpected(kNotServingMessage);
   }
 
+  PartyNamer namer;
   auto outstanding = AdminJson::array();
   for (const auto& [file_id, path] : *files) {
-    if (const auto delegation = attached->server.describe_file(file_id).delegation) {
-      outstanding.push_back(describe_delegation(path, *delegation));
+    for (const auto& delegation : attached->server.describe_file(file_id).delegations) {
+      if (delegation.recall_age)
+        outstanding.push_back(describe_delegation(path, delegation, namer));
     }
   }
   result["elapsed_seconds"] = to_seconds(BootClock::now() - start);
@@ -279,9 +283,9 @@ AdminResult recall_subtree(const ServerSlot& slot, const AdminRequest& request) 
 
 }  // namespace
 
-void add_state_commands(AdminService& service, const ServerSlot& slot) {
+void add_state_commands(const CommandRegistrar& register_command, const ServerSlot& slot) {
   const auto add_command = [&](const char* name, AdminAccess access, auto run) {
-    service.add_command(name, access, [&slot, run](const AdminRequest& request) -> AdminResult {
+    register_command(name, access, [&slot, run](const AdminRequest& request) -> AdminResult {
       if (!request.may_see_names) return tl::make_unexpected(kNamesHiddenMessage);
       const auto attached = slot.get_server();
       if (!attached) return tl::make_unexpected(kNotServingMessage);
@@ -293,10 +297,11 @@ void add_state_commands(AdminService& service, const ServerSlot& slot) {
   add_command("delegations", AdminAccess::kReadOnly, list_delegations);
   add_command("grace", AdminAccess::kReadOnly, describe_grace);
   add_command("contention", AdminAccess::kReadOnly, describe_contention);
-  add_command("revoke", AdminAccess::kPrivileged, revoke_client);
-  service.add_command("recall", AdminAccess::kPrivileged, [&slot](const AdminRequest& request) {
-    return recall_subtree(slot, request);
-  });
+  add_command("waits", AdminAccess::kReadOnly, list_waits);
+  register_command("revoke", AdminAccess::kPrivileged,
+                   [&slot](const AdminRequest& request) { return revoke_locks(slot, request); });
+  register_command("recall", AdminAccess::kPrivileged,
+                   [&slot](const AdminRequest& request) { return recall_subtree(slot, request); });
 }
 
 }  // namespace rangefs

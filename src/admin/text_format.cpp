@@ -70,8 +70,33 @@ std::string align_columns(const std::vector<TextRow>& rows) {
   return text;
 }
 
-/// The members of the first object are the columns.
+/// One line for each member. Adjacent members whose labels have the same first word share a line.
+std::string format_record(const AdminJson& object) {
+  std::vector<TextRow> lines;
+  for (const auto& [name, value] : object.items()) {
+    const std::string label = format_label(name);
+    const std::string text = format_value(name, value);
+    const size_t space_index = label.find(' ');
+    const std::string heading = label.substr(0, space_index) + ":";
+    const std::string entry =
+        space_index == std::string::npos ? text : label.substr(space_index + 1) + " " + text;
+    if (!lines.empty() && lines.back().front() == heading) {
+      lines.back().back() += ", " + entry;
+    } else {
+      lines.push_back({heading, entry});
+    }
+  }
+  return align_columns(lines);
+}
+
+/// The members of the first object are the columns. Too many for a terminal become records.
 std::string format_table(const AdminJson& objects) {
+  constexpr size_t kMaxColumnCount = 15;
+  if (objects.front().size() > kMaxColumnCount) {
+    TextRow records;
+    for (const auto& object : objects) records.push_back(format_record(object));
+    return fmt::to_string(fmt::join(records, "\n"));
+  }
   std::vector<TextRow> rows(1);
   for (const auto& column : objects.front().items()) {
     rows.front().push_back(absl::AsciiStrToUpper(format_label(column.key())));

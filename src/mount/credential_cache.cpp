@@ -12,7 +12,7 @@ client::Credentials CredentialCache::get_credentials(fuse_req_t request) {
   const fuse_ctx& context = *fuse_req_ctx(request);
   const auto [entry, is_new] = groups_.try_emplace({context.pid, context.uid, context.gid});
   if (is_new) entry->second = read_groups(context.pid);
-  return {context.uid, context.gid, entry->second};
+  return {context.uid, context.gid, entry->second, static_cast<uint32_t>(context.pid)};
 }
 
 }  // namespace rangefs::mount

@@ -9,6 +9,7 @@
 #include "mount/inode_table.h"
 #include "mount/interrupt_monitor.h"
 #include "mount/page_invalidator.h"
+#include "mount/process_fence.h"
 #include "mount/wal_index_registry.h"
 #include "rangefs/client.h"
 
@@ -51,6 +52,7 @@ class FileSystem {
 
   /// The session's user data must be a FileSystem.
   static fuse_lowlevel_ops get_operations();
+  ProcessFence& get_fence() { return fence_; }
 
  private:
   // lookup_operations.cpp
@@ -209,6 +211,7 @@ class FileSystem {
   DirectoryCache directory_cache_;
   HandleTable<OpenHandle> files_;
   HandleTable<DirectoryStream> directories_;
+  ProcessFence fence_{inodes_, invalidator_};
   InterruptMonitor interrupts_;
 };
 

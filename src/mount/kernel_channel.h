@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "mount/process_fence.h"
 #include "mount/reply_writer.h"
 
 namespace rangefs::mount {
@@ -14,7 +15,7 @@ namespace rangefs::mount {
 class KernelChannel {
  public:
   /// Construct after mounting and before the first request; destroy after the last reply.
-  explicit KernelChannel(fuse_session* session);
+  KernelChannel(fuse_session* session, ProcessFence& fence);
   ~KernelChannel();
 
   /// Replies to OPEN, or to CREATE if `entry` is not null. The file bypasses the page cache, which
@@ -30,6 +31,7 @@ class KernelChannel {
   fuse_session* session_;
   uint32_t kernel_minor_version_ = 0;  ///< Used only by the thread that handles INIT.
   std::atomic<bool> has_sent_init_reply_ = false;
+  ProcessFence& fence_;
   ReplyWriter writer_;
 };
 

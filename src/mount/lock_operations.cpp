@@ -66,9 +66,15 @@ void FileSystem::acquire_lock(fuse_req_t request, Inode* inode, OpenHandle& hand
                               const client::File& file, const client::LockRequest& lock) {
   const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kCancelOnSignal);
   ++handle.pending_lock_count;
-  const auto reply = [this, ticket, inode, &handle](const client::Result<client::Grantor>& result) {
+  const auto file_handle = reinterpret_cast<uint64_t>(&handle);
+  fence_.record_lock_request(file_handle, file, lock.owner);
+  const auto reply = [=, this, &handle,
+                      owner = lock.owner](const client::Result<client::Grantor>& result) {
     interrupts_.finish_request(ticket);
     --handle.pending_lock_count;
+    if (result && fence_.release_if_revoked(file_handle, owner)) {
+      return static_cast<void>(fuse_reply_err(ticket.request, EIO));
+    }
     if (result && inode != nullptr) return revalidate_files(ticket.request, *inode);
     fuse_reply_err(ticket.request, result ? 0 : client::get_errno(result.error()));
   };

@@ -35,6 +35,7 @@ void write_changes(Inode& inode, const client::File& file, std::vector<MappedFil
 void FileSystem::read_pages(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
                             fuse_file_info* info) {
   Inode& inode = inodes_.get_inode(node_id);
+  if (!fence_.may_read_pages(inode)) return static_cast<void>(fuse_reply_err(request, EIO));
   // Its stores could not be written back.
   if (files_.get_handle(info).access == client::Access::kReadWrite &&
       inode.read_write_files.has_lost_file()) {

@@ -93,6 +93,11 @@ tl::expected<void, std::string> run_mount(MountOptions options,
   options.client.on_event = [logger = spdlog::default_logger()](const client::Event& event) {
     log_event(*logger, event);
   };
+  // No process has a lock before the file system exists, or after the client has shut down.
+  std::atomic<ProcessFence*> fence = nullptr;
+  options.client.on_process_revoked = [&fence](uint32_t process_id) {
+    if (ProcessFence* current = fence) current->revoke_process(static_cast<pid_t>(process_id));
+  };
   const auto connection = client::Client::connect(options.client);
   if (!connection) return tl::make_unexpected(client::format_error(connection.error()));
   client::Client& client = **connection;
@@ -115,8 +120,9 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     if (fuse_session_mount(session.get(), options.mountpoint.c_str()) != 0) {
       return tl::make_unexpected(fmt::format("cannot mount at {}", options.mountpoint));
     }
-    channel.emplace(session.get());
+    channel.emplace(session.get(), file_system.get_fence());
     invalidator.start_thread(session.get());
+    fence = &file_system.get_fence();
     loop.start_thread(session.get());
     spdlog::info("mounted {} at {}", options.source, options.mountpoint);
     const ExitWatchdog watchdog(fuse_session_fd(session.get()));

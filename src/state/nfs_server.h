@@ -52,13 +52,20 @@ class NfsServer {
   /// when it acknowledges the loss, because until then it may grant locks locally.
   /// Returns false if `client_id` is unknown.
   bool revoke_client(uint64_t client_id);
+  /// Asks a mount to end the locks of one of its processes. If some remain after one lease, calls
+  /// `revoke_client`. Returns false if the client is unknown or cannot do that.
+  bool revoke_process(uint64_t client_id, uint32_t process_id);
+  /// Counts the process's lock owners that have locks at the server.
+  [[nodiscard]] size_t count_process_owners(uint64_t client_id, uint32_t process_id) const;
 
   [[nodiscard]] ServerStatistics get_statistics() const;
   [[nodiscard]] GraceReport get_grace_report() const;
   [[nodiscard]] FileReport describe_file(FileId file_id) const;
-  /// These three visit all state, one mutex at a time: call them off the event loops.
+  /// These visit all state, one mutex at a time: call them off the event loops.
   [[nodiscard]] std::vector<ClientReport> list_clients() const;
   [[nodiscard]] std::vector<DelegationReport> list_delegations(bool only_recalled) const;
+  [[nodiscard]] std::vector<CurrentWait> list_waits(TimePoint now,
+                                                    Duration min_duration = Duration::min()) const;
   /// Files with a lock request at the server, or with a parked request.
   [[nodiscard]] std::vector<FileActivity> list_file_activity() const;
 

@@ -75,11 +75,12 @@ FileReport NfsServer::describe_file(FileId file_id) const {
   }
   for (const HeldLock& lock : file->locks.list_locks()) {
     const LockOwner& owner = file->lock_owners.at(lock.owner);
-    report.locks.push_back({owner.holder->client->name, owner.name, lock.range, lock.kind});
+    report.locks.push_back(
+        {owner.holder->client->name, owner.name, lock.range, lock.kind, {}, owner.get_party().uid});
   }
   for (const LockWaiter& waiter : file->lock_waiters) {
     report.lock_waiters.push_back({waiter.client->name, waiter.owner, waiter.range, waiter.kind,
-                                   state_->get_lease_time() - waiter.start_lease_time});
+                                   state_->get_lease_time() - waiter.start_lease_time, waiter.uid});
   }
   for (const auto& compound : file->parked_compounds) {
     report.parked_clients.push_back(compound->get_client().name);

@@ -30,10 +30,15 @@ inline constexpr Features kFeatureDirectoryLeases = 1 << 12;
 /// The operations of call_types.h.
 inline constexpr Features kFeatureCallRecords = 1 << 4;
 
+/// REPORT_LOCAL_WAIT (admin_types.h).
+inline constexpr Features kFeatureLocalWaits = 1 << 14;
+/// CB_REVOKE_PROCESS (admin_types.h). Only a mount asks for it.
+inline constexpr Features kFeatureProcessRevocation = 1 << 15;
+
 /// All that this build implements.
-inline constexpr Features kAllFeatures = kFeatureRanges | kFeatureCallRecords | kFeatureManyGroups |
-                                         kFeatureProcesses | kFeatureReplacedFiles |
-                                         kFeatureDirectoryLeases;
+inline constexpr Features kAllFeatures =
+    kFeatureLocalWaits | kFeatureProcessRevocation | kFeatureRanges | kFeatureCallRecords |
+    kFeatureManyGroups | kFeatureProcesses | kFeatureReplacedFiles | kFeatureDirectoryLeases;
 
 /// Sent once for each client ID.
 struct ExtensionsArgs {

@@ -85,6 +85,7 @@ enum class Op : uint32_t {
   kReportWaits = 0x52460025,
   kSetDeadline = 0x52460026,
   kLeaseDirectory = 0x52460030,
+  kReportLocalWait = 0x52460040,
 };
 
 /// nfs_cb_opnum4 (RFC 8881 section 19.2.1).
@@ -98,6 +99,7 @@ enum class CallbackOp : uint32_t {
   kLastOfMinorVersion2 = 15,
   kIllegal = 10044,
   kRecallRange = 0x52460000,  ///< Private.
+  kRevokeProcess = 0x52460040,
 };
 
 /// `op` is an Op or a CallbackOp.

@@ -1,6 +1,8 @@
 """The live page in headless Chromium."""
 
+import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -8,11 +10,12 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import wait_until
+from harness import BUILD_DIRECTORY, SOURCE_DIRECTORY, run_program, wait_until
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
 MARKUP_NAME = "<img src=x onerror=alert(1)>&amp;"
+LONG_NAME = "Noviq_Holdings_International_consolidated_general_ledger_2027_Q1_v2.dat"
 
 
 @pytest.fixture
@@ -34,10 +37,10 @@ def browser(server):
 
 @pytest.fixture
 def paused_holder(server):
-    """A stopped process with a delegation of the file "paused"."""
+    """A stopped process with a delegation of the file LONG_NAME."""
     program = (
         f"import rangefs; client = rangefs.Client('{server.address}', name='desktop-7');"
-        "file = client.open('paused', 'x+'); print(flush=True); input()"
+        f"file = client.open('{LONG_NAME}', 'x+'); print(flush=True); input()"
     )
     pipe = subprocess.PIPE
     with subprocess.Popen([sys.executable, "-c", program], stdin=pipe, stdout=pipe) as process:
@@ -52,25 +55,96 @@ def get_text(browser, selector):
     return browser.execute_script("return document.querySelector(arguments[0]).innerText", selector)
 
 
-def test_page_follows_a_handoff(server, client, other_client, paused_holder, browser):
+@pytest.fixture
+def blocked_clerk(client, other_client, paused_holder):
+    """`other_client` waits for the stopped holder, and for a lock of `client`."""
     held = client.open(MARKUP_NAME, "x+").lock()
-    wait_until(lambda: "Delegations\n2" in get_text(browser, "#tiles"))
-    assert get_text(browser, "#state") == "serving"
-
     with ThreadPoolExecutor(2) as executor:
-        try:
-            executor.submit(other_client.open(MARKUP_NAME).lock)
-            executor.submit(other_client.open, "paused")
-            wait_until(lambda: f"/{MARKUP_NAME}\t1\t" in get_text(browser, "#hottest-files"))
-            wait_until(lambda: "desktop-7" in get_text(browser, "#slowest-holders"))
-            assert "desktop-7" in get_text(browser, "#slowest-holders tr:nth-child(2)")
-            wait_until(lambda: "recalls in progress: 1" in get_text(browser, "#handoff-chart"))
-        finally:
-            paused_holder.send_signal(signal.SIGCONT)
-            held.release()
-    wait_until(lambda: "Files handed over\n2" in get_text(browser, "#tiles"))
+        executor.submit(other_client.open, LONG_NAME)
+        executor.submit(other_client.open(MARKUP_NAME).lock)
+        yield
+        paused_holder.send_signal(signal.SIGCONT)
+        held.release()
+
+
+def count_rows(browser, selector):
+    return len(browser.find_elements("css selector", f"{selector} tr:has(td)"))
+
+
+def test_page_names_holders_and_waiters(browser, blocked_clerk):
+    wait_until(lambda: get_text(browser, "#state") == "serving, with a warning")
+    assert "rangefs admin waits" in get_text(browser, "#alerts")
+    wait_until(lambda: count_rows(browser, "#current-waits") == 2)
+    assert f"/{MARKUP_NAME}" in get_text(browser, "#current-waits")
+
+    browser.find_element("id", "search").send_keys("DESKTOP-7")
+    wait_until(lambda: count_rows(browser, "#current-waits") == 1)
+    row = get_text(browser, "#current-waits tr:has(td)")
+    assert f"second pid {os.getpid()}" in row
+    assert re.search(rf"/{LONG_NAME}.*desktop-7 pid \d+ on .*rangefs admin revoke \w+", row, re.S)
     assert browser.execute_script("return document.querySelectorAll('img, form').length") == 0
     assert [entry for entry in browser.get_log("browser") if entry["level"] == "SEVERE"] == []
+
+
+def test_refresh_keeps_a_selection(browser, blocked_clerk):
+    wait_until(lambda: count_rows(browser, "#current-waits") == 2)
+    selected = browser.execute_script(
+        "getSelection().selectAllChildren(document.querySelector('code'));"
+        "return getSelection().toString()"
+    )
+    wait_until(lambda: browser.find_elements("css selector", "#current-waits.frozen"))
+    assert browser.execute_script("return getSelection().toString()") == selected != ""
+
+
+def test_long_names_push_nothing_out_of_view(browser, blocked_clerk):
+    wait_until(lambda: count_rows(browser, "#hottest-files") == 2)
+    for width in (1280, 800, 390):
+        browser.execute_cdp_cmd(
+            "Emulation.setDeviceMetricsOverride",
+            {"width": width, "height": 800, "deviceScaleFactor": 1, "mobile": False},
+        )
+        hidden_texts = browser.execute_script(
+            "return [...document.querySelectorAll('td, th, dd, li')].filter((cell) =>"
+            "cell.getBoundingClientRect().right > arguments[0] ||"
+            "cell.scrollWidth > cell.clientWidth + 1).map((cell) => cell.innerText)",
+            width,
+        )
+        assert hidden_texts == [], width
+
+
+def test_list_says_that_it_is_cut(client, other_client, browser):
+    files = [user.open(f"{index}", "c+") for index in range(12) for user in (client, other_client)]
+    for file in files:
+        file.lock().release()
+    wait_until(lambda: "Showing 10 of 12" in get_text(browser, "#hottest-files"))
+
+
+def test_figures_agree_with_the_load_generator_and_survive_a_reload(server, browser):
+    overrides = "files.data_kib=8 close.batch_interface=library duration_seconds=5"
+    overrides += " close.start_seconds=1 close.duration_seconds=2 desktops.pause_seconds=2"
+    output = run_program(
+        BUILD_DIRECTORY / "rangefs-load",
+        *("run", SOURCE_DIRECTORY / "workloads/close.toml", "--server", server.address),
+        *("--scale", "0.01", "--quiet", "--json"),
+        *(word for override in overrides.split() for word in ("--set", override)),
+    )
+    summary = json.loads(output)
+    browser.refresh()
+    # After the timed work, the generator's audit recalls every delegation.
+    recall_count = summary["counters"]["recalls"] + summary["counters"]["delegated_at_end"]
+    wait_until(lambda: f"Recalls answered\n{recall_count:,}\n" in get_text(browser, "#tiles"))
+    handoff_count = server.run_admin("status")["waits"][1]["count"]
+    wait_until(lambda: f"waits: {handoff_count:,}," in get_text(browser, "#timeline-summary"))
+    longest_seconds = re.fullmatch(
+        r"Handoff waits: [\d,]+, from [\d:]{8} to [\d:]{8}\. The longest took ([\d.]+) s\.",
+        get_text(browser, "#timeline-summary"),
+    )[1]
+    # The generator counts the first request on each file, and the server also those behind it.
+    assert recall_count <= handoff_count <= 1.1 * recall_count
+    # The generator's wait starts earlier and ends later.
+    longest_ms = max(waits["max_ms"] for waits in summary["handoff"]["waits"].values())
+    assert 1 < float(longest_seconds) <= longest_ms / 1000 + 0.05
+    assert "have disconnected" in get_text(browser, "#slowest-holders")
 
 
 def test_page_marks_its_figures_when_the_server_stops(server, browser):

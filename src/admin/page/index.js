@@ -4,11 +4,14 @@
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
-const HISTORY_SECONDS = 600;
-const WINDOW_STEP_SECONDS = 40;
-const MAX_MISSING_CLIENT_ROWS = 20;
+const MAX_ROW_COUNT = 10;
+const MAX_WAIT_ROW_COUNT = 25;
+/** Seconds between the clock times of a chart. */
+const TICK_INTERVALS = [15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 14400, 21600, 43200];
+const CAUSE_TEXTS = {lock: "a lock", recall: "a recall", grace: "the grace period"};
 
-const samples = [];
+const searchInput = document.getElementById("search");
+const windowSelect = document.getElementById("window");
 
 function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
@@ -24,12 +27,16 @@ function createSvgElement(tag, attributes, ...children) {
   return element;
 }
 
-/** Leaves an unchanged element alone, so that a selection in it survives. */
+/** An element that holds selected text is left alone, and says so. */
 function setChildren(id, children) {
   const element = document.getElementById(id);
   const updated = element.cloneNode(false);
   updated.append(...children);
-  if (!updated.isEqualNode(element)) element.replaceChildren(...updated.childNodes);
+  const isChanged = !updated.isEqualNode(element);
+  const selection = getSelection();
+  const isSelected = !selection.isCollapsed && selection.containsNode(element, true);
+  element.classList.toggle("frozen", isChanged && isSelected);
+  if (isChanged && !isSelected) element.replaceChildren(...updated.childNodes);
 }
 
 function formatCount(count) {
@@ -43,11 +50,19 @@ function formatSeconds(seconds) {
   return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
 }
 
-async function callCommand(name) {
+function formatRate(rate) {
+  return rate.toLocaleString("en-US", {maximumFractionDigits: rate < 10 ? 2 : 0});
+}
+
+function formatClockTime(milliseconds, hasSeconds = true) {
+  return new Date(milliseconds).toLocaleTimeString("en-GB").slice(0, hasSeconds ? 8 : 5);
+}
+
+async function callCommand(name, commandArguments = {}) {
   const response = await fetch(`api/${name}`, {
     method: "POST",
     headers: {"Content-Type": "application/json"},
-    body: "{}",
+    body: JSON.stringify(commandArguments),
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });
   const reply = await response.json();
@@ -55,31 +70,83 @@ async function callCommand(name) {
   return reply.result;
 }
 
-/** Each column is [heading, member, formatter]; a column with a formatter is numeric. */
-function renderTable(id, columns, rows, emptyText) {
-  if (rows.length === 0) {
-    setChildren(id, [createElement("tr", "", createElement("td", "empty", emptyText))]);
-    return;
-  }
-  const createRow = (tag, getText) => createElement("tr", "", ...columns.map(
-      (column) => createElement(tag, column[2] ? "number" : "", getText(column))));
-  setChildren(id, [
-    createRow("th", ([heading]) => heading),
-    ...rows.map((row) => createRow("td", ([, member, format = String]) => format(row[member]))),
-  ]);
+function createTextColumn(heading, member) {
+  return {heading, getContent: (row) => row[member] ?? "–"};
 }
 
-/** Each series is [label, member of a sample]. */
-function renderChart(id, seriesList) {
-  const [width, height, left, top, bottom] = [600, 180, 56, 8, 160];
-  const largest = Math.max(
-      1, ...seriesList.flatMap(([, member]) => samples.map((sample) => sample[member])));
+function createNumberColumn(heading, member, format = formatCount) {
+  return {heading, className: "number", getContent: (row) => format(row[member])};
+}
+
+/** `rows` are the first of `totalCount`; `moreText` says where the others are. */
+function renderTable(id, columns, rows, {emptyText, totalCount = rows.length, moreText} = {}) {
+  if (rows.length === 0) {
+    setChildren(id, [createElement("p", "muted", emptyText)]);
+    return;
+  }
+  const createCell = (row, {heading, className, getContent}) => {
+    const cell = createElement("td", className, getContent(row));
+    cell.dataset.label = heading;
+    return cell;
+  };
+  const table = createElement(
+      "table", "",
+      createElement("tr", "", ...columns.map(
+          ({heading, className}) => createElement("th", className, heading))),
+      ...rows.map((row) => createElement(
+          "tr", "", ...columns.map((column) => createCell(row, column)))));
+  const note = `Showing ${rows.length} of ${formatCount(totalCount)}. ${moreText}`;
+  setChildren(id, totalCount > rows.length ? [table, createElement("p", "muted", note)] : [table]);
+}
+
+/** Two lines, of which the second is less important. */
+function createLines(first, second) {
+  return createElement(
+      "div", "", createElement("div", "", first), createElement("div", "muted", second));
+}
+
+function describeParty(wait, role) {
+  const [host, user, program, pid, address] =
+      ["host", "user", "program", "pid", "address"].map((name) => wait[`${role}_${name}`]);
+  if (!host && !address) return "–";
+  return createLines(
+      [program, pid && `pid ${pid}`, `on ${host || address}`].filter(Boolean).join(" "),
+      user ? `user ${user}` : "");
+}
+
+function describeTarget({path, offset, length, waits_for: cause}) {
+  const bytes = length === null ? `from byte ${offset}` : `${length} bytes at ${offset}`;
+  const range = offset === 0 && length === null ? "whole file" : bytes;
+  return createLines(path, `${range}; waits for ${CAUSE_TEXTS[cause]}`);
+}
+
+function renderCurrentWaits({waits, total, matching}) {
+  renderTable("current-waits", [
+    createNumberColumn("Waiting", "wait_seconds", formatSeconds),
+    {heading: "File", getContent: describeTarget},
+    {heading: "Waiter", getContent: (wait) => describeParty(wait, "waiter")},
+    {heading: "Holder", getContent: (wait) => describeParty(wait, "holder")},
+    {
+      heading: "What to do",
+      getContent: (wait) => createLines(createElement("code", "", wait.command), wait.advice),
+    },
+  ], waits, {
+    emptyText: total === 0 ? "Nobody waits." : `None of ${formatCount(total)} waits matches.`,
+    totalCount: matching,
+    moreText: "Search to find the others.",
+  });
+}
+
+/** Each series is [label, function of an interval]. Times are in milliseconds. */
+function renderChart(id, {intervals, startTime, endTime}, format, minimum, seriesList) {
+  const width = Math.max(240, document.getElementById(id).clientWidth);
+  const [height, left, right, top, bottom] = [130, 60, width - 4, 8, 110];
+  const maxima = seriesList.map(([, getValue]) => Math.max(0, ...intervals.map(getValue)));
+  const largest = Math.max(minimum, ...maxima);
   const magnitude = 10 ** Math.floor(Math.log10(largest));
   const axisMaximum = [2, 4, 6, 8, 10].find((step) => step * magnitude >= largest) * magnitude;
-  const latest = samples.at(-1);
-  const windowSeconds = WINDOW_STEP_SECONDS *
-      Math.max(1, Math.ceil((latest.time - samples[0].time) / WINDOW_STEP_SECONDS));
-  const getX = (age) => width - 4 - age / windowSeconds * (width - 4 - left);
+  const getX = (time) =>
+      left + Math.max(0, time - startTime) / (endTime - startTime) * (right - left);
   const getY = (value) => bottom - value / axisMaximum * (bottom - top);
 
   const svg = createSvgElement("svg", {
@@ -90,124 +157,189 @@ function renderChart(id, seriesList) {
   for (const value of [0, axisMaximum / 2, axisMaximum]) {
     const y = getY(value);
     svg.append(
-        createSvgElement("line", {x1: left, x2: width, y1: y, y2: y}),
-        createSvgElement("text", {x: left - 6, y: y + 4, "text-anchor": "end"}, formatCount(value)));
+        createSvgElement("line", {x1: left, x2: right, y1: y, y2: y}),
+        createSvgElement("text", {x: left - 6, y: y + 4, "text-anchor": "end"}, format(value)));
   }
-  for (let age = 0; age <= windowSeconds; age += windowSeconds / 4) {
-    svg.append(createSvgElement(
-        "text", {x: getX(age), y: height - 4, "text-anchor": age ? "middle" : "end"},
-        age ? `−${age} s` : "now"));
+  const tickInterval = 1000 * (TICK_INTERVALS.find(
+      (seconds) => getX(startTime + 1000 * seconds) - left >= 64) ?? TICK_INTERVALS.at(-1));
+  for (let time = Math.ceil(startTime / tickInterval) * tickInterval; getX(time) < width - 24;
+       time += tickInterval) {
+    const x = getX(time);
+    svg.append(
+        createSvgElement("line", {x1: x, x2: x, y1: top, y2: bottom + 3}),
+        createSvgElement("text", {x, y: height - 4, "text-anchor": "middle"},
+            formatClockTime(time, tickInterval < 60000)));
   }
-  const legends = seriesList.map(([label, member], index) => {
-    const points = samples.map(
-        (sample) => `${getX(latest.time - sample.time)},${getY(sample[member])}`);
+  const legends = seriesList.map(([label, getValue], index) => {
+    const points = intervals.map((row) => `${getX(Date.parse(row.time))},${getY(getValue(row))}`);
     svg.append(createSvgElement("polyline", {class: `series-${index}`, points: points.join(" ")}));
     return createElement(
-        "span", `legend series-${index}`, `━ ${label}: ${formatCount(latest[member])}`);
+        "span", `legend series-${index}`, `━ ${label}: maximum ${format(maxima[index])}`);
   });
   setChildren(id, [...legends, svg]);
 }
 
-function recordSample({uptime_seconds: time, current, totals}) {
-  const last = samples.at(-1);
-  const hasRestarted = last && (time <= last.time || totals.compounds < last.totals.compounds);
-  if (hasRestarted) samples.length = 0;
-  const previous = samples.at(-1);
-  const getRate = (name) =>
-      previous ? (totals[name] - previous.totals[name]) / (time - previous.time) : 0;
-  samples.push({
-    time,
-    totals,
-    delegations: current.delegations,
-    activeRecalls: current.active_recalls,
-    handoffRate: getRate("recalls_completed"),
-    lockRate: getRate("lock_requests"),
-    denialRate: getRate("locks_denied"),
-  });
-  while (samples[0].time < time - HISTORY_SECONDS) samples.shift();
+function summarizeHandoffs(intervals, intervalSeconds) {
+  const active = intervals.filter((row) => row.handoff_waits > 0);
+  if (active.length === 0) return "No handoff wait ended in this time.";
+  const count = active.reduce((sum, row) => sum + row.handoff_waits, 0);
+  const longest = Math.max(...active.map((row) => row.max_handoff_wait_seconds));
+  return `Handoff waits: ${formatCount(count)}, from ${
+      formatClockTime(Date.parse(active[0].time))} to ${
+      formatClockTime(Date.parse(active.at(-1).time) + 1000 * intervalSeconds)}. The longest took ${
+      formatSeconds(longest)}.`;
 }
 
-function renderState(state, alerts) {
-  const element = document.getElementById("state");
-  element.textContent = element.className = state;
-  document.querySelector("main").classList.toggle(
-      "stale", state === "unreachable" || state === "standby");
-  setChildren("alerts", alerts.map((text) => createElement("li", "", text)));
+function renderTimeline({intervals, interval_seconds: intervalSeconds}, windowSeconds) {
+  // The server's clock, which the browser's may not match.
+  const endTime = intervals.length > 0 ? Date.parse(intervals.at(-1).time) : Date.now();
+  const timeline = {intervals, startTime: endTime - 1000 * windowSeconds, endTime};
+  const getRate = (member) => (row) => row[member] / intervalSeconds;
+  setChildren("timeline-summary", [summarizeHandoffs(intervals, intervalSeconds)]);
+  renderChart("wait-chart", timeline, formatSeconds, 0.001, [
+    ["handoff", (row) => row.max_handoff_wait_seconds],
+    ["lock", (row) => row.max_lock_wait_seconds],
+    ["range", (row) => row.max_range_wait_seconds],
+    ["not ended", (row) => row.max_unfinished_wait_seconds],
+  ]);
+  renderChart("handoff-chart", timeline, formatRate, 1, [
+    ["handoff", getRate("handoff_waits")],
+    ["lock", getRate("lock_waits")],
+    ["range", getRate("range_waits")],
+  ]);
+  renderChart("delegation-chart", timeline, formatCount, 1, [["held", (row) => row.delegations]]);
+  renderChart("lock-chart", timeline, formatRate, 1, [["requests", getRate("lock_requests")]]);
 }
 
-function renderActivity(status, contention, grace) {
+function renderFigures({current, totals, waits}) {
   const tiles = [
-    ["Clients", status.current.clients],
-    ["Delegations", status.current.delegations],
-    ["Recalls in progress", status.current.active_recalls],
-    ["Files handed over", status.totals.recalls_completed],
-    ["Locks at the server", status.current.locks],
-    ["Waiting requests", status.current.waiting_requests],
-    ["Revocations", status.totals.revocations],
+    ["Clients", current.clients],
+    ["Delegations", current.delegations],
+    ["Range delegations", current.range_delegations],
+    ["Recalls in progress", current.active_recalls],
+    ["Recalls answered", totals.recalls_completed - totals.recalls_revoked],
+    ["Locks at the server", current.locks],
+    ["Clients revoked", totals.revocations],
   ];
   setChildren("tiles", tiles.map(([label, count]) => createElement(
       "div", "", createElement("dt", "", label), createElement("dd", "", formatCount(count)))));
+  renderTable("waits", [
+    createTextColumn("Wait", "kind"),
+    createNumberColumn("Count", "count"),
+    createNumberColumn("Mean", "mean_seconds", formatSeconds),
+    createNumberColumn("p50 at most", "p50_at_most_seconds", formatSeconds),
+    createNumberColumn("p99 at most", "p99_at_most_seconds", formatSeconds),
+    createNumberColumn("Maximum", "max_seconds", formatSeconds),
+  ], waits);
+}
 
-  recordSample(status);
-  renderChart("handoff-chart", [
-    ["delegations", "delegations"],
-    ["recalls in progress", "activeRecalls"],
-    ["handed over per second", "handoffRate"],
-  ]);
-  renderChart("lock-chart", [["per second", "lockRate"], ["denied per second", "denialRate"]]);
-
-  const clientColumns = [["Host", "host"], ["Client", "client_owner"]];
+function renderNames(status, contention, grace) {
+  const clientColumns =
+      [createTextColumn("Host", "host"), createTextColumn("Client", "client_owner")];
+  const missingClients = grace?.missing_clients ?? [];
   document.getElementById("grace-section").hidden = !grace;
-  renderTable("missing-clients", clientColumns,
-      grace?.missing_clients.slice(0, MAX_MISSING_CLIENT_ROWS) ?? [], "None.");
+  renderTable("missing-clients", clientColumns, missingClients.slice(0, MAX_ROW_COUNT), {
+    emptyText: "None.",
+    totalCount: missingClients.length,
+    moreText: "rangefs admin grace lists all.",
+  });
+  const moreText = "rangefs admin contention --limit N lists more.";
   renderTable("slowest-holders", [
     ...clientColumns,
-    ["Client ID", "client_id"],
-    ["Open recalls", "open_recalls", formatCount],
-    ["Oldest recall", "oldest_recall_seconds", formatSeconds],
-    ["Slowest return", "slowest_return_seconds", formatSeconds],
-    ["Silent for", "silent_seconds", formatSeconds],
-  ], contention.slowest_holders, "No client has had a delegation recalled.");
+    createTextColumn("Client ID", "client_id"),
+    createNumberColumn("Open recalls", "open_recalls"),
+    createNumberColumn("Oldest recall", "oldest_recall_seconds", formatSeconds),
+    createNumberColumn("Slowest return", "slowest_return_seconds", formatSeconds),
+    createNumberColumn("Silent for", "silent_seconds", formatSeconds),
+  ], contention.slowest_holders, {
+    emptyText: status.totals.recalls > 0 ? "The clients that had recalls have disconnected." :
+                                           "No delegation has been recalled.",
+    totalCount: contention.recalled_clients,
+    moreText,
+  });
   renderTable("hottest-files", [
-    ["File", "path"],
-    ["Waiters", "waiters", formatCount],
-    ["Conflicts", "conflicts", formatCount],
-    ["Lock requests", "lock_requests", formatCount],
-  ], contention.hottest_files, "No file is being locked at the server.");
-  renderTable("waits", [
-    ["Wait", "kind"],
-    ["Count", "count", formatCount],
-    ["Mean", "mean_seconds", formatSeconds],
-    ["p50 at most", "p50_at_most_seconds", formatSeconds],
-    ["p99 at most", "p99_at_most_seconds", formatSeconds],
-  ], status.waits, "");
+    createTextColumn("File", "path"),
+    createNumberColumn("Waiters", "waiters"),
+    createNumberColumn("Conflicts", "conflicts"),
+    createNumberColumn("Lock requests", "lock_requests"),
+  ], contention.hottest_files, {
+    emptyText: "No file is being locked at the server.",
+    totalCount: contention.active_files,
+    moreText,
+  });
 }
 
-async function refreshPage() {
-  try {
-    const status = await callCommand("status");
-    const alerts = [...status.problems];
-    if (status.state !== "standby") {
-      const grace = status.state === "grace" ? await callCommand("grace") : null;
-      renderActivity(status, await callCommand("contention"), grace);
-      if (status.current.overdue_recalls > 0) {
-        alerts.push(`Recalls unanswered for more than one lease: ${
-            formatCount(status.current.overdue_recalls)}.`);
-      }
-      if (grace) {
-        alerts.push(`Grace period: ${formatCount(grace.waiting_files)} files wait for ${
-            formatCount(grace.missing_clients.length)} of ${formatCount(grace.recorded_clients)
-            } clients, for at most ${formatSeconds(grace.remaining_seconds)}.`);
-      }
+function renderGroup(group) {
+  document.getElementById("group-section").hidden = !group;
+  if (!group) return;
+  renderTable("group", [
+    createTextColumn("Primary", "primary"),
+    createTextColumn("This member", "node"),
+    createNumberColumn("Epoch", "epoch"),
+  ], [group]);
+}
+
+/** The color depends only on the server's health. */
+function renderHealth({state, problems, warnings = []}) {
+  const element = document.getElementById("state");
+  const hasProblem = problems.length > 0;
+  element.className = hasProblem ? "bad" : warnings.length > 0 ? "warning" : "good";
+  element.textContent = state === "unreachable" || element.className === "good" ?
+      state : `${state}, with a ${hasProblem ? "problem" : "warning"}`;
+  document.querySelector("main").classList.toggle("stale", state === "unreachable");
+  setChildren("alerts", [
+    ...problems.map((text) => createElement("li", "bad", text)),
+    ...warnings.map((text) => createElement("li", "warning", text)),
+  ]);
+}
+
+function getNotice({state, shows_names: showsNames}) {
+  if (state === "standby") return "This server answers no clients. Waits are on the primary's page.";
+  return showsNames ? "" : "File and client names are hidden. To see them, add your user to " +
+                           "monitor_users in the server's settings, and reload them.";
+}
+
+async function renderPage() {
+  const status = await callCommand("status");
+  const isActive = status.state !== "standby";
+  renderHealth(status);
+  setChildren("server", [
+    `${location.host} · version ${status.version} · up ${formatSeconds(status.uptime_seconds)}`,
+  ]);
+  setChildren("notice", [getNotice(status)]);
+  document.getElementById("notice").hidden = !getNotice(status);
+  document.getElementById("activity").hidden = !isActive;
+  document.body.classList.toggle("hides-names", !status.shows_names);
+  renderGroup(isActive ? null : await callCommand("group").catch(() => null));
+  if (!isActive) return;
+
+  renderFigures(status);
+  const windowSeconds = Number(windowSelect.value);
+  renderTimeline(await callCommand("timeline", {window_seconds: windowSeconds}), windowSeconds);
+  if (!status.shows_names) return;
+  renderCurrentWaits(
+      await callCommand("waits", {search: searchInput.value, limit: MAX_WAIT_ROW_COUNT}));
+  renderNames(status, await callCommand("contention", {limit: MAX_ROW_COUNT}),
+      status.state === "grace" ? await callCommand("grace") : null);
+}
+
+/** Resolves after the poll interval, or as soon as a control changes. */
+function waitForNextPoll() {
+  return new Promise((resolve) => {
+    setTimeout(resolve, POLL_INTERVAL_MS);
+    searchInput.oninput = windowSelect.oninput = resolve;
+  });
+}
+
+async function pollServer() {
+  for (;;) {
+    try {
+      await renderPage();
+    } catch (error) {
+      renderHealth({state: "unreachable", problems: [`The figures are out of date: ${error.message}`]});
     }
-    setChildren("server", [
-      `${location.host} · version ${status.version} · up ${formatSeconds(status.uptime_seconds)}`,
-    ]);
-    renderState(status.state, alerts);
-  } catch (error) {
-    renderState("unreachable", [`The figures are out of date: ${error.message}`]);
+    await waitForNextPoll();
   }
-  setTimeout(refreshPage, POLL_INTERVAL_MS);
 }
 
-refreshPage();
+pollServer();

@@ -17,9 +17,12 @@ std::string get_owner_name(const CoreState& core, FileState& file, OwnerId owner
   }
   const auto& process_ids = file.locks.take_contents().process_ids;
   const auto entry = process_ids.find(owner);
-  return fmt::format("{}{} owner {:x}.{:x}", kProcessPrefix,
-                     entry == process_ids.end() ? core.options.process_id : entry->second,
-                     static_cast<uint64_t>(owner), file.serial);
+  const uint32_t process_id = entry == process_ids.end() ? core.options.process_id : entry->second;
+  return fmt::format("{}{} owner {:x}.{:x}{}", kProcessPrefix, process_id,
+                     static_cast<uint64_t>(owner), file.serial,
+                     process_id == core.options.process_id
+                         ? ""
+                         : nfs::format_process_details(core.effects.describe_process(process_id)));
 }
 
 OwnerState& get_or_add_owner(const CoreState& core, FileState& file, OwnerId owner) {

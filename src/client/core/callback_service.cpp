@@ -3,6 +3,7 @@
 #include "client/authority/delegation.h"
 #include "client/authority/range_delegation.h"
 #include "client/locking/lock_operation.h"
+#include "wire/admin_types.h"
 
 namespace rangefs::client {
 namespace {
@@ -61,6 +62,12 @@ class CallbackCompound {
       if (FileState* file = core_.find_file(args.filehandle)) {
         notify_lock_waiters(core_, *file, args.owner.name);
       }
+      return Status::kOk;
+    }
+    if (op == CallbackOp::kRevokeProcess && core_.options.may_revoke_processes) {
+      nfs::CallbackRevokeProcessArgs args;
+      if (!reader_(args)) return Status::kBadXdr;
+      core_.effects.revoke_process(args.process_id);
       return Status::kOk;
     }
     // A server whose CB_GETATTR or CB_RECALL_ANY fails recalls the delegations that it needs.

@@ -13,6 +13,7 @@
 #include "base/check.h"
 #include "client/driver/addresses.h"
 #include "client/driver/deadlock_detector.h"
+#include "client/driver/process_cache.h"
 #include "client/model/file_state.h"
 #include "client/session/errors.h"
 #include "net/socket.h"
@@ -75,6 +76,8 @@ CoreOptions make_core_options(const ClientOptions& options, const InstanceFile* 
   gethostname(host_name.data(), host_name.size() - 1);
   std::random_device device;
   const uint64_t instance_id = std::uniform_int_distribution<uint64_t>{}(device);
+  Credentials credentials = options.credentials.value_or(get_process_credentials());
+  credentials.process_id = 0;
   const std::string_view name =
       options.name.empty() ? program_invocation_short_name : options.name.c_str();
   const std::string token =
@@ -84,8 +87,9 @@ CoreOptions make_core_options(const ClientOptions& options, const InstanceFile* 
           .verifier = instance_id,
           .machine_name = host_name.data(),
           .process_id = static_cast<uint32_t>(getpid()),
-          .credentials = options.credentials.value_or(get_process_credentials()),
+          .credentials = std::move(credentials),
           .use_delegations = options.use_delegations,
+          .may_revoke_processes = options.on_process_revoked != nullptr,
           .serves_other_processes = options.serves_other_processes,
           .process_secret = get_process_secret(),
           .prove_death = InstanceFile::prove_death,
@@ -151,8 +155,16 @@ struct Driver::Channel final : CoreEffects {
     }
     core.handle_timer(now);
   }
+  void revoke_process(uint32_t process_id) override {
+    driver.defer_action(
+        [&options = driver.options_, process_id] { options.on_process_revoked(process_id); });
+  }
+  nfs::ProcessDescription describe_process(uint32_t process_id) override {
+    return processes.describe_process(process_id);
+  }
 
   Driver& driver;
+  ProcessCache processes;
   uint32_t index;
   Connector connector;
   std::thread connector_thread;

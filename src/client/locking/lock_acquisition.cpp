@@ -2,6 +2,7 @@
 
 #include "client/authority/delegation.h"
 #include "client/authority/range_delegation.h"
+#include "client/locking/local_wait_report.h"
 #include "client/locking/lock_limit.h"
 #include "client/locking/lock_operation.h"
 #include "client/locking/lock_requests.h"
@@ -42,6 +43,8 @@ class AcquireOperation final : public LockOperation {
       finish(Grantor::kLocal);
     } else if (!is_blocking_) {
       finish(tl::make_unexpected(Error{.code = ErrorCode::kWouldBlock}));
+    } else if (!std::exchange(has_waited_locally_, true)) {
+      report_local_wait(core_, open_->file, share(this));
     }
   }
 
@@ -346,6 +349,7 @@ class AcquireOperation final : public LockOperation {
   bool is_unbounded_ = false;
   std::optional<TimePoint> yield_deadline_;
   bool has_requested_ranges_ = false;
+  bool has_waited_locally_ = false;
   bool is_in_flight_ = false;
   bool is_read_encoded_ = false;
   bool is_withdrawal_pending_ = false;

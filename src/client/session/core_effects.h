@@ -7,6 +7,7 @@
 #include "base/time.h"
 #include "rangefs/error.h"
 #include "rangefs/types.h"
+#include "wire/process_names.h"
 
 namespace rangefs::client {
 
@@ -20,6 +21,10 @@ class CoreEffects {
   /// needed. The core is then disconnected, as after `handle_disconnect`.
   virtual void drop_connection() = 0;
   virtual void report_event(const Event& event) = 0;
+  /// Only with `CoreOptions::may_revoke_processes`.
+  virtual void revoke_process(uint32_t /*process_id*/) {}
+  /// The user and program of a process or thread of this host, if they are known.
+  virtual nfs::ProcessDescription describe_process(uint32_t process_id) { return {process_id}; }
   /// A lock call without a timeout has waited for long, and may be part of a deadlock.
   virtual void report_long_wait() {}
 };
@@ -34,6 +39,7 @@ struct CoreOptions {
   Credentials credentials;
   uint32_t group_index = 0;  ///< Copied into every Handle.
   bool use_delegations = true;
+  bool may_revoke_processes = false;
   bool serves_other_processes = false;
   uint64_t process_secret = 0;  ///< For REGISTER_PROCESS. If 0, that is not sent.
   /// Returns the instance token of the client with this public name, if it is proven dead. May be

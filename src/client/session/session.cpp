@@ -52,8 +52,13 @@ Session::Session(CoreContext& context, SessionListener& listener)
 
 EncodedCredentials Session::encode_credentials(const Caller& caller) const {
   if (!caller) return default_credentials_;
-  AuthSys body{
-      .machine_name = context_.options.machine_name, .uid = caller->uid, .gid = caller->gid};
+  std::string machine_name = context_.options.machine_name;
+  if (caller->process_id != 0) {
+    const auto process = context_.effects.describe_process(caller->process_id);
+    machine_name +=
+        " pid " + std::to_string(process.process_id) + nfs::format_process_details(process);
+  }
+  AuthSys body{.machine_name = machine_name, .uid = caller->uid, .gid = caller->gid};
   const size_t group_count = std::min(caller->groups.size(), AuthSys::kMaxGroupCount);
   body.groups.assign(caller->groups.begin(), caller->groups.begin() + group_count);
   CallCredentials credentials{encode_xdr(body)};

@@ -30,7 +30,9 @@ class Session::Negotiation : public Request {
 
   bool encode(nfs::CompoundBuilder& builder) override {
     const CoreOptions& options = session_.context_.options;
-    builder.add_operations(nfs::ExtensionsArgs{});
+    builder.add_operations(nfs::ExtensionsArgs{
+        nfs::kAllFeatures &
+        ~(session_.context_.options.may_revoke_processes ? 0 : nfs::kFeatureProcessRevocation)});
     if (options.process_secret == 0) return true;
     builder.add_operations(
         nfs::RegisterProcessArgs{options.process_secret, options.serves_other_processes});

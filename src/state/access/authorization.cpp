@@ -172,6 +172,7 @@ AccessLevel get_required_level(Op op) {
     case Op::kLockTransfer:
     case Op::kRangeReturn:
     case Op::kListChanges:
+    case Op::kReportLocalWait:
     case Op::kLockU:
     case Op::kCommit:
       return kNone;
@@ -222,7 +223,9 @@ Status authorize_operation(Compound& compound, const nfs::LockArgs& args) {
       require_access(compound, args.is_reclaim ? kNone : (is_shared ? kRead : kWrite));
   if (status == Status::kOk) return status;
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
-  const bool is_transfer = file->is_delegated_to(compound.get_client());
+  const Delegation* own = file->delegations.find_delegation(compound.get_client());
+  const bool is_transfer = own != nullptr && (own->kind == DelegationKind::kWrite ||
+                                              (own->kind == DelegationKind::kRead && is_shared));
   return is_transfer ? require_access(compound, kNone) : status;
 }
 

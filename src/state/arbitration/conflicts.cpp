@@ -31,6 +31,7 @@ void release_unopened_holders(EventContext& context, FileState& file) {
 Status wait_for_recall(Compound& compound, FileState& file, FileUse use, LockRange range) {
   EventContext& context = *compound.context;
   Client& client = compound.get_client();
+  continue_retried_wait(compound, file, use, range);
   bool must_wait = false;
   for (Delegation* delegation : file.delegations.find_conflicts(client, use, range)) {
     if (delegation->client != &client &&
@@ -40,10 +41,14 @@ Status wait_for_recall(Compound& compound, FileState& file, FileUse use, LockRan
     begin_recall(context, file, *delegation, range);
     if (delegation->recall->is_overdue) return Status::kIo;
     must_wait = true;
+    if (compound.wait_kind != WaitKind::kHandoff) {
+      compound.wait_kind =
+          delegation->kind == DelegationKind::kRanges ? WaitKind::kRange : WaitKind::kHandoff;
+    }
   }
   if (must_wait) {
     compound.has_waited_for_recall = true;
-    return park_on_file(compound, file, Status::kDelay);
+    return park_on_file(compound, file, Status::kDelay, use, range);
   }
   if (!file.reservations.empty()) file.reservations.erase(client.serial);
   return Status::kOk;
@@ -54,7 +59,9 @@ Status wait_for_grace_and_recall(Compound& compound, FileState& file, FileUse us
   const bool is_server_wide = compound.get_server().is_in_server_wide_grace;
   if ((is_server_wide || file.grace_count > 0) &&
       !is_delegated_use(file, compound.get_client(), use)) {
-    return is_server_wide ? Status::kGrace : park_on_file(compound, file, Status::kGrace);
+    if (is_server_wide) return Status::kGrace;
+    continue_retried_wait(compound, file, use, range);
+    return park_on_file(compound, file, Status::kGrace, use, range);
   }
   return wait_for_recall(compound, file, use, range);
 }

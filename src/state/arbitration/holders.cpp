@@ -6,6 +6,7 @@
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/locking/lock_queue.h"
 #include "state/locking/lock_states.h"
+#include "state/model/file_waits.h"
 #include "state/recovery/grace.h"
 #include "state/session/client_record.h"
 #include "state/session/leases.h"
@@ -77,6 +78,8 @@ NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file, const Fil
         std::max(holder->record_position,
                  record_client_file(compound.get_server(), client, file.id, access));
   }
+  holder->uid = compound.caller.uid;
+  holder->process = get_process_name(compound);
   compound.require_durable(holder->record_position);
   return holder;
 }

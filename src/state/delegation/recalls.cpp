@@ -177,6 +177,7 @@ void finish_recall(EventContext& context, FileState& file, Delegation& delegatio
   if (delegation.kind == DelegationKind::kRanges) return;
   const Duration duration = std::max(context.now - recall.ranges.front().start_time, Duration{});
   server.statistics.add(&ServerStatistics::recalls_completed);
+  if (delegation.client->is_revoked) server.statistics.add(&ServerStatistics::recalls_revoked);
   server.observer.record_wait(WaitKind::kRecall, duration);
   file.contention_time = server.get_lease_time();
   const std::scoped_lock lock{delegation.client->mutex};
@@ -268,7 +269,9 @@ DelegationReport describe_delegation(const ServerState& server, const FileState&
   DelegationReport report{.file_id = file.id,
                           .client = delegation.client->name,
                           .age = now - delegation.grant_time,
-                          .kind = delegation.kind};
+                          .kind = delegation.kind,
+                          .uid = delegation.holder->uid,
+                          .process = delegation.holder->process};
   if (delegation.recall) {
     report.recall_age = now - delegation.recall->ranges.front().start_lease_time;
     report.is_overdue = delegation.recall->is_overdue;

@@ -136,6 +136,7 @@ bool wait_for_lock(Compound& compound, FileState& file, WaiterPosition position,
                                             .deferral_end = now + get_yield_duration(oldest_age)});
   }
   LockWaiter& waiter = *position;
+  waiter.uid = compound.caller.uid;
   if (waiter.parked_compound && waiter.parked_compound.get() != &compound) return false;
   const bool is_parked = try_park(compound);
   waiter.parked_compound = is_parked ? compound.shared_from_this() : nullptr;

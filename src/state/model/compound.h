@@ -28,15 +28,15 @@ struct Compound : std::enable_shared_from_this<Compound> {
   bool has_full_access = true;                    ///< No client rule limits the caller.
   bool is_user_refused = false;          ///< The client's rule does not list the claimed user.
   const char* refusal_reason = nullptr;  ///< Set when a client rule refuses an operation.
-  std::string_view machine_name;         ///< Empty after a suspension.
-  TimePoint arrival_time;
+  std::string_view machine_name;
+  TimePoint arrival_time;  ///< Of the first attempt, if this is the retry of a wait.
 
   size_t request_size = 0;
   uint32_t minor_version = 0;
   uint32_t operation_count = 0;
   uint32_t operation_index = 0;
   std::string_view remaining_operations;
-  std::string retained_operations;  ///< Backs `remaining_operations` after a suspension.
+  std::string retained_operations;  ///< Backs the two views after a suspension.
 
   XdrWriter reply;
   size_t results_offset = 0;  ///< Of the COMPOUND4res in `reply`.
@@ -62,6 +62,7 @@ struct Compound : std::enable_shared_from_this<Compound> {
   std::atomic<bool> is_wait_cancelled = false;
   LeaseTime park_deadline = kNever;  ///< kNever until the compound is first parked.
   bool has_waited_for_recall = false;
+  std::optional<WaitKind> wait_kind;  ///< The reply ends a wait of this kind.
   /// The client is returning a recalled delegation, and needs this reply for its next step.
   bool is_step_of_return = false;
   size_t reserved_bytes = 0;

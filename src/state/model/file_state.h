@@ -56,6 +56,8 @@ struct Holder {
   /// The part of the file's counts that is the client's own, or has been reported to it.
   std::optional<AccessCounts> known_access_counts;
   uint32_t recorded_access = 0;  ///< The kShare* bits that the client may reclaim.
+  uint32_t uid = 0;              ///< These two describe the latest open, for administrators.
+  std::string process;
 };
 
 /// One byte-range map, shared by all the owner's lock stateids (RFC 8881 section 9.5).
@@ -63,6 +65,11 @@ struct LockOwner {
   Holder* holder = nullptr;
   std::string name;
   size_t stateid_count = 0;
+  std::optional<uint32_t> uid;  ///< Of the LOCK that created the owner.
+
+  [[nodiscard]] Party get_party() const {
+    return {holder->client->name, uid.value_or(holder->uid), name};
+  }
 };
 
 /// A blocking lock request. It keeps its position between the client's polls.
@@ -80,6 +87,25 @@ struct LockWaiter {
   /// Denied, and not yet asked whether it still waits. It keeps its priority until it has been.
   bool awaits_probe = false;
   std::shared_ptr<Compound> parked_compound;
+  uint32_t uid = 0;
+};
+
+/// A wait outside the lock queue: for a recall or the grace period, or for a lock inside a client.
+/// It only informs administrators.
+struct FileWait {
+  std::shared_ptr<Client> client;
+  uint32_t uid = 0;
+  std::string process;
+  WaitCause cause = WaitCause::kRecall;
+  FileUse use = FileUse::kMetadata;
+  LockRange range;
+  TimePoint start_time;
+  std::optional<WaitKind> kind;        ///< How the wait is counted, if at all.
+  const Compound* compound = nullptr;  ///< While it is parked.
+  // Otherwise the client was last heard at `last_time`, and has given up at `expiry`.
+  TimePoint last_time;
+  LeaseTime expiry = kNever;
+  std::string holding_owner;  ///< For a wait inside a client.
 };
 
 /// The locking state of one file. Exists only while it is needed. All fields are guarded by
@@ -111,6 +137,7 @@ struct FileState {
   uint64_t first_lock_client_serial = 0;
   std::unique_ptr<StalePageGuard> stale_pages;  ///< From the last return by a caching client.
   std::vector<std::shared_ptr<Compound>> parked_compounds;  ///< For a recall or the grace period.
+  std::vector<FileWait> waits;
   LeaseTime contention_time = LeaseTime::min();
   Duration holdoff{};
   /// By client serial: until when a client that was told to retry keeps others from being
@@ -145,7 +172,7 @@ struct FileState {
   }
   [[nodiscard]] bool is_idle() const {
     return holders.empty() && grace_count == 0 && parked_compounds.empty() &&
-           lock_waiters.empty() && reservations.empty();
+           lock_waiters.empty() && reservations.empty() && waits.empty();
   }
 };
 

@@ -7,6 +7,33 @@ using namespace std::chrono_literals;
 
 /// Linux waits up to 15 s before it retries after NFS4ERR_DELAY.
 constexpr Duration kRetryReservation = 20s;
+/// This project's client retries or reports again within a second.
+constexpr Duration kOwnClientWaitTimeout = 1500ms;
+/// Further waits that are not parked are not shown, and each of their retries counts.
+constexpr size_t kMaxWaitCount = 4096;
+
+void keep_wait(Compound& compound, FileState& file, FileWait wait) {
+  ServerState& server = compound.get_server();
+  wait.last_time = compound.context->now;
+  wait.expiry = server.get_lease_time() +
+                (wait.client->is_write_through ? kOwnClientWaitTimeout : kRetryReservation);
+  schedule_file_check(server, file, wait.expiry);
+  file.waits.push_back(std::move(wait));
+}
+
+/// Counts the waits whose clients have given up.
+void remove_expired_waits(ServerState& server, FileState& file) {
+  std::erase_if(file.waits, [&](const FileWait& wait) {
+    if (wait.expiry > server.get_lease_time()) {
+      schedule_file_check(server, file, wait.expiry);
+      return false;
+    }
+    if (wait.kind)
+      server.observer.record_wait(*wait.kind,
+                                  std::max(wait.last_time - wait.start_time, Duration{}));
+    return true;
+  });
+}
 
 void handle_file_timer(EventContext& context, FileState& file) {
   file.timer_deadline = kNever;
@@ -16,6 +43,7 @@ void handle_file_timer(EventContext& context, FileState& file) {
   for (const auto& [client_serial, end] : file.reservations) {
     schedule_file_check(context.server, file, end);
   }
+  remove_expired_waits(context.server, file);
   context.server.handlers.check_file(context, file);
 }
 
@@ -31,11 +59,25 @@ void schedule_file_check(ServerState& server, FileState& file, LeaseTime deadlin
   });
 }
 
-Status park_on_file(Compound& compound, FileState& file, Status retry_status) {
+Status park_on_file(Compound& compound, FileState& file, Status retry_status, FileUse use,
+                    LockRange range) {
+  FileWait wait{.client = compound.session->client,
+                .uid = compound.caller.uid,
+                .process = std::string{get_process_name(compound)},
+                .cause = retry_status == Status::kGrace ? WaitCause::kGrace : WaitCause::kRecall,
+                .use = use,
+                .range = range,
+                .start_time = compound.arrival_time};
   if (!try_park(compound)) {
+    if (file.waits.size() < kMaxWaitCount) {
+      wait.kind = std::exchange(compound.wait_kind, std::nullopt);
+      keep_wait(compound, file, std::move(wait));
+    }
     reserve_file(compound.get_server(), file, compound.get_client().serial, kRetryReservation);
     return retry_status;
   }
+  wait.compound = &compound;
+  file.waits.push_back(std::move(wait));
   file.parked_compounds.push_back(compound.shared_from_this());
   compound.progress.parked_file_id = file.id;
   return kSuspended;
@@ -45,7 +87,44 @@ void leave_parked_file(Compound& compound) {
   const FileId file_id = std::exchange(compound.progress.parked_file_id, 0);
   if (const LockedFile file = compound.get_server().files.lock_file_if_present(file_id)) {
     std::erase(file->parked_compounds, compound.shared_from_this());
+    std::erase_if(file->waits, [&](const FileWait& wait) { return wait.compound == &compound; });
   }
+}
+
+void continue_retried_wait(Compound& compound, FileState& file, FileUse use, LockRange range) {
+  if (file.waits.empty() || compound.wait_kind || compound.park_deadline != kNever) return;
+  const std::string_view process = get_process_name(compound);
+  const auto wait = std::ranges::find_if(file.waits, [&](const FileWait& other) {
+    return other.compound == nullptr && other.cause != WaitCause::kLock &&
+           other.client == compound.session->client && other.use == use && other.range == range &&
+           other.uid == compound.caller.uid && other.process == process;
+  });
+  if (wait == file.waits.end()) return;
+  compound.arrival_time = wait->start_time;
+  compound.wait_kind = wait->kind;
+  file.waits.erase(wait);
+}
+
+void record_local_wait(Compound& compound, FileState& file, const nfs::ReportLocalWaitArgs& args) {
+  const LockRange range{args.first_offset, args.last_offset};
+  std::erase_if(file.waits, [&](const FileWait& wait) {
+    return wait.cause == WaitCause::kLock && wait.client == compound.session->client &&
+           wait.range == range && wait.process == args.waiting_owner;
+  });
+  if (file.waits.size() >= kMaxWaitCount) return;
+  keep_wait(compound, file,
+            {.client = compound.session->client,
+             .uid = compound.caller.uid,
+             .process = std::string{args.waiting_owner},
+             .cause = WaitCause::kLock,
+             .range = range,
+             .start_time = compound.context->now - std::chrono::milliseconds{args.wait_ms},
+             .holding_owner = std::string{args.holding_owner}});
+}
+
+std::string_view get_process_name(const Compound& compound) {
+  const std::string_view name = compound.machine_name;
+  return name.substr(std::min(name.find(" pid "), name.size()));
 }
 
 void wake_parked_compounds(EventContext& context, FileState& file) {

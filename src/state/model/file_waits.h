@@ -4,6 +4,7 @@
 // the file's mutex.
 
 #include "state/model/compound.h"
+#include "wire/admin_types.h"
 
 namespace rangefs {
 
@@ -12,7 +13,17 @@ void schedule_file_check(ServerState& server, FileState& file, LeaseTime deadlin
 
 /// Parks the compound on `file`. If it may not wait, reserves the file for its retry and returns
 /// `retry_status`.
-Status park_on_file(Compound& compound, FileState& file, Status retry_status);
+Status park_on_file(Compound& compound, FileState& file, Status retry_status, FileUse use,
+                    LockRange range);
+
+/// If the compound is the retry of a request that `park_on_file` turned away, it continues that
+/// request's wait, so that the wait counts once.
+void continue_retried_wait(Compound& compound, FileState& file, FileUse use, LockRange range);
+
+void record_local_wait(Compound& compound, FileState& file, const nfs::ReportLocalWaitArgs& args);
+
+/// The part of the compound's machine name that describes the calling process, or nothing.
+std::string_view get_process_name(const Compound& compound);
 
 /// Takes a resumed compound off the list of the file that it was parked on. No mutex may be held.
 void leave_parked_file(Compound& compound);

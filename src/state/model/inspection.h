@@ -37,12 +37,21 @@ struct ClientReport {
   Duration longest_recall{};  ///< Among completed recalls.
 };
 
+/// Who holds or waits.
+struct Party {
+  ClientName client;
+  std::optional<uint32_t> uid;
+  /// A lock owner or machine name, which may name a process (wire/process_names.h).
+  std::string process;
+};
+
 struct LockReport {
   ClientName client;
   std::string owner;
   LockRange range;
   LockKind kind = LockKind::kShared;
   Duration wait{};  ///< For a waiter.
+  std::optional<uint32_t> uid;
 };
 
 enum class DelegationKind : uint8_t {
@@ -58,6 +67,21 @@ struct DelegationReport {
   DelegationKind kind = DelegationKind::kWrite;
   std::optional<Duration> recall_age;
   bool is_overdue = false;  ///< Recalled more than one lease ago.
+  uint32_t uid = 0;         ///< These two describe the client's latest open of the file.
+  std::string process;
+};
+
+enum class WaitCause : uint8_t { kLock, kRecall, kGrace };
+
+struct CurrentWait {
+  FileId file_id = 0;
+  WaitCause cause = WaitCause::kLock;
+  Duration duration{};  ///< Since the first request, through all its retries.
+  LockRange range;
+  Party waiter;
+  std::optional<Party> holder;  ///< One of those in the way.
+  bool is_holder_silent = false;
+  Duration remaining_time{};  ///< Of the holder's lease, or of the grace period.
 };
 
 struct FileReport {
@@ -101,6 +125,8 @@ struct GraceReport {
   X(delegations_returned, "Delegations returned")                                     \
   X(recalls, "Delegation recalls started")                                            \
   X(recalls_completed, "Recalls ended by a return or a revocation")                   \
+  X(local_wait_reports, "Reports of a wait for a lock inside a client")               \
+  X(recalls_revoked, "Recalls ended by a revocation")                                 \
   X(recalls_racing_grant, "Recalls started before the granting request was answered") \
   X(range_grants, "Requests for range delegations that were granted")                 \
   X(range_refusals, "Requests for range delegations that were refused")               \
@@ -132,9 +158,11 @@ struct ServerStatistics {
 
 enum class WaitKind : uint8_t {
   kRecall,   ///< From the start of a recall to the return or revocation.
-  kHandoff,  ///< From the arrival of a request that waited for a recall to its reply.
+  kHandoff,  ///< From the first attempt of a request that waited for a whole file to its reply.
   kLock,     ///< From the first conflict of a blocking lock request to its grant.
+  kRange,    ///< Like kHandoff, for a request that waited only for ranges.
 };
+inline constexpr size_t kWaitKindCount = 4;
 
 enum class RevocationReason : uint8_t {
   kLeaseExpired,

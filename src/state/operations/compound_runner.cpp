@@ -136,9 +136,12 @@ Status execute_next_operation(Compound& compound) {
 /// Returns false if the compound was woken in the meantime and must continue.
 bool suspend_compound(Compound& compound) {
   if (compound.retained_operations.empty()) {
-    compound.retained_operations = compound.remaining_operations;
-    compound.remaining_operations = compound.retained_operations;
-    compound.machine_name = {};
+    const size_t size = compound.remaining_operations.size();
+    compound.retained_operations.reserve(size + compound.machine_name.size());
+    compound.retained_operations.append(compound.remaining_operations)
+        .append(compound.machine_name);
+    compound.remaining_operations = std::string_view{compound.retained_operations}.substr(0, size);
+    compound.machine_name = std::string_view{compound.retained_operations}.substr(size);
   }
   RunState expected = RunState::kRunning;
   return compound.run_state.compare_exchange_strong(expected, RunState::kSuspended);
@@ -156,8 +159,8 @@ void complete_compound(EventContext& context, Compound& compound) {
     compound.get_client().reserved_bytes -= compound.reserved_bytes;
     context.server.reserved_bytes -= compound.reserved_bytes;
   }
-  if (compound.has_waited_for_recall) {
-    context.server.observer.record_wait(WaitKind::kHandoff,
+  if (compound.wait_kind) {
+    context.server.observer.record_wait(*compound.wait_kind,
                                         std::max(context.now - compound.arrival_time, Duration{}));
   }
   if (compound.is_step_of_return) compound.connection->prioritize_next_record();

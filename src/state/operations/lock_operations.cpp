@@ -162,6 +162,7 @@ Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
       is_new_owner ? update_lock_state(*file, *state.holder, *state.open, owner, lock.owner)
                    : *state.lock;
   lock.owner = lock_state.owner_id;
+  if (is_new_owner) file->lock_owners.at(lock.owner).uid = compound.caller.uid;
   const bool may_unblock = lock.kind == LockKind::kShared && !file->lock_waiters.empty();
   // The lock may be a downgrade, or block a writer to which other waiters have yielded.
   const bool may_unblock_others =

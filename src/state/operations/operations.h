@@ -5,6 +5,7 @@
 // the second group also have a current filehandle that is not a referral.
 
 #include "state/model/compound.h"
+#include "wire/admin_types.h"
 #include "wire/call_types.h"
 #include "wire/directory_lease_types.h"
 #include "wire/extensions.h"
@@ -68,6 +69,7 @@ namespace rangefs {
   X(ListChangesArgs)                  \
   X(DelegReturnArgs)                  \
   X(LockArgs)                         \
+  X(ReportLocalWaitArgs)              \
   X(LockTArgs)                        \
   X(LockUArgs)                        \
   X(ListBlockersArgs)                 \

@@ -1,0 +1,104 @@
+#include "admin/wait_command.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include "admin/party_names.h"
+#include "admin/report_json.h"
+
+namespace rangefs {
+namespace {
+
+/// Indexed by WaitCause.
+constexpr std::array kCauseNames{"lock", "recall", "grace"};
+
+void append_party_columns(AdminJson& row, const std::string& role, const Party& party,
+                          const PartyName& name) {
+  row[role + "_host"] = name.host;
+  row[role + "_user"] = name.user;
+  row[role + "_program"] = name.program;
+  row[role + "_pid"] = name.process_id == 0 ? AdminJson{} : AdminJson(name.process_id);
+  row[role + "_address"] = party.client.address;
+}
+
+std::string get_advice(const CurrentWait& wait, const PartyName& holder) {
+  const double remaining_seconds = to_seconds(wait.remaining_time);
+  if (wait.cause == WaitCause::kGrace) {
+    return fmt::format("A client has not returned since the restart. Start it, or wait {:.0f} s.",
+                       remaining_seconds);
+  }
+  if (!wait.holder) return "An earlier waiter goes first.";
+  if (wait.is_holder_silent) {
+    return fmt::format(
+        "The holder{} is silent. Reconnect its host{}; otherwise its lease ends in {:.0f} s. "
+        "Revoking it is no faster.",
+        holder.is_behind_mount ? "'s mount" : "",
+        holder.client_process_id == 0
+            ? ""
+            : fmt::format(", or run `kill -CONT {}` there", holder.client_process_id),
+        remaining_seconds);
+  }
+  return holder.is_behind_mount && wait.cause == WaitCause::kLock
+             ? "Let the program finish, or end its locks. Other programs on its mount continue."
+             : "Let the holder finish, or end all its locks.";
+}
+
+AdminJson describe_wait(const CurrentWait& wait, const std::string& path, PartyNamer& namer) {
+  AdminJson row{{"wait_seconds", to_seconds(wait.duration)}, {"path", path}};
+  row = append_range_columns(std::move(row), wait.range);
+  row["waits_for"] = kCauseNames.at(static_cast<size_t>(wait.cause));
+  append_party_columns(row, "waiter", wait.waiter, namer.name_party(wait.waiter));
+  const Party holder = wait.holder.value_or(Party{});
+  const PartyName holder_name = namer.name_party(holder);
+  append_party_columns(row, "holder", holder, holder_name);
+  row["advice"] = get_advice(wait, holder_name);
+  if (holder.client.client_id == 0) {
+    row["command"] = wait.cause == WaitCause::kGrace ? "rangefs admin grace" : "";
+    return row;
+  }
+  // Only a mount that is running can end the locks of one program.
+  const bool has_process = holder_name.is_behind_mount && wait.cause == WaitCause::kLock;
+  row["command"] =
+      fmt::format("rangefs admin revoke {}{}", format_client_id(holder.client.client_id),
+                  has_process ? fmt::format(" --pid {}", holder_name.process_id) : "");
+  return row;
+}
+
+bool contains_words(const AdminJson& row, const std::vector<std::string>& words) {
+  std::string text;
+  for (const auto& [name, value] : row.items()) {
+    if (name == "advice" || name == "wait_seconds" || name == "command" || value.is_null())
+      continue;
+    text += (value.is_string() ? value.get<std::string>() : value.dump()) + '\n';
+  }
+  absl::AsciiStrToLower(&text);
+  return std::ranges::all_of(
+      words, [&](const auto& word) { return text.find(word) != std::string::npos; });
+}
+
+}  // namespace
+
+AdminResult list_waits(AttachedServer& attached, const AdminJson& arguments) {
+  const size_t limit = arguments.value("limit", size_t{50});
+  const std::vector<std::string> words = absl::StrSplit(
+      absl::AsciiStrToLower(arguments.value("search", "")), ' ', absl::SkipWhitespace());
+  auto waits = attached.server.list_waits(BootClock::now());
+  std::ranges::stable_sort(waits, std::greater{}, &CurrentWait::duration);
+
+  PartyNamer namer;
+  auto rows = AdminJson::array();
+  size_t match_count = words.empty() ? waits.size() : 0;
+  for (const CurrentWait& wait : waits) {
+    if (words.empty() && rows.size() == limit) break;
+    AdminJson row = describe_wait(wait, find_path(attached.store, wait.file_id), namer);
+    if (!words.empty()) {
+      if (!contains_words(row, words)) continue;
+      ++match_count;
+    }
+    if (rows.size() < limit) rows.push_back(std::move(row));
+  }
+  return AdminJson{{"total", waits.size()}, {"matching", match_count}, {"waits", std::move(rows)}};
+}
+
+}  // namespace rangefs

@@ -1,0 +1,226 @@
+#include "mount/process_fence.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/syscall.h>
+
+#include <csignal>
+
+#include "base/process_status.h"
+#include "mount/thread_status.h"
+
+namespace rangefs::mount {
+namespace {
+
+template <typename Arguments>
+const Arguments& get_arguments(const fuse_in_header& header) {
+  return *reinterpret_cast<const Arguments*>(&header + 1);
+}
+
+/// The open file description through which the request reads, changes or locks; otherwise 0.
+uint64_t get_file_handle(const fuse_in_header& header) {
+  switch (header.opcode) {
+    case FUSE_SETATTR: {
+      const auto& arguments = get_arguments<fuse_setattr_in>(header);
+      return (arguments.valid & FATTR_FH) != 0 ? arguments.fh : 0;
+    }
+    case FUSE_READ:
+    case FUSE_WRITE:
+    case FUSE_FSYNC:
+    case FUSE_FALLOCATE:
+    case FUSE_SETLK:
+    case FUSE_SETLKW:
+      return get_arguments<uint64_t>(header);
+    default:
+      return 0;
+  }
+}
+
+/// The request gives something up, has no reply, or writes back pages for any process.
+bool is_always_admitted(const fuse_in_header& header) {
+  switch (header.opcode) {
+    case FUSE_SETLK:
+    case FUSE_SETLKW:
+      return get_arguments<fuse_lk_in>(header).lk.type == F_UNLCK;
+    case FUSE_WRITE:
+      return (get_arguments<fuse_write_in>(header).write_flags & FUSE_WRITE_CACHE) != 0;
+    case FUSE_FLUSH:
+    case FUSE_RELEASE:
+    case FUSE_RELEASEDIR:
+    case FUSE_FORGET:
+    case FUSE_BATCH_FORGET:
+    case FUSE_INTERRUPT:
+    case FUSE_DESTROY:
+      return true;
+    default:
+      return false;
+  }
+}
+
+bool is_change(const fuse_in_header& header) {
+  switch (header.opcode) {
+    case FUSE_OPEN:
+      return (get_arguments<fuse_open_in>(header).flags & O_TRUNC) != 0;
+    case FUSE_WRITE:
+    case FUSE_SETATTR:
+    case FUSE_FALLOCATE:
+    case FUSE_CREATE:
+    case FUSE_MKNOD:
+    case FUSE_MKDIR:
+    case FUSE_SYMLINK:
+    case FUSE_LINK:
+    case FUSE_UNLINK:
+    case FUSE_RMDIR:
+    case FUSE_RENAME:
+    case FUSE_RENAME2:
+      return true;
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+bool ProcessFence::Fence::has_thread(pid_t thread_id) const {
+  return process && thread_id > 0 && (tgkill(process_id, thread_id, 0) == 0 || errno == EPERM);
+}
+
+void ProcessFence::remove_finished_fences() {
+  std::erase_if(fences_, [](Fence& fence) {
+    if (pollfd entry{fence.process.get(), POLLIN, 0}; poll(&entry, 1, 0) > 0) fence.process.reset();
+    return !fence.process && fence.file_handles.empty();
+  });
+}
+
+void ProcessFence::forget_lockers(const fuse_in_header& header) {
+  if (header.opcode != FUSE_RELEASE && header.opcode != FUSE_FLUSH) return;
+  const auto file_handle = get_arguments<uint64_t>(header);
+  const auto lockers = lockers_.find(file_handle);
+  if (lockers == lockers_.end()) return;
+  if (header.opcode == FUSE_RELEASE) {
+    lockers_.erase(lockers);
+    for (Fence& fence : fences_) fence.file_handles.erase(file_handle);
+  } else {
+    lockers->second.erase(get_arguments<fuse_flush_in>(header).lock_owner);
+  }
+}
+
+bool ProcessFence::admit_request(const fuse_in_header& header) {
+  const auto thread_id = static_cast<pid_t>(header.pid);
+  const uint64_t file_handle = get_file_handle(header);
+  const std::lock_guard lock{mutex_};
+  forget_lockers(header);
+  remove_finished_fences();
+  if (is_always_admitted(header)) return true;
+  if (std::ranges::any_of(fences_, [&](const Fence& fence) {
+        return fence.file_handles.contains(file_handle) || fence.has_thread(thread_id);
+      })) {
+    return false;
+  }
+  if (is_change(header)) pending_changes_[header.unique] = {thread_id, file_handle};
+  return true;
+}
+
+void ProcessFence::finish_request(uint64_t unique_id) {
+  std::unique_lock lock{mutex_};
+  // Its waiters run when it is destroyed.
+  const auto change = pending_changes_.extract(unique_id);
+  lock.unlock();
+}
+
+void ProcessFence::record_lock_request(uint64_t file_handle, const client::File& file,
+                                       client::LockOwner owner) {
+  const auto thread_id = static_cast<pid_t>(owner.process_id);
+  const std::lock_guard lock{mutex_};
+  const auto [entry, is_new] = lockers_[file_handle].try_emplace(owner.id, file, thread_id);
+  // The request may have been admitted just before its process was revoked.
+  for (Fence& fence : fences_) {
+    if (!is_new || !fence.has_thread(thread_id)) continue;
+    entry->second.is_revoked = true;
+    fence.file_handles.insert(file_handle);
+  }
+}
+
+bool ProcessFence::release_if_revoked(uint64_t file_handle, client::LockOwner owner) {
+  std::unique_lock lock{mutex_};
+  if (fences_.empty()) return false;
+  const auto& lockers = lockers_[file_handle];
+  const auto locker = lockers.find(owner.id);
+  if (locker == lockers.end() || !locker->second.is_revoked) return false;
+  // The owner's earlier locks must outlast the steps of its revocation.
+  const auto release = locker->second.release.lock();
+  const client::File file = locker->second.file;
+  lock.unlock();
+  if (!release) file.unlock_all_async(owner, [](const client::Result<void>& /*result*/) {});
+  return true;
+}
+
+bool ProcessFence::may_read_pages(const Inode& inode) {
+  const std::lock_guard lock{mutex_};
+  return std::ranges::none_of(fences_, [&](const Fence& fence) {
+    return fence.mapped_inode_numbers.contains(inode.inode_number);
+  });
+}
+
+bool ProcessFence::drop_mappings(pid_t process_id) {
+  const auto mapped_numbers = list_shared_mappings(process_id);
+  absl::flat_hash_set<ino_t> numbers;
+  if (mapped_numbers) numbers.insert(mapped_numbers->begin(), mapped_numbers->end());
+  std::unique_lock lock{mutex_};
+  for (Fence& fence : fences_) {
+    if (fence.process_id != process_id) continue;
+    if (!mapped_numbers) {
+      if (fence.process) return false;  // Nothing shows that it has no mapping.
+      continue;
+    }
+    fence.mapped_inode_numbers = numbers;
+  }
+  lock.unlock();
+  return std::ranges::all_of(inodes_.list_mapped_inodes(), [&](const auto& inode) {
+    if (!numbers.contains(inode->inode_number)) return true;
+    // The process still has its locks, so what it has stored so far may be written back.
+    const bool is_dropped = invalidator_.invalidate_pages(inode->node_id, *inode->mapped_file);
+    inode->mapped_file->clear_failures();
+    return is_dropped;
+  });
+}
+
+void ProcessFence::revoke_process(pid_t named_id) {
+  // The lock owner of a flock names a thread.
+  const auto status = read_process_status(named_id);
+  const pid_t process_id = status ? status->process_id : named_id;
+  spdlog::error("the administrator has ended the locks of process {}; its calls fail with EIO",
+                process_id);
+  const auto owners = std::make_shared<std::vector<std::pair<client::File, uint64_t>>>();
+  // Without the release, the server revokes the whole mount after one lease.
+  const auto release = std::make_shared<CompletionGroup>([owners](int error_number) {
+    if (error_number != 0) return;
+    for (const auto& [file, owner_id] : *owners) {
+      file.unlock_all_async({owner_id}, [](const client::Result<void>& /*result*/) {});
+    }
+  });
+  std::unique_lock lock{mutex_};
+  Fence& fence = fences_.emplace_back(
+      process_id, UniqueFd{static_cast<int>(syscall(SYS_pidfd_open, process_id, 0))});
+  for (auto& [file_handle, lockers] : lockers_) {
+    for (auto& [owner_id, locker] : lockers) {
+      if (locker.thread_id != named_id && !fence.has_thread(locker.thread_id)) continue;
+      locker.is_revoked = true;
+      locker.release = release;
+      fence.file_handles.insert(file_handle);
+      owners->emplace_back(locker.file, owner_id);
+    }
+  }
+  for (auto& [unique_id, change] : pending_changes_) {
+    if (fence.file_handles.contains(change.file_handle) || fence.has_thread(change.thread_id)) {
+      change.waiters.push_back(release);
+    }
+  }
+  lock.unlock();
+  invalidator_.run_task(
+      [this, process_id] { return drop_mappings(process_id); },
+      [release](bool is_dropped) { release->record_error(is_dropped ? 0 : EIO); });
+}
+
+}  // namespace rangefs::mount

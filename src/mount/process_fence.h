@@ -1,0 +1,81 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <linux/fuse.h>
+
+#include <list>
+
+#include "base/unique_fd.h"
+#include "mount/completion_group.h"
+#include "mount/inode_table.h"
+#include "mount/page_invalidator.h"
+
+namespace rangefs::mount {
+
+/// Ends the locks of one process, as `rangefs admin revoke --pid` asks. The locks are released only
+/// after the process can change nothing any more:
+///
+/// 1. Its requests fail with EIO until it exits, and so do everyone's requests on the open file
+///    descriptions through which it has locked. Unlocks and closes still work.
+/// 2. The files that it maps for writing lose their cached pages, and get no new ones. All mappings
+///    of a file share its pages, so they all get SIGBUS.
+/// 3. Its changes in flight finish.
+///
+/// Thread-safe. See journal/finding-a-hang.md.
+class ProcessFence {
+ public:
+  ProcessFence(InodeTable& inodes, PageInvalidator& invalidator)
+      : inodes_(inodes), invalidator_(invalidator) {}
+
+  /// Returns at once.
+  void revoke_process(pid_t process_id);
+
+  /// For each request, whose arguments follow `header`. False means that it must fail with EIO.
+  [[nodiscard]] bool admit_request(const fuse_in_header& header);
+  /// For each reply.
+  void finish_request(uint64_t unique_id);
+
+  /// Call before requesting a lock through the open file description `file_handle`.
+  void record_lock_request(uint64_t file_handle, const client::File& file, client::LockOwner owner);
+  /// For a lock that was just granted. True means that it is being released, and the call must
+  /// fail.
+  [[nodiscard]] bool release_if_revoked(uint64_t file_handle, client::LockOwner owner);
+  [[nodiscard]] bool may_read_pages(const Inode& inode);
+
+ private:
+  struct Fence {
+    pid_t process_id = 0;
+    UniqueFd process;  ///< A pidfd; closed once the process has exited.
+    absl::flat_hash_set<uint64_t> file_handles;
+    absl::flat_hash_set<ino_t> mapped_inode_numbers;
+
+    [[nodiscard]] bool has_thread(pid_t thread_id) const;
+  };
+  struct Locker {
+    client::File file;
+    pid_t thread_id = 0;
+    bool is_revoked = false;
+    std::weak_ptr<CompletionGroup> release;  ///< Releases the owner's locks when it ends.
+  };
+  struct PendingChange {
+    pid_t thread_id = 0;
+    uint64_t file_handle = 0;
+    std::vector<std::shared_ptr<CompletionGroup>> waiters;
+  };
+
+  bool drop_mappings(pid_t process_id);
+  /// These require `mutex_`.
+  void remove_finished_fences();
+  void forget_lockers(const fuse_in_header& header);
+
+  InodeTable& inodes_;
+  PageInvalidator& invalidator_;
+  std::mutex mutex_;
+  std::list<Fence> fences_;
+  /// By open file description and lock owner.
+  absl::flat_hash_map<uint64_t, absl::flat_hash_map<uint64_t, Locker>> lockers_;
+  absl::flat_hash_map<uint64_t, PendingChange> pending_changes_;  ///< By request.
+};
+
+}  // namespace rangefs::mount

@@ -1,0 +1,169 @@
+// The methods of NfsServer that find and end waits.
+
+#include "state/locking/lock_queue.h"
+#include "state/nfs_server.h"
+#include "state/session/callbacks.h"
+#include "state/session/leases.h"
+#include "wire/admin_types.h"
+#include "wire/extensions.h"
+#include "wire/process_names.h"
+
+namespace rangefs {
+namespace {
+
+constexpr Duration kRevocationResendInterval = std::chrono::seconds{1};
+
+void set_holder(CurrentWait& wait, Party party, Client& client, LeaseTime now,
+                Duration min_silence) {
+  wait.holder = std::move(party);
+  const std::scoped_lock lock{client.mutex};
+  wait.is_holder_silent = client.executing_count == 0 && now - client.contact_time >= min_silence;
+  wait.remaining_time = std::max(client.lease_expiry.load() - now, Duration{});
+}
+
+CurrentWait describe_lock_wait(const ServerState& server, const FileState& file,
+                               const LockWaiter& waiter, TimePoint now) {
+  CurrentWait wait{.file_id = file.id,
+                   .duration = now - waiter.start_time,
+                   .range = waiter.range,
+                   .waiter = {waiter.client->name, waiter.uid, waiter.owner}};
+  const OwnerId owner_id = find_owner_id(file, *waiter.client, waiter.owner);
+  if (const auto conflict = file.locks.find_conflict({owner_id, waiter.range, waiter.kind})) {
+    const LockOwner& owner = file.lock_owners.at(conflict->owner);
+    // An idle client renews its lease three times a lease.
+    set_holder(wait, owner.get_party(), *owner.holder->client, server.get_lease_time(),
+               Duration{server.options.lease} / 2);
+  }
+  return wait;
+}
+
+/// Empty if the wait is over, although its request has not come back yet.
+std::optional<CurrentWait> describe_file_wait(const ServerState& server, const FileState& file,
+                                              const FileWait& entry, TimePoint now) {
+  CurrentWait wait{.file_id = file.id,
+                   .cause = entry.cause,
+                   .duration = now - entry.start_time,
+                   .range = entry.range,
+                   .waiter = {entry.client->name, entry.uid, entry.process}};
+  if (entry.cause == WaitCause::kGrace) {
+    return file.grace_count > 0 ? std::optional{wait} : std::nullopt;
+  }
+  if (entry.cause == WaitCause::kLock) {
+    if (file.delegations.find_delegation(*entry.client) == nullptr) return std::nullopt;
+    wait.holder = {entry.client->name, entry.uid, entry.holding_owner};
+    return wait;
+  }
+  for (const Delegation* delegation :
+       file.delegations.find_conflicts(*entry.client, entry.use, entry.range)) {
+    if (!delegation->recall) continue;
+    const LeaseTime lease_time = server.get_lease_time();
+    const Duration recall_age = lease_time - delegation->recall->ranges.front().start_lease_time;
+    set_holder(wait,
+               {delegation->client->name, delegation->holder->uid, delegation->holder->process},
+               *delegation->client, lease_time, std::max<Duration>(recall_age, kMaxTickGap));
+    return wait;
+  }
+  return std::nullopt;
+}
+
+/// The client's lock owners that belong to the process and have locks at the server, in order.
+std::vector<std::pair<FileId, std::string>> list_process_owners(ServerState& server, Client& client,
+                                                                uint32_t process_id) {
+  std::vector<FileId> file_ids;
+  {
+    const std::scoped_lock lock{client.mutex};
+    for (const auto& [file_id, access] : client.files) file_ids.push_back(file_id);
+  }
+  std::vector<std::pair<FileId, std::string>> owners;
+  for (const FileId file_id : file_ids) {
+    const LockedFile file = server.files.lock_file_if_present(file_id);
+    const Holder* holder = file ? file->find_holder(client) : nullptr;
+    if (holder == nullptr) continue;
+    for (const auto& [name, owner_id] : holder->lock_owner_ids) {
+      if (nfs::parse_process_name(name).process_id == process_id &&
+          file->locks.has_locks(owner_id)) {
+        owners.emplace_back(file_id, name);
+      }
+    }
+  }
+  return owners;
+}
+
+struct ProcessRevocation {
+  uint32_t process_id = 0;
+  LeaseTime deadline{};
+  std::vector<std::pair<FileId, std::string>> owners;  ///< The process ID may be reused.
+  bool is_sent = false;
+};
+
+/// The server cannot tell the process's writes from those of the mount's other users, so it never
+/// releases the locks itself. If the mount does not, the whole mount is revoked.
+void advance_revocation(ServerState& server, const std::shared_ptr<Client>& client,
+                        ProcessRevocation revocation) {
+  if (client->is_revoked) return;
+  if (!revocation.is_sent) {
+    auto callback = std::make_shared<Callback>();
+    callback->op = nfs::CallbackOp::kRevokeProcess;
+    callback->arguments = encode_xdr(nfs::CallbackRevokeProcessArgs{revocation.process_id});
+    revocation.is_sent = send_callback(server, *client, std::move(callback));
+  }
+  const LeaseTime now = server.get_lease_time();
+  if (now < revocation.deadline) {
+    const LeaseTime time =
+        revocation.is_sent ? revocation.deadline : now + kRevocationResendInterval;
+    return server.timers.add_timer(time, client,
+                                   [revocation](EventContext& context, const auto& alive) {
+                                     advance_revocation(context.server, alive, revocation);
+                                   });
+  }
+  const bool has_locks = std::ranges::any_of(
+      list_process_owners(server, *client, revocation.process_id),
+      [&](const auto& owner) { return std::ranges::binary_search(revocation.owners, owner); });
+  if (has_locks) fence_client(server, client);
+}
+
+std::shared_ptr<Client> find_client(ServerState& server, uint64_t client_id) {
+  const std::scoped_lock lock{server.registry_mutex};
+  const auto entry = server.clients.find(client_id);
+  return entry == server.clients.end() ? nullptr : entry->second;
+}
+
+}  // namespace
+
+std::vector<CurrentWait> NfsServer::list_waits(TimePoint now, Duration min_duration) const {
+  std::vector<CurrentWait> waits;
+  state_->files.visit_files([&](const FileState& file) {
+    for (const LockWaiter& waiter : file.lock_waiters) {
+      if (now - waiter.start_time >= min_duration)
+        waits.push_back(describe_lock_wait(*state_, file, waiter, now));
+    }
+    for (const FileWait& entry : file.waits) {
+      if (now - entry.start_time < min_duration) continue;
+      if (auto wait = describe_file_wait(*state_, file, entry, now))
+        waits.push_back(std::move(*wait));
+    }
+  });
+  const std::scoped_lock lock{state_->registry_mutex};
+  for (CurrentWait& wait : waits) {
+    if (wait.cause != WaitCause::kGrace) continue;
+    wait.remaining_time = std::max(state_->grace_end - state_->get_lease_time(), Duration{});
+  }
+  return waits;
+}
+
+size_t NfsServer::count_process_owners(uint64_t client_id, uint32_t process_id) const {
+  const auto client = find_client(*state_, client_id);
+  return client ? list_process_owners(*state_, *client, process_id).size() : 0;
+}
+
+bool NfsServer::revoke_process(uint64_t client_id, uint32_t process_id) {
+  const auto client = find_client(*state_, client_id);
+  if (!client || (client->features & nfs::kFeatureProcessRevocation) == 0) return false;
+  advance_revocation(*state_, client,
+                     {.process_id = process_id,
+                      .deadline = state_->get_lease_time() + state_->options.lease,
+                      .owners = list_process_owners(*state_, *client, process_id)});
+  return true;
+}
+
+}  // namespace rangefs

@@ -1,0 +1,21 @@
+// The private operation of wire/admin_types.h.
+
+#include "state/model/file_waits.h"
+#include "state/operations/operations.h"
+
+namespace rangefs {
+
+Status execute_operation(Compound& compound, const nfs::ReportLocalWaitArgs& args) {
+  if (args.first_offset > args.last_offset ||
+      std::max(args.waiting_owner.size(), args.holding_owner.size()) > nfs::kMaxOwnerSize) {
+    return Status::kInval;
+  }
+  const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
+  if (file->delegations.find_delegation(compound.get_client()) == nullptr)
+    return Status::kBadStateid;
+  compound.add_statistic(&ServerStatistics::local_wait_reports);
+  record_local_wait(compound, *file, args);
+  return Status::kOk;
+}
+
+}  // namespace rangefs
