@@ -100,6 +100,52 @@ TEST_F(UnstableWriteTest, CommitsOtherVolumesBeforeAnUnlock) {
   EXPECT_EQ(client->get_statistics().message_count, message_count);
 }
 
+/// The writer has exclusive ranges of a file that the other client has open.
+class UnstableRangeWriteTest : public UnstableWriteTest {
+ protected:
+  UnstableRangeWriteTest() {
+    EXPECT_TRUE(wait_until([&] {
+      get_value(write_text(data_, 0, "000", Stability::kUnstable));
+      return writer_.get_statistics().range_grant_count > 0;
+    }));
+    get_value(data_.commit());
+    get_value(write_text(data_, 0, "100", Stability::kUnstable));
+  }
+
+  File other_data_ = open_file(other_);
+  File data_ = open_file(writer_);
+};
+
+TEST_F(UnstableRangeWriteTest, StaysUnstableUntilACommit) {
+  EXPECT_EQ(read_text(other_data_, 0, 3), "100");
+  // The commit timer can come first on a slow machine.
+  EXPECT_TRUE(wait_until([&] {
+    get_value(write_text(data_, 0, "100", Stability::kUnstable));
+    return count_messages(writer_, [&] { get_value(data_.commit()); }) > 0;
+  }));
+}
+
+TEST_F(UnstableRangeWriteTest, KeepsAnotherClientsLaterTimes) {
+  const Handle& handle = other_data_.get_node().handle;
+  get_value(other_.set_attributes(handle, {.modify_time = timespec{.tv_sec = 1000}}));
+  restart_and_commit(data_);
+  EXPECT_EQ(get_value(other_.get_attributes(handle)).modify_time.tv_sec, 1000);
+}
+
+TEST_F(UnstableRangeWriteTest, PrecedesAWriteThatFollowsTheRestart) {
+  proxy_.hold_traffic();
+  server_.restart();
+  PendingResult<void> write;
+  other_data_.write_async(0, std::as_bytes(std::span{"250", 3}), Stability::kStable,
+                          write.make_callback());
+  EXPECT_TRUE(wait_until([&] { return other_.get_statistics().recovery_count > 0; }));
+  proxy_.cut_connections();
+  proxy_.release_traffic();
+  get_value(write.wait_for_result());
+  get_value(data_.commit());
+  EXPECT_EQ(read_text(other_data_, 0, 3), "250");
+}
+
 TEST_F(UnstableWriteTest, SendsNoCommitForALocalUnlock) {
   const File data = open_file(writer_);
   get_value(data.lock({}));

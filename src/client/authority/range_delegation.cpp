@@ -59,14 +59,15 @@ class GrantRequest final : public DelegationRequest {
 /// Transfers the locks in the recalled ranges, then returns those.
 class RangeReturnRequest final : public DelegationRequest {
  public:
-  using DelegationRequest::DelegationRequest;
+  /// A range that is recalled later waits for the next return: the commit that precedes this one
+  /// does not cover the writes that are made in that range, or under its locks, meanwhile.
+  RangeReturnRequest(CoreState& core, FileState& file)
+      : DelegationRequest(core, file),
+        ranges_(std::exchange(file.ranges.recalled, {})),
+        wants_file_(std::exchange(file.ranges.is_file_available, false) && file.wants_delegation) {}
 
  private:
-  void begin_return() override {
-    ranges_ = std::exchange(file_->ranges.recalled, {});
-    wants_file_ = std::exchange(file_->ranges.is_file_available, false) && file_->wants_delegation;
-    transfer_.select_locks(*file_, ranges_);
-  }
+  void begin_return() override { transfer_.select_locks(*file_, ranges_); }
 
   void encode_operations(nfs::CompoundBuilder& builder) override {
     is_return_encoded_ = transfer_.encode(core_, *file_, builder);
@@ -93,8 +94,8 @@ class RangeReturnRequest final : public DelegationRequest {
   }
 
   std::vector<LockRange> ranges_;
+  bool wants_file_;
   LockTransfer transfer_;
-  bool wants_file_ = false;
   bool is_return_encoded_ = false;
   bool lists_changes_ = false;
 };
@@ -168,6 +169,9 @@ void advance_ranges(CoreState& core, FileState& file) {
   // The server delegates the file only to a client without ranges, so any recall is obsolete.
   if (has_file_delegation(file)) return forget_ranges(file);
   RangeState& state = file.ranges;
+  if (const auto range = std::exchange(state.missed_write, std::nullopt)) {
+    request_ranges(core, file, *range, LockKind::kExclusive);
+  }
   if (const auto range = std::exchange(state.missed_read, std::nullopt)) {
     request_ranges(core, file, *range, LockKind::kShared);
   }

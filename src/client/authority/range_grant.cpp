@@ -33,8 +33,9 @@ void schedule_idle_check(CoreState& core, FileState& file) {
 }  // namespace
 
 uint64_t get_use_count(const FileState& file) {
-  return std::max(file.locks.get_local_grant_count() + file.ranges.server_lock_count,
-                  file.locks.get_cached_read_count() + file.ranges.server_read_count);
+  return std::max({file.locks.get_local_grant_count() + file.ranges.server_lock_count,
+                   file.locks.get_cached_read_count() + file.ranges.server_read_count,
+                   file.ranges.unstable_write_count});
 }
 
 void encode_range_request(CoreState& core, FileState& file, LockKind kind,

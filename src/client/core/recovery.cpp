@@ -8,6 +8,7 @@
 #include "client/core/file_lifecycle.h"
 #include "client/core/open_request.h"
 #include "client/core/reopen_request.h"
+#include "client/data/recovery_resend.h"
 #include "client/data/uncommitted_writes.h"
 #include "client/session/errors.h"
 
@@ -36,6 +37,10 @@ void complete_reclaim(CoreState& core) {
   });
 }
 
+void finish_reclaim(CoreState& core) {
+  resend_range_writes(core, [&core] { complete_reclaim(core); });
+}
+
 /// Reclaims the opens and delegations of files that share credentials, then their locks.
 class ReclaimBatch final : public Request {
  public:
@@ -58,7 +63,7 @@ class ReclaimBatch final : public Request {
     } else {
       encode_locks(builder);
     }
-    if (encoded_count_ == 0 && --*pending_batch_count_ == 0) complete_reclaim(core_);
+    if (encoded_count_ == 0 && --*pending_batch_count_ == 0) finish_reclaim(core_);
     return encoded_count_ > 0;
   }
 
@@ -73,7 +78,7 @@ class ReclaimBatch final : public Request {
     const auto status = static_cast<Status>(error.nfs_status);
     for (const FileReference& file : files_to_open_) core_.lose_file(*file, status);
     for (const FileLocks& entry : files_to_lock_) core_.lose_file(*entry.file, status);
-    if (--*pending_batch_count_ == 0) complete_reclaim(core_);
+    if (--*pending_batch_count_ == 0) finish_reclaim(core_);
   }
 
  private:

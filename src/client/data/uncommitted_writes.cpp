@@ -186,12 +186,13 @@ class CommitRequest final : public Request {
 
 }  // namespace
 
-Stability begin_write_attempt(CoreState& core, FileState& file, Stability requested) {
+Stability begin_write_attempt(CoreState& core, FileState& file, LockRange range,
+                              Stability requested) {
   UncommittedWrites& state = file.uncommitted;
   ++state.write_in_flight_count;
-  if (requested == Stability::kStable || file.delegation != DelegationState::kActive ||
-      file.is_recalled || !state.drain_waiters.empty() ||
-      core.shared->uncommitted_byte_count >= kMaxUncommittedBytes) {
+  if (requested == Stability::kStable || file.is_recalled ||
+      !file.locks.get_delegated_bytes().may_grant(range, LockKind::kExclusive) ||
+      !state.drain_waiters.empty() || core.shared->uncommitted_byte_count >= kMaxUncommittedBytes) {
     return Stability::kStable;
   }
   ++state.unstable_in_flight_count;
@@ -233,6 +234,10 @@ void confirm_writes(CoreState& core, FileState& file, uint64_t last_serial) {
   erase_committed_extents(core, file.uncommitted, last_serial);
   update_unstable_files(core, file);
   core.schedule_advance(file);
+}
+
+void forget_writes(CoreState& core, FileState& file, Range range) {
+  erase_range(core, file.uncommitted, range.offset, range.offset + range.length);
 }
 
 void start_commit(CoreState& core, FileState& file) {

@@ -4,9 +4,11 @@
 
 namespace rangefs::client {
 
-/// Counts a WRITE that is about to be sent, and returns the stability to ask for. It is unstable
-/// only under the write delegation, and while the copies of such writes fit their memory limit.
-[[nodiscard]] Stability begin_write_attempt(CoreState& core, FileState& file, Stability requested);
+/// Counts a WRITE within `range` that is about to be sent, and returns the stability to ask for. It
+/// is unstable only if those bytes are delegated to this client alone, and while the copies of such
+/// writes fit their memory limit.
+[[nodiscard]] Stability begin_write_attempt(CoreState& core, FileState& file, LockRange range,
+                                            Stability requested);
 /// Ends an attempt, after `record_write` if it succeeded.
 void end_write_attempt(CoreState& core, FileState& file, Stability stability);
 
@@ -17,6 +19,9 @@ void record_write(CoreState& core, FileState& file, uint64_t offset, std::string
 /// Forgets the writes up to `last_serial`, which a later stable change has made stable. That holds
 /// only for a server with one ordered log.
 void confirm_writes(CoreState& core, FileState& file, uint64_t last_serial);
+
+/// Forgets the copy of `range`, which a resend has made stable.
+void forget_writes(CoreState& core, FileState& file, Range range);
 
 /// Starts a COMMIT, unless one is pending or nothing is uncommitted.
 void start_commit(CoreState& core, FileState& file);

@@ -12,6 +12,8 @@ namespace {
 /// The cache keeps written records, but not the data of a bulk copy.
 constexpr size_t kMaxCachedWriteSize = 64 << 10;
 
+/// Fewer writes between two commits are not worth a delegation.
+constexpr uint64_t kMinMissedWriteCount = 4;
 constexpr Range kNoBytes{0, 0};
 
 std::string_view view_data(std::span<const std::byte> data) {
@@ -51,7 +53,7 @@ class WriteStream final : public TransferStream {
     const uint64_t offset = call_->offset + position;
     if (!std::exchange(call_->is_changing, true))
       file_.cache.begin_change({call_->offset, call_->size});
-    attempt_ = begin_write_attempt(core_, file_, call_->stability);
+    attempt_ = begin_write_attempt(core_, file_, {offset, offset + size - 1}, call_->stability);
     earlier_serial_ = file_.uncommitted.last_serial;
     if (call_->size <= kMaxCachedWriteSize && may_cache_bytes(core_, file_, offset, size)) {
       file_.cache.track_io(io_, offset, size);
@@ -127,7 +129,8 @@ class AppendRequest final : public Request {
       return false;
     }
     attempt_ = begin_write_attempt(
-        core_, *file_, state.write_in_flight_count == 0 ? stability_ : Stability::kStable);
+        core_, *file_, {},
+        state.write_in_flight_count == 0 && file_->is_delegated ? stability_ : Stability::kStable);
     builder.add_operations(
         nfs::PutFhArgs{file_->handle},
         nfs::AppendArgs{file_->open_stateid, convert_stability(*attempt_), view_data(data_)});
@@ -199,6 +202,19 @@ class AppendRequest final : public Request {
   std::optional<Stability> attempt_;  // Set while an APPEND is in flight.
 };
 
+/// Asks for ranges on behalf of a series of unstable writes, which would otherwise each cost a
+/// sync.
+void note_unstable_write(CoreState& core, FileState& file, LockRange range) {
+  RangeState& state = file.ranges;
+  ++state.unstable_write_count;
+  if (file.locks.get_delegated_bytes().may_grant(range, LockKind::kExclusive) ||
+      ++state.missed_write_count < kMinMissedWriteCount) {
+    return;
+  }
+  state.missed_write = range;
+  core.schedule_advance(file);
+}
+
 }  // namespace
 
 void write_file(CoreState& core, const OpenReference& open, uint64_t offset,
@@ -210,6 +226,8 @@ void write_file(CoreState& core, const OpenReference& open, uint64_t offset,
     return callback(tl::make_unexpected(
         make_errno_error(EFBIG, fmt::format("write offset={} size={}", offset, data.size()))));
   }
+  if (stability == Stability::kUnstable)
+    note_unstable_write(core, *open->file, {offset, offset + data.size() - 1});
   start_transfer<WriteStream>(core, WriteCall{{.open = open, .offset = offset, .size = data.size()},
                                               data,
                                               stability,
@@ -227,6 +245,7 @@ void append_file(CoreState& core, const OpenReference& open, std::span<const std
 
 void commit_file(CoreState& core, const OpenReference& open, Callback<void> callback) {
   if (auto usable = check_open(core, *open); !usable) return callback(std::move(usable));
+  open->file->ranges.missed_write_count = 0;
   call_when_committed(core, *open->file, [file = open->file, callback = std::move(callback)] {
     callback(take_commit_result(*file));
   });

@@ -35,7 +35,8 @@ struct OwnerState {
 };
 
 /// Writes that the server acknowledged but could lose in a crash (RFC 8881 section 18.32.3). They
-/// exist only under the file's write delegation, so a resend cannot undo another client's change.
+/// exist only in bytes that are delegated exclusively, so a resend cannot undo another client's
+/// change.
 struct UncommittedWrites {
   struct Extent {
     uint64_t offset = 0;

@@ -44,6 +44,9 @@ struct RangeState {
   TimePoint last_use_time;  ///< Of a use that needed the server, or of a return.
   TimePoint next_request_time;
   std::optional<LockRange> missed_read;  ///< A read that had no authority to use the cache.
+  uint64_t unstable_write_count = 0;
+  uint64_t missed_write_count = 0;  ///< Those since the last commit that had to be stable.
+  std::optional<LockRange> missed_write;
 
   /// Given up locally, and not yet in a RANGE_RETURN.
   std::vector<LockRange> recalled;

@@ -4,6 +4,7 @@
 #include "state/arbitration/holders.h"
 #include "state/model/filehandles.h"
 #include "state/model/stateids.h"
+#include "state/recovery/grace.h"
 
 namespace rangefs {
 namespace {
@@ -13,6 +14,16 @@ bool is_under_own_lock(const FileState& file, const Holder& holder, LockRange ra
   return std::ranges::any_of(holder.lock_owner_ids, [&](const auto& owner) {
     return file.locks.find_covering_kind(owner.second, range) >= kind;
   });
+}
+
+/// Before its RECLAIM_COMPLETE, the library writes only what it had left unstable in its exclusive
+/// ranges, which no other client can have cached or locked.
+bool admit_resend(Compound& compound) {
+  Client& client = compound.get_client();
+  if (client.is_reclaim_complete || (client.features & nfs::kFeatureCallRecords) == 0) return false;
+  const std::scoped_lock lock{client.mutex};
+  record_reclaim_progress(compound.get_server(), client);
+  return true;
 }
 
 /// `holder` is null for an anonymous stateid.
@@ -25,7 +36,7 @@ Status wait_for_io_conflicts(Compound& compound, FileState& file, const FileMeta
   // In the grace period, an absent client may be caching any byte that nobody has locked, and may
   // have writes to resend.
   const bool ignores_grace =
-      holder != nullptr && (file.grace_count == 0 ||
+      holder != nullptr && (file.grace_count == 0 || (is_write && admit_resend(compound)) ||
                             is_under_own_lock(file, *holder, range,
                                               is_write ? LockKind::kExclusive : LockKind::kShared));
   RANGEFS_RETURN_IF_ERROR(ignores_grace ? wait_for_recall(compound, file, use, range)

@@ -45,7 +45,9 @@ DelegationTable::List DelegationTable::find_conflicts(const Client& client, File
     };
     if (delegation->kind == DelegationKind::kRead
             ? !is_shared
-            : delegation->kind == DelegationKind::kRanges && (is_lock || use == FileUse::kWrite) &&
+            : delegation->kind == DelegationKind::kRanges &&
+                  (is_lock || use == FileUse::kWrite ||
+                   (use == FileUse::kMetadata && delegation->has_unstable_writes)) &&
                   std::ranges::any_of(list_extents(*delegation, range), conflicts_with_request)) {
       conflicts.push_back(delegation.get());
     }
@@ -84,6 +86,11 @@ void DelegationTable::remove_extents(const Delegation& delegation, LockRange ran
 
 bool DelegationTable::has_extent(const Delegation& delegation, LockRange range) const {
   return extents_.find_first_lock(get_extent_owner(*delegation.client), range).has_value();
+}
+
+bool DelegationTable::has_exclusive_extent(const Delegation& delegation, LockRange range) const {
+  return extents_.find_covering_kind(get_extent_owner(*delegation.client), range) ==
+         LockKind::kExclusive;
 }
 
 std::vector<HeldLock> DelegationTable::list_extents(const Delegation& delegation,

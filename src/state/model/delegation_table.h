@@ -66,6 +66,7 @@ struct Delegation {
   // For ranges.
   uint64_t open_serial = 0;  ///< The delegation ends with this open.
   bool wants_file = false;
+  bool has_unstable_writes = false;  ///< Their resend would undo a change of the mode or times.
   LockKind extent_kind = LockKind::kShared;  ///< Exclusive once any extent has been.
 };
 
@@ -94,6 +95,8 @@ class DelegationTable {
   void add_extent(Delegation& delegation, LockRange range, LockKind kind);
   void remove_extents(const Delegation& delegation, LockRange range);
   [[nodiscard]] bool has_extent(const Delegation& delegation, LockRange range = {}) const;
+  /// Whether all of `range` is in exclusive extents of `delegation`.
+  [[nodiscard]] bool has_exclusive_extent(const Delegation& delegation, LockRange range) const;
   /// The delegated bytes of any kind of delegation, clipped to `range`, in ascending order.
   [[nodiscard]] std::vector<HeldLock> list_extents(const Delegation& delegation,
                                                    LockRange range = {}) const;

@@ -11,12 +11,18 @@ namespace rangefs {
 namespace {
 
 /// A client resends its unstable writes after a restart, which must not undo or hide a change that
-/// another client has made or seen. So only the sole user of a file may leave a write unstable, and
-/// only if it commits before it returns its delegation, which Linux does not.
-bool may_write_unstable(const Compound& compound, const FileState& file) {
+/// another client has made or seen. So a write may stay unstable only if its bytes are delegated
+/// exclusively to a client that commits before it returns them, which Linux does not.
+bool admit_unstable_write(const Compound& compound, FileState& file, LockRange range) {
   const Client& client = compound.get_client();
-  return client.is_write_through && file.is_delegated_to(client) &&
-         !file.delegations.get_writer()->recall && file.holders.size() == 1;
+  Delegation* delegation = file.delegations.find_delegation(client);
+  if (delegation == nullptr || !client.is_write_through) return false;
+  if (delegation->kind != DelegationKind::kRanges) {
+    return delegation->kind == DelegationKind::kWrite && !delegation->recall;
+  }
+  if (!file.delegations.has_exclusive_extent(*delegation, range)) return false;
+  delegation->has_unstable_writes = true;
+  return true;
 }
 
 Status store_data(Compound& compound, FileId file_id, uint64_t offset, std::string_view data,
@@ -57,7 +63,8 @@ Status write_data(Compound& compound, FileState& file, const FileMetadata& metad
 
   const std::string_view data = args.data.substr(0, kMaxIoSize);
   const bool is_stable =
-      args.stability != nfs::Stability::kUnstable || !may_write_unstable(compound, file);
+      args.stability != nfs::Stability::kUnstable ||
+      !admit_unstable_write(compound, file, get_io_range(args.offset, data.size()));
   if (!data.empty()) {
     if (const auto mode = get_mode_after_write(compound.caller, metadata)) {
       if (const auto result = store.update_metadata(file.id, {.mode = mode}); !result) {

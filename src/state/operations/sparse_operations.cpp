@@ -71,7 +71,8 @@ Status execute_operation(Compound& compound, const nfs::DeallocateArgs& args) {
     }
   }
   RANGEFS_ASSIGN_OR_RETURN(position,
-                           store.deallocate_range(file->id, {span.offset, span.end - span.offset}));
+                           store.deallocate_range(file->id, {span.offset, span.end - span.offset},
+                                                  compound.get_call_record()));
   compound.require_durable(position);
   return Status::kOk;
 }

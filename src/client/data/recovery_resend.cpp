@@ -1,0 +1,81 @@
+#include "client/data/recovery_resend.h"
+
+#include "client/data/uncommitted_writes.h"
+#include "client/session/errors.h"
+
+namespace rangefs::client {
+namespace {
+
+/// Upper bounds for a WRITE without its data.
+constexpr size_t kArgumentSize = 40;
+constexpr size_t kResultSize = 24;
+
+/// Sends the extents of one file after another as stable writes, many to a compound.
+class ResendRequest final : public Request {
+ public:
+  ResendRequest(CoreState& core, std::vector<FileReference> files, std::function<void()> on_done)
+      : core_(core), files_(std::move(files)), on_done_(std::move(on_done)) {
+    priority = Priority::kRecovery;
+  }
+
+  void continue_resend() {
+    while (!files_.empty() && files_.back()->uncommitted.extents.empty()) files_.pop_back();
+    if (files_.empty()) return on_done_();
+    credentials = files_.back()->credentials;
+    core_.session.submit(shared_from_this());
+  }
+
+  bool encode(nfs::CompoundBuilder& builder) override {
+    const FileState& file = *files_.back();
+    builder.add_operations(nfs::PutFhArgs{file.handle});
+    const size_t max_count = core_.session.get_operation_budget(kArgumentSize, kResultSize);
+    size_t space = core_.session.get_max_io_size();
+    ranges_.clear();
+    for (const auto& [end, extent] : file.uncommitted.extents) {
+      const auto data = std::string_view{extent.data}.substr(0, space);
+      builder.add_operations(
+          nfs::WriteArgs{file.open_stateid, extent.offset, nfs::Stability::kFileSync, data});
+      ranges_.push_back({extent.offset, data.size()});
+      space -= std::min(space, data.size() + kArgumentSize);
+      if (space == 0 || ranges_.size() == max_count) break;
+    }
+    return true;
+  }
+
+  void handle_reply(Reply& reply) override {
+    FileState& file = *files_.back();
+    reply.skip_results(1);
+    for (const Range range : ranges_) {
+      if (nfs::WriteResult result; reply.take_result(result)) {
+        forget_writes(core_, file, {range.offset, result.count});
+      }
+    }
+    if (is_transient(reply.get_status())) return core_.session.retry_later(shared_from_this());
+    if (reply.get_status() == nfs::Status::kOk) return continue_resend();
+    handle_failure(handle_file_status(core_, file, reply.get_status()));
+  }
+
+  void handle_failure(const Error& error) override {
+    discard_uncommitted_writes(core_, *files_.back(), error);
+    continue_resend();
+  }
+
+ private:
+  CoreState& core_;
+  std::vector<FileReference> files_;
+  std::function<void()> on_done_;
+  std::vector<Range> ranges_;  // Of the WRITEs in flight.
+};
+
+}  // namespace
+
+void resend_range_writes(CoreState& core, std::function<void()> on_done) {
+  // Other servers refuse writes during their grace period.
+  if (!core.session.has_feature(nfs::kFeatureCallRecords)) return on_done();
+  std::vector<FileReference> files = core.list_files();
+  std::erase_if(files,
+                [](const auto& file) { return file->delegation == DelegationState::kActive; });
+  std::make_shared<ResendRequest>(core, std::move(files), std::move(on_done))->continue_resend();
+}
+
+}  // namespace rangefs::client
