@@ -18,7 +18,7 @@ one thread waiting while another is about to unlock. Linux has false reports for
 | Clients pass probes along the edges | Needs a callback, and a rule for stale probes in each client. |
 | Follow the one holder that NFS4ERR_DENIED names | Misses a cycle through the second of two readers. |
 
-**Chosen.** Nothing happens for half a second. Then a thread in the waiting client checks in `/proc` that every
+**Chosen.** Nothing happens for 0.4 s. Then a thread in the waiting client checks in `/proc` that every
 thread of the process waits. It asks the file's server for the holders (LIST_BLOCKERS), adds the local ones
 from its own table, and sends the edges to the client's first group (REPORT_WAITS), which all clients of a
 namespace share. The server's `WaitGraph` knows nothing about locks.
@@ -40,3 +40,7 @@ waits in 50 ms slices to handle signals, so the C API has a call that declares s
 
 A process with a thread that sleeps on a timer, such as a JVM, is never reported. Neither is a cycle through a
 kernel NFS client, which does not say which process holds a lock.
+
+**Measured** with Python programs that each hold one file and wait for the next, five runs on a machine with a load
+of 35 to 50 on 32 cores: from the last request to the error, a median of 1.0 s (worst 1.4 s) for a cycle of two,
+and 1.4 s (worst 1.9 s) for a cycle of 50. Exactly one process failed in each run.

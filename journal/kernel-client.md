@@ -97,6 +97,24 @@ A holder that keeps one lock and never locks again keeps its guard, so the exten
 262,144 in the server, only 64 KiB pages that contain one of the holder's locks get more. Delaying the
 writer instead would stop a bulk job behind an idle desktop.
 
+### Past the limit it failed open
+
+A record that a distant lock stands for was then overwritten silently.
+
+| Option | Why not |
+|---|---|
+| Keep the ranges without hashes, and skip them | Drops a deliberate write silently, and scattered ranges do not merge. |
+| Keep the previous contents in a hidden file | No limit in memory, but it doubles the neighbor's writes, for a mode that is off by default. |
+
+The guard now keeps one durable range that covers every write it did not track. A WRITE of the former
+holder that could be a stale page in that range fails with NFS4ERR_IO. The holder's own change is lost with
+an error, which Linux reports at `fsync`, and the neighbor's record stays; a 6.1 kernel confirmed that with
+262,144 real writes. Each guard may also have 64 extents whatever the others use, so one bulk job does not
+cause errors in other files.
+
+Ending a full guard erased its records under the file's mutex, for 120 ms. Now its first record is erased
+at once, and 1,024 others at each tick. A restart ignores extents whose first record is gone.
+
 ## A restart during DELEGRETURN blocked the file
 
 With all 10 locks transferred and DELEGRETURN in flight, the server was killed. Linux then:

@@ -31,3 +31,26 @@ exclusive locks only, it showed no gain (25,200 and 23,500).
 The first case was wrong, as the independent review found. A first shared lock can block a writer to
 which a reader had yielded, and that reader then waited for the next 250 ms check. Such a grant now
 examines all waiters. The figures above are from before that fix.
+
+## One second of yielding still starved a writer
+
+Four readers that each held a record for 1.5 s, staggered, kept a writer out for ever: each yielded for 1 s
+and then passed. An unbounded yield is the strict order that was rejected above. Times are virtual.
+
+| A reader yields for | Writer's wait, 1.5 s holds | 20 s holds |
+|---|---|---|
+| 1 s | Starved | Starved |
+| As long as the writer has waited | 4.55 s | Over 120 s |
+| Until the writer's age is 1, 2, 4, ... s (**chosen**) | Under 4.5 s; 3.5 s on real processes | Under 60 s |
+
+The second looked sufficient, because the yield eventually exceeds any hold. But each reader has its own
+deadline, so they stay staggered and one of them is nearly always inside. With common deadlines they pass
+together, and leave together.
+
+The same test found two more ways to starve a writer.
+
+- Readers that held any other lock on the file never yielded. Now they do once the writer has waited for 1 s,
+  unless somebody waits for a lock of theirs, which is the only way to close a cycle on that file.
+- Linux does not poll after NFS4ERR_DENIED, so its priority lapsed after 250 ms. When another request yields to
+  such a waiter, the server now sends it CB_NOTIFY_LOCK. A live one polls and keeps its priority; an abandoned one
+  costs the reader half a second, once.

@@ -24,8 +24,8 @@ therefore needs no sync, and a second crash during grace finds the same records 
 
 **A client that returns but never finishes.** RFC 8881 section 8.4.3 flags such clients when grace
 ends. With per-file grace that is not enough: a client that reclaimed an open but not its locks
-could reclaim them after the next restart. Instead its files stay in grace while it renews; after
-two grace periods it is fenced, and one lease later revoked.
+could reclaim them after the next restart. Instead its files stay in grace while it renews; it is
+then fenced, and one lease later revoked. reclaim-authorization.md has the timing.
 
 **Cost in conformance.** Nine pynfs reboot tests (REBT2 to REBT4) assert that a new OPEN gets
 NFS4ERR_GRACE while an unrelated client *without any state* has not returned. That is exactly the

@@ -35,3 +35,6 @@ writes are stable first. A request of the dead client that was parked could stil
 operation of a revoked client fails.
 
 A container that is started again has a new `/dev/shm`, and a rebooted host an empty one. Both wait for the lease.
+
+**Measured.** From the successor's connect to holding the lock, in Python, 20 runs on a machine with a load of 35
+to 50 on 32 cores: a median of 27 ms, and 81 ms at worst.

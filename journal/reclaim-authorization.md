@@ -27,9 +27,14 @@ carries its access for the whole client. That gives the client nothing new: it c
 
 It was fenced after two grace periods, and revoked one lease later. Fencing at the end of the first period is
 the obvious fix, but takes the locks of a client that arrives in the last second and is reclaiming at full
-speed. The server now fences at the end of the period unless the client has reclaimed something within the
-last tenth of it, and after two periods in any case. A stalled client costs its files 20.2 s with a 10 s
-lease, against 30.3 s.
+speed.
+
+The second version fenced at the end of the period unless the client had reclaimed something within the last
+tenth of it. The simulator broke promise 2 with that at two seeds in 35,000: a client that was cut off, or
+waited for a stalled disk, in the middle of its reclaim lost its locks without a lease of silence. A pause shows
+nothing. The server now needs evidence that the client is in contact and not reclaiming: a lone SEQUENCE, or
+more than eight other requests, since its last reclaim. A silent client simply has its lease, and any client is
+fenced after two periods. A stalled client costs its files two leases instead of three.
 
 Letting the file go without revoking the client was rejected before (see per-file-grace.md), and that still
 holds: the client believes that it has the locks.
