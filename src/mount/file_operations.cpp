@@ -142,7 +142,8 @@ void FileSystem::write_file(fuse_req_t request, fuse_ino_t node_id, const char* 
   const auto finish = [=, this, &inode](const client::Result<uint64_t>& written_offset) {
     if (!written_offset) return reply_error(request, written_offset.error());
     inode.kernel_size.record_write(offset + size);
-    reply_written(request, inode, *written_offset, copy->size());
+    drop_changed_pages(inode, {*written_offset, copy->size()},
+                       [request, size] { fuse_reply_write(request, size); });
   };
   const bool is_at_end = is_append(request, inode, offset, info->flags);
   inode.pending_attributes.call_when_stable(FUSE_SET_ATTR_MTIME, [=, this, &inode] {

@@ -45,6 +45,8 @@ fuse_lowlevel_ops FileSystem::get_operations() {
   operations.fsync = call_method<&FileSystem::sync_file>;
   operations.flush = call_method<&FileSystem::flush_file>;
   operations.release = call_method<&FileSystem::release_file>;
+  operations.fallocate = call_method<&FileSystem::allocate_range>;
+  operations.lseek = call_method<&FileSystem::seek_file>;
   operations.getlk = call_method<&FileSystem::test_lock>;
   operations.setlk = call_method<&FileSystem::set_lock>;
   operations.flock = call_method<&FileSystem::set_flock>;

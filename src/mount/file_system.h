@@ -132,13 +132,19 @@ class FileSystem {
                    client::Stability stability, const client::Callback<uint64_t>& callback);
   static void record_truncation(Inode& inode, uint64_t size);
 
+  // sparse_operations.cpp
+  void allocate_range(fuse_req_t request, fuse_ino_t node_id, int mode, off_t offset, off_t length,
+                      fuse_file_info* info);
+  void seek_file(fuse_req_t request, fuse_ino_t node_id, off_t offset, int whence,
+                 fuse_file_info* info);
+
   // mapping_operations.cpp
   void read_pages(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
                   fuse_file_info* info);
   void write_pages(fuse_req_t request, fuse_ino_t node_id, std::string_view data, off_t offset,
                    fuse_file_info* info);
-  /// Replies once the cached pages that the write has made stale are gone.
-  void reply_written(fuse_req_t request, Inode& inode, uint64_t offset, size_t size);
+  /// Calls `next` once the cached pages that a change of `range` has made stale are gone.
+  void drop_changed_pages(Inode& inode, client::Range range, std::function<void()> next);
   /// Sends the server all stores into `inode` and into the other mappings of the thread's process.
   void write_back_pages(pid_t thread_id, Inode& inode, StatusCallback callback);
   static void resend_failed_changes(Inode& inode, const std::shared_ptr<CompletionGroup>& group);

@@ -103,15 +103,15 @@ void FileSystem::resend_failed_changes(Inode& inode,
 
 // The kernel drops the range's pages before a direct write, but a fault can read them again before
 // the server has the data.
-void FileSystem::reply_written(fuse_req_t request, Inode& inode, uint64_t offset, size_t size) {
-  if (!inode.is_mapped) return static_cast<void>(fuse_reply_write(request, size));
-  inode.mapped_file->clear_failures(offset, offset + size);
+void FileSystem::drop_changed_pages(Inode& inode, client::Range range, std::function<void()> next) {
+  if (!inode.is_mapped) return next();
+  inode.mapped_file->clear_failures(range.offset, range.offset + range.length);
   invalidator_.run_task(
-      [=, this, node_id = inode.node_id] {
-        return invalidator_.invalidate_range(node_id, static_cast<off_t>(offset),
-                                             static_cast<off_t>(size));
+      [this, range, node_id = inode.node_id] {
+        return invalidator_.invalidate_range(node_id, static_cast<off_t>(range.offset),
+                                             static_cast<off_t>(range.length));
       },
-      [=](bool /*is_invalidated*/) { fuse_reply_write(request, size); });
+      [next = std::move(next)](bool /*is_invalidated*/) { next(); });
 }
 
 void FileSystem::write_back_pages(pid_t thread_id, Inode& inode, StatusCallback callback) {

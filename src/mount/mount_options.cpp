@@ -71,6 +71,13 @@ tl::expected<MountOptions, std::string> parse_mount_options(
             fmt::format("option connect_timeout={} must be a positive number of seconds", value));
       }
       result.client.connect_timeout = std::chrono::seconds{seconds};
+    } else if (name == "cache_mib") {
+      uint32_t mebibytes = 0;
+      if (!absl::SimpleAtoi(value, &mebibytes)) {
+        return tl::make_unexpected(
+            fmt::format("option cache_mib={} must be a number of MiB", value));
+      }
+      result.client.cache_size = size_t{mebibytes} << 20;
     } else if (option == "nodelegations") {
       result.client.use_delegations = false;
     } else if (!is_generic_option(name)) {

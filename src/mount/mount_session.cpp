@@ -12,6 +12,7 @@
 #include "mount/file_system.h"
 #include "mount/kernel_channel.h"
 #include "mount/request_loop.h"
+#include "mount/suspend_monitor.h"
 
 namespace rangefs::mount {
 namespace {
@@ -128,9 +129,12 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     const ExitWatchdog watchdog(fuse_session_fd(session.get()));
     on_mounted();
 
+    SuspendMonitor suspend_monitor(client);
     std::array descriptors{pollfd{signal_descriptor.get(), POLLIN, 0},
-                           pollfd{loop.get_stop_descriptor(), POLLIN, 0}};
-    while (poll(descriptors.data(), descriptors.size(), -1) < 0 && errno == EINTR) {
+                           pollfd{loop.get_stop_descriptor(), POLLIN, 0}, pollfd{}};
+    while (descriptors[0].revents == 0 && descriptors[1].revents == 0) {
+      descriptors[2] = suspend_monitor.process_messages();
+      poll(descriptors.data(), descriptors.size(), -1);
     }
     if (signalfd_siginfo received{};
         (descriptors[0].revents & POLLIN) != 0 &&

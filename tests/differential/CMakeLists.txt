@@ -2,7 +2,6 @@
 if(RANGEFS_SANITIZERS)
   set(options --library-count 0)
 endif()
-list(APPEND options --without allocate_range)
 
 foreach(run single:1 single:2 group:3)
   string(REPLACE ":" ";" topology_and_seed ${run})

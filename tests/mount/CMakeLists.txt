@@ -5,7 +5,8 @@ set_target_properties(system_call_agent PROPERTIES COMPILE_OPTIONS "-Wall;-Wextr
 target_include_directories(system_call_agent PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 
 add_subdirectory(support)
-rangefs_add_test(mount rangefs_mount_test_support rangefs_mount)
+pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
+rangefs_add_test(mount rangefs_mount_test_support PkgConfig::systemd rangefs_mount)
 
 find_package(benchmark REQUIRED)
 add_executable(file_system_benchmark benchmark/file_system_benchmark.cpp)

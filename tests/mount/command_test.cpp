@@ -53,6 +53,7 @@ TEST_F(CommandTest, NamesTheCauseOfEachFailure) {
       {address, mountpoint, "connect_timeout=soon", "connect_timeout=soon"},
       {address, mountpoint, "tls_key=key.pem", "tls_ca"},
       {address, mountpoint, "tls_ca=ca.pem", "tls_cert"},
+      {address, mountpoint, "cache_mib=1G", "cache_mib=1G"},
       {address, mountpoint, "misspelled", "misspelled"},
   };
   for (const auto& [source, path, options, expected_text] : test_cases) {

@@ -319,7 +319,7 @@ TEST_F(FileSystemTest, EnforcesTheModesThatTheServerCannot) {
   EXPECT_EQ(user.make_call(SYS_connect, {socket, &address, sizeof address}), -EACCES);
 }
 
-TEST_F(FileSystemTest, DISABLED_EveryGroupOfAUserGrantsAccess) {
+TEST_F(FileSystemTest, EveryGroupOfAUserGrantsAccess) {
   std::vector<gid_t> groups(100);
   std::iota(groups.begin(), groups.end(), 500);
   for (const auto& [name, gid] : {std::pair{"source", 599}, {"target", 598}}) {

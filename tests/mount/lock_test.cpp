@@ -4,6 +4,7 @@
 #include <sys/file.h>
 
 #include <csignal>
+#include <future>
 
 #include "mount/support/mount_fixture.h"
 
@@ -164,6 +165,47 @@ TEST_P(LockTest, SignalsEndOrRestartAWait) {
   EXPECT_TRUE(restarted.is_call_pending());
   ASSERT_EQ(holder.unlock_record(0), 0);
   EXPECT_EQ(restarted.finish_call(), 0);  // Neither cancelled waiter received the lock.
+}
+
+TEST_P(LockTest, OneOfTwoWaitersForEachOtherGetsADeadlockError) {
+  const auto first = open_file(holder_path_);
+  const auto first_index = open_file(first.agent, holder_path_ + ".index");
+  const auto second = open_file(other_path_);
+  const auto second_index = open_file(second.agent, other_path_ + ".index");
+  ASSERT_EQ(first.try_lock(0), 0);
+  ASSERT_EQ(second_index.try_lock(0), 0);
+  first.agent.start_lock(first_index.descriptor, F_SETLKW, 0);
+  second.agent.start_lock(second.descriptor, F_SETLKW, 0);
+  ASSERT_TRUE(wait_until(
+      [&] { return !first.agent.is_call_pending() || !second.agent.is_call_pending(); }));
+  const bool is_first_waiting = first.agent.is_call_pending();
+  const AgentFile& victim = is_first_waiting ? second_index : first;
+  ASSERT_EQ(victim.agent.finish_call(), -EDEADLK);
+  ASSERT_EQ(victim.unlock_record(0), 0);
+  EXPECT_EQ((is_first_waiting ? first : second).agent.finish_call(), 0);
+}
+
+// The kernel does not say which locks belong to open file descriptions, which any thread may
+// release.
+TEST_P(LockTest, CycleIsNoDeadlockWhileAThreadOfOneProcessRuns) {
+  const UniqueFd held(open(holder_path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666));
+  const auto set_lock = [&](short type, off_t record_index) {
+    struct flock lock {
+      .l_type = type, .l_start = record_index * kRecordSize, .l_len = kRecordSize
+    };
+    return fcntl(held.get(), F_OFD_SETLKW, &lock);
+  };
+  const auto other = open_file(other_path_);
+  ASSERT_EQ(set_lock(F_WRLCK, 0), 0);
+  ASSERT_EQ(other.try_lock(1), 0);
+  auto wait = std::async(std::launch::async, set_lock, F_WRLCK, 1);
+  other.agent.start_lock(other.descriptor, F_OFD_SETLKW, 0);
+  EXPECT_TRUE(other.agent.is_call_pending(
+      std::chrono::milliseconds{GetParam() == Layout::kLocalFileSystem ? 100 : 3000}));
+  EXPECT_EQ(set_lock(F_UNLCK, 0), 0);
+  EXPECT_EQ(other.agent.finish_call(), 0);
+  EXPECT_EQ(other.unlock_record(1), 0);
+  EXPECT_EQ(wait.get(), 0);
 }
 
 TEST_P(LockTest, FlockWorksWithAnyAccessMode) {
