@@ -20,8 +20,8 @@ thread_local uint32_t additional_open_flags = 0;
 
 }  // namespace
 
-KernelChannel::KernelChannel(fuse_session* session, ProcessFence& fence)
-    : fence_(fence), session_(session), writer_(fuse_session_fd(session)) {
+KernelChannel::KernelChannel(fuse_session* session, RequestFilter& filter)
+    : session_(session), filter_(filter), writer_(fuse_session_fd(session)) {
   RANGEFS_CHECK(instance == nullptr);
   instance = this;
   const fuse_custom_io functions{.writev = write_reply, .read = read_request};
@@ -37,7 +37,7 @@ ssize_t KernelChannel::read_request(int descriptor, void* buffer, size_t size,
   if (read_size > 0 && header->opcode == FUSE_INIT) {
     instance->kernel_minor_version_ = reinterpret_cast<const fuse_init_in*>(header + 1)->minor;
   }
-  if (read_size > 0 && !instance->fence_.admit_request(*header)) {
+  if (read_size > 0 && !instance->filter_.admit_request(*header)) {
     fuse_out_header reply{.len = sizeof reply, .error = -EIO, .unique = header->unique};
     iovec part{&reply, sizeof reply};
     instance->writer_.write_reply({&part, 1});
@@ -53,7 +53,7 @@ ssize_t KernelChannel::write_reply(int descriptor, iovec* parts, int part_count,
   if (static_cast<const fuse_out_header*>(parts[0].iov_base)->unique == 0) {
     return writev(descriptor, parts, part_count);
   }
-  instance->fence_.finish_request(static_cast<const fuse_out_header*>(parts[0].iov_base)->unique);
+  instance->filter_.finish_request(static_cast<const fuse_out_header*>(parts[0].iov_base)->unique);
   const iovec& last_part = parts[part_count - 1];
   // The kernel sends no other request before it has the INIT reply.
   if (!instance->has_sent_init_reply_) {

@@ -4,10 +4,20 @@
 
 #include <atomic>
 
-#include "mount/process_fence.h"
 #include "mount/reply_writer.h"
 
+struct fuse_in_header;
+
 namespace rangefs::mount {
+
+/// Sees every request before its handler does, and every reply. Thread-safe.
+class RequestFilter {
+ public:
+  virtual ~RequestFilter() = default;
+  /// The request's arguments follow `header`. False makes it fail with EIO.
+  [[nodiscard]] virtual bool admit_request(const fuse_in_header& header) = 0;
+  virtual void finish_request(uint64_t unique_id) = 0;
+};
 
 /// Takes over libfuse's writes to /dev/fuse, to pass them to a ReplyWriter and to set flags that
 /// libfuse 3.14 cannot. It accepts FUSE_CAP_PARALLEL_DIROPS, for example, but never sends it.
@@ -15,7 +25,7 @@ namespace rangefs::mount {
 class KernelChannel {
  public:
   /// Construct after mounting and before the first request; destroy after the last reply.
-  KernelChannel(fuse_session* session, ProcessFence& fence);
+  KernelChannel(fuse_session* session, RequestFilter& filter);
   ~KernelChannel();
 
   /// Replies to OPEN, or to CREATE if `entry` is not null. The file bypasses the page cache, which
@@ -31,7 +41,7 @@ class KernelChannel {
   fuse_session* session_;
   uint32_t kernel_minor_version_ = 0;  ///< Used only by the thread that handles INIT.
   std::atomic<bool> has_sent_init_reply_ = false;
-  ProcessFence& fence_;
+  RequestFilter& filter_;
   ReplyWriter writer_;
 };
 

@@ -9,6 +9,7 @@
 #include "base/unique_fd.h"
 #include "mount/completion_group.h"
 #include "mount/inode_table.h"
+#include "mount/kernel_channel.h"
 #include "mount/page_invalidator.h"
 
 namespace rangefs::mount {
@@ -23,7 +24,7 @@ namespace rangefs::mount {
 /// 3. Its changes in flight finish.
 ///
 /// Thread-safe. See journal/finding-a-hang.md.
-class ProcessFence {
+class ProcessFence final : public RequestFilter {
  public:
   ProcessFence(InodeTable& inodes, PageInvalidator& invalidator)
       : inodes_(inodes), invalidator_(invalidator) {}
@@ -31,10 +32,8 @@ class ProcessFence {
   /// Returns at once.
   void revoke_process(pid_t process_id);
 
-  /// For each request, whose arguments follow `header`. False means that it must fail with EIO.
-  [[nodiscard]] bool admit_request(const fuse_in_header& header);
-  /// For each reply.
-  void finish_request(uint64_t unique_id);
+  [[nodiscard]] bool admit_request(const fuse_in_header& header) override;
+  void finish_request(uint64_t unique_id) override;
 
   /// Call before requesting a lock through the open file description `file_handle`.
   void record_lock_request(uint64_t file_handle, const client::File& file, client::LockOwner owner);

@@ -33,7 +33,8 @@ IpAddress get_ip_address(const SocketAddress& address) {
   return {AF_INET6, ipv6.sin6_port, bytes, ipv6.sin6_scope_id};
 }
 
-/// The start of the kernel's reply, or nothing after any error. The kernel replies within `send`.
+/// The start of the kernel's reply; all zeros if that is an error. Empty if the kernel cannot be
+/// asked. It replies within `send`.
 template <typename Reply, typename Request>
 std::optional<Reply> call_netlink(int protocol, uint16_t type, const Request& body) {
   const struct {
@@ -46,14 +47,14 @@ std::optional<Reply> call_netlink(int protocol, uint16_t type, const Request& bo
   } reply{};
   const UniqueFd socket{::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, protocol)};
   if (send(socket.get(), &request, sizeof request, 0) != sizeof request ||
-      recv(socket.get(), &reply, sizeof reply, MSG_DONTWAIT) != sizeof reply ||
-      reply.header.nlmsg_type == NLMSG_ERROR) {
+      recv(socket.get(), &reply, sizeof reply, MSG_DONTWAIT) < 0) {
     return std::nullopt;
   }
-  return reply.body;
+  return reply.header.nlmsg_type == NLMSG_ERROR ? Reply{} : reply.body;
 }
 
-/// True unless the kernel says that `address` belongs to another host.
+/// True unless the kernel says that `address` belongs to another host. With routing by source
+/// address, a remote one may have no route.
 bool may_be_own_address(const IpAddress& address) {
   struct {
     rtmsg route;

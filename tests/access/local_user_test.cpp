@@ -105,6 +105,34 @@ TEST_F(LocalUserTest, ClosedSocketDoesNotPassForRoot) {
   }
 }
 
+TEST_F(LocalUserTest, ExternalAddressOfThisHostIsLocalAndOtherHostsAreNot) {
+  const auto run_ip = [](const std::string& commands) {
+    const CommandResult result = run_command({"sh", "-ec", commands});
+    EXPECT_EQ(result.exit_code, 0) << result.output;
+  };
+  // On a thread with a network namespace of its own.
+  std::async(std::launch::async, [&] {
+    ASSERT_EQ(unshare(CLONE_NEWNET), 0);
+    run_ip(
+        "ip link set lo up; ip link add a type veth peer name b; ip link set a up; ip link set b "
+        "up; "
+        "ip address add 192.0.2.1/24 dev a; ip address add 2001:db8::1/64 dev a nodad");
+    for (const char* host : {"192.0.2.1", "2001:db8::1"}) {
+      const UniqueFd listener = listen_on({.host = host}).value();
+      const UniqueFd socket = run_as_clerk(
+          [&] { return connect_to(get_local_endpoint(listener.get()), kTestTimeout).value(); });
+      ASSERT_TRUE(wait_for_events(listener.get(), POLLIN, BootClock::now() + kTestTimeout));
+      const AcceptedSocket accepted = accept_connection(listener.get()).value();
+      EXPECT_EQ(find_local_peer(accepted.socket.get(), accepted.peer_address).value().uid, kClerk)
+          << host;
+    }
+    const SocketAddress own_address = resolve_endpoint({"192.0.2.1", 2049})->front();
+    for (const char* host : {"192.0.2.2", "::ffff:192.0.2.2", "2001:db8::2", "198.51.100.1"}) {
+      EXPECT_FALSE(find_local_peer(own_address, resolve_endpoint({host, 700})->front())) << host;
+    }
+  }).get();
+}
+
 TEST_F(LocalUserTest, MonitorHidesNamesUnlessTheUserIsListed) {
   const client::File file = root_->open("own", {.caller = {{kClerk}}}).value();
   EXPECT_THAT(run_as_clerk([&] { return call_monitor("locks"); }).error(),

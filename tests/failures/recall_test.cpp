@@ -190,6 +190,10 @@ TEST(RecallTest, WaiterGetsAnErrorAfterOneLeaseIfTheHolderRenewsButDoesNotReturn
   const TimePoint start_time = BootClock::now();
   EXPECT_EQ(wait_for_lock_answer(server, "ledger", 0), Status::kIo);
   EXPECT_GT(BootClock::now() - start_time, std::chrono::seconds{kShortLeaseSeconds - 1});
+  const CommandResult health = run_command(
+      {get_program_path(), "admin", "--data-dir", server.get_data_directory(), "health"});
+  EXPECT_EQ(health.exit_code, 1);
+  EXPECT_NE(health.output.find("recalls unanswered"), std::string::npos) << health.output;
 
   proxy.set_filter({});
   proxy.release_records();
