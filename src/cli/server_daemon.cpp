@@ -7,6 +7,8 @@
 
 #include "replication/driver/replica_disk.h"
 #include "replication/driver/replication_admin.h"
+#include "transfer/backup_service.h"
+#include "transfer/snapshot_service.h"
 
 namespace rangefs {
 namespace {
@@ -115,7 +117,8 @@ tl::expected<void, std::string> ServerDaemon::start_admin() {
   access_ = std::make_unique<AccessService>(config_, load_config_, *admin_);
   config_.transport.access = access_->get_control();
   config_.transport.listen_endpoints.push_back(access_->get_administrator_endpoint());
-  backups_ = std::make_unique<BackupService>(*admin_, config_.data_directory);
+  add_backup_command(*admin_, config_.data_directory, [this] { return acquire_current_store(); });
+  add_snapshot_commands(*admin_, config_.data_directory, serving_slot_);
   store_monitor_.attach_admin(*admin_, [this](const auto& visit_store) {
     if (store_) return visit_store(*store_);
     if (const auto reference = node_->acquire_current_store()) visit_store((*reference)->store);
@@ -166,7 +169,7 @@ tl::expected<void, std::string> ServerDaemon::start_service(LogStore& store,
   auto service = NfsService::start(store, std::move(options), config_.transport);
   if (!service) return tl::make_unexpected(service.error());
   admin_->attach_server((*service)->get_server(), store, std::move(may_reply));
-  backups_->attach_store(store);
+  serving_slot_.attach_store(store);
   if (volumes_) volumes_->attach_server((*service)->get_server(), store);
   announce_endpoints((*service)->get_transport(), *access_->get_control()->get_policy());
   const std::lock_guard lock(service_mutex_);
@@ -175,11 +178,17 @@ tl::expected<void, std::string> ServerDaemon::start_service(LogStore& store,
 }
 
 void ServerDaemon::stop_service() {
-  if (backups_) backups_->detach_store();
+  serving_slot_.detach_store();
   if (admin_) admin_->detach_server();
   if (volumes_) volumes_->detach_server();
   const std::lock_guard lock(service_mutex_);
   service_.reset();
+}
+
+IoResult<std::shared_ptr<StoreSlot::Reference>> ServerDaemon::acquire_current_store() {
+  if (node_) return node_->acquire_current_store();
+  if (auto reference = serving_slot_.acquire_store()) return reference;
+  return make_io_error(IoErrorKind::kIo, "the server is starting or stopping");
 }
 
 std::vector<MetricSample> ServerDaemon::collect_metrics() {

@@ -16,7 +16,6 @@
 #include "cluster/shared_rules.h"
 #include "cluster/volume_service.h"
 #include "replication/driver/replica_node.h"
-#include "transfer/backup_service.h"
 
 namespace rangefs {
 
@@ -43,6 +42,7 @@ class ServerDaemon {
   std::unique_ptr<MountSupervisor> take_mount();
   tl::expected<void, std::string> start_service(LogStore& store, std::function<bool()> may_reply);
   void stop_service();
+  IoResult<std::shared_ptr<StoreSlot::Reference>> acquire_current_store();
   std::vector<MetricSample> collect_metrics();
   std::optional<std::string> check_health();
 
@@ -51,7 +51,7 @@ class ServerDaemon {
   StoreMonitor store_monitor_;
   std::unique_ptr<LogStore> store_;  ///< Null in a group, where `node_` owns the store.
   std::unique_ptr<ReplicaNode> node_;
-  std::unique_ptr<BackupService> backups_;
+  StoreSlot serving_slot_;
   std::unique_ptr<AdminService> admin_;
   std::unique_ptr<AccessService> access_;
   std::mutex service_mutex_;  ///< Guards `service_` against the threads of `admin_`.

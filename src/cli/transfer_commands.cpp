@@ -2,7 +2,9 @@
 
 #include <CLI/CLI.hpp>
 
+#include "admin/admin_command.h"
 #include "transfer/backup.h"
+#include "transfer/restore.h"
 #include "transfer/store_check.h"
 #include "transfer/tree_export.h"
 #include "transfer/tree_import.h"
@@ -14,6 +16,11 @@ struct Arguments {
   std::filesystem::path data_directory;
   std::filesystem::path path;  ///< Outside the store.
   std::string store_path = "/";
+  std::filesystem::path base_path;
+  BackupPaths backup_paths;
+  std::string snapshot_name;
+  std::string restored_path;
+  std::string target_path;
   bool overwrites_files = false;
   bool salvages = false;
   bool skips_data = false;
@@ -51,16 +58,38 @@ IoResult<> run_export(const Arguments& arguments, TransferReport& report) {
 }
 
 IoResult<> run_backup(const Arguments& arguments, TransferReport& report) {
-  return create_backup(arguments.data_directory, arguments.path, report);
+  return create_backup({arguments.data_directory, arguments.path, arguments.base_path, arguments.snapshot_name}, report);
 }
 
 IoResult<> run_restore(const Arguments& arguments, TransferReport& report) {
-  return restore_backup(arguments.path, arguments.data_directory, report);
+  const LiveRestoreOptions options{arguments.data_directory, arguments.restored_path,
+                                   arguments.target_path};
+  if (arguments.backup_paths.empty()) {
+    if (arguments.snapshot_name.empty()) throw CLI::RequiredError{"FILE or --snapshot"};
+    return restore_path_from_snapshot(arguments.snapshot_name, options, report);
+  }
+  if (arguments.restored_path.empty()) {
+    return restore_store(arguments.backup_paths, arguments.data_directory, report);
+  }
+  return restore_path_from_backup(arguments.backup_paths, options, report);
 }
 
 IoResult<> run_check(const Arguments& arguments, TransferReport& report) {
-  if (!arguments.path.empty()) return verify_backup(arguments.path, report);
+  if (!arguments.backup_paths.empty()) return verify_backups(arguments.backup_paths, report);
   return check_store(arguments.data_directory, !arguments.skips_data, report);
+}
+
+void add_snapshot_commands(CLI::App& app) {
+  add_admin_subcommand(app, "snapshots", "List the named snapshots");
+  const auto name = std::make_shared<std::string>();
+  const auto build_arguments = [name] { return AdminJson{{"name", *name}}; };
+  add_admin_subcommand(app, "create-snapshot", "Keep the current contents of all files under a name",
+                       build_arguments)
+      ->add_option("NAME", *name, "Letters, digits, '-', '_', '.' and ':'")
+      ->required();
+  add_admin_subcommand(app, "delete-snapshot", "Delete a snapshot, and free its space", build_arguments)
+      ->add_option("NAME", *name, "The snapshot")
+      ->required();
 }
 
 }  // namespace
@@ -94,20 +123,37 @@ void add_transfer_commands(CLI::App& app) {
                         "Write a consistent backup of a running or stopped server", "backed up",
                         run_backup);
   add_path(command, "FILE", "Backup file, or - for standard output");
+  command->add_option("--base", arguments->base_path, "Write only what changed since this backup")
+      ->type_name("FILE");
+  command->add_option("--snapshot", arguments->snapshot_name, "Back up this named snapshot")
+      ->type_name("NAME");
 
-  command = add_command(app, arguments, "restore", "Fill an empty data directory from a backup",
+  command = add_command(app, arguments, "restore",
+                        "Restore a path on a running server, or fill an empty data directory",
                         "restored", run_restore);
-  add_path(command, "FILE", "Backup file, or - for standard input");
+  CLI::Option* files = command->add_option(
+      "FILE", arguments->backup_paths, "A backup with its bases, or - for standard input");
+  CLI::Option* path =
+      command->add_option("--path", arguments->restored_path, "Restore only this file or subtree, in place")
+          ->type_name("PATH");
+  command->add_option("--to", arguments->target_path, "Restore it under this path instead")
+      ->type_name("PATH")
+      ->needs(path);
+  command->add_option("--snapshot", arguments->snapshot_name, "Restore from this named snapshot")
+      ->type_name("NAME")
+      ->needs(path)
+      ->excludes(files->type_name(""));
 
   command = add_command(app, arguments, "check", "Verify a stopped server's store, or a backup",
                         "checked", run_check);
   CLI::Option* data_directory = command->get_option("--data-dir")->required(false);
-  command->add_option("--backup", arguments->path, "Backup file, or - for standard input")
+  command->add_option("--backup", arguments->backup_paths, "Backup files, or - for standard input")
       ->type_name("FILE")
       ->excludes(data_directory);
   command->add_flag("--skip-data", arguments->skips_data, "Do not read the contents of files")
       ->needs(data_directory);
   command->require_option(1, 2);
+  add_snapshot_commands(app);
 }
 
 }  // namespace rangefs

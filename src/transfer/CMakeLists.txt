@@ -1,2 +1,2 @@
-rangefs_add_library(transfer rangefs_admin rangefs_net rangefs_replication_driver rangefs_storage
-                    absl::strings)
+rangefs_add_library(transfer rangefs_admin rangefs_client rangefs_net rangefs_replication_driver
+                    rangefs_storage absl::strings absl::time)

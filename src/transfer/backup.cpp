@@ -1,6 +1,7 @@
 #include "transfer/backup.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -10,15 +11,17 @@
 
 #include "admin/admin_client.h"
 #include "net/socket.h"
-#include "replication/driver/replica_disk.h"
+#include "transfer/backup_file.h"
 #include "transfer/backup_service.h"
-#include "transfer/backup_stream.h"
+#include "transfer/backup_writer.h"
 #include "transfer/store_access.h"
 
 namespace rangefs {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr size_t kWritebackSize = size_t{4} << 20;
 
 int keep_open(FILE* /*file*/) { return 0; }
 
@@ -58,7 +61,10 @@ class BackupOutput {
       return make_system_error(errno, "write", path_.native());
     }
     // Starts writeback early: one large flush at the end would delay a server on the same disk.
-    sync_file_range(fileno(file_.get()), 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE);
+    if ((unflushed_size_ += bytes.size()) >= kWritebackSize) {
+      sync_file_range(fileno(file_.get()), 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE);
+      unflushed_size_ = 0;
+    }
     report_.add_bytes(bytes.size());
     return {};
   }
@@ -90,12 +96,12 @@ class BackupOutput {
   }
 
   [[nodiscard]] IoResult<> check_is_replaceable() const {
-    const StdioFile file{std::fopen(path_.c_str(), "re"), std::fclose};
+    StdioFile file{std::fopen(path_.c_str(), "re"), std::fclose};
     if (!file && errno != ENOENT) return make_system_error(errno, "open", path_.native());
     std::error_code error;
-    if (!file || fs::is_empty(path_, error) || read_backup_header(file.get(), path_.native())) {
-      return {};
-    }
+    if (!file || fs::is_empty(path_, error)) return {};
+    const auto backup = BackupFile::open(std::move(file), path_);
+    if (backup || backup.error().kind == IoErrorKind::kCorrupt) return {};
     return make_io_error(IoErrorKind::kInvalid, "{} exists and is not a rangefs backup",
                          path_.native());
   }
@@ -103,20 +109,26 @@ class BackupOutput {
   fs::path path_;
   fs::path temporary_path_;
   TransferReport& report_;
+  size_t unflushed_size_ = 0;
   StdioFile file_{nullptr, std::fclose};
 };
 
-IoResult<> receive_backup(const fs::path& data_directory, BackupOutput& output) {
-  const UniqueFd directory{open(data_directory.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)};
+/// Verifies the stream as it copies it. Returns whether the backup is incremental.
+IoResult<bool> receive_backup(const fs::path& data_directory, const BackupRequest& request,
+                              BackupOutput& output) {
+  const AdminSocketPath directory{data_directory};
   const uint64_t socket_id = getpid();
-  const std::string socket_path = get_backup_socket_path(directory.get(), socket_id);
+  const std::string socket_path = get_backup_socket_path(directory, socket_id);
   absl::Cleanup remove_socket = [&] { unlink(socket_path.c_str()); };
   std::future<AdminResult> command;  // Declared first: closing the sockets ends it.
   auto listener = listen_on({.unix_path = socket_path});
   if (!listener) return make_io_error(IoErrorKind::kIo, "{}", listener.error().message);
   chmod(socket_path.c_str(), 0666);  // The server may be another user. The directory is private.
-  command = std::async(std::launch::async, [&] {
-    return call_admin_command(data_directory, kBackupCommandName, {{"socket_id", socket_id}},
+  AdminJson arguments = {{"socket_id", socket_id}};
+  if (request.snapshot_name) arguments["snapshot"] = *request.snapshot_name;
+  if (request.base) arguments["base"] = absl::BytesToHexString(encode_value(*request.base));
+  command = std::async(std::launch::async, [&, arguments] {
+    return call_admin_command(data_directory, kBackupCommandName, arguments,
                               TransferReport::print_message);
   });
   pollfd descriptor{listener->get(), POLLIN};
@@ -126,84 +138,63 @@ IoResult<> receive_backup(const fs::path& data_directory, BackupOutput& output) 
   StdioFile input{fdopen(accept4(listener->get(), nullptr, nullptr, SOCK_CLOEXEC), "r"),
                   std::fclose};
   std::move(remove_socket).Invoke();
-  IoResult<> received = make_io_error(IoErrorKind::kIo, "the server sent no backup");
+  IoResult<bool> received = make_io_error(IoErrorKind::kIo, "the server sent no backup");
   IoResult<> written;
   if (input) {
-    bool is_first = true;
-    received = read_backup(input.get(), "the server's backup", [&](std::string_view chunk) {
-      written = output.write_bytes(encode_backup_prefix(chunk, std::exchange(is_first, false)))
-                    .and_then([&] { return output.write_bytes(chunk); });
-      return written;
-    });
+    const auto copy_bytes = [&](std::string_view bytes) {
+      return written = output.write_bytes(bytes);
+    };
+    received = BackupFile::open(std::move(input), "the server's backup", copy_bytes)
+                   .and_then([&](BackupFile&& file) -> IoResult<bool> {
+                     if (!file.get_header() && request.snapshot_name) {
+                       return make_io_error(IoErrorKind::kInvalid, "the server has no snapshots");
+                     }
+                     RANGEFS_RETURN_IF_ERROR(file.verify_contents());
+                     return file.get_header().value_or(BackupHeader{}).base_backup_id != 0;
+                   });
   }
-  input.reset();
   const AdminResult result = command.get();
   RANGEFS_RETURN_IF_ERROR(written);
   if (!received && !result) return make_io_error(IoErrorKind::kIo, "{}", result.error());
   return received;
 }
 
-IoResult<> read_backup_file(const fs::path& path, TransferReport& report,
-                            absl::FunctionRef<IoResult<>(std::string_view chunk)> visitor) {
-  const StdioFile input = path == "-" ? StdioFile{stdin, keep_open}
-                                      : StdioFile{std::fopen(path.c_str(), "re"), std::fclose};
-  if (!input) return make_system_error(errno, "open", path.native());
-  return read_backup(input.get(), path == "-" ? "standard input" : path.native(),
-                     [&](std::string_view chunk) {
-                       report.add_bytes(chunk.size());
-                       return visitor(chunk);
-                     });
-}
-
-IoResult<std::unique_ptr<SnapshotInstaller>> create_installer(const fs::path& data_directory) {
-  const auto disk = open_data_directory(data_directory);
-  RANGEFS_RETURN_IF_ERROR(disk);
-  const auto has_store = has_complete_store(**disk);
-  RANGEFS_RETURN_IF_ERROR(has_store);
-  if (*has_store || !check_not_group_member(data_directory)) {
-    return make_io_error(IoErrorKind::kInvalid,
-                         "{} already holds a store; restore into an empty directory",
-                         data_directory.native());
+IoResult<BackupRequest> make_request(const BackupOptions& options) {
+  BackupRequest request;
+  if (!options.snapshot_name.empty()) request.snapshot_name = options.snapshot_name;
+  if (options.base_path.empty()) return request;
+  if (std::error_code error; fs::equivalent(options.base_path, options.backup_path, error)) {
+    return make_io_error(IoErrorKind::kInvalid, "an increment cannot replace its own base {}",
+                         options.base_path.native());
   }
-  return SnapshotInstaller::create(*disk, {}, SnapshotUse::kRestore);
+  const auto base = BackupFile::open(options.base_path);
+  RANGEFS_RETURN_IF_ERROR(base);
+  request.base = base->get_header();
+  return request;
 }
 
 }  // namespace
 
-IoResult<> create_backup(const fs::path& data_directory, const fs::path& backup_path,
-                         TransferReport& report) {
-  const auto offline = open_offline_store(data_directory);
+IoResult<> create_backup(const BackupOptions& options, TransferReport& report) {
+  const auto request = make_request(options);
+  RANGEFS_RETURN_IF_ERROR(request);
+  const auto offline = open_offline_store(options.data_directory);
   if (!offline && offline.error().kind != IoErrorKind::kLocked) RANGEFS_RETURN_IF_ERROR(offline);
-  BackupOutput output{backup_path, report};
+  BackupOutput output{options.backup_path, report};
   RANGEFS_RETURN_IF_ERROR(output.open_output());
-  if (offline) {
-    RANGEFS_RETURN_IF_ERROR(offline->store->write_checkpoint());
-    RANGEFS_RETURN_IF_ERROR(
-        produce_backup(*offline->store, [&](std::string_view bytes, const SnapshotProgress&) {
-          return output.write_bytes(bytes);
-        }));
-  } else {
-    RANGEFS_RETURN_IF_ERROR(receive_backup(data_directory, output));
+  const auto is_incremental =
+      offline ? write_backup(*offline->store, *request,
+                             [&](std::string_view bytes, const SnapshotProgress&) {
+                               return output.write_bytes(bytes);
+                             })
+              : receive_backup(options.data_directory, *request, output);
+  RANGEFS_RETURN_IF_ERROR(is_incremental);
+  if (!*is_incremental && !options.base_path.empty()) {
+    report.print_note(fmt::format(
+        "this is a full backup, because {} has format version 1 or is not an earlier state of the store",
+        options.base_path.native()));
   }
   return output.finish_output();
-}
-
-IoResult<> verify_backup(const fs::path& backup_path, TransferReport& report) {
-  return read_backup_file(backup_path, report, [](std::string_view) { return IoResult<>{}; });
-}
-
-IoResult<> restore_backup(const fs::path& backup_path, const fs::path& data_directory,
-                          TransferReport& report) {
-  std::unique_ptr<SnapshotInstaller> installer;
-  return read_backup_file(backup_path, report, [&](std::string_view chunk) -> IoResult<> {
-    if (!installer) {
-      auto created = create_installer(data_directory);
-      RANGEFS_RETURN_IF_ERROR(created);
-      installer = std::move(*created);
-    }
-    RANGEFS_RETURN_IF_ERROR(installer->install_chunk(chunk));
-    return {};
-  });
 }
 
 }  // namespace rangefs

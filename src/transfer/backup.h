@@ -1,24 +1,20 @@
 #pragma once
 
-// A `backup_path` of "-" is standard output or input.
-
 #include <filesystem>
 
 #include "transfer/transfer_report.h"
 
 namespace rangefs {
 
+struct BackupOptions {
+  std::filesystem::path data_directory;
+  std::filesystem::path backup_path;  ///< "-" is standard output.
+  std::filesystem::path base_path;    ///< If not empty, an earlier backup. Only its header is read.
+  std::string snapshot_name;          ///< If not empty, backs up that named snapshot.
+};
+
 /// Writes a backup of one instant of the store, through its server if one is running. An existing
 /// file is replaced only after the new one is complete and synced.
-IoResult<> create_backup(const std::filesystem::path& data_directory,
-                         const std::filesystem::path& backup_path, TransferReport& report);
-
-/// Verifies every checksum of a backup.
-IoResult<> verify_backup(const std::filesystem::path& backup_path, TransferReport& report);
-
-/// Fills a data directory that is empty, absent or left by an interrupted restore. No client can
-/// reclaim locks from the restored store.
-IoResult<> restore_backup(const std::filesystem::path& backup_path,
-                          const std::filesystem::path& data_directory, TransferReport& report);
+IoResult<> create_backup(const BackupOptions& options, TransferReport& report);
 
 }  // namespace rangefs

@@ -1,73 +1,54 @@
 #include "transfer/backup_service.h"
 
-#include <fcntl.h>
+#include <absl/strings/escaping.h>
 #include <poll.h>
 #include <sys/socket.h>
 
 #include "net/socket.h"
-#include "transfer/backup_stream.h"
+#include "transfer/backup_writer.h"
 
 namespace rangefs {
 namespace {
 
-constexpr int kCancellationPollMilliseconds = 50;
+constexpr int kCancellationPollMilliseconds = 20;
 constexpr std::chrono::seconds kProgressInterval{2};
 
-}  // namespace
-
-std::string get_backup_socket_path(int directory, uint64_t socket_id) {
-  return fmt::format("/proc/self/fd/{}/backup-{}.sock", directory, socket_id);
-}
-
-BackupService::BackupService(AdminService& admin, std::filesystem::path data_directory)
-    : data_directory_(std::move(data_directory)) {
-  admin.add_command(kBackupCommandName, AdminAccess::kPrivileged,
-                    [this](const AdminRequest& request) -> AdminResult {
-                      const auto sent = send_backup(request);
-                      if (!sent) return tl::make_unexpected(sent.error().message);
-                      return AdminJson::object();
-                    });
-}
-
-void BackupService::attach_store(LogStore& store) {
-  const std::lock_guard lock{mutex_};
-  store_ = &store;
-  is_attached_ = true;
-}
-
-void BackupService::detach_store() {
-  is_attached_ = false;
-  const std::lock_guard lock{mutex_};
-  store_ = nullptr;
-}
-
-IoResult<> BackupService::send_backup(const AdminRequest& request) {
-  const std::shared_lock lock{mutex_};
-  if (store_ == nullptr) {
-    return make_io_error(IoErrorKind::kInvalid, "this server is not the primary: back up there");
+IoResult<BackupRequest> parse_request(const AdminJson& arguments) {
+  BackupRequest request;
+  if (arguments.contains("snapshot")) request.snapshot_name = arguments["snapshot"];
+  if (arguments.contains("base") &&
+      !decode_value(absl::HexStringToBytes(arguments["base"].get<std::string>()),
+                    request.base.emplace())) {
+    return make_io_error(IoErrorKind::kInvalid, "the argument base is not a backup header");
   }
-  const UniqueFd directory{open(data_directory_.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)};
-  if (!directory) return make_system_error(errno, "open", data_directory_.native());
+  return request;
+}
+
+IoResult<bool> send_backup(const std::filesystem::path& data_directory,
+                       const StoreSlot::Reference& reference, const AdminRequest& request) {
+  const auto backup_request = parse_request(request.arguments);
+  RANGEFS_RETURN_IF_ERROR(backup_request);
+  const AdminSocketPath directory{data_directory};
+  if (!directory) return make_system_error(errno, "open", data_directory.native());
   const uint64_t socket_id = request.arguments.at("socket_id");
-  const auto socket = connect_to({.unix_path = get_backup_socket_path(directory.get(), socket_id)},
+  const auto socket = connect_to({.unix_path = get_backup_socket_path(directory, socket_id)},
                                  std::chrono::seconds{5});
   if (!socket) return make_io_error(IoErrorKind::kIo, "{}", socket.error().message);
 
   TimePoint progress_time = BootClock::now();
   const auto is_cancelled = [&](const SnapshotProgress& progress) {
-    if (!is_attached_) return true;
+    if (reference.stop_token.stop_requested()) return true;
     if (BootClock::now() - progress_time < kProgressInterval) return false;
     progress_time = BootClock::now();
     return !request.report_progress(fmt::format("the server has sent {} of {} files",
                                                 progress.copied_file_count,
                                                 progress.total_file_count));
   };
-  return produce_backup(
-      *store_, [&](std::string_view bytes, const SnapshotProgress& progress) -> IoResult<> {
-        while (!bytes.empty()) {
-          if (is_cancelled(progress)) {
-            return make_io_error(IoErrorKind::kIo, "the server stopped serving during the backup");
-          }
+  return write_backup(
+      reference.store, *backup_request,
+      [&](std::string_view bytes, const SnapshotProgress& progress) -> IoResult<> {
+        while (!is_cancelled(progress)) {
+          if (bytes.empty()) return {};
           const ssize_t count =
               send(socket->get(), bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
           if (count >= 0) {
@@ -79,7 +60,25 @@ IoResult<> BackupService::send_backup(const AdminRequest& request) {
             return make_system_error(errno, "send", "the backup");
           }
         }
-        return {};
+        return make_io_error(IoErrorKind::kIo, "the server closed its store during the backup");
+      });
+}
+
+}  // namespace
+
+std::string get_backup_socket_path(const AdminSocketPath& directory, uint64_t socket_id) {
+  return directory.get_path(fmt::format("backup-{}.sock", socket_id).c_str());
+}
+
+void add_backup_command(AdminService& admin, const std::filesystem::path& data_directory,
+                        CurrentStoreSource acquire_store) {
+  admin.add_command(
+      kBackupCommandName, AdminAccess::kPrivileged,
+      [data_directory, acquire_store = std::move(acquire_store)](const AdminRequest& request) -> AdminResult {
+        const IoResult<bool> sent = acquire_store().and_then(
+            [&](const auto& reference) { return send_backup(data_directory, *reference, request); });
+        if (!sent) return tl::make_unexpected(sent.error().message);
+        return AdminJson::object();
       });
 }
 

@@ -55,6 +55,22 @@ IoResult<std::vector<std::string>> split_store_path(std::string_view path) {
   return names;
 }
 
+IoResult<std::vector<StoredEntry>> resolve_view_path(const StoreView& view, std::string_view path) {
+  const auto names = split_store_path(path);
+  RANGEFS_RETURN_IF_ERROR(names);
+  std::vector<StoredEntry> components = {{.file_id = kRootFileId}};
+  for (const std::string& name : *names) {
+    const auto entries = view.list_directory(components.back().file_id, 0, SIZE_MAX)
+                             .value_or(std::vector<StoredEntry>{});
+    const auto entry = std::ranges::find(entries, name, &StoredEntry::name);
+    if (entry == entries.end()) {
+      return make_io_error(IoErrorKind::kInvalid, "the snapshot or backup has no file {}", path);
+    }
+    components.push_back(*entry);
+  }
+  return components;
+}
+
 IoResult<> visit_file_data(
     LogStore& store, FileId file_id, std::span<char> buffer,
     absl::FunctionRef<IoResult<>(uint64_t offset, std::string_view data)> visitor) {

@@ -26,6 +26,10 @@ IoResult<> create_empty_directory(const std::filesystem::path& path);
 /// The names in a path within the store. Fails if it has the component "..".
 IoResult<std::vector<std::string>> split_store_path(std::string_view path);
 
+/// The entries from the root, whose name is empty, down to the file at `path`. Follows no symbolic
+/// link. Fails with kInvalid if there is no such file.
+IoResult<std::vector<StoredEntry>> resolve_view_path(const StoreView& view, std::string_view path);
+
 /// Calls `visitor` with each part of the file that is not a hole, read into `buffer`.
 IoResult<> visit_file_data(
     LogStore& store, FileId file_id, std::span<char> buffer,

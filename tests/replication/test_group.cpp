@@ -162,6 +162,18 @@ void TestGroup::release_traffic() {
   }
 }
 
+void TestGroup::limit_rate(size_t index, size_t bytes_per_second) {
+  for (auto& [peer, proxy] : members_[index].peer_proxies) proxy.set_rate(bytes_per_second);
+}
+
+size_t TestGroup::count_received_bytes(size_t index) const {
+  size_t byte_count = 0;
+  for (const auto& [peer, proxy] : members_[index].peer_proxies) {
+    byte_count += proxy.get_forwarded_byte_count(Direction::kToClient);
+  }
+  return byte_count;
+}
+
 std::vector<std::string> TestGroup::get_nfs_addresses() const {
   return {get_nfs_address(0), get_nfs_address(1), get_nfs_address(2)};
 }

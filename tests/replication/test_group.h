@@ -62,6 +62,10 @@ class TestGroup {
   void hold_traffic(size_t sender, size_t recipient);
   void hold_etcd_traffic(size_t index) { members_[index].etcd_proxy->hold_traffic(); }
   void release_traffic();
+  /// Both concern the connections that member `index` opens, which carry its log stream and its
+  /// snapshots. A rate of 0 removes the limit.
+  void limit_rate(size_t index, size_t bytes_per_second);
+  [[nodiscard]] size_t count_received_bytes(size_t index) const;
 
   TestEtcd& get_etcd() { return etcd_; }
   ChildProcess& get_process(size_t index) { return *members_[index].process; }

@@ -90,6 +90,8 @@ TEST_P(RollingUpgradeTest, KeepsLocksAndWritesWhileEachMemberRestarts) {
     group.get_process(index).send_signal(SIGTERM);
     EXPECT_EQ(group.get_process(index).wait_for_exit(), 0);
     group.kill_member(index);
+    // The first member to return also needs a snapshot from the earlier version.
+    if (remaining.size() == 2 && GetParam()) remove_all(group.get_data_directory(index));
     workload.wait_for_increments();
     group.start_all();
     workload.wait_for_increments();

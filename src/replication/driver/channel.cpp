@@ -4,7 +4,7 @@ namespace rangefs {
 namespace {
 
 constexpr size_t kMinInputSize = size_t{64} << 10;
-/// A manifest takes 16 bytes per file.
+/// A manifest takes 20 bytes per file.
 constexpr uint32_t kMaxPayloadSize = uint32_t{1} << 30;
 
 }  // namespace

@@ -53,12 +53,22 @@ NetResult<std::optional<LogPosition>> receive_log(const std::shared_ptr<Channel>
   }
 }
 
-NetResult<void> receive_snapshot(const LogReceiver& receiver, Channel& channel) {
+NetResult<void> receive_snapshot(const LogReceiver& receiver, const std::string& primary,
+                                 Channel& channel) {
+  uint32_t primary_version = 0;
+  receiver.coordinator.update_member([&](GroupMember& member, TimePoint now) {
+    const Heartbeat* heartbeat = member.find_reachable_peer(primary, now);
+    if (heartbeat != nullptr) primary_version = heartbeat->protocol_version;
+  });
+  if (primary_version == 0) return make_net_error(EAGAIN, "its heartbeats do not arrive");
   const auto convert_error = [](const IoError& error) { return NetError{EIO, error.message}; };
   const auto installer = receiver.disk.create_installer().map_error(convert_error);
   RANGEFS_RETURN_IF_ERROR(installer);
-  RANGEFS_RETURN_IF_ERROR(channel.send_message(PeerMessageType::kSnapshotRequest,
-                                               (*installer)->get_manifest(), kTransferTimeout));
+  // Version 1 cannot read the manifest. Without one it sends every file.
+  const std::string_view manifest =
+      primary_version > 1 ? std::string_view{(*installer)->get_manifest()} : std::string_view{};
+  RANGEFS_RETURN_IF_ERROR(
+      channel.send_message(PeerMessageType::kSnapshotRequest, manifest, kTransferTimeout));
   for (bool is_first_chunk = true;; is_first_chunk = false) {
     const auto chunk =
         channel.receive_value<SnapshotMessage>(PeerMessageType::kSnapshotChunk, kTransferTimeout);
@@ -100,7 +110,7 @@ IoResult<> LogReceiver::follow_primary(const Role& role, const std::stop_token& 
         can_rewind = *is_rewound;
       }
       if (result) {
-        result = receive_snapshot(*this, **channel);
+        result = receive_snapshot(*this, role.primary, **channel);
         coordinator.report_catch_up(name, nullptr);
         RANGEFS_RETURN_IF_ERROR(disk.reopen_store());
       }

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <cstdio>
+#include <filesystem>
+
+#include "transfer/backup_format.h"
+
+namespace rangefs {
+
+using StdioFile = std::unique_ptr<FILE, int (*)(FILE*)>;
+using FileIdSet = absl::btree_set<FileId>;
+
+/// Reads one backup from its start, and verifies each part before passing it on. A damaged or
+/// incomplete backup gives kCorrupt. Not thread-safe.
+class BackupFile {
+ public:
+  /// Gets every byte that is read.
+  using Observer = std::function<IoResult<>(std::string_view bytes)>;
+  using RangeVisitor = absl::FunctionRef<IoResult<>(const BackupRange&)>;
+  using ChunkVisitor = absl::FunctionRef<IoResult<>(const OperationChunk&, std::string_view encoding)>;
+
+  /// Both read the header. A `path` of "-" is standard input. `name` names the input in messages.
+  static IoResult<BackupFile> open(const std::filesystem::path& path, Observer observer = {});
+  static IoResult<BackupFile> open(StdioFile input, std::string name, Observer observer = {});
+
+  [[nodiscard]] const std::string& get_name() const { return name_; }
+  /// Absent in format version 1.
+  [[nodiscard]] const std::optional<BackupHeader>& get_header() const { return header_; }
+
+  /// Reads the rest of a backup of either version.
+  IoResult<> verify_contents();
+
+  /// Format version 2: call each once, in this order. If `file_ids` is not null, the data of other
+  /// files is neither visited nor, where possible, read.
+  IoResult<> visit_rows(StoreView::RowVisitor visitor);
+  IoResult<> visit_ranges(const FileIdSet* file_ids, RangeVisitor visitor);
+
+  /// Format version 1. Can be called again unless the input is a pipe.
+  IoResult<> visit_chunks(ChunkVisitor visitor);
+
+ private:
+  BackupFile(StdioFile input, std::string name, Observer observer)
+      : input_(std::move(input)), name_(std::move(name)), observer_(std::move(observer)) {}
+
+  IoResult<> read_header();
+  IoResult<> read_bytes(size_t size);
+  IoResult<> read_prefix();
+  IoResult<> read_payload();
+  IoResult<> skip_payload();
+  [[nodiscard]] tl::unexpected<IoError> make_damage_error() const;
+
+  StdioFile input_;
+  std::string name_;
+  Observer observer_;
+  std::optional<BackupHeader> header_;
+  std::string buffer_;
+  FramePrefix prefix_;  ///< Of the frame whose payload is next.
+  uint64_t frame_count_ = 0;
+};
+
+}  // namespace rangefs

@@ -1,0 +1,73 @@
+#pragma once
+
+// The formats of a backup file, described in docs/backup.md. Both are written and read
+// sequentially, so a backup can go through a pipe.
+
+#include "storage/format.h"
+
+namespace rangefs {
+
+inline constexpr std::string_view kBackupSignature = "rangefs backup 2\n";
+inline constexpr std::string_view kVersion1BackupSignature = "rangefs backup 1\n";
+inline constexpr size_t kMaxFrameSize = size_t{8} << 20;
+
+/// The frames of a backup follow each other in this order.
+enum class FrameKind : uint32_t {
+  kHeader = 1,  ///< One BackupHeader.
+  kRows = 2,    ///< BackupRows in key order: all files and directories, also in an increment.
+  kData = 3,    ///< BackupRanges, ordered by file and offset.
+  kEnd = 4,
+};
+
+/// Precedes each payload, and is followed by its own checksum. The seed of that is the backup's ID
+/// plus the frame's index, or 0 for the header. A reader can therefore skip a payload.
+struct FramePrefix {
+  static constexpr size_t kEncodedSize = 32;  ///< With the checksum.
+
+  FrameKind kind = FrameKind::kEnd;
+  uint32_t payload_size = 0;
+  FileId last_file_id = 0;  ///< In a kData frame.
+  uint64_t payload_checksum = 0;
+};
+
+struct BackupHeader {
+  uint64_t backup_id = 0;       ///< Random.
+  uint64_t base_backup_id = 0;  ///< 0 in a full backup.
+  std::array<uint8_t, 16> store_id{};
+  LogCursor cursor;
+  Timestamp create_time;
+};
+
+struct BackupRow {
+  MetadataKey key;
+  std::string_view value;
+};
+
+/// In an increment, a byte in no range is as in the base, or zero if it is past the end there.
+struct BackupRange {
+  FileId file_id = 0;
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  std::string_view data;  ///< Empty for a hole, which only an increment lists.
+};
+
+/// A version 1 backup is a sequence of these, each after its length and before its checksum. It is
+/// also the form in which a SnapshotInstaller takes a restored store.
+struct OperationChunk {
+  static constexpr uint32_t kMagic = 0x52465301;
+
+  uint32_t magic = kMagic;
+  uint64_t index = 0;
+  bool is_last = false;
+  LogCursor cursor;  ///< In the last chunk, the state that the backup holds.
+  std::string_view operations;
+};
+
+/// The metadata in a row, if the row is that of a file.
+inline std::optional<FileMetadata> decode_file_row(const MetadataKey& key, std::string_view value) {
+  FileMetadata file;
+  if (key != make_file_key(key.id) || !decode_value(value, file)) return std::nullopt;
+  return file;
+}
+
+}  // namespace rangefs

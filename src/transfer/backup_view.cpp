@@ -1,0 +1,179 @@
+#include "transfer/backup_view.h"
+
+#include <absl/container/btree_map.h>
+#include <fcntl.h>
+
+#include "base/unique_fd.h"
+#include "storage/file_io.h"
+#include "transfer/store_access.h"
+
+namespace rangefs {
+namespace {
+
+/// A multiple of every file system's block size, so that no two files share a block.
+constexpr uint64_t kRegionAlignment = uint64_t{64} << 10;
+
+class BackupView final : public StoreView {
+ public:
+  IoResult<> load_backup(BackupChain& chain, std::string_view path) {
+    BackupFile& newest = chain.get_newest();
+    if (!newest.get_header()) return load_version1(newest, path);
+    header_ = *newest.get_header();
+    RANGEFS_RETURN_IF_ERROR(chain.visit_rows([&](const MetadataKey& key, std::string_view value) {
+      rows_.emplace_hint(rows_.end(), key, value);
+      return IoResult<>{};
+    }));
+    const auto file_ids = allocate_regions(path);
+    RANGEFS_RETURN_IF_ERROR(file_ids);
+    return chain.visit_data(&*file_ids, std::bind_front(&BackupView::write_region, this));
+  }
+
+  [[nodiscard]] LogCursor get_cursor() const override { return header_.cursor; }
+  [[nodiscard]] std::array<uint8_t, 16> get_store_id() const override { return header_.store_id; }
+  [[nodiscard]] bool has_ancestor(LogPosition /*position*/) const override { return false; }
+
+  IoResult<> visit_rows(RowVisitor visitor) const override {
+    for (const auto& [key, value] : rows_) RANGEFS_RETURN_IF_ERROR(visitor(key, value));
+    return {};
+  }
+
+  [[nodiscard]] StoreResult<FileMetadata> get_metadata(FileId file_id) const override {
+    const auto row = rows_.find(make_file_key(file_id));
+    const auto file = row != rows_.end() ? decode_file_row(row->first, row->second) : std::nullopt;
+    if (!file) return tl::make_unexpected(StoreError::kStale);
+    return *file;
+  }
+
+  [[nodiscard]] StoreResult<std::vector<StoredEntry>> list_directory(
+      FileId directory_id, uint64_t cookie, size_t max_count) const override {
+    if (get_metadata(directory_id).value_or(FileMetadata{}).type != FileType::kDirectory) {
+      return tl::make_unexpected(StoreError::kNotDirectory);
+    }
+    std::vector<StoredEntry> entries;
+    for (auto row = rows_.upper_bound(make_file_key(directory_id, cookie));
+         row != rows_.end() && make_file_key(directory_id).covers(row->first) &&
+         entries.size() < max_count;
+         ++row) {
+      EntryRow entry;
+      if (!decode_value(row->second, entry)) return tl::make_unexpected(StoreError::kIo);
+      entries.push_back({row->first.child_id, std::string{entry.name}, entry.file_id});
+    }
+    return entries;
+  }
+
+  [[nodiscard]] StoreResult<std::string> read_symlink(FileId file_id) const override {
+    const auto row = rows_.find(make_file_key(file_id, kSymlinkChildId));
+    if (row == rows_.end()) return tl::make_unexpected(StoreError::kInvalid);
+    return row->second;
+  }
+
+  IoResult<> read_file_blocking(FileId file_id, uint64_t offset,
+                                std::span<char> output) const override {
+    const auto read = read_fully(spool_.get(), regions_.at(file_id).offset + offset, output);
+    if (!read) return make_system_error(read.error(), "read", spool_name_);
+    return {};
+  }
+
+  [[nodiscard]] IoResult<DataExtent> find_data_extent(FileId file_id,
+                                                      uint64_t offset) const override {
+    const DataExtent region = regions_.at(file_id);
+    const auto extent = seek_data_extent(spool_.get(), region.offset + offset);
+    if (!extent) return make_system_error(extent.error(), "seek in", spool_name_);
+    const uint64_t start = extent->offset - region.offset;
+    if (extent->length == 0 || start >= region.length) return DataExtent{};
+    return DataExtent{start, std::min(extent->length, region.length - start)};
+  }
+
+  [[nodiscard]] IoResult<std::vector<DataExtent>> list_changed_ranges(
+      FileId file_id, LogPosition /*since_position*/) const override {
+    return std::vector<DataExtent>{{0, regions_.at(file_id).length}};
+  }
+
+ private:
+  /// Its operations interleave the files with their later changes, so the names are known only at
+  /// the end.
+  IoResult<> load_version1(BackupFile& file, std::string_view path) {
+    const auto visit_backup = [&](OperationVisitor visitor) {
+      return file.visit_chunks([&](const OperationChunk& chunk, std::string_view) {
+        return visit_operations(chunk.operations, visitor);
+      });
+    };
+    RANGEFS_RETURN_IF_ERROR(visit_backup([&](const Operation& operation) {
+      if (operation.kind == OperationKind::kPutRow) rows_[operation.key] = operation.bytes;
+      if (operation.kind == OperationKind::kEraseRow) {
+        auto row = rows_.lower_bound(operation.key);
+        while (row != rows_.end() && operation.key.covers(row->first)) row = rows_.erase(row);
+      }
+      return IoResult<>{};
+    }));
+    RANGEFS_RETURN_IF_ERROR(allocate_regions(path));
+    return visit_backup([&](const Operation& operation) -> IoResult<> {
+      if (!regions_.contains(operation.key.id)) return {};
+      if (operation.kind == OperationKind::kTruncate) {
+        return truncate_region(operation.key.id, operation.offset);
+      }
+      if (operation.kind != OperationKind::kWrite) return {};
+      return write_region(operation.key.id, operation.offset, operation.bytes);
+    });
+  }
+
+  /// Gives each regular file of the subtree a region of the sparse spool file.
+  IoResult<FileIdSet> allocate_regions(std::string_view path) {
+    const auto components = resolve_view_path(*this, path);
+    RANGEFS_RETURN_IF_ERROR(components);
+    FileIdSet file_ids;
+    uint64_t spool_size = 0;
+    for (std::vector<FileId> pending_ids = {components->back().file_id}; !pending_ids.empty();) {
+      const FileId file_id = pending_ids.back();
+      pending_ids.pop_back();
+      if (!file_ids.insert(file_id).second) continue;
+      if (const auto entries = list_directory(file_id, 0, SIZE_MAX)) {
+        for (const StoredEntry& entry : *entries) pending_ids.push_back(entry.file_id);
+      } else if (const auto file = get_metadata(file_id)) {
+        regions_[file_id] = {spool_size, file->size};
+        spool_size += (file->size / kRegionAlignment + 1) * kRegionAlignment;
+      }
+    }
+    const std::filesystem::path directory = std::filesystem::temp_directory_path();
+    spool_name_ = fmt::format("a temporary file in {} (TMPDIR)", directory.native());
+    spool_ = UniqueFd{::open(directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600)};
+    if (!spool_ || ftruncate(spool_.get(), spool_size) != 0) {
+      return make_system_error(errno, "create", spool_name_);
+    }
+    return file_ids;
+  }
+
+  IoResult<> write_region(FileId file_id, uint64_t offset, std::string_view data) {
+    const DataExtent region = regions_[file_id];
+    if (offset >= region.length) return {};
+    const auto written =
+        write_fully(spool_.get(), region.offset + offset, data.substr(0, region.length - offset));
+    if (!written) return make_system_error(written.error(), "write", spool_name_);
+    return {};
+  }
+
+  IoResult<> truncate_region(FileId file_id, uint64_t size) {
+    const DataExtent region = regions_[file_id];
+    if (size < region.length && fallocate(spool_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                          region.offset + size, region.length - size) != 0) {
+      return make_system_error(errno, "write", spool_name_);
+    }
+    return {};
+  }
+
+  BackupHeader header_;
+  absl::btree_map<MetadataKey, std::string> rows_;
+  absl::flat_hash_map<FileId, DataExtent> regions_;
+  UniqueFd spool_;
+  std::string spool_name_;
+};
+
+}  // namespace
+
+IoResult<std::unique_ptr<StoreView>> load_backup_view(BackupChain& chain, std::string_view path) {
+  auto view = std::make_unique<BackupView>();
+  RANGEFS_RETURN_IF_ERROR(view->load_backup(chain, path));
+  return view;
+}
+
+}  // namespace rangefs

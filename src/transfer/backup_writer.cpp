@@ -1,0 +1,181 @@
+#include "transfer/backup_writer.h"
+
+#include <fmt/format.h>
+
+#include <deque>
+#include <future>
+
+#include "replication/driver/replica_disk.h"
+
+namespace rangefs {
+namespace {
+
+constexpr size_t kTargetFrameSize = size_t{1} << 20;
+constexpr size_t kRangeHeaderSize = 28;
+/// Frames are read in parallel: scattered records cost one round trip to the device each.
+constexpr size_t kMaxPendingFrameCount = 8;
+
+struct PlannedRange {
+  FileId file_id = 0;
+  DataExtent extent;
+  bool is_hole = false;
+};
+
+class BackupWriter {
+ public:
+  BackupWriter(const LogStore& store, const StoreView& view, BackupSink write_bytes)
+      : store_(store), view_(view), write_bytes_(write_bytes) {}
+
+  IoResult<bool> write_backup(const std::optional<BackupHeader>& base) {
+    BackupHeader header{.backup_id = generate_random_id(),
+                        .store_id = view_.get_store_id(),
+                        .cursor = view_.get_cursor(),
+                        .create_time = store_.get_current_time()};
+    if (base && base->store_id != header.store_id) {
+      return make_io_error(IoErrorKind::kInvalid, "the base is a backup of another store");
+    }
+    if (base && view_.has_ancestor(base->cursor.position)) {
+      header.base_backup_id = base->backup_id;
+      base_position_ = base->cursor.position;
+    }
+    RANGEFS_RETURN_IF_ERROR(write_bytes_(kBackupSignature, progress_));
+    RANGEFS_RETURN_IF_ERROR(write_frame(encode_frame(FrameKind::kHeader, encode_value(header), 0)));
+    next_seed_ = header.backup_id + 1;
+    RANGEFS_RETURN_IF_ERROR(write_rows());
+    progress_.total_file_count = files_.size();
+    for (const auto& [file_id, size] : files_) {
+      RANGEFS_RETURN_IF_ERROR(plan_file(file_id, size));
+      ++progress_.copied_file_count;
+    }
+    RANGEFS_RETURN_IF_ERROR(start_frame(0));
+    return write_frame(encode_frame(FrameKind::kEnd, {}, next_seed_)).map([&] { return base_position_.has_value(); });
+  }
+
+ private:
+  static std::string encode_frame(FrameKind kind, std::string_view payload, uint64_t seed,
+                                  FileId last_file_id = 0) {
+    std::string frame = encode_value(FramePrefix{kind, static_cast<uint32_t>(payload.size()),
+                                                 last_file_id, compute_checksum(payload)});
+    frame += encode_value(compute_checksum(frame, seed));
+    frame += payload;
+    return frame;
+  }
+
+  IoResult<> write_frame(const IoResult<std::string>& frame) {
+    RANGEFS_RETURN_IF_ERROR(frame);
+    progress_.byte_count += frame->size();
+    return write_bytes_(*frame, progress_);
+  }
+
+  /// Lock recovery records are left out: the locks may have other holders by the time of a restore.
+  IoResult<> write_rows() {
+    XdrWriter rows;
+    const auto flush_rows = [&] {
+      const std::string frame = encode_frame(FrameKind::kRows, rows.get_bytes(), next_seed_++);
+      rows.truncate(0);
+      return write_frame(frame);
+    };
+    RANGEFS_RETURN_IF_ERROR(view_.visit_rows([&](const MetadataKey& key, std::string_view value) {
+      if (key.table == MetadataTable::kSettings || key.table == MetadataTable::kFiles) {
+        rows(BackupRow{key, value});
+      }
+      if (const auto file = decode_file_row(key, value);
+          file && file->type == FileType::kRegular && file->size > 0) {
+        files_.emplace_back(file->file_id, file->size);
+      }
+      return rows.get_size() < kTargetFrameSize ? IoResult<>{} : flush_rows();
+    }));
+    return flush_rows();
+  }
+
+  IoResult<> plan_file(FileId file_id, uint64_t size) {
+    const auto ranges = base_position_ ? view_.list_changed_ranges(file_id, *base_position_)
+                                       : std::vector<DataExtent>{{0, size}};
+    if (!ranges) return describe_failure(file_id, ranges.error());
+    // Reports progress, and notices a cancellation, also among files without changes.
+    RANGEFS_RETURN_IF_ERROR(write_bytes_({}, progress_));
+    DataExtent data;  // The first data extent that ends after the offset.
+    for (const DataExtent& range : *ranges) {
+      const uint64_t end_offset = range.offset + range.length;
+      for (uint64_t offset = range.offset; offset < end_offset;) {
+        if (data.offset + data.length <= offset) {
+          const auto next = view_.find_data_extent(file_id, offset);
+          if (!next) return describe_failure(file_id, next.error());
+          data = next->length > 0 ? *next : DataExtent{size, 1};
+        }
+        const bool is_hole = offset < data.offset;
+        const uint64_t part_end = std::min(
+            end_offset,
+            is_hole ? data.offset : std::min(data.offset + data.length, offset + kTargetFrameSize));
+        if (!is_hole || base_position_) {
+          RANGEFS_RETURN_IF_ERROR(plan_range({file_id, {offset, part_end - offset}, is_hole}));
+        }
+        offset = part_end;
+      }
+    }
+    return {};
+  }
+
+  IoResult<> plan_range(const PlannedRange& range) {
+    planned_ranges_.push_back(range);
+    planned_size_ += kRangeHeaderSize + (range.is_hole ? 0 : range.extent.length);
+    return planned_size_ < kTargetFrameSize ? IoResult<>{} : start_frame(kMaxPendingFrameCount);
+  }
+
+  /// Starts reading the planned ranges, and writes frames until at most `pending_count` remain.
+  IoResult<> start_frame(size_t pending_count) {
+    if (!planned_ranges_.empty()) {
+      pending_frames_.push_back(std::async(std::launch::async, &BackupWriter::read_frame, this,
+                                           std::exchange(planned_ranges_, {}), next_seed_++));
+      planned_size_ = 0;
+    }
+    for (; pending_frames_.size() > pending_count; pending_frames_.pop_front()) {
+      RANGEFS_RETURN_IF_ERROR(write_frame(pending_frames_.front().get()));
+    }
+    return {};
+  }
+
+  [[nodiscard]] IoResult<std::string> read_frame(const std::vector<PlannedRange>& ranges,
+                                                 uint64_t seed) const {
+    XdrWriter payload;
+    std::string data;
+    for (const auto& [file_id, extent, is_hole] : ranges) {
+      data.resize(is_hole ? 0 : extent.length);
+      if (const auto read = is_hole ? IoResult<>{} : view_.read_file_blocking(file_id, extent.offset, data);
+          !read) {
+        return describe_failure(file_id, read.error());
+      }
+      payload(BackupRange{file_id, extent.offset, extent.length, data});
+    }
+    return encode_frame(FrameKind::kData, payload.get_bytes(), seed, ranges.back().file_id);
+  }
+
+  [[nodiscard]] tl::unexpected<IoError> describe_failure(FileId file_id,
+                                                         const IoError& error) const {
+    const std::vector<std::string> paths = store_.list_paths(file_id);
+    return make_io_error(error.kind, "cannot read {}: {}",
+                         paths.empty() ? fmt::format("file {}", file_id) : paths.front(),
+                         error.message);
+  }
+
+  const LogStore& store_;
+  const StoreView& view_;
+  BackupSink write_bytes_;
+  std::optional<LogPosition> base_position_;
+  std::vector<std::pair<FileId, uint64_t>> files_;  ///< With their sizes.
+  SnapshotProgress progress_;
+  uint64_t next_seed_ = 0;
+  std::vector<PlannedRange> planned_ranges_;
+  size_t planned_size_ = 0;
+  std::deque<std::future<IoResult<std::string>>> pending_frames_;
+};
+
+}  // namespace
+
+IoResult<bool> write_backup(LogStore& store, const BackupRequest& request, BackupSink write_bytes) {
+  const auto view = store.open_view(request.snapshot_name);
+  RANGEFS_RETURN_IF_ERROR(view);
+  return BackupWriter{store, **view, write_bytes}.write_backup(request.base);
+}
+
+}  // namespace rangefs

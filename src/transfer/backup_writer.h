@@ -1,0 +1,20 @@
+#pragma once
+
+#include "transfer/backup_format.h"
+
+namespace rangefs {
+
+struct BackupRequest {
+  std::optional<std::string> snapshot_name;  ///< Absent: the current contents.
+  std::optional<BackupHeader> base;          ///< Absent: a full backup.
+};
+
+using BackupSink =
+    absl::FunctionRef<IoResult<>(std::string_view bytes, const SnapshotProgress& progress)>;
+
+/// Passes a backup of one instant of `store` to `write_bytes`, piece by piece. It is a full backup
+/// if that instant does not descend from the base. Fails if a block is damaged beyond repair.
+/// Returns whether the backup is incremental.
+IoResult<bool> write_backup(LogStore& store, const BackupRequest& request, BackupSink write_bytes);
+
+}  // namespace rangefs

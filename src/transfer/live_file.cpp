@@ -1,0 +1,107 @@
+#include "transfer/live_file.h"
+
+#include <future>
+
+#include "storage/disk.h"
+#include "transfer/store_access.h"
+
+namespace rangefs {
+namespace {
+
+class DifferenceCopier {
+ public:
+  DifferenceCopier(const StoreView& source, FileId file_id, const client::File& target,
+                   uint64_t target_size, TransferReport& report)
+      : source_(source), file_id_(file_id), target_(target), target_size_(target_size), report_(report) {}
+
+  /// Ranges must ascend.
+  IoResult<> copy_range(uint64_t offset, uint64_t end_offset) {
+    while (offset < end_offset) {
+      const auto extent = source_.find_data_extent(file_id_, offset);
+      RANGEFS_RETURN_IF_ERROR(extent);
+      const uint64_t data_offset = extent->length > 0 ? std::min(extent->offset, end_offset) : end_offset;
+      const uint64_t data_end = std::min(data_offset + extent->length, end_offset);
+      RANGEFS_RETURN_IF_ERROR(clear_range(offset, std::min(data_offset, target_size_)));
+      for (offset = data_offset; offset < data_end;) {
+        const size_t length = std::min<uint64_t>(data_end - offset, kCopyBufferSize);
+        RANGEFS_RETURN_IF_ERROR(copy_data(offset, length));
+        offset += length;
+      }
+    }
+    return {};
+  }
+
+  [[nodiscard]] bool has_written() const { return has_written_; }
+
+ private:
+  IoResult<> clear_range(uint64_t offset, uint64_t end_offset) {
+    if (offset >= end_offset) return {};
+    if (next_target_data_ <= offset) {
+      const client::Result<uint64_t> found = target_.find_data(offset);
+      if (!found && get_errno(found.error()) != ENXIO) RANGEFS_RETURN_IF_ERROR(convert_result(found));
+      next_target_data_ = found.value_or(UINT64_MAX);
+    }
+    if (next_target_data_ >= end_offset) return {};
+    has_written_ = true;
+    return convert_result(target_.deallocate({offset, end_offset - offset}));
+  }
+
+  IoResult<> copy_data(uint64_t offset, size_t length) {
+    expected_.resize(length);
+    current_.resize(length);
+    RANGEFS_RETURN_IF_ERROR(source_.read_file_blocking(file_id_, offset, expected_));
+    const bool is_comparable =
+        offset < target_size_ &&
+        target_.read(offset, std::as_writable_bytes(std::span{current_})).value_or(0) == length;
+    const auto is_block_equal = [&](size_t start) {
+      return is_comparable && expected_.compare(start, kBlockSize, current_, start, kBlockSize) == 0;
+    };
+    std::vector<std::future<client::Result<void>>> writes;
+    for (size_t start = 0; start < length; start += kBlockSize) {
+      size_t end = start;
+      while (end < length && !is_block_equal(end)) end = std::min(end + kBlockSize, length);
+      if (end == start) continue;
+      const auto promise = std::make_shared<std::promise<client::Result<void>>>();
+      writes.push_back(promise->get_future());
+      target_.write_async(offset + start, std::as_bytes(std::span{expected_}.subspan(start, end - start)),
+                          client::Stability::kStable,
+                          [promise](const client::Result<void>& result) { promise->set_value(result); });
+      report_.add_bytes(end - start);
+      has_written_ = true;
+      start = end;
+    }
+    for (const auto& write : writes) write.wait();  // They refer to the buffer.
+    for (auto& write : writes) RANGEFS_RETURN_IF_ERROR(convert_result(write.get()));
+    return {};
+  }
+
+  const StoreView& source_;
+  FileId file_id_;
+  const client::File& target_;
+  uint64_t target_size_;  ///< Before the restore. The target has only a hole from there on.
+  TransferReport& report_;
+  uint64_t next_target_data_ = 0;  ///< The target has a hole from the last range up to here.
+  bool has_written_ = false;
+  std::string expected_;
+  std::string current_;
+};
+
+}  // namespace
+
+IoResult<bool> copy_differences(const StoreView& source, const FileMetadata& file,
+                                const client::File& target, uint64_t target_size,
+                                const std::optional<std::vector<DataExtent>>& changes,
+                                TransferReport& report) {
+  if (target_size != file.size) RANGEFS_RETURN_IF_ERROR(convert_result(target.set_size(file.size)));
+  DifferenceCopier copier{source, file.file_id, target, target_size, report};
+  const uint64_t tail_offset = changes ? target_size / kBlockSize * kBlockSize : 0;
+  const bool has_tail = !changes || target_size < file.size;
+  for (const DataExtent& range : changes.value_or(std::vector<DataExtent>{})) {
+    RANGEFS_RETURN_IF_ERROR(copier.copy_range(
+        range.offset, std::min(range.offset + range.length, has_tail ? tail_offset : file.size)));
+  }
+  if (has_tail) RANGEFS_RETURN_IF_ERROR(copier.copy_range(tail_offset, file.size));
+  return copier.has_written() || target_size != file.size;
+}
+
+}  // namespace rangefs

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "rangefs/client.h"
+#include "storage/store_view.h"
+#include "transfer/transfer_report.h"
+
+namespace rangefs {
+
+template <typename T>
+IoResult<T> convert_result(const client::Result<T>& result) {
+  if (!result) return make_io_error(IoErrorKind::kIo, "{}", format_error(result.error()));
+  if constexpr (std::is_void_v<T>) {
+    return {};
+  } else {
+    return *result;
+  }
+}
+
+/// Gives `target`, of `target_size` bytes, the size and contents of `file`, durably, by writing only
+/// the blocks that differ or cannot be read. `changes`, if present, covers every difference below
+/// `target_size`. Returns whether anything was written.
+IoResult<bool> copy_differences(const StoreView& source, const FileMetadata& file,
+                                const client::File& target, uint64_t target_size,
+                                const std::optional<std::vector<DataExtent>>& changes,
+                                TransferReport& report);
+
+}  // namespace rangefs

@@ -1,0 +1,326 @@
+#include "transfer/live_restore.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <future>
+
+#include "admin/admin_socket.h"
+#include "state/model/server_options.h"
+#include "transfer/live_file.h"
+#include "transfer/store_access.h"
+
+namespace rangefs {
+namespace {
+
+/// Concurrent files share the server's syncs.
+constexpr size_t kWorkerCount = 32;
+/// One owner for all locks, so that two links to a file do not conflict.
+constexpr client::LockRequest kWholeFileLock{.owner = {.id = 1}, .timeout = client::kNoWait};
+
+struct Entry {
+  Entry* parent = nullptr;
+  std::string name;
+  std::string path;  ///< On the server. Empty for the root.
+  FileMetadata source;
+  bool is_ancestor = false;  ///< Above the restored path: created if it is missing, else unchanged.
+  bool is_created = false;
+  std::optional<client::Node> node;
+  client::File file;
+  Entry* first_link = nullptr;  ///< An entry of the same source file that this one becomes a link to.
+};
+
+class LiveRestore {
+ public:
+  LiveRestore(const StoreView& source, const LiveRestoreOptions& options, client::Client& client,
+              TransferReport& report)
+      : source_(source), options_(options), client_(client), report_(report) {}
+
+  IoResult<> restore_tree() {
+    RANGEFS_RETURN_IF_ERROR(plan_path());
+    // The deque grows meanwhile.
+    for (size_t index = entries_.size() - 1; index < entries_.size(); ++index) {
+      RANGEFS_RETURN_IF_ERROR(plan_children(entries_[index]));
+    }
+    plan_links();
+    if (report_.get_problem_count() == 0) run_in_parallel(&LiveRestore::lock_file);
+    if (report_.get_problem_count() > 0) {
+      run_in_parallel(&LiveRestore::close_file);
+      return make_io_error(IoErrorKind::kInvalid, "nothing was restored");
+    }
+    for (Entry& entry : entries_) run_step(&LiveRestore::create_directory, entry);
+    run_in_parallel(&LiveRestore::restore_file);
+    run_in_parallel(&LiveRestore::create_link);
+    run_in_parallel(&LiveRestore::finish_directory);
+    run_in_parallel(&LiveRestore::close_file);
+    if (is_cancelled_) {
+      return make_io_error(IoErrorKind::kIo, "the restore was interrupted; repeat it");
+    }
+    return {};
+  }
+
+ private:
+  using Step = IoResult<> (LiveRestore::*)(Entry&);
+
+  static bool is_directory(const Entry& entry) { return entry.source.type == FileType::kDirectory; }
+
+  Entry& add_entry(Entry* parent, const std::string& name, FileId source_id) {
+    return entries_.emplace_back(Entry{parent, name, parent != nullptr ? parent->path + "/" + name : "",
+                                       source_.get_metadata(source_id).value()});
+  }
+
+  /// Adds the entries from the server's root down to the restored path.
+  IoResult<> plan_path() {
+    const auto components = resolve_view_path(source_, options_.source_path);
+    RANGEFS_RETURN_IF_ERROR(components);
+    const bool is_in_place = options_.target_path.empty();
+    const auto names = split_store_path(is_in_place ? options_.source_path : options_.target_path);
+    RANGEFS_RETURN_IF_ERROR(names);
+    const auto get_source_id = [&](size_t depth) {
+      if (depth == names->size()) return components->back().file_id;
+      return is_in_place ? (*components)[depth].file_id : kRootFileId;
+    };
+    const auto root = convert_result(client_.resolve_path("/"));
+    RANGEFS_RETURN_IF_ERROR(root);
+    Entry* entry = &add_entry(nullptr, "", get_source_id(0));
+    RANGEFS_RETURN_IF_ERROR(set_node(*entry, *root));
+    for (size_t depth = 1; depth <= names->size(); ++depth) {
+      if (!entry->node && !is_in_place) {
+        return make_io_error(IoErrorKind::kInvalid, "the server has no directory {}", entry->path);
+      }
+      entry->is_ancestor = true;
+      entry = &add_entry(entry, (*names)[depth - 1], get_source_id(depth));
+      if (!entry->parent->node) continue;
+      auto node = client_.lookup(entry->parent->node->handle, entry->name);
+      if (!node && get_errno(node.error()) == ENOENT) continue;
+      RANGEFS_RETURN_IF_ERROR(convert_result(node));
+      RANGEFS_RETURN_IF_ERROR(set_node(*entry, *node));
+    }
+    return {};
+  }
+
+  static IoResult<> set_node(Entry& entry, const client::Node& node) {
+    if (node.handle.bytes.empty() || node.handle.group_index != 0) {
+      return make_io_error(IoErrorKind::kInvalid,
+                           "{} is a volume of another group; restore it there", entry.path);
+    }
+    if (static_cast<FileType>(node.attributes.type) != entry.source.type) {
+      return make_io_error(IoErrorKind::kInvalid,
+                           "{} exists as another type of file; rename or remove it",
+                           entry.path.empty() ? "/" : entry.path);
+    }
+    entry.node = node;
+    return {};
+  }
+
+  IoResult<> plan_children(Entry& directory) {
+    if (!is_directory(directory)) return {};
+    absl::flat_hash_map<std::string, client::Node> nodes;
+    for (uint64_t cookie = 0; directory.node;) {
+      const auto page = convert_result(client_.read_directory(directory.node->handle, cookie));
+      RANGEFS_RETURN_IF_ERROR(page);
+      for (const client::DirectoryEntry& child : page->entries) nodes[child.name] = child.node;
+      if (page->is_last) break;
+      cookie = page->entries.back().cookie;
+    }
+    const auto children = source_.list_directory(directory.source.file_id, 0, SIZE_MAX).value();
+    for (const StoredEntry& child : children) {
+      Entry& entry = add_entry(&directory, child.name, child.file_id);
+      if ((entry.source.volume_id & kReferralVolumeFlag) != 0) {
+        report_.print_note(fmt::format("{} is a volume of another group: left out", entry.path));
+        entries_.pop_back();
+      } else if (const auto node = nodes.find(child.name); node != nodes.end()) {
+        const auto matched = set_node(entry, node->second);
+        if (!matched) report_.add_problem(matched.error().message);
+      }
+    }
+    return {};
+  }
+
+  /// Each file on the server gets one writer, and a missing link joins a file that is restored.
+  void plan_links() {
+    absl::flat_hash_map<std::string, Entry*> entries_by_handle;
+    absl::flat_hash_map<FileId, Entry*> entries_by_source;
+    for (Entry& entry : entries_) {
+      if (is_directory(entry) || !entry.node) continue;
+      entries_by_source.try_emplace(entry.source.file_id, &entry);
+      const auto [first, is_first] = entries_by_handle.try_emplace(entry.node->handle.bytes, &entry);
+      if (is_first) continue;
+      entry.first_link = first->second;
+      if (entry.first_link->source.file_id != entry.source.file_id) {
+        report_.add_problem(fmt::format("{} and {} have become links to one file; remove one of them",
+                                        entry.first_link->path, entry.path));
+      }
+    }
+    for (Entry& entry : entries_) {
+      if (is_directory(entry) || entry.node) continue;
+      const auto [first, is_first] = entries_by_source.try_emplace(entry.source.file_id, &entry);
+      if (!is_first) entry.first_link = first->second;
+    }
+  }
+
+  void run_step(Step step, Entry& entry) {
+    if (is_cancelled_ || (entry.parent != nullptr && !entry.parent->node)) return;
+    if (const IoResult<> result = (this->*step)(entry); !result && !is_cancelled_) {
+      report_.add_problem(fmt::format("{}: {}", entry.path, result.error().message));
+    }
+  }
+
+  void run_in_parallel(Step step) {
+    std::atomic<size_t> next_index = 0;
+    std::vector<std::future<void>> workers(std::min(kWorkerCount, entries_.size()));
+    for (std::future<void>& worker : workers) {
+      worker = std::async(std::launch::async, [&] {
+        for (size_t index = 0; (index = next_index++) < entries_.size();) {
+          run_step(step, entries_[index]);
+        }
+      });
+    }
+    for (const std::future<void>& worker : workers) {
+      while (worker.wait_for(std::chrono::milliseconds{20}) != std::future_status::ready) {
+        report_.print_progress_if_due();
+        if (options_.stop_token.stop_requested() && !is_cancelled_.exchange(true)) {
+          client_.shut_down();
+        }
+      }
+    }
+  }
+
+  IoResult<> lock_file(Entry& entry) {
+    if (entry.source.type != FileType::kRegular || !entry.node || entry.first_link != nullptr) {
+      return {};
+    }
+    auto file = client_.open_handle(entry.node->handle, {.first_lock = kWholeFileLock});
+    if (!file && get_errno(file.error()) == EAGAIN) {
+      return make_io_error(IoErrorKind::kInvalid, "it is locked; `rangefs admin locks` shows by whom");
+    }
+    return convert_result(file).map([&](const client::File& opened) { entry.file = opened; });
+  }
+
+  IoResult<> create_node(Entry& entry) {
+    const FileMetadata& source = entry.source;
+    const client::NodeSpecification specification{
+        static_cast<client::FileType>(source.type), 0700,
+        source_.read_symlink(source.file_id).value_or(""), source.device_major, source.device_minor};
+    entry.is_created = true;
+    return convert_result(client_.create_node(entry.parent->node->handle, entry.name, specification))
+        .map([&](const client::Node& node) { entry.node = node; });
+  }
+
+  IoResult<> create_directory(Entry& entry) {
+    return is_directory(entry) && !entry.node ? create_node(entry) : IoResult<>{};
+  }
+
+  IoResult<> restore_file(Entry& entry) {
+    if (is_directory(entry) || entry.first_link != nullptr) return {};
+    const auto is_changed =
+        entry.source.type == FileType::kRegular ? restore_data(entry) : restore_special_file(entry);
+    RANGEFS_RETURN_IF_ERROR(is_changed);
+    return restore_attributes(entry, *is_changed);
+  }
+
+  /// Both return whether they changed anything.
+  IoResult<bool> restore_data(Entry& entry) {
+    if (!entry.node) {
+      const auto file = convert_result(client_.open_at(
+          entry.parent->node->handle, entry.name,
+          {.creation = client::Creation::kCreateNew, .mode = 0600, .first_lock = kWholeFileLock}));
+      RANGEFS_RETURN_IF_ERROR(file);
+      entry.file = *file;
+      entry.node = file->get_node();
+      entry.is_created = true;
+    }
+    const auto attributes = convert_result(entry.file.get_attributes());
+    RANGEFS_RETURN_IF_ERROR(attributes);
+    entry.node->attributes = *attributes;
+    std::optional<std::vector<DataExtent>> changes;
+    if (options_.list_changes && attributes->file_id == entry.source.file_id) {
+      changes = options_.list_changes(entry.source);
+    }
+    return copy_differences(source_, entry.source, entry.file, attributes->size, changes, report_);
+  }
+
+  IoResult<bool> restore_special_file(Entry& entry) {
+    if (entry.node) {
+      const client::Attributes& attributes = entry.node->attributes;
+      const bool is_equal = entry.source.type == FileType::kSymlink
+                                ? client_.read_link(entry.node->handle).value_or("") ==
+                                      source_.read_symlink(entry.source.file_id).value_or("")
+                                : attributes.device_major == entry.source.device_major &&
+                                      attributes.device_minor == entry.source.device_minor;
+      if (is_equal) return false;
+      RANGEFS_RETURN_IF_ERROR(convert_result(client_.remove(entry.parent->node->handle, entry.name)));
+    }
+    return create_node(entry).map([] { return true; });
+  }
+
+  /// A directory that exists keeps its times, because it keeps its newer entries.
+  IoResult<> restore_attributes(const Entry& entry, bool is_changed) {
+    const FileMetadata& source = entry.source;
+    const client::Attributes& current = entry.node->attributes;
+    const bool restores_times = !is_directory(entry) || entry.is_created;
+    const Timestamp modify_time{current.modify_time.tv_sec,
+                                static_cast<uint32_t>(current.modify_time.tv_nsec)};
+    if (!is_changed && !entry.is_created && current.mode == source.mode &&
+        current.uid == source.uid && current.gid == source.gid &&
+        (!restores_times || modify_time == source.modify_time)) {
+      report_.add_unchanged_file();
+      return {};
+    }
+    client::AttributeChanges changes{.uid = source.uid, .gid = source.gid};
+    if (source.type != FileType::kSymlink) changes.mode = source.mode;
+    if (restores_times) {
+      changes.access_time = {source.access_time.seconds, source.access_time.nanoseconds};
+      changes.modify_time = {source.modify_time.seconds, source.modify_time.nanoseconds};
+    }
+    RANGEFS_RETURN_IF_ERROR(convert_result(client_.set_attributes(entry.node->handle, changes)));
+    report_.add_file();
+    return {};
+  }
+
+  IoResult<> create_link(Entry& entry) {
+    if (entry.first_link == nullptr || !entry.first_link->node) return {};
+    if (entry.node) {
+      report_.add_unchanged_file();
+      return {};
+    }
+    return convert_result(client_.create_link(entry.first_link->node->handle,
+                                              entry.parent->node->handle, entry.name))
+        .map([&](const client::Node&) { report_.add_file(); });
+  }
+
+  IoResult<> finish_directory(Entry& entry) {
+    if (!is_directory(entry) || !entry.node || (entry.is_ancestor && !entry.is_created)) return {};
+    return restore_attributes(entry, false);
+  }
+
+  IoResult<> close_file(Entry& entry) {
+    const client::Result<void> closed = entry.file.close();
+    return !closed && closed.error().code == client::ErrorCode::kBadFile ? IoResult<>{}
+                                                                         : convert_result(closed);
+  }
+
+  const StoreView& source_;
+  const LiveRestoreOptions& options_;
+  client::Client& client_;
+  TransferReport& report_;
+  std::deque<Entry> entries_;  ///< A parent precedes its children.
+  std::atomic<bool> is_cancelled_ = false;
+};
+
+}  // namespace
+
+IoResult<> restore_live_tree(const StoreView& source, const LiveRestoreOptions& options,
+                             TransferReport& report) {
+  const AdminSocketPath directory{options.data_directory};
+  if (!directory) return make_system_error(errno, "open", options.data_directory.native());
+  const auto client = client::Client::connect(
+      {.addresses = {"unix:" + directory.get_path(kAdminNfsSocketName)},
+       .use_delegations = false,
+       .credentials = client::Credentials{},
+       .name = "rangefs restore"});
+  if (!client) return make_io_error(IoErrorKind::kIo, "{}", format_error(client.error()));
+  return LiveRestore{source, options, **client, report}.restore_tree();
+}
+
+}  // namespace rangefs

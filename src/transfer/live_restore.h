@@ -1,0 +1,30 @@
+#pragma once
+
+#include <filesystem>
+#include <stop_token>
+
+#include "storage/store_view.h"
+#include "transfer/transfer_report.h"
+
+namespace rangefs {
+
+struct LiveRestoreOptions {
+  std::filesystem::path data_directory;
+  std::string source_path;
+  std::string target_path;  ///< Empty means `source_path`.
+  /// If set, gives ranges that cover every difference between a file of the source and the server's
+  /// file of the same ID, or nothing if that is unknown. Otherwise all data is compared.
+  std::function<std::optional<std::vector<DataExtent>>(const FileMetadata& source)> list_changes;
+  std::stop_token stop_token;
+};
+
+/// Makes a file or subtree of a running server equal to that of `source`, in place. Files that the
+/// source lacks are kept.
+///
+/// It acts as an NFS client, so the server recalls delegations and advances change attributes as
+/// for any writer. It holds an exclusive lock on every file from before the first change until after
+/// the last. If one is refused, or a name has a file of another type, nothing is changed.
+IoResult<> restore_live_tree(const StoreView& source, const LiveRestoreOptions& options,
+                             TransferReport& report);
+
+}  // namespace rangefs

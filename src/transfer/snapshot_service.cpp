@@ -1,0 +1,127 @@
+#include "transfer/snapshot_service.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/time/time.h>
+
+#include "transfer/live_restore.h"
+
+namespace rangefs {
+namespace {
+
+using Reference = StoreSlot::Reference;
+
+constexpr size_t kMaxNameLength = 64;
+constexpr size_t kMaxChangedRangeCount = 1 << 16;
+constexpr std::chrono::seconds kCommitTimeout{30};
+
+bool is_valid_name(std::string_view name) {
+  return !name.empty() && name.size() <= kMaxNameLength && name.front() != '-' &&
+         std::all_of(name.begin(), name.end(), [](char character) {
+           return absl::ascii_isalnum(character) ||
+                  std::string_view{"-_.:"}.find(character) != std::string_view::npos;
+         });
+}
+
+AdminJson describe_snapshot(const NamedSnapshot& snapshot) {
+  return {{"name", snapshot.name},
+          {"created", absl::FormatTime("%Y-%m-%dT%H:%M:%SZ",
+                                       absl::FromUnixSeconds(snapshot.create_time.seconds),
+                                       absl::UTCTimeZone())}};
+}
+
+tl::unexpected<std::string> describe_failure(StoreError error, std::string_view name) {
+  return tl::make_unexpected(
+      error == StoreError::kExists     ? fmt::format("the snapshot {} already exists", name)
+      : error == StoreError::kNotFound ? fmt::format("there is no snapshot {}", name)
+      : error == StoreError::kTooManyLinks ? fmt::format("there are {} snapshots already", LogStore::kMaxSnapshotCount)
+      : error == StoreError::kNoSpace  ? "the disk of the data directory is full"
+                                       : "the store refused the change");
+}
+
+/// Returns `result` once `position` survives a crash and a failover.
+AdminResult reply_when_durable(const Reference& reference, LogPosition position, AdminJson result) {
+  const TimePoint deadline = BootClock::now() + kCommitTimeout;
+  while (reference.store.get_durable_position() < position) {
+    if (reference.stop_token.stop_requested() || BootClock::now() > deadline) {
+      return tl::make_unexpected(
+          "the change was not confirmed as durable; `rangefs admin snapshots` shows its outcome");
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds{1});
+  }
+  return result;
+}
+
+AdminResult list_snapshots(const Reference& reference, const AdminRequest& /*request*/) {
+  AdminJson snapshots = AdminJson::array();
+  for (const NamedSnapshot& snapshot : reference.store.list_named_snapshots()) {
+    snapshots.push_back(describe_snapshot(snapshot));
+  }
+  return AdminJson{{"snapshots", std::move(snapshots)}};
+}
+
+AdminResult create_snapshot(const Reference& reference, const AdminRequest& request) {
+  const std::string name = request.arguments.at("name");
+  if (!is_valid_name(name)) {
+    return tl::make_unexpected(fmt::format(
+        "a snapshot's name has 1 to {} letters, digits, '-', '_', '.' and ':', and does not start "
+        "with '-'",
+        kMaxNameLength));
+  }
+  const auto snapshot = reference.store.create_named_snapshot(name);
+  if (!snapshot) return describe_failure(snapshot.error(), name);
+  return reply_when_durable(reference, snapshot->position, describe_snapshot(*snapshot));
+}
+
+AdminResult delete_snapshot(const Reference& reference, const AdminRequest& request) {
+  const std::string name = request.arguments.at("name");
+  const auto position = reference.store.delete_named_snapshot(name);
+  if (!position) return describe_failure(position.error(), name);
+  return reply_when_durable(reference, *position, {{"deleted", name}});
+}
+
+AdminResult restore_from_snapshot(const std::filesystem::path& data_directory,
+                                  const Reference& reference, const AdminRequest& request) {
+  LogStore& store = reference.store;
+  const auto view = store.open_view(request.arguments.at("snapshot").get<std::string>());
+  if (!view) return tl::make_unexpected(view.error().message);
+  const std::stop_source cancellation;
+  const std::stop_callback on_stop(reference.stop_token, [&] { cancellation.request_stop(); });
+  TransferReport report{"restored", [&](const std::string& line) {
+                          if (!request.report_progress(line)) cancellation.request_stop();
+                        }};
+  const auto list_changes = [&](const FileMetadata& file) -> std::optional<std::vector<DataExtent>> {
+    auto ranges = store.list_changed_ranges(file.file_id, file.change, kMaxChangedRangeCount);
+    return ranges ? std::optional{std::move(*ranges)} : std::nullopt;
+  };
+  const IoResult<> restored =
+      restore_live_tree(**view,
+                        {data_directory, request.arguments.at("path"), request.arguments.at("to"),
+                         list_changes, cancellation.get_token()},
+                        report);
+  if (!restored) return tl::make_unexpected(restored.error().message);
+  const TransferCounts counts = report.get_counts();
+  return AdminJson{{"files", counts.file_count},
+                   {"unchanged_files", counts.unchanged_file_count},
+                   {"written_bytes", counts.byte_count},
+                   {"problems", counts.problem_count}};
+}
+
+}  // namespace
+
+void add_snapshot_commands(AdminService& admin, const std::filesystem::path& data_directory,
+                           const StoreSlot& serving_slot) {
+  const auto add_command = [&](const char* name, AdminAccess access, auto handler) {
+    admin.add_command(name, access, [&serving_slot, handler](const AdminRequest& request) -> AdminResult {
+      const auto reference = serving_slot.acquire_store();
+      if (!reference) return tl::make_unexpected("this server is not the primary: run this there");
+      return handler(*reference, request);
+    });
+  };
+  add_command("snapshots", AdminAccess::kReadOnly, list_snapshots);
+  add_command("create-snapshot", AdminAccess::kPrivileged, create_snapshot);
+  add_command("delete-snapshot", AdminAccess::kPrivileged, delete_snapshot);
+  add_command(kRestoreCommandName, AdminAccess::kPrivileged,
+              std::bind_front(restore_from_snapshot, data_directory));
+}
+
+}  // namespace rangefs

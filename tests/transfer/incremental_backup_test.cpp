@@ -1,0 +1,124 @@
+
+
+#include "storage/random_workload.h"
+#include "transfer/transfer_fixture.h"
+
+namespace rangefs {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+class IncrementalBackupTest : public TransferTest {
+ protected:
+  /// Writes backup `name`, based on backup `base_name` unless that is empty, and returns the output.
+  std::string back_up(const std::string& name, const std::string& base_name = "") {
+    std::vector<std::string> arguments = {"backup", get_path(name), "--data-dir", data_};
+    if (!base_name.empty()) arguments.insert(arguments.end(), {"--base", get_path(base_name)});
+    return run_rangefs(0, arguments);
+  }
+
+  std::string restore_and_describe(const std::vector<std::string>& names) {
+    const fs::path restored = get_path("restored");
+    fs::remove_all(restored);
+    std::vector<std::string> arguments = {"restore", "--data-dir", restored};
+    for (const std::string& name : names) arguments.push_back(get_path(name));
+    run_rangefs(0, arguments);
+    return describe_store(*unwrap(LogStore::open(restored)));
+  }
+
+  static std::string describe_without_clients(LogStore& store) {
+    for (const ClientRecord& client : store.get_recovery_records().clients) {
+      store.erase_client_record(client.record_id);
+    }
+    return describe_store(store);
+  }
+
+  [[nodiscard]] std::string get_path(const std::string& name) const {
+    return directory_.get_path(name);
+  }
+};
+
+TEST_F(IncrementalBackupTest, EachLinkOfAChainRestoresItsOwnInstant) {
+  RandomWorkload workload{5};
+  std::vector<std::string> names;
+  for (int index = 0; index < 4; ++index) {
+    std::string expected;
+    {
+      const auto store = open_store();
+      for (int count = 0; count < (index == 0 ? 1500 : 150); ++count) workload.mutate(*store);
+      expected = describe_without_clients(*store);
+    }
+    EXPECT_THAT(back_up(std::to_string(index), names.empty() ? "" : names.back()),
+                testing::Not(HasSubstr("full backup")));
+    names.push_back(std::to_string(index));
+    EXPECT_EQ(restore_and_describe(names), expected) << "after backup " << index;
+  }
+}
+
+TEST_F(IncrementalBackupTest, HoldsOnlyChangedBlocksAndKeepsTruncatedDataOut) {
+  FileId ledger_id = 0;
+  FileId shortened_id = 0;
+  {
+    const auto store = open_store();
+    ledger_id = create_file(*store, "ledger");
+    shortened_id = create_file(*store, "shortened");
+    for (uint64_t index = 0; index < 128; ++index) {
+      write_blocking(*store, ledger_id, index << 16, std::string(1 << 16, 'l'));
+    }
+    write_blocking(*store, shortened_id, 0, std::string(50'000, 's'));
+  }
+  back_up("sunday");
+  {
+    const auto store = open_store();
+    write_blocking(*store, ledger_id, 1 << 20, "monday");
+    ASSERT_TRUE(store->deallocate_range(ledger_id, {2 << 20, 1 << 20}));
+    ASSERT_TRUE(store->update_metadata(shortened_id, {.size = 5000}));
+  }
+  back_up("monday", "sunday");
+  std::string expected;
+  {
+    const auto store = open_store();
+    ASSERT_TRUE(store->update_metadata(shortened_id, {.size = 60'000}));
+    expected = describe_store(*store);
+  }
+  back_up("tuesday", "monday");
+  back_up("since_sunday", "sunday");
+  for (const char* name : {"monday", "tuesday", "since_sunday"}) {
+    EXPECT_LT(fs::file_size(get_path(name)), 32 << 10) << name;
+  }
+  EXPECT_EQ(restore_and_describe({"monday", "tuesday", "sunday"}), expected);
+  EXPECT_EQ(restore_and_describe({"sunday", "since_sunday"}), expected);
+
+  for (const auto& command : {std::vector<std::string>{"restore", "--data-dir", output_},
+                              std::vector<std::string>{"check", "--backup"}}) {
+    std::vector<std::string> arguments = command;
+    arguments.insert(arguments.end(), {get_path("tuesday"), get_path("sunday")});
+    EXPECT_THAT(run_rangefs(1, arguments), HasSubstr("tuesday is incremental"));
+  }
+  EXPECT_THAT(run_rangefs(1, {"backup", get_path("sunday"), "--base", get_path("sunday"),
+                              "--data-dir", data_}),
+              HasSubstr("cannot replace its own base"));
+}
+
+TEST_F(IncrementalBackupTest, ABaseFromAnotherHistoryGivesAFullBackup) {
+  const FileId file_id = create_file(*open_store(), "ledger");
+  back_up("sunday");
+  write_blocking(*open_store(), file_id, 0, "undone by the restore");
+  back_up("monday", "sunday");
+  fs::remove_all(data_);
+  run_rangefs(0, {"restore", get_path("sunday"), "--data-dir", data_});
+  ASSERT_TRUE(open_store()->update_metadata(file_id, {.size = 100}));
+  EXPECT_THAT(back_up("tuesday", "monday"), HasSubstr("this is a full backup"));
+  const std::string expected = describe_store(*open_store());
+  EXPECT_EQ(restore_and_describe({"sunday", "monday", "tuesday"}), expected);
+
+  fs::remove_all(data_);
+  open_store();
+  EXPECT_THAT(
+      run_rangefs(1, {"backup", get_path("other"), "--base", get_path("sunday"), "--data-dir", data_}),
+      HasSubstr("a backup of another store"));
+}
+
+}  // namespace
+}  // namespace rangefs

@@ -1,0 +1,196 @@
+// Restoring files on a running server, from a snapshot and from a backup.
+
+#include "rangefs/client.h"
+#include "support/server_process.h"
+#include "transfer/transfer_fixture.h"
+
+namespace rangefs {
+namespace {
+
+using testing::HasSubstr;
+
+class RunningServerTest : public TransferTest {
+ protected:
+  std::string run_on_server(int exit_code, std::vector<std::string> arguments) {
+    arguments.insert(arguments.end(), {"--data-dir", server_.get_data_directory()});
+    return run_rangefs(exit_code, arguments);
+  }
+
+  client::File write_file(const std::string& path, std::string_view data, uint64_t offset = 0) {
+    auto file = client_->open(path, {.creation = client::Creation::kCreateIfMissing}).value();
+    EXPECT_TRUE(file.write(offset, std::as_bytes(std::span{data})));
+    return file;
+  }
+
+  static std::string read_file(const client::File& file, uint64_t offset = 0) {
+    std::string data(1 << 20, '?');
+    data.resize(file.read(offset, std::as_writable_bytes(std::span{data})).value());
+    return data;
+  }
+  std::string read_file(const std::string& path, uint64_t offset = 0) {
+    return read_file(client_->open(path, {.access = client::Access::kRead}).value(), offset);
+  }
+
+  client::Node get_node(const std::string& path) { return client_->resolve_path(path).value(); }
+
+  // The restore must not depend on the rights that clients have.
+  ServerProcess server_{{.squashes_root = true}};
+  std::unique_ptr<client::Client> client_ =
+      client::Client::connect({.addresses = {server_.get_address()}}).value();
+};
+
+enum class Source : uint8_t { kSnapshot, kIncrementalBackup };
+
+class LiveRestoreTest : public RunningServerTest, public testing::WithParamInterface<Source> {
+ protected:
+  LiveRestoreTest() {
+    EXPECT_TRUE(client_->create_node(get_node("/").handle, "books", {}));
+    write_file("/books/ledger", std::string(100'000, 'o'));
+    run_on_server(0, {"backup", base_});
+    write_file("/books/ledger", ledger_);
+  }
+
+  void save_state() {
+    run_on_server(0, GetParam() == Source::kSnapshot
+                         ? std::vector<std::string>{"admin", "create-snapshot", "before-close"}
+                         : std::vector<std::string>{"backup", increment_, "--base", base_});
+  }
+
+  std::string restore(int exit_code, std::vector<std::string> arguments) {
+    arguments.insert(arguments.begin(), {"restore", base_, increment_});
+    if (GetParam() == Source::kSnapshot) {
+      arguments[1] = "--snapshot";
+      arguments[2] = "before-close";
+    }
+    return run_on_server(exit_code, arguments);
+  }
+
+  const std::string base_ = directory_.get_path("base");
+  const std::string increment_ = directory_.get_path("increment");
+  const std::string ledger_ = std::string(60'000, 'a') + std::string(40'000, 'o');
+};
+
+INSTANTIATE_TEST_SUITE_P(Sources, LiveRestoreTest,
+                         testing::Values(Source::kSnapshot, Source::kIncrementalBackup));
+
+TEST_P(LiveRestoreTest, RecallsTheDelegationAndReplacesWhatItsHolderHasCached) {
+  save_state();
+  const client::File file = write_file("/books/ledger", "mistake", 8192);
+  ASSERT_TRUE(file.set_size(20'000));
+  ASSERT_TRUE(wait_until([&] { return file.lock({}) && file.unlock({}) && file.is_delegated(); }));
+  EXPECT_EQ(read_file(file).size(), 20'000);
+  const uint64_t change = file.get_attributes()->change;
+
+  restore(0, {"--path", "/books/ledger"});
+  EXPECT_GE(client_->get_statistics().recall_count, 1);
+  EXPECT_EQ(read_file(file), ledger_);
+  EXPECT_GT(file.get_attributes()->change, change);
+  EXPECT_THAT(restore(0, {"--path", "/books/ledger"}), HasSubstr("already present: 1"));
+}
+
+TEST_P(LiveRestoreTest, ChangesNothingWhileAnyFileOfTheSubtreeIsLocked) {
+  const client::File index = write_file("/books/index", "index");
+  save_state();
+  write_file("/books/ledger", "mistake");
+  ASSERT_TRUE(index.lock({.range = {4096, 1}, .type = client::LockType::kShared}));
+  EXPECT_THAT(restore(1, {"--path", "/books"}),
+              testing::AllOf(HasSubstr("/books/index: it is locked"), HasSubstr("nothing was restored")));
+  EXPECT_EQ(read_file("/books/ledger").substr(0, 7), "mistake");
+  EXPECT_FALSE(index.is_lost());
+
+  ASSERT_TRUE(index.unlock({}));
+  restore(0, {"--path", "/books"});
+  EXPECT_EQ(read_file("/books/ledger"), ledger_);
+  EXPECT_TRUE(index.lock({.timeout = client::kNoWait}));
+}
+
+TEST_P(LiveRestoreTest, RecreatesADeletedSubtreeAndKeepsNewerFiles) {
+  constexpr uint64_t kDistantOffset = uint64_t{1} << 36;
+  const client::Handle books = get_node("/books").handle;
+  const client::Handle year = client_->create_node(books, "2026", {.mode = 0750}).value().handle;
+  const client::Node sparse = write_file("/books/2026/sparse", "end", kDistantOffset).get_node();
+  const client::Attributes expected =
+      client_->set_attributes(sparse.handle, {.mode = 0640, .modify_time = timespec{1000, 5}}).value();
+  ASSERT_TRUE(client_->create_link(sparse.handle, year, "link"));
+  ASSERT_TRUE(client_->create_node(year, "latest", {client::FileType::kSymlink, 0777, "sparse"}));
+  write_file("/books/holes", "end", 300'000);
+  save_state();
+  for (const char* name : {"sparse", "link", "latest"}) ASSERT_TRUE(client_->remove(year, name));
+  ASSERT_TRUE(client_->remove(books, "2026"));
+  write_file("/books/holes", "in a hole", 100'000);
+  write_file("/books/newer", "newer");
+
+  restore(0, {"--path", "/books/2026/latest"});
+  EXPECT_EQ(client_->read_link(get_node("/books/2026/latest").handle), "sparse");
+  restore(0, {"--path", "/"});
+  EXPECT_EQ(get_node("/books/2026").attributes.mode, 0750);
+  const client::Attributes restored = get_node("/books/2026/link").attributes;
+  EXPECT_EQ(std::tie(restored.mode, restored.uid, restored.size, restored.modify_time.tv_sec),
+            std::tie(expected.mode, expected.uid, expected.size, expected.modify_time.tv_sec));
+  EXPECT_EQ(restored.link_count, 2);
+  EXPECT_EQ(read_file("/books/2026/sparse", kDistantOffset), "end");
+  EXPECT_EQ(read_file("/books/holes"), std::string(300'000, '\0') + "end");
+  EXPECT_EQ(read_file("/books/newer"), "newer");
+}
+
+TEST_P(LiveRestoreTest, RestoresUnderAnotherPathAndRefusesWhatDoesNotFit) {
+  save_state();
+  const client::File file = write_file("/books/ledger", "newer");
+  ASSERT_TRUE(file.lock({}));
+  restore(0, {"--path", "/books", "--to", "/old-books"});
+  EXPECT_EQ(read_file("/old-books/ledger"), ledger_);
+  EXPECT_EQ(read_file(file).substr(0, 5), "newer");
+  EXPECT_THAT(restore(1, {"--path", "/books/ledger", "--to", "/books"}),
+              HasSubstr("/books exists as another type of file"));
+  EXPECT_THAT(restore(1, {"--path", "/books", "--to", "/missing/books"}),
+              HasSubstr("no directory /missing"));
+  EXPECT_THAT(restore(1, {"--path", "/missing"}), HasSubstr("has no file /missing"));
+}
+
+TEST_F(RunningServerTest, SnapshotsSurviveACrashUntilTheyAreDeleted) {
+  write_file("/ledger", "before");
+  run_on_server(0, {"admin", "create-snapshot", "2026-01"});
+  write_file("/ledger", "after!");
+  EXPECT_THAT(run_on_server(1, {"admin", "create-snapshot", "2026-01"}), HasSubstr("already exists"));
+  EXPECT_THAT(run_on_server(1, {"admin", "create-snapshot", "a/b"}), HasSubstr("letters, digits"));
+  client_->shut_down();
+  server_.restart();
+  EXPECT_THAT(run_on_server(0, {"admin", "snapshots"}), HasSubstr("2026-01"));
+
+  const std::string backup = directory_.get_path("backup");
+  run_on_server(0, {"backup", backup, "--snapshot", "2026-01"});
+  run_rangefs(0, {"restore", backup, "--data-dir", data_});
+  run_rangefs(0, {"export", output_, "--data-dir", data_});
+  EXPECT_EQ(read_text_file(output_ / "ledger"), "before");
+
+  run_on_server(0, {"admin", "delete-snapshot", "2026-01"});
+  EXPECT_THAT(run_on_server(1, {"admin", "delete-snapshot", "2026-01"}), HasSubstr("no snapshot"));
+  EXPECT_THAT(run_on_server(1, {"restore", "--snapshot", "2026-01", "--path", "/"}),
+              HasSubstr("2026-01"));
+}
+
+// The fixture is a backup that version 0.1.0 made while /books/busy was truncated and rewritten.
+TEST_F(RunningServerTest, RestoresABackupOfFormatVersion1) {
+  const std::string backup = directory_.get_path("version1.rangefs");
+  std::filesystem::copy_file(RANGEFS_FIXTURE_DIRECTORY "/version1.rangefs.gz", backup + ".gz");
+  ASSERT_EQ(run_command({"gzip", "-d", backup + ".gz"}).exit_code, 0);
+  std::string expected(20'000, '\0');
+  expected.replace(0, 5, "start").replace(19'997, 3, "end");
+  const std::string busy = "oo" + std::string(8998, '\0') + "new";
+  run_rangefs(0, {"check", "--backup", backup});
+  run_rangefs(0, {"restore", backup, "--data-dir", data_});
+  run_rangefs(0, {"check", "--data-dir", data_});
+  run_rangefs(0, {"export", output_, "--data-dir", data_});
+  EXPECT_EQ(read_text_file(output_ / "books/ledger"), expected);
+  EXPECT_EQ(read_text_file(output_ / "books/busy"), busy);
+  EXPECT_EQ(std::filesystem::read_symlink(output_ / "books/latest"), "ledger");
+
+  run_on_server(0, {"restore", backup, "--path", "/books"});
+  EXPECT_EQ(read_file("/books/ledger"), expected);
+  EXPECT_EQ(read_file("/books/busy"), busy);
+  EXPECT_FALSE(client_->resolve_path("/books/removed"));
+  EXPECT_EQ(get_node("/books/ledger").attributes.uid, 1234);
+}
+
+}  // namespace
+}  // namespace rangefs
