@@ -253,6 +253,9 @@ struct ClientOptions {
   bool serves_other_processes = false;
   /// The most file data to cache, in bytes. Memory is allocated only as the cache fills.
   size_t cache_size = kDefaultCacheSize;
+  /// In a cluster, connects to every replica group at once, so that the first use of a volume costs
+  /// no more than a later one. Otherwise that happens at the first open in a second group.
+  bool connects_to_all_groups = false;
 };
 
 /// Counters since `Client::connect`, summed over replica groups.

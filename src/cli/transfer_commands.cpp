@@ -58,7 +58,9 @@ IoResult<> run_export(const Arguments& arguments, TransferReport& report) {
 }
 
 IoResult<> run_backup(const Arguments& arguments, TransferReport& report) {
-  return create_backup({arguments.data_directory, arguments.path, arguments.base_path, arguments.snapshot_name}, report);
+  return create_backup(
+      {arguments.data_directory, arguments.path, arguments.base_path, arguments.snapshot_name},
+      report);
 }
 
 IoResult<> run_restore(const Arguments& arguments, TransferReport& report) {
@@ -83,11 +85,12 @@ void add_snapshot_commands(CLI::App& app) {
   add_admin_subcommand(app, "snapshots", "List the named snapshots");
   const auto name = std::make_shared<std::string>();
   const auto build_arguments = [name] { return AdminJson{{"name", *name}}; };
-  add_admin_subcommand(app, "create-snapshot", "Keep the current contents of all files under a name",
-                       build_arguments)
+  add_admin_subcommand(app, "create-snapshot",
+                       "Keep the current contents of all files under a name", build_arguments)
       ->add_option("NAME", *name, "Letters, digits, '-', '_', '.' and ':'")
       ->required();
-  add_admin_subcommand(app, "delete-snapshot", "Delete a snapshot, and free its space", build_arguments)
+  add_admin_subcommand(app, "delete-snapshot", "Delete a snapshot, and free its space",
+                       build_arguments)
       ->add_option("NAME", *name, "The snapshot")
       ->required();
 }
@@ -131,11 +134,12 @@ void add_transfer_commands(CLI::App& app) {
   command = add_command(app, arguments, "restore",
                         "Restore a path on a running server, or fill an empty data directory",
                         "restored", run_restore);
-  CLI::Option* files = command->add_option(
-      "FILE", arguments->backup_paths, "A backup with its bases, or - for standard input");
-  CLI::Option* path =
-      command->add_option("--path", arguments->restored_path, "Restore only this file or subtree, in place")
-          ->type_name("PATH");
+  CLI::Option* files = command->add_option("FILE", arguments->backup_paths,
+                                           "A backup with its bases, or - for standard input");
+  CLI::Option* path = command
+                          ->add_option("--path", arguments->restored_path,
+                                       "Restore only this file or subtree, in place")
+                          ->type_name("PATH");
   command->add_option("--to", arguments->target_path, "Restore it under this path instead")
       ->type_name("PATH")
       ->needs(path);

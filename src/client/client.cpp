@@ -110,6 +110,8 @@ void start_open(Driver& driver, TimePoint now, RequestId id, Result<Location> ta
         attempt_options.timeout = remaining;
         open_file(core, id, location, attempt_options, std::move(done));
       };
+  apply_known_referrals(driver, *target);
+  record_open(driver, now, target->base.group_index);
   RoutedCall<OpenReference>::start(
       driver, now, {std::move(*target), options.caller, id, timeout, attempt, std::move(callback)});
 }

@@ -62,7 +62,8 @@ class BackupOutput {
     }
     // Starts writeback early: one large flush at the end would delay a server on the same disk.
     if ((unflushed_size_ += bytes.size()) >= kWritebackSize) {
-      sync_file_range(fileno(file_.get()), 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE);
+      sync_file_range(fileno(file_.get()), 0, 0,
+                      SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE);
       unflushed_size_ = 0;
     }
     report_.add_bytes(bytes.size());
@@ -190,9 +191,10 @@ IoResult<> create_backup(const BackupOptions& options, TransferReport& report) {
               : receive_backup(options.data_directory, *request, output);
   RANGEFS_RETURN_IF_ERROR(is_incremental);
   if (!*is_incremental && !options.base_path.empty()) {
-    report.print_note(fmt::format(
-        "this is a full backup, because {} has format version 1 or is not an earlier state of the store",
-        options.base_path.native()));
+    report.print_note(
+        fmt::format("this is a full backup, because {} has format version 1 or is not an earlier "
+                    "state of the store",
+                    options.base_path.native()));
   }
   return output.finish_output();
 }

@@ -84,21 +84,23 @@ IoResult<> BackupChain::visit_data(const FileIdSet* file_ids, DataVisitor visito
   absl::flat_hash_map<FileId, IntervalSet> newer_ranges;
   for (BackupFile& file : files_) {
     if (&file != &files_.front()) RANGEFS_RETURN_IF_ERROR(limit_sizes(file));
-    RANGEFS_RETURN_IF_ERROR(file.visit_ranges(file_ids, [&](const BackupRange& range) -> IoResult<> {
-      const uint64_t end_offset = std::min(range.offset + range.length, size_limits_[range.file_id]);
-      if (end_offset <= range.offset) return {};
-      const Interval interval{range.offset, end_offset};
-      IntervalSet& newer = newer_ranges[range.file_id];
-      if (!range.data.empty()) {
-        for (const Interval& part : IntervalSet{interval} - (newer & interval)) {
-          RANGEFS_RETURN_IF_ERROR(
-              visitor(range.file_id, part.lower(),
-                      range.data.substr(part.lower() - range.offset, length(part))));
-        }
-      }
-      if (&file != &files_.back()) newer += interval;
-      return {};
-    }));
+    RANGEFS_RETURN_IF_ERROR(
+        file.visit_ranges(file_ids, [&](const BackupRange& range) -> IoResult<> {
+          const uint64_t end_offset =
+              std::min(range.offset + range.length, size_limits_[range.file_id]);
+          if (end_offset <= range.offset) return {};
+          const Interval interval{range.offset, end_offset};
+          IntervalSet& newer = newer_ranges[range.file_id];
+          if (!range.data.empty()) {
+            for (const Interval& part : IntervalSet{interval} - (newer & interval)) {
+              RANGEFS_RETURN_IF_ERROR(
+                  visitor(range.file_id, part.lower(),
+                          range.data.substr(part.lower() - range.offset, length(part))));
+            }
+          }
+          if (&file != &files_.back()) newer += interval;
+          return {};
+        }));
   }
   return {};
 }

@@ -13,8 +13,8 @@ class BackupChain {
   using DataVisitor =
       absl::FunctionRef<IoResult<>(FileId file_id, uint64_t offset, std::string_view data)>;
 
-  /// `paths` may be in any order, and include backups that the newest does not need. Fails if a base
-  /// is missing. `observer` gets the bytes of all files.
+  /// `paths` may be in any order, and include backups that the newest does not need. Fails if a
+  /// base is missing. `observer` gets the bytes of all files.
   static IoResult<BackupChain> open(const std::vector<std::filesystem::path>& paths,
                                     const BackupFile::Observer& observer = {});
 

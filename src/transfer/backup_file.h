@@ -19,7 +19,8 @@ class BackupFile {
   /// Gets every byte that is read.
   using Observer = std::function<IoResult<>(std::string_view bytes)>;
   using RangeVisitor = absl::FunctionRef<IoResult<>(const BackupRange&)>;
-  using ChunkVisitor = absl::FunctionRef<IoResult<>(const OperationChunk&, std::string_view encoding)>;
+  using ChunkVisitor =
+      absl::FunctionRef<IoResult<>(const OperationChunk&, std::string_view encoding)>;
 
   /// Both read the header. A `path` of "-" is standard input. `name` names the input in messages.
   static IoResult<BackupFile> open(const std::filesystem::path& path, Observer observer = {});

@@ -25,7 +25,7 @@ IoResult<BackupRequest> parse_request(const AdminJson& arguments) {
 }
 
 IoResult<bool> send_backup(const std::filesystem::path& data_directory,
-                       const StoreSlot::Reference& reference, const AdminRequest& request) {
+                           const StoreSlot::Reference& reference, const AdminRequest& request) {
   const auto backup_request = parse_request(request.arguments);
   RANGEFS_RETURN_IF_ERROR(backup_request);
   const AdminSocketPath directory{data_directory};
@@ -72,14 +72,16 @@ std::string get_backup_socket_path(const AdminSocketPath& directory, uint64_t so
 
 void add_backup_command(AdminService& admin, const std::filesystem::path& data_directory,
                         CurrentStoreSource acquire_store) {
-  admin.add_command(
-      kBackupCommandName, AdminAccess::kPrivileged,
-      [data_directory, acquire_store = std::move(acquire_store)](const AdminRequest& request) -> AdminResult {
-        const IoResult<bool> sent = acquire_store().and_then(
-            [&](const auto& reference) { return send_backup(data_directory, *reference, request); });
-        if (!sent) return tl::make_unexpected(sent.error().message);
-        return AdminJson::object();
-      });
+  admin.add_command(kBackupCommandName, AdminAccess::kPrivileged,
+                    [data_directory, acquire_store = std::move(acquire_store)](
+                        const AdminRequest& request) -> AdminResult {
+                      const IoResult<bool> sent =
+                          acquire_store().and_then([&](const auto& reference) {
+                            return send_backup(data_directory, *reference, request);
+                          });
+                      if (!sent) return tl::make_unexpected(sent.error().message);
+                      return AdminJson::object();
+                    });
 }
 
 }  // namespace rangefs

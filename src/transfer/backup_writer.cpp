@@ -48,7 +48,9 @@ class BackupWriter {
       ++progress_.copied_file_count;
     }
     RANGEFS_RETURN_IF_ERROR(start_frame(0));
-    return write_frame(encode_frame(FrameKind::kEnd, {}, next_seed_)).map([&] { return base_position_.has_value(); });
+    return write_frame(encode_frame(FrameKind::kEnd, {}, next_seed_)).map([&] {
+      return base_position_.has_value();
+    });
   }
 
  private:
@@ -141,7 +143,8 @@ class BackupWriter {
     std::string data;
     for (const auto& [file_id, extent, is_hole] : ranges) {
       data.resize(is_hole ? 0 : extent.length);
-      if (const auto read = is_hole ? IoResult<>{} : view_.read_file_blocking(file_id, extent.offset, data);
+      if (const auto read =
+              is_hole ? IoResult<>{} : view_.read_file_blocking(file_id, extent.offset, data);
           !read) {
         return describe_failure(file_id, read.error());
       }

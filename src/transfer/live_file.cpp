@@ -12,14 +12,19 @@ class DifferenceCopier {
  public:
   DifferenceCopier(const StoreView& source, FileId file_id, const client::File& target,
                    uint64_t target_size, TransferReport& report)
-      : source_(source), file_id_(file_id), target_(target), target_size_(target_size), report_(report) {}
+      : source_(source),
+        file_id_(file_id),
+        target_(target),
+        target_size_(target_size),
+        report_(report) {}
 
   /// Ranges must ascend.
   IoResult<> copy_range(uint64_t offset, uint64_t end_offset) {
     while (offset < end_offset) {
       const auto extent = source_.find_data_extent(file_id_, offset);
       RANGEFS_RETURN_IF_ERROR(extent);
-      const uint64_t data_offset = extent->length > 0 ? std::min(extent->offset, end_offset) : end_offset;
+      const uint64_t data_offset =
+          extent->length > 0 ? std::min(extent->offset, end_offset) : end_offset;
       const uint64_t data_end = std::min(data_offset + extent->length, end_offset);
       RANGEFS_RETURN_IF_ERROR(clear_range(offset, std::min(data_offset, target_size_)));
       for (offset = data_offset; offset < data_end;) {
@@ -38,7 +43,8 @@ class DifferenceCopier {
     if (offset >= end_offset) return {};
     if (next_target_data_ <= offset) {
       const client::Result<uint64_t> found = target_.find_data(offset);
-      if (!found && get_errno(found.error()) != ENXIO) RANGEFS_RETURN_IF_ERROR(convert_result(found));
+      if (!found && get_errno(found.error()) != ENXIO)
+        RANGEFS_RETURN_IF_ERROR(convert_result(found));
       next_target_data_ = found.value_or(UINT64_MAX);
     }
     if (next_target_data_ >= end_offset) return {};
@@ -54,7 +60,8 @@ class DifferenceCopier {
         offset < target_size_ &&
         target_.read(offset, std::as_writable_bytes(std::span{current_})).value_or(0) == length;
     const auto is_block_equal = [&](size_t start) {
-      return is_comparable && expected_.compare(start, kBlockSize, current_, start, kBlockSize) == 0;
+      return is_comparable &&
+             expected_.compare(start, kBlockSize, current_, start, kBlockSize) == 0;
     };
     std::vector<std::future<client::Result<void>>> writes;
     for (size_t start = 0; start < length; start += kBlockSize) {
@@ -63,9 +70,10 @@ class DifferenceCopier {
       if (end == start) continue;
       const auto promise = std::make_shared<std::promise<client::Result<void>>>();
       writes.push_back(promise->get_future());
-      target_.write_async(offset + start, std::as_bytes(std::span{expected_}.subspan(start, end - start)),
-                          client::Stability::kStable,
-                          [promise](const client::Result<void>& result) { promise->set_value(result); });
+      target_.write_async(
+          offset + start, std::as_bytes(std::span{expected_}.subspan(start, end - start)),
+          client::Stability::kStable,
+          [promise](const client::Result<void>& result) { promise->set_value(result); });
       report_.add_bytes(end - start);
       has_written_ = true;
       start = end;

@@ -16,9 +16,9 @@ IoResult<T> convert_result(const client::Result<T>& result) {
   }
 }
 
-/// Gives `target`, of `target_size` bytes, the size and contents of `file`, durably, by writing only
-/// the blocks that differ or cannot be read. `changes`, if present, covers every difference below
-/// `target_size`. Returns whether anything was written.
+/// Gives `target`, of `target_size` bytes, the size and contents of `file`, durably, by writing
+/// only the blocks that differ or cannot be read. `changes`, if present, covers every difference
+/// below `target_size`. Returns whether anything was written.
 IoResult<bool> copy_differences(const StoreView& source, const FileMetadata& file,
                                 const client::File& target, uint64_t target_size,
                                 const std::optional<std::vector<DataExtent>>& changes,

@@ -27,7 +27,8 @@ struct Entry {
   bool is_created = false;
   std::optional<client::Node> node;
   client::File file;
-  Entry* first_link = nullptr;  ///< An entry of the same source file that this one becomes a link to.
+  Entry* first_link =
+      nullptr;  ///< An entry of the same source file that this one becomes a link to.
 };
 
 class LiveRestore {
@@ -65,7 +66,8 @@ class LiveRestore {
   static bool is_directory(const Entry& entry) { return entry.source.type == FileType::kDirectory; }
 
   Entry& add_entry(Entry* parent, const std::string& name, FileId source_id) {
-    return entries_.emplace_back(Entry{parent, name, parent != nullptr ? parent->path + "/" + name : "",
+    return entries_.emplace_back(Entry{parent, name,
+                                       parent != nullptr ? parent->path + "/" + name : "",
                                        source_.get_metadata(source_id).value()});
   }
 
@@ -144,12 +146,14 @@ class LiveRestore {
     for (Entry& entry : entries_) {
       if (is_directory(entry) || !entry.node) continue;
       entries_by_source.try_emplace(entry.source.file_id, &entry);
-      const auto [first, is_first] = entries_by_handle.try_emplace(entry.node->handle.bytes, &entry);
+      const auto [first, is_first] =
+          entries_by_handle.try_emplace(entry.node->handle.bytes, &entry);
       if (is_first) continue;
       entry.first_link = first->second;
       if (entry.first_link->source.file_id != entry.source.file_id) {
-        report_.add_problem(fmt::format("{} and {} have become links to one file; remove one of them",
-                                        entry.first_link->path, entry.path));
+        report_.add_problem(
+            fmt::format("{} and {} have become links to one file; remove one of them",
+                        entry.first_link->path, entry.path));
       }
     }
     for (Entry& entry : entries_) {
@@ -192,18 +196,20 @@ class LiveRestore {
     }
     auto file = client_.open_handle(entry.node->handle, {.first_lock = kWholeFileLock});
     if (!file && get_errno(file.error()) == EAGAIN) {
-      return make_io_error(IoErrorKind::kInvalid, "it is locked; `rangefs admin locks` shows by whom");
+      return make_io_error(IoErrorKind::kInvalid,
+                           "it is locked; `rangefs admin locks` shows by whom");
     }
     return convert_result(file).map([&](const client::File& opened) { entry.file = opened; });
   }
 
   IoResult<> create_node(Entry& entry) {
     const FileMetadata& source = entry.source;
-    const client::NodeSpecification specification{
-        static_cast<client::FileType>(source.type), 0700,
-        source_.read_symlink(source.file_id).value_or(""), source.device_major, source.device_minor};
+    const client::NodeSpecification specification{static_cast<client::FileType>(source.type), 0700,
+                                                  source_.read_symlink(source.file_id).value_or(""),
+                                                  source.device_major, source.device_minor};
     entry.is_created = true;
-    return convert_result(client_.create_node(entry.parent->node->handle, entry.name, specification))
+    return convert_result(
+               client_.create_node(entry.parent->node->handle, entry.name, specification))
         .map([&](const client::Node& node) { entry.node = node; });
   }
 
@@ -249,7 +255,8 @@ class LiveRestore {
                                 : attributes.device_major == entry.source.device_major &&
                                       attributes.device_minor == entry.source.device_minor;
       if (is_equal) return false;
-      RANGEFS_RETURN_IF_ERROR(convert_result(client_.remove(entry.parent->node->handle, entry.name)));
+      RANGEFS_RETURN_IF_ERROR(
+          convert_result(client_.remove(entry.parent->node->handle, entry.name)));
     }
     return create_node(entry).map([] { return true; });
   }
@@ -314,11 +321,11 @@ IoResult<> restore_live_tree(const StoreView& source, const LiveRestoreOptions& 
                              TransferReport& report) {
   const AdminSocketPath directory{options.data_directory};
   if (!directory) return make_system_error(errno, "open", options.data_directory.native());
-  const auto client = client::Client::connect(
-      {.addresses = {"unix:" + directory.get_path(kAdminNfsSocketName)},
-       .use_delegations = false,
-       .credentials = client::Credentials{},
-       .name = "rangefs restore"});
+  const auto client =
+      client::Client::connect({.addresses = {"unix:" + directory.get_path(kAdminNfsSocketName)},
+                               .use_delegations = false,
+                               .credentials = client::Credentials{},
+                               .name = "rangefs restore"});
   if (!client) return make_io_error(IoErrorKind::kIo, "{}", format_error(client.error()));
   return LiveRestore{source, options, **client, report}.restore_tree();
 }

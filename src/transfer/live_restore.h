@@ -22,8 +22,8 @@ struct LiveRestoreOptions {
 /// source lacks are kept.
 ///
 /// It acts as an NFS client, so the server recalls delegations and advances change attributes as
-/// for any writer. It holds an exclusive lock on every file from before the first change until after
-/// the last. If one is refused, or a name has a file of another type, nothing is changed.
+/// for any writer. It holds an exclusive lock on every file from before the first change until
+/// after the last. If one is refused, or a name has a file of another type, nothing is changed.
 IoResult<> restore_live_tree(const StoreView& source, const LiveRestoreOptions& options,
                              TransferReport& report);
 

@@ -81,8 +81,10 @@ IoResult<> install_chain(BackupChain& chain, SnapshotInstaller& installer) {
 
 IoResult<> verify_backups(const BackupPaths& backup_paths, TransferReport& report) {
   for (const std::filesystem::path& path : backup_paths) {
-    const IoResult<> verified = BackupFile::open(path, make_byte_counter(report))
-                                    .and_then([](BackupFile&& file) { return file.verify_contents(); });
+    const IoResult<> verified =
+        BackupFile::open(path, make_byte_counter(report)).and_then([](BackupFile&& file) {
+          return file.verify_contents();
+        });
     if (!verified) report.add_problem(verified.error().message);
   }
   const bool can_read_again = std::all_of(backup_paths.begin(), backup_paths.end(),
@@ -126,8 +128,8 @@ IoResult<> restore_path_from_snapshot(const std::string& snapshot_name,
       {{"snapshot", snapshot_name}, {"path", options.source_path}, {"to", options.target_path}},
       TransferReport::print_message);
   if (!result) return make_io_error(IoErrorKind::kIo, "{}", result.error());
-  report.set_counts({result->at("files"), result->at("unchanged_files"), result->at("written_bytes"),
-                     result->at("problems")});
+  report.set_counts({result->at("files"), result->at("unchanged_files"),
+                     result->at("written_bytes"), result->at("problems")});
   return {};
 }
 

@@ -33,9 +33,10 @@ tl::unexpected<std::string> describe_failure(StoreError error, std::string_view 
   return tl::make_unexpected(
       error == StoreError::kExists     ? fmt::format("the snapshot {} already exists", name)
       : error == StoreError::kNotFound ? fmt::format("there is no snapshot {}", name)
-      : error == StoreError::kTooManyLinks ? fmt::format("there are {} snapshots already", LogStore::kMaxSnapshotCount)
-      : error == StoreError::kNoSpace  ? "the disk of the data directory is full"
-                                       : "the store refused the change");
+      : error == StoreError::kTooManyLinks
+          ? fmt::format("there are {} snapshots already", LogStore::kMaxSnapshotCount)
+      : error == StoreError::kNoSpace ? "the disk of the data directory is full"
+                                      : "the store refused the change");
 }
 
 /// Returns `result` once `position` survives a crash and a failover.
@@ -89,7 +90,8 @@ AdminResult restore_from_snapshot(const std::filesystem::path& data_directory,
   TransferReport report{"restored", [&](const std::string& line) {
                           if (!request.report_progress(line)) cancellation.request_stop();
                         }};
-  const auto list_changes = [&](const FileMetadata& file) -> std::optional<std::vector<DataExtent>> {
+  const auto list_changes =
+      [&](const FileMetadata& file) -> std::optional<std::vector<DataExtent>> {
     auto ranges = store.list_changed_ranges(file.file_id, file.change, kMaxChangedRangeCount);
     return ranges ? std::optional{std::move(*ranges)} : std::nullopt;
   };
@@ -111,11 +113,13 @@ AdminResult restore_from_snapshot(const std::filesystem::path& data_directory,
 void add_snapshot_commands(AdminService& admin, const std::filesystem::path& data_directory,
                            const StoreSlot& serving_slot) {
   const auto add_command = [&](const char* name, AdminAccess access, auto handler) {
-    admin.add_command(name, access, [&serving_slot, handler](const AdminRequest& request) -> AdminResult {
-      const auto reference = serving_slot.acquire_store();
-      if (!reference) return tl::make_unexpected("this server is not the primary: run this there");
-      return handler(*reference, request);
-    });
+    admin.add_command(
+        name, access, [&serving_slot, handler](const AdminRequest& request) -> AdminResult {
+          const auto reference = serving_slot.acquire_store();
+          if (!reference)
+            return tl::make_unexpected("this server is not the primary: run this there");
+          return handler(*reference, request);
+        });
   };
   add_command("snapshots", AdminAccess::kReadOnly, list_snapshots);
   add_command("create-snapshot", AdminAccess::kPrivileged, create_snapshot);

@@ -34,11 +34,14 @@ inline constexpr Features kFeatureCallRecords = 1 << 4;
 inline constexpr Features kFeatureLocalWaits = 1 << 14;
 /// CB_REVOKE_PROCESS (admin_types.h). Only a mount asks for it.
 inline constexpr Features kFeatureProcessRevocation = 1 << 15;
+/// LIST_REFERRALS (volume_types.h). A server without referrals does not offer it.
+inline constexpr Features kFeatureReferralList = 1 << 16;
 
 /// All that this build implements.
-inline constexpr Features kAllFeatures =
-    kFeatureLocalWaits | kFeatureProcessRevocation | kFeatureRanges | kFeatureCallRecords |
-    kFeatureManyGroups | kFeatureProcesses | kFeatureReplacedFiles | kFeatureDirectoryLeases;
+inline constexpr Features kAllFeatures = kFeatureLocalWaits | kFeatureProcessRevocation |
+                                         kFeatureRanges | kFeatureCallRecords | kFeatureManyGroups |
+                                         kFeatureProcesses | kFeatureReplacedFiles |
+                                         kFeatureDirectoryLeases | kFeatureReferralList;
 
 /// Sent once for each client ID.
 struct ExtensionsArgs {

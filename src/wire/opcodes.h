@@ -86,6 +86,7 @@ enum class Op : uint32_t {
   kSetDeadline = 0x52460026,
   kLeaseDirectory = 0x52460030,
   kReportLocalWait = 0x52460040,
+  kListReferrals = 0x52460050,
 };
 
 /// nfs_cb_opnum4 (RFC 8881 section 19.2.1).

@@ -7,6 +7,7 @@
 
 #include <csignal>
 
+#include "admin/admin_socket.h"
 #include "cluster/cluster_admin.h"
 #include "replication/driver/local_group.h"
 #include "support/child_process.h"
@@ -140,6 +141,86 @@ TEST_F(ClusterTest, StatusReportsAMemberThatAcceptsButDoesNotAnswer) {
       run_command({get_program_path(), "cluster", "--group-config", root_.config_path, "status"});
   EXPECT_EQ(result.exit_code, 1);
   EXPECT_THAT(result.output, HasSubstr("no primary answers"));
+}
+
+TEST_F(ClusterTest, AVolumeIsFoundWithoutTheRootGroupAndASecondOneConnectsAll) {
+  std::vector<LocalGroup> groups;
+  for (const std::string name : {"east", "west", "north"}) {
+    groups.push_back(start_group(name));
+    add_volume("/clients/" + name, name);
+  }
+  const auto count_clients = [&](const LocalGroup& group) {
+    size_t count = 0;
+    for (const LocalMember& member : group.members) {
+      if (const auto result = call_admin_command(member.data_directory, "clients")) {
+        count += result->at("clients").size();
+      }
+    }
+    return count;
+  };
+  const auto clerk = connect_to_root();
+  const auto get_root_compounds = [&] {
+    uint64_t count = 0;
+    for (const LocalMember& member : root_.members) {
+      const AdminJson status = call_admin_command(member.data_directory, "status").value();
+      count += status.value("/totals/compounds"_json_pointer, uint64_t{0});
+    }
+    return count;
+  };
+  // An unused root group is left after a second, so any later use of it would be counted.
+  const client::File first = clerk->open("/clients/east/ledger", kCreate).value();
+  ASSERT_TRUE(wait_until([&] { return count_clients(root_) == 0; }));
+  const uint64_t root_compound_count = get_root_compounds();
+  ASSERT_GT(root_compound_count, 0);
+  EXPECT_TRUE(clerk->resolve_path("/clients/west"));
+  EXPECT_EQ(get_root_compounds(), root_compound_count);
+  EXPECT_EQ(count_clients(groups[2]), 0);
+
+  EXPECT_TRUE(clerk->open("/clients/west/ledger", kCreate));
+  EXPECT_TRUE(wait_until([&] { return count_clients(groups[2]) == 1; }));
+  const auto eager = client::Client::connect(
+      {.addresses = {root_.members[0].nfs_address, root_.members[1].nfs_address,
+                     root_.members[2].nfs_address},
+       .connects_to_all_groups = true});
+  EXPECT_TRUE(wait_until([&] { return count_clients(groups[2]) == 2; }));
+}
+
+TEST_F(ClusterTest, ListedReferralsFollowNewAddressesAndRespectPrivateParents) {
+  const ReservedPort old_port;
+  const ServerProcess server;
+  VolumeMapClient map_client{{.endpoints = {launcher_.get_etcd_endpoint()}}, "root"};
+  ASSERT_TRUE(map_client.update_map([&](VolumeMap& map) {
+    map.groups["moved"].nfs_addresses = {old_port.get_address()};
+    return map.add_volume({.path = "/parent/moved", .group = "moved"}).map([&] {
+      map.volumes.back().state = VolumeState::kLinking;
+    });
+  }));
+  ASSERT_TRUE(
+      wait_until([&] { return map_client.read_map()->volumes[0].state == VolumeState::kActive; }));
+  const auto direct = connect_client({server.get_address()});
+  const client::Node parent =
+      direct->create_node(direct->resolve_path("/")->handle, "parent", {}).value();
+  ASSERT_TRUE(direct->create_node(parent.handle, "moved", {}));
+
+  const auto clerk = connect_to_root();
+  ASSERT_TRUE(map_client.update_map([&](VolumeMap& map) {
+    map.groups["moved"].nfs_addresses = {server.get_address()};
+    return ClusterResult<>{};
+  }));
+  EXPECT_TRUE(clerk->open("/parent/moved/ledger",
+                          {.creation = client::Creation::kCreateNew, .timeout = kTestTimeout}));
+
+  const LocalMember& primary = *std::ranges::find_if(root_.members, [](const LocalMember& member) {
+    return call_admin_command(member.data_directory, "group").value().at("serving") == true;
+  });
+  const auto administrator =
+      client::Client::connect(
+          {.addresses = {"unix:" + (primary.data_directory / kAdminNfsSocketName).native()},
+           .credentials = client::Credentials{}})
+          .value();
+  ASSERT_TRUE(administrator->set_attributes(administrator->resolve_path("/parent")->handle,
+                                            {.mode = 0700}));
+  EXPECT_EQ(get_errno(connect_to_root()->resolve_path("/parent/moved").error()), EACCES);
 }
 
 TEST_F(ClusterTest, RefusesAVolumeOverExistingData) {

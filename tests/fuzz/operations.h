@@ -9,6 +9,7 @@
 #include "wire/process_types.h"
 #include "wire/range_types.h"
 #include "wire/sparse_types.h"
+#include "wire/volume_types.h"
 
 namespace rangefs::nfs {
 
@@ -59,7 +60,8 @@ using Operations = boost::mp11::mp_push_back<
     Operation<ExtensionsArgs, ExtensionsResult>, Operation<SequenceArgs, SequenceResult>,
     Operation<ExchangeIdArgs, ExchangeIdResult>, Operation<CreateSessionArgs, CreateSessionResult>,
     Operation<AllocateArgs>, Operation<DeallocateArgs>, Operation<SeekArgs, SeekResult>,
-    Operation<SetDeadlineArgs, int64_t>, Operation<SetGroupsArgs>, Operation<RegisterProcessArgs>,
+    Operation<SetDeadlineArgs, int64_t>, Operation<ListReferralsArgs, std::vector<FsLocations>>,
+    Operation<SetGroupsArgs>, Operation<RegisterProcessArgs>,
     Operation<ListDisconnectedArgs, std::vector<std::string_view>>, Operation<ReleaseDeadArgs>,
     Operation<ListBlockersArgs, std::vector<Blocker>>,
     Operation<ReportWaitsArgs, std::optional<uint32_t>>, Operation<LeaseDirectoryArgs, uint32_t>,

@@ -146,7 +146,9 @@ TEST_F(GroupDataTest, ASnapshotResumesFromTheNextPrimary) {
   write_ledger("second", ledger_);
   replace_disk(standby);
   const size_t earlier_byte_count = group_.count_received_bytes(standby);
-  const auto count_bytes = [&] { return group_.count_received_bytes(standby) - earlier_byte_count; };
+  const auto count_bytes = [&] {
+    return group_.count_received_bytes(standby) - earlier_byte_count;
+  };
   group_.limit_rate(standby, kLedgerSize);
   group_.start_member(standby);
   ASSERT_TRUE(wait_until([&] { return count_bytes() > kLedgerSize * 3 / 2; }));

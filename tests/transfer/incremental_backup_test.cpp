@@ -11,7 +11,8 @@ using testing::HasSubstr;
 
 class IncrementalBackupTest : public TransferTest {
  protected:
-  /// Writes backup `name`, based on backup `base_name` unless that is empty, and returns the output.
+  /// Writes backup `name`, based on backup `base_name` unless that is empty, and returns the
+  /// output.
   std::string back_up(const std::string& name, const std::string& base_name = "") {
     std::vector<std::string> arguments = {"backup", get_path(name), "--data-dir", data_};
     if (!base_name.empty()) arguments.insert(arguments.end(), {"--base", get_path(base_name)});
@@ -115,9 +116,9 @@ TEST_F(IncrementalBackupTest, ABaseFromAnotherHistoryGivesAFullBackup) {
 
   fs::remove_all(data_);
   open_store();
-  EXPECT_THAT(
-      run_rangefs(1, {"backup", get_path("other"), "--base", get_path("sunday"), "--data-dir", data_}),
-      HasSubstr("a backup of another store"));
+  EXPECT_THAT(run_rangefs(1, {"backup", get_path("other"), "--base", get_path("sunday"),
+                              "--data-dir", data_}),
+              HasSubstr("a backup of another store"));
 }
 
 }  // namespace

@@ -93,8 +93,9 @@ TEST_P(LiveRestoreTest, ChangesNothingWhileAnyFileOfTheSubtreeIsLocked) {
   save_state();
   write_file("/books/ledger", "mistake");
   ASSERT_TRUE(index.lock({.range = {4096, 1}, .type = client::LockType::kShared}));
-  EXPECT_THAT(restore(1, {"--path", "/books"}),
-              testing::AllOf(HasSubstr("/books/index: it is locked"), HasSubstr("nothing was restored")));
+  EXPECT_THAT(
+      restore(1, {"--path", "/books"}),
+      testing::AllOf(HasSubstr("/books/index: it is locked"), HasSubstr("nothing was restored")));
   EXPECT_EQ(read_file("/books/ledger").substr(0, 7), "mistake");
   EXPECT_FALSE(index.is_lost());
 
@@ -110,7 +111,8 @@ TEST_P(LiveRestoreTest, RecreatesADeletedSubtreeAndKeepsNewerFiles) {
   const client::Handle year = client_->create_node(books, "2026", {.mode = 0750}).value().handle;
   const client::Node sparse = write_file("/books/2026/sparse", "end", kDistantOffset).get_node();
   const client::Attributes expected =
-      client_->set_attributes(sparse.handle, {.mode = 0640, .modify_time = timespec{1000, 5}}).value();
+      client_->set_attributes(sparse.handle, {.mode = 0640, .modify_time = timespec{1000, 5}})
+          .value();
   ASSERT_TRUE(client_->create_link(sparse.handle, year, "link"));
   ASSERT_TRUE(client_->create_node(year, "latest", {client::FileType::kSymlink, 0777, "sparse"}));
   write_file("/books/holes", "end", 300'000);
@@ -151,7 +153,8 @@ TEST_F(RunningServerTest, SnapshotsSurviveACrashUntilTheyAreDeleted) {
   write_file("/ledger", "before");
   run_on_server(0, {"admin", "create-snapshot", "2026-01"});
   write_file("/ledger", "after!");
-  EXPECT_THAT(run_on_server(1, {"admin", "create-snapshot", "2026-01"}), HasSubstr("already exists"));
+  EXPECT_THAT(run_on_server(1, {"admin", "create-snapshot", "2026-01"}),
+              HasSubstr("already exists"));
   EXPECT_THAT(run_on_server(1, {"admin", "create-snapshot", "a/b"}), HasSubstr("letters, digits"));
   client_->shut_down();
   server_.restart();

@@ -39,13 +39,16 @@ history::Header make_header(history::Header header, uint32_t owner, bool may_los
 
 }  // namespace
 
-std::unique_ptr<Ledger> connect_ledger(const RunContext& context, Interface interface) {
+std::unique_ptr<Ledger> connect_ledger(const RunContext& context, Interface interface,
+                                       bool connects_to_all_groups) {
   if (interface == Interface::kMount) return open_posix_ledger(context.mount_directory);
   if (interface == Interface::kWire) {
     return connect_wire_ledger(context.client_options.addresses.front(),
                                context.plan.get_workload().throughput.polls_for_replies);
   }
-  return connect_library_ledger(context.client_options);
+  client::ClientOptions options = context.client_options;
+  options.connects_to_all_groups = connects_to_all_groups;
+  return connect_library_ledger(std::move(options));
 }
 
 Worker::Worker(const RunContext& context, const Process& process, std::unique_ptr<Ledger> ledger)
@@ -305,7 +308,10 @@ void run_process(RunContext& context, const Process& process) {
     }
   }
 
-  Worker worker(context, process, connect_ledger(context, process.interface));
+  const bool connects_to_all_groups =
+      process.role == Role::kClerk && context.plan.get_workload().close.connects_to_all_groups;
+  Worker worker(context, process,
+                connect_ledger(context, process.interface, connects_to_all_groups));
   constexpr std::array kRoleFunctions = {run_desktop,    run_clerk,   run_bystander,
                                          run_throughput, run_auditor, run_populator};
   kRoleFunctions[static_cast<int>(process.role)](worker);

@@ -31,7 +31,8 @@ struct RunContext {
   Gate exit_gate;
 };
 
-std::unique_ptr<Ledger> connect_ledger(const RunContext& context, Interface interface);
+std::unique_ptr<Ledger> connect_ledger(const RunContext& context, Interface interface,
+                                       bool connects_to_all_groups = false);
 
 /// A file of the plan. `handle` is null while it is closed.
 struct WorkFile {

@@ -217,6 +217,7 @@ void read_section(Settings& settings, Workload::Close& close) {
   settings.read_number("close.file_skew", close.file_skew, 0, kMaxSkew);
   settings.read_number("close.probe_fraction", close.probe_fraction, 0, 1);
   settings.read_number("close.threads", close.threads, 1, 256);
+  settings.read_flag("close.connects_to_all_groups", close.connects_to_all_groups);
 }
 
 void read_section(Settings& settings, Workload::Throughput& load) {

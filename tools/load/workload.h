@@ -75,6 +75,7 @@ struct Workload {
     double file_skew = 0.8;
     double probe_fraction = 0.05;
     uint32_t threads = 8;
+    bool connects_to_all_groups = true;
   } close;
 
   struct Bystanders {

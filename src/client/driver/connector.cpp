@@ -26,6 +26,7 @@ constexpr Duration kMinOverloadPause = 200ms;
 constexpr Duration kMaxOverloadPause = 3s;
 /// Limits the rate of connections to a server that closes each one at once.
 constexpr Duration kMinConnectInterval = 20ms;
+constexpr Duration kLongOutage = 4s;
 
 /// Calls the NULL procedure. The kernel of a paused server still accepts connections.
 NetResult<void> ping_server(Stream& stream, TimePoint deadline) {
@@ -51,7 +52,7 @@ NetResult<void> ping_server(Stream& stream, TimePoint deadline) {
 }  // namespace
 
 Connector::Connector(std::vector<Endpoint> endpoints, std::optional<TlsSettings> tls)
-    : endpoints_(std::move(endpoints)), tls_(std::move(tls)) {}
+    : tls_(std::move(tls)), endpoints_(std::move(endpoints)) {}
 
 NetResult<Stream> Connector::connect_once(const Endpoint& endpoint, TimePoint deadline) {
   NetResult<UniqueFd> socket = connect_to(endpoint, deadline - BootClock::now());
@@ -70,13 +71,14 @@ NetResult<Stream> Connector::connect_once(const Endpoint& endpoint, TimePoint de
                         fmt::format("{}: {}", format_endpoint(endpoint), result.error().message));
 }
 
-Result<Stream> Connector::connect(
-    TimePoint deadline, bool has_state,
-    const std::function<void(const std::string&)>& on_protocol_error) {
+Result<Stream> Connector::connect(TimePoint deadline, bool has_state,
+                                  const std::function<void(const std::string&)>& on_protocol_error,
+                                  const std::function<void()>& on_long_outage) {
   const TimePoint start_time = BootClock::now();
   std::minstd_rand random{static_cast<uint32_t>(start_time.time_since_epoch().count())};
   Duration attempt_timeout = has_state ? kMinAttemptTimeout : kMinStatelessAttemptTimeout;
-  if (endpoints_.size() == 1) attempt_timeout = kMaxAttemptTimeout;
+  Duration long_outage = kLongOutage;
+  if (get_endpoints().size() == 1) attempt_timeout = kMaxAttemptTimeout;
   Duration overload_pause = kMinOverloadPause;
   bool is_overloaded = false;
   const auto draw_duration = [&](Duration low, Duration high) {
@@ -86,8 +88,8 @@ Result<Stream> Connector::connect(
   Error error{.code = ErrorCode::kConnectionFailed};
   std::set<std::string> reported_messages;
   for (size_t attempt_count = 1; sleep_for(pause); ++attempt_count) {
-    const Endpoint& endpoint = endpoints_[next_index_];
-    next_index_ = (next_index_ + 1) % endpoints_.size();
+    const std::vector<Endpoint> endpoints = get_endpoints();
+    const Endpoint& endpoint = endpoints[next_index_++ % endpoints.size()];
     NetResult<Stream> stream =
         connect_once(endpoint, std::min(deadline, BootClock::now() + attempt_timeout));
     const TimePoint now = BootClock::now();
@@ -108,7 +110,11 @@ Result<Stream> Connector::connect(
     is_overloaded = is_overloaded || error_number == ETIMEDOUT || error_number == ECONNRESET ||
                     error_number == EPIPE;
     pause = {};
-    if (attempt_count % endpoints_.size() != 0) continue;
+    if (attempt_count % endpoints.size() != 0) continue;
+    if (on_long_outage && now - start_time > long_outage) {
+      long_outage *= 2;
+      on_long_outage();
+    }
     const Duration limit = std::clamp((now - start_time) / kOutageDivisor, kMinPause, kMaxPause);
     pause = draw_duration(limit / 2, limit);
     if (std::exchange(is_overloaded, false) && !has_state) {
@@ -126,6 +132,16 @@ bool Connector::sleep_for(Duration duration) {
     cancellation_.wait_for(lock, duration, [this] { return is_cancelled_; });
   }
   return !is_cancelled_;
+}
+
+std::vector<Endpoint> Connector::get_endpoints() {
+  const std::lock_guard lock{mutex_};
+  return endpoints_;
+}
+
+void Connector::replace_endpoints(std::vector<Endpoint> endpoints) {
+  const std::lock_guard lock{mutex_};
+  endpoints_ = std::move(endpoints);
 }
 
 void Connector::cancel() {

@@ -25,25 +25,30 @@ class Connector {
   /// after the one last connected. Fails at `deadline`, after `cancel`, or, if there is a
   /// deadline, at a TLS error. A client with no state to reclaim backs off further from a server
   /// that seems overloaded. `on_protocol_error` gets each distinct TLS error that is retried.
+  /// `on_long_outage` runs once the outage is longer than a failover, and again each time it
+  /// doubles.
   [[nodiscard]] Result<Stream> connect(
       TimePoint deadline, bool has_state,
-      const std::function<void(const std::string&)>& on_protocol_error = {});
+      const std::function<void(const std::string&)>& on_protocol_error = {},
+      const std::function<void()>& on_long_outage = {});
   /// Thread-safe and final.
   void cancel();
 
-  [[nodiscard]] const std::vector<Endpoint>& get_endpoints() const { return endpoints_; }
+  /// Both are thread-safe. `endpoints` must not be empty.
+  [[nodiscard]] std::vector<Endpoint> get_endpoints();
+  void replace_endpoints(std::vector<Endpoint> endpoints);
 
  private:
   NetResult<Stream> connect_once(const Endpoint& endpoint, TimePoint deadline);
   /// Returns false if cancelled.
   bool sleep_for(Duration duration);
 
-  std::vector<Endpoint> endpoints_;
   std::optional<TlsSettings> tls_;
   size_t next_index_ = 0;
   TimePoint last_connect_time_;
 
   std::mutex mutex_;
+  std::vector<Endpoint> endpoints_;
   std::condition_variable cancellation_;
   bool is_cancelled_ = false;
 };

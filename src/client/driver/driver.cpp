@@ -14,6 +14,7 @@
 #include "client/driver/addresses.h"
 #include "client/driver/deadlock_detector.h"
 #include "client/driver/process_cache.h"
+#include "client/driver/referrals.h"
 #include "client/model/file_state.h"
 #include "client/session/errors.h"
 #include "net/socket.h"
@@ -31,6 +32,7 @@ constexpr Duration kShutdownTimeout = 2s;
 /// group, which could not hold all their connections.
 constexpr Duration kFirstGroupIdleTimeout = 1s;
 constexpr Duration kOtherGroupIdleTimeout = 60s;
+constexpr Duration kKeptGroupIdleTimeout = 12h;
 /// Room for the largest record behind the start of another. Only the pages in use are resident.
 constexpr size_t kReceiveBufferSize = 2 * (kRecordMarkerSize + kMaxRecordSize);
 constexpr size_t kMaxReceiveSize = kReceiveBufferSize / 2;
@@ -239,7 +241,14 @@ Result<void> Driver::start() {
         return error || channel.core.is_ready();
       },
       [&] { return deadline; });
-  if (channel.core.is_ready()) return {};
+  if (channel.core.is_ready()) {
+    start_referral_fetch();
+    wait_until(
+        lock, [&] { return !is_fetching_referrals_; }, [&] { return deadline; });
+    if (options_.connects_to_all_groups) connect_all_groups(*this, BootClock::now());
+    apply_effects(lock);
+    return {};
+  }
   Error result = error.value_or(Error{.code = ErrorCode::kConnectionFailed});
   result.detail = fmt::format("{}: creating a session", fmt::join(options_.addresses, ","));
   channel.core.abort(result);
@@ -310,7 +319,7 @@ Result<uint32_t> Driver::find_or_add_group(const std::vector<std::string>& serve
   auto endpoints = parse_location_servers(servers);
   if (!endpoints) return tl::make_unexpected(endpoints.error());
   for (const auto& channel : channels_) {
-    const std::vector<Endpoint>& known = channel->connector.get_endpoints();
+    const std::vector<Endpoint> known = channel->connector.get_endpoints();
     if (std::find_first_of(known.begin(), known.end(), endpoints->begin(), endpoints->end()) !=
         known.end()) {
       return channel->index;
@@ -320,7 +329,26 @@ Result<uint32_t> Driver::find_or_add_group(const std::vector<std::string>& serve
   Channel& channel = add_channel(std::move(*endpoints));
   channel.core.set_idle_timeout(kOtherGroupIdleTimeout);
   channels_.front()->core.set_idle_timeout(kFirstGroupIdleTimeout);
+  if (are_groups_kept_connected_) keep_groups_connected();
   return channel.index;
+}
+
+void Driver::replace_group_servers(uint32_t group_index, const std::vector<std::string>& servers) {
+  auto endpoints = parse_location_servers(servers);
+  if (endpoints && group_index > 0) {
+    channels_[group_index]->connector.replace_endpoints(std::move(*endpoints));
+  }
+}
+
+void Driver::keep_groups_connected() {
+  are_groups_kept_connected_ = true;
+  if (channels_.size() == 1) return;
+  for (const auto& channel : channels_) channel->core.set_idle_timeout(kKeptGroupIdleTimeout);
+}
+
+void Driver::start_referral_fetch() {
+  if (std::exchange(is_fetching_referrals_, true)) return;
+  fetch_referrals(*this, BootClock::now(), [this] { is_fetching_referrals_ = false; });
 }
 
 void Driver::cancel(RequestId id) {
@@ -385,8 +413,15 @@ void Driver::start_reconnect(Channel& channel) {
           // The background thread runs the event, so that this one keeps trying.
           arm_timer(TimePoint{});
         };
+        // The group may have moved to other addresses since they were listed.
+        const auto refresh_addresses = [&] {
+          const Lock lock{mutex_};
+          if (is_shutting_down_ || channel.index == 0) return;
+          start_referral_fetch();
+          arm_timer(TimePoint{});
+        };
         Result<Stream> stream =
-            channel.connector.connect(TimePoint::max(), has_state, report_error);
+            channel.connector.connect(TimePoint::max(), has_state, report_error, refresh_addresses);
         Lock lock{mutex_};
         channel.is_connecting = false;
         if (!stream || is_stopping_) return;

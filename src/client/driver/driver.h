@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "client/core/client_core.h"
+#include "client/core/namespace_requests.h"
 #include "client/driver/connector.h"
 #include "client/driver/instance_file.h"
 
@@ -105,9 +106,18 @@ class Driver {
   [[nodiscard]] ClientCore& get_core(uint32_t group_index);
   /// Returns the index of the group with these servers, connecting to it if it is new.
   [[nodiscard]] Result<uint32_t> find_or_add_group(const std::vector<std::string>& servers);
+  [[nodiscard]] uint32_t get_group_count() const { return channels_.size(); }
+  /// Applies to later connection attempts. Ignores malformed servers, and the first group.
+  void replace_group_servers(uint32_t group_index, const std::vector<std::string>& servers);
+  /// From now on an unused group stays connected for a working day.
+  void keep_groups_connected();
+  [[nodiscard]] bool are_groups_kept_connected() const { return are_groups_kept_connected_; }
 
   /// Referrals seen so far, by the location of the referring directory. Requires the mutex.
   std::map<std::tuple<uint32_t, std::string, std::vector<std::string>>, Location> referrals;
+  /// Those that the first group has listed, by path from its root. Requires the mutex.
+  std::map<std::vector<std::string>, Referral> listed_referrals;
+  std::optional<uint32_t> last_open_group_index;
 
  private:
   using Lock = std::unique_lock<std::mutex>;
@@ -125,6 +135,7 @@ class Driver {
   void attach_connection(Channel& channel, Stream stream);
   void detach_connection(Channel& channel);
   void start_reconnect(Channel& channel);
+  void start_referral_fetch();
 
   void wait_for_completion(Lock& lock, Waiter& waiter);
   void wake_waiter(Waiter& waiter);
@@ -167,6 +178,8 @@ class Driver {
   TimePoint timer_deadline_ = TimePoint::max();
   TimePoint last_receive_time_;
   std::condition_variable progress_;
+  bool are_groups_kept_connected_ = false;
+  bool is_fetching_referrals_ = false;
   bool is_shutting_down_ = false;
   bool is_stopping_ = false;
 };

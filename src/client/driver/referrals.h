@@ -12,6 +12,18 @@ void apply_known_referrals(Driver& driver, Location& location);
 [[nodiscard]] Result<void> add_referral(Driver& driver, const Location& location,
                                         const Referral& referral);
 
+/// Asks the first group for all its referrals, if it can list them, so that no later call needs
+/// that group to find a volume. Also updates the addresses of the groups in use. Requires the
+/// mutex, under which `on_done` runs.
+void fetch_referrals(Driver& driver, TimePoint now, std::function<void()> on_done);
+
+/// Connects to every listed group, and keeps all groups connected. Requires the mutex.
+void connect_all_groups(Driver& driver, TimePoint now);
+
+/// Calls `connect_all_groups` at the first open in a second group. A program that works in one
+/// volume keeps its single connection. Requires the mutex.
+void record_open(Driver& driver, TimePoint now, uint32_t group_index);
+
 /// A call on a path, repeated on the next replica group each time that it meets a referral.
 template <typename T>
 class RoutedCall : public std::enable_shared_from_this<RoutedCall<T>> {

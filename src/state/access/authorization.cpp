@@ -237,6 +237,12 @@ Status authorize_operation(Compound& compound, const nfs::RenameArgs& /*args*/) 
   return require_write_access_to_both(compound);
 }
 
+bool is_path_visible(const ClientAccess& access, std::span<const std::string> path) {
+  std::string text;
+  for (const std::string& name : path) text.append("/").append(name);
+  return get_path_level(access, text) != kNone;
+}
+
 StoreResult<std::vector<StoredEntry>> list_visible_entries(const Compound& compound,
                                                            FileId directory_id, uint64_t cookie,
                                                            size_t max_count) {

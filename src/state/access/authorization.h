@@ -51,6 +51,9 @@ Status authorize_operation(Compound& compound, const nfs::RangeGetArgs& args);
 Status authorize_operation(Compound& compound, const nfs::LinkArgs& args);
 Status authorize_operation(Compound& compound, const nfs::RenameArgs& args);
 
+/// Whether `access` lets a client look up the file at `path`.
+bool is_path_visible(const ClientAccess& access, std::span<const std::string> path);
+
 /// Like `Store::list_directory`, without the entries that the caller cannot reach.
 StoreResult<std::vector<StoredEntry>> list_visible_entries(const Compound& compound,
                                                            FileId directory_id, uint64_t cookie,

@@ -12,6 +12,7 @@
 #include "wire/process_types.h"
 #include "wire/range_types.h"
 #include "wire/sparse_types.h"
+#include "wire/volume_types.h"
 
 namespace rangefs {
 
@@ -31,6 +32,7 @@ namespace rangefs {
   X(ReportWaitsArgs)                       \
   X(TagCallArgs)                           \
   X(FindCallArgs)                          \
+  X(ListReferralsArgs)                     \
   X(SequenceArgs)                          \
   X(BackchannelCtlArgs)                    \
   X(ReclaimCompleteArgs)                   \

@@ -264,7 +264,11 @@ Status execute_operation(Compound& compound, const nfs::ReclaimCompleteArgs& arg
 }
 
 Status execute_operation(Compound& compound, const nfs::ExtensionsArgs& args) {
-  const nfs::Features features = args.features & nfs::kAllFeatures;
+  nfs::Features features = args.features & nfs::kAllFeatures;
+  if (const std::shared_lock lock{compound.get_server().volume_mutex};
+      compound.get_server().remote_volumes.empty()) {
+    features &= ~nfs::kFeatureReferralList;
+  }
   compound.get_client().features = features;
   const StateLimits& limits = compound.get_server().options.limits;
   compound.reply(nfs::ExtensionsResult{
