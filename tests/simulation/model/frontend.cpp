@@ -176,10 +176,9 @@ void Frontend::run_tick() {
   if (may_reply_ && !may_reply_()) refusal_duration_ += tick_gap;
   for (size_t index = 0; index < activities_.size(); ++index) {
     const Duration silence = get_serving_time() - activities_[index].renewal_time;
-    // Others cannot wait for ever for a client that stops reclaiming.
-    const bool has_missed_grace = !activities_[index].is_reclaim_complete && silence >= 700ms &&
-                                  activities_[index].unanswered_call_count == 0 &&
-                                  get_serving_time() - start_time_ >= full_silence;
+    // Others cannot wait for ever for a client that does not finish reclaiming.
+    const bool has_missed_grace = !activities_[index].is_reclaim_complete &&
+                                  get_serving_time() - start_time_ >= 2 * full_silence;
     if (silence >= full_silence || has_missed_grace) {
       world_.oracle.permit_revocation(index, address_.volume_index,
                                       scheduler.get_time() + NfsServer::kMaxTickGap);

@@ -118,9 +118,7 @@ void Oracle::record_loss(Holder& holder) {
 
 Write& Oracle::begin_write(RecordAccess access, bool is_truncation) {
   const auto& [file, guard, record_index] = access;
-  // No server knows of the locks on another volume.
-  const bool is_fenced =
-      guard.modes[record_index] == Mode::kExclusive && &get_volume(guard) == &get_volume(file);
+  const bool is_fenced = guard.modes[record_index] == Mode::kExclusive;
   const bool must_fail = !guard.successor.empty();
   if (must_fail) scheduler_.count_event("writes_after_revocation");
   return files_[file.file_index][record_index].add_write(
