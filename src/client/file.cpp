@@ -3,6 +3,7 @@
 #include "client/core/sparse_requests.h"
 #include "client/data/read_requests.h"
 #include "client/driver/open_file.h"
+#include "client/locking/lock_requests.h"
 #include "client/model/file_state.h"
 #include "rangefs/client.h"
 
@@ -111,6 +112,29 @@ RequestId File::lock_async(const LockRequest& request, Callback<Grantor> callbac
   const RequestId id = open_file_ ? open_file_->driver->allocate_request_id() : RequestId{};
   call_async(open_file_, std::move(callback), [&](ClientCore& core, TimePoint now, auto done) {
     core.lock(id, open_file_->open, request, now, std::move(done));
+  });
+  return id;
+}
+
+RequestId File::lock_and_get_version_async(const LockRequest& request,
+                                           Callback<VersionedGrant> callback) const {
+  if (try_local_lock(open_file_, request)) {
+    if (callback) callback(VersionedGrant{Grantor::kLocal});
+    return RequestId{};
+  }
+  const RequestId id = open_file_ ? open_file_->driver->allocate_request_id() : RequestId{};
+  call_async(open_file_, std::move(callback), [&](ClientCore& core, TimePoint now, auto done) {
+    const auto read = std::make_shared<AttachedRead>();
+    auto on_locked = [read, done = std::move(done)](const Result<Grantor>& result) {
+      done(result.map([&](Grantor grantor) {
+        if (grantor == Grantor::kLocal || !read->attributes) return VersionedGrant{grantor};
+        return VersionedGrant{grantor,
+                              FileVersion{read->attributes->size, read->attributes->change}};
+      }));
+    };
+    core.execute(now, [&](CoreState& state) {
+      acquire_lock(state, id, open_file_->open, request, std::move(on_locked), read);
+    });
   });
   return id;
 }
@@ -328,6 +352,10 @@ const Node& File::get_node() const { return ClientCore::get_node(*open_file_->op
 
 bool File::is_delegated() const {
   return open_file_ && ClientCore::is_delegated(*open_file_->open);
+}
+
+uint64_t File::get_delegation_serial() const {
+  return open_file_ ? open_file_->open->file->delegation_serial.load() : 0;
 }
 
 bool File::is_lost() const { return open_file_ && ClientCore::is_lost(*open_file_->open); }

@@ -70,6 +70,12 @@ client::Callback<client::File> FileSystem::make_open_callback(InterruptMonitor::
     if (flags & O_TRUNC) record_truncation(inode, 0);
     if (inode.open_count++ == 0) inode.kernel_size.record_first_open();
     inodes_.revoke_attribute_timeout(inode);
+    if (const uint64_t serial = handle.file.get_delegation_serial();
+        handle.file.is_delegated() &&
+        inode.kernel_size.is_exactly(handle.file.get_node().attributes.size) &&
+        inodes_.list_mapped_inodes().empty()) {
+      handle.validated_serial = serial;
+    }
     if (handle.access != client::Access::kRead) inode.writable_files.add_file(handle.file);
     if (handle.access == client::Access::kReadWrite) inode.read_write_files.add_file(handle.file);
     KernelChannel::reply_open(ticket.request, info.fh, is_create ? &entry : nullptr);

@@ -20,6 +20,8 @@ struct OpenHandle {
   client::File file;
   client::Access access{};
   std::atomic<size_t> pending_lock_count = 0;
+  /// The file's delegation serial from before the kernel's copies were last brought up to date.
+  std::atomic<uint64_t> validated_serial = UINT64_MAX;
 
   // Request loop only.
   uint64_t flock_owner_id = 0;  ///< 0 until the first flock.
@@ -151,8 +153,9 @@ class FileSystem {
 
   // revalidation.cpp
   /// Brings the kernel's copies of sizes and pages up to date after a lock on `inode` was granted.
-  void revalidate_files(fuse_req_t request, Inode& inode);
-  void revalidate_file(pid_t thread_id, Inode& inode, const client::Attributes& attributes,
+  void revalidate_files(fuse_req_t request, Inode& inode, OpenHandle& handle,
+                        const client::VersionedGrant& grant);
+  void revalidate_file(pid_t thread_id, Inode& inode, client::FileVersion version,
                        const std::shared_ptr<CompletionGroup>& group);
 
   // lock_operations.cpp

@@ -6,14 +6,12 @@
 
 namespace rangefs::mount {
 
-void FileSystem::revalidate_file(pid_t thread_id, Inode& inode,
-                                 const client::Attributes& attributes,
+void FileSystem::revalidate_file(pid_t thread_id, Inode& inode, client::FileVersion version,
                                  const std::shared_ptr<CompletionGroup>& group) {
-  const bool has_stale_size = !inode.kernel_size.is_exactly(attributes.size);
-  const bool has_stale_pages = inode.is_mapped && inode.page_cache_change != attributes.change;
+  const bool has_stale_size = !inode.kernel_size.is_exactly(version.size);
+  const bool has_stale_pages = inode.is_mapped && inode.page_cache_change != version.change;
   if (!has_stale_size && !has_stale_pages) return;
-  const auto update_kernel = [=, this, inode = inode.shared_from_this(),
-                              change = attributes.change] {
+  const auto update_kernel = [=, this, inode = inode.shared_from_this(), change = version.change] {
     // No notification sets a size: the kernel takes one only from the reply to its own request.
     if (has_stale_size) {
       inode->kernel_size.refresh_bounds(
@@ -28,7 +26,12 @@ void FileSystem::revalidate_file(pid_t thread_id, Inode& inode,
                         [group](bool is_done) { group->record_error(is_done ? 0 : EIO); });
 }
 
-void FileSystem::revalidate_files(fuse_req_t request, Inode& inode) {
+void FileSystem::revalidate_files(fuse_req_t request, Inode& inode, OpenHandle& handle,
+                                  const client::VersionedGrant& grant) {
+  const uint64_t serial = handle.file.get_delegation_serial();
+  if (grant.grantor == client::Grantor::kLocal && serial == handle.validated_serial) {
+    return reply_status(request, {});
+  }
   const pid_t thread_id = fuse_req_ctx(request)->pid;
   // A lock in one file can guard the pages of another.
   auto inodes = inodes_.list_mapped_inodes();
@@ -36,16 +39,24 @@ void FileSystem::revalidate_files(fuse_req_t request, Inode& inode) {
     inodes.push_back(inode.shared_from_this());
   }
   const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
-  const auto group = std::make_shared<CompletionGroup>([this, ticket](int error_number) {
-    if (interrupts_.finish_request(ticket)) fuse_reply_err(ticket.request, error_number);
-  });
+  const auto group = std::make_shared<CompletionGroup>(
+      [this, ticket, serial, &handle, grantor = grant.grantor](int error_number) {
+        if (!interrupts_.finish_request(ticket)) return;
+        if (error_number == 0 && grantor == client::Grantor::kLocal)
+          handle.validated_serial = serial;
+        fuse_reply_err(ticket.request, error_number);
+      });
   for (const std::shared_ptr<Inode>& file : inodes) {
+    if (file.get() == &inode && grant.version) {
+      revalidate_file(thread_id, *file, *grant.version, group);
+      continue;
+    }
     // A call fails only if the file or the mount is gone, which its next use reports.
-    client_.get_attributes_async(file->handle, {},
-                                 [=, this](const client::Result<client::Attributes>& attributes) {
-                                   if (attributes)
-                                     revalidate_file(thread_id, *file, *attributes, group);
-                                 });
+    client_.get_attributes_async(
+        file->handle, {}, [=, this](const client::Result<client::Attributes>& attributes) {
+          if (attributes)
+            revalidate_file(thread_id, *file, {attributes->size, attributes->change}, group);
+        });
   }
 }
 

@@ -60,6 +60,25 @@ TEST_F(FileSizeTest, AppendUnderALockFindsTheEndAndReportsItsOffset) {
   }
 }
 
+TEST_F(FileSizeTest, LocalGrantUnderANewDelegationShowsTheNewSize) {
+  const UniqueFd file = open_ledger(O_RDWR | O_APPEND);
+  const UniqueFd other(open(other_path_.c_str(), O_RDWR | O_APPEND | O_CLOEXEC));
+  for (int round = 1; round <= 3; ++round) {
+    // A busy client is given the ranges, and then grants most of these locks itself.
+    for (int index = 0; index < 300; ++index) {
+      ASSERT_EQ(flock(file.get(), LOCK_EX), 0);
+      ASSERT_EQ(flock(file.get(), LOCK_UN), 0);
+    }
+    ASSERT_EQ(flock(other.get(), LOCK_EX), 0);
+    ASSERT_EQ(write(other.get(), "abc", 3), 3);
+    ASSERT_EQ(flock(other.get(), LOCK_UN), 0);
+    std::this_thread::sleep_for(std::chrono::milliseconds{100});
+    ASSERT_EQ(flock(file.get(), LOCK_EX), 0);
+    ASSERT_EQ(write(file.get(), "!", 1), 1);
+    EXPECT_EQ(lseek(file.get(), 0, SEEK_CUR), 4 + 4 * round);
+  }
+}
+
 TEST_F(FileSizeTest, KernelCopiesUnderALockAreComplete) {
   const UniqueFd file = open_ledger();
   const UniqueFd copy(open((path_ + ".copy").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));

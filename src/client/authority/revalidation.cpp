@@ -11,6 +11,7 @@ void request_changes(const CoreState& core, const FileState& file, nfs::Compound
 
 void apply_changes(const CoreState& core, FileState& file, Reply& reply,
                    const DelegatedBytes& exact_bytes) {
+  ++file.delegation_serial;
   nfs::ListChangesResult changes;
   if (!core.session.has_feature(nfs::kFeatureRanges) || !reply.take_result(changes)) {
     changes = {.ranges = {{0, LockRange::kLastOffset}}};
@@ -28,6 +29,7 @@ void apply_changes(const CoreState& core, FileState& file, Reply& reply,
 }
 
 void discard_cache(FileState& file) {
+  ++file.delegation_serial;
   file.validated_change = 0;
   file.cache.clear();
 }

@@ -150,7 +150,10 @@ void advance_file(CoreState& core, FileState& file) {
   if (file.is_delegated != is_delegated) {
     file.is_delegated = is_delegated;
     file.locks.take_contents().delegated.set_whole_file(is_delegated);
+    const auto granted = std::exchange(file.granted_attributes, std::nullopt);
+    const bool is_current = is_delegated && granted && granted->second == file.cache.get_version();
     file.cache.invalidate_attributes();
+    if (is_current) file.cache.store_attributes(granted->first, file.cache.get_version());
   }
   if (is_unused(file)) return close_unused_file(core, file);
   if ((is_delegated || file.locks.get_delegated_bytes().has_ranges()) &&

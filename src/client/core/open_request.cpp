@@ -68,6 +68,7 @@ class OpenRequest final : public Request {
     pin_.release();
     if (!callback_) return false;
     select_file_state();
+    namespace_version_ = core_.namespace_version;
     const size_t name_count = location_.components.empty() ? 0 : 1;
     encode_location(builder, location_, location_.components.size() - name_count);
 
@@ -119,6 +120,10 @@ class OpenRequest final : public Request {
     if (is_usable) core_.files.emplace(file_->handle, file_);
     accept_delegation(core_, handle, result.delegation, reply);
     if (!is_usable) return handle_redundant_open(status);
+    if (file_->delegation == DelegationState::kPending && !reply.is_retransmitted) {
+      file_->granted_attributes = {{open_->node.attributes, namespace_version_},
+                                   file_->cache.get_version()};
+    }
     if (is_locked) {
       options_.first_lock.reset();
       ++core_.statistics.server_lock_count;
@@ -304,6 +309,7 @@ class OpenRequest final : public Request {
   std::optional<std::pair<Location, Creation>>
       creation_;  // Of a file that is now opened by handle.
   bool needs_time_reset_ = false;
+  uint64_t namespace_version_ = 0;  // When the latest attempt was sent.
 };
 
 }  // namespace

@@ -190,7 +190,7 @@ class AcquireOperation final : public LockOperation {
     phase_ = phase;
     epoch_ = core_.session.get_epoch();
     changes_.clear();
-    if (read_) read_->byte_count.reset();
+    if (read_) *read_ = {read_->buffer};
     // RFC 8881 section 9.6: a nonblocking request ends an abandoned wait.
     changes_.is_blocking = phase == Phase::kAcquire && is_blocking_ && callback_;
     if (phase == Phase::kDowngrade || (phase == Phase::kAcquire && !is_downgrade())) {
@@ -264,12 +264,22 @@ class AcquireOperation final : public LockOperation {
   void encode_read(nfs::CompoundBuilder& builder) {
     is_read_encoded_ = read_ && callback_ && phase_ == Phase::kAcquire && !is_downgrade();
     if (!is_read_encoded_) return;
+    if (read_->buffer.empty()) {
+      builder.add_operations(nfs::GetAttrArgs{{nfs::Attr::kSize, nfs::Attr::kChange}});
+      return;
+    }
     builder.add_operations(nfs::ReadArgs{file_.open_stateid, lock_.range.first,
                                          static_cast<uint32_t>(read_->buffer.size())});
   }
 
   /// A failed or short read is left to the caller, which repeats it under the lock.
   void decode_read(Reply& reply) {
+    if (is_read_encoded_ && read_->buffer.empty()) {
+      if (nfs::Attributes attributes; reply.take_result(attributes)) {
+        read_->attributes = std::move(attributes);
+      }
+      return;
+    }
     nfs::ReadResult result;
     if (!is_read_encoded_ || !callback_ || !reply.take_result(result) ||
         result.data.size() > read_->buffer.size() ||
@@ -318,7 +328,7 @@ class AcquireOperation final : public LockOperation {
   void wait_for_next_poll() {
     phase_ = Phase::kAcquire;
     changes_.clear();
-    if (read_) read_->byte_count.reset();
+    if (read_) *read_ = {read_->buffer};
 
     const Duration interval =
         (is_notification_expected_ ? kMinNotifiedPollInterval : kMinPollInterval) *

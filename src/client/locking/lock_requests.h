@@ -16,8 +16,10 @@ namespace rangefs::client {
 
 /// A read of the start of a lock's range, for the compound that acquires the lock at the server.
 struct AttachedRead {
-  std::span<std::byte> buffer;
-  std::optional<size_t> byte_count;  ///< Set if the read was complete when the lock was granted.
+  std::span<std::byte> buffer;  ///< If empty, the file's version is read instead.
+  /// One of these is set if the read was complete when the lock was granted.
+  std::optional<size_t> byte_count;
+  std::optional<nfs::Attributes> attributes;  ///< Only the size and the change attribute.
 };
 
 void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,

@@ -130,6 +130,8 @@ struct FileState : std::enable_shared_from_this<FileState> {
 
   UncommittedWrites uncommitted;
   FileCache cache;
+  /// From the reply that granted the delegation, with the cache's version then, until it is active.
+  std::optional<std::pair<FileCache::VersionedAttributes, uint64_t>> granted_attributes;
   ReadAhead read_ahead;
 
   /// Set once the file has left `CoreState::files`: the result of every later call.
@@ -139,6 +141,7 @@ struct FileState : std::enable_shared_from_this<FileState> {
   const Lease& lease;
   std::atomic<bool> is_delegated{false};
   std::atomic<bool> is_lost{false};
+  std::atomic<uint64_t> delegation_serial{0};
   std::atomic<TimePoint> final_deadline{TimePoint::max()};
 };
 
