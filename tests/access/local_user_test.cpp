@@ -114,9 +114,9 @@ TEST_F(LocalUserTest, ExternalAddressOfThisHostIsLocalAndOtherHostsAreNot) {
   std::async(std::launch::async, [&] {
     ASSERT_EQ(unshare(CLONE_NEWNET), 0);
     run_ip(
-        "ip link set lo up; ip link add a type veth peer name b; ip link set a up; ip link set b "
-        "up; "
-        "ip address add 192.0.2.1/24 dev a; ip address add 2001:db8::1/64 dev a nodad");
+        "ip link set lo up; ip link add veth0 type veth peer name veth1; "
+        "ip link set veth0 up; ip link set veth1 up; ip address add 192.0.2.1/24 dev veth0; "
+        "ip address add 2001:db8::1/64 dev veth0 nodad");
     for (const char* host : {"192.0.2.1", "2001:db8::1"}) {
       const UniqueFd listener = listen_on({.host = host}).value();
       const UniqueFd socket = run_as_clerk(

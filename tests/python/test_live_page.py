@@ -89,7 +89,7 @@ def test_page_names_holders_and_waiters(browser, blocked_clerk):
 def test_refresh_keeps_a_selection(browser, blocked_clerk):
     wait_until(lambda: count_rows(browser, "#current-waits") == 2)
     selected = browser.execute_script(
-        "getSelection().selectAllChildren(document.querySelector('code'));"
+        "getSelection().selectAllChildren(document.querySelector('#current-waits code'));"
         "return getSelection().toString()"
     )
     wait_until(lambda: browser.find_elements("css selector", "#current-waits.frozen"))

@@ -99,6 +99,12 @@ function renderTable(id, columns, rows, {emptyText, totalCount = rows.length, mo
   setChildren(id, totalCount > rows.length ? [table, createElement("p", "muted", note)] : [table]);
 }
 
+/** For the server's own messages, in which backticks enclose commands. */
+function createMessage(tag, className, text) {
+  return createElement(tag, className, ...text.split("`").map(
+      (part, index) => index % 2 === 1 ? createElement("code", "", part) : part));
+}
+
 /** Two lines, of which the second is less important. */
 function createLines(first, second) {
   return createElement(
@@ -128,7 +134,8 @@ function renderCurrentWaits({waits, total, matching}) {
     {heading: "Holder", getContent: (wait) => describeParty(wait, "holder")},
     {
       heading: "What to do",
-      getContent: (wait) => createLines(createElement("code", "", wait.command), wait.advice),
+      getContent: (wait) => createLines(
+          createElement("code", "", wait.command), createMessage("span", "", wait.advice)),
     },
   ], waits, {
     emptyText: total === 0 ? "Nobody waits." : `None of ${formatCount(total)} waits matches.`,
@@ -288,8 +295,8 @@ function renderHealth({state, problems, warnings = []}) {
       state : `${state}, with a ${hasProblem ? "problem" : "warning"}`;
   document.querySelector("main").classList.toggle("stale", state === "unreachable");
   setChildren("alerts", [
-    ...problems.map((text) => createElement("li", "bad", text)),
-    ...warnings.map((text) => createElement("li", "warning", text)),
+    ...problems.map((text) => createMessage("li", "bad", text)),
+    ...warnings.map((text) => createMessage("li", "warning", text)),
   ]);
 }
 
