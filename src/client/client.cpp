@@ -7,6 +7,7 @@
 #include "client/core/namespace_requests.h"
 #include "client/core/open_request.h"
 #include "client/core/suspension.h"
+#include "client/driver/deadlock_detector.h"
 #include "client/driver/open_file.h"
 #include "client/driver/referrals.h"
 #include "client/session/errors.h"
@@ -153,7 +154,9 @@ tl::unexpected<Error> make_cross_volume_error(std::string_view name) {
 }  // namespace
 
 Result<std::unique_ptr<Client>> Client::connect(ClientOptions options) {
-  return Driver::create(std::move(options)).map([](std::shared_ptr<Driver> driver) {
+  const DetectionLink detection{get_process_secret(), start_deadlock_detection};
+  return Driver::create(std::move(options), detection).map([](std::shared_ptr<Driver> driver) {
+    register_for_deadlock_detection(driver);
     return std::unique_ptr<Client>{new Client{std::move(driver)}};
   });
 }

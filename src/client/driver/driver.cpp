@@ -12,7 +12,6 @@
 
 #include "base/check.h"
 #include "client/driver/addresses.h"
-#include "client/driver/deadlock_detector.h"
 #include "client/driver/process_cache.h"
 #include "client/driver/referrals.h"
 #include "client/model/file_state.h"
@@ -73,7 +72,8 @@ Credentials get_process_credentials() {
   return {geteuid(), getegid(), std::move(groups)};
 }
 
-CoreOptions make_core_options(const ClientOptions& options, const InstanceFile* instance_file) {
+CoreOptions make_core_options(const ClientOptions& options, const InstanceFile* instance_file,
+                              uint64_t process_secret) {
   std::array<char, HOST_NAME_MAX + 1> host_name{};
   gethostname(host_name.data(), host_name.size() - 1);
   std::random_device device;
@@ -93,7 +93,7 @@ CoreOptions make_core_options(const ClientOptions& options, const InstanceFile* 
           .use_delegations = options.use_delegations,
           .may_revoke_processes = options.on_process_revoked != nullptr,
           .serves_other_processes = options.serves_other_processes,
-          .process_secret = get_process_secret(),
+          .process_secret = process_secret,
           .prove_death = InstanceFile::prove_death,
           .shared_state = std::make_shared<SharedState>(options.cache_size)};
 }
@@ -141,7 +141,7 @@ struct Driver::Channel final : CoreEffects {
       connection->output.append(reinterpret_cast<const char*>(record.data()), record.size());
   }
   void drop_connection() override { driver.detach_connection(*this); }
-  void report_long_wait() override { start_deadlock_detection(); }
+  void report_long_wait() override { driver.detection_.report_long_wait(); }
   void report_event(const Event& event) override {
     if (!driver.options_.on_event) return;
     driver.defer_action([&on_event = driver.options_.on_event, event] { on_event(event); });
@@ -175,10 +175,11 @@ struct Driver::Channel final : CoreEffects {
   ClientCore core;
 };
 
-Driver::Driver(ClientOptions options)
+Driver::Driver(ClientOptions options, DetectionLink detection)
     : options_(std::move(options)),
+      detection_(detection),
       instance_file_(options_.serves_other_processes ? nullptr : InstanceFile::create()),
-      core_options_(make_core_options(options_, instance_file_.get())) {
+      core_options_(make_core_options(options_, instance_file_.get(), detection.process_secret)) {
   static std::once_flag registration_flag;
   std::call_once(registration_flag,
                  [] { pthread_atfork(nullptr, nullptr, [] { ++fork_count_; }); });
@@ -191,16 +192,15 @@ tl::unexpected<Error> Driver::make_inherited_error() {
 
 Driver::~Driver() = default;
 
-Result<std::shared_ptr<Driver>> Driver::create(ClientOptions options) {
+Result<std::shared_ptr<Driver>> Driver::create(ClientOptions options, DetectionLink detection) {
   // A forked child cannot destroy the parent's threads, so it leaves the object alone.
-  std::shared_ptr<Driver> driver{new Driver{std::move(options)}, [](Driver* unused) {
+  std::shared_ptr<Driver> driver{new Driver{std::move(options), detection}, [](Driver* unused) {
                                    if (!unused->is_inherited()) delete unused;
                                  }};
   if (auto started = driver->start(); !started) {
     driver->shut_down();
     return tl::make_unexpected(std::move(started.error()));
   }
-  register_for_deadlock_detection(driver);
   return driver;
 }
 

@@ -16,6 +16,12 @@ namespace rangefs::client {
 /// Starts a thread on which none of the application's signals is delivered.
 [[nodiscard]] std::thread start_thread(std::function<void()> body);
 
+/// How a driver takes part in deadlock detection, which spans all clients of the process.
+struct DetectionLink {
+  uint64_t process_secret = 0;           ///< See `CoreOptions`.
+  void (*report_long_wait)() = nullptr;  ///< Required. Called under the driver's mutex.
+};
+
 /// Runs one ClientCore for each replica group in use, with its socket and timers. Thread-safe.
 ///
 /// A blocking call sends on its own thread and then waits for the sockets itself, so that a round
@@ -24,8 +30,9 @@ namespace rangefs::client {
 class Driver {
  public:
   /// Connects to the first group and starts the background thread.
-  [[nodiscard]] static Result<std::shared_ptr<Driver>> create(ClientOptions options);
-  explicit Driver(ClientOptions options);
+  [[nodiscard]] static Result<std::shared_ptr<Driver>> create(ClientOptions options,
+                                                              DetectionLink detection);
+  Driver(ClientOptions options, DetectionLink detection);
   ~Driver();
 
   /// See `Client::shut_down`. Joins all threads.
@@ -155,6 +162,7 @@ class Driver {
   const uint32_t initial_fork_count_ = fork_count_;
 
   ClientOptions options_;
+  DetectionLink detection_;
   std::unique_ptr<InstanceFile> instance_file_;  // May be null.
   CoreOptions core_options_;
   std::optional<TlsSettings> tls_;

@@ -14,6 +14,7 @@ inline constexpr uint32_t kMayWrite = 2;
 inline constexpr uint32_t kMayRead = 4;
 
 /// The caller, after root squashing. The default is the anonymous user.
+// NOLINTNEXTLINE(bugprone-exception-escape): moving a small_vector allocates nothing.
 struct Credentials {
   static constexpr uint32_t kNobody = 65534;
   static constexpr uint32_t kAllPermissions = kMayRead | kMayWrite | kMayExecute;
