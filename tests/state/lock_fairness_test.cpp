@@ -42,7 +42,8 @@ TEST_P(LockFairnessTest, StaggeredReadersDoNotStarveAWriter) {
   const FairnessCase& test_case = GetParam();
   std::deque<PollingClient> readers;
   for (int index = 0; index < 4; ++index) {
-    PollingClient& reader = readers.emplace_back(add_client("reader " + std::to_string(index)));
+    PollingClient& reader =
+        readers.emplace_back(PollingClient{add_client("reader " + std::to_string(index))});
     reader.client.lock_record(reader.file, 0, LockType::kRead);
     if (test_case.readers_hold_other_locks) reader.client.lock_record(reader.file, 1 + index);
     reader.release_time = now + test_case.hold_time * (index + 1) / 4;

@@ -281,6 +281,8 @@ void Driver::shut_down() {
       detach_connection(*channel);
     }
     apply_effects(lock);
+    // The deadlock detector's thread may be running callbacks, and the caller cannot join it.
+    while (dispatching_thread_ != std::thread::id{}) progress_.wait_for(lock, 1ms);
     instance_file_.reset();
     if (timer_) arm_timer(start_time);
     lock.unlock();
