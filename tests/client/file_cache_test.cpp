@@ -151,7 +151,21 @@ TEST(BlockPoolTest, MapsMemoryOnlyWhileItIsUsed) {
   for (Block*& block : blocks) block = pool.allocate_block(AccessPattern::kScan);
   EXPECT_EQ(pool.get_mapped_bytes(), blocks.size() * kBlockSize);
   for (Block* block : blocks) pool.free_block(*block);
+  pool.release_memory();
   EXPECT_LE(pool.get_mapped_bytes(), 8 << 20);
+}
+
+TEST(BlockPoolTest, ReusesTheBlocksOfAStreamWhileThereIsRoom) {
+  BlockPool pool{kDefaultCacheSize};
+  const Block* scanned = pool.allocate_block(AccessPattern::kScan);
+  for (int count = 0; count < 20'000; ++count) {
+    if (Block* victim = pool.select_victim(AccessPattern::kStream)) {
+      ASSERT_NE(victim, scanned);
+      pool.free_block(*victim);
+    }
+    ASSERT_NE(pool.allocate_block(AccessPattern::kStream), nullptr);
+  }
+  EXPECT_LE(pool.get_mapped_bytes(), 10 << 20);
 }
 
 TEST_F(FileCacheTest, ServesAnotherThreadDuringEviction) {

@@ -14,6 +14,8 @@ constexpr size_t kSlabSize = 2 << 20;
 /// These use small pages, so that a small cache occupies only what it holds. Huge pages make a
 /// large one several times cheaper to fill.
 constexpr size_t kSmallPageSlabCount = 4;
+/// Enough for the read-ahead of 16 streams.
+constexpr size_t kMaxStreamBlockCount = (8 << 20) / Block::kSize;
 
 }  // namespace
 
@@ -24,7 +26,6 @@ struct Slab {
   ~Slab() { munmap(mapping, kMappingSize); }
 
   void* mapping;
-  std::list<Slab>::iterator position;
   size_t used_count = 0;
   std::array<Block, kSlabSize / Block::kSize> blocks;
 };
@@ -35,12 +36,26 @@ BlockPool::~BlockPool() = default;
 
 size_t BlockPool::get_mapped_bytes() const { return slabs_.size() * kSlabSize; }
 
-Block* BlockPool::select_victim() {
-  if (get_block_count() < capacity_ || capacity_ == 0) return nullptr;
+BlockPool::Queue& BlockPool::get_queue(AccessPattern pattern) {
+  if (pattern == AccessPattern::kRandom) return random_queue_;
+  return pattern == AccessPattern::kScan ? scan_queue_ : stream_queue_;
+}
+
+BlockPool::Queue& BlockPool::select_queue() {
+  if (!random_queue_.empty() &&
+      scan_queue_.size() + stream_queue_.size() <= capacity_ / kScanDivisor) {
+    return random_queue_;
+  }
+  return scan_queue_.size() >= stream_queue_.size() ? scan_queue_ : stream_queue_;
+}
+
+Block* BlockPool::select_victim(AccessPattern pattern) {
   // Readers on other threads can set the bits again, so the search is bounded.
   for (size_t step_count = 0;; ++step_count) {
-    const bool evicts_scan = random_queue_.empty() || scan_queue_.size() > capacity_ / kScanDivisor;
-    Queue& queue = evicts_scan ? scan_queue_ : random_queue_;
+    const bool is_stream_full =
+        pattern == AccessPattern::kStream && stream_queue_.size() >= kMaxStreamBlockCount;
+    if ((get_block_count() < capacity_ && !is_stream_full) || capacity_ == 0) return nullptr;
+    Queue& queue = is_stream_full ? stream_queue_ : select_queue();
     Block& block = queue.front();
     if (!block.is_referenced.load(std::memory_order_relaxed) || step_count == capacity_) {
       return &block;
@@ -69,14 +84,19 @@ Block* BlockPool::allocate_block(AccessPattern pattern) {
 void BlockPool::free_block(Block& block) {
   get_queue(block.queue).erase(Queue::s_iterator_to(block));
   free_blocks_.push_front(block);
-  Slab& slab = *block.slab;
-  // Some free blocks stay, so that reading and closing one small file after another maps nothing.
-  if (--slab.used_count > 0 || slabs_.size() <= kSmallPageSlabCount ||
-      free_blocks_.size() < 2 * slab.blocks.size()) {
-    return;
+  --block.slab->used_count;
+}
+
+bool BlockPool::has_spare_memory() const {
+  return slabs_.size() > kSmallPageSlabCount && free_blocks_.size() >= kSlabSize / Block::kSize;
+}
+
+void BlockPool::release_memory() {
+  for (auto slab = slabs_.end(); slab != slabs_.begin() && has_spare_memory();) {
+    if ((--slab)->used_count > 0) continue;
+    for (Block& block : slab->blocks) free_blocks_.erase(Queue::s_iterator_to(block));
+    slab = slabs_.erase(slab);
   }
-  for (Block& unused : slab.blocks) free_blocks_.erase(Queue::s_iterator_to(unused));
-  slabs_.erase(slab.position);
 }
 
 void BlockPool::add_slab() {
@@ -85,7 +105,6 @@ void BlockPool::add_slab() {
   if (address == MAP_FAILED) return;
   madvise(address, size, slabs_.size() < kSmallPageSlabCount ? MADV_NOHUGEPAGE : MADV_HUGEPAGE);
   Slab& slab = slabs_.emplace_back(address);
-  slab.position = std::prev(slabs_.end());
   auto* data = static_cast<std::byte*>(std::align(kSlabSize, kSlabSize, address, size));
   for (Block& block : slab.blocks) {
     block.slab = &slab;

@@ -14,7 +14,8 @@ struct Slab;
 /// How the application reached the data of a block.
 enum class AccessPattern : uint8_t {
   kRandom,
-  kScan,  ///< A sequential or large read, whose data is unlikely to be read again soon.
+  kScan,    ///< A sequential or large read, whose data is unlikely to be read again soon.
+  kStream,  ///< The same, in a file that is too large to keep.
 };
 
 /// The cached bytes of one aligned block of a file: one interval of it.
@@ -35,7 +36,8 @@ struct Block : boost::intrusive::list_base_hook<> {
 /// The memory and the eviction order of all FileCaches of a client. Not thread-safe.
 ///
 /// Blocks are evicted by CLOCK. Those of scans have their own queue, which is evicted first while
-/// it holds over a quarter of the capacity, so that a scan cannot displace the working set.
+/// it holds over a quarter of the capacity, so that a scan cannot displace the working set. Streams
+/// reuse a few blocks even while there is room, because touching new memory costs more than a READ.
 class BlockPool {
  public:
   explicit BlockPool(size_t capacity_bytes);
@@ -48,20 +50,25 @@ class BlockPool {
   /// At least the resident memory of the blocks.
   [[nodiscard]] size_t get_mapped_bytes() const;
 
-  /// Returns the block to free before another is allocated, or null while there is room.
-  [[nodiscard]] Block* select_victim();
+  /// Returns the block to free before one is allocated for `pattern`, or null while there is room.
+  [[nodiscard]] Block* select_victim(AccessPattern pattern);
   /// Returns an empty block, or null if the pool is full or the system has no memory.
   [[nodiscard]] Block* allocate_block(AccessPattern pattern);
   void free_block(Block& block);
+  /// Whether `release_memory` may have an effect.
+  [[nodiscard]] bool has_spare_memory() const;
+  /// Unmaps the slabs that hold no block, apart from a few.
+  void release_memory();
 
  private:
   using Queue = boost::intrusive::list<Block>;
   static constexpr size_t kScanDivisor = 4;
 
-  [[nodiscard]] size_t get_block_count() const { return random_queue_.size() + scan_queue_.size(); }
-  Queue& get_queue(AccessPattern pattern) {
-    return pattern == AccessPattern::kScan ? scan_queue_ : random_queue_;
+  [[nodiscard]] size_t get_block_count() const {
+    return random_queue_.size() + scan_queue_.size() + stream_queue_.size();
   }
+  Queue& get_queue(AccessPattern pattern);
+  Queue& select_queue();
   void add_slab();
 
   size_t capacity_;
@@ -69,6 +76,7 @@ class BlockPool {
   Queue free_blocks_;
   Queue random_queue_;
   Queue scan_queue_;
+  Queue stream_queue_;
 };
 
 }  // namespace rangefs::client

@@ -137,7 +137,7 @@ void FileCache::store_data(uint64_t offset, std::span<const std::byte> data,
 
 Block* FileCache::get_or_add_block(uint64_t index, AccessPattern pattern) {
   if (const auto entry = blocks_.find(index); entry != blocks_.end()) return entry->second;
-  if (Block* victim = pool_.select_victim()) victim->owner->evict_block(*victim);
+  if (Block* victim = pool_.select_victim(pattern)) victim->owner->evict_block(*victim);
   Block* block = pool_.allocate_block(pattern);
   if (block == nullptr) return nullptr;
   block->owner = this;

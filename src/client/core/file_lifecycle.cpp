@@ -73,6 +73,19 @@ class CloseRequest : public Request {
   bool is_return_encoded_ = false;
 };
 
+/// Not at once, so that a program that reads one file after another reuses the memory.
+void schedule_memory_release(CoreState& core) {
+  constexpr Duration kDelay = std::chrono::seconds{2};
+  SharedState& shared = *core.shared;
+  if (!shared.block_pool.has_spare_memory() ||
+      std::exchange(shared.is_memory_release_scheduled, true))
+    return;
+  core.timers.add_timer(core.now + kDelay, [&shared] {
+    shared.is_memory_release_scheduled = false;
+    shared.block_pool.release_memory();
+  });
+}
+
 void complete_closes(FileState& file, const Result<void>& result) {
   for (const auto& callback : std::exchange(file.close_callbacks, {})) callback(result);
 }
@@ -204,6 +217,7 @@ void retire_file(CoreState& core, FileState& file, const Error& error) {
   file.locks.take_contents().delegated = {};
   file.is_delegated = false;
   file.cache.clear();
+  schedule_memory_release(core);
   file.final_deadline = std::min(core.now, file.lease.get_deadline());
   core.statistics.local_lock_count += file.locks.get_local_grant_count();
   core.statistics.cached_read_count += file.locks.get_cached_read_count();

@@ -9,6 +9,7 @@ namespace {
 constexpr uint64_t kMinWindowSize = 32 << 10;
 /// A recall arrives behind the replies that are on their way: up to two windows.
 constexpr uint64_t kMaxWindowSize = 256 << 10;
+constexpr uint64_t kMinStreamSize = 64 << 20;
 
 /// A READ that only fills the cache. Its failure is left for a real read to find.
 class FetchRequest final : public Request {
@@ -16,7 +17,8 @@ class FetchRequest final : public Request {
   FetchRequest(CoreState& core, const OpenReference& open, uint64_t offset, uint64_t end)
       : core_(core),
         pin_(core, open->file),
-        fetch_(pin_->read_ahead.fetches.insert(pin_->read_ahead.fetches.end(), {offset, end})) {
+        fetch_(pin_->read_ahead.fetches.insert(pin_->read_ahead.fetches.end(), {offset, end})),
+        pattern_(get_scan_pattern(core, *open)) {
     credentials = open->credentials;
     is_idempotent = true;
   }
@@ -38,7 +40,7 @@ class FetchRequest final : public Request {
     nfs::ReadResult result;
     reply.skip_results(1);
     if (reply.take_result(result) && result.data.size() <= get_size()) {
-      store_read_result(core_, *pin_, io_, fetch_->offset, result, AccessPattern::kScan);
+      store_read_result(core_, *pin_, io_, fetch_->offset, result, pattern_);
     }
     finish_fetch();
   }
@@ -59,6 +61,7 @@ class FetchRequest final : public Request {
   CoreState& core_;
   FilePin pin_;
   std::list<ReadAhead::Fetch>::iterator fetch_;
+  AccessPattern pattern_;
   PendingIo io_;
 };
 
@@ -114,6 +117,14 @@ void start_read_ahead(CoreState& core, const OpenReference& open, uint64_t missi
   state.end_offset = offset;
   state.trigger_offset.store(offset < end + window_size ? offset : offset - window_size,
                              std::memory_order_relaxed);
+}
+
+AccessPattern get_scan_pattern(const CoreState& core, const OpenInstance& open) {
+  const uint64_t size =
+      std::max(open.node.attributes.size, open.file->read_ahead.detector.get_run_size());
+  return size > std::max(kMinStreamSize, core.shared->block_pool.get_scan_bytes())
+             ? AccessPattern::kStream
+             : AccessPattern::kScan;
 }
 
 ReadAhead::Fetch* find_fetch(FileState& file, uint64_t offset) {

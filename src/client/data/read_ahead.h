@@ -9,6 +9,10 @@ namespace rangefs::client {
 void start_read_ahead(CoreState& core, const OpenReference& open, uint64_t missing_offset,
                       uint64_t end);
 
+/// kScan, or kStream if the file was too large to keep when it was opened or the scan has become
+/// so.
+[[nodiscard]] AccessPattern get_scan_pattern(const CoreState& core, const OpenInstance& open);
+
 /// The read-ahead in flight that covers `offset`, or null.
 [[nodiscard]] ReadAhead::Fetch* find_fetch(FileState& file, uint64_t offset);
 

@@ -37,7 +37,9 @@ class ReadStream final : public TransferStream {
                               may_cache_bytes(core_, file_, offset - prefix_size, block_size);
     prefix_size_ = reads_blocks ? prefix_size : 0;
     request_size_ = reads_blocks ? block_size : size;
-    if (reads_blocks || may_cache_bytes(core_, file_, offset, size)) {
+    const bool is_bulk =
+        call_->pattern == AccessPattern::kStream && call_->size > kMaxSmallReadSize;
+    if (!is_bulk && (reads_blocks || may_cache_bytes(core_, file_, offset, size))) {
       file_.cache.track_io(io_, offset - prefix_size_, request_size_);
     }
     builder.add_operations(nfs::ReadArgs{file_.open_stateid, offset - prefix_size_, request_size_});
@@ -70,10 +72,6 @@ class ReadStream final : public TransferStream {
   uint32_t request_size_ = 0;
   bool may_read_blocks_ = true;  // Only once: a server may return less than the prefix.
 };
-
-AccessPattern get_pattern(bool is_sequential, size_t size) {
-  return is_sequential || size > kMaxSmallReadSize ? AccessPattern::kScan : AccessPattern::kRandom;
-}
 
 /// Serves `call` from the cache, after a read-ahead in flight, or from the server.
 void continue_read(CoreState& core, ReadCall call, bool reads_ahead) {
@@ -119,7 +117,8 @@ void read_file(CoreState& core, const OpenReference& open, uint64_t offset,
   continue_read(core,
                 {{.open = open, .offset = offset, .size = size},
                  buffer.data(),
-                 get_pattern(is_sequential, size),
+                 is_sequential || size > kMaxSmallReadSize ? get_scan_pattern(core, *open)
+                                                           : AccessPattern::kRandom,
                  std::move(callback)},
                 is_sequential && size <= kMaxSmallReadSize);
 }
@@ -143,7 +142,8 @@ std::optional<size_t> try_cached_read(OpenInstance& open, uint64_t offset,
         contents.delegated.get_authority({offset, end - 1}) == Authority::kNone) {
       return false;
     }
-    size = file.cache.read_data(offset, buffer, get_pattern(is_sequential, buffer.size()));
+    size = file.cache.read_data(offset, buffer,
+                                is_sequential ? AccessPattern::kScan : AccessPattern::kRandom);
     if (!size) return false;
     detector.note_read(offset, buffer.size());
     file.locks.count_cached_read();

@@ -24,6 +24,7 @@ struct SharedState {
   explicit SharedState(size_t cache_size = kDefaultCacheSize) : block_pool(cache_size) {}
 
   BlockPool block_pool;
+  bool is_memory_release_scheduled = false;
   std::vector<CoreState*> cores;
   bool is_suspended = false;  ///< No core takes a delegation.
   /// The files with an unstable write, acknowledged or in flight, by group index and serial.

@@ -249,22 +249,20 @@ void measure_scan(benchmark::State& state) {
 }
 BENCHMARK(measure_scan)->MeasureProcessCPUTime()->UseRealTime()->Unit(benchmark::kMillisecond);
 
-/// Reads a file that is not cached. The argument is the size of each call.
+/// Reads a file that is not cached. The arguments are the size of each call and the file's MiB.
 void measure_cold_read(benchmark::State& state) {
-  constexpr uint64_t kRecordCount = 32768;
-  const std::string name = create_ledger(kRecordCount);
+  const uint64_t record_count = (state.range(1) << 20) / kRecordSize;
+  const std::string name = create_ledger(record_count);
   std::vector<std::byte> buffer(state.range(0));
   for ([[maybe_unused]] auto iteration : state) {
     const File file = get_value(get_environment().client->open(name));
     for (uint64_t offset = 0; get_value(file.read(offset, buffer)) > 0;) offset += buffer.size();
     get_value(file.close());
   }
-  state.SetBytesProcessed(state.iterations() * kRecordCount * kRecordSize);
+  state.SetBytesProcessed(state.iterations() * record_count * kRecordSize);
 }
 BENCHMARK(measure_cold_read)
-    ->Arg(128 << 10)
-    ->Arg(1 << 20)
-    ->Arg(16 << 20)
+    ->ArgsProduct({{128 << 10, 1 << 20}, {50, 256}})
     ->MeasureProcessCPUTime()
     ->UseRealTime()
     ->Unit(benchmark::kMillisecond);
