@@ -1,0 +1,57 @@
+# A close in which desktops read their records
+
+## Problem
+
+The close's desktops only locked. Their files were holes, 0.1% of their locks covered a write, and none
+covered a read. The published handoff p99 of 4 to 7 ms said nothing about a real day, and the desktops'
+own wait was not in the headline, although it was 6 s.
+
+## What a desktop does now
+
+An operation locks a record, reads and verifies it, writes it durably in 2% of cases, and unlocks it.
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| Initial records carry a pattern of their file and offset | Zeros | A hole or a misplaced block would pass as version 0 |
+| Popular records are scattered by a stride | The first 40 records of each file | One read-ahead would fetch the whole working set |
+| A cold read takes the next unread record | A random one | Repeats would hit the cache in a long run |
+| Ten operations share one wake-up and one scheduled time | One wake-up each | 600,000 wake-ups a second take 16 to 24 cores. A burst makes waits longer, never shorter: an operation waits for the writes before it |
+| Requests on stopped desktops' files have threads of their own | Skip them, as before | The cost of a stopped range holder is exactly those requests |
+| An operation that never starts is sampled with its wait until the end | Drop it, as before | An overloaded run lost its worst samples |
+| Writers populate the files before the desktops start | Each desktop fills its own | 3,000 concurrent writes of 1 MiB would set the server's peak memory |
+
+The files hold 40 GiB. Populating them took 135 s with the store of 2369f76, at the speed of its
+writeback. `--data-dir` keeps them: every update carries a run ID, and an intact record of another run
+counts as the initial version. A second run then starts its timed work after 5 s.
+
+A normal day of 600,000 verified operations a second costs the clients 7 cores, or 11 us each. The
+pattern is an arithmetic sequence, so that verifying a record is one vectorized pass.
+
+## The starting point
+
+Commit `dda69dc` is 2369f76 with this generator. Full size, 1 MiB of data in each file, 10 cores for the
+server, 4 for the mount and its batch jobs, 18 for the other clients, on an otherwise idle machine. Every
+history was clean. The first close ran directly after the files were populated.
+
+| Run | Handoff p50 | Handoff p99 | Desktops' p99: quiet | Storm | Rest of the close | After |
+|---|---|---|---|---|---|---|
+| Close | 11.7 ms | 310 ms | 1.6 ms | 7.5 s | 11.3 s | 10.2 s |
+| Close | 12.4 ms | 63.5 ms | 10 ms | 7.8 s | 10.2 s | 9.1 s |
+| Close | 4.7 ms | 44.3 ms | 1.6 ms | 5.4 s | 9.1 s | 8.6 s |
+| 5% writes | 36.9 ms | 1.23 s | 16 ms | 6.7 s | 11.8 s | 11.3 s |
+| All at once; handed over in 1.33 s | 247 ms | 857 ms | 1.4 ms | 5.4 s | 7.3 s | 7.3 s |
+
+During the close the desktops completed 145,000 of their 585,000 operations a second. A normal day took
+0.042 requests per operation, 0.012 above its writes and cold reads, because a write dropped its record
+from the cache. At a tenth of the size, where nobody falls behind, an operation on a contended file took
+3.01 requests.
+
+## Mistakes
+
+- **Requests were first counted at an operation's scheduled time.** The full close then showed 0.9
+  requests per operation instead of 3: desktops that were 9 s behind ran the close's operations after
+  their delegations had returned. They are counted at completion now.
+- **Kept data was first shared by all runs with the same file size.** A smaller run gave a bystander the
+  number of a larger run's ledger, and the checker rightly reported a record that nobody wrote.
+- **The first range race did not race.** A grant's reply and a recall leave on one connection, in order,
+  unless the reply waits for the disk. A third process now writes the file at that moment.
