@@ -71,6 +71,7 @@ void NfsServer::advance_time(TimePoint now) {
   if (state_->may_reply()) {
     state_->lease_time = state_->get_lease_time() + std::min(gap, kMaxTickGap);
   }
+  state_->upgrade_count = 0;
   EventContext context{*state_, now};
   for (const auto& action : state_->timers.take_due_actions(state_->get_lease_time())) {
     action(context);

@@ -13,6 +13,10 @@ using namespace std::chrono_literals;
 /// When to ask again after a refusal whose cause ends within a round trip, and after any other.
 constexpr Duration kShortRetryTime = 1ms;
 constexpr Duration kLongRetryTime = 500ms;
+/// When the close ends, all its files lose their second user at once. Their holders keep locking
+/// locally meanwhile, so the upgrades beyond this rate are spread over kMaxUpgradeDelayTicks.
+constexpr size_t kMaxUpgradesPerTick = 80;
+constexpr uint64_t kMaxUpgradeDelayTicks = 199;
 
 bool has_other_exclusive_holder(const FileState& file, const Client& client) {
   return std::ranges::any_of(file.delegations.list_delegations(), [&](const Delegation* other) {
@@ -148,9 +152,12 @@ void check_range_upgrade(EventContext& context, FileState& file) {
   const LeaseTime start_time = std::max(
       get_holdoff_end(server, file), delegation.grant_time + server.options.min_delegation_holdoff);
   if (server.get_lease_time() < start_time) return schedule_file_check(server, file, start_time);
-  if (!is_contended(server, file, *delegation.client)) {
-    recall_ranges_for_file(context, file, delegation);
+  if (is_contended(server, file, *delegation.client)) return;
+  if (++server.upgrade_count > kMaxUpgradesPerTick) {
+    const auto tick_count = static_cast<int>(1 + file.id % kMaxUpgradeDelayTicks);
+    return schedule_file_check(server, file, server.get_lease_time() + tick_count * kTickInterval);
   }
+  recall_ranges_for_file(context, file, delegation);
 }
 
 }  // namespace rangefs
