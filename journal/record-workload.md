@@ -24,8 +24,10 @@ The files hold 40 GiB. Populating them took 135 s with the store of 2369f76, at 
 writeback. `--data-dir` keeps them: every update carries a run ID, and an intact record of another run
 counts as the initial version. A second run then starts its timed work after 5 s.
 
-A normal day of 600,000 verified operations a second costs the clients 7 cores, or 11 us each. The
-pattern is an arithmetic sequence, so that verifying a record is one vectorized pass.
+A normal day of 600,000 verified operations a second costs the clients 7 cores, or 11 us each. In a
+profile of the desktops during a close, the generator's own work was an eighth of that: verifying 2.4%,
+reading the library's counters 2.9%, drawing records 2%, histograms 1.7%. Sleeping and waking took 28%,
+sockets 17%, and copying cold records out of the cache 12%.
 
 ## The starting point
 

@@ -123,6 +123,23 @@ TEST_F(RangeDelegationTest, ALateHolderLosesItsRangesForAWhile) {
   EXPECT_FALSE(request_ranges().extents.empty());
 }
 
+TEST_F(RangeDelegationTest, UpgradesOfManyFilesAreSpreadOverTime) {
+  constexpr size_t kFileCount = 100;
+  for (size_t index = 0; index < kFileCount; ++index) {
+    const OpenFile file = desktop_.open_file(std::to_string(index), kShareBoth | kWantNoDelegation);
+    desktop_.call_server(PutFhArgs{file.filehandle}, RangeGetArgs{.open_stateid = file.stateid,
+                                                                  .sequence = ++sequence_,
+                                                                  .is_exclusive = true,
+                                                                  .wants_file = true});
+  }
+  for (int tick = 0; tick < 200 && server->get_statistics().range_recalls == 0; ++tick)
+    advance_time(10ms);
+  EXPECT_GT(server->get_statistics().range_recalls, 0);
+  EXPECT_LT(server->get_statistics().range_recalls, kFileCount);
+  for (int tick = 0; tick < 200; ++tick) advance_time(10ms);
+  EXPECT_EQ(server->get_statistics().range_recalls, kFileCount);
+}
+
 TEST_F(RangeDelegationTest, ReadsAndWritesPastTheEndRecallNothing) {
   request_ranges();
   const PutFhArgs put{visited_.filehandle};
