@@ -57,3 +57,11 @@ or two. Spinning 100 times first (commit `5c4a875`) looked free. With 16 threads
 through one client, a pair took 66, 66, 69, 60 and 77 us, against 72, 53, 66, 57 and 67 us without. The
 likely cause is that the holder is often preempted on a busy machine, and then spinning only burns the
 core. It was removed.
+
+## Slow links
+
+With several addresses the client leaves a server that is silent for 1.4 s, and only whole records counted. A READ
+of 1 MiB at 4 Mbit/s takes 2 s, so it was dropped and repeated for ever: the timeout doubled, but the reply to the
+probe reset it. Now any received byte counts. For a large WRITE nothing is received, so the client asks TCP whether
+its backlog is being acknowledged. A proxy that buffers the whole request hides that too; there the doubled timeout
+stays in force while a write is in flight, and the write completes after a reconnect or two.

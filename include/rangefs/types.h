@@ -197,8 +197,8 @@ struct OpenOptions {
 enum class Stability : uint8_t {
   kStable,  ///< On the server's stable storage when the call returns.
   /// Visible to all clients when the call returns. The library keeps a copy and sends it again
-  /// after a server crash. Stable after `commit` or `close`, and before another client can lock
-  /// the range.
+  /// after a server crash. Stable after `commit` or `close`, and before another client can take a
+  /// lock that this one held, in any file.
   kUnstable,
 };
 
