@@ -32,6 +32,8 @@ class GroupDataTest : public testing::Test {
   void write_ledger(const std::string& name, const std::vector<uint64_t>& words) {
     const auto client = connect_client(group_.get_nfs_addresses());
     get_value(open_ledger(*client, name).write(0, std::as_bytes(std::span{words})));
+    client->shut_down();
+    wait_for_commit(group_.get_nfs_addresses());
   }
 
   /// More than the log holds, so that a member that misses it needs a snapshot.
@@ -40,6 +42,8 @@ class GroupDataTest : public testing::Test {
     const client::File file = open_ledger(*client, "scratch");
     get_value(file.write(0, std::vector<std::byte>(kLedgerSize, std::byte{2})));
     get_value(file.set_size(0));
+    client->shut_down();
+    wait_for_commit(group_.get_nfs_addresses());
   }
 
   void make_primary(size_t index) {
@@ -182,6 +186,7 @@ TEST_F(GroupDataTest, ASingleServerServesWhileItsFirstStandbysCopyIt) {
   group_.wait_until_in_sync();
   make_primary(2);
   workload.stop_and_verify();
+  wait_for_commit(group_.get_nfs_addresses());
 
   group_.kill_member(2);
   expect_ledger(ledger_);

@@ -11,6 +11,11 @@ std::unique_ptr<client::Client> connect_client(const std::vector<std::string>& a
       client::Client::connect({.addresses = addresses, .connect_timeout = kTestTimeout}));
 }
 
+void wait_for_commit(const std::vector<std::string>& addresses) {
+  const auto client = connect_client(addresses);
+  get_value(client->set_attributes(get_value(client->resolve_path("/")).handle, {.mode = 01777}));
+}
+
 client::File open_ledger(client::Client& client, const std::string& name, bool want_delegation) {
   return get_value(client.open(name, {.creation = client::Creation::kCreateIfMissing,
                                       .want_delegation = want_delegation,

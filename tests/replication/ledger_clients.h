@@ -19,6 +19,9 @@ T get_value(client::Result<T> result) {
 constexpr client::Range get_record_range(uint64_t index) { return {index * 4096, 4096}; }
 
 std::unique_ptr<client::Client> connect_client(const std::vector<std::string>& addresses);
+/// Returns once the server has committed everything so far. A crash just after a client has ended
+/// can otherwise lose that fact, and then the client's files stay in grace for a lease.
+void wait_for_commit(const std::vector<std::string>& addresses);
 /// Creates the file if it is missing.
 client::File open_ledger(client::Client& client, const std::string& name,
                          bool want_delegation = true);

@@ -25,6 +25,8 @@ class MembershipTest : public testing::Test {
       get_value(
           open_ledger(*client, std::to_string(index)).write(0, std::as_bytes(std::span(contents))));
     }
+    client->shut_down();
+    wait_for_commit(addresses);
   }
   void write_files(uint64_t value) { write_files(group_.get_nfs_addresses(), value); }
 
