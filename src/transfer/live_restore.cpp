@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <future>
+#include <thread>
 
 #include "admin/admin_socket.h"
 #include "state/model/server_options.h"
@@ -34,8 +35,8 @@ struct Entry {
 class LiveRestore {
  public:
   LiveRestore(const StoreView& source, const LiveRestoreOptions& options, client::Client& client,
-              TransferReport& report)
-      : source_(source), options_(options), client_(client), report_(report) {}
+              TransferReport& report, const std::atomic<bool>& is_cancelled)
+      : source_(source), options_(options), client_(client), report_(report), is_cancelled_(is_cancelled) {}
 
   IoResult<> restore_tree() {
     RANGEFS_RETURN_IF_ERROR(plan_path());
@@ -54,9 +55,6 @@ class LiveRestore {
     run_in_parallel(&LiveRestore::create_link);
     run_in_parallel(&LiveRestore::finish_directory);
     run_in_parallel(&LiveRestore::close_file);
-    if (is_cancelled_) {
-      return make_io_error(IoErrorKind::kIo, "the restore was interrupted; repeat it");
-    }
     return {};
   }
 
@@ -172,21 +170,13 @@ class LiveRestore {
 
   void run_in_parallel(Step step) {
     std::atomic<size_t> next_index = 0;
-    std::vector<std::future<void>> workers(std::min(kWorkerCount, entries_.size()));
-    for (std::future<void>& worker : workers) {
-      worker = std::async(std::launch::async, [&] {
+    std::vector<std::jthread> workers(std::min(kWorkerCount, entries_.size()));
+    for (std::jthread& worker : workers) {
+      worker = std::jthread([&] {
         for (size_t index = 0; (index = next_index++) < entries_.size();) {
           run_step(step, entries_[index]);
         }
       });
-    }
-    for (const std::future<void>& worker : workers) {
-      while (worker.wait_for(std::chrono::milliseconds{20}) != std::future_status::ready) {
-        report_.print_progress_if_due();
-        if (options_.stop_token.stop_requested() && !is_cancelled_.exchange(true)) {
-          client_.shut_down();
-        }
-      }
     }
   }
 
@@ -311,8 +301,8 @@ class LiveRestore {
   const LiveRestoreOptions& options_;
   client::Client& client_;
   TransferReport& report_;
+  const std::atomic<bool>& is_cancelled_;
   std::deque<Entry> entries_;  ///< A parent precedes its children.
-  std::atomic<bool> is_cancelled_ = false;
 };
 
 }  // namespace
@@ -321,13 +311,27 @@ IoResult<> restore_live_tree(const StoreView& source, const LiveRestoreOptions& 
                              TransferReport& report) {
   const AdminSocketPath directory{options.data_directory};
   if (!directory) return make_system_error(errno, "open", options.data_directory.native());
-  const auto client =
-      client::Client::connect({.addresses = {"unix:" + directory.get_path(kAdminNfsSocketName)},
+  // After a failover the socket stays closed, so the client would wait for ever.
+  std::atomic<bool> is_cancelled = false;
+  const auto on_event = [&](const client::Event& event) {
+    if (event.type == client::EventType::kDisconnected) is_cancelled = true;
+  };
+  const auto client = client::Client::connect({.addresses = {"unix:" + directory.get_path(kAdminNfsSocketName)},
                                .use_delegations = false,
                                .credentials = client::Credentials{},
-                               .name = "rangefs restore"});
+                               .name = "rangefs restore",
+ .on_event = on_event});
   if (!client) return make_io_error(IoErrorKind::kIo, "{}", format_error(client.error()));
-  return LiveRestore{source, options, **client, report}.restore_tree();
+  auto result = std::async(std::launch::async, [&] {
+    return LiveRestore{source, options, **client, report, is_cancelled}.restore_tree();
+  });
+  while (result.wait_for(std::chrono::milliseconds{20}) != std::future_status::ready) {
+    report.print_progress_if_due();
+    if (options.stop_token.stop_requested()) is_cancelled = true;
+    if (is_cancelled) (*client)->shut_down();
+  }
+  if (is_cancelled) return make_io_error(IoErrorKind::kIo, "the restore was interrupted; repeat it");
+  return result.get();
 }
 
 }  // namespace rangefs

@@ -2,6 +2,7 @@
 
 #include "rangefs/client.h"
 #include "support/server_process.h"
+#include "support/tcp_proxy.h"
 #include "transfer/transfer_fixture.h"
 
 namespace rangefs {
@@ -149,6 +150,19 @@ TEST_P(LiveRestoreTest, RestoresUnderAnotherPathAndRefusesWhatDoesNotFit) {
   EXPECT_THAT(restore(1, {"--path", "/missing"}), HasSubstr("has no file /missing"));
 }
 
+TEST_P(LiveRestoreTest, ARestoreThatWaitsForARecallEndsWithTheServer) {
+  save_state();
+  TcpProxy proxy{server_.get_address()};
+  const auto holder = client::Client::connect({.addresses = {proxy.get_address()}}).value();
+  const client::File file = holder->open("/books/ledger").value();
+  ASSERT_TRUE(wait_until([&] { return file.lock({}) && file.unlock({}) && file.is_delegated(); }));
+  proxy.hold_traffic();
+  auto output = std::async(std::launch::async, [&] { return restore(1, {"--path", "/books"}); });
+  ASSERT_TRUE(wait_until([&] { return proxy.get_buffered_byte_count(Direction::kToClient) > 0; }));
+  EXPECT_EQ(server_.terminate(), 0);
+  EXPECT_THAT(output.get(), HasSubstr("the restore was interrupted"));
+}
+
 TEST_F(RunningServerTest, SnapshotsSurviveACrashUntilTheyAreDeleted) {
   write_file("/ledger", "before");
   run_on_server(0, {"admin", "create-snapshot", "2026-01"});
@@ -170,6 +184,27 @@ TEST_F(RunningServerTest, SnapshotsSurviveACrashUntilTheyAreDeleted) {
   EXPECT_THAT(run_on_server(1, {"admin", "delete-snapshot", "2026-01"}), HasSubstr("no snapshot"));
   EXPECT_THAT(run_on_server(1, {"restore", "--snapshot", "2026-01", "--path", "/"}),
               HasSubstr("2026-01"));
+}
+
+TEST_F(RunningServerTest, DamageFailsABackupUntilTheFileIsRestored) {
+  const std::string backup = directory_.get_path("backup");
+  const std::string ledger = std::string(8192, 'a') + "marker" + std::string(8192, 'b');
+  write_file("/ledger", ledger);
+  run_on_server(0, {"backup", backup});
+  client_->shut_down();
+  ASSERT_EQ(server_.terminate(), 0);
+  const std::filesystem::path data_directory = server_.get_data_directory();
+  unwrap(unwrap(LogStore::open(data_directory))->write_checkpoint());
+  std::string blocks = read_text_file(data_directory / "blocks/0");
+  blocks.at(blocks.find("marker")) = 'M';
+  write_text_file(data_directory / "blocks/0", blocks);
+  server_.start();
+
+  EXPECT_THAT(run_on_server(1, {"backup", backup}), HasSubstr("cannot read /ledger"));
+  run_on_server(0, {"restore", backup, "--path", "/ledger"});
+  run_on_server(0, {"backup", backup});
+  client_ = client::Client::connect({.addresses = {server_.get_address()}}).value();
+  EXPECT_EQ(read_file("/ledger"), ledger);
 }
 
 // The fixture is a backup that version 0.1.0 made while /books/busy was truncated and rewritten.
