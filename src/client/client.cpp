@@ -9,7 +9,7 @@
 #include "client/core/suspension.h"
 #include "client/driver/deadlock_detector.h"
 #include "client/driver/open_file.h"
-#include "client/driver/referrals.h"
+#include "client/driver/routed_call.h"
 #include "client/session/errors.h"
 
 namespace rangefs::client {
@@ -111,8 +111,8 @@ void start_open(Driver& driver, TimePoint now, RequestId id, Result<Location> ta
         attempt_options.timeout = remaining;
         open_file(core, id, location, attempt_options, std::move(done));
       };
-  apply_known_referrals(driver, *target);
-  record_open(driver, now, target->base.group_index);
+  driver.referrals.apply_known_referrals(*target);
+  driver.referrals.record_open(now, target->base.group_index);
   RoutedCall<OpenReference>::start(
       driver, now, {std::move(*target), options.caller, id, timeout, attempt, std::move(callback)});
 }

@@ -36,7 +36,11 @@ class LiveRestore {
  public:
   LiveRestore(const StoreView& source, const LiveRestoreOptions& options, client::Client& client,
               TransferReport& report, const std::atomic<bool>& is_cancelled)
-      : source_(source), options_(options), client_(client), report_(report), is_cancelled_(is_cancelled) {}
+      : source_(source),
+        options_(options),
+        client_(client),
+        report_(report),
+        is_cancelled_(is_cancelled) {}
 
   IoResult<> restore_tree() {
     RANGEFS_RETURN_IF_ERROR(plan_path());
@@ -316,11 +320,12 @@ IoResult<> restore_live_tree(const StoreView& source, const LiveRestoreOptions& 
   const auto on_event = [&](const client::Event& event) {
     if (event.type == client::EventType::kDisconnected) is_cancelled = true;
   };
-  const auto client = client::Client::connect({.addresses = {"unix:" + directory.get_path(kAdminNfsSocketName)},
+  const auto client =
+      client::Client::connect({.addresses = {"unix:" + directory.get_path(kAdminNfsSocketName)},
                                .use_delegations = false,
                                .credentials = client::Credentials{},
                                .name = "rangefs restore",
- .on_event = on_event});
+                               .on_event = on_event});
   if (!client) return make_io_error(IoErrorKind::kIo, "{}", format_error(client.error()));
   auto result = std::async(std::launch::async, [&] {
     return LiveRestore{source, options, **client, report, is_cancelled}.restore_tree();
@@ -330,7 +335,8 @@ IoResult<> restore_live_tree(const StoreView& source, const LiveRestoreOptions& 
     if (options.stop_token.stop_requested()) is_cancelled = true;
     if (is_cancelled) (*client)->shut_down();
   }
-  if (is_cancelled) return make_io_error(IoErrorKind::kIo, "the restore was interrupted; repeat it");
+  if (is_cancelled)
+    return make_io_error(IoErrorKind::kIo, "the restore was interrupted; repeat it");
   return result.get();
 }
 

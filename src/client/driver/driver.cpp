@@ -13,7 +13,6 @@
 #include "base/check.h"
 #include "client/driver/addresses.h"
 #include "client/driver/process_cache.h"
-#include "client/driver/referrals.h"
 #include "client/model/file_state.h"
 #include "client/session/errors.h"
 #include "net/socket.h"
@@ -27,11 +26,6 @@ using namespace std::chrono_literals;
 /// With several addresses: how long the server may be silent before the others are tried.
 constexpr Duration kFailoverTimeout = 1400ms;
 constexpr Duration kShutdownTimeout = 2s;
-/// With several groups: how long an unused one stays connected. Every client starts at the first
-/// group, which could not hold all their connections.
-constexpr Duration kFirstGroupIdleTimeout = 1s;
-constexpr Duration kOtherGroupIdleTimeout = 60s;
-constexpr Duration kKeptGroupIdleTimeout = 12h;
 /// Room for the largest record behind the start of another. Only the pages in use are resident.
 constexpr size_t kReceiveBufferSize = 2 * (kRecordMarkerSize + kMaxRecordSize);
 constexpr size_t kMaxReceiveSize = kReceiveBufferSize / 2;
@@ -242,10 +236,10 @@ Result<void> Driver::start() {
       },
       [&] { return deadline; });
   if (channel.core.is_ready()) {
-    start_referral_fetch();
+    referrals.fetch_referrals(BootClock::now());
     wait_until(
-        lock, [&] { return !is_fetching_referrals_; }, [&] { return deadline; });
-    if (options_.connects_to_all_groups) connect_all_groups(*this, BootClock::now());
+        lock, [&] { return !referrals.is_fetching(); }, [&] { return deadline; });
+    if (options_.connects_to_all_groups) referrals.connect_all_groups(BootClock::now());
     apply_effects(lock);
     return {};
   }
@@ -328,11 +322,7 @@ Result<uint32_t> Driver::find_or_add_group(const std::vector<std::string>& serve
     }
   }
   if (is_shutting_down_) return tl::make_unexpected(Error{.code = ErrorCode::kShutDown});
-  Channel& channel = add_channel(std::move(*endpoints));
-  channel.core.set_idle_timeout(kOtherGroupIdleTimeout);
-  channels_.front()->core.set_idle_timeout(kFirstGroupIdleTimeout);
-  if (are_groups_kept_connected_) keep_groups_connected();
-  return channel.index;
+  return add_channel(std::move(*endpoints)).index;
 }
 
 void Driver::replace_group_servers(uint32_t group_index, const std::vector<std::string>& servers) {
@@ -340,17 +330,6 @@ void Driver::replace_group_servers(uint32_t group_index, const std::vector<std::
   if (endpoints && group_index > 0) {
     channels_[group_index]->connector.replace_endpoints(std::move(*endpoints));
   }
-}
-
-void Driver::keep_groups_connected() {
-  are_groups_kept_connected_ = true;
-  if (channels_.size() == 1) return;
-  for (const auto& channel : channels_) channel->core.set_idle_timeout(kKeptGroupIdleTimeout);
-}
-
-void Driver::start_referral_fetch() {
-  if (std::exchange(is_fetching_referrals_, true)) return;
-  fetch_referrals(*this, BootClock::now(), [this] { is_fetching_referrals_ = false; });
 }
 
 void Driver::cancel(RequestId id) {
@@ -419,7 +398,7 @@ void Driver::start_reconnect(Channel& channel) {
         const auto refresh_addresses = [&] {
           const Lock lock{mutex_};
           if (is_shutting_down_ || channel.index == 0) return;
-          start_referral_fetch();
+          referrals.fetch_referrals(BootClock::now());
           arm_timer(TimePoint{});
         };
         Result<Stream> stream =

@@ -7,9 +7,9 @@
 #include <thread>
 
 #include "client/core/client_core.h"
-#include "client/core/namespace_requests.h"
 #include "client/driver/connector.h"
 #include "client/driver/instance_file.h"
+#include "client/driver/referral_table.h"
 
 namespace rangefs::client {
 
@@ -27,7 +27,7 @@ struct DetectionLink {
 /// A blocking call sends on its own thread and then waits for the sockets itself, so that a round
 /// trip wakes no other thread. Each socket is in two epoll sets with EPOLLEXCLUSIVE: the kernel
 /// wakes the caller if one is waiting, and the background thread otherwise.
-class Driver {
+class Driver final : private GroupSet {
  public:
   /// Connects to the first group and starts the background thread.
   [[nodiscard]] static Result<std::shared_ptr<Driver>> create(ClientOptions options,
@@ -109,22 +109,9 @@ class Driver {
   void defer_action(std::function<void()> action) {
     deferred_actions_.push_back(std::move(action));
   }
-  /// An index that is no group's gives the first group, which rejects the foreign handle.
-  [[nodiscard]] ClientCore& get_core(uint32_t group_index);
-  /// Returns the index of the group with these servers, connecting to it if it is new.
-  [[nodiscard]] Result<uint32_t> find_or_add_group(const std::vector<std::string>& servers);
-  [[nodiscard]] uint32_t get_group_count() const { return channels_.size(); }
-  /// Applies to later connection attempts. Ignores malformed servers, and the first group.
-  void replace_group_servers(uint32_t group_index, const std::vector<std::string>& servers);
-  /// From now on an unused group stays connected for a working day.
-  void keep_groups_connected();
-  [[nodiscard]] bool are_groups_kept_connected() const { return are_groups_kept_connected_; }
+  [[nodiscard]] ClientCore& get_core(uint32_t group_index) override;
 
-  /// Referrals seen so far, by the location of the referring directory. Requires the mutex.
-  std::map<std::tuple<uint32_t, std::string, std::vector<std::string>>, Location> referrals;
-  /// Those that the first group has listed, by path from its root. Requires the mutex.
-  std::map<std::vector<std::string>, Referral> listed_referrals;
-  std::optional<uint32_t> last_open_group_index;
+  ReferralTable referrals{*this};  ///< Requires the mutex.
 
  private:
   using Lock = std::unique_lock<std::mutex>;
@@ -142,7 +129,10 @@ class Driver {
   void attach_connection(Channel& channel, Stream stream);
   void detach_connection(Channel& channel);
   void start_reconnect(Channel& channel);
-  void start_referral_fetch();
+  [[nodiscard]] uint32_t get_group_count() const override { return channels_.size(); }
+  Result<uint32_t> find_or_add_group(const std::vector<std::string>& servers) override;
+  void replace_group_servers(uint32_t group_index,
+                             const std::vector<std::string>& servers) override;
 
   void wait_for_completion(Lock& lock, Waiter& waiter);
   void wake_waiter(Waiter& waiter);
@@ -186,8 +176,6 @@ class Driver {
   TimePoint timer_deadline_ = TimePoint::max();
   TimePoint last_receive_time_;
   std::condition_variable progress_;
-  bool are_groups_kept_connected_ = false;
-  bool is_fetching_referrals_ = false;
   bool is_shutting_down_ = false;
   bool is_stopping_ = false;
 };

@@ -5,25 +5,6 @@
 
 namespace rangefs::client {
 
-/// Replaces each prefix of `location` that is a known referral. Requires the driver's mutex.
-void apply_known_referrals(Driver& driver, Location& location);
-
-/// Records where `referral` leads, and starts connecting to that group. Requires the mutex.
-[[nodiscard]] Result<void> add_referral(Driver& driver, const Location& location,
-                                        const Referral& referral);
-
-/// Asks the first group for all its referrals, if it can list them, so that no later call needs
-/// that group to find a volume. Also updates the addresses of the groups in use. Requires the
-/// mutex, under which `on_done` runs.
-void fetch_referrals(Driver& driver, TimePoint now, std::function<void()> on_done);
-
-/// Connects to every listed group, and keeps all groups connected. Requires the mutex.
-void connect_all_groups(Driver& driver, TimePoint now);
-
-/// Calls `connect_all_groups` at the first open in a second group. A program that works in one
-/// volume keeps its single connection. Requires the mutex.
-void record_open(Driver& driver, TimePoint now, uint32_t group_index);
-
 /// A call on a path, repeated on the next replica group each time that it meets a referral.
 template <typename T>
 class RoutedCall : public std::enable_shared_from_this<RoutedCall<T>> {
@@ -59,7 +40,7 @@ class RoutedCall : public std::enable_shared_from_this<RoutedCall<T>> {
 
   void start_attempt(TimePoint now) {
     Location& location = parameters_.location;
-    apply_known_referrals(driver_, location);
+    driver_.referrals.apply_known_referrals(location);
     driver_.get_core(location.base.group_index).execute(now, [&](CoreState& core) {
       parameters_.attempt(core, location, get_remaining_timeout(now),
                           [self = this->shared_from_this(), &core](Result<T> result) {
@@ -80,8 +61,9 @@ class RoutedCall : public std::enable_shared_from_this<RoutedCall<T>> {
   }
 
   void follow_referral(const Result<Referral>& referral) {
-    const Result<void> added = referral.and_then(
-        [&](const Referral& value) { return add_referral(driver_, parameters_.location, value); });
+    const Result<void> added = referral.and_then([&](const Referral& value) {
+      return driver_.referrals.add_referral(parameters_.location, value);
+    });
     if (!added) return parameters_.callback(tl::make_unexpected(added.error()));
     start_attempt(BootClock::now());
   }

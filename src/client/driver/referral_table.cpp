@@ -1,0 +1,123 @@
+#include "client/driver/referral_table.h"
+
+#include "client/core/simple_request.h"
+#include "wire/volume_types.h"
+
+namespace rangefs::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Bounds the work for referrals that form a cycle.
+constexpr int kMaxSubstitutionCount = 16;
+/// Each costs a socket, and a lease renewal every third of a lease.
+constexpr uint32_t kMaxPreconnectedGroupCount = 32;
+/// With several groups: how long an unused one stays connected. Every client starts at the first
+/// group, which could not hold all their connections.
+constexpr Duration kFirstGroupIdleTimeout = 1s;
+constexpr Duration kOtherGroupIdleTimeout = 60s;
+constexpr Duration kKeptGroupIdleTimeout = 12h;
+
+}  // namespace
+
+/// Turns a listed referral into one in use, which connects to its group.
+void ReferralTable::use_listed_referral(const Path& path) {
+  const auto listed = listed_referrals_.find(path);
+  if (listed == listed_referrals_.end() || referrals_.contains({0, {}, path})) return;
+  // After a failure the call meets the referral on the server, and reports the error then.
+  static_cast<void>(add_referral({.components = path}, listed->second));
+}
+
+bool ReferralTable::apply_first_referral(Location& location) {
+  std::tuple key{location.base.group_index, location.base.bytes, Path{}};
+  Path& prefix = std::get<2>(key);
+  for (const std::string& component : location.components) {
+    prefix.push_back(component);
+    if (location.base == Handle{}) use_listed_referral(prefix);
+    const auto entry = referrals_.find(key);
+    if (entry == referrals_.end()) continue;
+    Location target = entry->second;
+    target.components.insert(target.components.end(), location.components.begin() + prefix.size(),
+                             location.components.end());
+    location = std::move(target);
+    return true;
+  }
+  return false;
+}
+
+void ReferralTable::apply_known_referrals(Location& location) {
+  if (referrals_.empty() && listed_referrals_.empty()) return;
+  for (int count = 0; count < kMaxSubstitutionCount; ++count) {
+    if (!apply_first_referral(location)) return;
+  }
+}
+
+Result<void> ReferralTable::add_referral(const Location& location, const Referral& referral) {
+  return groups_.find_or_add_group(referral.servers).map([&](uint32_t group_index) {
+    const auto prefix = std::span{location.components}.first(referral.component_count);
+    referrals_[{location.base.group_index, location.base.bytes, {prefix.begin(), prefix.end()}}] =
+        Location{{.group_index = group_index}, referral.root_path};
+    set_idle_timeouts();
+  });
+}
+
+void ReferralTable::set_idle_timeouts() {
+  if (groups_.get_group_count() == 1) return;
+  for (uint32_t index = 0; index < groups_.get_group_count(); ++index) {
+    const Duration timeout = index == 0 ? kFirstGroupIdleTimeout : kOtherGroupIdleTimeout;
+    groups_.get_core(index).set_idle_timeout(keeps_groups_connected_ ? kKeptGroupIdleTimeout
+                                                                     : timeout);
+  }
+}
+
+void ReferralTable::fetch_referrals(TimePoint now) {
+  using Referrals = std::vector<nfs::FsLocations>;
+  const auto store_referrals = [this](const Result<Referrals>& result) {
+    is_fetching_ = false;
+    for (const auto& [path, locations] : result.value_or(Referrals{})) {
+      if (locations.empty()) continue;
+      listed_referrals_[path] = {path.size(), locations[0].servers, locations[0].root_path};
+      if (const auto used = referrals_.find({0, {}, path}); used != referrals_.end()) {
+        groups_.replace_group_servers(used->second.base.group_index, locations[0].servers);
+      }
+    }
+  };
+  groups_.get_core(0).execute(now, [&](CoreState& core) {
+    const bool can_list =
+        !listed_referrals_.empty() || core.session.has_feature(nfs::kFeatureReferralList);
+    if (!can_list || std::exchange(is_fetching_, true)) return;
+    submit_request<Referrals>(
+        core, core.session.encode_credentials({}), Effect::kReadOnly,
+        [](nfs::CompoundBuilder& builder) { builder.add_operations(nfs::ListReferralsArgs{}); },
+        [](Reply& reply) -> Result<Referrals> {
+          Referrals referrals;
+          reply.take_result(referrals);
+          return referrals;
+        },
+        store_referrals);
+  });
+}
+
+void ReferralTable::connect_all_groups(TimePoint now) {
+  keeps_groups_connected_ = true;
+  set_idle_timeouts();
+  for (const auto& [path, referral] : listed_referrals_) {
+    if (groups_.get_group_count() < kMaxPreconnectedGroupCount) use_listed_referral(path);
+  }
+  for (uint32_t index = 0; index < groups_.get_group_count(); ++index) {
+    ClientCore& group = groups_.get_core(index);
+    if (group.needs_connection()) continue;
+    // Any call ends the disconnection of an idle group.
+    group.execute(now, [&](CoreState& core) {
+      lookup_node(core, {.base = {.group_index = index}}, {}, [](const Result<Node>&) {});
+    });
+  }
+}
+
+void ReferralTable::record_open(TimePoint now, uint32_t group_index) {
+  const uint32_t previous_index =
+      std::exchange(last_open_group_index_, group_index).value_or(group_index);
+  if (previous_index != group_index && !keeps_groups_connected_) connect_all_groups(now);
+}
+
+}  // namespace rangefs::client

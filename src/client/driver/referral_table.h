@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+
+#include "client/core/client_core.h"
+#include "client/core/namespace_requests.h"
+
+namespace rangefs::client {
+
+/// The replica groups that a client uses. Group 0 is the one that it first connected to.
+class GroupSet {
+ public:
+  [[nodiscard]] virtual uint32_t get_group_count() const = 0;
+  /// An index that is no group's gives the first group, which rejects the foreign handle.
+  [[nodiscard]] virtual ClientCore& get_core(uint32_t group_index) = 0;
+  /// Returns the index of the group with these servers, connecting to it if it is new.
+  [[nodiscard]] virtual Result<uint32_t> find_or_add_group(
+      const std::vector<std::string>& servers) = 0;
+  /// Applies to later connection attempts. Ignores malformed servers, and the first group.
+  virtual void replace_group_servers(uint32_t group_index,
+                                     const std::vector<std::string>& servers) = 0;
+
+ protected:
+  ~GroupSet() = default;
+};
+
+/// Where a client's paths lead, and which groups it stays connected to. Not thread-safe.
+class ReferralTable {
+ public:
+  explicit ReferralTable(GroupSet& groups) : groups_(groups) {}
+
+  /// Replaces each prefix of `location` that is a known referral.
+  void apply_known_referrals(Location& location);
+  /// Records where `referral` leads, and starts connecting to that group.
+  [[nodiscard]] Result<void> add_referral(const Location& location, const Referral& referral);
+
+  /// Asks the first group for all its referrals, if it can list them, so that no later call needs
+  /// that group to find a volume. Also updates the addresses of the groups in use.
+  void fetch_referrals(TimePoint now);
+  [[nodiscard]] bool is_fetching() const { return is_fetching_; }
+
+  /// Connects to every listed group, and keeps all groups connected.
+  void connect_all_groups(TimePoint now);
+  /// Calls `connect_all_groups` at the first open in a second group. A program that works in one
+  /// volume keeps its single connection.
+  void record_open(TimePoint now, uint32_t group_index);
+
+ private:
+  using Path = std::vector<std::string>;
+
+  void use_listed_referral(const Path& path);
+  bool apply_first_referral(Location& location);
+  void set_idle_timeouts();
+
+  GroupSet& groups_;
+  /// Those in use, by the group, base filehandle and path of the referring directory.
+  std::map<std::tuple<uint32_t, std::string, Path>, Location> referrals_;
+  std::map<Path, Referral> listed_referrals_;  ///< By path from the first group's root.
+  std::optional<uint32_t> last_open_group_index_;
+  bool keeps_groups_connected_ = false;
+  bool is_fetching_ = false;
+};
+
+}  // namespace rangefs::client
