@@ -133,7 +133,7 @@ void ProcessFence::record_lock_request(uint64_t file_handle, const client::File&
                                        client::LockOwner owner) {
   const auto thread_id = static_cast<pid_t>(owner.process_id);
   const std::lock_guard lock{mutex_};
-  const auto [entry, is_new] = lockers_[file_handle].try_emplace(owner.id, file, thread_id);
+  const auto [entry, is_new] = lockers_[file_handle].try_emplace(owner.id, Locker{file, thread_id});
   // The request may have been admitted just before its process was revoked.
   for (Fence& fence : fences_) {
     if (!is_new || !fence.has_thread(thread_id)) continue;
@@ -202,7 +202,7 @@ void ProcessFence::revoke_process(pid_t named_id) {
   });
   std::unique_lock lock{mutex_};
   Fence& fence = fences_.emplace_back(
-      process_id, UniqueFd{static_cast<int>(syscall(SYS_pidfd_open, process_id, 0))});
+      Fence{process_id, UniqueFd{static_cast<int>(syscall(SYS_pidfd_open, process_id, 0))}});
   for (auto& [file_handle, lockers] : lockers_) {
     for (auto& [owner_id, locker] : lockers) {
       if (locker.thread_id != named_id && !fence.has_thread(locker.thread_id)) continue;
