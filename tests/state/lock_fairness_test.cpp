@@ -36,6 +36,8 @@ struct FairnessCase {
   bool readers_hold_other_locks = false;
 };
 
+void PrintTo(const FairnessCase& test_case, std::ostream* output) { *output << test_case.name; }
+
 class LockFairnessTest : public ProtocolTest, public testing::WithParamInterface<FairnessCase> {};
 
 TEST_P(LockFairnessTest, StaggeredReadersDoNotStarveAWriter) {
@@ -71,7 +73,7 @@ INSTANTIATE_TEST_SUITE_P(Readers, LockFairnessTest,
                          testing::Values(FairnessCase{"Short", 1500ms}, FairnessCase{"Long", 20s},
                                          FairnessCase{"NotifiedWriter", 3s, true},
                                          FairnessCase{"WithOtherLocks", 1500ms, false, true}),
-                         [](const auto& info) { return info.param.name; });
+                         testing::PrintToStringParamName());
 
 using LockYieldTest = ProtocolTest;
 

@@ -96,13 +96,13 @@ TEST_F(SessionTest, RestartedClientReleasesItsPreviousState) {
 }
 
 TEST_F(SessionTest, AbandonedClientsAreRemoved) {
+  options.retention_period = 20 * kLease;
+  restart_server();
   add_client("idle");
   add_client("client").open_file("ledger");
   advance_time(12 * kLease);
   EXPECT_EQ(server->get_statistics().clients, 1);
-  for (const TimePoint end = now + std::chrono::days{14} + 12 * kLease; now < end;) {
-    server->advance_time(now += NfsServer::kMaxTickGap);
-  }
+  advance_time(10 * kLease);
   EXPECT_EQ(server->get_statistics().clients, 0);
   EXPECT_EQ(server->get_statistics().delegations, 0);
 }

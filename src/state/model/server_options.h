@@ -33,6 +33,8 @@ struct StateLimits {
 
 struct NfsServerOptions {
   std::chrono::seconds lease{90};
+  /// How long a client whose lease has expired keeps the state that nobody else needs.
+  Duration retention_period = std::chrono::days{14};
   bool squash_root = true;
   bool grant_delegations = true;
   /// After a handoff, delegate the ranges of a file that no other client uses.

@@ -6,7 +6,6 @@ namespace rangefs {
 namespace {
 
 constexpr int kDormancyLeaseCount = 10;
-constexpr Duration kRetentionPeriod = std::chrono::days{14};
 
 /// `client->mutex` must be held.
 void mark_revoked(EventContext& context, const std::shared_ptr<Client>& client,
@@ -37,7 +36,7 @@ void check_lease(EventContext& context, const std::shared_ptr<Client>& client) {
     const std::scoped_lock lock{client->mutex};
     removal_time = check_time = client->lease_expiry;
     if (!client->files.empty() && !client->is_fenced && !client->recovery) {
-      removal_time += std::max(kRetentionPeriod, dormancy_delay);
+      removal_time += std::max(server.options.retention_period, dormancy_delay);
       check_time += dormancy_delay;
       if (now >= check_time && client->executing_count == 0) {
         if (!std::exchange(client->is_dormant, true)) {
