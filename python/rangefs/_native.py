@@ -107,7 +107,8 @@ def _load_library() -> ctypes.CDLL:
         ) from error
     handle, output = c_void_p, POINTER(c_void_p)
     owner_range = [handle, c_uint64, c_uint64, c_uint64]
-    buffer, data = [c_void_p, c_size_t, POINTER(c_size_t)], [c_char_p, c_size_t, c_uint32]
+    buffer: list[type[Any]] = [c_void_p, c_size_t, POINTER(c_size_t)]
+    data: list[type[Any]] = [c_char_p, c_size_t, c_uint32]
     signatures: dict[str, tuple[type[Any] | None, list[type[Any]]]] = {
         "get_version": (c_char_p, []),
         "get_error_message": (c_char_p, []),
