@@ -13,6 +13,9 @@ payroll by claiming its owner's ID, and so could any user of the server host ove
 | Each request consults the current policy | A shared pointer or a generation check on every request, and certificate verification on the event loops after each reload: 3,000 verifications in the middle of the day. |
 | A connection's access is constant, and a change closes the connection (chosen) | Requests read a plain member of their connection. The reloading thread verifies every certificate and compares every connection's rights. A closed connection already loses nothing, so no new recovery path exists. |
 
+With 500 TLS connections, a reload took 0.09 s with 30 rules, 0.12 s with 3,000 and 0.42 s with 30,000
+(one run each, on a loaded machine), and closed none.
+
 Expiry works the same way: one thread compares times four times a second.
 
 ## From a filehandle to a subtree

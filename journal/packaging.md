@@ -37,3 +37,15 @@ tree, and installed in a second such tree booted with Debian's 6.1 kernel and sy
 | Purge | The data stays |
 
 Found on the way: debhelper's CMake+Ninja driver runs `ninja test` even when no tests are configured.
+
+## Naming a build, and use as a subproject
+
+A revision fixed while configuring goes stale with the next commit, so a script runs in every build and
+rewrites one small source file only if its text changes. That file is a library of its own; in `base` it
+would relink every test after each commit. The package build copies the tree without its repository, so it
+writes the revision into the file that `git archive` would have filled in.
+
+As a subproject the build is 73 steps and about 3 minutes of CPU time, too much for the test suite. The test
+therefore configures the manual's snippet and inspects the commands. A full build by hand then failed: a
+C++ program does not inherit C++20 from the target. Exporting that feature would impose it on projects that
+enable only C, so the manual names it instead.

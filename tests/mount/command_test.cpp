@@ -105,5 +105,26 @@ TEST_F(CommandTest, MountsWithMutualTls) {
   EXPECT_EQ(read_text_file(mount.get_path()), "data");
 }
 
+TEST_F(CommandTest, KeepsItsLocksWhenItsExpiredCertificateIsRenewed) {
+  TestCertificateAuthority authority;
+  const TlsFiles server = authority.issue_certificate("server");
+  start_server({.extra_arguments = {"--tls-certificate", server.certificate_file, "--tls-key",
+                                    server.key_file, "--tls-ca", server.ca_file}});
+  const AgentFile other = open_file(start_mount().get_path());
+  const TlsFiles client = authority.issue_certificate(
+      "client", TestCertificateAuthority::kLoopbackNames, {.lifetime = std::chrono::seconds{5}});
+  MountProcess& mount = start_mount(server_->get_address(),
+                                    fmt::format("tls_ca={},tls_cert={},tls_key={}", client.ca_file,
+                                                client.certificate_file, client.key_file));
+  const AgentFile holder = open_file(mount.get_path());
+  ASSERT_EQ(holder.try_lock(0), 0);
+  ASSERT_TRUE(wait_until([&] {
+    return mount.get_process().get_output().find("certificate expired") != std::string::npos;
+  }));
+  authority.issue_certificate("client");
+  EXPECT_EQ(holder.agent.write_text(holder.descriptor, 0, "data"), 4);
+  EXPECT_EQ(other.try_lock(0), -EAGAIN);
+}
+
 }  // namespace
 }  // namespace rangefs
