@@ -199,6 +199,18 @@ TEST_F(RunTest, MergesPartsOfOneRun) {
   EXPECT_EQ(read_summary()["counters"]["held_locks"], 450);
 }
 
+TEST_F(RunTest, ReusesFilesOnRunningServer) {
+  const ServerProcess server;
+  const Arguments arguments =
+      make_close_arguments() + Arguments{"--reuse-files", "--server=" + server.get_address()};
+  for (const char* output : {"first", "output"}) {
+    const CommandResult result =
+        run_command(make_command("close", output) + arguments, std::chrono::minutes{5});
+    ASSERT_EQ(result.exit_code, 0) << result.output;
+  }
+  EXPECT_GT(read_summary()["history"]["updates"], 0);
+}
+
 TEST_F(RunTest, KeepsExistingOutputDirectory) {
   std::filesystem::create_directories(directory_.get_path("output/data"));
   const CommandResult result = run_command(make_command("normal-day"));

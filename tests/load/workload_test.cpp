@@ -34,6 +34,18 @@ TEST(WorkloadTest, ScalesFileValuesButNotOverrides) {
   EXPECT_EQ(workload.close.batch_interface, Interface::kLibrary);
 }
 
+TEST(WorkloadTest, PausedStrideLeavesOnlyPausedDesktopsInLastPart) {
+  const Plan plan(read_workload(kClosePath, {"desktops.paused_stride=4"}, 0.1), "load");
+  EXPECT_EQ(plan.get_processes(3, 4).size(), 75);
+  for (const Process& process : plan.get_processes(3, 4)) {
+    ASSERT_EQ(process.role, Role::kDesktop);
+    EXPECT_EQ(plan.get_holder(process.index), Holder::kPaused);
+  }
+  size_t process_count = 0;
+  for (uint32_t part = 0; part < 4; ++part) process_count += plan.get_processes(part, 4).size();
+  EXPECT_EQ(process_count, plan.get_processes(0, 1).size());
+}
+
 TEST(WorkloadTest, AcceptsByteOrderMarkAndCrlf) {
   const TemporaryDirectory directory;
   write_text_file(directory.get_path("a.toml"), "\xEF\xBB\xBF[bystanders]\r\ncount = 3\r\n");

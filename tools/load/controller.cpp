@@ -41,7 +41,7 @@ std::string make_run_name(const RunOptions& options) {
 
 /// Runs that keep their data share a directory if their files have the same layout.
 std::string make_directory_name(const Workload& workload, const RunOptions& options) {
-  if (options.data_directory.empty()) return make_run_name(options);
+  if (options.data_directory.empty() && !options.reuses_files) return make_run_name(options);
   return fmt::format("load-{}x{}mib-{}kib", workload.files.count, workload.files.size_mib,
                      workload.files.data_kib);
 }

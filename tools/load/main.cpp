@@ -5,6 +5,7 @@
 
 #include "load/child.h"
 #include "load/controller.h"
+#include "load/network_echo.h"
 #include "load/roofline.h"
 #include "load/summary.h"
 #include "net/socket.h"
@@ -129,6 +130,10 @@ void add_run_options(CLI::App& command, RunArguments& arguments) {
       .add_option("--data-dir", options.data_directory,
                   "Keeps the server's data there, so that the next run need not populate the files")
       ->excludes(server);
+  command
+      .add_flag("--reuse-files", options.reuses_files,
+                "Uses the files that an earlier run with this flag populated on --server")
+      ->needs(server);
   command.add_option("--server-pid", options.server_pid, "Of --server, for CPU and memory figures");
   command
       .add_option("--mount", options.mount_directory, "A mount of the server; default: start one")
@@ -156,6 +161,21 @@ void add_run_options(CLI::App& command, RunArguments& arguments) {
   command.add_flag("--spin", options.spins_client_cpus,
                    "Keeps --client-cpus busy, so that the server does not pay for waking them");
   command.add_flag("--quiet", options.is_quiet, "Prints no progress");
+}
+
+CLI::App* add_echo_command(CLI::App& app, EchoOptions& options) {
+  CLI::App* command = app.add_subcommand("echo", "Measures TCP round trips between machines");
+  command->option_defaults()->always_capture_default();
+  command->add_option("host", options.endpoint.host, "Of the echo server")->required();
+  command->add_option("--port", options.endpoint.port, "Of the echo server")->default_val(2051);
+  command->add_flag("--listen", options.listens, "Runs the echo server until it is interrupted");
+  command->add_option("--connections", options.connection_count, "Each has one message in flight")
+      ->check(CLI::Range(1, 9000));
+  command->add_option("--bytes", options.message_size, "Of a message")
+      ->check(CLI::Range(size_t{1}, kMaxEchoSize));
+  command->add_option("--seconds", options.duration_seconds, "Of the measurement")
+      ->check(CLI::Range(0.1, 600.0));
+  return command;
 }
 
 int run_command_line(int argc, char** argv) {
@@ -189,8 +209,15 @@ int run_command_line(int argc, char** argv) {
                         "For the server and mount, as in 0-7");
     command->add_option("--client-cpus", arguments.client_cpus, "For the client processes");
   }
+  EchoOptions echo_options;
+  CLI::App* echo = add_echo_command(app, echo_options);
   CLI11_PARSE(app, argc, argv);
   raise_descriptor_limit();
+  if (*echo) {
+    if (echo_options.listens) serve_echo(echo_options);
+    fmt::print("{}\n", measure_echo(echo_options).dump());
+    return 0;
+  }
   if (*roofline) {
     roofline_options.server_cpus = parse_cpu_list(arguments.server_cpus);
     roofline_options.client_cpus = parse_cpu_list(arguments.client_cpus);

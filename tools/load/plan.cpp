@@ -65,6 +65,10 @@ Plan::Plan(Workload workload, std::string directory_name)
       unassigned.pop_back();
     }
   }
+  for (uint32_t count = desktops.paused_stride; count > 0 && count <= desktops.count;
+       count += desktops.paused_stride) {
+    holders_[count - 1] = Holder::kPaused;
+  }
 
   const auto& close = workload_.close;
   const std::vector<uint32_t> files = make_permutation(workload_.files.count, random);
@@ -82,11 +86,13 @@ std::vector<Process> Plan::get_processes(uint32_t part, uint32_t part_count) con
   std::array<uint32_t, 4> next_indexes{};
   const auto add_processes = [&](Role role, uint32_t count, Interface interface) {
     uint32_t& index = next_indexes[static_cast<int>(role)];
+    const bool skips_last_part =
+        role != Role::kDesktop && part_count > 1 && workload_.desktops.paused_stride == part_count;
     for (const uint32_t end = index + count; index < end; ++index) {
       uint32_t group_size = role == Role::kDesktop ? workload_.desktops.users_per_file : 1;
       // The processes of a race need one clock.
       if (role == Role::kThroughput) group_size = workload_.throughput.get_group_size();
-      if (index / group_size % part_count == part) {
+      if (index / group_size % (part_count - (skips_last_part ? 1 : 0)) == part) {
         processes.push_back({role, index, interface});
       }
     }

@@ -16,6 +16,7 @@ struct RunOptions {
   std::filesystem::path output_directory;
   std::filesystem::path data_directory;
   std::filesystem::path server_program;
+  bool reuses_files = false;
   std::vector<std::string> server_addresses;
   std::vector<std::string> server_arguments;
   std::vector<std::string> mount_arguments;

@@ -195,6 +195,7 @@ void read_section(Settings& settings, Workload::Desktops& desktops) {
   settings.read_number("desktops.keep_fraction", desktops.keep_fraction, 0, 1);
   settings.read_number("desktops.slow_fraction", desktops.slow_fraction, 0, 1);
   settings.read_number("desktops.paused_fraction", desktops.paused_fraction, 0, 1);
+  settings.read_number("desktops.paused_stride", desktops.paused_stride, 0, 1000);
   settings.read_number("desktops.non_reading_fraction", desktops.non_reading_fraction, 0, 1);
   settings.read_seconds("desktops.slow_stop_seconds", desktops.slow_stop, 0.01);
   settings.read_seconds("desktops.pause_seconds", desktops.pause);
@@ -264,7 +265,7 @@ void validate_workload(Workload& workload) {
                     1024.0 * files.size_mib);
     const double stopped_fraction = desktops.slow_fraction + desktops.paused_fraction +
                                     desktops.non_reading_fraction + desktops.late_paused_fraction;
-    if (stopped_fraction > 0 &&
+    if ((stopped_fraction > 0 || desktops.paused_stride > 0) &&
         (desktops.users_per_file > 1 || desktops.interface == Interface::kMount)) {
       throw std::runtime_error(
           "desktops that stop need desktops.users_per_file=1 and desktops.interface=library");

@@ -53,6 +53,8 @@ struct Workload {
     double keep_fraction = 0.02;
     double slow_fraction = 0;
     double paused_fraction = 0;
+    /// Every n-th desktop is paused too; 0 for none. With n parts, they are the whole last part.
+    uint32_t paused_stride = 0;
     double non_reading_fraction = 0;
     Duration slow_stop = std::chrono::milliseconds{100};
     Duration pause = std::chrono::seconds{3};
