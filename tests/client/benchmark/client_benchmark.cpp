@@ -190,8 +190,10 @@ void measure_record_read(benchmark::State& state, bool is_delegated, bool is_com
   const File file = get_value(get_environment().client->open(create_ledger(state.range(0)),
                                                              {.want_delegation = is_delegated}));
   std::vector<std::byte> buffer(kRecordSize);
-  for (int64_t index = 0; index < state.range(0); ++index)
+  // Backward, because the cache does not keep a scan of a very large file.
+  for (int64_t index = state.range(0) - 1; index >= 0; --index) {
     get_value(file.read(index * kRecordSize, buffer));
+  }
   std::minstd_rand random;
   const RequestCounter counter{state};
   for ([[maybe_unused]] auto iteration : state) {
