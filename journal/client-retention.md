@@ -29,8 +29,17 @@ Raising that to two weeks is one constant, but has two costs.
    restart during the night costs the sleeper its locks, as it did before: it would miss the grace period.
    A flag in the record would have needed a new format for the same effect.
 2. It did not help on a shared file. Another client's WANT_DELEGATION revoked any expired holder, and
-   revocation covers the whole client. A delegation is only an optimization, so it now displaces only a
-   client without locks and delegations.
+   revocation covers the whole client. A delegation is only an optimization, so it now revokes nobody. The
+   first version still revoked a sleeper that had no lock anywhere, and refused the delegation otherwise: one
+   lock on another file could then prevent it for two weeks. Now the library gets its delegation beside the
+   sleeper's open, whose next write or lock recalls it.
 
 A sleeper that holds a delegation must still be revoked when somebody opens that file, because the server
 cannot see its local locks. `prepare_for_suspend` exists for that reason.
+
+## Sessions that nobody can destroy
+
+A client whose CREATE_SESSION reply is lost starts again with EXCHANGE_ID and gets a second session. Sixteen such
+losses filled its limit, and with two weeks of retention it could then not reach its own locks. Evicting the
+oldest session would discard a reply cache that may still be needed, so only a session that never carried a
+request is evicted.

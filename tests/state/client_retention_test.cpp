@@ -55,6 +55,32 @@ TEST_F(ClientRetentionTest, FloodOfClientIdsDisplacesOnlyItsOwn) {
   }
 }
 
+TEST_F(ClientRetentionTest, LostCreateSessionRepliesDoNotExhaustTheSessionLimit) {
+  TestClient& laptop = add_client("laptop");
+  const OpenFile held = laptop.open_file("ledger", kShareBoth | kWantNoDelegation);
+  laptop.lock_record(held, 0);
+  for (size_t count = 0; count < 2 * options.limits.max_sessions_per_client; ++count) {
+    ASSERT_NO_FATAL_FAILURE(laptop.establish_session());
+  }
+  EXPECT_EQ(laptop.lock_record(held, 1), Status::kOk);
+  EXPECT_EQ(server->get_statistics().sessions, options.limits.max_sessions_per_client);
+}
+
+TEST_F(ClientRetentionTest, SessionWithAReplyCacheIsNotEvicted) {
+  TestClient& laptop = add_client("laptop");
+  for (size_t count = 1; count < options.limits.max_sessions_per_client; ++count) {
+    laptop.establish_session();
+    ASSERT_EQ(laptop.call_server().status, Status::kOk);
+  }
+  const auto exchange = laptop
+                            .get_reply(laptop.send_without_sequence(
+                                ExchangeIdArgs{.verifier = laptop.verifier, .owner = "laptop"}))
+                            .get_result<ExchangeIdResult>(Op::kExchangeId);
+  const ChannelAttributes channel{0, 4096, 4096, 0, 2, 2};
+  const CreateSessionArgs create{exchange.client_id, exchange.sequence_id, 0, channel, channel};
+  EXPECT_EQ(laptop.get_reply(laptop.send_without_sequence(create)).status, Status::kNoSpc);
+}
+
 TEST_F(ClientRetentionTest, SleepingClientKeepsItsLockOvernightAndAcrossALaterRestart) {
   TestClient& laptop = add_client("laptop");
   OpenFile file = laptop.open_file("ledger", kShareBoth | kWantNoDelegation);

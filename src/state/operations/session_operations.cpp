@@ -187,7 +187,12 @@ Status execute_operation(Compound& compound, const nfs::CreateSessionArgs& args)
   const std::scoped_lock client_lock{client->mutex};
   if (client->is_revoked) return Status::kStaleClientid;
   if (client->sessions.size() >= server.options.limits.max_sessions_per_client) {
-    return Status::kNoSpc;
+    // Each lost CREATE_SESSION reply leaves a session without a reply cache, whose ID the client
+    // does not know and so cannot destroy.
+    const auto unused = std::ranges::find_if(
+        client->sessions, [](const auto& session) { return session->slots.empty(); });
+    if (unused == client->sessions.end()) return Status::kNoSpc;
+    destroy_session(server, std::shared_ptr{*unused});
   }
   const auto session =
       std::make_shared<Session>(Session{.id = server.generate_random<nfs::SessionId>(),
