@@ -12,7 +12,7 @@ struct ScheduleOptions {
   uint64_t seed = 0;
   bool is_group = false;    ///< Three replicas instead of one server.
   bool is_tracing = false;  ///< Prints every fault, call and message.
-  FeatureSet allowed_features = FeatureSet{}.set().reset(kSecondVolume);
+  FeatureSet allowed_features = FeatureSet{}.set();
 };
 
 struct ScheduleResult {
