@@ -50,8 +50,10 @@ in five of its six tests.
 | Unstable in any bytes that are delegated exclusively (chosen) | As fast as before for one busy writer. |
 
 The server enforces the rule too. Linux and 0.1.0 clients resend blindly, so they get `FILE_SYNC` outside it.
-The client still commits every file of every volume before a release that others can see: the lock may guard
-bytes whose next reader recalls nothing.
+The client still commits every file of the group before a release that others can see: the lock may guard
+bytes whose next reader recalls nothing. It first committed the files of all groups, which let one group's
+outage stall unlocks on the others; see [promise-check.md](promise-check.md). Now a write is stable while a
+file of another group is open.
 
 I expected the fourth option to suffice, because a locked update needs its sync anyway. SQLite through two
 mounts showed otherwise. The times are milliseconds, on a machine with a load average of 50:

@@ -85,7 +85,7 @@ TEST_F(UnstableWriteTest, CommitsOtherFilesBeforeEachKindOfRelease) {
   }
 }
 
-TEST_F(UnstableWriteTest, CommitsOtherVolumesBeforeAnUnlock) {
+TEST_F(UnstableWriteTest, AWriteThatALockInAnotherGroupMayGuardIsStable) {
   const ClusterProcess cluster;
   const auto client = get_value(Client::connect({.addresses = cluster.get_addresses()}));
   const File index = get_value(
@@ -94,7 +94,6 @@ TEST_F(UnstableWriteTest, CommitsOtherVolumesBeforeAnUnlock) {
   ASSERT_TRUE(data.is_delegated());
   get_value(index.lock({}));
   get_value(write_text(data, 0, "100", Stability::kUnstable));
-  get_value(index.unlock({}));
   const uint64_t message_count = client->get_statistics().message_count;
   get_value(data.commit());
   EXPECT_EQ(client->get_statistics().message_count, message_count);

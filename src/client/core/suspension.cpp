@@ -30,9 +30,11 @@ void poll_cores(CoreState& core, TimePoint deadline,
   };
   if (core.final_error) return fail_call(ErrorCode::kShutDown);
   if (!core.shared->is_suspended) return fail_call(ErrorCode::kCancelled);
-  bool is_done = !has_unstable_writes(core);
+  bool is_done = true;
   for (CoreState* other : core.shared->cores) {
-    other->execute(core.now, [&](CoreState& state) { is_done &= return_authority(state); });
+    other->execute(core.now, [&](CoreState& state) {
+is_done &= !has_unstable_writes(state);
+ is_done &= return_authority(state); });
   }
   if (is_done) return complete_once(*callback, {});
   if (core.now >= deadline) return fail_call(ErrorCode::kTimedOut);

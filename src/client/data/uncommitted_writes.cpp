@@ -50,12 +50,11 @@ void note_verifier(UncommittedWrites& state, const nfs::Verifier& verifier) {
 }
 
 void update_unstable_files(CoreState& core, FileState& file) {
-  const std::pair key{core.options.group_index, file.serial};
   const UncommittedWrites& state = file.uncommitted;
   if (state.is_clean() && state.unstable_in_flight_count == 0) {
-    core.shared->unstable_files.erase(key);
+    core.unstable_files.erase(file.serial);
   } else {
-    core.shared->unstable_files.try_emplace(key, SharedState::CoreFile{&core, &file});
+    core.unstable_files.try_emplace(file.serial, &file);
   }
 }
 
@@ -190,7 +189,10 @@ Stability begin_write_attempt(CoreState& core, FileState& file, LockRange range,
                               Stability requested) {
   UncommittedWrites& state = file.uncommitted;
   ++state.write_in_flight_count;
-  if (requested == Stability::kStable || file.is_recalled ||
+  // A lock in another replica group may guard this write. If its release had to wait for a commit,
+  // an outage of this group would stall the users of that one.
+  const bool may_have_remote_guard = core.get_write_deadline() != TimePoint::max();
+  if (requested == Stability::kStable || may_have_remote_guard || file.is_recalled ||
       !file.locks.get_delegated_bytes().may_grant(range, LockKind::kExclusive) ||
       !state.drain_waiters.empty() || core.shared->uncommitted_byte_count >= kMaxUncommittedBytes) {
     return Stability::kStable;
@@ -255,28 +257,22 @@ void call_when_committed(CoreState& core, FileState& file, std::function<void()>
 
 void call_when_writes_stable(CoreState& core, std::function<void()> action) {
   if (!has_unstable_writes(core)) return action();
-  std::vector<std::pair<CoreState*, FileReference>> files;
-  for (const auto& [key, entry] : core.shared->unstable_files) {
-    files.emplace_back(entry.core, entry.file->shared_from_this());
-  }
+  std::vector<FileReference> files;
+  for (const auto& [serial, file] : core.unstable_files) files.push_back(file->shared_from_this());
   struct Barrier {
     size_t pending_count;
     std::function<void()> action;
   };
   const auto barrier = std::make_shared<Barrier>(Barrier{files.size(), std::move(action)});
-  for (const auto& entry : files) {
-    entry.first->execute(core.now, [&](CoreState& file_core) {
-      auto count_file = [&core, &file_core, barrier] {
-        if (--barrier->pending_count > 0) return;
-        core.execute(file_core.now, [&](CoreState& /*core*/) { barrier->action(); });
-      };
-      UncommittedWrites& state = entry.second->uncommitted;
-      if (state.unstable_in_flight_count > 0) {
-        state.drain_waiters.emplace_back(std::move(count_file));
-      } else {
-        call_when_committed(file_core, *entry.second, std::move(count_file));
-      }
-    });
+  const auto count_file = [barrier] {
+    if (--barrier->pending_count == 0) barrier->action();
+  };
+  for (const FileReference& file : files) {
+    if (file->uncommitted.unstable_in_flight_count > 0) {
+      file->uncommitted.drain_waiters.emplace_back(count_file);
+    } else {
+      call_when_committed(core, *file, count_file);
+    }
   }
 }
 

@@ -5,8 +5,7 @@
 namespace rangefs::client {
 
 /// Counts a WRITE within `range` that is about to be sent, and returns the stability to ask for. It
-/// is unstable only if those bytes are delegated to this client alone, and while the copies of such
-/// writes fit their memory limit.
+/// is unstable only if those bytes are delegated to this client alone, no file of another replica group is open, and the copies of such writes fit their memory limit.
 [[nodiscard]] Stability begin_write_attempt(CoreState& core, FileState& file, LockRange range,
                                             Stability requested);
 /// Ends an attempt, after `record_write` if it succeeded.
@@ -29,9 +28,9 @@ void start_commit(CoreState& core, FileState& file);
 /// Runs `action` once the writes recorded so far are stable or have failed; at once if they are.
 void call_when_committed(CoreState& core, FileState& file, std::function<void()> action);
 
-/// True if any write of the client, in any file or volume, is unstable or is in flight as such.
+/// True if any write to any file of this replica group is unstable or is in flight as such.
 [[nodiscard]] inline bool has_unstable_writes(const CoreState& core) {
-  return !core.shared->unstable_files.empty();
+  return !core.unstable_files.empty();
 }
 
 /// Runs `action` in `core` once all those writes are stable or have failed; at once if there are

@@ -31,8 +31,6 @@ CoreState::CoreState(CoreOptions core_options, CoreEffects& core_effects)
 
 CoreState::~CoreState() {
   std::erase(shared->cores, this);
-  absl::erase_if(shared->unstable_files,
-                 [this](const auto& entry) { return entry.second.core == this; });
   // Pending work refers back to its file.
   for (const auto& [handle, file] : files) {
     file->lock_operations.clear();

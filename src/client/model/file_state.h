@@ -223,6 +223,8 @@ struct CoreState : CoreContext, SessionListener {
   [[nodiscard]] TimePoint get_write_deadline() override;
 
   const std::shared_ptr<SharedState> shared;
+  /// The files with an unstable write, acknowledged or in flight, by serial.
+  absl::btree_map<uint64_t, FileState*> unstable_files;
   Session session;
   absl::btree_map<std::string, FileReference> files;
   std::vector<FileReference> files_to_advance;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <cstdint>
 #include <vector>
 
@@ -11,24 +9,16 @@
 namespace rangefs::client {
 
 struct CoreState;
-struct FileState;
 
 /// What the cores of one client have in common. All calls of those cores must be serialized, and
 /// the cores must be destroyed together: a call of one can start work in the others.
 struct SharedState {
-  struct CoreFile {
-    CoreState* core = nullptr;
-    FileState* file = nullptr;
-  };
-
   explicit SharedState(size_t cache_size = kDefaultCacheSize) : block_pool(cache_size) {}
 
   BlockPool block_pool;
   bool is_memory_release_scheduled = false;
   std::vector<CoreState*> cores;
   bool is_suspended = false;  ///< No core takes a delegation.
-  /// The files with an unstable write, acknowledged or in flight, by group index and serial.
-  absl::btree_map<std::pair<uint32_t, uint64_t>, CoreFile> unstable_files;
   size_t uncommitted_byte_count = 0;
 };
 
