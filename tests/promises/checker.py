@@ -295,6 +295,14 @@ class Checker:
             elif latest_write and get_version(read) < get_version(latest_write):
                 self.report_violation("read", "the value is stale", read, latest_write)
 
+    def get_stall_time(self, fault):
+        """From when a client's writes to every group wait, if `fault` keeps it from one group.
+
+        Its locks in that group are then past their deadline, and they may guard those writes.
+        """
+        is_cluster = len(self.acknowledged_writes) > 1
+        return fault.start + self.lease_seconds * 0.8 if is_cluster else math.inf
+
     def check_waits(self):
         """A call may wait one lease for a silent client, and for outages of its own servers."""
         for call in self.calls.values():
@@ -314,6 +322,8 @@ class Checker:
                     limit = max(limit, fault.end + has_absent_client * self.lease_seconds)
                 if fault.may_revoke:
                     limit = max(limit, fault.start + self.lease_seconds)
+                if fault.name != "stop_client" and self.get_stall_time(fault) < limit + 1:
+                    limit = max(limit, fault.end)
                 if fault.client == call["client"] or (fault.client and not fault.may_revoke):
                     limit = max(limit, fault.end)
             self.counts["long waits"] += 1
@@ -334,6 +344,7 @@ class Checker:
             # A silent client keeps its locks on every volume for one lease.
             has_silent_client = any(fault.start < f.start < fault.end for f in self.revoking_faults)
             other_limit = TOLERANCE_SECONDS + has_silent_client * self.lease_seconds
+            other_limit += max(0, fault.end - self.get_stall_time(fault))
             for volume in self.acknowledged_writes:
                 limit = fault.max_outage_seconds if volume == fault.volume else other_limit
                 outage = self.measure_outage(fault, volume)

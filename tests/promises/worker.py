@@ -280,6 +280,22 @@ class Worker:
         if main_file:
             self.close_file(main_file)
 
+    def view_main_file(self, volume):
+        """Needs no server while the file is delegated, so it continues during a partition."""
+        generator = random.Random(self.create_id())
+        paths = list_paths(volume, self.settings["worker_count"])
+        while not self.is_stopped():
+            file = None
+            with contextlib.suppress(OSError):
+                file = self.open_file(paths[FLOCK_FILE_COUNT + self.settings["index"]])
+                while not self.is_stopped():
+                    record = generator.randrange(SHORT_HOLD_RECORD_COUNT)
+                    self.run_transaction(file, [record], True, False, lambda: None)
+                    time.sleep(0.05)
+            if file:
+                self.close_file(file)
+            time.sleep(0.1)
+
     def use_flock_file(self, volume):
         """Unlocks after an unstable write and locks again at once, so the mount pipelines both."""
         generator = random.Random(self.create_id())
@@ -317,6 +333,9 @@ def main():
     if worker.settings["mount"] and worker.uses_ofd_locks:
         for name in worker.settings["volumes"] * 2:
             threads.append(threading.Thread(target=worker.use_flock_file, args=[name]))
+    if worker.client and worker.settings["client"] != "reader":
+        for name in worker.settings["volumes"]:
+            threads.append(threading.Thread(target=worker.view_main_file, args=[name]))
     for thread in threads:
         thread.start()
     for thread in threads:

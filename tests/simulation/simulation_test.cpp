@@ -25,17 +25,26 @@ void check_schedules(bool is_group, uint64_t seed_count,
 }
 
 TEST(SimulationTest, OneServerKeepsEveryPromise) {
-  check_schedules(
-      false, kSeedCount,
-      {"local_grants", "server_grants", "recalls_before_grant", "replays", "revocations",
-       "superseded_holders", "writes_after_revocation", "writes_with_old_seqid", "locks_reclaimed",
-       "power_losses", "checkpoints", "checked_reads", "waits_for_silent_holders", "cached_reads"});
+  check_schedules(false, kSeedCount,
+                  {// Locks and delegations.
+                   "local_grants", "server_grants", "recalls_before_grant", "range_grants",
+                   "range_recalls", "late_range_holders", "local_grants_on_shared_files",
+                   "local_grants_to_readers", "read_delegations",
+                   // Data and names.
+                   "checked_reads", "cached_reads", "cached_reads_of_shared_files",
+                   "guarded_writes", "unlocked_writes", "appends", "combined_calls",
+                   "permission_changes", "refused_opens", "renames",
+                   // Faults.
+                   "replays", "revocations", "superseded_holders", "writes_after_revocation",
+                   "writes_with_old_seqid", "locks_reclaimed", "power_losses", "checkpoints",
+                   "waits_for_silent_holders"});
 }
 
 TEST(SimulationTest, ReplicaGroupKeepsEveryPromise) {
   check_schedules(true, kSeedCount / 4,
-                  {"local_grants", "server_grants", "locks_reclaimed", "power_losses", "snapshots",
-                   "switchovers", "empty_disks", "checked_reads"});
+                  {"local_grants", "server_grants", "range_recalls", "cached_reads_of_shared_files",
+                   "locks_reclaimed", "power_losses", "snapshots", "switchovers", "empty_disks",
+                   "checked_reads"});
 }
 
 TEST(SimulationTest, SeedDeterminesTheSchedule) {

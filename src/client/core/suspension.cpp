@@ -33,8 +33,9 @@ void poll_cores(CoreState& core, TimePoint deadline,
   bool is_done = true;
   for (CoreState* other : core.shared->cores) {
     other->execute(core.now, [&](CoreState& state) {
-is_done &= !has_unstable_writes(state);
- is_done &= return_authority(state); });
+      is_done &= !has_unstable_writes(state);
+      is_done &= return_authority(state);
+    });
   }
   if (is_done) return complete_once(*callback, {});
   if (core.now >= deadline) return fail_call(ErrorCode::kTimedOut);

@@ -5,7 +5,8 @@
 namespace rangefs::client {
 
 /// Counts a WRITE within `range` that is about to be sent, and returns the stability to ask for. It
-/// is unstable only if those bytes are delegated to this client alone, no file of another replica group is open, and the copies of such writes fit their memory limit.
+/// is unstable only if those bytes are delegated to this client alone, no file of another replica
+/// group is open, and the copies of such writes fit their memory limit.
 [[nodiscard]] Stability begin_write_attempt(CoreState& core, FileState& file, LockRange range,
                                             Stability requested);
 /// Ends an attempt, after `record_write` if it succeeded.

@@ -87,12 +87,19 @@ void Oracle::check_exclusion(Holder& holder) {
 }
 
 void Oracle::fence_previous_writes(const Holder& holder) {
-  auto& records = files_[parameters_.files[holder.file_index].data_file_index];
+  const size_t data_file_index = parameters_.files[holder.file_index].data_file_index;
+  const Volume& volume = volumes_[parameters_.files[data_file_index].volume_index];
+  auto& records = files_[data_file_index];
   for (size_t index = 0; index < kRecordCount; ++index) {
     if (holder.modes[index] == Mode::kUnlocked) continue;
     for (Write& write : records[index].get_writes()) {
-      if (write.end_step != kUnboundedStep || write.guard_open_id == 0) continue;
-      if (write.guard_open_id != holder.open_id) write.end_step = advance_step();
+      if (write.guard_open_id == 0 || write.guard_open_id == holder.open_id) continue;
+      write.end_step = std::min(write.end_step, advance_step());
+      // The lock has passed to another client, so no later crash may undo the write.
+      if (write.client_index != holder.client_index && write.acknowledgement_step < step_ &&
+          !may_be_lost(write, volume, step_)) {
+        write.mark_stable(step_);
+      }
     }
   }
 }
@@ -182,7 +189,7 @@ void Oracle::record_read(RecordAccess access, Step start_step, uint64_t value) {
     write.read_step = advance_step();
     write.read_start_count = volume.start_count;
   }
-  // The lock has passed to another client, so no later crash may undo the write.
+  // The write has survived until its lock passed to another client.
   if (write.guard_open_id != 0 && write.client_index != file.client_index && is_valid(guard) &&
       guard.modes[record_index] != Mode::kUnlocked && candidates.size() == 1) {
     write.mark_stable(advance_step());

@@ -23,7 +23,7 @@ struct Write {
   uint64_t value = 0;  ///< Unique, or 0 for a truncation.
   size_t client_index = 0;
   uint64_t open_id = 0;  ///< Of the open through which it was made.
-  /// Of the open with the lock that guards it, if the server can fence it. Otherwise 0.
+  /// Of the open with the lock that guards it, or 0.
   uint64_t guard_open_id = 0;
   Time start_time{};
   Step start_step = 0;
