@@ -81,6 +81,10 @@ second. The read of `maps` that was rejected above is harmless on the invalidato
 requests anyway. After a grant, the pages of every mapped file are dropped, but only if its change attribute
 has moved, so a program that is executed from the mount keeps its pages.
 
+One read of `maps` was not harmless. `execve` closes descriptors while it holds a lock that opening `maps` needs, so
+the FLUSH and the read waited for each other. The development kernel did not show it. `status` takes no such lock,
+and shows no program text at that point, nor during exit; a FLUSH now checks that first.
+
 ## No thread waits
 
 An unlock of a mapped file used to occupy one of 1,024 threads until its write-back ended. With the server

@@ -8,6 +8,7 @@
 #include <sys/file.h>
 
 #include "mount/file_system.h"
+#include "mount/thread_status.h"
 
 namespace rangefs::mount {
 namespace {
@@ -191,9 +192,12 @@ void FileSystem::flush_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_in
       fuse_reply_err(request, result ? error_number : client::get_errno(result.error()));
     });
   };
-  if (!may_release_locks)
-    return resend_failed_changes(inode, std::make_shared<CompletionGroup>(unlock));
-  write_back_pages(fuse_req_ctx(request)->pid, inode, unlock);
+  // The kernel has written back this file, and at exit and execve all others too.
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  if (may_release_locks && !inodes_.list_mapped_inodes().empty() && has_mapped_program(thread_id)) {
+    return write_back_pages(thread_id, inode, unlock);
+  }
+  resend_failed_changes(inode, std::make_shared<CompletionGroup>(unlock));
 }
 
 void FileSystem::release_description_locks(Inode& inode, const OpenHandle& handle) {

@@ -99,6 +99,14 @@ bool has_fatal_signal(pid_t thread_id) {
   return ((get_mask("SigPnd") | get_mask("ShdPnd")) & ~harmless_mask) != 0;
 }
 
+bool has_mapped_program(pid_t thread_id) {
+  const std::string status = read_status(thread_id);
+  const auto get_size = [&](std::string_view name) {
+    return std::strtoull(get_field(status, name).c_str(), nullptr, 10);
+  };
+  return get_size("VmExe") + get_size("VmLib") > 0;
+}
+
 int read_write_flags(pid_t thread_id) {
   const SystemCall call = read_system_call(thread_id);
   return call.number == SYS_pwritev2 ? static_cast<int>(call.arguments.back()) : 0;

@@ -17,6 +17,10 @@ namespace rangefs::mount {
 /// Whether a signal is pending for the thread that will terminate its process on delivery.
 [[nodiscard]] bool has_fatal_signal(pid_t thread_id);
 
+/// False during exit, and while execve closes descriptors. The functions below would wait for that
+/// execve to end.
+[[nodiscard]] bool has_mapped_program(pid_t thread_id);
+
 /// The RWF_* flags of the pwritev2 call in which the thread waits; 0 for any other system call, or
 /// if this process may not trace the thread.
 [[nodiscard]] int read_write_flags(pid_t thread_id);

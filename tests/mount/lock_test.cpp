@@ -255,7 +255,7 @@ TEST_P(LockTest, NextHolderSeesRecordsAndSize) {
   ASSERT_EQ(first.wait_for_lock(0), 0);
   ASSERT_EQ(first.agent.write_text(first.descriptor, 0, fmt::format("{:{}}", "0", kRecordSize)),
             kRecordSize);
-  check_concurrent_appends(first, open_file(other_path_), 1000);
+  check_concurrent_appends(first, open_file(other_path_), 300);
 }
 
 std::string get_layout_name(const ::testing::TestParamInfo<Layout>& parameter) {

@@ -166,6 +166,17 @@ TEST_F(MappingTest, LockInOneFileGuardsAMappingOfAnother) {
   EXPECT_EQ(reader.load_text(kRecordSize), "BBBB");
 }
 
+TEST_F(MappingTest, CloseOfALockedFileWritesBackOthersButDoesNotBlockAnExec) {
+  const UniqueFd index(open(first_->get_path("index").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
+  Mapping mapping(first_->get_path(), 12);
+  ASSERT_EQ(lockf(index.get(), F_LOCK, 0), 0);
+  ASSERT_EQ(mapping.load_text(0), "....");
+  EXPECT_EQ(run_command({"true"}).exit_code, 0);
+  mapping.store_text(0, "AAAA");
+  ASSERT_EQ(close(dup(index.get())), 0);
+  EXPECT_EQ(read_text_file(second_->get_path()), "AAAA........");
+}
+
 TEST_F(MappingTest, UnlocksThatWaitForTheServerOccupyNoThread) {
   constexpr int kThreadCount = 1100;
   Mapping mapping(first_->get_path(), 12);
