@@ -18,7 +18,7 @@ IoResult<BackupFile> BackupFile::open(StdioFile input, std::string name, Observe
 }
 
 IoResult<> BackupFile::read_header() {
-  const IoResult<> read = read_bytes(kBackupSignature.size());
+  IoResult<> read = read_bytes(kBackupSignature.size());
   if (!read && read.error().kind != IoErrorKind::kCorrupt) return read;
   if (buffer_ == kVersion1BackupSignature) return {};
   if (buffer_ != kBackupSignature) {
