@@ -38,6 +38,8 @@ data counts revisions from the start again.
 
 - `RollingUpgradeTest`, started with the 0.1.0 program, passes in both orders with a held lock and three
   writers.
+- Under the close at 3% of its size, with the storage format changing too, the three restarts left a clean
+  history, no gap in writes above 0.04 s, and three stores that pass `check` (one run).
 - Two in five random schedules of `GroupScheduleTest` now upgrade members in between the other faults,
   and fail if a standby gets an entry of a later version. 20,000 schedules pass.
 

@@ -17,6 +17,9 @@ for the whole first copy: 30 s for 2 GiB, and hours for the firm's 2 TB.
 The data never had a second copy, so no promise is weakened. No other member can claim an epoch while it
 is outside the in-sync set, so the primary needs no lease.
 
+With 2 GiB and the close at 3% of its size, writes stopped for 1.2 s and the group was in sync after 14 s
+(one run, busy machine). One second of that is the lease that any restarted member waits out.
+
 ## Committing without a standby
 
 Reporting "everything is replicated" to the store as one large position cannot be taken back: the store
