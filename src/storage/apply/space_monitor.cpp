@@ -5,8 +5,6 @@
 namespace rangefs {
 namespace {
 
-/// The pool stops growing for the sake of sequential writes at this share of the file system.
-constexpr uint64_t kMinUnallocatedDivisor = 10;
 /// For the pool's next file, and for a new file of checkpoint records.
 constexpr uint64_t kMinAvailableFileCount = 16;
 
@@ -42,8 +40,8 @@ void SpaceMonitor::refresh_space() {
   }
   const uint64_t growth_bytes = subtract_saturating(unallocated_bytes_, get_checkpoint_headroom());
   spare_bytes_ = subtract_saturating(growth_bytes + pool_free_bytes, reserve_bytes_);
-  state_.counters.may_grow_pool =
-      growth_bytes >= std::max(total_bytes_ / kMinUnallocatedDivisor, 4 * reserve_bytes_);
+  // For the sake of sequential writes, the pool takes at most half of the space that is free.
+  state_.counters.may_grow_pool = growth_bytes >= std::max(pool_free_bytes, 4 * reserve_bytes_);
   const bool is_out_of_space = error_count_ > 0 || !*has_reserve_ || spare_bytes_ == 0 ||
                                available_file_count_ < kMinAvailableFileCount;
   if (is_out_of_space_.exchange(is_out_of_space) == is_out_of_space) return;

@@ -24,10 +24,9 @@ inline uint64_t get_written_bytes(const std::filesystem::path& path) {
 }
 
 /// Updates of records, or only reads, and beside them recovery records as an OPEN writes them.
-template <typename Engine = LogStore>
 class RecordLoad {
  public:
-  RecordLoad(Engine& store, const BenchmarkSettings& settings, bool writes_records = true)
+  RecordLoad(LogStore& store, const BenchmarkSettings& settings, bool writes_records = true)
       : store_(store), settings_(settings), writes_records_(writes_records) {}
 
   /// Stops the store.
@@ -114,7 +113,7 @@ class RecordLoad {
     });
   }
 
-  Engine& store_;
+  LogStore& store_;
   const BenchmarkSettings& settings_;
   const bool writes_records_;
   TimePoint end_time_;

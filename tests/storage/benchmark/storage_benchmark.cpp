@@ -45,7 +45,7 @@ void populate_store(const BenchmarkSettings& settings) {
 
 void measure_updates(const BenchmarkSettings& settings) {
   populate_store(settings);
-  RecordLoad<>{*open_store(settings), settings}.run_load();
+  RecordLoad{*open_store(settings), settings}.run_load();
 }
 
 void measure_cold_reads(const BenchmarkSettings& settings) {
@@ -53,7 +53,7 @@ void measure_cold_reads(const BenchmarkSettings& settings) {
   for (const auto& entry : std::filesystem::directory_iterator{settings.directory / "blocks"}) {
     posix_fadvise(open_path(entry, O_RDONLY).value().get(), 0, 0, POSIX_FADV_DONTNEED);
   }
-  RecordLoad<>{*open_store(settings), settings, false}.run_load();
+  RecordLoad{*open_store(settings), settings, false}.run_load();
 }
 
 /// Kills a process in the middle of `measure_updates`, and times the next start.
@@ -64,7 +64,7 @@ void measure_restart(const BenchmarkSettings& settings) {
   if (child == 0) {
     BenchmarkSettings child_settings = settings;
     child_settings.seconds += 10;
-    RecordLoad<>{*open_store(settings), child_settings}.run_load();
+    RecordLoad{*open_store(settings), child_settings}.run_load();
     _exit(0);
   }
   std::this_thread::sleep_for(Seconds{settings.seconds});
