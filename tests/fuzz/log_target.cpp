@@ -33,6 +33,21 @@ void damage_log(Disk& disk, ValueGenerator& generator) {
   RANGEFS_CHECK(disk.write_log(offset, block));
 }
 
+/// Replaces a block of the pool with zeros, with a copy of another one, or changes one byte of it.
+void damage_pool(MemoryDisk& disk, ValueGenerator& generator) {
+  const std::vector<uint64_t> offsets = disk.find_blocks("");
+  if (offsets.empty()) return;
+  const auto take_offset = [&] { return offsets[generator.take_index(offsets.size())]; };
+  const uint64_t offset = take_offset();
+  std::string block(kBlockSize, '\0');
+  const size_t kind = generator.take_index(3);
+  if (kind != 0) {
+    RANGEFS_CHECK(disk.read_blocks(kind == 1 ? take_offset() : offset, block, ReadMode::kBlocking));
+  }
+  if (kind == 2) block[generator.take_index(256) * 16] ^= 1;
+  disk.replace_block(offset, block);
+}
+
 void recover_damaged_log(ValueGenerator& generator) {
   const auto disk = std::make_shared<MemoryDisk>();
   auto store = LogStore::open(disk, make_options()).value();
@@ -42,12 +57,15 @@ void recover_damaged_log(ValueGenerator& generator) {
   for (size_t index = 0; index < record_count; ++index) {
     RANGEFS_CHECK(store->write_file(file_id, index * kRecordSize, make_record(index)));
     if (!generator.take_rare_flag(4)) store->run_pending_tasks();
+    if (generator.take_rare_flag(8)) RANGEFS_CHECK(store->write_checkpoint());
   }
   store->run_pending_tasks();
   store.reset();
   disk->crash(generator.take_index(256));
   const size_t damage_count = generator.take_index(4);
   for (size_t index = 0; index < damage_count; ++index) damage_log(*disk, generator);
+  const bool damages_pool = generator.take_rare_flag(4);
+  if (damages_pool) damage_pool(*disk, generator);
 
   auto recovered = LogStore::open(disk, make_options());
   if (!recovered) {
@@ -59,11 +77,9 @@ void recover_damaged_log(ValueGenerator& generator) {
   RANGEFS_CHECK(size == record_count * kRecordSize);
   std::string content(kRecordSize, '\0');
   for (size_t index = 0; index < size / kRecordSize; ++index) {
-    while (!(*recovered)->read_file(file_id, index * kRecordSize, content)) {
-      (*recovered)->prefetch_range(file_id, index * kRecordSize, kRecordSize, [] {});
-      (*recovered)->run_pending_tasks();
-    }
-    RANGEFS_CHECK(content == make_record(index));
+    if (generator.take_rare_flag(4)) (*recovered)->run_pending_tasks();
+    const auto read = (*recovered)->read_file_blocking(file_id, index * kRecordSize, content);
+    RANGEFS_CHECK(read ? content == make_record(index) : damages_pool);
   }
 }
 

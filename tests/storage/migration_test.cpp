@@ -2,7 +2,7 @@
 #include <sys/stat.h>
 
 #include "storage/format.h"
-#include "storage/store_fixture.h"
+#include "storage/replica_node.h"
 #include "support/child_process.h"
 #include "support/files.h"
 
@@ -74,7 +74,7 @@ class MigrationTest : public testing::Test {
   /// Has the fixture's log, and uses its table and data files.
   std::shared_ptr<MemoryDisk> make_memory_disk() {
     const auto directory = unwrap(open_data_directory(path_));
-    const auto disk = std::make_shared<MemoryDisk>();
+    auto disk = std::make_shared<MemoryDisk>();
     disk->legacy_files = {directory, directory->get_legacy_files()};
     const std::string log = read_text_file(path_ / "log");
     unwrap(disk->create_log(log.size()));
@@ -188,6 +188,26 @@ TEST_F(MigrationTest, NeedsNoSpaceForASecondCopy) {
     ASSERT_FALSE(store->get_statistics().is_out_of_space);
   }
   expect_migrated(*store);
+}
+
+TEST_F(MigrationTest, AStoreThatIsNotMigratedYetCanSendAndReceiveACopy) {
+  Node source{1};
+  source.disk = make_memory_disk();
+  source.open_store();
+  Node target{2};
+  EXPECT_LT(copy_snapshot(source, target), 4 << 20);
+  EXPECT_EQ(read_store_tree(*target.store), expected_);
+
+  unwrap(target.store->promote(100));
+  const FileId file_id = target.store->lookup_name(kRootFileId, "untouched").value();
+  target.store->write_file(file_id, 0, "changed").value();
+  const uint64_t row_bytes = 100 << 10;
+  EXPECT_LT(copy_snapshot(target, source), row_bytes);
+  expected_ = read_store_tree(*target.store);
+  EXPECT_EQ(read_store_tree(*source.store), expected_);
+  source.store->set_replicated_position(UINT64_MAX);
+  source.store->run_pending_tasks();
+  expect_migrated(*source.store);
 }
 
 TEST_F(MigrationTest, AShortenedOrDeletedDataFileIsDamageBeforeAndAfter) {

@@ -275,7 +275,7 @@ void FileData::encode_checkpoint(XdrWriter& writer, bool is_full) {
 
 void FileData::decode_checkpoint(XdrReader& reader) {
   maps_.decode_checkpoint(reader, [&] {
-    const auto map = std::make_shared<BlockMap>();
+    auto map = std::make_shared<BlockMap>();
     // The count of the entries follows the root, and an exact reservation spares reallocations.
     XdrReader preview = reader;
     preview(map->root_level, map->root);

@@ -12,6 +12,9 @@ namespace {
 constexpr uint64_t kMinWriteBackSize = 256 << 10;
 constexpr uint64_t kMaxWriteBackSize = 4 << 20;
 constexpr uint64_t kBatchesPerBacklog = 32;
+/// How far ahead a pool is prepared, once it has grown by as much since the start.
+constexpr uint64_t kPreparedSize = 8 << 20;
+constexpr uint64_t kPreparationStepSize = 512 << 10;
 
 }  // namespace
 
@@ -32,6 +35,7 @@ IoResult<std::unique_ptr<BlockFiles>> BlockFiles::open(const std::filesystem::pa
 }
 
 BlockFiles::~BlockFiles() {
+  growth_worker_.stop();
   for (const auto& file : files_) delete file.load();
 }
 
@@ -50,8 +54,9 @@ IoResult<BlockFiles::File*> BlockFiles::open_file(uint64_t index) {
   fcntl(descriptor->get(), F_SETFL, O_NOATIME);
   // Neighboring blocks belong to unrelated files.
   posix_fadvise(descriptor->get(), 0, 0, POSIX_FADV_RANDOM);
-  if (lseek(descriptor->get(), 0, SEEK_END) == 0) RANGEFS_RETURN_IF_ERROR(sync_path(path_));
-  return files_[index] = new File{path, std::move(*descriptor)};
+  const uint64_t size = lseek(descriptor->get(), 0, SEEK_END);
+  if (size == 0) RANGEFS_RETURN_IF_ERROR(sync_path(path_));
+  return files_[index] = new File{path, std::move(*descriptor), size};
 }
 
 IoResult<> BlockFiles::read_file_part(uint64_t offset, std::span<char> output, ReadMode mode) {
@@ -99,9 +104,37 @@ IoResult<> BlockFiles::write_blocks(uint64_t offset, std::string_view data) {
     const std::lock_guard lock{mutex_};
     dirty_ranges_.push_back({offset, part.size()});
     offset += part.size();
+    if (offset > growth_end_offset_ && (offset - 1) % kFileSize >= (*file)->initial_size) {
+      track_growth({offset - part.size(), part.size()});
+    }
     data.remove_prefix(part.size());
   }
   return {};
+}
+
+void BlockFiles::track_growth(DataExtent extent) {
+  growth_end_offset_ = extent.offset + extent.length;
+  const uint64_t old_size = std::exchange(growth_size_, growth_size_ + extent.length);
+  if (old_size < kPreparedSize && growth_size_ >= kPreparedSize) {
+    growth_worker_.start("store-prepare", {.max_pause = std::chrono::hours{1}},
+                         [this] { return prepare_growth(); });
+  }
+  if (old_size / kPreparationStepSize != growth_size_ / kPreparationStepSize) growth_worker_.wake();
+}
+
+bool BlockFiles::prepare_growth() {
+  const uint64_t end_offset = growth_end_offset_;
+  // A writer that has caught up allocates the next step itself, in parallel.
+  const uint64_t offset =
+      std::max(prepared_end_offset_, (end_offset / kPreparationStepSize + 2) * kPreparationStepSize);
+  const File* file = find_file(offset);
+  if (offset >= end_offset + kPreparedSize || file == nullptr) return false;
+  prepared_end_offset_ = offset + kPreparationStepSize;
+  if (fallocate(file->descriptor.get(), 0, offset % kFileSize, kPreparationStepSize) != 0) {
+    return false;
+  }
+  read_ahead({offset, kPreparationStepSize});
+  return true;
 }
 
 void BlockFiles::discard_blocks(DataExtent extent) {

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "storage/file_io.h"
+#include "storage/worker.h"
 
 namespace rangefs {
 
@@ -30,6 +31,7 @@ class BlockFiles {
   struct File {
     std::filesystem::path path;
     UniqueFd descriptor;
+    uint64_t initial_size = 0;
     std::atomic<bool> has_unsynced_writes = false;
   };
 
@@ -38,6 +40,11 @@ class BlockFiles {
   IoResult<File*> open_file(uint64_t index);
   IoResult<> read_file_part(uint64_t offset, std::span<char> output, ReadMode mode);
   void write_back_range(DataExtent range);
+  /// Notes a write that has extended a file. Hold `mutex_`.
+  void track_growth(DataExtent extent);
+  /// Allocates a part of the file and of the page cache ahead of a growing pool. Returns whether it
+  /// did. A virtual machine's first use of a page can cost the writer more than all its other work.
+  bool prepare_growth();
 
   std::filesystem::path path_;
   std::array<std::atomic<File*>, kMaxFileCount> files_{};  ///< Owned.
@@ -46,6 +53,11 @@ class BlockFiles {
   /// The kernel reports a writeback error once, to whichever call waits first.
   IoResult<> write_back_result_;
   std::mutex write_back_mutex_;  ///< Held from such a call until its error is recorded.
+
+  std::atomic<uint64_t> growth_end_offset_ = 0;  ///< Of the writes that have extended a file.
+  uint64_t growth_size_ = 0;
+  uint64_t prepared_end_offset_ = 0;
+  Worker growth_worker_;
 };
 
 }  // namespace rangefs
