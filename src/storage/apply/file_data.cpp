@@ -16,22 +16,17 @@ constexpr uint32_t kErasureStepLevel = 2;
 
 std::vector<VersionKey> FileData::list_versions(FileId file_id) const {
   std::vector<VersionKey> keys;
-  const Maps::Versions& versions = maps_.get_versions();
-  for (auto entry = versions.lower_bound({make_file_key(file_id), 0});
-       entry != versions.end() && entry->first.key.id == file_id; ++entry) {
-    keys.push_back(entry->first);
-  }
+  maps_.visit_versions(make_file_key(file_id),
+                       [&](const Maps::Entry& entry) { keys.push_back(entry.first); });
+  std::reverse(keys.begin(), keys.end());
   return keys;
 }
 
 std::vector<const BlockMap*> FileData::list_other_maps(const VersionKey& key) const {
   std::vector<const BlockMap*> maps;
-  if (key.is_current() && maps_.get_old_keys().empty()) return maps;
-  const Maps::Versions& versions = maps_.get_versions();
-  for (auto entry = std::make_reverse_iterator(versions.upper_bound({key.key}));
-       entry != versions.rend() && entry->first.key == key.key; ++entry) {
-    if (entry->first != key) maps.push_back(entry->second.value.get());
-  }
+  maps_.visit_versions(key.key, [&](const Maps::Entry& entry) {
+    if (entry.first != key) maps.push_back(entry.second.value.get());
+  });
   return maps;
 }
 
@@ -139,7 +134,7 @@ void FileData::apply_operation(const Operation& operation, LogPosition position)
   const FileId file_id = operation.key.id;
   if (operation.kind == OperationKind::kWrite) {
     write_range(file_id, open_edit(file_id, position), operation.offset, operation.bytes);
-  } else if (edits_.contains(file_id) || maps_.get_versions().contains({operation.key})) {
+  } else if (edits_.contains(file_id) || maps_.find_version(operation.key, kCurrentPosition)) {
     if (operation.get_end_offset() - operation.offset >= kMinDeferredReleaseSize) {
       defer_release(file_id, position);
     }
@@ -226,11 +221,11 @@ bool FileData::erase_queued_version() {
 
 void FileData::rewrite_version(const VersionKey& key,
                                absl::FunctionRef<void(BlockMap&, TreeEditor&)> edit) {
-  const auto [start_position, old_map] = maps_.get_versions().at(key);
-  const auto map = std::make_shared<BlockMap>(*old_map);
+  const Maps::Version& version = maps_.get_versions().at(key);
+  const auto map = std::make_shared<BlockMap>(*version.value);
   TreeEditor editor = make_editor(key, *map);
   edit(*map, editor);
-  maps_.put_version(key, {start_position, map});
+  maps_.put_version(key, {version.start_position, map});
   unpublished_file_ids_.insert(key.key.id);
 }
 

@@ -1,7 +1,9 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
 
 #include "storage/format.h"
 
@@ -45,8 +47,10 @@ class VersionTable {
   struct Version {
     LogPosition start_position = 0;
     Value value;
+    bool is_changed = false;  ///< Since the last checkpoint.
   };
-  using Versions = absl::btree_map<VersionKey, Version>;
+  /// Its iterators stay valid, so that a hash table can index the current versions.
+  using Versions = std::map<VersionKey, Version>;
   using Entry = typename Versions::value_type;
 
   /// The versions of one key are consecutive, oldest first.
@@ -58,53 +62,74 @@ class VersionTable {
            (position < entry.first.end_position || entry.first.is_current());
   }
 
-  /// Null if the key has no value at `position`. Valid until the next change.
+  /// Null if the key has no value at `position`. Valid until that version is erased.
   [[nodiscard]] const Entry* find_version(const MetadataKey& key, LogPosition position) const {
-    const auto entry = versions_.lower_bound({key, std::max(position, position + 1)});
+    const auto entry =
+        position == kCurrentPosition ? find_entry({key}) : versions_.upper_bound({key, position});
     const bool is_found =
         entry != versions_.end() && entry->first.key == key && is_visible(*entry, position);
     return is_found ? &*entry : nullptr;
   }
 
+  /// Visits the versions of `key`, newest first.
+  template <typename Visitor>
+  void visit_versions(const MetadataKey& key, const Visitor& visitor) const {
+    auto entry = find_entry({key});
+    if (entry != versions_.end()) {
+      visitor(*entry);
+      if (old_keys_.empty()) return;
+    } else {
+      entry = versions_.lower_bound({key});
+    }
+    while (entry != versions_.begin() && (--entry)->first.key == key) visitor(*entry);
+  }
+
   void put_version(const VersionKey& key, Version version) {
-    versions_.insert_or_assign(key, std::move(version));
-    changed_keys_.push_back(key);
-    if (!key.is_current()) old_keys_.insert(key);
+    Version& stored = insert_entry(key);
+    if (!stored.is_changed) changed_keys_.push_back(key);
+    stored = std::move(version);
+    stored.is_changed = true;
   }
 
   void erase_version(VersionKey key) {
-    versions_.erase(key);
-    changed_keys_.push_back(key);
-    old_keys_.erase(key);
+    const auto entry = find_entry(key);
+    if (entry == versions_.end()) return;
+    if (!entry->second.is_changed) changed_keys_.push_back(key);
+    versions_.erase(entry);
+    if (key.is_current()) {
+      current_entries_.erase(get_hash_key(key.key));
+    } else {
+      old_keys_.erase(key);
+    }
   }
 
   /// Before a mutation at `position` changes the key: keeps a copy of its current version if that
   /// is pinned. Returns the current version, or null.
   const Version* preserve_version(const MetadataKey& key, LogPosition position,
                                   const PinnedPositions& pins) {
-    const auto current = versions_.find({key});
+    const auto current = find_entry({key});
     if (current == versions_.end()) return nullptr;
-    if (!pins.needs_version({key, position}, current->second.start_position)) {
-      return &current->second;
+    if (pins.needs_version({key, position}, current->second.start_position)) {
+      put_version({key, position}, current->second);
     }
-    put_version({key, position}, current->second);
-    return &versions_.at({key});
+    return &current->second;
   }
 
   /// Encodes the versions that have changed since the previous call, or all.
   template <typename Encoder>
   void encode_checkpoint(XdrWriter& writer, bool is_full, const Encoder& encode) {
-    const auto encode_version = [&](const Entry& entry) {
-      writer(RecordKind::kVersion, entry.first, entry.second.start_position);
-      encode(entry.second.value);
+    const auto encode_version = [&](const VersionKey& key, Version& version) {
+      writer(RecordKind::kVersion, key, version.start_position);
+      encode(version.value);
+      version.is_changed = false;
     };
     if (is_full) {
-      for (const Entry& entry : versions_) encode_version(entry);
+      for (auto& [key, version] : versions_) encode_version(key, version);
     } else {
-      compact_changed_keys();
+      // A key that was erased and put again is listed twice, which is harmless.
       for (const VersionKey& key : changed_keys_) {
-        const auto entry = versions_.find(key);
-        entry == versions_.end() ? writer(RecordKind::kErasure, key) : encode_version(*entry);
+        const bool exists = find_entry(key) != versions_.end();
+        exists ? encode_version(key, insert_entry(key)) : writer(RecordKind::kErasure, key);
       }
     }
     changed_keys_.clear();
@@ -120,22 +145,38 @@ class VersionTable {
         continue;
       }
       const auto start_position = reader.read_value<LogPosition>();
-      versions_.insert_or_assign(versions_.end(), key, Version{start_position, decode()});
-      if (!key.is_current()) old_keys_.insert(key);
+      insert_entry(key) = {start_position, decode()};
     }
     changed_keys_.clear();
   }
 
  private:
   enum class RecordKind : uint32_t { kEnd, kVersion, kErasure };
+  using HashKey = std::tuple<MetadataTable, uint64_t, uint64_t>;
 
-  void compact_changed_keys() {
-    std::sort(changed_keys_.begin(), changed_keys_.end());
-    changed_keys_.erase(std::unique(changed_keys_.begin(), changed_keys_.end()),
-                        changed_keys_.end());
+  static HashKey get_hash_key(const MetadataKey& key) { return {key.table, key.id, key.child_id}; }
+
+  [[nodiscard]] typename Versions::const_iterator find_entry(const VersionKey& key) const {
+    if (!key.is_current()) return versions_.find(key);
+    const auto current = current_entries_.find(get_hash_key(key.key));
+    return current != current_entries_.end() ? typename Versions::const_iterator{current->second}
+                                             : versions_.end();
+  }
+
+  /// The version, which is empty if it is new.
+  Version& insert_entry(const VersionKey& key) {
+    if (!key.is_current()) {
+      old_keys_.insert(key);
+      // The newest old version precedes the current one.
+      return versions_.try_emplace(find_entry({key.key}), key)->second;
+    }
+    const auto [current, is_new] = current_entries_.try_emplace(get_hash_key(key.key));
+    if (is_new) current->second = versions_.try_emplace(versions_.end(), key);
+    return current->second->second;
   }
 
   Versions versions_;
+  absl::flat_hash_map<HashKey, typename Versions::iterator> current_entries_;
   absl::btree_set<VersionKey> old_keys_;  ///< Of the versions that are not current.
   std::vector<VersionKey> changed_keys_;
 };

@@ -44,13 +44,16 @@ void TreeEditor::grow_tree(uint64_t end_index) {
 void TreeEditor::put_entries(std::span<const BlockEntry> entries) {
   std::vector<BlockEntry> merged_entries;
   merged_entries.reserve(entries.size() + map_.recent_entries.size());
-  std::set_union(
-      entries.begin(), entries.end(), map_.recent_entries.begin(), map_.recent_entries.end(),
-      std::back_inserter(merged_entries),
-      [](const BlockEntry& left, const BlockEntry& right) { return left.index < right.index; });
-  const BlockMap old_map{map_.root_level, map_.root,
-                         std::exchange(map_.recent_entries, std::move(merged_entries))};
-  release_unshared_blocks(writer_, old_map, kept_maps_);
+  const auto has_lower_index = [](const BlockEntry& left, const BlockEntry& right) {
+    return left.index < right.index;
+  };
+  std::set_union(entries.begin(), entries.end(), map_.recent_entries.begin(),
+                 map_.recent_entries.end(), std::back_inserter(merged_entries), has_lower_index);
+  BlockMap old_map{map_.root_level, map_.root};
+  std::set_intersection(map_.recent_entries.begin(), map_.recent_entries.end(), entries.begin(),
+                        entries.end(), std::back_inserter(old_map.recent_entries), has_lower_index);
+  map_.recent_entries = std::move(merged_entries);
+  if (!old_map.recent_entries.empty()) release_unshared_blocks(writer_, old_map, kept_maps_);
   if (map_.recent_entries.size() > BlockMap::kMaxRecentCount) merge_recent_entries();
 }
 

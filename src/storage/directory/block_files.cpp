@@ -125,8 +125,8 @@ void BlockFiles::track_growth(DataExtent extent) {
 bool BlockFiles::prepare_growth() {
   const uint64_t end_offset = growth_end_offset_;
   // A writer that has caught up allocates the next step itself, in parallel.
-  const uint64_t offset =
-      std::max(prepared_end_offset_, (end_offset / kPreparationStepSize + 2) * kPreparationStepSize);
+  const uint64_t offset = std::max(prepared_end_offset_,
+                                   (end_offset / kPreparationStepSize + 2) * kPreparationStepSize);
   const File* file = find_file(offset);
   if (offset >= end_offset + kPreparedSize || file == nullptr) return false;
   prepared_end_offset_ = offset + kPreparationStepSize;

@@ -217,15 +217,10 @@ bool StorePipeline::run_scrub_step() {
 
 IoResult<> StorePipeline::scrub_data(absl::FunctionRef<void(uint64_t byte_count)> on_progress) {
   RANGEFS_RETURN_IF_ERROR(wait_until_applied());
-  Scrubber scrubber{applied_, repairer_};
-  scrubber.begin_scrub(0);
-  while (const auto byte_count = scrubber.scrub_blocks()) {
-    scrubbed_bytes_ += *byte_count;
-    on_progress(*byte_count);
-  }
-  scrubber.begin_recheck(true);
-  while (scrubber.recheck_damage()) {
-  }
+  scrub_all_files(applied_, repairer_, [&](uint64_t byte_count) {
+    scrubbed_bytes_ += byte_count;
+    on_progress(byte_count);
+  });
   return {};
 }
 

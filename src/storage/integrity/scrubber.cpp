@@ -1,5 +1,7 @@
 #include "storage/integrity/scrubber.h"
 
+#include <thread>
+
 #include "storage/blocks/block_release.h"
 
 namespace rangefs {
@@ -60,6 +62,34 @@ std::optional<uint64_t> Scrubber::recheck_damage() {
     recheck_index_.reset();
   }
   return check.block_count * kBlockSize;
+}
+
+void scrub_all_files(AppliedState& state, Repairer& repairer,
+                     absl::FunctionRef<void(uint64_t byte_count)> on_progress) {
+  constexpr size_t kThreadCount = 32;
+  std::mutex mutex;
+  FileId next_file_id = 0;
+  const auto scrub_files = [&] {
+    Scrubber scrubber{state, repairer};
+    std::unique_lock lock{mutex};
+    for (scrubber.begin_scrub(next_file_id); const FileId file_id = scrubber.get_file_id();
+         scrubber.begin_scrub(next_file_id)) {
+      next_file_id = file_id + 1;
+      while (scrubber.get_file_id() == file_id) {
+        lock.unlock();
+        const uint64_t byte_count = scrubber.scrub_blocks().value_or(0);
+        lock.lock();
+        on_progress(byte_count);
+      }
+    }
+  };
+  std::vector<std::jthread> threads;
+  while (threads.size() < kThreadCount) threads.emplace_back(scrub_files);
+  threads.clear();
+  Scrubber scrubber{state, repairer};
+  scrubber.begin_recheck(true);
+  while (scrubber.recheck_damage()) {
+  }
 }
 
 IoResult<std::vector<std::string>> check_allocation(AppliedState& state) {

@@ -42,6 +42,11 @@ class Scrubber {
   BlockRange remaining_range_;
 };
 
+/// See `LogStore::scrub_data`. Reads many files at once; `on_progress` runs on one thread at a
+/// time.
+void scrub_all_files(AppliedState& state, Repairer& repairer,
+                     absl::FunctionRef<void(uint64_t byte_count)> on_progress);
+
 /// See `LogStore::check_allocation`. Locks the state.
 IoResult<std::vector<std::string>> check_allocation(AppliedState& state);
 

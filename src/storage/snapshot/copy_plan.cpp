@@ -48,9 +48,10 @@ std::vector<CopyPlan::OwnVersion> CopyPlan::list_own_versions(FileId file_id) co
   std::vector<OwnVersion> versions;
   const std::lock_guard lock{state_.mutex};
   for (const VersionKey& key : state_.files.list_versions(file_id)) {
-    const auto& [start_position, map] = state_.files.get_maps().get_versions().at(key);
-    if (has_version(key, start_position)) {
-      versions.push_back({start_position, key.end_position, map->tracked_position});
+    const auto& version = state_.files.get_maps().get_versions().at(key);
+    if (has_version(key, version.start_position)) {
+      versions.push_back(
+          {version.start_position, key.end_position, version.value->tracked_position});
     }
   }
   return versions;
