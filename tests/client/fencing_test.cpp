@@ -1,5 +1,7 @@
 // What a client may still do after it was cut off, or asleep, for longer than its lease.
 
+#include <thread>
+
 #include "client/client_fixture.h"
 #include "support/tcp_proxy.h"
 
@@ -98,6 +100,26 @@ TEST_F(FencingTest, SuspendedClientDelaysNobodyAndKeepsItsLocks) {
   EXPECT_TRUE(write_text(ledger_, 0, "awake"));
   EXPECT_FALSE(shared.lock(make_try_lock(get_record(0))));
   EXPECT_TRUE(open_file(laptop_, "opened awake").is_delegated());
+}
+
+TEST_F(FencingTest, OpenOfASuspendedClientPreventsNoDelegation) {
+  get_value(ledger_.lock({get_record(0)}));
+  get_value(laptop_.prepare_for_suspend(kTestTimeout));
+  proxy_.hold_traffic();
+  Client& clerk = connect_client();
+  File notes = open_file(clerk, "notes");
+  ASSERT_TRUE(wait_until([&] {
+    get_value(notes.close());
+    std::this_thread::sleep_for(1200ms);  // A close beside another holder starts a hold-off of 1 s.
+    notes = open_file(clerk, "notes");
+    return notes.is_delegated();
+  }));
+  get_value(notes.lock({get_record(0)}));
+
+  proxy_.release_traffic();
+  laptop_.resume();
+  EXPECT_EQ(get_error_code(notes_.lock(make_try_lock(get_record(0)))), ErrorCode::kWouldBlock);
+  EXPECT_TRUE(write_text(ledger_, 0, "awake"));
 }
 
 TEST_F(FencingTest, PreparationForSuspendTimesOutWithoutAServer) {
