@@ -7,8 +7,10 @@ namespace {
 
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
 constexpr uint64_t kSeedCount = 200;
+constexpr bool kChecksCoverage = false;  // A rare situation can be absent from so few seeds.
 #else
 constexpr uint64_t kSeedCount = 2000;
+constexpr bool kChecksCoverage = true;
 #endif
 
 /// Runs the seeds, and requires that each of the situations occurred in one of them.
@@ -21,6 +23,7 @@ void check_schedules(bool is_group, uint64_t seed_count,
                                     << (is_group ? " --group" : "");
     for (const auto& [name, count] : result.counters) totals[name] += count;
   }
+  if (!kChecksCoverage) return;
   for (const char* situation : expected_situations) EXPECT_GT(totals[situation], 0) << situation;
 }
 
