@@ -152,9 +152,9 @@ class FileSystem {
   static void resend_failed_changes(Inode& inode, const std::shared_ptr<CompletionGroup>& group);
 
   // revalidation.cpp
-  /// Brings the kernel's copies of sizes and pages up to date after a lock on `inode` was granted.
+  /// Brings the kernel's copies of sizes and pages up to date after a lock on `range` of `inode`.
   void revalidate_files(fuse_req_t request, Inode& inode, OpenHandle& handle,
-                        const client::VersionedGrant& grant);
+                        client::Range range, const client::VersionedGrant& grant);
   void revalidate_file(pid_t thread_id, Inode& inode, client::FileVersion version,
                        const std::shared_ptr<CompletionGroup>& group);
 

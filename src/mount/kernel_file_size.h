@@ -56,6 +56,11 @@ class KernelFileSize {
     const std::lock_guard lock(mutex_);
     return minimum_ == size && maximum_ == size && refresh_count_ == 0;
   }
+  /// Whether the kernel's size can be at least `offset` and below `end_offset`.
+  [[nodiscard]] bool may_be_within(uint64_t offset, uint64_t end_offset) const {
+    const std::lock_guard lock(mutex_);
+    return offset <= maximum_ && minimum_ < end_offset;
+  }
   /// Whether the kernel can have chosen `offset` for an append that is in flight.
   [[nodiscard]] bool may_be_append_offset(uint64_t offset) const {
     const std::lock_guard lock(mutex_);

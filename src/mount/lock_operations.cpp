@@ -70,14 +70,14 @@ void FileSystem::acquire_lock(fuse_req_t request, Inode* inode, OpenHandle& hand
   const auto file_handle = reinterpret_cast<uint64_t>(&handle);
   fence_.record_lock_request(file_handle, file, lock.owner);
   const auto reply = [=, this, &handle,
-                      owner = lock.owner](const client::Result<client::VersionedGrant>& result) {
+                      owner = lock.owner, range = lock.range](const client::Result<client::VersionedGrant>& result) {
     interrupts_.finish_request(ticket);
     --handle.pending_lock_count;
     if (result && fence_.release_if_revoked(file_handle, owner)) {
       return static_cast<void>(fuse_reply_err(ticket.request, EIO));
     }
     if (result && inode != nullptr)
-      return revalidate_files(ticket.request, *inode, handle, *result);
+      return revalidate_files(ticket.request, *inode, handle, range, *result);
     fuse_reply_err(ticket.request, result ? 0 : client::get_errno(result.error()));
   };
   interrupts_.set_request_id(ticket, file.lock_and_get_version_async(lock, reply));

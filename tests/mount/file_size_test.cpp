@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <sys/uio.h>
 
@@ -57,6 +58,26 @@ TEST_F(FileSizeTest, AppendUnderALockFindsTheEndAndReportsItsOffset) {
       EXPECT_EQ(lseek(file.get(), 0, SEEK_CUR), contents.size() + 1);
       EXPECT_EQ(read_text_file(other_path_), contents + "!");
     }
+  }
+}
+
+TEST_F(FileSizeTest, LocalGrantInARangeShowsAnAppendWithoutALock) {
+  const UniqueFd file = open_ledger(O_RDONLY);
+  const UniqueFd other(open(other_path_.c_str(), O_RDWR | O_APPEND | O_CLOEXEC));
+  const UniqueFd copy(memfd_create("copy", MFD_CLOEXEC));
+  // Readers that lock are given shared ranges, and an append recalls none.
+  ASSERT_EQ(flock(other.get(), LOCK_SH), 0);
+  for (int round = 1; round <= 3; ++round) {
+    for (int index = 0; index < 300; ++index) {
+      ASSERT_EQ(flock(file.get(), LOCK_UN), 0);
+      ASSERT_EQ(flock(file.get(), LOCK_SH), 0);
+    }
+    ASSERT_EQ(flock(file.get(), LOCK_UN), 0);
+    ASSERT_EQ(write(other.get(), "abc", 3), 3);
+    ASSERT_EQ(flock(file.get(), LOCK_SH), 0);
+    off_t offset = 0;
+    EXPECT_EQ(sendfile(copy.get(), file.get(), &offset, 100), 4 + 3 * round);
+    std::this_thread::sleep_for(std::chrono::milliseconds{150});
   }
 }
 
