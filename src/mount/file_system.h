@@ -153,8 +153,8 @@ class FileSystem {
 
   // revalidation.cpp
   /// Brings the kernel's copies of sizes and pages up to date after a lock on `range` of `inode`.
-  void revalidate_files(fuse_req_t request, Inode& inode, OpenHandle& handle,
-                        client::Range range, const client::VersionedGrant& grant);
+  void revalidate_files(fuse_req_t request, Inode& inode, OpenHandle& handle, client::Range range,
+                        const client::VersionedGrant& grant);
   void revalidate_file(pid_t thread_id, Inode& inode, client::FileVersion version,
                        const std::shared_ptr<CompletionGroup>& group);
 

@@ -69,8 +69,8 @@ void FileSystem::acquire_lock(fuse_req_t request, Inode* inode, OpenHandle& hand
   ++handle.pending_lock_count;
   const auto file_handle = reinterpret_cast<uint64_t>(&handle);
   fence_.record_lock_request(file_handle, file, lock.owner);
-  const auto reply = [=, this, &handle,
-                      owner = lock.owner, range = lock.range](const client::Result<client::VersionedGrant>& result) {
+  const auto reply = [=, this, &handle, owner = lock.owner,
+                      range = lock.range](const client::Result<client::VersionedGrant>& result) {
     interrupts_.finish_request(ticket);
     --handle.pending_lock_count;
     if (result && fence_.release_if_revoked(file_handle, owner)) {

@@ -31,9 +31,11 @@ void FileSystem::revalidate_files(fuse_req_t request, Inode& inode, OpenHandle& 
   const uint64_t serial = handle.file.get_delegation_serial();
   // Another client can extend the file without recalling a range.
   const bool may_have_new_end =
-      !handle.file.is_delegated() && (range.length == client::kToEndOfFile ||
-                                      inode.kernel_size.may_be_within(range.offset, range.offset + range.length));
-  if (grant.grantor == client::Grantor::kLocal && serial == handle.validated_serial && !may_have_new_end) {
+      !handle.file.is_delegated() &&
+      (range.length == client::kToEndOfFile ||
+       inode.kernel_size.may_be_within(range.offset, range.offset + range.length));
+  if (grant.grantor == client::Grantor::kLocal && serial == handle.validated_serial &&
+      !may_have_new_end) {
     return reply_status(request, {});
   }
   const pid_t thread_id = fuse_req_ctx(request)->pid;

@@ -157,6 +157,9 @@ class PosixFileSystem:
     def rename_path(self, source, target):
         os.rename(self.root / source, self.root / target)
 
+    def is_same_file(self, first, second):
+        return os.path.samefile(self.root / first, self.root / second)
+
     def link_path(self, source, target):
         os.link(self.root / source, self.root / target)
 

@@ -199,7 +199,7 @@ class Program:
             else:
                 self.write_range(agent, slot, method, offset, length)
 
-        self.run_locked(agent, slot, access_mapping, self.choose([(0, 0), (offset, length)]))
+        self.run_locked(agent, slot, access_mapping, self.choose([(0, 0), (offset, 0)]))
 
     def allocate_range(self, agent):
         slot = self.draw_slot(agent, OpenFile.may_write)
@@ -262,7 +262,12 @@ class Program:
         ]
         if not agent.is_library:
             calls.append(("link_path", self.choose(NAMES), self.choose(NAMES)))
-        self.run_call(agent, *self.choose(calls))
+        name, *arguments = self.choose(calls)
+        # The kernel permits a rename that does nothing, while the server checks permissions first.
+        if agent.is_library and name == "rename_path":
+            if agent.run_call(("is_same_file", *arguments), is_reference=True) is True:
+                return
+        self.run_call(agent, name, *arguments)
 
     def query_names(self, agent):
         path = self.choose(LEDGERS + NAMES + DIRECTORIES)
