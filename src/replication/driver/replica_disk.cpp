@@ -83,7 +83,7 @@ DiskState ReplicaDisk::get_state() const {
     const LogPosition position = store_->get_last_position();
     state.tail = {get_epoch(position), position};
     state.is_promoted = is_promoted_;
-    state.is_out_of_space = store_->get_statistics().is_out_of_space;
+    state.is_out_of_space = store_->get_space_usage().available_bytes == 0;
     state.is_standalone = !has_joined_ && !state.is_empty();
   }
   return state;
@@ -120,11 +120,12 @@ IoResult<> ReplicaDisk::reopen_store() {
     }
   }
   is_store_unusable_ = !store;
+  // Without the mutex, which a running source takes.
+  if (store) (*store)->set_repair_source(repair_source_);
   const std::lock_guard lock(mutex_);
   state_ = {.is_ready = true, .disk_id = state_.disk_id};
   if (store) {
     store_ = std::move(*store);
-    store_->set_repair_source(repair_source_);
     slot_.attach_store(*store_);
     state_.store_id = absl::BytesToHexString(std::string{view_bytes(store_->get_store_id())});
   }
