@@ -1,4 +1,5 @@
 #include "state/protocol_fixture.h"
+#include "wire/process_types.h"
 
 namespace rangefs::nfs {
 namespace {
@@ -68,6 +69,19 @@ TEST_F(SessionTest, StableWriteIsAnsweredOnlyWhenDurable) {
   EXPECT_FALSE(client.has_reply(xid));
   is_disk_stalled = false;
   EXPECT_EQ(client.get_reply(xid).status, Status::kOk);
+}
+
+TEST_F(SessionTest, AWriteThatAnotherServerGuardsIsReadOnlyOnceItIsDurable) {
+  TestClient& writer = add_client("writer");
+  TestClient& reader = add_client("reader");
+  const OpenFile file = writer.open_file("ledger", kShareBoth | kWantNoDelegation);
+  const PutFhArgs put_file{file.filehandle};
+  is_disk_stalled = true;
+  writer.send_request(SetDeadlineArgs{INT64_MAX / 2}, put_file, WriteArgs{.data = "x"});
+  const uint32_t xid = reader.send_request(put_file, ReadArgs{.count = 1});
+  EXPECT_FALSE(reader.has_reply(xid));
+  is_disk_stalled = false;
+  EXPECT_EQ(reader.get_reply(xid).status, Status::kOk);
 }
 
 TEST_F(SessionTest, BoundsTheBytesOfWaitingRequests) {

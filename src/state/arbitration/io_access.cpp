@@ -52,8 +52,9 @@ Status wait_for_io_conflicts(Compound& compound, FileState& file, const FileMeta
 Status authorize_io(Compound& compound, FileState& file, const FileMetadata& metadata,
                     const nfs::Stateid& stateid, uint32_t access, LockRange range) {
   RANGEFS_RETURN_IF_ERROR(check_regular_file(metadata.type));
-  if (access == nfs::kShareWrite && compound.context->now >= compound.write_deadline) {
-    return Status::kDelay;
+  if (access == nfs::kShareWrite && compound.write_deadline != TimePoint::max()) {
+    if (compound.context->now >= compound.write_deadline) return Status::kDelay;
+    file.has_remotely_guarded_write = true;
   }
   if (stateid == nfs::kAnonymousStateid || stateid == nfs::kBypassStateid) {
     RANGEFS_RETURN_IF_ERROR(check_io_permissions(compound.caller, metadata, access));

@@ -119,6 +119,8 @@ struct FileState {
 
   SerialMap<std::unique_ptr<Holder>, 2> holders;  ///< By client serial.
   LogPosition release_position = 0;  ///< Of the last recovery record that a holder released.
+  /// A write has had a deadline, so a lock on another server may have guarded it.
+  bool has_remotely_guarded_write = false;
   size_t denying_open_count = 0;
   size_t grace_count = 0;  ///< Unresolved Recovery objects that name this file.
 

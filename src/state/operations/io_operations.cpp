@@ -25,6 +25,15 @@ bool admit_unstable_write(const Compound& compound, FileState& file, LockRange r
   return true;
 }
 
+/// Whether a READ must not return a write that a crash could still undo.
+bool needs_durable_data(const Compound& compound, const FileState& file) {
+  // The server with the lock releases a dead writer's lock without waiting for this server's log.
+  if (file.has_remotely_guarded_write) return true;
+  // A write past the end recalls no range, and no list of changes would remove it from the cache.
+  const Delegation* own = file.delegations.find_delegation(compound.get_client());
+  return own != nullptr && own->kind == DelegationKind::kRanges;
+}
+
 Status store_data(Compound& compound, FileId file_id, uint64_t offset, std::string_view data,
                   bool is_stable) {
   Store& store = compound.get_store();
@@ -109,10 +118,7 @@ Status execute_operation(Compound& compound, const nfs::ReadArgs& args) {
     outcome = *result;
     forget_extents(compound, *file, {args.offset, args.offset + outcome.byte_count});
   }
-  // A write past the end recalls no range, so its holder can read it before it is durable. If a
-  // crash undid it, no list of changes would remove it from the holder's cache.
-  if (const Delegation* own = file->delegations.find_delegation(compound.get_client());
-      own != nullptr && own->kind == DelegationKind::kRanges) {
+  if (needs_durable_data(compound, *file)) {
     compound.require_durable(std::min(metadata.change, store.get_last_position()));
   }
   reply.truncate(header_offset + 8 + outcome.byte_count);

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "wire/call_types.h"
+#include "wire/extensions.h"
+#include "wire/process_types.h"
 #include "wire/range_types.h"
 
 namespace rangefs::simulation {
@@ -69,6 +71,8 @@ std::optional<std::string> describe_operation(Op operation, XdrReader& reader) {
     case Op::kPutFh: return skip(PutFhArgs{}, "PUTFH");
     case Op::kPutRootFh: return "PUTROOTFH";
     case Op::kReclaimComplete: return skip(ReclaimCompleteArgs{}, "RECLAIM_COMPLETE");
+    case Op::kSetDeadline: return skip(SetDeadlineArgs{}, "SET_DEADLINE");
+    case Op::kExtensions: return skip(ExtensionsArgs{}, "EXTENSIONS");
     case Op::kTagCall: return skip(TagCallArgs{}, "TAG_CALL");
     case Op::kTestStateid: return skip(TestStateidArgs{}, "TEST_STATEID");
     case Op::kWantDelegation: return skip(WantDelegationArgs{}, "WANT_DELEGATION");
