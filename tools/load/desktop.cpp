@@ -62,6 +62,8 @@ class Desktop {
     const auto& desktops = workload_.desktops;
     if (desktops.locks_per_second == 0) return;
     const Duration period = convert_from_seconds(desktops.burst / desktops.locks_per_second);
+    // With --start-at, the wait for the start can be long, and its probes belong to no operation.
+    worker_.wait_for_arrival({});
     message_count_ = worker_.get_message_count();
     for (Duration time = convert_from_seconds(convert_to_seconds(period) * random_.draw_fraction());
          time < workload_.duration; time += period) {
