@@ -96,6 +96,10 @@ void Application::run_step() {
     if (data_file_.reference && scheduler_.draw_percent(50)) return close_file(data_file_);
     return has_locks() && owner_.id != 0 ? unlock_all() : close_file(lock_file_);
   }
+  // A data file that is open only around a transaction is usually delegated to the lock's holder.
+  if (has_data_file() && parameters_.opens_data_files_briefly && !has_locks()) {
+    return record_file.reference ? close_file(record_file) : lock_random_range(draw_range(), 90);
+  }
   if (!record_file.reference) return open_data_file();
   if (record_file.is_lost) return close_file(record_file);
   if (parameters_.features[kUnlockedAccess]) {

@@ -21,6 +21,19 @@ void ClientHost::start_process() {
   for (ClientConnection& connection : connections_) connection.reconnect();
 }
 
+void ClientHost::kill_process(Duration duration) {
+  const Time now = scheduler_.get_time();
+  fault_end_ = std::max(fault_end_, now + duration + 1s);
+  scheduler_.trace("fault: {} is killed for {}", host_.get_name(), duration);
+  handle_kill();
+  host_.end_process();
+  for (size_t index = 0; index < connections_.size(); ++index) {
+    world_.oracle.permit_revocation(client_index_, index, now);
+    connections_[index].forget_link();
+  }
+  host_.schedule(duration, [this] { start_process(); });
+}
+
 void ClientHost::inject_fault(Duration duration) {
   const Time now = scheduler_.get_time();
   fault_end_ = std::max(fault_end_, now + duration + 1s);
@@ -46,14 +59,7 @@ void ClientHost::inject_fault(Duration duration) {
       host_.block_input(duration);
       break;
     case 4:
-      scheduler_.trace("fault: {} is killed for {}", name, duration);
-      handle_kill();
-      host_.end_process();
-      for (size_t index = 0; index < connections_.size(); ++index) {
-        world_.oracle.permit_revocation(client_index_, index, now);
-        connections_[index].forget_link();
-      }
-      host_.schedule(duration, [this] { start_process(); });
+      kill_process(duration);
       break;
     case 5:
       scheduler_.trace("fault: callbacks to {} are delayed for {}", name, duration);

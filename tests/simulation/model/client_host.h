@@ -11,6 +11,8 @@ class ClientHost {
   virtual ~ClientHost() = default;
 
   void start_process();
+  /// The next process starts after `duration`.
+  void kill_process(Duration duration);
   /// Injects one random fault, whose cause ends after `duration`.
   void inject_fault(Duration duration);
   /// Describes the unfinished work. Empty once the process has released all its state.

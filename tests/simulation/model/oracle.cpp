@@ -88,7 +88,8 @@ void Oracle::check_exclusion(Holder& holder) {
 
 void Oracle::fence_previous_writes(const Holder& holder) {
   const size_t data_file_index = parameters_.files[holder.file_index].data_file_index;
-  const Volume& volume = volumes_[parameters_.files[data_file_index].volume_index];
+  const size_t volume_index = parameters_.files[data_file_index].volume_index;
+  const Volume& volume = volumes_[volume_index];
   auto& records = files_[data_file_index];
   for (size_t index = 0; index < kRecordCount; ++index) {
     if (holder.modes[index] == Mode::kUnlocked) continue;
@@ -97,8 +98,9 @@ void Oracle::fence_previous_writes(const Holder& holder) {
       write.end_step = std::min(write.end_step, advance_step());
       // The lock has passed to another client, so no later crash may undo the write.
       if (write.client_index != holder.client_index && write.acknowledgement_step < step_ &&
-          !may_be_lost(write, volume, step_)) {
+          !write.is_stable() && !may_be_lost(write, volume, step_)) {
         write.mark_stable(step_);
+        on_uncommitted_handoff(write.client_index, volume_index);
       }
     }
   }

@@ -98,6 +98,9 @@ class Oracle {
   void permit_revocation(size_t client_index, size_t volume_index, Time time);
   void record_server_start(size_t volume_index);
 
+  /// Called when a lock passes on while the oracle knows of no commit of a write under it.
+  std::function<void(size_t client_index, size_t volume_index)> on_uncommitted_handoff;
+
  private:
   struct Volume {
     Time start_time{};

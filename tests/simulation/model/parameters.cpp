@@ -48,6 +48,7 @@ Parameters draw_parameters(Scheduler& scheduler, bool is_group, FeatureSet allow
       .request_fault_permille = scheduler.draw_choice<size_t>({0, 5, 30}),
       .sharing = scheduler.draw_choice({Sharing::kUniform, Sharing::kUniform, Sharing::kVisitors,
                                         Sharing::kVisitors, Sharing::kReaders}),
+      .opens_data_files_briefly = scheduler.draw_percent(40),
       .has_range_delegations = scheduler.draw_percent(90),
       .has_server_wide_grace = scheduler.draw_percent(5),
       .is_group = is_group};

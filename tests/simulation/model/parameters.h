@@ -51,6 +51,7 @@ struct Parameters {
   size_t close_percent = 0;
   size_t request_fault_permille = 0;
   Sharing sharing = Sharing::kUniform;
+  bool opens_data_files_briefly = false;
   bool has_range_delegations = true;
   bool has_server_wide_grace = false;
   bool is_group = false;  ///< Volume 0 has three replicas.

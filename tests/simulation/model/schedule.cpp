@@ -23,6 +23,10 @@ class Schedule {
                             if (are_faults_enabled_) inject_fault();
                           });
     };
+    world_.oracle.on_uncommitted_handoff = [this](size_t client_index, size_t volume_index) {
+      if (scheduler_.draw_index(1000) >= 3 * world_.parameters.request_fault_permille) return;
+      scheduler_.schedule({}, [=, this] { lose_unstable_writes(client_index, volume_index); });
+    };
     services_.push_back(parameters.is_group ? make_group(world_) : make_single_server(world_, 0));
     if (parameters.features[kSecondVolume]) services_.push_back(make_single_server(world_, 1));
     while (clients_.size() < parameters.library_client_count) {
@@ -83,6 +87,16 @@ class Schedule {
       inject_fault();
       schedule_fault();
     });
+  }
+
+  /// Only the failure of both the server and the writer shows whether a write was stable.
+  void lose_unstable_writes(size_t client_index, size_t volume_index) {
+    if (!are_faults_enabled_) return;
+    const Duration duration = scheduler_.draw_skewed_duration(1s);
+    fault_end_ = std::max(fault_end_, scheduler_.get_time() + duration);
+    world_.server_fault_end = std::max(world_.server_fault_end, fault_end_ + get_recovery_time());
+    services_[volume_index]->cut_all_power(duration);
+    clients_[client_index]->kill_process(duration);
   }
 
   void inject_fault() {
