@@ -147,18 +147,21 @@ void AppliedState::unpin_position(LogPosition position, bool is_snapshot) {
   next_row_key_ = next_map_key_ = VersionKey{};
 }
 
-IoResult<AppliedState::Checkpoint> AppliedState::encode_checkpoint(bool may_compact) {
-  RANGEFS_RETURN_IF_ERROR(publish_changes());
+IoResult<AppliedState::Checkpoint> AppliedState::encode_checkpoint(
+    bool may_compact, absl::FunctionRef<void(LogAnchor&)> update_anchor) {
   const uint64_t max_stored_bytes =
       std::max(kMinCompactionBytes, kMaxRecordAmplification * counters.full_record_bytes);
   Checkpoint checkpoint{.is_full = stored_record_bytes_ == 0 ||
-                                   (may_compact && stored_record_bytes_ >= max_stored_bytes),
-                        .anchor = header.anchor};
+                                   (may_compact && stored_record_bytes_ >= max_stored_bytes)};
   XdrWriter& record = checkpoint.record;
-  // Growing by doubling would copy the record, and touch twice its memory.
-  record.extend((checkpoint.is_full ? counters.full_record_bytes.load() : last_record_bytes_) / 8 *
-                9);
+  // The record's page faults would otherwise delay the apply thread.
+  record.extend(last_record_bytes_ / 4 * 5 + (checkpoint.is_full ? counters.full_record_bytes.load() : 0));
   record.truncate(0);
+
+  const std::lock_guard lock{mutex};
+  RANGEFS_RETURN_IF_ERROR(publish_changes());
+  update_anchor(header.anchor);
+  checkpoint.anchor = header.anchor;
   auto damage_entries = damage.list_entries();
   damage_entries.resize(std::min(damage_entries.size(), kMaxStoredDamageCount));
   record(header, damage_entries);
@@ -189,9 +192,7 @@ IoResult<> AppliedState::commit_checkpoint(const Checkpoint& checkpoint) {
 }
 
 IoResult<> AppliedState::write_checkpoint() {
-  std::unique_lock lock{mutex};
-  const auto checkpoint = encode_checkpoint(true);
-  lock.unlock();
+  const auto checkpoint = encode_checkpoint(true, [](LogAnchor&) {});
   RANGEFS_RETURN_IF_ERROR(checkpoint);
   RANGEFS_RETURN_IF_ERROR(disk.sync_blocks());
   return commit_checkpoint(*checkpoint);

@@ -69,12 +69,15 @@ class AppliedState {
   /// Call without `mutex`.
   void unpin_position(LogPosition position, bool is_snapshot);
 
+  // Checkpoints. Call these without `mutex`, on one thread at a time.
+
   /// Encodes the changes since the previous checkpoint, or everything if those have piled up and
   /// `may_compact`. `commit_checkpoint` must succeed before the next call.
-  IoResult<Checkpoint> encode_checkpoint(bool may_compact);
-  /// Call without `mutex`, after `Disk::sync_blocks`. After a failure it can be called again.
+  IoResult<Checkpoint> encode_checkpoint(bool may_compact,
+                                         absl::FunctionRef<void(LogAnchor&)> update_anchor);
+  /// Call after `Disk::sync_blocks`. After a failure it can be called again.
   IoResult<> commit_checkpoint(const Checkpoint& checkpoint);
-  /// Encodes, syncs and commits. Call without `mutex`.
+  /// Encodes, syncs and commits.
   IoResult<> write_checkpoint();
 
   /// Runs `read` on the version of a file at `position`, and again if it fails because the blocks

@@ -108,15 +108,12 @@ void Checkpointer::write_back_blocks() {
 
 IoResult<> Checkpointer::prepare_checkpoint() {
   write_back_blocks();
-  {
-    const std::lock_guard lock{state_.mutex};
-    LogAnchor& anchor = state_.header.anchor;
+  const bool may_compact = space_.get_unallocated_bytes() > 2 * state_.counters.full_record_bytes;
+  auto checkpoint = state_.encode_checkpoint(may_compact, [&](LogAnchor& anchor) {
     anchor.log_bytes = log_.get_file().get_checkpoint_capacity(anchor.log_offset);
-    auto checkpoint = state_.encode_checkpoint(space_.get_unallocated_bytes() >
-                                               2 * state_.counters.full_record_bytes);
-    RANGEFS_RETURN_IF_ERROR(checkpoint);
-    pending_checkpoint_ = std::move(*checkpoint);
-  }
+  });
+  RANGEFS_RETURN_IF_ERROR(checkpoint);
+  pending_checkpoint_ = std::move(*checkpoint);
   is_committing_ = true;
   update_write_limit();
   if (const auto synced = state_.disk.sync_blocks(); !synced) log_.report_failure(synced.error());

@@ -25,7 +25,8 @@ class LogBufferPool : public std::enable_shared_from_this<LogBufferPool> {
   std::shared_ptr<char> take_buffer();
 
  private:
-  static constexpr size_t kMaxSpareCount = 4;
+  /// Enough for the pause of the apply thread at a checkpoint.
+  static constexpr size_t kMaxSpareCount = 12;
 
   size_t buffer_size_;
   std::mutex mutex_;
