@@ -155,7 +155,8 @@ IoResult<AppliedState::Checkpoint> AppliedState::encode_checkpoint(
                                    (may_compact && stored_record_bytes_ >= max_stored_bytes)};
   XdrWriter& record = checkpoint.record;
   // The record's page faults would otherwise delay the apply thread.
-  record.extend(last_record_bytes_ / 4 * 5 + (checkpoint.is_full ? counters.full_record_bytes.load() : 0));
+  record.extend(last_record_bytes_ / 4 * 5 +
+                (checkpoint.is_full ? counters.full_record_bytes.load() : 0));
   record.truncate(0);
 
   const std::lock_guard lock{mutex};
