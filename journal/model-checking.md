@@ -47,3 +47,30 @@ results were not the expected ones:
 In the failover model a claim does not wait for the candidate's lease promise; only promotion does.
 The model holds, so the same wait in `plan_claim` serves availability, and the one in `may_promote`
 is the safeguard.
+
+## Range delegations
+
+| Version of `ranges.pml` | States |
+|---|---|
+| Two symmetric clients with all messages | 1.5 million at depth 17 of about 40; abandoned |
+| One holder with all messages and a visitor whose calls are atomic, two records, no data | 3,174,428 |
+| The same with reads and writes | Not finished in 200 s |
+| Either two records, or one record with data (chosen) | 3,611,836 |
+
+The races of this protocol are between one client's own messages, so the visitor needs none. Letting a
+recall arrive at any time costs no state, and covers early, late and repeated recalls.
+
+The model was written from a one-page description before the code existed. It holds only with two
+rules that the description lacked:
+
+- A lock request must recall its sender's own ranges whatever the modes. Otherwise a shared lock that
+  spans a hole stays at the server inside a shared range, and a local unlock leaks it.
+- A version that a crash can undo must not validate a cache. The model delays the list of changes
+  until the last write is durable. The product instead lists the whole file for a version that was
+  lost, which costs no wait.
+
+All 24 removals give a counterexample. Clipping a transfer to the bytes that the client still holds
+does not: no lock call runs between two attempts, so a repeated transfer changes nothing.
+
+Liveness is not checked. A grant can overtake the reply to a recall any number of times, so a recall
+completes only with probability 1. The simulator checks that every call ends.

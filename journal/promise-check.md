@@ -163,3 +163,28 @@ One run each with seed 43, by a reviewer who wrote none of the code, with the ch
 | `single` | 407,728 | 79,942 | 78,284 | 139,835 | 18 | Passed |
 | `group` | 545,560 | 108,238 | 105,396 | 182,518 | 16 | Passed |
 | `cluster` | 1,366,075 | 264,877 | 270,939 | 474,174 | 57 | Passed |
+
+## Partitions and range delegations
+
+The launcher of `local-group` puts all members on loopback, where nothing tells one member's outgoing
+connections from another's. So the check now starts each server and etcd in its own network namespace,
+and two client hosts too. A wrong permanent neighbor entry drops one direction of one pair silently,
+with no firewall. A route of type blackhole would have reported errors to the sender.
+
+At first only 2 calls of a run were served during a partition, because every worker soon blocked in a
+write. Each library client now also has a thread that only reads, which raised that to 1,765 in a
+shorter run. A new check fails any lock or read that succeeds a lease after its client was cut off.
+
+One server and a group passed. The cluster did not: 192 errors and 118 late calls, all on healthy
+volumes while another group was down for 4 to 8 s.
+
+- **Cause.** A lock can guard a file in another group, so each release first committed the client's
+  unstable writes in every group. One dead group stalled unlocks and returns everywhere, and after a
+  lease their waiters failed with `EIO`. The simulator had not noticed, because it excuses every wait
+  while any server has a fault.
+- **Fix.** A write is stable while the client has a file open in another group, and a release commits
+  only its own group. With a group down for 4.2 s, the longest time without a write on the others is
+  0.03 s. The cost is a sync for each write of such a client; I did not measure it.
+- **What remains.** If a group is down for longer than the lease deadline, a client with locks there
+  stops writing everywhere, since those locks may guard the writes: 2.6 s of a 7.1 s outage with a 5 s
+  lease. The checker accepts that part only.

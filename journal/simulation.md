@@ -73,3 +73,41 @@ sometimes continue, and the defect is the mutation `client_owner_call_order`.
 | 1af9807 | 1,000,000, one server | 83 min | 36.1 million | 288,006 | 89.8 million | 3: defect 7, and the third false alarm twice |
 | c0df887 | 150,000, group | 53 min | 5.7 million | 44,269 | 14.1 million | 0 |
 | e4ba6cc | 72,000, one server, after the last fix | | | | | 0 |
+
+## A second lock domain, users and unlocked access
+
+Independent testing of 0.1.0 found a lost stable write and a lost lock that a million schedules had
+missed. The applications locked and wrote one file, as root, and never without a lock. The oracle's
+"set of possible values" even depended on that: it assumed one writer at a time.
+
+The oracle now keeps every write with the interval in which it can take effect, and a read may return
+any write that is not known to precede another completed one. Locks only shorten intervals: a new
+holder ends the interval of the previous holder's writes. That one rule replaced the separate checks
+for late writes, unstable writes and truncation, and it judges unlocked and cached reads too.
+
+Each seed turns on each feature with probability 0.35, so most schedules stay simple enough to reach
+deep states, and a feature can be left off while its fault is unfixed. On the 0.1.0 logic, of 3,000
+schedules with one feature allowed:
+
+| Feature | Failed | Fault |
+|---|---|---|
+| None, or a second volume | 0 | |
+| Locks that guard another file | 17 | A resend replaced the next holder's stable write. |
+| Unlocked access | 15 | The same, and a write in flight that took effect twice. |
+| Users, modes and owners | 761 | A reclaim refused after `chmod` (306). Not known before: the second user of one client's open got `EACCES` after `chmod`, with no restart (455). |
+| Renames and links | 94 | A call that was repeated across a restart failed although it took effect. |
+
+Uniform applications rarely earn a range delegation, so 60% of the seeds have a busy client with
+visitors, or busy readers with one writer. In 12,000 schedules that gave 123,519 range grants, 82,654
+range recalls and 267,797 cached reads of files that another client had open.
+
+| # | Defect found in the new code | Rate |
+|---|---|---|
+| 8 | A write past the end of the file recalls no range. The holder read and cached it before it was durable, a crash undid it, and the list of changes was rightly empty. The Spin model has no end of file, so it could not show this. | 1 of 16,000 |
+| 9 | A downgrade recalled the client's own range. When that recall was overdue, the client took the error for lost state. | 1 of 32,000 |
+| 10 | A returning client that waited for the result of an old call was fenced for not reclaiming. | 1 of 32,000 |
+| 11 | A writer died with a write in flight on one volume and its lock on another. The next holder read the write, and a crash undid it. On one volume the durable revocation covers the write. | 1 of 200,000 |
+
+False alarms: a late rename of a killed administrator made its successor create a second file; a
+read was judged by what had been acknowledged at its end instead of its start; and a combined
+lock-and-read can return a local grant after the deadline, because its read waited.

@@ -25,6 +25,8 @@ def run_calls(file_system, calls):
             results.append(getattr(file_system, name)(*arguments))
         except OSError as error:
             results.append(Failure(errno.errorcode.get(error.errno, repr(error))))
+            if name == "open_file":
+                break
     return results
 
 
