@@ -230,6 +230,8 @@ class ConfigLoader {
     if (cpu_count < 8) return;
     options.thread_count -= std::max<size_t>(2, cpu_count / 5);
     options.spare_thread_count = cpu_count - options.thread_count - 1;
+    if (getenv("RANGEFS_NO_SPARE")) options.thread_count += std::exchange(options.spare_thread_count, 0);
+    options.shares_work = getenv("RANGEFS_NO_TAKEOVER") == nullptr;
   }
 
   [[nodiscard]] TransportOptions convert_transport_settings() const {

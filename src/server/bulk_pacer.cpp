@@ -33,6 +33,8 @@ void BulkPacer::record_callback_reply(TimePoint now, Duration delay) {
 }
 
 void BulkPacer::record_writes(TimePoint start_time, TimePoint end_time) {
+  static const bool is_disabled = getenv("RANGEFS_NO_PACING") != nullptr;
+  if (is_disabled) return;
   if (is_congested(start_time)) {
     next_write_time_ = start_time + kMaxPause;
   } else if (start_time < last_callback_time_ + kPacingDuration) {
@@ -46,7 +48,8 @@ bool BulkPacer::is_in_storm(TimePoint now) const {
 }
 
 bool BulkPacer::is_congested(TimePoint now) const {
-  return late_reply_count_ >= kMinLateReplyCount && now - last_reply_time_ < kLateReplyLifetime &&
+  static const bool is_disabled = getenv("RANGEFS_NO_PACING") || getenv("RANGEFS_NO_CONGESTION");
+  return !is_disabled && late_reply_count_ >= kMinLateReplyCount && now - last_reply_time_ < kLateReplyLifetime &&
          is_in_storm(now);
 }
 

@@ -94,7 +94,8 @@ WritePriority SocketConnection::classify_record(std::string_view record) {
       progress_time_ - last_write_time_ > context_.options.bulk_idle_timeout) {
     immediate_reply_count_ = 0;
   }
-  if (is_prioritized) return WritePriority::kInteractive;
+  static const bool has_one_queue = getenv("RANGEFS_NO_BULK") != nullptr;
+  if (is_prioritized || has_one_queue) return WritePriority::kInteractive;
   if (immediate_reply_count_ == kBulkReplyCount) return WritePriority::kBulk;
   ++immediate_reply_count_;
   return WritePriority::kInteractive;
