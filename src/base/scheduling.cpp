@@ -5,7 +5,10 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <cmath>
 #include <cstdint>
+#include <fstream>
 
 #include "base/check.h"
 
@@ -14,6 +17,18 @@ namespace {
 
 /// Room for the largest CPU count that Linux supports.
 using CpuSet = cpu_set_t[8192 / CPU_SETSIZE];
+
+/// Empty for "max" (version 2), -1 (version 1) and a missing file.
+std::optional<double> read_cgroup_quota(const std::filesystem::path& directory) {
+  double quota = 0;
+  double period = 0;
+  if (!(std::ifstream(directory / "cpu.max") >> quota >> period)) {
+    std::ifstream(directory / "cpu.cfs_quota_us") >> quota;
+    std::ifstream(directory / "cpu.cfs_period_us") >> period;
+  }
+  if (quota <= 0 || period <= 0) return {};
+  return quota / period;
+}
 
 }  // namespace
 
@@ -25,6 +40,30 @@ std::vector<int> list_available_cpus() {
     if (CPU_ISSET_S(cpu, sizeof(set), set)) cpus.push_back(cpu);
   }
   return cpus;
+}
+
+std::optional<double> read_cpu_quota(const std::filesystem::path& root) {
+  std::optional<double> lowest_quota;
+  std::ifstream memberships(root / "proc/self/cgroup");
+  for (std::string id, controllers, path; std::getline(memberships, id, ':') &&
+                                          std::getline(memberships, controllers, ':') &&
+                                          std::getline(memberships, path);) {
+    if (!controllers.empty() && ("," + controllers + ",").find(",cpu,") == std::string::npos) continue;
+    // A container's own cgroup can be mounted as the root, so that `path` does not exist there.
+    std::filesystem::path directory = root / "sys/fs/cgroup" / controllers;
+    for (const std::filesystem::path& name : std::filesystem::path(path)) {
+      directory /= name.relative_path();
+      if (const auto quota = read_cgroup_quota(directory)) {
+        lowest_quota = std::min(*quota, lowest_quota.value_or(*quota));
+      }
+    }
+  }
+  return lowest_quota;
+}
+
+size_t count_usable_cpus() {
+  const auto cpu_count = static_cast<double>(list_available_cpus().size());
+  return static_cast<size_t>(std::min(cpu_count, std::ceil(read_cpu_quota().value_or(cpu_count))));
 }
 
 void restrict_to_cpu_share(size_t index, size_t count) {

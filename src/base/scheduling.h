@@ -1,12 +1,21 @@
 #pragma once
 
 #include <cstddef>
+#include <filesystem>
+#include <optional>
 #include <vector>
 
 namespace rangefs {
 
 /// The CPUs on which the calling thread may run, in ascending order. Never empty.
 std::vector<int> list_available_cpus();
+
+/// The lowest CPU quota, in CPUs, of the process's cgroups and their ancestors. Reads cgroups of
+/// version 1 and 2 from /proc and /sys under `root`.
+std::optional<double> read_cpu_quota(const std::filesystem::path& root = "/");
+
+/// How many threads can run continuously: the available CPUs, limited by the quota. At least 1.
+size_t count_usable_cpus();
 
 /// Restricts the calling thread to share `index` of `count` disjoint shares of its CPUs, so that
 /// threads with different indexes never wait for each other. Does nothing unless

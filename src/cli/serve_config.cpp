@@ -223,25 +223,13 @@ class ConfigLoader {
     return std::move(*result);
   }
 
-  /// In a recall storm, the cores of the spare loops are the store's. See journal/storm-latency.md.
-  static void set_default_thread_counts(TransportOptions& options) {
-    const size_t cpu_count = list_available_cpus().size();
-    options.thread_count = cpu_count;
-    if (cpu_count < 8) return;
-    options.thread_count -= std::max<size_t>(2, cpu_count / 5);
-    options.spare_thread_count = cpu_count - options.thread_count - 1;
-    if (getenv("RANGEFS_NO_SPARE")) options.thread_count += std::exchange(options.spare_thread_count, 0);
-    options.shares_work = getenv("RANGEFS_NO_TAKEOVER") == nullptr;
-  }
-
   [[nodiscard]] TransportOptions convert_transport_settings() const {
     TransportOptions options;
     if (settings_.listen.empty()) reject("listen", "at least one address is required");
     for (const std::string& text : settings_.listen) {
       options.listen_endpoints.push_back(unwrap("listen", parse_endpoint(text)));
     }
-    options.thread_count = settings_.threads;
-    if (settings_.threads == 0) set_default_thread_counts(options);
+    options.thread_count = settings_.threads > 0 ? settings_.threads : count_usable_cpus();
     // A client that reconnects after a restart may send nothing until it renews its lease.
     options.limits.first_request_timeout = std::max<Duration>(
         options.limits.first_request_timeout, std::chrono::seconds{settings_.lease_seconds});

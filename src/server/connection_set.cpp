@@ -1,223 +1,108 @@
 #include "server/connection_set.h"
 
-#include <absl/container/inlined_vector.h>
-#include <sys/eventfd.h>
+#include <array>
 
 namespace rangefs {
 namespace {
 
-/// One read per connection and iteration, so that a busy connection cannot starve the others.
-constexpr size_t kReadSize = 32 << 10;
-/// After a read of at least `kReadSize`: large records, or a mount that carries many programs.
-constexpr size_t kLargeReadSize = 256 << 10;
-constexpr size_t kMaxEventCount = 64;
-/// In an epoll event, instead of a connection's ID.
-constexpr uint64_t kWakeupId = 0;
+int get_switch(const char* name, int value) { return getenv(name) ? atoi(getenv(name)) : value; }
+/// What a loop takes in one iteration. The events that it has taken wait if it loses its CPU.
+const size_t kMaxEventCount = get_switch("RANGEFS_EVENTS", 4);
+constexpr size_t kMaxJobCount = 16;
 
-thread_local const SocketConnection* current_connection = nullptr;
-/// The thread holds their write tokens, and writes when it has delivered the current input.
-thread_local std::vector<std::shared_ptr<SocketConnection>> urgent_writes;
-
-std::span<const epoll_event> receive_events(const UniqueFd& epoll, std::span<epoll_event> buffer,
-                                            int timeout_ms) {
-  const int count = epoll_wait(epoll.get(), buffer.data(), buffer.size(), timeout_ms);
-  return buffer.first(std::max(count, 0));
-}
+constexpr uint32_t kHangUpEvents = EPOLLRDHUP | EPOLLHUP | EPOLLERR;
 
 }  // namespace
 
-NetResult<std::unique_ptr<ConnectionSet>> ConnectionSet::create(TransportContext& context) {
-  UniqueFd epoll(epoll_create1(EPOLL_CLOEXEC));
-  UniqueFd wakeup(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
-  // Not edge-triggered: another loop could take the edge from the one that waits.
-  epoll_event event{.events = EPOLLIN, .data = {.u64 = kWakeupId}};
-  if (!epoll || !wakeup || epoll_ctl(epoll.get(), EPOLL_CTL_ADD, wakeup.get(), &event) != 0) {
-    return make_system_error(errno, "cannot create an event loop");
-  }
-  return std::unique_ptr<ConnectionSet>(
-      new ConnectionSet(context, std::move(epoll), std::move(wakeup)));
-}
-
-ConnectionSet::ConnectionSet(TransportContext& context, UniqueFd epoll, UniqueFd wakeup)
-    : context_(context), epoll_(std::move(epoll)), wakeup_(std::move(wakeup)) {}
-
 void ConnectionSet::add_connection(AcceptedSocket accepted) {
-  const auto entry = std::make_shared<Entry>();
-  const std::lock_guard input_lock(entry->input_mutex);
   std::unique_lock lock(mutex_);
-  const uint64_t id = ++last_connection_id_;
-  auto connection = std::make_shared<SocketConnection>(std::move(accepted), context_, *this, id);
-  entry->connection = connection.get();
-  entry->handle = std::move(connection);
-  entries_[id] = entry;
-  ++connection_count_;
+  if (free_slots_.empty()) free_slots_.push_back(&slots_.emplace_back());
+  ConnectionSlot& slot = *free_slots_.back();
+  free_slots_.pop_back();
   lock.unlock();
-  epoll_event event{.events = EPOLLIN, .data = {.u64 = id}};
-  if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, entry->connection->get_descriptor(), &event) != 0) {
-    disconnect_entry(*entry);
-  }
+
+  auto connection = std::make_shared<SocketConnection>(std::move(accepted), context_, *queue_, slot);
+  std::unique_lock slot_lock(slot.mutex);
+  slot.connection = connection.get();
+  slot.handle = std::move(connection);
+  if (watch_socket(EPOLL_CTL_ADD, slot)) return;
+  slot.has_reader = true;
+  slot_lock.unlock();
+  disconnect_slot(slot);
 }
 
-std::vector<std::shared_ptr<ConnectionSet::Entry>> ConnectionSet::list_entries() {
-  std::vector<std::shared_ptr<Entry>> entries;
-  const std::lock_guard lock(mutex_);
-  entries.reserve(entries_.size());
-  for (const auto& [id, entry] : entries_) entries.push_back(entry);
-  return entries;
-}
-
-ConnectionSet::WriteQueue& ConnectionSet::get_queue(WritePriority priority) {
-  return write_queues_.at(static_cast<size_t>(priority) - 1);
-}
-
-std::atomic<size_t>& ConnectionSet::get_counter(WritePriority priority) {
-  return priority == WritePriority::kBulk ? bulk_write_count_ : priority_write_count_;
-}
-
-const SocketConnection* ConnectionSet::get_current_connection() { return current_connection; }
-
-void ConnectionSet::schedule_write(std::shared_ptr<SocketConnection> connection,
-                                   WritePriority priority) {
-  if (priority == WritePriority::kUrgent && current_connection != nullptr) {
-    return urgent_writes.push_back(std::move(connection));
-  }
-  std::unique_lock lock(mutex_);
-  get_queue(priority).push_back(std::move(connection));
-  ++get_counter(priority);
-  lock.unlock();
-  wake_if_waiting();
-}
-
-void ConnectionSet::schedule_resume(const SocketConnection& connection) {
-  std::unique_lock lock(mutex_);
-  const auto found = entries_.find(connection.get_id());
-  if (found == entries_.end()) return;
-  resumed_entries_.push_back(found->second);
-  lock.unlock();
-  wake_if_waiting();
-}
-
-void ConnectionSet::wake_if_waiting() {
-  if (is_waiting_ && is_waiting_.exchange(false)) wake_up();
-}
-
-void ConnectionSet::wake_up() { eventfd_write(wakeup_.get(), 1); }
-
-void ConnectionSet::wait_for_input(std::chrono::milliseconds timeout,
-                                   std::chrono::milliseconds bulk_timeout) {
-  const auto limit_timeout = [&] {
-    if (priority_write_count_ > 0) timeout = {};
-    if (bulk_write_count_ > 0) timeout = std::min(timeout, bulk_timeout);
-    return timeout.count() > 0;
-  };
-  bool may_wait = limit_timeout();  // Spares a busy loop the mutex.
-  if (may_wait) {
-    const std::lock_guard lock(mutex_);
-    may_wait = is_waiting_ = limit_timeout() && resumed_entries_.empty();
-  }
-  std::array<epoll_event, kMaxEventCount> buffer;
-  const auto events = receive_events(epoll_, buffer, may_wait ? timeout.count() : 0);
-  if (may_wait) is_waiting_ = false;
-  for (const epoll_event& event : events) {
-    if (eventfd_t count = 0; event.data.u64 == kWakeupId) eventfd_read(wakeup_.get(), &count);
-  }
-  handle_events(events);
-}
-
-bool ConnectionSet::handle_ready_input() {
-  std::array<epoll_event, kMaxEventCount> buffer;
-  return handle_events(receive_events(epoll_, buffer, 0));
-}
-
-bool ConnectionSet::handle_events(std::span<const epoll_event> events) {
-  absl::InlinedVector<std::pair<std::shared_ptr<Entry>, uint32_t>, kMaxEventCount> ready_entries;
-  std::unique_lock lock(mutex_);
-  for (const epoll_event& event : events) {
-    if (const auto found = entries_.find(uint64_t{event.data.u64}); found != entries_.end()) {
-      ready_entries.emplace_back(found->second, uint32_t{event.events});
+void ConnectionSet::run_loop(const std::stop_token& stop_token) {
+  const std::stop_callback on_stop(stop_token, [this] { queue_->stop_waiting(); });
+  InputBuffers buffers;
+  std::vector<epoll_event> events(kMaxEventCount);
+  queue_->add_loop();
+  while (!stop_token.stop_requested()) {
+    for (const epoll_event& event : queue_->wait_for_events(events)) {
+      serve_slot(*static_cast<ConnectionSlot*>(event.data.ptr), event.events, buffers);
+    }
+    for (size_t count = 0; count < kMaxJobCount; ++count) {
+      const std::optional<ConnectionJob> job = queue_->pop_job();
+      if (!job) break;
+      run_job(*job, buffers);
     }
   }
-  const auto resumed_entries = std::exchange(resumed_entries_, {});
+}
+
+void ConnectionSet::run_job(const ConnectionJob& job, InputBuffers& buffers) {
+  if (job.kind == ConnectionJob::Kind::kWrite) return write_output(*job.connection);
+  ConnectionSlot& slot = job.connection->get_slot();
+  std::unique_lock lock(slot.mutex);
+  if (slot.connection != job.connection.get()) return;
+  slot.needs_resume = true;
+  lock.unlock();
+  serve_slot(slot, 0, buffers);
+}
+
+/// Reads once, so that a busy connection cannot starve the others, and writes the replies.
+void ConnectionSet::serve_slot(ConnectionSlot& slot, uint32_t events, InputBuffers& buffers) {
+  std::unique_lock lock(slot.mutex);
+  if (slot.connection == nullptr) return;
+  if (std::exchange(slot.has_reader, true)) {
+    slot.needs_event = true;
+    return;
+  }
+  const bool resumes = std::exchange(slot.needs_resume, false);
+  const bool is_unblocked = (events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0 &&
+                            std::exchange(slot.is_write_blocked, false);
+  if (is_unblocked) watch_socket(EPOLL_CTL_MOD, slot);
   lock.unlock();
 
-  bool has_handled_event = !resumed_entries.empty();
-  for (const auto& entry : resumed_entries) resume_input(*entry);
-  for (const auto& [entry, flags] : ready_entries) has_handled_event |= handle_event(*entry, flags);
-  return has_handled_event;
-}
-
-// Events are level-triggered, so one that is skipped is reported again. One may also be outdated,
-// because another loop has handled it.
-bool ConnectionSet::handle_event(Entry& entry, uint32_t events) {
-  const std::unique_lock input_lock(entry.input_mutex, std::try_to_lock);
-  if (!input_lock || entry.is_disconnected) return false;
-  if ((events & EPOLLOUT) != 0 && take_blocked_write(entry)) write_output(*entry.connection);
-  const bool is_readable = (events & EPOLLIN) != 0 && !entry.is_input_paused;
-  current_connection = entry.connection;
-  finish_input(entry, is_readable ? read_input(entry) : (events & (EPOLLHUP | EPOLLERR)) == 0);
-  return true;
-}
-
-void ConnectionSet::resume_input(Entry& entry) {
-  const std::lock_guard input_lock(entry.input_mutex);
-  if (entry.is_disconnected) return;
-  current_connection = entry.connection;
-  finish_input(entry, entry.connection->resume_input(entry.handle, BootClock::now()));
-}
-
-bool ConnectionSet::read_input(Entry& entry) {
-  thread_local std::vector<char> buffer(kLargeReadSize);
-  SocketConnection& connection = *entry.connection;
-  const size_t size = entry.has_large_input ? kLargeReadSize : kReadSize;
-  const ssize_t byte_count = recv(connection.get_descriptor(), buffer.data(), size, 0);
-  if (byte_count == 0) return !flush_final_output(entry);
-  if (byte_count < 0) return errno == EAGAIN || errno == EINTR;
-  entry.has_large_input = static_cast<size_t>(byte_count) >= kReadSize;
-  return connection.handle_input(entry.handle, {buffer.data(), static_cast<size_t>(byte_count)},
-                                 BootClock::now());
-}
-
-/// Returns false while another loop or the urgent queue holds the write token. A peer that has only
-/// shut down its output still reads those replies, and epoll reports its end of stream again.
-bool ConnectionSet::flush_final_output(Entry& entry) {
-  if (entry.connection->claim_queued_write()) write_output(*entry.connection);
-  if (!entry.connection->is_write_token_held()) return true;
-  const std::lock_guard lock(mutex_);
-  return entry.is_write_blocked;
-}
-
-void ConnectionSet::finish_input(Entry& entry, bool is_open) {
-  write_urgent_output();
-  if (!is_open || !entry.connection->charge_buffers()) return disconnect_entry(entry);
-  if (entry.is_input_paused == entry.connection->is_input_paused()) return;
-  const std::lock_guard lock(mutex_);
-  entry.is_input_paused = !entry.is_input_paused;
-  update_events(entry);
-}
-
-void ConnectionSet::write_urgent_output() {
-  current_connection = nullptr;
-  for (const auto& connection : urgent_writes) write_output(*connection);
-  urgent_writes.clear();
-}
-
-size_t ConnectionSet::write_from_queue(WritePriority priority, size_t max_count) {
-  WriteQueue& queue = get_queue(priority);
-  size_t write_count = 0;
-  while (write_count < max_count && get_counter(priority) > 0) {
-    std::unique_lock lock(mutex_);
-    if (queue.empty()) break;
-    const auto connection = std::move(queue.front());
-    queue.pop_front();
-    --get_counter(priority);
-    lock.unlock();
-    if (priority != WritePriority::kUrgent && !connection->claim_queued_write()) continue;
-    write_output(*connection);
-    ++write_count;
+  SocketConnection& connection = *slot.connection;
+  // With the token, the replies to this input leave in one write and need no job.
+  const bool has_write_token = is_unblocked || connection.take_write_token();
+  InputStatus status = resumes ? connection.resume_input(slot.handle)
+                               : connection.read_input(slot.handle, buffers);
+  if (has_write_token) write_output(connection);
+  // A peer that has shut down only its output still reads the replies that another loop writes.
+  if (status == InputStatus::kEnded && connection.pause_input()) status = InputStatus::kPaused;
+  if (status == InputStatus::kEnded || status == InputStatus::kFailed ||
+      !connection.charge_buffers()) {
+    return disconnect_slot(slot);
   }
-  return write_count;
+  // The end of the stream has no event of its own if it arrived together with data.
+  if (status == InputStatus::kPending ||
+      (status == InputStatus::kDrained && (events & kHangUpEvents) != 0)) {
+    const std::lock_guard guard(slot.mutex);
+    slot.needs_event = true;
+  }
+  end_reading(slot);
 }
 
+void ConnectionSet::end_reading(ConnectionSlot& slot) {
+  const std::lock_guard lock(slot.mutex);
+  slot.has_reader = false;
+  if (std::exchange(slot.needs_event, false)) watch_socket(EPOLL_CTL_MOD, slot);
+  if (slot.needs_resume) {
+    queue_->push_job({ConnectionJob::Kind::kResumeInput, slot.connection->shared_from_this()});
+  }
+}
+
+/// Precondition: the caller holds the write token.
 void ConnectionSet::write_output(SocketConnection& connection) {
   for (std::string_view output; !(output = connection.take_output()).empty();) {
     const ssize_t byte_count =
@@ -228,66 +113,78 @@ void ConnectionSet::write_output(SocketConnection& connection) {
     }
     if (byte_count > 0) connection.consume_output(byte_count);
     const bool is_socket_full = static_cast<size_t>(byte_count) != output.size();
-    if (is_socket_full && connection.get_set().wait_until_writable(connection)) return;
+    if (is_socket_full && wait_until_writable(connection)) return;
   }
 }
 
-/// Takes over the write token, unless the connection is disconnected.
+/// Passes the write token to the slot, unless the connection is disconnected.
 bool ConnectionSet::wait_until_writable(const SocketConnection& connection) {
-  const std::lock_guard lock(mutex_);
-  const auto found = entries_.find(connection.get_id());
-  if (found == entries_.end()) return false;
-  found->second->is_write_blocked = true;
-  update_events(*found->second);
+  ConnectionSlot& slot = connection.get_slot();
+  const std::lock_guard lock(slot.mutex);
+  if (slot.connection != &connection) return false;
+  slot.is_write_blocked = true;
+  watch_socket(EPOLL_CTL_MOD, slot);
   return true;
 }
 
-/// Returns whether the caller has got the write token.
-bool ConnectionSet::take_blocked_write(Entry& entry) {
-  const std::lock_guard lock(mutex_);
-  if (!std::exchange(entry.is_write_blocked, false)) return false;
-  update_events(entry);
-  return true;
+/// Precondition: the caller holds the slot's mutex.
+bool ConnectionSet::watch_socket(int operation, ConnectionSlot& slot) {
+  return queue_->watch_socket(operation, slot.connection->get_descriptor(),
+                              EPOLLIN | EPOLLRDHUP | (slot.is_write_blocked ? EPOLLOUT : 0U), &slot);
 }
 
-void ConnectionSet::update_events(const Entry& entry) {
-  epoll_event event{
-      .events = (entry.is_input_paused ? 0U : EPOLLIN) | (entry.is_write_blocked ? EPOLLOUT : 0U),
-      .data = {.u64 = entry.connection->get_id()}};
-  epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, entry.connection->get_descriptor(), &event);
+std::vector<ConnectionSlot*> ConnectionSet::list_slots() {
+  std::vector<ConnectionSlot*> slots;
+  const std::lock_guard lock(mutex_);
+  slots.reserve(slots_.size());
+  for (ConnectionSlot& slot : slots_) slots.push_back(&slot);
+  return slots;
 }
 
 void ConnectionSet::check_timeouts(TimePoint now) {
-  for (const auto& entry : list_entries()) {
-    const std::unique_lock input_lock(entry->input_mutex, std::try_to_lock);
-    if (input_lock && !entry->is_disconnected && !entry->connection->check_timeouts(now)) {
-      disconnect_entry(*entry);
+  for (ConnectionSlot* slot : list_slots()) {
+    std::unique_lock lock(slot->mutex);
+    if (slot->connection == nullptr || std::exchange(slot->has_reader, true)) continue;
+    lock.unlock();
+    if (slot->connection->check_timeouts(now)) {
+      end_reading(*slot);
+    } else {
+      disconnect_slot(*slot);
     }
   }
 }
 
 void ConnectionSet::disconnect_all() {
-  write_from_queue(WritePriority::kUrgent, SIZE_MAX);
-  for (const auto& entry : list_entries()) disconnect_entry(*entry);
+  const auto write_queued_output = [this] {
+    while (const std::optional<ConnectionJob> job = queue_->pop_job()) {
+      if (job->kind == ConnectionJob::Kind::kWrite) write_output(*job->connection);
+    }
+  };
+  write_queued_output();
+  for (ConnectionSlot* slot : list_slots()) {
+    if (slot->connection != nullptr) disconnect_slot(*slot);
+  }
   // A queued write token keeps its socket open.
-  write_from_queue(WritePriority::kUrgent, SIZE_MAX);
+  write_queued_output();
 }
 
-void ConnectionSet::disconnect_entry(Entry& entry) {
-  SocketConnection& connection = *entry.connection;
-  if (connection.claim_queued_write()) write_output(connection);
-  // First, so that a writer that no longer finds the entry has no more output.
+/// Precondition: the caller is the reader.
+void ConnectionSet::disconnect_slot(ConnectionSlot& slot) {
+  SocketConnection& connection = *slot.connection;
+  // First, so that a writer that no longer finds the connection in its slot has no more output.
   connection.close_connection();
-  std::unique_lock lock(mutex_);
-  entry.is_disconnected = true;
-  const bool has_write_token = entry.is_write_blocked;
-  entries_.erase(connection.get_id());
-  --connection_count_;
-  lock.unlock();
-  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, connection.get_descriptor(), nullptr);
+  std::unique_lock slot_lock(slot.mutex);
+  watch_socket(EPOLL_CTL_DEL, slot);
+  const std::shared_ptr<Connection> handle = std::move(slot.handle);
+  const bool has_write_token = slot.is_write_blocked;
+  slot.connection = nullptr;
+  slot.has_reader = slot.needs_event = slot.needs_resume = slot.is_write_blocked = false;
+  slot_lock.unlock();
   connection.disconnect();
   if (has_write_token) connection.take_output();
-  context_.handler.handle_disconnect(entry.handle);
+  context_.handler.handle_disconnect(handle);
+  const std::lock_guard lock(mutex_);
+  free_slots_.push_back(&slot);
 }
 
 }  // namespace rangefs

@@ -1,100 +1,59 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-#include <sys/epoll.h>
-
-#include <array>
 #include <deque>
-#include <span>
+#include <stop_token>
 #include <vector>
 
+#include "server/event_queue.h"
 #include "server/socket_connection.h"
 
 namespace rangefs {
 
-/// Connections with one epoll set and one write queue for each priority.
-///
-/// Thread-safe. One event loop waits for the set, but any loop may serve it. A loop that loses its
-/// CPU therefore delays only the connections that it has begun to read, resume or write.
+/// Where the events of one connection arrive. Slots are reused and never freed, so an event can be
+/// that of an earlier connection: its flags are only hints.
+struct ConnectionSlot {
+  std::mutex mutex;
+  /// Null while the slot is free. The reader may use both without the mutex.
+  std::shared_ptr<Connection> handle;
+  SocketConnection* connection = nullptr;
+  /// A thread is the connection's reader.
+  bool has_reader = false;
+  /// The socket's event must be repeated when the reader has finished.
+  bool needs_event = false;
+  bool needs_resume = false;
+  /// The slot holds the write token until the socket is writable.
+  bool is_write_blocked = false;
+};
+
+/// All connections of a transport, and the event loop that serves them. Thread-safe.
 class ConnectionSet {
  public:
-  static NetResult<std::unique_ptr<ConnectionSet>> create(TransportContext& context);
+  ConnectionSet(TransportContext& context, std::unique_ptr<EventQueue> queue)
+      : context_(context), queue_(std::move(queue)) {}
 
   void add_connection(AcceptedSocket accepted);
-  [[nodiscard]] size_t get_connection_count() const { return connection_count_; }
-  [[nodiscard]] size_t get_write_count() const { return priority_write_count_ + bulk_write_count_; }
-  [[nodiscard]] bool has_bulk_writes() const { return bulk_write_count_ > 0; }
-
-  // For a connection of this set.
-
-  /// The connection whose input the calling thread is delivering, or null.
-  static const SocketConnection* get_current_connection();
-  /// kUrgent passes the write token to the calling thread if that is delivering input, and
-  /// otherwise to the queue.
-  void schedule_write(std::shared_ptr<SocketConnection> connection, WritePriority priority);
-  void schedule_resume(const SocketConnection& connection);
-
-  // For event loops.
-
-  /// Reads once from each ready connection, and returns whether there was one.
-  bool handle_ready_input();
-  /// The same, after waiting for input, `wake_up` or a queued write. Bulk writes that are already
-  /// queued limit the wait to `bulk_timeout`. Always called by the same thread.
-  void wait_for_input(std::chrono::milliseconds timeout, std::chrono::milliseconds bulk_timeout);
-  /// Writes to up to `max_count` connections, and returns their number.
-  size_t write_from_queue(WritePriority priority, size_t max_count);
+  /// Reads, executes and writes until a stop is requested. Any number of threads may run it. The
+  /// stop must be requested for all of them together.
+  void run_loop(const std::stop_token& stop_token);
   void check_timeouts(TimePoint now);
-  void wake_up();
-  void wake_if_waiting();
   /// Precondition: no loop is running.
   void disconnect_all();
 
  private:
-  struct Entry {
-    std::shared_ptr<Connection> handle;
-    SocketConnection* connection = nullptr;
-    /// Held for calls that the connection reserves for its reader. Taken before `mutex_`.
-    std::mutex input_mutex;
-    /// Changed under both mutexes.
-    bool is_input_paused = false;
-    bool is_disconnected = false;
-    bool has_large_input = false;   ///< Guarded by `input_mutex`.
-    bool is_write_blocked = false;  ///< This entry holds the write token. Guarded by `mutex_`.
-  };
-  using WriteQueue = std::deque<std::shared_ptr<SocketConnection>>;
-
-  ConnectionSet(TransportContext& context, UniqueFd epoll, UniqueFd wakeup);
-
-  std::vector<std::shared_ptr<Entry>> list_entries();
-  WriteQueue& get_queue(WritePriority priority);
-  std::atomic<size_t>& get_counter(WritePriority priority);
-  bool handle_events(std::span<const epoll_event> events);
-  bool handle_event(Entry& entry, uint32_t events);
-  void resume_input(Entry& entry);
-  bool read_input(Entry& entry);
-  bool flush_final_output(Entry& entry);
-  void finish_input(Entry& entry, bool is_open);
-  static void write_urgent_output();
-  static void write_output(SocketConnection& connection);
+  std::vector<ConnectionSlot*> list_slots();
+  void run_job(const ConnectionJob& job, InputBuffers& buffers);
+  void serve_slot(ConnectionSlot& slot, uint32_t events, InputBuffers& buffers);
+  void end_reading(ConnectionSlot& slot);
+  void write_output(SocketConnection& connection);
   bool wait_until_writable(const SocketConnection& connection);
-  bool take_blocked_write(Entry& entry);
-  void update_events(const Entry& entry);
-  void disconnect_entry(Entry& entry);
+  bool watch_socket(int operation, ConnectionSlot& slot);
+  void disconnect_slot(ConnectionSlot& slot);
 
   TransportContext& context_;
-  const UniqueFd epoll_;
-  const UniqueFd wakeup_;
-
-  // Changed under `mutex_`.
-  alignas(64) std::mutex mutex_;
-  std::atomic<size_t> connection_count_ = 0;
-  std::atomic<size_t> priority_write_count_ = 0;
-  std::atomic<size_t> bulk_write_count_ = 0;
-  std::atomic<bool> is_waiting_ = false;
-  uint64_t last_connection_id_ = 0;
-  absl::flat_hash_map<uint64_t, std::shared_ptr<Entry>> entries_;
-  std::array<WriteQueue, 3> write_queues_;
-  std::vector<std::shared_ptr<Entry>> resumed_entries_;
+  const std::unique_ptr<EventQueue> queue_;
+  std::mutex mutex_;  ///< Guards the two containers.
+  std::deque<ConnectionSlot> slots_;
+  std::vector<ConnectionSlot*> free_slots_;
 };
 
 }  // namespace rangefs

@@ -1,13 +1,11 @@
 #include "server/socket_connection.h"
 
-#include <linux/tcp.h>
-#include <netinet/in.h>
-
-#include "server/event_loop.h"
-
 namespace rangefs {
 namespace {
 
+/// A connection that has filled a read of this size may fill the whole buffer with its next one: it
+/// carries large records, or is a mount with many programs.
+constexpr size_t kReadSize = 32 << 10;
 /// An idle connection keeps output buffers up to this capacity.
 constexpr size_t kRetainedCapacity = 1024;
 
@@ -16,18 +14,6 @@ void free_buffer(std::string& buffer) { std::string{}.swap(buffer); }
 void clear_buffer(std::string& buffer) {
   if (buffer.capacity() > kRetainedCapacity) free_buffer(buffer);
   buffer.clear();
-}
-
-bool is_reply(std::string_view message) {
-  return XdrReader(message).read_value<MessagePrefix>().type == MessageType::kReply;
-}
-
-/// Zero for a Unix socket.
-Duration get_min_round_trip(int socket) {
-  tcp_info info{};
-  socklen_t length = sizeof(info);
-  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &length);
-  return std::chrono::microseconds{info.tcpi_min_rtt};
 }
 
 std::string describe_peer(const AcceptedSocket& accepted) {
@@ -43,10 +29,10 @@ std::string describe_peer(const AcceptedSocket& accepted) {
 }  // namespace
 
 SocketConnection::SocketConnection(AcceptedSocket accepted, TransportContext& context,
-                                   ConnectionSet& set, uint64_t id)
+                                   EventQueue& queue, ConnectionSlot& slot)
     : context_(context),
-      set_(set),
-      id_(id),
+      queue_(queue),
+      slot_(slot),
       progress_time_(BootClock::now()),
       peer_(accepted.peer_address) {
   peer_address = describe_peer(accepted);
@@ -63,61 +49,19 @@ void SocketConnection::send_record(std::string_view record) {
     return;
   }
   (tls_ ? tls_->plaintext_output : output_).append(record);
-  schedule_write(lock, classify_record(record));
+  schedule_write(lock);
 }
 
-void SocketConnection::prioritize_next_record() {
-  const std::lock_guard lock(mutex_);
-  is_next_record_prioritized_ = true;
-}
-
-void SocketConnection::expect_bulk_requests() {
-  const std::lock_guard lock(mutex_);
-  immediate_reply_count_ = kBulkReplyCount;
-}
-
-WritePriority SocketConnection::classify_record(std::string_view record) {
-  const bool is_prioritized = std::exchange(is_next_record_prioritized_, false);
-  if (ConnectionSet::get_current_connection() != this) {
-    if (is_reply(record.substr(kRecordMarkerSize))) {
-      immediate_reply_count_ = 0;
-    } else {
-      const TimePoint now = BootClock::now();
-      EventLoop::get_pacer().record_callback(now);
-      if (!callback_time_) callback_time_ = now;
-    }
-    return WritePriority::kUrgent;
-  }
-  // Queued output must not count against `max_buffered_bytes`.
-  if (get_output_size_locked() > kUnchargedSize) return WritePriority::kUrgent;
-  if (write_priority_ == WritePriority::kNone &&
-      progress_time_ - last_write_time_ > context_.options.bulk_idle_timeout) {
-    immediate_reply_count_ = 0;
-  }
-  static const bool has_one_queue = getenv("RANGEFS_NO_BULK") != nullptr;
-  if (is_prioritized || has_one_queue) return WritePriority::kInteractive;
-  if (immediate_reply_count_ == kBulkReplyCount) return WritePriority::kBulk;
-  ++immediate_reply_count_;
-  return WritePriority::kInteractive;
-}
-
-void SocketConnection::schedule_write(std::unique_lock<std::mutex>& lock, WritePriority priority) {
+void SocketConnection::schedule_write(std::unique_lock<std::mutex>& lock) {
   output_size_.store(get_output_size_locked(), std::memory_order_relaxed);
-  if (write_priority_ >= priority) return;
-  write_priority_ = priority;
+  if (std::exchange(is_write_token_held_, true)) return;
   lock.unlock();
-  set_.schedule_write(shared_from_this(), priority);
+  queue_.push_job({ConnectionJob::Kind::kWrite, shared_from_this()});
 }
 
-bool SocketConnection::claim_queued_write() {
+bool SocketConnection::take_write_token() {
   const std::lock_guard lock(mutex_);
-  return write_priority_ != WritePriority::kNone &&
-         std::exchange(write_priority_, WritePriority::kUrgent) != WritePriority::kUrgent;
-}
-
-bool SocketConnection::is_write_token_held() {
-  const std::lock_guard lock(mutex_);
-  return write_priority_ == WritePriority::kUrgent;
+  return !std::exchange(is_write_token_held_, true);
 }
 
 size_t SocketConnection::get_output_size_locked() const {
@@ -127,7 +71,7 @@ size_t SocketConnection::get_output_size_locked() const {
 void SocketConnection::close_connection() {
   const std::lock_guard lock(mutex_);
   // The set then receives a hang-up event.
-  if (!std::exchange(is_closing_, true)) shutdown(socket_.get(), SHUT_RDWR);
+  if (!is_closing_.exchange(true)) shutdown(socket_.get(), SHUT_RDWR);
 }
 
 std::string_view SocketConnection::take_output() {
@@ -148,37 +92,51 @@ std::string_view SocketConnection::take_output() {
   output_size_.store(sending_.size(), std::memory_order_relaxed);
   if (!sending_.empty()) return sending_;
 
-  write_priority_ = WritePriority::kNone;
-  last_write_time_ = BootClock::now();
+  is_write_token_held_ = false;
   if (is_disconnected_) socket_.reset();
   if (std::exchange(needs_resume_, false)) {
     lock.unlock();
-    set_.schedule_resume(*this);
+    queue_.push_job({ConnectionJob::Kind::kResumeInput, shared_from_this()});
   }
   return {};
 }
 
 void SocketConnection::consume_output(size_t byte_count) { sent_size_ += byte_count; }
 
-bool SocketConnection::handle_input(const std::shared_ptr<Connection>& handle,
-                                    std::string_view input, TimePoint now) {
-  if (!tls_) return deliver_records(handle, input, now);
-  thread_local std::string plaintext;
-  plaintext.clear();
-  return decrypt_input(input, plaintext) && deliver_records(handle, plaintext, now);
+InputStatus SocketConnection::read_input(const std::shared_ptr<Connection>& handle,
+                                         InputBuffers& buffers) {
+  if (is_closing_) return InputStatus::kFailed;
+  if (is_input_paused_) return InputStatus::kPaused;
+  const size_t size = has_large_input_ ? buffers.received.size() : kReadSize;
+  const ssize_t byte_count = recv(socket_.get(), buffers.received.data(), size, 0);
+  if (byte_count == 0) return InputStatus::kEnded;
+  if (byte_count < 0) return errno == EAGAIN ? InputStatus::kDrained : InputStatus::kFailed;
+  std::string_view input{buffers.received.data(), static_cast<size_t>(byte_count)};
+  const bool is_buffer_full = input.size() == size;
+  has_large_input_ = input.size() >= kReadSize;
+  if (tls_) {
+    buffers.plaintext.clear();
+    if (!decrypt_input(input, buffers.plaintext)) return InputStatus::kFailed;
+    input = buffers.plaintext;
+  }
+  if (!deliver_records(handle, input, BootClock::now())) return InputStatus::kFailed;
+  if (is_input_paused_) return InputStatus::kPaused;
+  return is_buffer_full ? InputStatus::kPending : InputStatus::kDrained;
 }
 
-bool SocketConnection::resume_input(const std::shared_ptr<Connection>& handle, TimePoint now) {
+InputStatus SocketConnection::resume_input(const std::shared_ptr<Connection>& handle) {
+  const TimePoint now = BootClock::now();
   is_input_paused_ = false;
   if (is_admitted_) progress_time_ = now;
   const std::string input = std::exchange(paused_input_, {});
-  return deliver_records(handle, input, now);
+  if (is_closing_ || !deliver_records(handle, input, now)) return InputStatus::kFailed;
+  return is_input_paused_ ? InputStatus::kPaused : InputStatus::kPending;
 }
 
 bool SocketConnection::decrypt_input(std::string_view ciphertext, std::string& plaintext) {
   std::unique_lock lock(mutex_);
   const auto result = tls_->session.decrypt(ciphertext, plaintext, output_);
-  if (!output_.empty()) schedule_write(lock, WritePriority::kUrgent);
+  if (!output_.empty()) schedule_write(lock);
   if (result) return true;
   if (result.error().error_number == ECONNRESET) return false;
   if (lock) lock.unlock();
@@ -216,24 +174,13 @@ bool SocketConnection::deliver_records(const std::shared_ptr<Connection>& handle
       is_admitted_ = true;
     }
     progress_time_ = now;
-    if (is_reply(record)) record_callback_reply(now);
     context_.handler.handle_record(handle, record, now);
   }
 }
 
-void SocketConnection::record_callback_reply(TimePoint now) {
-  std::unique_lock lock(mutex_);
-  const auto callback_time = std::exchange(callback_time_, std::nullopt);
-  lock.unlock();
-  if (!callback_time) return;
-  if (!min_round_trip_) min_round_trip_ = get_min_round_trip(socket_.get());
-  EventLoop::get_pacer().record_callback_reply(now, now - *callback_time - *min_round_trip_);
-}
-
-/// Returns false if the output has drained meanwhile.
 bool SocketConnection::pause_input() {
   const std::lock_guard lock(mutex_);
-  is_input_paused_ = write_priority_ != WritePriority::kNone;
+  is_input_paused_ = is_write_token_held_;
   needs_resume_ = is_input_paused_;
   return is_input_paused_;
 }
@@ -319,7 +266,7 @@ void SocketConnection::disconnect() {
   is_disconnected_ = true;
   free_buffer(output_);
   tls_.reset();
-  if (write_priority_ != WritePriority::kUrgent) socket_.reset();
+  if (!is_write_token_held_) socket_.reset();
 }
 
 /// Returns false.

@@ -4,35 +4,36 @@
 #include <memory>
 #include <mutex>
 #include <string>
+#include <vector>
 
 #include "net/socket.h"
+#include "server/event_queue.h"
 #include "server/transport_context.h"
 #include "wire/rpc.h"
 
 namespace rangefs {
 
-class ConnectionSet;
+struct ConnectionSlot;
 
-/// The order in which an overloaded event loop writes. A write costs several times as much as
-/// reading and executing a request, so this decides who waits. See journal/write-priority.md.
-enum class WritePriority : uint8_t {
-  kNone,
-  /// A reply to a client whose rate only the server's speed limits: it has had `kBulkReplyCount`
-  /// immediate replies in a row, or a recall, and no pause since. Never a step of a return.
-  kBulk,
-  /// Any other immediate reply.
-  kInteractive,
-  /// Written at once: callbacks, replies that have already waited, and large replies.
-  kUrgent,
+/// The scratch memory of one event loop.
+struct InputBuffers {
+  std::vector<char> received = std::vector<char>(256 << 10);
+  std::string plaintext;
+};
+
+enum class InputStatus : uint8_t {
+  kDrained,  ///< The socket has no more input.
+  kPending,  ///< The socket may have more input.
+  kPaused,   ///< A kResumeInput job follows when the output has been written.
+  kEnded,    ///< The peer has shut down its output.
+  kFailed,
 };
 
 /// The buffers, record framing and TLS state of one client connection.
 ///
-/// Input is handled by one event loop at a time, the reader. Output is written by whichever loop
-/// holds the connection's write token. An urgent record gives the token to the sender's loop, which
-/// therefore writes to another loop's connection without waking that loop. Other records wait in a
-/// queue of the set, and the token is claimed later. `take_output` releases it when nothing is
-/// left.
+/// Input is handled by one thread at a time, the reader. Output is written by whichever event loop
+/// holds the connection's write token. A record that finds the token free queues it in a job.
+/// `take_output` releases it when nothing is left.
 class SocketConnection final : public Connection,
                                public std::enable_shared_from_this<SocketConnection> {
  public:
@@ -42,26 +43,19 @@ class SocketConnection final : public Connection,
   static constexpr size_t kMaxOutputSize = 80 << 20;
   /// Buffers up to this size do not count against `max_buffered_bytes`.
   static constexpr size_t kUnchargedSize = 16 << 10;
-  static constexpr uint8_t kBulkReplyCount = 8;
 
   /// Precondition: `context.admit_peer` accepted the peer.
-  SocketConnection(AcceptedSocket accepted, TransportContext& context, ConnectionSet& set,
-                   uint64_t id);
+  SocketConnection(AcceptedSocket accepted, TransportContext& context, EventQueue& queue, ConnectionSlot& slot);
 
   void send_record(std::string_view record) override;
-  void prioritize_next_record() override;
-  void expect_bulk_requests() override;
   void close_connection() override;
 
-  [[nodiscard]] ConnectionSet& get_set() const { return set_; }
-  /// Unique within the set.
-  [[nodiscard]] uint64_t get_id() const { return id_; }
+  [[nodiscard]] ConnectionSlot& get_slot() const { return slot_; }
   /// Valid for the reader until `disconnect`, and for the holder of the write token.
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
 
-  /// Takes the write token, unless a more urgent write has taken it since this one was queued.
-  bool claim_queued_write();
-  [[nodiscard]] bool is_write_token_held();
+  /// Returns false if the token is held already.
+  bool take_write_token();
 
   // For the holder of the write token.
 
@@ -69,14 +63,14 @@ class SocketConnection final : public Connection,
   std::string_view take_output();
   void consume_output(size_t byte_count);
 
-  // For the reader. A result of false means that the caller must call `disconnect`.
+  // For the reader. After kFailed or a result of false, it must call `disconnect`.
 
-  /// Delivers the complete records. `handle` must point to this object. If the input pauses, the
-  /// rest is kept, and the reader is later told to call `resume_input`.
-  bool handle_input(const std::shared_ptr<Connection>& handle, std::string_view input,
-                    TimePoint now);
-  bool resume_input(const std::shared_ptr<Connection>& handle, TimePoint now);
-  [[nodiscard]] bool is_input_paused() const { return is_input_paused_; }
+  /// Reads once, and delivers the complete records. `handle` must point to this object.
+  InputStatus read_input(const std::shared_ptr<Connection>& handle, InputBuffers& buffers);
+  /// Delivers the records that were read before the input paused.
+  InputStatus resume_input(const std::shared_ptr<Connection>& handle);
+  /// Pauses the input until the write token is free. Returns false if it is free now.
+  bool pause_input();
   /// Updates this connection's share of `max_buffered_bytes`.
   bool charge_buffers();
   bool check_timeouts(TimePoint now);
@@ -94,26 +88,19 @@ class SocketConnection final : public Connection,
   bool decrypt_input(std::string_view ciphertext, std::string& plaintext);
   bool answer_before_admission(std::string_view record);
   void send_reply(uint32_t xid, const ReplyHeader& header);
-  void record_callback_reply(TimePoint now);
-  bool pause_input();
-  WritePriority classify_record(std::string_view record);
-  void schedule_write(std::unique_lock<std::mutex>& lock, WritePriority priority);
+  void schedule_write(std::unique_lock<std::mutex>& lock);
   [[nodiscard]] size_t get_output_size_locked() const;
   bool report_drop(std::string_view reason);
 
   TransportContext& context_;
-  ConnectionSet& set_;
-  const uint64_t id_;
+  EventQueue& queue_;
+  ConnectionSlot& slot_;
   UniqueFd socket_;
 
   // Guarded by `mutex_`. Only the reader assigns `tls_`, so it may test the pointer without.
   std::mutex mutex_;
-  WritePriority write_priority_ = WritePriority::kNone;  ///< kUrgent while the token is held.
-  uint8_t immediate_reply_count_ = 0;
-  bool is_next_record_prioritized_ = false;
-  TimePoint last_write_time_;
-  std::optional<TimePoint> callback_time_;  ///< Of the first callback since the last reply to one.
-  bool is_closing_ = false;
+  bool is_write_token_held_ = false;
+  std::atomic<bool> is_closing_ = false;  ///< May be read without the mutex.
   bool is_disconnected_ = false;
   bool needs_resume_ = false;
   std::string output_;
@@ -127,11 +114,11 @@ class SocketConnection final : public Connection,
   // Used by the reader.
   bool is_admitted_ = false;  ///< A record has reached the handler, so the identity is fixed.
   bool is_input_paused_ = false;
+  bool has_large_input_ = false;
   RecordAssembler assembler_;
   std::string paused_input_;
   size_t charged_size_ = 0;
   TimePoint progress_time_;  ///< Of the accept, then of the latest record or resumption.
-  std::optional<Duration> min_round_trip_;
   SocketAddress peer_;
 };
 

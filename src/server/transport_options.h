@@ -44,14 +44,8 @@ struct TransportLimits {
 struct TransportOptions {
   std::vector<Endpoint> listen_endpoints;
   std::shared_ptr<AccessControl> access = std::make_shared<AccessControl>();
-  /// Event loops that have connections. One more is reserved for Unix socket peers.
+  /// Event loops. Each serves every connection.
   size_t thread_count = 1;
-  /// Event loops without connections, which only work for the others.
-  size_t spare_thread_count = 0;
-  /// If false, no loop serves another one's queues, so a test can predict the order of writes.
-  bool shares_work = true;
-  /// A client that sends nothing for this long after a reply is no longer a bulk client.
-  Duration bulk_idle_timeout = std::chrono::milliseconds{100};
   TransportLimits limits;
 };
 

@@ -1,1 +1,1 @@
-rangefs_add_test(base rangefs_base)
+rangefs_add_test(base rangefs_base rangefs_test_support)

@@ -52,7 +52,7 @@ inline bool wait_for_close(Stream& stream) {
 /// Runs a transport whose handler echoes each record, apart from these commands:
 /// "large" is answered with 1 MiB, "identity" with the peer identity, "subscribe" selects the
 /// connection to which "publish..." records are forwarded, "close" closes the connection,
-/// "prioritize" prioritizes its reply, and "block" stops the event loop until `unblocked_` is
+/// and "block" stops the event loop until `unblocked_` is
 /// released.
 class TransportFixture : public testing::Test, public RecordHandler {
  protected:
@@ -89,7 +89,6 @@ class TransportFixture : public testing::Test, public RecordHandler {
       if (record == "subscribe") subscriber_ = connection;
     }
     if (record == "block") unblocked_.acquire();
-    if (record == "prioritize") connection->prioritize_next_record();
     if (record == "close") connection->close_connection();
     if (record.starts_with("publish")) get_subscriber()->send_record(make_record(record));
     connection->send_record(record == "large"      ? make_record(std::string(kLargeReplySize, 'x'))

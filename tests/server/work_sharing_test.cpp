@@ -7,8 +7,7 @@ namespace {
 
 using WorkSharingTest = TransportFixture;
 
-TEST_F(WorkSharingTest, ABusyLoopServesTheConnectionsOfAStalledOne) {
-  options_.thread_count = 1;
+TEST_F(WorkSharingTest, AStalledLoopDelaysOnlyTheConnectionThatItReads) {
   start_transport();
   Stream blocker = connect_client();
   ASSERT_TRUE(blocker.write_all(make_record("block"), get_deadline()));
@@ -16,7 +15,7 @@ TEST_F(WorkSharingTest, ABusyLoopServesTheConnectionsOfAStalledOne) {
   ASSERT_TRUE(wait_until([&] { return record_count_ == 1; }));
   ASSERT_TRUE(blocker.write_all(make_record("after"), get_deadline()));
 
-  // One of the two loops is blocked, and each of these clients is in a different set.
+  // One of the two loops is blocked.
   std::atomic<int> finished_count = 0;
   std::vector<std::jthread> clients;
   for (const size_t endpoint_index : {0, 1}) {
@@ -35,33 +34,53 @@ TEST_F(WorkSharingTest, ABusyLoopServesTheConnectionsOfAStalledOne) {
   EXPECT_EQ(read_record(blocker).value(), "after");
 }
 
-TEST_F(WorkSharingTest, AnswersAHalfClosedConnectionWhoseWriteTokenAnotherLoopHolds) {
-  options_.shares_work = false;  // Each of the two clients is read by its own loop.
+TEST_F(WorkSharingTest, AnswersAHalfClosedConnectionWhoseWriteTokenIsQueued) {
+  options_.thread_count = 1;
   start_transport();
   Stream client = connect_client();
   ASSERT_EQ(exchange_record(client, "subscribe"), "subscribe");
-  // The client's loop has released the write token when it answers its other connection.
   Stream blocker = connect_client();
-  Stream neighbor = connect_client();
-  ASSERT_EQ(exchange_record(neighbor, "request"), "request");
-  ASSERT_TRUE(blocker.write_all(make_record("publish") + make_record("block"), get_deadline()));
+  ASSERT_TRUE(blocker.write_all(make_record("block"), get_deadline()));
   absl::Cleanup unblock = [this] { unblocked_.release(); };
-  ASSERT_TRUE(wait_until([&] { return record_count_ == 4; }));
+  ASSERT_TRUE(wait_until([&] { return record_count_ == 2; }));
 
-  ASSERT_TRUE(client.write_all(make_record("last"), get_deadline()));
+  // The loop takes both events at once, and reads the end of the stream before it takes the job.
+  Stream publisher = connect_client();
+  ASSERT_TRUE(publisher.write_all(make_record("publish"), get_deadline()));
+  ASSERT_TRUE(wait_until([&] { return get_statistics().connections == 3; }));
+  Stream last_client = connect_client();  // Once it is counted, `publisher` is being watched.
+  ASSERT_TRUE(wait_until([&] { return get_statistics().connections == 4; }));
   ASSERT_EQ(shutdown(client.get_descriptor(), SHUT_WR), 0);
-  // Each exchange is one iteration of that loop, so it has then read the end of the stream.
-  for (int count = 0; count < 3; ++count)
-    ASSERT_EQ(exchange_record(neighbor, "request"), "request");
 
   std::move(unblock).Invoke();
   EXPECT_EQ(read_record(client).value_or("closed"), "publish");
-  EXPECT_EQ(read_record(client).value_or("closed"), "last");
   EXPECT_TRUE(wait_for_close(client));
 }
 
+TEST_F(WorkSharingTest, AnswersARequestThatArrivesTogetherWithTheEndOfTheStream) {
+  start_transport();
+  for (int count = 0; count < 200; ++count) {
+    Stream client = connect_client(count % 2);
+    ASSERT_TRUE(client.write_all(make_record("last"), get_deadline()));
+    ASSERT_EQ(shutdown(client.get_descriptor(), SHUT_WR), 0);
+    ASSERT_EQ(read_record(client).value_or("closed"), "last");
+    ASSERT_TRUE(wait_for_close(client));
+  }
+}
+
+TEST_F(WorkSharingTest, LosesNoWakeUpForRecordsOfAnotherThread) {
+  options_.thread_count = 4;
+  start_transport();
+  Stream client = connect_client();
+  ASSERT_EQ(exchange_record(client, "subscribe"), "subscribe");
+  for (int count = 0; count < 5000; ++count) {
+    get_subscriber()->send_record(make_record("durable"));
+    ASSERT_EQ(read_record(client).value_or("timed out"), "durable");
+  }
+}
+
 TEST_F(WorkSharingTest, KeepsEachStreamInOrderWhileClientsConnectAndDisconnect) {
-  options_.spare_thread_count = 2;
+  options_.thread_count = 4;
   start_transport();
   const auto make_body = [](size_t client_index, size_t index) {
     return std::string(1 + (client_index * 977 + index * 131) % 3000, 'a' + index % 26);
