@@ -1,14 +1,9 @@
 #include "server/connection_set.h"
 
-#include <array>
+#include <sys/epoll.h>
 
 namespace rangefs {
 namespace {
-
-int get_switch(const char* name, int value) { return getenv(name) ? atoi(getenv(name)) : value; }
-/// What a loop takes in one iteration. The events that it has taken wait if it loses its CPU.
-const size_t kMaxEventCount = get_switch("RANGEFS_EVENTS", 4);
-constexpr size_t kMaxJobCount = 16;
 
 constexpr uint32_t kHangUpEvents = EPOLLRDHUP | EPOLLHUP | EPOLLERR;
 
@@ -21,7 +16,8 @@ void ConnectionSet::add_connection(AcceptedSocket accepted) {
   free_slots_.pop_back();
   lock.unlock();
 
-  auto connection = std::make_shared<SocketConnection>(std::move(accepted), context_, *queue_, slot);
+  auto connection =
+      std::make_shared<SocketConnection>(std::move(accepted), context_, *queue_, slot);
   std::unique_lock slot_lock(slot.mutex);
   slot.connection = connection.get();
   slot.handle = std::move(connection);
@@ -31,24 +27,14 @@ void ConnectionSet::add_connection(AcceptedSocket accepted) {
   disconnect_slot(slot);
 }
 
-void ConnectionSet::run_loop(const std::stop_token& stop_token) {
-  const std::stop_callback on_stop(stop_token, [this] { queue_->stop_waiting(); });
+void ConnectionSet::run_loop() {
   InputBuffers buffers;
-  std::vector<epoll_event> events(kMaxEventCount);
-  queue_->add_loop();
-  while (!stop_token.stop_requested()) {
-    for (const epoll_event& event : queue_->wait_for_events(events)) {
-      serve_slot(*static_cast<ConnectionSlot*>(event.data.ptr), event.events, buffers);
-    }
-    for (size_t count = 0; count < kMaxJobCount; ++count) {
-      const std::optional<ConnectionJob> job = queue_->pop_job();
-      if (!job) break;
-      run_job(*job, buffers);
-    }
-  }
+  EventQueue::Loop& loop = queue_->add_loop();
+  while (const std::optional<ConnectionJob> job = queue_->take_job(loop)) run_job(*job, buffers);
 }
 
 void ConnectionSet::run_job(const ConnectionJob& job, InputBuffers& buffers) {
+  if (job.kind == ConnectionJob::Kind::kSocketEvent) return serve_slot(*job.slot, job.events, buffers);
   if (job.kind == ConnectionJob::Kind::kWrite) return write_output(*job.connection);
   ConnectionSlot& slot = job.connection->get_slot();
   std::unique_lock lock(slot.mutex);
@@ -75,8 +61,8 @@ void ConnectionSet::serve_slot(ConnectionSlot& slot, uint32_t events, InputBuffe
   SocketConnection& connection = *slot.connection;
   // With the token, the replies to this input leave in one write and need no job.
   const bool has_write_token = is_unblocked || connection.take_write_token();
-  InputStatus status = resumes ? connection.resume_input(slot.handle)
-                               : connection.read_input(slot.handle, buffers);
+  InputStatus status =
+      resumes ? connection.resume_input(slot.handle) : connection.read_input(slot.handle, buffers);
   if (has_write_token) write_output(connection);
   // A peer that has shut down only its output still reads the replies that another loop writes.
   if (status == InputStatus::kEnded && connection.pause_input()) status = InputStatus::kPaused;
@@ -130,7 +116,8 @@ bool ConnectionSet::wait_until_writable(const SocketConnection& connection) {
 /// Precondition: the caller holds the slot's mutex.
 bool ConnectionSet::watch_socket(int operation, ConnectionSlot& slot) {
   return queue_->watch_socket(operation, slot.connection->get_descriptor(),
-                              EPOLLIN | EPOLLRDHUP | (slot.is_write_blocked ? EPOLLOUT : 0U), &slot);
+                              EPOLLIN | EPOLLRDHUP | (slot.is_write_blocked ? EPOLLOUT : 0U),
+                              slot);
 }
 
 std::vector<ConnectionSlot*> ConnectionSet::list_slots() {
@@ -155,8 +142,9 @@ void ConnectionSet::check_timeouts(TimePoint now) {
 }
 
 void ConnectionSet::disconnect_all() {
-  const auto write_queued_output = [this] {
-    while (const std::optional<ConnectionJob> job = queue_->pop_job()) {
+  EventQueue::Loop& loop = queue_->add_loop();
+  const auto write_queued_output = [&] {
+    while (const std::optional<ConnectionJob> job = queue_->take_job(loop)) {
       if (job->kind == ConnectionJob::Kind::kWrite) write_output(*job->connection);
     }
   };

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <stop_token>
 #include <vector>
 
 #include "server/event_queue.h"
@@ -32,9 +31,9 @@ class ConnectionSet {
       : context_(context), queue_(std::move(queue)) {}
 
   void add_connection(AcceptedSocket accepted);
-  /// Reads, executes and writes until a stop is requested. Any number of threads may run it. The
-  /// stop must be requested for all of them together.
-  void run_loop(const std::stop_token& stop_token);
+  /// Reads, executes and writes until `stop_loops`. Any number of threads may run it.
+  void run_loop();
+  void stop_loops() { queue_->stop(); }
   void check_timeouts(TimePoint now);
   /// Precondition: no loop is running.
   void disconnect_all();

@@ -1,9 +1,12 @@
 #include "server/event_queue.h"
 
 #include <sched.h>
+#include <sys/epoll.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
+#include <array>
+#include <span>
 
 #include "base/time.h"
 
@@ -11,9 +14,22 @@ namespace rangefs {
 namespace {
 
 int get_switch(const char* name, int value) { return getenv(name) ? atoi(getenv(name)) : value; }
-/// A wake-up costs about as much as a job, so one loop takes fewer jobs than this by itself.
-const size_t kMinSharedJobCount = get_switch("RANGEFS_SHARED_JOBS", 3);
+/// Another loop is woken for each multiple of this many queued jobs.
+const size_t kJobsPerWakeUp = get_switch("RANGEFS_BACKLOG", 3);
 const std::chrono::microseconds kPollDuration{get_switch("RANGEFS_POLL_US", 0)};
+constexpr std::chrono::microseconds kStandbyInterval{300};
+/// After so many intervals without a job, the standby stops its timer until the next job.
+constexpr int kMaxIdleIntervalCount = 30;
+constexpr size_t kMaxEventCount = 64;
+
+/// The mutex is held for a shorter time than a sleep on it would take.
+void lock_with_spinning(std::unique_lock<std::mutex>& lock) {
+  constexpr int kMaxAttemptCount = 200;
+  for (int count = 0; count < kMaxAttemptCount; ++count) {
+    if (lock.try_lock()) return;
+  }
+  lock.lock();
+}
 
 }  // namespace
 
@@ -28,62 +44,134 @@ NetResult<std::unique_ptr<EventQueue>> EventQueue::create() {
   return std::unique_ptr<EventQueue>(new EventQueue(std::move(epoll), std::move(wakeup)));
 }
 
-bool EventQueue::watch_socket(int operation, int socket, uint32_t events, void* target) {
-  epoll_event event{.events = events | EPOLLET, .data = {.ptr = target}};
+bool EventQueue::watch_socket(int operation, int socket, uint32_t events, ConnectionSlot& slot) {
+  epoll_event event{.events = events | EPOLLET, .data = {.ptr = &slot}};
   return epoll_ctl(epoll_.get(), operation, socket, &event) == 0;
 }
 
 void EventQueue::push_job(ConnectionJob job) {
-  std::unique_lock lock(mutex_);
+  Lock lock(mutex_, std::defer_lock);
+  lock_with_spinning(lock);
   jobs_.push_back(std::move(job));
-  const size_t job_count = ++job_count_;
+  // A loop that works takes the job next, and wakes others if there is a backlog.
+  if (working_count_ > 0 || !std::exchange(is_poller_waiting_, false)) return;
   lock.unlock();
-  if (awake_count_ == 0 || job_count == kMinSharedJobCount + 1) wake_loop();
+  eventfd_write(wakeup_.get(), 1);
 }
 
-std::optional<ConnectionJob> EventQueue::pop_job() {
-  if (job_count_ == 0) return {};
-  std::unique_lock lock(mutex_);
-  if (jobs_.empty()) return {};
+EventQueue::Loop& EventQueue::add_loop() {
+  const Lock lock(mutex_);
+  ++working_count_;
+  return loops_.emplace_back();
+}
+
+std::optional<ConnectionJob> EventQueue::take_job(Loop& loop) {
+  Lock lock(mutex_, std::defer_lock);
+  lock_with_spinning(lock);
+  // Refills the queue before the other loops find it empty and sleep.
+  if (!has_poller_ && !is_stopped_ && !jobs_.empty() && jobs_.size() < working_count_) {
+    has_poller_ = true;
+    poll_sockets(lock, false);
+    has_poller_ = false;
+  }
+  while (jobs_.empty()) {
+    if (is_stopped_) return {};
+    --working_count_;
+    if (has_poller_) {
+      sleep_until_needed(lock, loop);
+    } else {
+      has_poller_ = true;
+      poll_sockets(lock, true);
+      has_poller_ = false;
+    }
+    ++working_count_;
+  }
   ConnectionJob job = std::move(jobs_.front());
   jobs_.pop_front();
-  const size_t job_count = --job_count_;
+  ++taken_job_count_;
+  if (std::exchange(is_standby_suspended_, false)) sleepers_.front()->condition.notify_one();
+  Loop* const helper = choose_loop_to_wake();
   lock.unlock();
-  if (job_count >= kMinSharedJobCount && waiting_count_ > 0) wake_loop();
+  if (helper != nullptr) helper->condition.notify_one();
   return job;
 }
 
-void EventQueue::wake_loop() {
-  if (!is_wakeup_pending_ && !is_wakeup_pending_.exchange(true)) eventfd_write(wakeup_.get(), 1);
-}
-
-std::span<const epoll_event> EventQueue::wait_for_events(std::span<epoll_event> buffer) {
+void EventQueue::poll_sockets(Lock& lock, bool may_wait) {
+  if (may_wait) is_poller_waiting_ = true;
+  lock.unlock();
+  std::array<epoll_event, kMaxEventCount> events;
   int count = 0;
-  if (kPollDuration.count() > 0) {
+  if (may_wait && kPollDuration.count() > 0) {
     for (const TimePoint end = BootClock::now() + kPollDuration;
-         awake_count_ == 1 && job_count_ == 0 && BootClock::now() < end &&
-         (count = epoll_wait(epoll_.get(), buffer.data(), buffer.size(), 0)) == 0;) {
+         (count = epoll_wait(epoll_.get(), events.data(), events.size(), 0)) == 0 &&
+         BootClock::now() < end;) {
       sched_yield();
     }
   }
-  if (count <= 0) {
-    // Either `push_job` sees that no loop is awake, or this loop sees the job.
-    --awake_count_;
-    ++waiting_count_;
-    count = epoll_wait(epoll_.get(), buffer.data(), buffer.size(), job_count_ > 0 ? 0 : -1);
-    --waiting_count_;
-    ++awake_count_;
+  if (count <= 0) count = epoll_wait(epoll_.get(), events.data(), events.size(), may_wait ? -1 : 0);
+  lock_with_spinning(lock);
+  if (may_wait) is_poller_waiting_ = false;
+  for (const epoll_event& event : std::span{events}.first(std::max(count, 0))) {
+    if (event.data.ptr != nullptr) {
+      jobs_.push_back({.slot = static_cast<ConnectionSlot*>(event.data.ptr), .events = event.events});
+    } else if (!may_wait) {
+      // The standby has taken this wake-up from the poller, which needs another for the next job.
+      is_poller_waiting_ = true;
+    }
   }
-  const auto events = buffer.first(std::max(count, 0));
-  const auto wakeups =
-      std::ranges::remove_if(events, [](epoll_event event) { return event.data.ptr == nullptr; });
-  if (!wakeups.empty()) is_wakeup_pending_ = false;
-  return events.first(events.size() - wakeups.size());
 }
 
-void EventQueue::stop_waiting() {
-  epoll_event level_triggered{.events = EPOLLIN};
-  epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, wakeup_.get(), &level_triggered);
+EventQueue::Loop* EventQueue::choose_loop_to_wake() {
+  if (sleepers_.empty() || jobs_.size() < kJobsPerWakeUp * (waking_count_ + 1)) return nullptr;
+  Loop* const loop = sleepers_.back();
+  sleepers_.pop_back();
+  loop->is_woken = true;
+  ++waking_count_;
+  return loop;
+}
+
+void EventQueue::sleep_until_needed(Lock& lock, Loop& sleeper) {
+  sleepers_.push_back(&sleeper);
+  while (!sleeper.is_woken && !is_stopped_) {
+    if (sleepers_.front() != &sleeper || is_standby_suspended_) {
+      sleeper.condition.wait(lock);
+    } else if (!watch_progress(lock, sleeper)) {
+      break;
+    }
+  }
+  if (std::exchange(sleeper.is_woken, false)) {
+    --waking_count_;
+    return;
+  }
+  std::erase(sleepers_, &sleeper);
+  is_standby_suspended_ = false;
+  if (!sleepers_.empty()) sleepers_.front()->condition.notify_one();
+}
+
+/// Returns false if the standby must work.
+bool EventQueue::watch_progress(Lock& lock, Loop& sleeper) {
+  for (int idle_count = 0; idle_count < kMaxIdleIntervalCount;) {
+    const uint64_t previous_count = taken_job_count_;
+    sleeper.condition.wait_for(lock, kStandbyInterval);
+    if (sleeper.is_woken || is_stopped_) return true;
+    idle_count = taken_job_count_ == previous_count ? idle_count + 1 : 0;
+    if (idle_count == 0) continue;
+    // The poller may be the loop that has lost its CPU.
+    if (has_poller_) poll_sockets(lock, false);
+    if (sleeper.is_woken) return true;
+    if (!has_poller_ || !jobs_.empty()) return false;
+  }
+  is_standby_suspended_ = working_count_ == 0;
+  return true;
+}
+
+void EventQueue::stop() {
+  const Lock lock(mutex_);
+  is_stopped_ = true;
+  for (Loop* sleeper : sleepers_) sleeper->condition.notify_one();
+  // Level-triggered, so that the standby cannot take the event from the poller.
+  epoll_event event{.events = EPOLLIN};
+  epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, wakeup_.get(), &event);
   eventfd_write(wakeup_.get(), 1);
 }
 

@@ -45,7 +45,8 @@ class SocketConnection final : public Connection,
   static constexpr size_t kUnchargedSize = 16 << 10;
 
   /// Precondition: `context.admit_peer` accepted the peer.
-  SocketConnection(AcceptedSocket accepted, TransportContext& context, EventQueue& queue, ConnectionSlot& slot);
+  SocketConnection(AcceptedSocket accepted, TransportContext& context, EventQueue& queue,
+                   ConnectionSlot& slot);
 
   void send_record(std::string_view record) override;
   void close_connection() override;

@@ -35,7 +35,8 @@ NetResult<std::unique_ptr<Transport>> Transport::start(TransportOptions options,
                                                        RecordHandler& handler) {
   auto queue = EventQueue::create();
   if (!queue) return tl::make_unexpected(queue.error());
-  std::unique_ptr<Transport> transport(new Transport(std::move(options), handler, std::move(*queue)));
+  std::unique_ptr<Transport> transport(
+      new Transport(std::move(options), handler, std::move(*queue)));
   for (const Endpoint& endpoint : transport->context_.options.listen_endpoints) {
     if (auto added = transport->add_listener(endpoint); !added) {
       return tl::make_unexpected(added.error());
@@ -44,11 +45,11 @@ NetResult<std::unique_ptr<Transport>> Transport::start(TransportOptions options,
   const size_t loop_count = transport->context_.options.thread_count;
   for (size_t index = 0; index < loop_count; ++index) {
     transport->loops_.emplace_back(
-        [&connections = *transport->connections_, index, loop_count](const std::stop_token& token) {
+        [&connections = *transport->connections_, index, loop_count] {
           pthread_setname_np(pthread_self(), "rangefs-loop");
           // Otherwise the scheduler often wakes a loop behind a running one.
           if (!getenv("RANGEFS_NO_PIN")) restrict_to_cpu_share(index, loop_count);
-          connections.run_loop(token);
+          connections.run_loop();
         });
   }
   transport->acceptor_ = std::jthread(
@@ -56,8 +57,10 @@ NetResult<std::unique_ptr<Transport>> Transport::start(TransportOptions options,
   return transport;
 }
 
-Transport::Transport(TransportOptions options, RecordHandler& handler, std::unique_ptr<EventQueue> queue)
-    : context_(std::move(options), handler), connections_(std::make_unique<ConnectionSet>(context_, std::move(queue))) {}
+Transport::Transport(TransportOptions options, RecordHandler& handler,
+                     std::unique_ptr<EventQueue> queue)
+    : context_(std::move(options), handler),
+      connections_(std::make_unique<ConnectionSet>(context_, std::move(queue))) {}
 
 Transport::~Transport() { stop(); }
 
@@ -70,7 +73,7 @@ void Transport::stop() {
     if (endpoints_[index].is_unix()) unlink(endpoints_[index].unix_path.c_str());
   }
   listeners_.clear();
-  for (std::jthread& loop : loops_) loop.request_stop();
+  connections_->stop_loops();
   loops_.clear();
   connections_->disconnect_all();
 }
