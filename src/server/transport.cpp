@@ -9,7 +9,7 @@
 
 #include "base/scheduling.h"
 #include "server/connection_set.h"
-#include "state/nfs_server.h"
+#include "state/model/timer_queue.h"
 
 namespace rangefs {
 namespace {
@@ -102,7 +102,7 @@ void Transport::run_acceptor(const std::stop_token& stop_token) {
     const TimePoint now = BootClock::now();
     if (now >= next_tick_time) {
       context_.handler.advance_time(now);
-      next_tick_time = now + NfsServer::kTickInterval;
+      next_tick_time = now + kTickInterval;
     }
     if (now >= next_check_time) {
       connections_->check_timeouts(now);

@@ -27,30 +27,6 @@ TEST_F(DelegationTest, HandsOverLocksBeforeTheWaiterProceeds) {
   EXPECT_EQ(clerk.lock_record(shared, 1), Status::kOk);
 }
 
-TEST_F(DelegationTest, PrioritizesOnlyTheRepliesThatAReturnWaitsFor) {
-  TestClient& holder = add_client("holder");
-  const OpenFile recalled = holder.open_file("recalled");
-  const OpenFile other = holder.open_file("other");
-  add_client("clerk").send_open("recalled");
-  ASSERT_EQ(holder.lock_record(other, 0), Status::kOk);
-  EXPECT_EQ(holder.get_prioritized_reply_count(), 0);
-  ASSERT_EQ(holder.lock_record(recalled, 0), Status::kOk);
-  EXPECT_EQ(holder.get_prioritized_reply_count(), 1);
-  ASSERT_EQ(holder.return_delegation(recalled), Status::kOk);
-  ASSERT_EQ(holder.lock_record(recalled, 1), Status::kOk);
-  EXPECT_EQ(holder.get_prioritized_reply_count(), 1);
-}
-
-TEST_F(DelegationTest, ARecallMakesOnlyTheHolderABulkClient) {
-  TestClient& holder = add_client("holder");
-  TestClient& clerk = add_client("clerk");
-  holder.open_file("ledger");
-  EXPECT_FALSE(holder.is_bulk_client());
-  clerk.send_open("ledger");
-  EXPECT_TRUE(holder.is_bulk_client());
-  EXPECT_FALSE(clerk.is_bulk_client());
-}
-
 TEST_F(DelegationTest, RecallNamesTheGrantThatIsStillInFlight) {
   TestClient& holder = add_client("holder");
   TestClient& clerk = add_client("clerk");

@@ -42,10 +42,7 @@ LockArgs make_lock_args(const OpenFile& file, uint64_t record_index, LockType ty
 void PrintTo(Status status, std::ostream* output) { *output << format_status(status); }
 
 struct TestClient::RecordingConnection : Connection {
-  void prioritize_next_record() override { ++prioritized_count; }
-  void expect_bulk_requests() override { is_bulk = true; }
-  std::atomic<size_t> prioritized_count = 0;
-  std::atomic<bool> is_bulk = false;
+
 
   void send_record(std::string_view record) override {
     record.remove_prefix(kRecordMarkerSize);
@@ -88,10 +85,6 @@ void TestClient::replace_connection() {
   connection_->peer_identity = peer_identity;
   for (SlotUse& slot : slots_) slot.xid = 0;
 }
-
-size_t TestClient::get_prioritized_reply_count() const { return connection_->prioritized_count; }
-
-bool TestClient::is_bulk_client() const { return connection_->is_bulk; }
 
 void TestClient::establish_session(uint32_t slot_count) {
   replace_connection();

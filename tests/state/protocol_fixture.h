@@ -109,8 +109,6 @@ class TestClient {
   }
   /// The callbacks received since the last call.
   std::vector<ReceivedCallback> take_callbacks();
-  [[nodiscard]] size_t get_prioritized_reply_count() const;
-  [[nodiscard]] bool is_bulk_client() const;
 
   ClientId client_id = 0;
   SessionId session_id{};

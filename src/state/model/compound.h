@@ -63,8 +63,6 @@ struct Compound : std::enable_shared_from_this<Compound> {
   LeaseTime park_deadline = kNever;  ///< kNever until the compound is first parked.
   bool has_waited_for_recall = false;
   std::optional<WaitKind> wait_kind;  ///< The reply ends a wait of this kind.
-  /// The client is returning a recalled delegation, and needs this reply for its next step.
-  bool is_step_of_return = false;
   size_t reserved_bytes = 0;
   /// What the current operation did before it was suspended.
   struct Progress {

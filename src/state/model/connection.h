@@ -21,12 +21,6 @@ class Connection {
   /// Queues a complete RPC record, marker included. Called from any thread, possibly with core
   /// mutexes held: it must not block or call the core. Does nothing after a disconnect.
   virtual void send_record(std::string_view record) = 0;
-  /// Says that another client waits for the exchange to which the next record belongs. Has the same
-  /// restrictions as `send_record`.
-  virtual void prioritize_next_record() {}
-  /// Says that the client is losing a delegation, and will send the requests that it has handled
-  /// locally. Has the same restrictions as `send_record`.
-  virtual void expect_bulk_requests() {}
   /// Starts closing the connection. Has the same restrictions as `send_record`.
   virtual void close_connection() = 0;
 

@@ -46,7 +46,6 @@ NfsResult<NamedState> find_state(Compound& compound, FileState& file, const nfs:
   if (holder == nullptr || get_file_id(stateid) != file.id) return Failure{Status::kBadStateid};
   const uint64_t serial = boost::endian::load_big_u48(stateid.other.data() + 6);
   const Delegation* delegation = file.delegations.find_delegation(compound.get_client());
-  if (delegation != nullptr && delegation->recall) compound.is_step_of_return = true;
 
   if (const auto lock = holder->lock_states.find(serial); lock != holder->lock_states.end()) {
     RANGEFS_RETURN_IF_ERROR(check_seqid(stateid.seqid, lock->second.version));

@@ -163,7 +163,6 @@ void complete_compound(EventContext& context, Compound& compound) {
     context.server.observer.record_wait(*compound.wait_kind,
                                         std::max(context.now - compound.arrival_time, Duration{}));
   }
-  if (compound.is_step_of_return) compound.connection->prioritize_next_record();
   send_reply(context.server, *compound.connection, compound.reply);
 }
 

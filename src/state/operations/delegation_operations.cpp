@@ -66,7 +66,6 @@ Status execute_operation(Compound& compound, const nfs::DelegReturnArgs& args) {
   }
   RANGEFS_ASSIGN_OR_RETURN(state, found);
   if (state.open != nullptr) return Status::kBadStateid;
-  compound.is_step_of_return = false;
   compound.add_statistic(&ServerStatistics::delegations_returned);
   if (file->is_delegated_to(compound.get_client())) {
     start_stale_page_guard(compound, *file, *state.holder);

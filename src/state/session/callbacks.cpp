@@ -86,7 +86,6 @@ void transmit_callback(ServerState& server, Session& session, uint32_t slot_id) 
          nfs::CallbackHeader{.minor_version = session.minor_version, .operation_count = 2},
          nfs::CallbackOp::kSequence, sequence, callback.op);
   writer.append_bytes(callback.arguments);
-  if (callback.op == nfs::CallbackOp::kRecall) session.backchannel->expect_bulk_requests();
   session.backchannel->send_record(finish_record(writer));
   server.statistics.add(&ServerStatistics::callbacks_sent);
 }
