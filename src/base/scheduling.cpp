@@ -48,7 +48,8 @@ std::optional<double> read_cpu_quota(const std::filesystem::path& root) {
   for (std::string id, controllers, path; std::getline(memberships, id, ':') &&
                                           std::getline(memberships, controllers, ':') &&
                                           std::getline(memberships, path);) {
-    if (!controllers.empty() && ("," + controllers + ",").find(",cpu,") == std::string::npos) continue;
+    if (!controllers.empty() && ("," + controllers + ",").find(",cpu,") == std::string::npos)
+      continue;
     // A container's own cgroup can be mounted as the root, so that `path` does not exist there.
     std::filesystem::path directory = root / "sys/fs/cgroup" / controllers;
     for (const std::filesystem::path& name : std::filesystem::path(path)) {

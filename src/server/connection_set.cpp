@@ -34,7 +34,8 @@ void ConnectionSet::run_loop() {
 }
 
 void ConnectionSet::run_job(const ConnectionJob& job, InputBuffers& buffers) {
-  if (job.kind == ConnectionJob::Kind::kSocketEvent) return serve_slot(*job.slot, job.events, buffers);
+  if (job.kind == ConnectionJob::Kind::kSocketEvent)
+    return serve_slot(*job.slot, job.events, buffers);
   if (job.kind == ConnectionJob::Kind::kWrite) return write_output(*job.connection);
   ConnectionSlot& slot = job.connection->get_slot();
   std::unique_lock lock(slot.mutex);
@@ -116,8 +117,7 @@ bool ConnectionSet::wait_until_writable(const SocketConnection& connection) {
 /// Precondition: the caller holds the slot's mutex.
 bool ConnectionSet::watch_socket(int operation, ConnectionSlot& slot) {
   return queue_->watch_socket(operation, slot.connection->get_descriptor(),
-                              EPOLLIN | EPOLLRDHUP | (slot.is_write_blocked ? EPOLLOUT : 0U),
-                              slot);
+                              EPOLLIN | EPOLLRDHUP | (slot.is_write_blocked ? EPOLLOUT : 0U), slot);
 }
 
 std::vector<ConnectionSlot*> ConnectionSet::list_slots() {

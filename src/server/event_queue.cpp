@@ -1,22 +1,18 @@
 #include "server/event_queue.h"
 
-#include <sched.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
 #include <array>
+#include <chrono>
 #include <span>
-
-#include "base/time.h"
 
 namespace rangefs {
 namespace {
 
-int get_switch(const char* name, int value) { return getenv(name) ? atoi(getenv(name)) : value; }
 /// Another loop is woken for each multiple of this many queued jobs.
-const size_t kJobsPerWakeUp = get_switch("RANGEFS_BACKLOG", 3);
-const std::chrono::microseconds kPollDuration{get_switch("RANGEFS_POLL_US", 0)};
+constexpr size_t kJobsPerWakeUp = 2;
 constexpr std::chrono::microseconds kStandbyInterval{300};
 /// After so many intervals without a job, the standby stops its timer until the next job.
 constexpr int kMaxIdleIntervalCount = 30;
@@ -100,20 +96,13 @@ void EventQueue::poll_sockets(Lock& lock, bool may_wait) {
   if (may_wait) is_poller_waiting_ = true;
   lock.unlock();
   std::array<epoll_event, kMaxEventCount> events;
-  int count = 0;
-  if (may_wait && kPollDuration.count() > 0) {
-    for (const TimePoint end = BootClock::now() + kPollDuration;
-         (count = epoll_wait(epoll_.get(), events.data(), events.size(), 0)) == 0 &&
-         BootClock::now() < end;) {
-      sched_yield();
-    }
-  }
-  if (count <= 0) count = epoll_wait(epoll_.get(), events.data(), events.size(), may_wait ? -1 : 0);
+  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), may_wait ? -1 : 0);
   lock_with_spinning(lock);
   if (may_wait) is_poller_waiting_ = false;
   for (const epoll_event& event : std::span{events}.first(std::max(count, 0))) {
     if (event.data.ptr != nullptr) {
-      jobs_.push_back({.slot = static_cast<ConnectionSlot*>(event.data.ptr), .events = event.events});
+      jobs_.push_back(
+          {.slot = static_cast<ConnectionSlot*>(event.data.ptr), .events = event.events});
     } else if (!may_wait) {
       // The standby has taken this wake-up from the poller, which needs another for the next job.
       is_poller_waiting_ = true;

@@ -44,13 +44,12 @@ NetResult<std::unique_ptr<Transport>> Transport::start(TransportOptions options,
   }
   const size_t loop_count = transport->context_.options.thread_count;
   for (size_t index = 0; index < loop_count; ++index) {
-    transport->loops_.emplace_back(
-        [&connections = *transport->connections_, index, loop_count] {
-          pthread_setname_np(pthread_self(), "rangefs-loop");
-          // Otherwise the scheduler often wakes a loop behind a running one.
-          if (!getenv("RANGEFS_NO_PIN")) restrict_to_cpu_share(index, loop_count);
-          connections.run_loop();
-        });
+    transport->loops_.emplace_back([&connections = *transport->connections_, index, loop_count] {
+      pthread_setname_np(pthread_self(), "rangefs-loop");
+      // Otherwise the scheduler often wakes a loop behind a running one.
+      restrict_to_cpu_share(index, loop_count);
+      connections.run_loop();
+    });
   }
   transport->acceptor_ = std::jthread(
       [self = transport.get()](const std::stop_token& token) { self->run_acceptor(token); });

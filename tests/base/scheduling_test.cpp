@@ -39,7 +39,8 @@ TEST(SchedulingTest, ReadsTheLowestCpuQuotaOfACgroupAndItsAncestors) {
       {"0::/a/b\n", {{"a/cpu.max", "250000 100000\n"}, {"a/b/cpu.max", "400000 100000\n"}}, 2.5},
       {"0::/\n", {{"cpu.max", "50000 100000\n"}}, 0.5},
       {"3:cpuset:/\n2:cpu,cpuacct:/container\n",
-       {{"cpu,cpuacct/cpu.cfs_quota_us", "300000\n"}, {"cpu,cpuacct/cpu.cfs_period_us", "100000\n"}},
+       {{"cpu,cpuacct/cpu.cfs_quota_us", "300000\n"},
+        {"cpu,cpuacct/cpu.cfs_period_us", "100000\n"}},
        3},
       {"1:cpu:/\n", {{"cpu/cpu.cfs_quota_us", "-1\n"}, {"cpu/cpu.cfs_period_us", "100000\n"}}, {}},
   };

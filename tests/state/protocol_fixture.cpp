@@ -42,8 +42,6 @@ LockArgs make_lock_args(const OpenFile& file, uint64_t record_index, LockType ty
 void PrintTo(Status status, std::ostream* output) { *output << format_status(status); }
 
 struct TestClient::RecordingConnection : Connection {
-
-
   void send_record(std::string_view record) override {
     record.remove_prefix(kRecordMarkerSize);
     XdrReader reader{record};
