@@ -57,6 +57,7 @@ class BackupOutput {
   }
 
   IoResult<> write_bytes(std::string_view bytes) {
+    if (bytes.empty()) return {};
     if (std::fwrite(bytes.data(), 1, bytes.size(), file_.get()) != bytes.size()) {
       return make_system_error(errno, "write", path_.native());
     }
