@@ -14,6 +14,8 @@ namespace rangefs {
 namespace {
 
 void run_deferred_work(EventContext& context) {
+  // A chain of compounds that each wake the next would otherwise nest without bound.
+  if (std::exchange(context.is_running_deferred_work, true)) return;
   while (!context.revoked_clients.empty() || !context.woken_compounds.empty()) {
     for (const RevokedClient& revoked : std::exchange(context.revoked_clients, {})) {
       release_revoked_client(context, revoked);
@@ -22,6 +24,7 @@ void run_deferred_work(EventContext& context) {
       run_compound(context, compound);
     }
   }
+  context.is_running_deferred_work = false;
 }
 
 }  // namespace

@@ -12,6 +12,8 @@ namespace rangefs::nfs {
 
 /// The most extents of one range delegation, and the most ranges in one message.
 inline constexpr size_t kMaxExtentCount = 256;
+/// The most locks that a client sends in one LOCK_TRANSFER.
+inline constexpr size_t kMaxTransferLockCount = 16384;
 
 /// The bytes `first` to `last`, both inclusive.
 struct ByteRange {

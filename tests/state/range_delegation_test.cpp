@@ -101,6 +101,79 @@ TEST_F(RangeDelegationTest, ATransferTakesOnlyDelegatedBytes) {
   EXPECT_EQ(clerk_.lock_record(visited_, 3), Status::kOk);
 }
 
+TEST_F(RangeDelegationTest, ReturnsCannotFragmentADelegationWithoutBound) {
+  request_ranges();
+  Status status = Status::kOk;
+  for (uint64_t index = 0; status == Status::kOk && index < 8 * kMaxExtentCount; ++index) {
+    status = return_ranges(++sequence_, get_record(2 * index));
+  }
+  EXPECT_EQ(status, Status::kNoSpc);
+  return_in_reply(take_recall(), sequence_, get_record(100 * kMaxExtentCount));
+  const uint32_t lock = clerk_.send_lock(visited_, 100 * kMaxExtentCount);
+  EXPECT_FALSE(clerk_.has_reply(lock));
+  EXPECT_EQ(return_ranges(++sequence_, kWholeFile), Status::kOk);
+  EXPECT_EQ(clerk_.get_reply(lock).status, Status::kOk);
+}
+
+TEST_F(RangeDelegationTest, TheWorkOfOneTransferIsBounded) {
+  request_ranges();
+  for (uint64_t index = 0; index < kMaxExtentCount; ++index) {
+    ASSERT_EQ(return_ranges(++sequence_, get_record(2 * index)), Status::kOk);
+  }
+  const LockTransferArgs transfer{
+      held_.stateid, ++sequence_, {{"owner", std::vector<Extent>(16384, {kWholeFile, true})}}};
+  EXPECT_EQ(desktop_.call_server(PutFhArgs{held_.filehandle}, transfer).status, Status::kInval);
+}
+
+TEST_F(RangeDelegationTest, AFileWithManyLocksIsNotSearchedForFreeBytes) {
+  request_ranges();
+  LockTransferArgs transfer{held_.stateid, 0, {{"owner"}}};
+  for (uint64_t index = 0; index < 20'000; ++index) {
+    transfer.owners[0].locks.push_back({get_record(2 * index), true});
+  }
+  transfer.sequence = ++sequence_;
+  ASSERT_EQ(desktop_.call_server(PutFhArgs{held_.filehandle}, transfer).status, Status::kOk);
+  ASSERT_EQ(return_ranges(++sequence_, kWholeFile), Status::kOk);
+  EXPECT_TRUE(request_ranges().extents.empty());
+}
+
+TEST_F(RangeDelegationTest, AChainOfWaitersThatRequestRangesDoesNotOverflowTheStack) {
+  constexpr uint32_t kCallCount = 250;
+  constexpr int kClientCount = 100;
+  const auto make_lock = [](const OpenFile& file, std::string_view owner) {
+    return LockArgs{LockType::kBlockingWrite, false, 0, 1, {true, file.stateid, {0, owner}}};
+  };
+  const LockUArgs unlock{.stateid = kCurrentStateid, .length = 1};
+  // Each compound waits for a byte, then unlocks it and so wakes the next. The last compound of a
+  // client also unlocks the file that the previous client waits for.
+  TestClient* last_client = nullptr;
+  uint32_t last_xid = 0;
+  TestClient* client = &add_client("waiter");
+  OpenFile previous_file = client->open_file("ledger", kShareBoth | kWantNoDelegation);
+  for (int client_index = 0; client_index < kClientCount; ++client_index) {
+    const std::string name = std::to_string(client_index);
+    client->establish_session(2 * kCallCount);
+    client->call_server(ExtensionsArgs{});
+    const OpenFile file = client->open_file(name, kShareBoth | kWantNoDelegation);
+    TestClient& next_client = add_client("waiter" + name);
+    const OpenFile next_file = next_client.open_file(name, kShareBoth | kWantNoDelegation);
+    next_client.call_server(PutFhArgs{file.filehandle}, make_lock(next_file, "first"));
+    for (uint32_t index = 1; index < kCallCount; ++index) {
+      client->send_request(PutFhArgs{file.filehandle}, make_lock(file, std::to_string(index)),
+                           unlock, RangeGetArgs{});
+    }
+    const uint32_t xid = client->send_request(
+        PutFhArgs{file.filehandle}, make_lock(file, "last"), PutFhArgs{previous_file.filehandle},
+        make_lock(previous_file, "first"), unlock, RangeGetArgs{});
+    if (last_client == nullptr) std::tie(last_client, last_xid) = std::pair{client, xid};
+    client = &next_client;
+    previous_file = next_file;
+  }
+  client->call_server(PutFhArgs{previous_file.filehandle}, make_lock(previous_file, "first"),
+                      unlock);
+  EXPECT_EQ(last_client->get_reply(last_xid).status, Status::kBadStateid);
+}
+
 TEST_F(RangeDelegationTest, ASilentHolderKeepsItsRangesForAFullLease) {
   request_ranges();
   clerk_.send_lock(visited_, 2);

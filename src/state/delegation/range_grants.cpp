@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 /// When to ask again after a refusal whose cause ends within a round trip, and after any other.
 constexpr Duration kShortRetryTime = 1ms;
 constexpr Duration kLongRetryTime = 500ms;
+/// A grant visits every lock of the file while it holds the file's mutex.
+constexpr size_t kMaxExaminedLockCount = 16384;
 /// When the close ends, all its files lose their second user at once. Their holders keep locking
 /// locally meanwhile, so the upgrades beyond this rate are spread over kMaxUpgradeDelayTicks.
 constexpr size_t kMaxUpgradesPerTick = 80;
@@ -34,6 +36,7 @@ std::optional<Duration> find_refusal(const ServerState& server, const FileState&
   if (!server.options.grant_range_delegations || !may_receive_delegations(server, client) ||
       file.grace_count > 0 || server.is_in_server_wide_grace || file.stale_pages ||
       file.delegations.get_writer() != nullptr ||
+      file.locks.get_lock_count() > kMaxExaminedLockCount ||
       (own != nullptr && own->kind != DelegationKind::kRanges) ||
       has_other_exclusive_holder(file, client) || is_reserved_for_others(server, file, client)) {
     return kLongRetryTime;

@@ -19,6 +19,8 @@ constexpr int kThrashingHoldoffCount = 4;
 constexpr uint64_t kRecallAlignment = 4096;
 /// With this many separate ranges outstanding, the rest of the delegation is recalled as one.
 constexpr size_t kMaxRecalledRangeCount = 64;
+/// Leaves room for the returns that are in flight when a delegation exceeds nfs::kMaxExtentCount.
+constexpr size_t kMaxFragmentCount = 4 * nfs::kMaxExtentCount;
 /// A client that takes this long to return a range gets none for kLateHolderHoldoff.
 constexpr Duration kLateReturnTime = 500ms;
 constexpr Duration kLateHolderHoldoff = 10s;
@@ -220,9 +222,16 @@ void check_recall(EventContext& context, FileState& file, Delegation& delegation
                                 recall.is_overdue ? kNever : overdue_time}));
 }
 
-void release_ranges(EventContext& context, FileState& file, Delegation& delegation,
+bool release_ranges(EventContext& context, FileState& file, Delegation& delegation,
                     std::span<const nfs::ByteRange> ranges) {
   DelegationTable& table = file.delegations;
+  const auto is_whole_file = [](const nfs::ByteRange& range) {
+    return LockRange{range.first, range.last} == LockRange{};
+  };
+  if (table.list_extents(delegation).size() > kMaxFragmentCount &&
+      std::ranges::none_of(ranges, is_whole_file)) {
+    return false;
+  }
   for (const nfs::ByteRange& range : ranges) {
     table.remove_extents(delegation, {range.first, range.last});
   }
@@ -241,12 +250,16 @@ void release_ranges(EventContext& context, FileState& file, Delegation& delegati
       recalled.erase(std::remove_if(recalled.begin(), recalled.end(), is_returned), recalled.end());
     }
   }
-  if (!table.has_extent(delegation)) return end_delegation(context, file, delegation);
+  if (!table.has_extent(delegation)) {
+    end_delegation(context, file, delegation);
+    return true;
+  }
   wake_parked_compounds(context, file);
-  // The client answers this with the whole delegation, which bounds the table.
+  // The client answers this with the whole delegation.
   if (table.list_extents(delegation).size() > nfs::kMaxExtentCount) {
     begin_recall(context, file, delegation);
   }
+  return true;
 }
 
 void end_delegation(EventContext& context, FileState& file, Delegation& delegation) {

@@ -23,7 +23,9 @@ void check_recall(EventContext& context, FileState& file, Delegation& delegation
 
 /// Takes back returned bytes of a range delegation, which ends with its last extent, and wakes the
 /// requests that waited for them.
-void release_ranges(EventContext& context, FileState& file, Delegation& delegation,
+/// Returns false, and changes nothing, if the delegation is so fragmented that the client has
+/// ignored a recall of all of it, unless `ranges` is the whole file.
+bool release_ranges(EventContext& context, FileState& file, Delegation& delegation,
                     std::span<const nfs::ByteRange> ranges);
 
 /// Destroys the delegation and wakes the requests that waited for it.

@@ -124,8 +124,9 @@ struct EventContext {
   TimePoint now;
   std::vector<std::shared_ptr<Compound>> woken_compounds;
   std::vector<RevokedClient> revoked_clients;
+  bool is_running_deferred_work = false;
 
-  /// No mutex may be held.
+  /// No mutex may be held. Does nothing inside deferred work, whose loop continues with the rest.
   void run_deferred_work() { server.handlers.run_deferred_work(*this); }
 };
 

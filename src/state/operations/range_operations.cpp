@@ -10,6 +10,10 @@
 namespace rangefs {
 namespace {
 
+/// Bounds the time for which one LOCK_TRANSFER holds the file's mutex. A lock has one part in each
+/// extent that it overlaps, and a lock that the client has granted overlaps few.
+constexpr size_t kMaxTransferPartCount = 16 * nfs::kMaxTransferLockCount;
+
 Status advance_sequence(Holder& holder, uint64_t sequence) {
   if (sequence <= holder.range_sequence) return Status::kOldStateid;
   holder.range_sequence = sequence;
@@ -32,12 +36,12 @@ Status check_open_mode(const OpenState& open, bool is_exclusive) {
 /// Takes the part of `lock` that is in the client's delegated bytes. The rest is at the server
 /// already, from a LOCK or from an earlier attempt of this transfer.
 Status transfer_lock(Compound& compound, FileState& file, std::span<const HeldLock> extents,
-                     HeldLock lock) {
+                     HeldLock lock, size_t& part_count) {
   const LockRange range = lock.range;
   for (auto extent = std::ranges::lower_bound(extents, range.first, {},
                                               [](const HeldLock& held) { return held.range.last; });
        extent != extents.end() && extent->range.first <= range.last; ++extent) {
-    if (lock.kind > extent->kind) return Status::kInval;
+    if (lock.kind > extent->kind || ++part_count > kMaxTransferPartCount) return Status::kInval;
     RANGEFS_RETURN_IF_ERROR(
         check_client_limit(compound.get_client().lock_count,
                            compound.get_server().options.limits.max_locks_per_client, true));
@@ -77,6 +81,7 @@ Status execute_operation(Compound& compound, const nfs::LockTransferArgs& args) 
     extents = file->delegations.list_extents(*delegation);
   }
   compound.reply(static_cast<uint32_t>(args.owners.size()));
+  size_t part_count = 0;
   for (const auto& [owner, locks] : args.owners) {
     if (owner.size() > nfs::kMaxOwnerSize) return Status::kBadXdr;
     RANGEFS_RETURN_IF_ERROR(check_client_limit(
@@ -89,7 +94,8 @@ Status execute_operation(Compound& compound, const nfs::LockTransferArgs& args) 
           transfer_lock(compound, *file, extents,
                         {lock_state.owner_id,
                          {range.first, range.last},
-                         is_exclusive ? LockKind::kExclusive : LockKind::kShared}));
+                         is_exclusive ? LockKind::kExclusive : LockKind::kShared},
+                        part_count));
     }
     file->lock_request_count += locks.size();
     compound.reply(encode_stateid(file->id, lock_state.version));
@@ -105,10 +111,9 @@ Status execute_operation(Compound& compound, const nfs::RangeReturnArgs& args) {
   if (holder == nullptr) return Status::kBadStateid;
   RANGEFS_RETURN_IF_ERROR(advance_sequence(*holder, args.sequence));
   Delegation* delegation = file->delegations.find_delegation(compound.get_client());
-  if (delegation != nullptr && delegation->kind == DelegationKind::kRanges) {
-    release_ranges(*compound.context, *file, *delegation, args.ranges);
-  }
-  return Status::kOk;
+  if (delegation == nullptr || delegation->kind != DelegationKind::kRanges) return Status::kOk;
+  return release_ranges(*compound.context, *file, *delegation, args.ranges) ? Status::kOk
+                                                                            : Status::kNoSpc;
 }
 
 Status execute_operation(Compound& compound, const nfs::ListChangesArgs& args) {
