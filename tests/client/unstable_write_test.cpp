@@ -59,6 +59,15 @@ TEST_F(UnstableWriteTest, KeepsTheWritersOwnLaterTimes) {
   EXPECT_EQ(get_value(other_.get_attributes(handle)).modify_time.tv_sec, 1000);
 }
 
+TEST_F(UnstableWriteTest, AnEmptyAppendCostsNoLaterWriteItsResend) {
+  const File data = open_file(writer_);
+  get_value(write_text(data, 0, "100"));
+  EXPECT_EQ(get_value(data.append({}, Stability::kUnstable)), 3);
+  get_value(write_text(data, 0, "250", Stability::kUnstable));
+  restart_and_commit(data);
+  EXPECT_EQ(read_text(open_file(other_), 0, 3), "250");
+}
+
 TEST_F(UnstableWriteTest, CommitsOtherFilesBeforeEachKindOfRelease) {
   const File data = open_file(writer_, "t.dat");
   const struct {

@@ -226,6 +226,7 @@ void record_write(CoreState& core, FileState& file, uint64_t offset, std::string
   // Only the newest bytes are kept: a resend that stops halfway must not roll a write back.
   erase_range(core, state, offset, offset + data.size());
   if (result.committed != nfs::Stability::kUnstable) return;
+  if (data.empty()) return;  // Its extent would take the key of the next one that ends at `offset`.
   note_verifier(state, result.verifier);
   add_extent(core, state, {offset, std::string{data}, ++state.last_serial});
   schedule_commit(core, file);
