@@ -87,4 +87,11 @@ Status authorize_io(Compound& compound, FileState& file, const FileMetadata& met
   return wait_for_io_conflicts(compound, file, metadata, state.holder, access, range);
 }
 
+Status clear_set_id_bits(Compound& compound, const FileMetadata& metadata) {
+  const auto mode = get_mode_after_write(compound.caller, metadata);
+  if (!mode) return Status::kOk;
+  const auto result = compound.get_store().update_metadata(metadata.file_id, {.mode = mode});
+  return result ? Status::kOk : convert_error(result.error());
+}
+
 }  // namespace rangefs

@@ -11,6 +11,9 @@ namespace rangefs {
 Status authorize_io(Compound& compound, FileState& file, const FileMetadata& metadata,
                     const nfs::Stateid& stateid, uint32_t access, LockRange range = {});
 
+/// Call it before the caller changes the file's data.
+Status clear_set_id_bits(Compound& compound, const FileMetadata& metadata);
+
 /// The range of an I/O of `size` bytes, or of one byte if `size` is 0.
 inline LockRange get_io_range(uint64_t offset, uint64_t size) {
   return {offset, offset + std::min(std::max<uint64_t>(size, 1) - 1, UINT64_MAX - offset)};

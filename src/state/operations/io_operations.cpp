@@ -66,7 +66,6 @@ Status store_guarded_data(Compound& compound, FileState& file, const nfs::WriteA
 Status write_data(Compound& compound, FileState& file, const FileMetadata& metadata,
                   const nfs::WriteArgs& args) {
   if (args.stability > nfs::Stability::kFileSync) return Status::kBadXdr;
-  Store& store = compound.get_store();
   RANGEFS_RETURN_IF_ERROR(authorize_io(compound, file, metadata, args.stateid, nfs::kShareWrite,
                                        get_io_range(args.offset, args.data.size())));
 
@@ -75,11 +74,7 @@ Status write_data(Compound& compound, FileState& file, const FileMetadata& metad
       args.stability != nfs::Stability::kUnstable ||
       !admit_unstable_write(compound, file, get_io_range(args.offset, data.size()));
   if (!data.empty()) {
-    if (const auto mode = get_mode_after_write(compound.caller, metadata)) {
-      if (const auto result = store.update_metadata(file.id, {.mode = mode}); !result) {
-        return convert_error(result.error());
-      }
-    }
+    RANGEFS_RETURN_IF_ERROR(clear_set_id_bits(compound, metadata));
     RANGEFS_RETURN_IF_ERROR(file.stale_pages
                                 ? store_guarded_data(compound, file, args, data, is_stable)
                                 : store_data(compound, file.id, args.offset, data, is_stable));

@@ -65,11 +65,7 @@ Status execute_operation(Compound& compound, const nfs::DeallocateArgs& args) {
   if (args.offset >= metadata.size) return Status::kOk;
   const ByteSpan span{args.offset, std::min(args.offset + args.length, metadata.size)};
   RANGEFS_RETURN_IF_ERROR(guard_deallocation(compound, *file, span));
-  if (const auto mode = get_mode_after_write(compound.caller, metadata)) {
-    if (const auto result = store.update_metadata(file->id, {.mode = mode}); !result) {
-      return convert_error(result.error());
-    }
-  }
+  RANGEFS_RETURN_IF_ERROR(clear_set_id_bits(compound, metadata));
   RANGEFS_ASSIGN_OR_RETURN(position,
                            store.deallocate_range(file->id, {span.offset, span.end - span.offset},
                                                   compound.get_call_record()));
