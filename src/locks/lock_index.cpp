@@ -83,6 +83,25 @@ std::optional<HeldLock> LockIndex::find_conflict(const HeldLock& lock) const {
   return lock.kind == LockKind::kExclusive ? find_shared_conflict(lock) : std::nullopt;
 }
 
+std::vector<HeldLock> LockIndex::list_overlapping_locks(LockRange range) const {
+  std::vector<HeldLock> locks;
+  for (auto entry = exclusive_.lower_bound(range.first);
+       entry != exclusive_.end() && entry->second.range.overlaps(range); ++entry) {
+    locks.push_back(entry->second);
+  }
+  for (std::vector subtrees{shared_.node_begin()}; !subtrees.empty();) {
+    const auto node = subtrees.back();
+    subtrees.pop_back();
+    if (node == shared_.node_end() || node.get_metadata().locks[0].range.last < range.first)
+      continue;
+    const HeldLock& held = **node;
+    subtrees.push_back(node.get_l_child());
+    if (held.range.first <= range.last) subtrees.push_back(node.get_r_child());
+    if (held.range.overlaps(range)) locks.push_back(held);
+  }
+  return locks;
+}
+
 std::optional<HeldLock> LockIndex::find_first_lock(OwnerId owner, LockRange range) const {
   const auto held = by_owner_.lower_bound({owner, {range.first, range.first}});
   if (held == by_owner_.end() || held->owner != owner || !held->range.overlaps(range)) {

@@ -25,6 +25,9 @@ class LockIndex {
   /// Returns the lock of `owner` with the lowest offset that overlaps `range`.
   [[nodiscard]] std::optional<HeldLock> find_first_lock(OwnerId owner, LockRange range) const;
 
+  /// The locks of all owners that overlap `range`. O(log lock_count) for each.
+  [[nodiscard]] std::vector<HeldLock> list_overlapping_locks(LockRange range) const;
+
   [[nodiscard]] size_t get_lock_count() const { return by_owner_.size(); }
   [[nodiscard]] std::vector<HeldLock> list_locks() const {
     return {by_owner_.begin(), by_owner_.end()};

@@ -203,10 +203,12 @@ std::vector<LockRange> LockTable::list_gaps(OwnerId owner, LockRange range) cons
   return gaps;
 }
 
-bool LockTable::has_lock_in(LockRange range) const {
-  // A lock escapes the search of its own owner only.
-  return find_conflict({OwnerId{0}, range, LockKind::kExclusive}) ||
-         find_conflict({OwnerId{1}, range, LockKind::kExclusive});
+std::vector<HeldLock> LockTable::list_overlapping_locks(LockRange range) const {
+  std::vector<HeldLock> locks;
+  if (index_) locks = index_->list_overlapping_locks(range);
+  std::ranges::copy_if(array_, std::back_inserter(locks),
+                       [&](const HeldLock& held) { return held.range.overlaps(range); });
+  return locks;
 }
 
 }  // namespace rangefs

@@ -54,8 +54,8 @@ class LockTable {
   [[nodiscard]] std::optional<LockKind> find_covering_kind(OwnerId owner, LockRange range) const;
   /// The parts of `range` that `owner` does not hold, in ascending order of offset.
   [[nodiscard]] std::vector<LockRange> list_gaps(OwnerId owner, LockRange range) const;
-  /// Whether a lock of any owner overlaps `range`.
-  [[nodiscard]] bool has_lock_in(LockRange range) const;
+  /// The locks of all owners that overlap `range`, unclipped, in a deterministic order.
+  [[nodiscard]] std::vector<HeldLock> list_overlapping_locks(LockRange range) const;
 
  private:
   [[nodiscard]] std::optional<HeldLock> find_any_conflict(const HeldLock& lock) const;

@@ -194,6 +194,54 @@ TEST_F(RangeDelegationTest, AViewerCostsTheOwnerNoMessage) {
   EXPECT_FALSE(viewed.lock(make_try_lock(get_record(0), LockType::kShared)));
 }
 
+TEST_F(RangeDelegationTest, ThousandsOfConcurrentRecallsLoseNoLocalLock) {
+  constexpr uint64_t kLockCount = 1000;
+  lock_until_local(ledger_);
+  for (uint64_t index = 0; index < kLockCount; ++index) {
+    get_value(ledger_.lock({get_record(4 * index), LockType::kExclusive, {index + 1}}));
+  }
+  std::vector<PendingResult<Grantor>> results(2 * kLockCount);
+  for (uint64_t index = 0; index < results.size(); ++index) {
+    visited_.lock_async(make_try_lock(get_record(2 * index), LockType::kExclusive, index + 1),
+                        results[index].make_callback());
+  }
+  for (uint64_t index = 0; index < results.size(); ++index) {
+    ASSERT_EQ(results[index].wait_for_result().has_value(), index % 2 == 1) << "index=" << index;
+  }
+}
+
+// Scheduling that is cubic in the length of the queue takes minutes here.
+TEST_F(RangeDelegationTest, ThousandsOfUnlocksCanWaitForAReturn) {
+  constexpr uint64_t kLockCount = 10'000;
+  lock_until_local(ledger_);
+  for (uint64_t index = 0; index < kLockCount; ++index) {
+    get_value(ledger_.lock({get_record(2 * index)}));
+  }
+  server_.pause();
+  static_cast<void>(desktop_.prepare_for_suspend(1ms));
+  std::vector<PendingResult<void>> results(kLockCount);
+  for (uint64_t index = 0; index < kLockCount; ++index) {
+    ledger_.unlock_async(get_record(2 * index), {}, results[index].make_callback());
+  }
+  server_.resume();
+  for (PendingResult<void>& result : results) get_value(result.wait_for_result());
+  EXPECT_TRUE(visited_.lock(make_try_lock({})));
+}
+
+TEST_F(RangeDelegationTest, LocksAtTheHighestOffsetsAreRecalledAndSurviveAFailedWrite) {
+  std::array<std::byte, 10> buffer{};
+  for (const uint64_t offset : {uint64_t{INT64_MAX} - 5, UINT64_MAX - 4096, UINT64_MAX - 11}) {
+    const Range range{offset, buffer.size()};
+    lock_until_local(ledger_);
+    EXPECT_EQ(get_value(ledger_.lock_and_read({range}, buffer)).byte_count, 0);
+    EXPECT_EQ(get_value(visited_.test_lock({{offset + 9}})).value().range.offset, offset);
+    EXPECT_EQ(get_result_errno(ledger_.write_and_unlock(range, buffer)), EFBIG);
+    EXPECT_FALSE(visited_.lock(make_try_lock(range)));
+    get_value(ledger_.unlock(range));
+  }
+  EXPECT_TRUE(visited_.lock(make_try_lock({})));
+}
+
 class DisabledRangesTest : public RangeDelegationTest {
  protected:
   DisabledRangesTest() : RangeDelegationTest({.extra_arguments = {"--no-range-delegations"}}) {}

@@ -133,6 +133,13 @@ void compare_with_model(uint64_t seed, size_t& peak_lock_count) {
     ASSERT_EQ(table.list_locks(lock.owner), expected_locks) << "step=" << step;
     ASSERT_EQ(table.has_locks(lock.owner), !expected_locks.empty());
     peak_lock_count = std::max(peak_lock_count, table.get_lock_count());
+    if (step % 25 == 0) {
+      std::vector<HeldLock> overlapping_locks = table.list_locks();
+      std::erase_if(overlapping_locks,
+                    [&](const HeldLock& held) { return !held.range.overlaps(lock.range); });
+      ASSERT_TRUE(
+          std::ranges::is_permutation(table.list_overlapping_locks(lock.range), overlapping_locks));
+    }
     if (step % 250 != 0) continue;
     table = LockTable(table);
     size_t expected_count = 0;

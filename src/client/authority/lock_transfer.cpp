@@ -6,17 +6,15 @@
 namespace rangefs::client {
 namespace {
 
-/// For one compound. They bound the time for which the server holds the file's mutex, and keep the
-/// call and its cached reply within the sizes that a server with this operation negotiates.
-constexpr size_t kMaxLockCount = 16384;
+/// For one compound. It keeps the call and its cached reply within the sizes that a server with
+/// this operation negotiates.
 constexpr size_t kMaxOwnerCount = 512;
 
 }  // namespace
 
 void LockTransfer::select_locks(FileState& file, std::span<const LockRange> ranges) {
-  for (const HeldLock& lock : file.locks.take_contents().table.list_locks()) {
-    for (const LockRange range : ranges) {
-      if (!lock.range.overlaps(range)) continue;
+  for (const LockRange range : ranges) {
+    for (const HeldLock& lock : file.locks.take_contents().table.list_overlapping_locks(range)) {
       locks_.push_back({lock.owner, lock.range.clip_to(range), lock.kind});
     }
   }
@@ -26,7 +24,7 @@ void LockTransfer::select_locks(FileState& file, std::span<const LockRange> rang
 bool LockTransfer::encode(CoreState& core, FileState& file, nfs::CompoundBuilder& builder) {
   encoded_owners_.clear();
   nfs::LockTransferArgs args{file.open_stateid, core.next_serial++};
-  const size_t max_end_index = std::min(locks_.size(), next_index_ + kMaxLockCount);
+  const size_t max_end_index = std::min(locks_.size(), next_index_ + nfs::kMaxTransferLockCount);
   for (end_index_ = next_index_; end_index_ < max_end_index; ++end_index_) {
     const HeldLock& lock = locks_[end_index_];
     if (encoded_owners_.empty() || encoded_owners_.back() != lock.owner) {

@@ -116,17 +116,6 @@ bool request_ranges(CoreState& core, FileState& file, LockRange range, LockKind 
   return true;
 }
 
-/// `range` with all of each lock that overlaps it, so that LOCKT reports those locks whole.
-LockRange extend_over_locks(const LockTable& table, LockRange range) {
-  LockRange extended = range;
-  for (const HeldLock& lock : table.list_locks()) {
-    if (!lock.range.overlaps(range)) continue;
-    extended = {std::min(extended.first, lock.range.first),
-                std::max(extended.last, lock.range.last)};
-  }
-  return extended;
-}
-
 }  // namespace
 
 bool request_ranges_for_lock(CoreState& core, FileState& file, LockRange range, LockKind kind) {
@@ -156,10 +145,13 @@ nfs::CallbackRecallRangeResult recall_ranges(CoreState& core,
   }
   const LockTable& table = file->locks.take_contents().table;
   for (const auto [first, last] : args.ranges) {
-    const bool is_locked = table.has_lock_in({first, last});
-    needs_request = needs_request || is_locked;
-    give_up_range(*file,
-                  is_locked ? extend_over_locks(table, {first, last}) : LockRange{first, last});
+    // With all of each lock that it overlaps, so that LOCKT reports those locks whole.
+    LockRange range{first, last};
+    for (const HeldLock& lock : table.list_overlapping_locks(range)) {
+      range = {std::min(range.first, lock.range.first), std::max(range.last, lock.range.last)};
+      needs_request = true;
+    }
+    give_up_range(*file, range);
   }
   if (!needs_request) result.returned = encode_ranges(std::exchange(state.recalled, {}));
   return result;

@@ -8,6 +8,10 @@ namespace rangefs::client {
 
 inline constexpr uint64_t kMaxFileOffset = std::numeric_limits<int64_t>::max();
 
+[[nodiscard]] inline std::string_view view_data(std::span<const std::byte> data) {
+  return {reinterpret_cast<const char*>(data.data()), data.size()};
+}
+
 /// True while no other client can change the `size` bytes at `offset`. `size` must be positive.
 [[nodiscard]] inline bool may_cache_bytes(const CoreState& core, const FileState& file,
                                           uint64_t offset, uint64_t size) {

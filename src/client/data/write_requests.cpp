@@ -16,10 +16,6 @@ constexpr size_t kMaxCachedWriteSize = 64 << 10;
 constexpr uint64_t kMinMissedWriteCount = 4;
 constexpr Range kNoBytes{0, 0};
 
-std::string_view view_data(std::span<const std::byte> data) {
-  return {reinterpret_cast<const char*>(data.data()), data.size()};
-}
-
 nfs::Stability convert_stability(Stability stability) {
   return stability == Stability::kStable ? nfs::Stability::kFileSync : nfs::Stability::kUnstable;
 }
@@ -84,9 +80,9 @@ class WriteStream final : public TransferStream {
   }
 
   void complete_transfer() override {
+    if (call_->error) file_.cache.invalidate_range(call_->offset, call_->size);
     if (call_->is_changing) file_.cache.end_change({call_->offset, call_->size});
     if (!call_->error) return complete_once(call_->callback, {});
-    file_.cache.invalidate_range(call_->offset, call_->size);
     complete_once(call_->callback, tl::make_unexpected(*call_->error));
   }
 

@@ -53,6 +53,7 @@ bool overlaps_submitted_unlock(const FileState& file, LockRange range) {
 /// Runs the operations that are within delegated ranges, and submits the others.
 void advance_shared_file_operations(FileState& file) {
   const DelegatedBytes& delegated = file.locks.get_delegated_bytes();
+  if (is_range_change_pending(file) && !delegated.has_ranges()) return;
   std::vector<HeldLock> delayed_unlocks;
   for (auto next = file.lock_operations.begin(); next != file.lock_operations.end();) {
     const auto position = next++;
@@ -64,17 +65,18 @@ void advance_shared_file_operations(FileState& file) {
     };
     const bool is_covered = delegated.has_ranges() && operation.is_covered_by(delegated);
     if (is_covered) operation.poll_now();
-    const bool is_next =
-        operation.get_state() == State::kQueued &&
-        std::none_of(delayed_unlocks.begin(), delayed_unlocks.end(), must_follow) &&
-        !(depends_on_other_unlocks(operation) && overlaps_submitted_unlock(file, lock.range));
     // Releases go on while a new delegation waits for the calls in flight, which may wait for them.
     const bool may_submit = (file.delegation == DelegationState::kNone || operation.is_release()) &&
                             !is_range_change_pending(file);
+    // The searches come last: they take as long as the queue, which grows while nothing can run.
+    const bool is_next =
+        (is_covered || may_submit) && operation.get_state() == State::kQueued &&
+        std::none_of(delayed_unlocks.begin(), delayed_unlocks.end(), must_follow) &&
+        !(depends_on_other_unlocks(operation) && overlaps_submitted_unlock(file, lock.range));
     if (is_next && is_covered) {
       if (!is_owner_busy(file, lock)) operation.run_locally();
-    } else if (is_next && may_submit && operation.prepare_for_server() &&
-               !is_owner_busy(file, lock) && !operation.request_ranges()) {
+    } else if (is_next && operation.prepare_for_server() && !is_owner_busy(file, lock) &&
+               !operation.request_ranges()) {
       operation.submit_to_session(position);
       continue;
     }

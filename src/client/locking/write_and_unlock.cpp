@@ -1,5 +1,6 @@
 #include "client/locking/write_and_unlock.h"
 
+#include "client/data/transfer.h"
 #include "client/locking/lock_operation.h"
 #include "client/session/errors.h"
 
@@ -66,11 +67,8 @@ class WriteUnlockOperation final : public LockOperation {
       return false;
     }
     get_table().release_lock(lock_.owner, lock_.range);
-    builder.add_operations(
-        nfs::WriteArgs{file_.open_stateid,
-                       lock_.range.first,
-                       nfs::Stability::kFileSync,
-                       {reinterpret_cast<const char*>(data_.data()), data_.size()}});
+    builder.add_operations(nfs::WriteArgs{file_.open_stateid, lock_.range.first,
+                                          nfs::Stability::kFileSync, view_data(data_)});
     changes_.clear();
     changes_.add_change({lock_.owner, lock_.range, LockAction::kUnlock});
     return encode_changes(builder);
