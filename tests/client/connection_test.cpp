@@ -63,6 +63,19 @@ TEST_F(ConnectionTest, LeavesASilentAddressWhileIdle) {
   clients_.clear();
 }
 
+TEST_F(ConnectionTest, SendsNoProbesWithoutFilesAndLeavesASilentAddressAtTheNextCall) {
+  TcpProxy first{server_.get_address()};
+  const TcpProxy second{server_.get_address()};
+  Client& client = connect_client({{first.get_address(), second.get_address()}});
+  const uint64_t message_count = client.get_statistics().message_count;
+  std::this_thread::sleep_for(1600ms);
+  EXPECT_EQ(client.get_statistics().message_count, message_count);
+  first.hold_traffic();
+  get_value(open_file(client).lock({}));
+  EXPECT_GE(second.get_accepted_connection_count(), 1);
+  clients_.clear();
+}
+
 TEST(ConnectTest, BacksOffFromAServerThatClosesConnections) {
   const UniqueFd listener = listen_on({"127.0.0.1", 0}).value();
   std::atomic<int> attempt_count = 0;

@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 /// Bounds the work for referrals that form a cycle.
 constexpr int kMaxSubstitutionCount = 16;
 /// Each costs a socket, and a lease renewal every third of a lease.
-constexpr uint32_t kMaxPreconnectedGroupCount = 32;
+constexpr uint32_t kMaxPreconnectedGroupCount = 128;
 /// With several groups: how long an unused one stays connected. Every client starts at the first
 /// group, which could not hold all their connections.
 constexpr Duration kFirstGroupIdleTimeout = 1s;

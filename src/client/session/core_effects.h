@@ -46,7 +46,8 @@ struct CoreOptions {
   /// empty.
   std::function<std::optional<std::string>(std::string_view name)> prove_death;
   /// If positive, the core probes the server after half this much silence, and drops the
-  /// connection after all of it, so that the caller can try another address.
+  /// connection after all of it, so that the caller can try another address. Silence counts only
+  /// while a file is open or a call is in flight.
   Duration failover_timeout{};
   /// The same for all cores of one client. Null is for a client with only this core.
   std::shared_ptr<SharedState> shared_state;

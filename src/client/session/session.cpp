@@ -218,6 +218,10 @@ void Session::send_request(std::shared_ptr<Request> request) {
   if (slot.call.get_size() - kRecordMarkerSize > limits_.max_request_size) {
     return request->handle_failure(convert_status(Status::kReqTooBig));
   }
+  if (!has_calls_in_flight() &&
+      context_.now >= last_receive_time_ + context_.options.failover_timeout / 2) {
+    idle_end_time_ = context_.now;
+  }
   free_slot_indexes_.pop();
   if (request->priority == Priority::kStorage) ++storage_request_count_;
   request->send_time = context_.now;
@@ -403,8 +407,13 @@ void Session::update_lease_state() {
 TimePoint Session::get_probe_time() const {
   if (!is_ready() || probe_start_time_ || is_destroying_) return TimePoint::max();
   const Duration failover_timeout = context_.options.failover_timeout;
-  if (failover_timeout <= Duration::zero()) return lease_.get_next_renewal_time();
-  return std::min(lease_.get_next_renewal_time(), last_receive_time_ + failover_timeout / 2);
+  // Without an open file or a call, nobody waits for this client to notice a failover.
+  if (failover_timeout <= Duration::zero() ||
+      !(listener_.has_open_files() || has_calls_in_flight())) {
+    return lease_.get_next_renewal_time();
+  }
+  return std::min(lease_.get_next_renewal_time(),
+                  std::max(last_receive_time_, idle_end_time_) + failover_timeout / 2);
 }
 
 TimePoint Session::get_silence_deadline() const {

@@ -248,6 +248,8 @@ class Session {
   bool is_expiry_reported_ = false;
   std::vector<std::function<void()>> lease_waiters_;
   TimePoint last_receive_time_;
+  /// The first call after a silence without probes. The server's silence counts from it.
+  TimePoint idle_end_time_;
   std::optional<TimePoint> probe_start_time_;
   /// Doubles with each drop, so that a slow network or server is not mistaken for a dead one twice.
   int silence_factor_ = 1;
