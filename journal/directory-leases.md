@@ -24,7 +24,7 @@ None of these was built.
 for the expiry, so a stopped holder costs nothing more, and the server keeps no record of it: a new instance
 waits 50 ms before its first change.
 
-- A change keeps other clients from leasing that directory for 0.1 s, or for 2 s if it had to wait. A directory
+- A change keeps other clients from leasing that directory for 0.1 s, or for 0.5 s if it had to wait. A directory
   that several clients change is therefore uncached, and a directory that one client changes stays cached there.
 - The kernel gets half of the remaining time. When it asks again, the mount answers from its own copy and renews
   in the background. Otherwise the paths that meet an expiry, about one in ten during a close, would each take

@@ -64,3 +64,40 @@ environment switches.
   2.3-4.9 ms to 1.7-2.0 ms (loaded). On an idle machine it is 2.2-2.4 ms, from 2.1-3.2 ms.
 - Not done: every first open waits for a durable recovery record, even a read-only one. That is most
   of the 0.8 ms of an open, and of the time that tar and rsync take.
+
+## Each heuristic, measured again
+
+After the thread pool was removed and the server had range delegations. A 32-core machine that ran nothing else,
+three runs, in us for each operation of 64 threads:
+
+| Variant | Delegated lock + unlock | `stat` | Open, lock, close |
+|---|---|---|---|
+| As it was | 7.4, 7.7, 8.7 | 12.6, 13.4, 13.9 | 60, 64, 86 |
+| No `ReplyWriter` helpers | 24.1, 23.3, 27.9 | 14.4, 19.3, 19.9 | 69, 66, 73 |
+| No batching of socket writes | 9.6, 7.0, 7.8 | 19.1, 21.5, 21.9 | 100, 119, 100 |
+
+Both stay. The helpers were expected to go, and in the close they again made no difference above the noise. But they
+triple what 60 batch jobs get from one mount while they scan delegated files.
+
+Polling only for a lone caller did not pay. A close of half the size, p99 handoff wait in ms, through the mount and
+(in brackets) through the library in the same run. The hypervisor withheld CPU time in the third.
+
+| Variant | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| As it was | 4.0 (1.9) | 6.9 (3.1) | 10.7 (4.3) |
+| No helpers | 3.9 (1.7) | 3.9 (1.9) | 19.3 (6.7) |
+| No helpers, and polling for any callers | 2.7 (1.6) | 4.3 (2.0) | 5.8 (3.6) |
+
+The loop now polls whenever its last request came within 1 ms. The ratio to the library is 1.6 to 2.1, against a
+target of 1.5. What remains is three system calls and three round trips against one compound. The size check after a
+grant had made it four, until the LOCK reply brought the size. Not built: reading the `open` flags from `/proc` at the
+LOOKUP, to start the recall one round trip earlier.
+
+Without polling for the server's reply, a SQLite commit took 5.7 to 6.2 ms instead of 3.7 to 4.7, though a refused
+directory lease added up to 7 requests in those runs. It stays.
+
+Polling had a fault of its own. With a busy process on the loop's CPU, each yield gave away a whole time slice, and a
+lock + unlock took 7.3 to 7.7 ms. After a yield of over 0.5 ms the loop now sleeps instead for 20 ms: 0.06 to 0.23 ms.
+
+The mount does not use the library's lock-and-read. It would have to guess the read, and serve bytes from before it,
+which a writer without a lock can have changed. A busy file gets range delegations instead.

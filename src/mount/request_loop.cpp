@@ -1,7 +1,6 @@
 #include "mount/request_loop.h"
 
 #include <fcntl.h>
-#include <linux/fuse.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 
@@ -15,13 +14,14 @@
 namespace rangefs::mount {
 namespace {
 
-/// The loop polls for the next request of a lone caller, which saves that caller a wakeup. With
-/// several callers, it would lose the scheduler's preference for a thread that wakes. See
+/// A busy loop polls for the next request, which saves its caller a wakeup. See
 /// journal/mount-dispatch.md.
-constexpr size_t kPollRequestCount = 8;
 constexpr std::chrono::microseconds kPollDuration{200};
 /// It polls for the server's reply too, for about as long as a log sync takes.
 constexpr std::chrono::microseconds kReplyPollDuration{1000};
+/// A longer yield means that the CPU is shared. A thread that sleeps then gets it back sooner.
+constexpr std::chrono::microseconds kMaxYieldDuration{500};
+constexpr std::chrono::milliseconds kPollHoldoff{20};
 
 constexpr size_t kMaximumBatchSize = 32;
 
@@ -49,19 +49,25 @@ void RequestLoop::join_thread() {
 }
 
 bool RequestLoop::receive_request(fuse_buf& buffer) {
-  const bool should_poll = same_caller_count_ >= kPollRequestCount;
-  const TimePoint start_time = should_poll ? BootClock::now() : TimePoint{};
-  TimePoint poll_deadline = start_time + kPollDuration;
+  const TimePoint start_time = BootClock::now();
+  TimePoint poll_deadline = is_busy_ ? start_time + kPollDuration : start_time;
   while (!is_stopping_) {
     const int result = fuse_session_receive_buf(session_, &buffer);
-    if (result > 0) return true;
+    if (result > 0) {
+      is_busy_ = BootClock::now() < start_time + kReplyPollDuration;
+      return true;
+    }
     end_batch();
     if (result != -EAGAIN && result != -EINTR) break;
-    if (should_poll && BootClock::now() < poll_deadline) {
+    if (const TimePoint now = BootClock::now(); now < poll_deadline && now >= poll_not_before_) {
       if (client_.poll_replies()) {
-        poll_deadline = std::min(BootClock::now(), start_time + kReplyPollDuration) + kPollDuration;
+        poll_deadline = std::min(now, start_time + kReplyPollDuration) + kPollDuration;
       }
+      const TimePoint yield_time = BootClock::now();
       std::this_thread::yield();
+      if (const TimePoint end_time = BootClock::now(); end_time > yield_time + kMaxYieldDuration) {
+        poll_not_before_ = end_time + kPollHoldoff;
+      }
       continue;
     }
     std::array descriptors{pollfd{fuse_session_fd(session_), POLLIN, 0},
@@ -69,12 +75,6 @@ bool RequestLoop::receive_request(fuse_buf& buffer) {
     poll(descriptors.data(), descriptors.size(), -1);
   }
   return false;
-}
-
-void RequestLoop::record_caller(uint32_t thread_id) {
-  if (thread_id == 0) return;  // RELEASE and FORGET have no caller.
-  same_caller_count_ =
-      std::exchange(last_thread_id_, thread_id) == thread_id ? same_caller_count_ + 1 : 0;
 }
 
 void RequestLoop::end_batch() {
@@ -85,7 +85,6 @@ void RequestLoop::run_thread() {
   pthread_setname_np(pthread_self(), "rangefs-fuse");
   fuse_buf buffer{};
   while (receive_request(buffer)) {
-    record_caller(static_cast<const fuse_in_header*>(buffer.mem)->pid);
     if (batch_size_++ == 0) client_.begin_batch();
     fuse_session_process_buf(session_, &buffer);
     if (batch_size_ >= kMaximumBatchSize) end_batch();

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <thread>
 
+#include "base/time.h"
 #include "base/unique_fd.h"
 #include "rangefs/client.h"
 
@@ -29,7 +30,6 @@ class RequestLoop {
   void run_thread();
   void request_stop();
   bool receive_request(fuse_buf& buffer);
-  void record_caller(uint32_t thread_id);
   void end_batch();
 
   client::Client& client_;
@@ -37,8 +37,8 @@ class RequestLoop {
   UniqueFd stop_event_;
   std::atomic<bool> is_stopping_ = false;
   size_t batch_size_ = 0;
-  uint32_t last_thread_id_ = 0;
-  size_t same_caller_count_ = 0;
+  bool is_busy_ = false;  // The latest request came soon after the one before.
+  TimePoint poll_not_before_;
   std::thread thread_;
 };
 

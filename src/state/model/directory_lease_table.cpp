@@ -11,7 +11,7 @@ constexpr size_t kSlotCount = 16'381;
 /// How long a change keeps other clients from leasing its directory. The longer time, after a
 /// change that had to wait, bounds the share of time that is spent waiting.
 constexpr Duration kHoldoff = 100ms;
-constexpr Duration kHoldoffAfterWait = 2s;
+constexpr Duration kHoldoffAfterWait = 500ms;
 
 }  // namespace
 
