@@ -9,6 +9,7 @@ ClientConnection::ClientConnection(World& world, Host& host, size_t client_index
     : scheduler_(world.scheduler),
       host_(host),
       client_index_(client_index),
+      late_call_percent_(world.parameters.late_call_percent),
       handlers_(std::move(handlers)) {
   for (const ServerAddress& server : world.servers) {
     if (server.volume_index == volume_index) servers_.push_back(&server);
@@ -92,8 +93,9 @@ void ClientConnection::transmit_record(std::string_view record) {
     }
   }
   if (!send_to_server_) return;
-  // Later requests can overtake a reply to a callback, as they do on a server with several threads.
-  if (summarize_message(record, false).is_call || scheduler_.draw_percent(90)) {
+  // Later messages can overtake this one, as they do on a server with several threads.
+  if (!scheduler_.draw_percent(summarize_message(record, false).is_call ? late_call_percent_
+                                                                        : 10)) {
     return send_to_server_(record);
   }
   host_.schedule(scheduler_.draw_skewed_duration(300ms),

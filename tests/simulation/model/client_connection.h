@@ -41,6 +41,7 @@ class ClientConnection {
   Scheduler& scheduler_;
   Host& host_;
   size_t client_index_;
+  size_t late_call_percent_;
   Handlers handlers_;
   std::vector<const ServerAddress*> servers_;
   size_t server_index_ = 0;

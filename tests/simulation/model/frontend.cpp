@@ -107,6 +107,7 @@ Frontend::Frontend(World& world, ServerAddress& address, Store& store,
   options.grant_range_delegations = parameters.has_range_delegations;
   options.has_server_wide_grace = parameters.has_server_wide_grace;
   options.read_clock = [this] { return host_.read_clock(); };
+  options.read_clock = [&host = host_] { return host.read_clock(); };
   options.fill_random = [&scheduler = world.scheduler](std::span<uint8_t> bytes) {
     for (uint8_t& byte : bytes) byte = scheduler.draw_bits();
   };

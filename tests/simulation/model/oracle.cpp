@@ -178,6 +178,7 @@ void Oracle::record_read(RecordAccess access, Step start_step, uint64_t value) {
   std::vector<Write*> candidates = record.find_visible_writes(
       start_step, [&](const Write& write) { return may_be_lost(write, volume, start_step); });
   std::vector<uint64_t> expected_values;
+  expected_values.reserve(candidates.size());
   for (const Write* write : candidates) expected_values.push_back(write->value);
   std::erase_if(candidates, [value](const Write* write) { return write->value != value; });
   if (candidates.empty()) {

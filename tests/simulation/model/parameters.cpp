@@ -46,6 +46,7 @@ Parameters draw_parameters(Scheduler& scheduler, bool is_group, FeatureSet allow
       .extra_write_percent = scheduler.draw_choice<size_t>({0, 0, 60}),
       .close_percent = scheduler.draw_choice<size_t>({1, 4, 15}),
       .request_fault_permille = scheduler.draw_choice<size_t>({0, 5, 30}),
+      .late_call_percent = scheduler.draw_choice<size_t>({0, 0, 15}),
       .sharing = scheduler.draw_choice({Sharing::kUniform, Sharing::kUniform, Sharing::kVisitors,
                                         Sharing::kVisitors, Sharing::kReaders}),
       .opens_data_files_briefly = scheduler.draw_percent(40),

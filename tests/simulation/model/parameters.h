@@ -50,6 +50,7 @@ struct Parameters {
   size_t extra_write_percent = 0;
   size_t close_percent = 0;
   size_t request_fault_permille = 0;
+  size_t late_call_percent = 0;
   Sharing sharing = Sharing::kUniform;
   bool opens_data_files_briefly = false;
   bool has_range_delegations = true;
