@@ -72,8 +72,10 @@ void scrub_all_files(AppliedState& state, Repairer& repairer,
   const auto scrub_files = [&] {
     Scrubber scrubber{state, repairer};
     std::unique_lock lock{mutex};
-    for (scrubber.begin_scrub(next_file_id); const FileId file_id = scrubber.get_file_id();
-         scrubber.begin_scrub(next_file_id)) {
+    while (true) {
+      scrubber.begin_scrub(next_file_id);
+      const FileId file_id = scrubber.get_file_id();
+      if (file_id == 0) return;
       next_file_id = file_id + 1;
       while (scrubber.get_file_id() == file_id) {
         lock.unlock();
