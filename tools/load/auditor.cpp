@@ -8,7 +8,7 @@ namespace rangefs::load {
 void run_auditor(Worker& worker) {
   const RunContext& context = worker.get_context();
   const Plan& plan = worker.get_plan();
-  const uint32_t auditor = worker.get_process().index % context.auditor_count;
+  const uint32_t auditor = worker.get_process().index % kMaxAuditorCount;
   const auto is_assigned = [&](uint32_t file) {
     return file / context.part_count % context.auditor_count == auditor;
   };

@@ -111,7 +111,7 @@ class Controller {
         .run_id = static_cast<uint32_t>(std::hash<std::string>{}(make_run_name(options_))) | 1,
         .part = options_.part,
         .part_count = options_.part_count,
-        .auditor_count = std::clamp<uint32_t>(processes_.size() / 8, 1, 64)});
+        .auditor_count = std::clamp<uint32_t>(processes_.size() / 8, 1, kMaxAuditorCount)});
     if (!options_.tls.ca_file.empty()) context_->client_options.tls = options_.tls;
     std::filesystem::create_directory(context_->history_directory);
 
@@ -238,7 +238,7 @@ class Controller {
     std::deque<Child> auditors;
     for (uint32_t index = 0; index < context_->auditor_count; ++index) {
       start_process(
-          {Role::kAuditor, options_.part * context_->auditor_count + index, get_audit_interface()},
+          {Role::kAuditor, options_.part * kMaxAuditorCount + index, get_audit_interface()},
           auditors);
     }
     wait_for_exits("auditing", auditors);

@@ -10,6 +10,9 @@
 
 namespace rangefs::load {
 
+/// Of one part. Also the stride of auditors' indexes, because parts can have different counts.
+constexpr uint32_t kMaxAuditorCount = 64;
+
 /// How long after the end of its phase an overloaded process still starts operations.
 inline constexpr std::chrono::seconds kOverloadTimeout{1};
 
