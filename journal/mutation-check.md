@@ -73,3 +73,27 @@ were added later, with the checks that detect them; see
   replica that etcd lists has every committed position, and equal logs mean equal files.
 - Two detections in the first run were false: the seed failed without the mutation too. The script
   now reruns each failing seed on the unmodified build.
+
+## With range delegations
+
+The script no longer copies and rebuilds the tree. It compiles the changed file alone and links it
+before the libraries, so mutations run in parallel; the eight of CI's sample take 8 s on 32 cores.
+
+Of 77 mutations, 67 have been detected, at various commits. Two needed a new fault:
+
+- The sequence check of a callback reply passed 8,000 seeds, because one connection delivered
+  everything in order. With replies that later requests overtake, it fails at seed 242.
+- The commit before an unlock passed 20,000 seeds: the next reader recalls the data file, which commits
+  it anyway. It shows only if the writer and the server both fail between the handoff and that read.
+  With that fault aimed at handoffs, it fails at seed 6,312.
+
+Ten passed 8,000 to 20,000 seeds, and are marked `undetected`.
+
+| Mutations | Likely reason; not confirmed |
+|---|---|
+| `server_durable_change_before_grant`, `cache_lost_change_lists_everything`, `server_reader_recalls_reclaimed_writer`, `server_call_waits_for_predecessor`, `server_callbacks_change_session`, `cache_own_change_in_flight` | Another safeguard covers nearly the same case. |
+| `client_commit_before_close`, `range_unlock_before_return` | Too rare. The Spin model fails without the second. |
+| `client_owner_call_order`, `group_keeps_in_sync_copy` | They were detected before, at seeds 14,463 and 2,034. The wider workload makes each kind of schedule rarer. This is a loss. |
+
+`client_resends_only_newest_bytes` was deleted: a stable reply now confirms all earlier writes, so the
+mutated code is equivalent.

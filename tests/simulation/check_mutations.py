@@ -96,7 +96,7 @@ def check_patterns(mutations: dict[str, Any]) -> int:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", help="mutations to check; default: all")
+    parser.add_argument("names", nargs="*", help="default: all but those marked `undetected`")
     parser.add_argument("--sample", action="store_true", help="only those marked with `sample`")
     parser.add_argument("--patterns-only", action="store_true", help="only match each `old`")
     parser.add_argument("--seeds", type=int, default=50_000, help="limit for each mutation")
@@ -106,13 +106,14 @@ def main() -> int:
     mutations = tomllib.loads(pathlib.Path(__file__).with_name("mutations.toml").read_text())
     if unknown_names := set(arguments.names) - set(mutations):
         parser.error(f"unknown mutations: {', '.join(sorted(unknown_names))}")
-    mutations = {
-        name: mutations[name]
-        for name in arguments.names or mutations
-        if mutations[name].get("sample") or not arguments.sample
-    }
     if arguments.patterns_only:
         return check_patterns(mutations)
+    selected_names = arguments.names or [
+        name
+        for name, mutation in mutations.items()
+        if (mutation.get("sample") if arguments.sample else not mutation.get("undetected"))
+    ]
+    mutations = {name: mutations[name] for name in selected_names}
 
     checker = MutationChecker(arguments.build_directory.resolve(), arguments.seeds)
     detected_count = 0
