@@ -7,8 +7,8 @@
 #include <thread>
 
 #include "admin/text_format.h"
-#include "cluster/cluster_admin.h"
 #include "cli/group_command.h"
+#include "cluster/cluster_admin.h"
 #include "replication/driver/local_group.h"
 
 namespace rangefs {

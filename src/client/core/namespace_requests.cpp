@@ -65,7 +65,8 @@ void recover_node(CoreState& core, Node node, const EncodedCredentials& credenti
                   Callback<Node> callback) {
   const std::string handle = node.handle.bytes;
   submit_getattr(core, handle, credentials, false,
-                 [node = std::move(node), callback = std::move(callback)](const Result<Attributes>& attributes) {
+                 [node = std::move(node),
+                  callback = std::move(callback)](const Result<Attributes>& attributes) {
                    callback(Node{node.handle, attributes.value_or(node.attributes)});
                  });
 }
@@ -79,13 +80,14 @@ void submit_setattr(CoreState& core, const std::string& handle, const OpenRefere
   const Range changed_range = changes.size ? Range{*changes.size} : Range{0, 0};
   if (file != nullptr) {
     file->cache.begin_change(changed_range);
-    callback = [reference = file->shared_from_this(), changed_range, callback = std::move(callback)](Result<Attributes> result) {
+    callback = [reference = file->shared_from_this(), changed_range,
+                callback = std::move(callback)](Result<Attributes> result) {
       reference->cache.end_change(changed_range);
       callback(std::move(result));
     };
   }
-  auto submit = [&core, handle, open, credentials, pin, values = AttributeValues{changes}, size = changes.size, changed_range,
-                 callback = std::move(callback)]() mutable {
+  auto submit = [&core, handle, open, credentials, pin, values = AttributeValues{changes},
+                 size = changes.size, changed_range, callback = std::move(callback)]() mutable {
     const uint64_t write_serial = pin.get() != nullptr ? pin->uncommitted.last_serial : 0;
     const auto invalidate_cache = [&core, handle, changed_range] {
       FileState* changed_file = core.find_file(handle);
@@ -109,8 +111,9 @@ void submit_setattr(CoreState& core, const std::string& handle, const OpenRefere
           return take_attributes(reply);
         },
         std::move(callback));
-    request.recover = [&core, handle, credentials, size, invalidate_cache, file = pin.get(), write_serial](
-                          const nfs::FindCallResult& /*result*/, const Callback<Attributes>& done) {
+    request.recover = [&core, handle, credentials, size, invalidate_cache, file = pin.get(),
+                       write_serial](const nfs::FindCallResult& /*result*/,
+                                     const Callback<Attributes>& done) {
       invalidate_cache();
       if (file != nullptr) confirm_writes(core, *file, write_serial);
       recover_node(core, {{handle}, {.size = size.value_or(0)}}, credentials,
@@ -319,8 +322,11 @@ void create_node(CoreState& core, const Handle& directory, std::string name,
         return take_node(core, reply);
       },
       std::move(callback))
-      .recover = [&core, caller, type = specification.type, mode = specification.mode](const nfs::FindCallResult& result, Callback<Node> done) {
-    recover_node(core, {{std::string{result.created_filehandle}, core.options.group_index}, {.type = type, .mode = mode}},
+      .recover = [&core, caller, type = specification.type, mode = specification.mode](
+                     const nfs::FindCallResult& result, Callback<Node> done) {
+    recover_node(core,
+                 {{std::string{result.created_filehandle}, core.options.group_index},
+                  {.type = type, .mode = mode}},
                  core.session.encode_credentials(caller), std::move(done));
   };
 }

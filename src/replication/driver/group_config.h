@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "net/address.h"
-#include "replication/driver/etcd_client.h"
 #include "replication/core/group_member.h"
+#include "replication/driver/etcd_client.h"
 
 namespace rangefs {
 
