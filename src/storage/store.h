@@ -211,7 +211,8 @@ class Store {
                                               const CallRecord* call = nullptr) = 0;
   /// Runs `callback` once, on a store thread, when a retry of the write can make progress.
   virtual void call_when_writable(std::function<void()> callback) = 0;
-  /// Makes the part of the range that is within the file a hole. Accepted on a full disk.
+  /// Makes the part of the range that is within the file a hole. Like a truncation, it is accepted
+  /// on a full disk while a few new blocks still fit; a truncation to size 0 always is.
   virtual StoreResult<LogPosition> deallocate_range(FileId file_id, DataExtent range,
                                                     const CallRecord* call = nullptr) = 0;
   /// The first range of 4 KiB blocks at or after `offset` that may hold data, clipped to the file

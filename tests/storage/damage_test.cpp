@@ -116,6 +116,30 @@ TEST_F(DamageTest, APartialWriteDoesNotGiveDamageAValidChecksum) {
   EXPECT_EQ(read_record(9), make_record(9).replace(0, 5, "patch"));
 }
 
+TEST_F(DamageTest, OverwritingAPartialLastBlockEndsItsDamage) {
+  constexpr uint64_t kOffset = (kRecordCount - 1) * kBlockSize;
+  get_store().update_metadata(file_id_, {.size = kOffset + 100}).value();
+  get_store().run_pending_tasks();
+  for (const uint64_t offset :
+       get_disk().find_blocks(make_record(kRecordCount - 1).substr(0, 99))) {
+    get_disk().replace_block(offset, noise_);
+  }
+  std::string data(100, 'r');
+  get_store().write_file(file_id_, kOffset, data.substr(1)).value();
+  get_store().run_pending_tasks();
+  ASSERT_EQ(get_error(read_record(kRecordCount - 1)), StoreError::kIo);
+
+  // Both writes are in one batch.
+  get_store().write_file(file_id_, kOffset, "patch").value();
+  get_store().write_file(file_id_, kOffset, data).value();
+  get_store().update_metadata(file_id_, {.size = kOffset + kBlockSize}).value();
+  get_store().run_pending_tasks();
+  data.resize(kBlockSize);
+  EXPECT_EQ(read_record(kRecordCount - 1), data);
+  scrub_data();
+  EXPECT_THAT(get_store().list_damage(), IsEmpty());
+}
+
 TEST_F(DamageTest, AReplicaRepairsABlockBeforeTheReadFails) {
   use_standby_for_repairs();
   damage_record(9);

@@ -185,6 +185,33 @@ TEST_F(FaultTest, AFullDiskRefusesWritesAndRecoversAfterADeletion) {
   EXPECT_TRUE(failures_.empty());
 }
 
+TEST_F(FaultTest, SmallScatteredWritesDoNotOutgrowTheDisk) {
+  disk_->set_capacity(2 << 20);
+  store_->run_pending_tasks();
+  for (uint64_t offset = 0;; offset += kBlockSize) {
+    const auto error = get_error(store_->write_file(file_id_, offset, "record"));
+    if (error == StoreError::kNoSpace) break;
+    if (error) store_->run_pending_tasks();
+  }
+  ASSERT_TRUE(store_->update_metadata(file_id_, {.size = 0}));
+  store_->run_pending_tasks();
+  EXPECT_TRUE(store_->write_file(file_id_, 0, "record"));
+}
+
+TEST_F(FaultTest, ChangesThatFreeNothingDoNotPreventTheDeletionOfASnapshotOnAFullDisk) {
+  disk_->set_capacity(2 << 20);
+  ASSERT_EQ(write_until_refused('a', [&] { store_->run_pending_tasks(); }), StoreError::kNoSpace);
+  store_->create_named_snapshot("close").value();
+  for (uint64_t offset = 0; offset < store_->get_metadata(file_id_)->size; offset += kBlockSize) {
+    static_cast<void>(store_->deallocate_range(file_id_, {offset, 100}));
+    store_->run_pending_tasks();
+  }
+  ASSERT_TRUE(store_->update_metadata(file_id_, {.size = 0}));
+  store_->delete_named_snapshot("close").value();
+  store_->run_pending_tasks();
+  EXPECT_TRUE(store_->write_file(file_id_, 0, "record"));
+}
+
 TEST_F(FaultTest, AcknowledgedWritesUseTheReserveIfAnotherProgramFillsTheDisk) {
   ASSERT_TRUE(store_->write_file(file_id_, 0, "record"));
   commit_log();

@@ -45,6 +45,39 @@ Tree read_store_tree(Reader& reader) {
   return tree;
 }
 
+/// Fails the next `failure_count` reads of data files with `error_number`.
+class FaultyLegacyFiles final : public LegacyFiles {
+ public:
+  explicit FaultyLegacyFiles(std::shared_ptr<LegacyFiles> files) : files_(std::move(files)) {}
+
+  IoResult<> read_data(FileId file_id, uint64_t offset, std::span<char> output,
+                       ReadMode mode) override {
+    if (failure_count == 0) return files_->read_data(file_id, offset, output, mode);
+    --failure_count;
+    return make_system_error(error_number, "read", "a data file");
+  }
+  IoResult<> scan_rows(StoreView::RowVisitor visitor) override {
+    return files_->scan_rows(visitor);
+  }
+  IoResult<std::vector<FileId>> list_data_files() override { return files_->list_data_files(); }
+  IoResult<uint64_t> get_data_size(FileId file_id) override {
+    return files_->get_data_size(file_id);
+  }
+  IoResult<DataExtent> find_data_extent(FileId file_id, uint64_t offset) override {
+    return files_->find_data_extent(file_id, offset);
+  }
+  IoResult<> truncate_data(FileId file_id, uint64_t size) override {
+    return files_->truncate_data(file_id, size);
+  }
+  IoResult<> remove_directory() override { return files_->remove_directory(); }
+
+  uint64_t failure_count = 0;
+  int error_number = 0;
+
+ private:
+  const std::shared_ptr<LegacyFiles> files_;
+};
+
 /// See fixtures/create-version-1.
 class MigrationTest : public testing::Test {
  protected:
@@ -172,6 +205,65 @@ TEST_F(MigrationTest, SurvivesPowerLossesWhileFilesChangeAndSnapshotsShareTheDat
     expected_ = original;
     EXPECT_EQ(read_store_tree(*unwrap(store->open_view("before"))), original);
     EXPECT_LT(store->get_statistics().pool_used_bytes, 5 << 20);
+  }
+}
+
+TEST_F(MigrationTest, TransientReadErrorsLoseNothing) {
+  for (const int error_number : {EMFILE, EIO}) {
+    SCOPED_TRACE(fmt::format("error_number={}", error_number));
+    extract_fixture("store");
+    const auto disk = make_memory_disk();
+    const auto files = std::make_shared<FaultyLegacyFiles>(disk->legacy_files);
+    disk->legacy_files = files;
+    const auto store = unwrap(LogStore::open(disk, options_));
+    // The log has partial writes, whose application reads data files.
+    while (error_number == EIO && store->run_task(StoreTask::kApply)) {
+    }
+    files->error_number = error_number;
+    files->failure_count = 5;
+    while (fs::exists(path_ / "data")) store->run_pending_tasks();
+    expect_migrated(*store);
+  }
+}
+
+TEST_F(MigrationTest, AnUnreadableIndexNodeDoesNotTurnUnmigratedDataIntoZeros) {
+  const auto disk = make_memory_disk();
+  const auto store = unwrap(LogStore::open(disk, options_));
+  const FileId file_id = store->lookup_name(kRootFileId, "untouched").value();
+  // Enough blocks for an index node. 7 remain in the data file.
+  const std::string data(33 * kBlockSize, 'w');
+  store->write_file(file_id, 0, data.substr(0, 16 * kBlockSize)).value();
+  store->write_file(file_id, 16 * kBlockSize, data.substr(0, 16 * kBlockSize)).value();
+  store->write_file(file_id, 32 * kBlockSize, data.substr(0, kBlockSize)).value();
+  unwrap(store->write_checkpoint());
+  disk->inject_failure(DiskOperation::kReadData, IoErrorKind::kIo);
+  for (int count = 0; count < 5; ++count) store->run_pending_tasks();
+  disk->clear_failures();
+  while (fs::exists(path_ / "data")) store->run_pending_tasks();
+  expected_["untouched"] = describe_data(
+      read_text_file(directory_.get_path("expected/untouched")).replace(0, data.size(), data));
+  expect_migrated(*store);
+}
+
+TEST_F(MigrationTest, ListsATruncationThatADataFileAlreadyHadAsAChange) {
+  const auto disk = make_memory_disk();
+  std::map<FileId, uint64_t> old_changes;
+  unwrap(disk->legacy_files->scan_rows([&](const MetadataKey& key, std::string_view value) {
+    if (FileMetadata file; key == make_file_key(key.id) && decode_value(value, file)) {
+      old_changes[key.id] = file.change;
+    }
+    return IoResult<>{};
+  }));
+  const auto store = unwrap(LogStore::open(disk, options_));
+  // Both had 160,001 bytes of data at the checkpoint.
+  for (const auto& [name, offset] : {std::pair{"regrown", 5000}, {"shortened", 150'000}}) {
+    const FileId file_id = store->lookup_name(kRootFileId, name).value();
+    store->update_metadata(file_id, {.size = 160'001}).value();
+    store->run_pending_tasks();
+    const auto ranges = store->list_changed_ranges(file_id, old_changes.at(file_id), 100).value();
+    ASSERT_EQ(ranges.size(), 1) << name;
+    EXPECT_LE(ranges[0].offset, offset) << name;
+    EXPECT_EQ(ranges[0].offset + ranges[0].length, 160'001) << name;
   }
 }
 

@@ -30,9 +30,17 @@ AppliedState::AppliedState(Disk& disk, uint64_t min_slack_bytes)
     : disk(disk),
       allocator(min_slack_bytes / kBlockSize),
       writer(disk, allocator),
-      files(writer, pins, [this](FileId file_id, BlockRange range) {
-        damage.add_damage({file_id}, range, false);
-      }) {}
+      files(
+          writer, pins,
+          [this](FileId file_id, BlockRange range) { damage.add_damage({file_id}, range, false); },
+          std::bind_front(&AppliedState::find_file_size, this)) {}
+
+std::optional<uint64_t> AppliedState::find_file_size(FileId file_id) const {
+  const auto* row = rows.find_version(make_file_key(file_id), kCurrentPosition);
+  FileMetadata file;
+  if (row == nullptr || !decode_value(row->second.value, file)) return std::nullopt;
+  return file.size;
+}
 
 IoResult<> AppliedState::load_checkpoint() {
   std::vector<DamageList::Entry> damage_entries;

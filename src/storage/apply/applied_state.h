@@ -109,6 +109,7 @@ class AppliedState {
   Counters counters;
 
  private:
+  [[nodiscard]] std::optional<uint64_t> find_file_size(FileId file_id) const;
   void erase_rows(const MetadataKey& key, LogPosition position);
   void update_counters();
 

@@ -1,5 +1,7 @@
 #include "storage/apply/file_data.h"
 
+#include <thread>
+
 #include "storage/blocks/block_release.h"
 #include "storage/blocks/file_reader.h"
 
@@ -11,6 +13,7 @@ using FillScope = TreeEditor::FillScope;
 constexpr uint64_t kMinDeferredReleaseSize = 4 << 20;
 /// One step reads the nodes of one subtree of this level.
 constexpr uint32_t kErasureStepLevel = 2;
+constexpr std::chrono::milliseconds kReadRetryInterval{10};
 
 }  // namespace
 
@@ -60,25 +63,36 @@ FileData::Edit& FileData::open_edit(FileId file_id, LogPosition position) {
   return entry->second;
 }
 
+bool FileData::load_block(FileId file_id, const BlockMap& map, uint64_t index,
+                          std::span<char> output) {
+  while (true) {
+    const auto read = FileReader{writer_, file_id, map}.read_range(index * kBlockSize, output);
+    if (read || read.error().kind != IoErrorKind::kWouldBlock) return read.has_value();
+    std::this_thread::sleep_for(kReadRetryInterval);
+  }
+}
+
 void FileData::patch_block(FileId file_id, Edit& edit, DataExtent extent, const char* bytes) {
   if (extent.length == 0) return;
   const uint64_t index = extent.offset / kBlockSize;
   const auto [entry, is_new] = edit.dirty_blocks.try_emplace(index);
   DirtyBlock& block = entry->second;
   const LogPosition previous_change = std::exchange(block.change, edit.position);
-  if (!is_new && block.data == nullptr) return;
   if (!block.copy) {
     block.copy = std::make_unique_for_overwrite<std::array<char, kBlockSize>>();
-    if (!is_new) {
-      std::copy_n(block.data, kBlockSize, block.copy->data());
-    } else if (!FileReader{writer_, file_id, edit.map}.read_range(index * kBlockSize,
-                                                                  *block.copy)) {
+    if (block.data != nullptr) std::copy_n(block.data, kBlockSize, block.copy->data());
+  }
+  if (is_new ? !load_block(file_id, edit.map, index, *block.copy) : block.data == nullptr) {
+    if (bytes == nullptr || extent.offset % kBlockSize != 0 ||
+        extent.offset + extent.length < get_file_size_(file_id).value_or(UINT64_MAX)) {
       // A checksum over the unverified rest would pass damage off as data.
-      on_lost_(file_id, {index, index + 1});
+      if (is_new) on_lost_(file_id, {index, index + 1});
       return;
     }
-    block.data = block.copy->data();
+    // The rest of the block is past the end of the file.
+    block.copy->fill('\0');
   }
+  block.data = block.copy->data();
   const std::span<char> part{block.copy->data() + extent.offset % kBlockSize, extent.length};
   if (bytes != nullptr) {
     std::copy_n(bytes, part.size(), part.data());
@@ -229,10 +243,11 @@ void FileData::rewrite_version(const VersionKey& key,
   unpublished_file_ids_.insert(key.key.id);
 }
 
-void FileData::reset_history(FileId file_id, LogPosition position, uint64_t legacy_size) {
+void FileData::reset_history(FileId file_id, LogPosition position, uint64_t legacy_size,
+                             LogPosition tracked_position) {
   const auto* entry = maps_.find_version(make_file_key(file_id), kCurrentPosition);
   const auto map = std::make_shared<BlockMap>(entry != nullptr ? *entry->second.value : BlockMap{});
-  map->tracked_position = position;
+  map->tracked_position = std::max(position, tracked_position);
   map->legacy_size = legacy_size;
   maps_.put_version({make_file_key(file_id)}, {position, map});
   unpublished_file_ids_.insert(file_id);

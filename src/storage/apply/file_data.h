@@ -18,9 +18,15 @@ class FileData {
   using Maps = VersionTable<SharedBlockMap>;
   /// Gets blocks of the current version that became lost because they could not be read.
   using LossHandler = std::function<void(FileId, BlockRange)>;
+  /// The size of a file before the operation that is being applied; nothing if it is unknown.
+  using SizeSource = std::function<std::optional<uint64_t>(FileId)>;
 
-  FileData(BlockWriter& writer, const PinnedPositions& pins, LossHandler on_lost)
-      : writer_(writer), pins_(pins), on_lost_(std::move(on_lost)) {}
+  FileData(BlockWriter& writer, const PinnedPositions& pins, LossHandler on_lost,
+           SizeSource get_file_size)
+      : writer_(writer),
+        pins_(pins),
+        on_lost_(std::move(on_lost)),
+        get_file_size_(std::move(get_file_size)) {}
 
   /// The bytes of a write must stay valid until `finish_edits`.
   /// Precondition: `operation.changes_data()`.
@@ -49,8 +55,9 @@ class FileData {
   /// Changes how a version is stored, but not its position.
   void rewrite_version(const VersionKey& key, absl::FunctionRef<void(BlockMap&, TreeEditor&)> edit);
   /// Declares that the current version, which may be empty, is the file's data at `position`, and
-  /// that nothing is known of earlier changes.
-  void reset_history(FileId file_id, LogPosition position, uint64_t legacy_size);
+  /// that nothing is known of the changes up to there, or up to a later `tracked_position`.
+  void reset_history(FileId file_id, LogPosition position, uint64_t legacy_size,
+                     LogPosition tracked_position = 0);
   void erase_version(VersionKey key);
   /// Leaves an old version that nothing is pinned at to `erase_queued_version`.
   void queue_erasure(const VersionKey& key) { queued_erasures_.insert(key); }
@@ -93,6 +100,8 @@ class FileData {
   /// The other versions of the file, newest first.
   [[nodiscard]] std::vector<const BlockMap*> list_other_maps(const VersionKey& key) const;
   TreeEditor make_editor(const VersionKey& key, BlockMap& map);
+  /// Returns false if the block is damaged. Waits while the process has no free descriptor.
+  bool load_block(FileId file_id, const BlockMap& map, uint64_t index, std::span<char> output);
   /// Replaces part of one block with `bytes`, or with zeros if that is null.
   void patch_block(FileId file_id, Edit& edit, DataExtent extent, const char* bytes);
   void write_range(FileId file_id, Edit& edit, uint64_t offset, std::string_view data);
@@ -101,6 +110,7 @@ class FileData {
   BlockWriter& writer_;
   const PinnedPositions& pins_;
   const LossHandler on_lost_;
+  const SizeSource get_file_size_;
   Maps maps_;
   absl::btree_map<FileId, Edit> edits_;
   absl::btree_set<VersionKey> queued_erasures_;

@@ -18,17 +18,20 @@ bool LogApplier::apply_frames() {
   lock.unlock();
   if (!published) return space_.handle_write_error(published.error());
 
+  space_.handle_write_success();
+  space_.refresh_space();
   const std::vector<Frame> frames = std::exchange(unpublished_frames_, {});
   for (const Frame& frame : frames) {
     static_cast<void>(
         visit_mutations(frame.get_payload(), [&](const Operation& operation, LogPosition position) {
-          if (operation.changes_data()) retire_operation_(operation, position);
+          if (operation.changes_data()) {
+            retire_operation_(operation, position);
+            space_.remove_pending_operation(operation);
+          }
           return IoResult<>{};
         }));
   }
   log_.release_applied_frames(frames.size());
-  space_.handle_write_success();
-  space_.refresh_space();
   return true;
 }
 

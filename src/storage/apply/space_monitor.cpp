@@ -12,7 +12,24 @@ constexpr uint64_t subtract_saturating(uint64_t left, uint64_t right) {
   return left - std::min(left, right);
 }
 
+/// A change of a few bytes takes a new block, and may take a new index node.
+uint64_t estimate_pool_bytes(const Operation& operation) {
+  const uint64_t block_count =
+      operation.kind == OperationKind::kWrite
+          ? BlockRange::cover_extent({operation.offset, operation.bytes.size()}).get_count()
+          : 2;
+  return (block_count + 1) * kBlockSize;
+}
+
 }  // namespace
+
+void SpaceMonitor::add_pending_operation(const Operation& operation) {
+  pending_bytes_ += estimate_pool_bytes(operation);
+}
+
+void SpaceMonitor::remove_pending_operation(const Operation& operation) {
+  pending_bytes_ -= estimate_pool_bytes(operation);
+}
 
 uint64_t SpaceMonitor::get_checkpoint_headroom() const {
   return 4 * state_.counters.full_record_bytes;
@@ -40,6 +57,7 @@ void SpaceMonitor::refresh_space() {
   }
   const uint64_t growth_bytes = subtract_saturating(unallocated_bytes_, get_checkpoint_headroom());
   spare_bytes_ = subtract_saturating(growth_bytes + pool_free_bytes, reserve_bytes_);
+  usable_bytes_ = growth_bytes + pool_free_bytes;
   // For the sake of sequential writes, the pool takes at most half of the space that is free.
   state_.counters.may_grow_pool = growth_bytes >= std::max(pool_free_bytes, 4 * reserve_bytes_);
   const bool is_out_of_space = error_count_ > 0 || !*has_reserve_ || spare_bytes_ == 0 ||

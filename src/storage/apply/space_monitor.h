@@ -20,7 +20,16 @@ class SpaceMonitor {
   /// transient. Returns whether anything changed, so that the task should be tried again at once.
   bool handle_write_error(const IoError& error);
   void handle_write_success() { error_count_ = 0; }
+  /// Call when an operation on data is logged, and when it is applied and the space is refreshed.
+  void add_pending_operation(const Operation& operation);
+  void remove_pending_operation(const Operation& operation);
 
+  /// Whether the operations that are logged but not applied may take nearly all the space for
+  /// blocks. One more could then block the deletions behind it for good.
+  [[nodiscard]] bool is_overcommitted() const {
+    return pending_bytes_ + reserve_bytes_ / 4 > usable_bytes_;
+  }
+  [[nodiscard]] bool has_pending_operations() const { return pending_bytes_ > 0; }
   [[nodiscard]] bool is_out_of_space() const { return is_out_of_space_; }
   /// Whether a write has failed even without the reserve.
   [[nodiscard]] bool is_stalled() const { return error_count_ > 1; }
@@ -45,6 +54,8 @@ class SpaceMonitor {
   std::atomic<uint64_t> total_bytes_ = 0;
   std::atomic<uint64_t> unallocated_bytes_ = 0;
   std::atomic<uint64_t> spare_bytes_ = 0;
+  std::atomic<uint64_t> usable_bytes_ = 0;  ///< For new blocks, without the reserve.
+  std::atomic<uint64_t> pending_bytes_ = 0;
   std::atomic<uint64_t> available_file_count_ = 0;
 
   std::mutex mutex_;

@@ -154,6 +154,13 @@ StoreResult<FileMetadata> LogStoreImpl::check_data_change(const Lock& lock, File
   return file;
 }
 
+StoreResult<void> LogStoreImpl::check_space_to_trim(const Lock& lock) const {
+  if (lock.is_out_of_space() && pipeline_->get_space().is_overcommitted()) {
+    return tl::make_unexpected(StoreError::kNoSpace);
+  }
+  return {};
+}
+
 StoreResult<LogPosition> LogStoreImpl::deallocate_range(FileId file_id, DataExtent range,
                                                         const CallRecord* call) {
   Lock lock{*log_};
@@ -161,6 +168,7 @@ StoreResult<LogPosition> LogStoreImpl::deallocate_range(FileId file_id, DataExte
   RANGEFS_RETURN_IF_ERROR(file);
   range.length = std::min(range.length, file->size - std::min(file->size, range.offset));
   if (range.length == 0) return get_last_position();
+  RANGEFS_RETURN_IF_ERROR(check_space_to_trim(lock));
   // The rest of the last block holds zeros, so that block can be freed too.
   if (range.offset + range.length == file->size) {
     range.length = round_up_to_block(file->size) - range.offset;

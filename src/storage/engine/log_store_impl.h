@@ -149,6 +149,8 @@ class LogStoreImpl final : public LogStore {
   void report_damage(const DataDamage& damage, bool is_repaired) const;
   /// The file, if it is regular and the store accepts mutations.
   [[nodiscard]] StoreResult<FileMetadata> check_data_change(const Lock& lock, FileId file_id) const;
+  /// For a truncation or deallocation that keeps part of a file, and so may take new blocks.
+  [[nodiscard]] StoreResult<void> check_space_to_trim(const Lock& lock) const;
   /// Logs and clears `operations_`. Returns a position that never becomes durable if the store
   /// does not accept mutations.
   LogPosition commit_operations(Lock& lock, const CallRecord* call = nullptr);

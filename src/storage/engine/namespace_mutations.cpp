@@ -239,6 +239,7 @@ StoreResult<LogPosition> LogStoreImpl::update_metadata(FileId file_id, const Met
   mark_changed(lock, now, *file);
   if (update.size) file->modify_time = now;
   const bool is_shortened = update.size && *update.size < file->size;
+  if (is_shortened && *update.size > 0) RANGEFS_RETURN_IF_ERROR(check_space_to_trim(lock));
   apply_update(update, *file);
   operations_.put_metadata(*file);
   if (is_shortened) operations_.truncate_data(file_id, file->size);

@@ -37,12 +37,18 @@ StorePipeline::StorePipeline(AppliedState& applied, StoreState& state, const Sto
       options_(options),
       hooks_(std::move(hooks)),
       log_(applied.disk, applied.header.anchor, applied.header.epochs, options,
-           {.publish_operation = std::bind_front(&StoreState::apply_operation, &state),
+           {.publish_operation =
+                [this](const Operation& operation, LogPosition position) {
+                  if (operation.changes_data()) space_.add_pending_operation(operation);
+                  return state_.apply_operation(operation, position);
+                },
             .on_synced =
                 [this] {
                   apply_worker_.wake();
                   mark_worker_.wake();
-                }}),
+                },
+            .is_pool_overcommitted =
+                [this] { return space_.has_pending_operations() && space_.is_overcommitted(); }}),
       space_(applied, log_, options.write_buffer_bytes),
       applier_(applied, log_, space_, std::bind_front(&FileIndex::retire_operation, &state.files)),
       log_growth_(applied.disk, log_, options.max_log_bytes),

@@ -143,7 +143,7 @@ tl::unexpected<IoError> LogWriter::make_halt_error() const {
 
 bool LogWriter::is_writable() const {
   return get_buffered_size() < options_.write_buffer_bytes &&
-         progress_.end_offset < write_limit_offset_;
+         progress_.end_offset < write_limit_offset_ && !hooks_.is_pool_overcommitted();
 }
 
 void LogWriter::open_frame(size_t payload_size) {

@@ -35,6 +35,8 @@ class LogWriter {
     std::function<IoResult<>(const Operation&, LogPosition)> publish_operation;
     /// Runs under the mutex after a frame has become durable.
     std::function<void()> on_synced;
+    /// Whether writes must wait until more frames are applied. Runs under the mutex.
+    std::function<bool()> is_pool_overcommitted;
   };
 
   /// Holds the mutex, and so excludes every other mutation.

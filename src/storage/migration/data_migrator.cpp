@@ -10,6 +10,8 @@ constexpr uint64_t kBlocksPerStep = 256;
 constexpr uint64_t kMaxUnreclaimedBytes = uint64_t{256} << 20;
 /// A step, with its index nodes.
 constexpr uint64_t kMinSpareBytes = 2 * kBlocksPerStep * kBlockSize;
+/// About a minute. What is unreadable for less time, as during a path failover, is not lost.
+constexpr uint64_t kMaxFailedStepCount = 120;
 
 }  // namespace
 
@@ -67,6 +69,22 @@ IoResult<> DataMigrator::list_extents(FileId file_id, uint64_t size) {
   return {};
 }
 
+bool DataMigrator::may_retry_read() { return ++failed_step_count_ <= kMaxFailedStepCount; }
+
+IoResult<> DataMigrator::verify_index(FileId file_id, BlockRange range) const {
+  IoResult<> result;
+  for (const VersionKey& key : state_.files.list_versions(file_id)) {
+    TreeWalker walker{state_.writer, *state_.files.get_maps().get_versions().at(key).value};
+    walker.visit_runs(range, std::nullopt, [&](const BlockRun& run) {
+      if (run.kind == BlockRun::Kind::kUnreadable) {
+        result = tl::make_unexpected(walker.get_node_error());
+      }
+      return result.has_value();
+    });
+  }
+  return result;
+}
+
 IoResult<uint64_t> DataMigrator::copy_last_extent(FileId file_id, uint64_t needed_size) {
   if (!extents_) RANGEFS_RETURN_IF_ERROR(list_extents(file_id, needed_size));
   // The last blocks with data, in descending order, and their contents unless they are unreadable.
@@ -78,13 +96,16 @@ IoResult<uint64_t> DataMigrator::copy_last_extent(FileId file_id, uint64_t neede
     return legacy_->read_data(file_id, offset, {output, std::min(length, needed_size - offset)},
                               ReadMode::kBlocking);
   };
+  const uint64_t failed_step_count = failed_step_count_;
   while (!extents.empty() && blocks.size() < kBlocksPerStep) {
     const uint64_t first = extents.back().first;
     const uint64_t end = std::max(first, std::min(extents.back().end, count_blocks(needed_size)));
     const BlockRange range{end - std::min(end - first, kBlocksPerStep - blocks.size()), end};
     char* output = buffer.data() + blocks.size() * kBlockSize;
     const auto read = range.get_count() > 0 ? read_blocks(range, output) : IoResult<>{};
-    if (!read && read.error().kind == IoErrorKind::kWouldBlock) RANGEFS_RETURN_IF_ERROR(read);
+    if (!read && (read.error().kind == IoErrorKind::kWouldBlock || may_retry_read())) {
+      RANGEFS_RETURN_IF_ERROR(read);
+    }
     for (uint64_t index = range.end; index-- > range.first;) {
       char* block = output + (index - range.first) * kBlockSize;
       blocks.emplace_back(index, read || read_blocks({index, index + 1}, block) ? block : nullptr);
@@ -94,9 +115,14 @@ IoResult<uint64_t> DataMigrator::copy_last_extent(FileId file_id, uint64_t neede
   }
   std::reverse(blocks.begin(), blocks.end());
   const uint64_t remaining_size = extents.empty() ? 0 : blocks.front().first * kBlockSize;
-  extents_ = std::move(extents);
 
   const std::lock_guard lock{state_.mutex};
+  if (!blocks.empty()) {
+    const auto verified = verify_index(file_id, {blocks.front().first, blocks.back().first + 1});
+    if (!verified && may_retry_read()) RANGEFS_RETURN_IF_ERROR(verified);
+  }
+  if (failed_step_count_ == failed_step_count) failed_step_count_ = 0;
+  extents_ = std::move(extents);
   const BlockPointer lost{.address = BlockPointer::kLost};
   std::vector<BlockPointer> pointers(blocks.size());  // Shared by the versions.
   for (const VersionKey& key : state_.files.list_versions(file_id)) {
@@ -105,7 +131,14 @@ IoResult<uint64_t> DataMigrator::copy_last_extent(FileId file_id, uint64_t neede
       TreeWalker walker{state_.writer, map};
       for (size_t index = 0; index < blocks.size(); ++index) {
         const auto [block_index, data] = blocks[index];
-        if (walker.find_run(block_index).kind != BlockRun::Kind::kLegacy) continue;
+        const BlockRun run = walker.find_run(block_index);
+        if (run.kind == BlockRun::Kind::kUnreadable) {
+          // If the node became readable again, a block that it lacks would be a hole.
+          entries.push_back({static_cast<uint32_t>(block_index),
+                             {.address = BlockPointer::kLost, .change = run.pointer.change}});
+          state_.damage.add_damage({file_id}, run.range, false);
+        }
+        if (run.kind != BlockRun::Kind::kLegacy) continue;
         if (pointers[index].is_unwritten()) {
           pointers[index] = data ? state_.writer.store_block({data, kBlockSize}, 0) : lost;
         }

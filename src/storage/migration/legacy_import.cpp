@@ -25,20 +25,26 @@ IoResult<> import_control_row(std::string_view value, StateHeader& header) {
   return {};
 }
 
-/// The least size that the log after the checkpoint gives each file that it truncates.
-absl::flat_hash_map<FileId, uint64_t> list_truncations(Disk& disk, const LogAnchor& anchor) {
-  absl::flat_hash_map<FileId, uint64_t> sizes;
+struct Truncations {
+  uint64_t min_size = UINT64_MAX;
+  LogPosition last_position = 0;
+};
+
+/// Of each file that the log after the checkpoint truncates.
+absl::flat_hash_map<FileId, Truncations> list_truncations(Disk& disk, const LogAnchor& anchor) {
+  absl::flat_hash_map<FileId, Truncations> truncations;
   // The caller's own replay reports a damaged log.
   static_cast<void>(LogFile{disk, anchor}.visit_frames(anchor, [&](const Frame& frame) {
-    return visit_mutations(frame.get_payload(), [&](const Operation& operation, LogPosition) {
-      if (operation.kind == OperationKind::kTruncate) {
-        uint64_t& size = sizes.try_emplace(operation.key.id, operation.offset).first->second;
-        size = std::min(size, operation.offset);
-      }
-      return IoResult<>{};
-    });
+    return visit_mutations(frame.get_payload(),
+                           [&](const Operation& operation, LogPosition position) {
+                             if (operation.kind == OperationKind::kTruncate) {
+                               Truncations& file = truncations[operation.key.id];
+                               file = {std::min(file.min_size, operation.offset), position};
+                             }
+                             return IoResult<>{};
+                           });
   }));
-  return sizes;
+  return truncations;
 }
 
 }  // namespace
@@ -69,17 +75,18 @@ IoResult<> import_legacy_checkpoint(AppliedState& state) {
   RANGEFS_RETURN_IF_ERROR(legacy->list_data_files());
 
   // A data file may be ahead of the checkpoint. Replay repeats its later writes, but a later
-  // truncation must not look like damage meanwhile.
-  const auto truncated_sizes = list_truncations(state.disk, header.anchor);
+  // truncation must not look like damage meanwhile, and its replay cannot tell what it changed.
+  const auto truncations = list_truncations(state.disk, header.anchor);
   for (const FileMetadata& file : regular_files) {
     uint64_t legacy_size = file.space_used > 0 ? file.size : 0;
-    if (const auto truncated = truncated_sizes.find(file.file_id);
-        truncated != truncated_sizes.end()) {
+    LogPosition tracked_position = 0;
+    if (const auto truncated = truncations.find(file.file_id); truncated != truncations.end()) {
       const auto data_size = legacy->get_data_size(file.file_id);
       RANGEFS_RETURN_IF_ERROR(data_size);
-      legacy_size = std::min(legacy_size, std::max(*data_size, truncated->second));
+      legacy_size = std::min(legacy_size, std::max(*data_size, truncated->second.min_size));
+      tracked_position = truncated->second.last_position;
     }
-    state.files.reset_history(file.file_id, file.change, legacy_size);
+    state.files.reset_history(file.file_id, file.change, legacy_size, tracked_position);
   }
   return state.publish_changes();
 }
