@@ -77,3 +77,33 @@ The first attempt ran at 10 files/s. A trace of the server's socket showed each 
 42 ms apart, which points at Nagle's algorithm in the port forwarder between guest and host. QEMU's plain
 user-mode network gave about 30 files/s. The guests were stopped for 112 s during `cp -a`, `tar -c` and
 `tar -x`, which is subtracted in the manual.
+
+## Second round: three times faster was the goal, and was missed
+
+The kernel now checks permissions, which by itself made things worse: 13 requests for each file of `cp -a` instead of
+9, and 51 for a SQLite commit instead of 28. The machine was too busy to time each step, so these are counts:
+
+| Change | Effect |
+|---|---|
+| Directory leases (`directory-leases.md`) | No request for a path's directories, or for the negative lookup in a new directory |
+| Attribute changes are acknowledged when visible | `cp -a` waits for one sync instead of three, and SQLite as root for five instead of six |
+| The store syncs only for a waiter | 6 syncs for a commit instead of 11 to 15 |
+| An open's attributes stay cached under its delegation | No request for the `fstat` after a creation |
+| No size check while the delegations are unchanged | No request for a lock after a write |
+
+The attribute change needed no new operation. The server applies a SETATTR at once and delays only its reply, so the
+mount sends a GETATTR behind it and answers the program when that shows the new values. The SETATTR stays an ordinary
+call, which the library repeats after a crash. It is used only under a delegation, so that no other client's change
+can come between, and `fsync` and the calls that a repeat could undo wait for it. A time of "now" and set-ID bits
+cannot be checked or repeated in this way, and take the old path.
+
+On an idle machine a commit now takes 4.0 ms and a copied file 1.3 ms. A FUSE file system that does nothing takes
+3.1 ms and 0.63 ms, with a blocking loop: a commit is 42 FUSE requests and a file 9. On a machine with twice as many
+runnable threads as cores, a commit was slower than in 0.1.0, 10 to 12 ms against 7.5. Its `fdatasync` took 750 us
+instead of 440, probably because an eager sync used to overlap the calls before it.
+
+| Not built | Why |
+|---|---|
+| Acknowledge a write before the server has it | It would save 10 round trips a commit. But a reader no longer recalls the delegation, and could miss a write that has returned. |
+| Acknowledge a removal before it is stable | After a crash, another client could find SQLite's journal again and roll back a committed transaction. |
+| Acknowledge a creation before it is stable | The filehandle would not survive a crash. |
