@@ -30,14 +30,18 @@ waits 50 ms before its first change.
   in the background. Otherwise the paths that meet an expiry, about one in ten during a close, would each take
   two more round trips for each level.
 - The kernel keeps a renamed entry's timeout, so a rename copies the lease to the target directory.
-- A file's entry is cached only while the file is open. For other files the LOOKUP also brings the attributes,
-  which would take the same round trip.
+- Only entries of directories are cached, and a change of a directory's owner also waits for its parent's leases.
 
 The cost: an occasional creation in a directory that another mount is using at that moment waits up to 50 ms.
 
 The first hold-offs were 1 s and 10 s. One file that another mount had just created in the root then took a
 SQLite commit from 26 requests to 38.
 
-Two more things are known under a lease, and each saves a round trip for a file: the name that was last looked
-up or removed (`ls -l` and SQLite repeat it), and that a directory which this mount created has only the names
-that it added (`cp` and `tar`). After a lapse these survive if the directory's change attribute is the same.
+Two more things are known under a lease, and each saves a round trip: the name that was last removed (SQLite looks
+for its journal again), and that a directory which this mount created has only the names that it added (`cp` and
+`tar`). After a lapse these survive if the directory's change attribute is the same.
+
+Entries of open files, and the last file that was looked up, were cached too at first, on the guess that the kernel
+asks for attributes again before it uses them. It does for the mode. For the owner, in `chmod`, `utimensat` and a
+sticky directory, it uses those of the LOOKUP, and pjdfstest failed over 400 checks. Removing both costs `ls -l` a
+second round trip for each file, and a SQLite commit three.

@@ -1,5 +1,7 @@
 #include "mount/directory_cache.h"
 
+#include <climits>
+
 #include "mount/kernel_channel.h"
 
 namespace rangefs::mount {
@@ -44,7 +46,7 @@ void DirectoryCache::request_lease(Inode& directory, const client::Caller& calle
         if (may_have_foreign_change) state.possible_names.reset();
         if (may_have_foreign_change || generation != state.generation) {
           state.subdirectories.clear();
-          state.latest_name.clear();
+          state.removed_name.clear();
           state.attributes.reset();
         }
         state.generation = generation;
@@ -89,9 +91,7 @@ void DirectoryCache::get_attributes(Inode& directory, const client::Caller& call
 }
 
 DirectoryCache::Ticket DirectoryCache::get_ticket(Inode& directory) {
-  const TimePoint expiry = renew_lease_if_due(directory);
-  const std::lock_guard lock(mutex_);
-  return {expiry, generation_, directory.directory->version};
+  return {renew_lease_if_due(directory), generation_};
 }
 
 void DirectoryCache::add_subdirectory(Inode& directory, std::string_view name, Inode& child,
@@ -103,20 +103,17 @@ void DirectoryCache::add_subdirectory(Inode& directory, std::string_view name, I
   state.subdirectories[std::string{name}] = child.weak_from_this();
 }
 
-void DirectoryCache::add_entry(Inode& directory, std::string_view name,
-                               std::optional<client::Node> node, Ticket ticket) {
+void DirectoryCache::record_removal(Inode& directory, std::string_view name, Ticket ticket) {
   const std::lock_guard lock(mutex_);
-  DirectoryState& state = *directory.directory;
-  if (BootClock::now() >= ticket.expiry || ticket.version != state.version) return;
-  state.latest_name = name;
-  state.latest_node = std::move(node);
+  if (BootClock::now() < ticket.expiry) directory.directory->removed_name = name;
 }
 
 std::optional<client::Node> DirectoryCache::find_entry(Inode& directory, std::string_view name) {
   std::unique_lock lock(mutex_);
   const DirectoryState& state = *directory.directory;
   if (state.generation != generation_ || BootClock::now() >= state.expiry) return std::nullopt;
-  if (name == state.latest_name) return state.latest_node.value_or(client::Node{});
+  if (name.size() > NAME_MAX) return std::nullopt;
+  if (name == state.removed_name) return client::Node{};
   if (state.possible_names && !state.possible_names->contains(absl::HashOf(name)))
     return client::Node{};
   const auto entry = state.subdirectories.find(absl::string_view{name.data(), name.size()});
@@ -152,7 +149,7 @@ void DirectoryCache::record_change(Inode& directory) {
     const std::lock_guard lock(mutex_);
     DirectoryState& state = *directory.directory;
     ++state.version;
-    state.latest_name.clear();
+    state.removed_name.clear();
     state.attributes.reset();
     state.renewal_time = {};
   }

@@ -20,7 +20,6 @@ class DirectoryCache {
   struct Ticket {
     TimePoint expiry;
     uint64_t generation = 0;
-    uint64_t version = 0;
   };
 
   /// Answers from the cache if it can.
@@ -31,11 +30,11 @@ class DirectoryCache {
   [[nodiscard]] Ticket get_ticket(Inode& directory);
 
   void add_subdirectory(Inode& directory, std::string_view name, Inode& child, Ticket ticket);
-  /// For any other entry. `node` has no value if the name does not exist.
-  void add_entry(Inode& directory, std::string_view name, std::optional<client::Node> node,
-                 Ticket ticket);
-  /// Returns no value if the name is unknown, and an empty handle if it does not exist. The
-  /// attributes of a file other than a directory may be stale.
+  /// Call after `record_change`. `ticket` is from before the removal.
+  void record_removal(Inode& directory, std::string_view name, Ticket ticket);
+  /// Returns a subdirectory, an empty handle if the name does not exist, or no value if it is
+  /// unknown. Other files are not cached: the kernel checks their owners with the attributes of a
+  /// LOOKUP.
   [[nodiscard]] std::optional<client::Node> find_entry(Inode& directory, std::string_view name);
 
   /// Call when this mount has created `directory`.

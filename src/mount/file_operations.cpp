@@ -54,8 +54,6 @@ client::Callback<client::File> FileSystem::make_open_callback(InterruptMonitor::
                                                               int flags, fuse_ino_t node_id,
                                                               std::string name) {
   const bool is_create = !name.empty();
-  const TimePoint expiry =
-      is_create ? directory_cache_.get_ticket(inodes_.get_inode(node_id)).expiry : TimePoint{};
   return [=, this, name = std::move(name)](client::Result<client::File> file) {
     interrupts_.finish_request(ticket);
     if (is_create) record_change(node_id);
@@ -64,7 +62,7 @@ client::Callback<client::File> FileSystem::make_open_callback(InterruptMonitor::
     OpenHandle& handle = files_.create_handle(info);
     handle.file = std::move(*file);
     handle.access = get_access(flags);
-    const auto entry = is_create ? make_entry(node_id, name, handle.file.get_node(), expiry)
+    const auto entry = is_create ? make_entry(node_id, name, handle.file.get_node())
                                  : fuse_entry_param{.ino = node_id};
     Inode& inode = inodes_.get_inode(entry.ino);
     if (flags & O_TRUNC) record_truncation(inode, 0);

@@ -150,7 +150,7 @@ double InodeTable::grant_attribute_timeout(Inode& inode, pid_t thread_id) {
   const TimePoint now = BootClock::now();
   const bool may_race = inode.lookup_thread_id != 0 && inode.lookup_thread_id != thread_id &&
                         now < inode.lookup_time + kMaxReplyDelay;
-  if (thread_id != 0 && !may_race && inode.open_count == 0 && now >= inode.entry_expiry) {
+  if (thread_id != 0 && !may_race && inode.open_count == 0) {
     inode.lookup_time = now;
     inode.lookup_thread_id = thread_id;
     return kLookupTimeoutSeconds;
@@ -160,22 +160,11 @@ double InodeTable::grant_attribute_timeout(Inode& inode, pid_t thread_id) {
   return 0;
 }
 
-void InodeTable::revoke_attribute_timeout(Inode& inode, pid_t thread_id) {
+void InodeTable::revoke_attribute_timeout(Inode& inode) {
   const std::lock_guard lock(mutex_);
-  if (inode.lookup_thread_id == 0 || inode.lookup_thread_id == thread_id) return;
+  if (inode.lookup_thread_id == 0) return;
   inode.lookup_thread_id = 0;
   KernelChannel::invalidate_attributes(inode.node_id);
-}
-
-void InodeTable::record_cached_entry(Inode& inode, TimePoint expiry) {
-  const std::lock_guard lock(mutex_);
-  inode.entry_expiry = std::max(inode.entry_expiry, expiry);
-}
-
-bool InodeTable::is_open(const client::Handle& handle) {
-  const std::lock_guard lock(mutex_);
-  const auto entry = inodes_.find(std::pair{handle.group_index, handle.bytes});
-  return entry != inodes_.end() && entry->second->open_count > 0;
 }
 
 std::string InodeTable::get_link_target(const client::Handle& handle) {

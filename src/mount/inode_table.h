@@ -26,9 +26,7 @@ struct DirectoryState {
   uint64_t generation = 0;  ///< The DirectoryCache's, when the members below were read.
   std::optional<client::Attributes> attributes;
   absl::flat_hash_map<std::string, std::weak_ptr<Inode>> subdirectories;
-  /// The latest other name that was looked up or removed. Programs often repeat that lookup.
-  std::string latest_name;
-  std::optional<client::Node> latest_node;  ///< No value if the name does not exist.
+  std::string removed_name;  ///< By the latest change. SQLite looks for its journal again at once.
   /// For a directory that this mount has created: the hashes of all names that it can have.
   std::optional<absl::flat_hash_set<size_t>> possible_names;
 };
@@ -78,7 +76,6 @@ struct Inode : std::enable_shared_from_this<Inode> {
   uint64_t lookup_count = 0;
   std::pair<fuse_ino_t, std::string> location;  ///< Of a directory: its parent and name.
   std::string link_target;     ///< Of a symbolic link, once known. It never changes.
-  TimePoint entry_expiry;      ///< Until then the kernel can reach the file without a LOOKUP.
   pid_t lookup_thread_id = 0;  ///< Whose LOOKUP last let the kernel cache the attributes, or 0.
   TimePoint lookup_time;
 };
@@ -112,12 +109,9 @@ class InodeTable {
   /// keep that reply's attributes for the rest of the system call. Returns the timeout for such a
   /// reply.
   [[nodiscard]] double grant_attribute_timeout(Inode& inode, pid_t thread_id);
-  /// Call before any other reply with which a thread reaches `inode`. 0 stands for any thread.
-  void revoke_attribute_timeout(Inode& inode, pid_t thread_id = 0);
-  /// Call before a reply that lets the kernel cache an entry for `inode`.
-  void record_cached_entry(Inode& inode, TimePoint expiry);
+  /// Call before the reply to an open.
+  void revoke_attribute_timeout(Inode& inode);
 
-  [[nodiscard]] bool is_open(const client::Handle& handle);
   /// Empty if unknown.
   [[nodiscard]] std::string get_link_target(const client::Handle& handle);
   void set_link_target(Inode& inode, std::string target);

@@ -19,7 +19,6 @@ fuse_entry_param FileSystem::make_entry(fuse_ino_t parent, std::string_view name
   WalIndexRegistry::record_name(inode, parent, name);
   if (inode.directory) inodes_.set_location(inode, parent, name);
   const double timeout = DirectoryCache::get_kernel_timeout(expiry);
-  if (timeout > 0) inodes_.record_cached_entry(inode, expiry);
   return {
       .ino = inode.node_id, .attr = make_stat(inode, node.attributes), .entry_timeout = timeout};
 }
@@ -35,14 +34,8 @@ void FileSystem::look_up_name(fuse_req_t request, fuse_ino_t parent, const char*
   const DirectoryCache::Ticket lease = directory_cache_.get_ticket(directory);
   if (const auto node = directory_cache_.find_entry(directory, name)) {
     if (node->handle.bytes.empty()) return reply_absent_entry(request, lease.expiry);
-    const bool is_directory = node->attributes.type == client::FileType::kDirectory;
-    // The kernel asks for attributes again before it uses them, but takes an open file's size.
-    if (is_directory || !inodes_.is_open(node->handle)) {
-      const fuse_entry_param entry =
-          make_entry(parent, name, *node, is_directory ? lease.expiry : TimePoint{});
-      inodes_.revoke_attribute_timeout(inodes_.get_inode(entry.ino), fuse_req_ctx(request)->pid);
-      return static_cast<void>(fuse_reply_entry(request, &entry));
-    }
+    const fuse_entry_param entry = make_entry(parent, name, *node, lease.expiry);
+    return static_cast<void>(fuse_reply_entry(request, &entry));
   }
   Lookup lookup{.directory = directory.shared_from_this(),
                 .name = name,
@@ -87,15 +80,11 @@ void FileSystem::finish_lookup(const Lookup& lookup, DirectoryCache::Ticket leas
   fuse_entry_param entry = make_entry(lookup.directory->node_id, lookup.name, *node);
   Inode& inode = inodes_.get_inode(entry.ino);
   if (!link_target.empty()) inodes_.set_link_target(inode, std::move(link_target));
-  if (inode.directory)
+  if (inode.directory) {
     directory_cache_.add_subdirectory(*lookup.directory, lookup.name, inode, lease);
-  // For any other file a cached entry would save nothing: its attributes take a round trip too.
-  if (inode.directory || inode.open_count > 0) {
     entry.entry_timeout = DirectoryCache::get_kernel_timeout(lease.expiry);
-    inodes_.record_cached_entry(inode, lease.expiry);
   } else {
     entry.attr_timeout = inodes_.grant_attribute_timeout(inode, fuse_req_ctx(request)->pid);
-    directory_cache_.add_entry(*lookup.directory, lookup.name, *node, lease);
   }
   fuse_reply_entry(request, &entry);
 }

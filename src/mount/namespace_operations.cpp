@@ -124,15 +124,13 @@ void FileSystem::make_link(fuse_req_t request, fuse_ino_t node_id, fuse_ino_t pa
 
 void FileSystem::remove_file(fuse_req_t request, fuse_ino_t parent, const char* name) {
   Inode& directory = inodes_.get_inode(parent);
-  const TimePoint expiry = directory_cache_.get_ticket(directory).expiry;
+  const DirectoryCache::Ticket lease = directory_cache_.get_ticket(directory);
   client_.remove_async(
       directory.handle, name, credentials_.get_credentials(request),
       [=, this, &directory, name = std::string{name}](const client::Result<void>& result) {
         record_change(directory);
         // The kernel allows no other change of the directory until the reply.
-        DirectoryCache::Ticket lease = directory_cache_.get_ticket(directory);
-        lease.expiry = expiry;
-        if (result) directory_cache_.add_entry(directory, name, std::nullopt, lease);
+        if (result) directory_cache_.record_removal(directory, name, lease);
         reply_status(request, result);
       });
 }

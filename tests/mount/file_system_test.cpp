@@ -221,7 +221,7 @@ TEST_F(FileSystemTest, NameThatIsReplacedWithoutAPauseAlwaysOpens) {
 
 TEST_F(FileSystemTest, RenamedEntryIsNotCachedBeyondItsNewDirectorysLease) {
   for (const char* name : {"source", "target"}) fs::create_directory(first_ / name);
-  const auto file = open_file(first_ / "source/file");
+  fs::create_directory(first_ / "source/file");
   ASSERT_TRUE(fs::exists(first_ / "source/file"));
   fs::rename(first_ / "source/file", first_ / "target/file");
   fs::rename(second_ / "target/file", second_ / "target/other");
@@ -262,6 +262,20 @@ TEST_F(FileSystemTest, NewDirectoryShowsEveryNameThatIsAdded) {
     creators[index](path);
     std::this_thread::sleep_for(std::chrono::milliseconds{60});  // The kernel's entry expires.
     EXPECT_TRUE(fs::exists(path)) << path;
+  }
+}
+
+TEST_F(FileSystemTest, NewOwnerMayChangeAFileAtOnce) {
+  Agent& user = start_user(1001);
+  fs::create_directory(first_ / "directory");
+  write_text_file(first_ / "closed", "");
+  open_file(first_ / "open");
+  EXPECT_EQ(user.open_file(first_ / "directory" / std::string(256, 'x'), O_RDONLY), -ENAMETOOLONG);
+  for (const char* name : {"closed", "open", "directory"}) {
+    const std::string path = first_ / name;
+    ASSERT_EQ(user.make_call(SYS_fchmodat, {AT_FDCWD, path, 0700}), -EPERM);
+    ASSERT_EQ(chown((second_ / name).c_str(), 1001, 1001), 0);
+    EXPECT_EQ(user.make_call(SYS_fchmodat, {AT_FDCWD, path, 0700}), 0) << name;
   }
 }
 

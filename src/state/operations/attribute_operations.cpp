@@ -80,7 +80,11 @@ Status execute_operation(Compound& compound, const nfs::SetAttrArgs& args) {
   if (update.size) {
     RANGEFS_RETURN_IF_ERROR(guard_truncation(compound, *file, metadata.size, *update.size));
   }
-  RANGEFS_RETURN_IF_ERROR(wait_for_directory_leases(compound, {get_directory_id(metadata)}));
+  // A client that has cached a directory's entry checks its owner without a request.
+  const FileId owner_parent_id =
+      update.uid && get_directory_id(metadata) != 0 ? metadata.parent_id : 0;
+  RANGEFS_RETURN_IF_ERROR(
+      wait_for_directory_leases(compound, {get_directory_id(metadata), owner_parent_id}));
   RANGEFS_ASSIGN_OR_RETURN(position,
                            store.update_metadata(file->id, update, compound.get_call_record()));
   record_update(compound, metadata, update);
