@@ -24,7 +24,7 @@ where another thread could have read the old bytes in between.
 
 | Suspicion | Evidence |
 |---|---|
-| Eviction, read-ahead or partial blocks serve stale bytes, or the fast paths race with the core. | `RecordStressTest`: five threads of three clients, records of 1,500 bytes, a cache smaller than the file, truncations, holes, broken connections and restarts. 120 runs of about 7,000 calls found nothing. |
+| Eviction, read-ahead or partial blocks serve stale bytes, or the fast paths race with the core. | `RecordStressTest`: five threads of three clients, records of 1,500 bytes, a cache smaller than the file, truncations, holes, broken connections and restarts. 120 runs of about 7,000 calls found nothing, nor did TSan or ASan. With about half of the revalidation removed, one of two runs failed. |
 | Offsets near 2^63 and 2^64 overflow in the recall's rounding, the cache or the combined calls. | `LocksAtTheHighestOffsetsAreRecalledAndSurviveAFailedWrite`. |
 | The limits of 64 recalled ranges, 256 extents or 512 owners for each transfer lose a lock. | `ThousandsOfConcurrentRecallsLoseNoLocalLock`, and one run with 300,000 locks of 3,000 owners. |
 | A client without read permission never gets ranges, because its refused WANT_DELEGATION ends the compound before RANGE_GET. | It got them in a trial: most requests for the file travel with a LOCK. One that does precede RANGE_GET costs 5 s without ranges. |

@@ -37,6 +37,7 @@ struct RecalledRange {
   TimePoint start_time;
 };
 
+// NOLINTNEXTLINE(bugprone-exception-escape): moving a small_vector allocates nothing.
 struct Recall {
   /// What has not been returned, oldest first. Never empty.
   boost::container::small_vector<RecalledRange, 1> ranges;
