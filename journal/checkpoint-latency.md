@@ -63,7 +63,7 @@ privilege, so it was dropped. Commit `a2e7d0f` has the variants.
 - Data files were created at their first write. In the storm that took 11% of the server's CPU, made
   worse by journal-less ext4, which skips recently deleted inodes one by one. In the baseline, writes
   stalled for seconds. Data files are now created when the size is set, and the p50 of a write in the
-  storm fell to 3 ms (other changes landed in between).
+  storm fell to 3 ms (other changes were made in between).
 - Set-up and storm together then filled the 256 MiB log during one checkpoint, which stopped writes
   for 0.7 s. The log is now 512 MiB, and the longest write in twelve closes was 0.3 s, usually under
   0.1 s. A larger log would lengthen the worst restart beyond its target of 1 s.

@@ -29,7 +29,7 @@ the locks and the requests by ten, and left the buffer as it was.
 | **Double the log while it has less than 8 KiB per file** | Built. |
 
 Writeback pauses for three eighths of the log, which is then at least 3 KiB per file. A close logs
-about 6 KiB for every second file. The brief's 40,000 files stay at 512 MiB, and 400,000 get 4 GiB.
+about 6 KiB for every second file. The close's 40,000 files stay at 512 MiB, and 400,000 get 4 GiB.
 
 The first run at ten times the files handed everything over in 10.01 s, with a p99 of 26 ms. The
 longest time without a stable write was 0.07 s, from 3.0 s. The only other change in that commit
@@ -63,7 +63,7 @@ and a restart of its primary may need a snapshot.
 Three alternating pairs at ten times the files gave p99s of 980, 12 and 30 ms, against 5.9, 7.6 and 4.9 s. In
 the 980 ms run the hypervisor took 8.5 cores. [Performance](../docs/performance.md) has a second set.
 
-An independent reviewer killed servers under load 28 times, 14 of them during a growth, and ran 6,000
+A review by another model killed servers under load 28 times, 14 of them during a growth, and ran 6,000
 simulator schedules with growth switched on. No acknowledged change was lost. Removing the second write of
 a frame fails three tests. Removing the zeroing fails none, and no case was found that needs it for
 correctness; it stays because a first write to an allocated block makes a commit slower.

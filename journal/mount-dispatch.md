@@ -33,7 +33,7 @@ library. They are 13% of the files, so they set the p99. The causes, in the orde
 |---|---|---|
 | libfuse 3.14 never sends `FUSE_PARALLEL_DIROPS`, so lookups in a directory were serial. | Set the flag in the INIT reply. Also allow parallel writes to a file. | Not separable: storage stalls of seconds hid it (p99 0.4-3.9 s before, 1.5-4.7 s after). |
 | 480 threads shared 64 session slots, which parked opens and durable writes filled. | 1,024 slots, at most half for writes. | With the storage fixes, p99 0.5 s. |
-| One thread wrote all replies, at one wakeup each. | Up to four helpers write the replies of a thread that has a backlog. | 64 callers, delegated locks: 24-30 us per pair to 11-13 us (loaded). No measurable gain in the close. |
+| One thread wrote all replies, at one wakeup each. | Up to four reply threads write the replies of a thread that has a backlog. | 64 callers, delegated locks: 24-30 us per pair to 11-13 us (loaded). No measurable gain in the close. |
 | One socket write per request. | Requests that arrive together are sent together. | 64 callers, `stat`: 38-40 us to 29 us (loaded). |
 | The server read 32 KiB per connection and loop iteration. An iteration took milliseconds in the storm, so the mount got 10,000 requests/s and a lookup took 30 ms. | A server loop reserved for the Unix socket, and larger reads for a busy connection. | Lookup 30 ms to about 1 ms; p99 524-632 ms to 61-94 ms in the two best runs, 270-520 ms in others (loaded). |
 | The mount and the batch jobs wait for a CPU behind the server's saturated loops: the leader ran for 454 ms and was runnable for another 382 ms of 800. | Cores of their own. | See below. |
@@ -49,7 +49,7 @@ The hypervisor withheld 13 s of CPU time in the 37 ms run, and 68 s and 47 s in 
 mount remains the slowest path of the close. A handoff through it is three FUSE requests and three
 round trips (LOOKUP, OPEN, LOCK), where the library sends one compound.
 
-Wrong guesses: the mount's CPU profile pointed at reply wakeups, and the helpers were built for that.
+Wrong guesses: the mount's CPU profile pointed at reply wakeups, and the reply threads were built for that.
 Only timing each request inside the mount showed that the time passed at the server's socket. Running
 the mount at nice -10 cut its run-queue wait from about 400 ms to 120 ms and did not improve the p99.
 The leader polls only for a lone caller, so that it keeps the scheduler's preference for a waking
@@ -73,10 +73,10 @@ three runs, in us for each operation of 64 threads:
 | Variant | Delegated lock + unlock | `stat` | Open, lock, close |
 |---|---|---|---|
 | As it was | 7.4, 7.7, 8.7 | 12.6, 13.4, 13.9 | 60, 64, 86 |
-| No `ReplyWriter` helpers | 24.1, 23.3, 27.9 | 14.4, 19.3, 19.9 | 69, 66, 73 |
+| No `ReplyWriter` threads | 24.1, 23.3, 27.9 | 14.4, 19.3, 19.9 | 69, 66, 73 |
 | No batching of socket writes | 9.6, 7.0, 7.8 | 19.1, 21.5, 21.9 | 100, 119, 100 |
 
-Both stay. The helpers were expected to go, and in the close they again made no difference above the noise. But they
+Both stay. The reply threads were expected to go, and in the close they again made no difference above the noise. But they
 triple what 60 batch jobs get from one mount while they scan delegated files.
 
 Polling only for a lone caller did not pay. A close of half the size, p99 handoff wait in ms, through the mount and
@@ -85,8 +85,8 @@ Polling only for a lone caller did not pay. A close of half the size, p99 handof
 | Variant | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|
 | As it was | 4.0 (1.9) | 6.9 (3.1) | 10.7 (4.3) |
-| No helpers | 3.9 (1.7) | 3.9 (1.9) | 19.3 (6.7) |
-| No helpers, and polling for any callers | 2.7 (1.6) | 4.3 (2.0) | 5.8 (3.6) |
+| No reply threads | 3.9 (1.7) | 3.9 (1.9) | 19.3 (6.7) |
+| No reply threads, and polling for any callers | 2.7 (1.6) | 4.3 (2.0) | 5.8 (3.6) |
 
 The loop now polls whenever its last request came within 1 ms. The ratio to the library is 1.6 to 2.1, against a
 target of 1.5. What remains is three system calls and three round trips against one compound. The size check after a

@@ -42,8 +42,8 @@ A network that carries the close was not available, so the full rate between mac
 
 ## Review
 
-The count of late replies never expired, and a loop may send recalls without reading their replies. An
-independent reviewer showed a bulk client falling to under 800 replies a second in a later, healthy storm.
+The count of late replies never expired, and a loop may send recalls without reading their replies. A
+review by another model showed a bulk client falling to under 800 replies a second in a later, healthy storm.
 The count now expires after 250 ms; the table is from before that. Two findings remain. A probe can spend
 0.4 s of its 0.7 s in the bulk queue, so packet loss on top causes a reconnect. One slow holder with eight
 recalls in a row also counts as congestion.

@@ -156,7 +156,7 @@ passed 20,000 schedules with one server and 5,000 with a group at 59ca187.
 
 ## Check at c5337e2
 
-One run each with seed 43, by a reviewer who wrote none of the code, with the checker unchanged.
+One run each with seed 43, by a model that wrote none of the code, with the checker unchanged.
 
 | Topology | Calls | Granted locks | Checked writes | Checked reads | Revoked locks | Result |
 |---|---|---|---|---|---|---|

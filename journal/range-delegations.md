@@ -30,8 +30,8 @@ parks, so that pause is one round trip.
 
 ## What the checks found
 
-The Spin model (`spec/ranges.pml`) was written from the design note while the code was. It needed the
-rule that a LOCK recalls the sender's own extents whatever their modes, which the code had and the note
+The Spin model (`spec/ranges.pml`) was written from a description of the protocol, in parallel with the code. It needed the
+rule that a LOCK recalls the sender's own extents whatever their modes, which the code had and the description
 did not.
 
 The first run of the simulator failed 38 of 64,000 schedules:
