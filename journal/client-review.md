@@ -44,3 +44,10 @@ These were dismissed by reading only:
 - The client checks its lock limit when a call starts. More than twice the limit of calls, all queued
   at once and then granted locally, would exceed what a transfer accepts. That takes two million
   pending calls with the default limit.
+
+## Reopening after a revocation
+
+The simulator found, in about one of 100,000 group schedules, a client that waited two leases. It had been revoked
+without losing a lock, and the session held back all its calls until every file was open again. One of those opens
+waited for a silent holder. Now only the requests of the file that is being opened are deferred, through the list that
+already defers requests during a resend, and the session has no holds.

@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 
 class FencingTest : public ClientFixture {
  protected:
-  FencingTest() : ClientFixture({.lease_seconds = 2}) {}
+  explicit FencingTest(int lease_seconds = 2) : ClientFixture({.lease_seconds = lease_seconds}) {}
   ~FencingTest() override { clients_.clear(); }
 
   /// Cuts the laptop off until another client has had it revoked and has written to "ledger".
@@ -43,6 +43,33 @@ TEST_F(FencingTest, ClientThatLostNoLockContinuesWithItsCachesDropped) {
   get_value(ledger_.lock({get_record(0)}));
   EXPECT_FALSE(open_undelegated().lock(make_try_lock(get_record(0))));
   EXPECT_THAT(events_.get_types(), testing::Not(testing::Contains(EventType::kLocksLost)));
+}
+
+class LongLeaseFencingTest : public FencingTest {
+ protected:
+  LongLeaseFencingTest() : FencingTest(8) {}
+};
+
+TEST_F(LongLeaseFencingTest, ReopenThatWaitsForARecallDelaysNoOtherFile) {
+  proxy_.hold_traffic();
+  TcpProxy holder_proxy{server_.get_address()};
+  Client& holder = connect_client({.addresses = {holder_proxy.get_address()}});
+  File held = open_file(holder, "notes");
+  ASSERT_TRUE(wait_until([&] {
+    get_value(held.lock({get_record(0)}));
+    get_value(held.unlock(get_record(0)));
+    return held.is_delegated();
+  }));
+  get_value(held.lock({get_record(0)}));
+  holder_proxy.hold_traffic();
+  proxy_.release_traffic();
+
+  // If this waited for "notes", it would end only with the revocation of the holder.
+  get_value(ledger_.lock({get_record(0)}));
+  holder_proxy.release_traffic();
+  EXPECT_EQ(get_error_code(notes_.lock(make_try_lock(get_record(0)))), ErrorCode::kWouldBlock);
+  get_value(held.close());
+  holder.shut_down();
 }
 
 TEST_F(FencingTest, FileThatCannotBeOpenedAgainIsLostAlone) {

@@ -4,6 +4,7 @@
 #include "client/authority/revalidation.h"
 #include "client/core/file_lifecycle.h"
 #include "client/core/open_request.h"
+#include "client/data/uncommitted_writes.h"
 #include "client/session/errors.h"
 
 namespace rangefs::client {
@@ -14,8 +15,7 @@ class ReopenRequest final : public Request {
   ReopenRequest(CoreState& core, FileState& file)
       : core_(core), file_(file.shared_from_this()), pin_(core, file_) {
     credentials = file.credentials;
-    priority = Priority::kUrgent;
-    core.session.add_hold();
+    ++file.reopen_count;
   }
 
   bool encode(nfs::CompoundBuilder& builder) override {
@@ -60,7 +60,8 @@ class ReopenRequest final : public Request {
  private:
   void finish() {
     pin_.release();
-    core_.session.remove_hold();
+    --file_->reopen_count;
+    submit_deferred_requests(core_);
   }
 
   CoreState& core_;

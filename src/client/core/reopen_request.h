@@ -5,8 +5,8 @@
 namespace rangefs::client {
 
 /// Opens `file` again by its filehandle, with its cache dropped, once reclaim is complete. For a
-/// file without locks and writes whose reclaim was refused. The session holds back all calls that
-/// could use the old open, and the file is lost if the new one fails.
+/// file without locks and writes whose reclaim was refused. Its other requests are deferred
+/// meanwhile, and the file is lost if the new one fails.
 void reopen_file(CoreState& core, FileState& file);
 
 }  // namespace rangefs::client

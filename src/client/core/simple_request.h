@@ -34,7 +34,7 @@ class SimpleRequest final : public Request {
     if (pin_.get() != nullptr && pin_->final_error && requires_open) {
       handle_failure(*pin_->final_error);
     }
-    if (!callback_ || defer_during_resend(core_, pin_.get(), *this)) return false;
+    if (!callback_ || defer_during_recovery(core_, pin_.get(), *this)) return false;
     encoder_(builder);
     return true;
   }

@@ -25,7 +25,7 @@ class FetchRequest final : public Request {
 
   bool encode(nfs::CompoundBuilder& builder) override {
     io_.unlink();
-    if (defer_during_resend(core_, pin_.get(), *this)) return false;
+    if (defer_during_recovery(core_, pin_.get(), *this)) return false;
     if (!may_cache_bytes(core_, *pin_, fetch_->offset, get_size())) {
       finish_fetch();
       return false;

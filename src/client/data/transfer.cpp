@@ -14,7 +14,7 @@ TransferStream::TransferStream(CoreState& core, Transfer& transfer)
 bool TransferStream::encode(nfs::CompoundBuilder& builder) {
   end_attempt();
   if (file_.final_error) transfer_.error = file_.final_error;
-  if (defer_during_resend(core_, &file_, *this)) return false;
+  if (defer_during_recovery(core_, &file_, *this)) return false;
   if (!select_chunk()) {
     finish_stream();
     return false;

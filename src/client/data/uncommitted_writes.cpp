@@ -96,9 +96,7 @@ void finish_commit(CoreState& core, FileState& file, uint64_t last_serial) {
   core.timers.cancel_timer(state.commit_timer);
   if (std::exchange(state.resend_offset, std::nullopt)) {
     --core.resending_file_count;
-    for (auto& request : std::exchange(core.blocked_requests, {})) {
-      core.session.submit(std::move(request));
-    }
+    submit_deferred_requests(core);
   }
   for (auto& waiter : std::exchange(state.waiters, {})) {
     if (waiter.last_serial <= last_serial || state.extents.empty()) {
@@ -291,11 +289,18 @@ void resend_uncommitted_writes(CoreState& core, FileState& file) {
   start_commit(core, file);
 }
 
-bool defer_during_resend(CoreState& core, const FileState* file, Request& request) {
-  if (file != nullptr ? !file->uncommitted.resend_offset : core.resending_file_count == 0)
-    return false;
+bool defer_during_recovery(CoreState& core, const FileState* file, Request& request) {
+  const bool is_recovering = file != nullptr
+                                 ? file->uncommitted.resend_offset || file->reopen_count > 0
+                                 : core.resending_file_count > 0;
+  if (!is_recovering) return false;
   core.blocked_requests.push_back(request.shared_from_this());
   return true;
+}
+
+void submit_deferred_requests(CoreState& core) {
+  for (auto& request : std::exchange(core.blocked_requests, {}))
+    core.session.submit(std::move(request));
 }
 
 void discard_uncommitted_writes(CoreState& core, FileState& file, const Error& error) {

@@ -44,9 +44,11 @@ void call_when_writes_stable(CoreState& core, std::function<void()> action);
 /// Sends the recorded writes again, because the server may have lost them.
 void resend_uncommitted_writes(CoreState& core, FileState& file);
 
-/// Returns true, and submits `request` later, if the server's copy of `file` is being repaired. A
-/// null `file` stands for any.
-bool defer_during_resend(CoreState& core, const FileState* file, Request& request);
+/// Returns true, and submits `request` later, if the server's copy of `file` is being repaired or
+/// the file is being opened again. A null `file` waits for every repair.
+bool defer_during_recovery(CoreState& core, const FileState* file, Request& request);
+/// Call when a file has recovered. The requests of the others are deferred again.
+void submit_deferred_requests(CoreState& core);
 
 void discard_uncommitted_writes(CoreState& core, FileState& file, const Error& error);
 

@@ -116,7 +116,7 @@ class AppendRequest final : public Request {
       handle_failure(valid.error());
       return false;
     }
-    if (defer_during_resend(core_, file_.get(), *this)) return false;
+    if (defer_during_recovery(core_, file_.get(), *this)) return false;
     // A crash must not leave a gap where an unanswered append preceded an acknowledged one.
     UncommittedWrites& state = file_->uncommitted;
     if (state.unstable_in_flight_count > 0) {

@@ -154,6 +154,7 @@ bool LockOperation::require_commit() {
 
 bool LockOperation::encode(nfs::CompoundBuilder& builder) {
   if (file_.final_error) return false;
+  if (file_.reopen_count > 0 && defer_during_recovery(core_, &file_, *this)) return false;
   builder.add_operations(nfs::PutFhArgs{file_.handle});
   return encode_operations(builder);
 }

@@ -140,7 +140,8 @@ class TestOperation final : public LockOperation {
       return finish(tl::make_unexpected(convert_status(status)));
     }
     finish(describe_conflict(
-        {denied.offset, denied.length},
+        // NFS-Ganesha reports a lock to the end of the file with length 0.
+        {denied.offset, denied.length == 0 ? kToEndOfFile : denied.length},
         denied.type == nfs::LockType::kRead || denied.type == nfs::LockType::kBlockingRead,
         denied.owner.client_id == core_.session.get_client_id(), denied.owner.name));
   }

@@ -67,9 +67,6 @@ class Session {
   /// Encodes and sends queued requests while slots are free.
   void dispatch_requests();
   void complete_reclaim();
-  /// While any hold exists, only kRecovery and kUrgent requests are sent.
-  void add_hold() { ++hold_count_; }
-  void remove_hold() { --hold_count_; }
   /// The requests, queued or in flight, from kUrgent to `last_priority`.
   [[nodiscard]] size_t count_requests(Priority last_priority = Priority::kNormal) const;
   /// Not 0, and distinct from those of other instances of this client.
@@ -238,7 +235,6 @@ class Session {
   /// Requests in `retry_later`, in the order of that call.
   absl::btree_map<uint64_t, std::shared_ptr<Request>> delayed_requests_;
   uint64_t delay_serial_ = 0;
-  size_t hold_count_ = 0;
   ServerClock server_clock_;
   TimePoint last_death_check_time_;
   std::deque<UnresolvedCall> unresolved_calls_;  // The latest first.
