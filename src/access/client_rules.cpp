@@ -1,5 +1,7 @@
 #include "access/client_rules.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <fnmatch.h>
 
@@ -8,11 +10,12 @@ namespace {
 
 bool is_pattern(const std::string& subject) { return subject.find('*') != std::string::npos; }
 
+/// Names in certificates are compared without letter case (RFC 5280 section 7.1).
 bool matches_subject(const std::string& pattern, const std::string& subject) {
-  if (subject.empty() || !is_pattern(pattern)) return pattern == subject;
+  if (subject.empty() || !is_pattern(pattern)) return absl::EqualsIgnoreCase(pattern, subject);
   const std::string escaped =
       absl::StrReplaceAll(pattern, {{"\\", "\\\\"}, {"?", "\\?"}, {"[", "\\["}});
-  return fnmatch(escaped.c_str(), subject.c_str(), 0) == 0;
+  return fnmatch(escaped.c_str(), subject.c_str(), FNM_CASEFOLD) == 0;
 }
 
 bool matches_peer(const ClientRule& rule, const PeerIdentity& peer) {
@@ -38,7 +41,7 @@ void ClientRules::append_rule(ClientRule rule) {
     other_indexes_.push_back(rules_.size());
   } else {
     for (const auto& subject : rule.certificates)
-      indexes_by_subject_[subject].push_back(rules_.size());
+      indexes_by_subject_[absl::AsciiStrToLower(subject)].push_back(rules_.size());
   }
   rules_.push_back(std::move(rule));
 }
@@ -51,7 +54,7 @@ const ClientRule* ClientRules::find_rule(const PeerIdentity& peer) const {
       if (matches_peer(rules_[index], peer)) first_index = index;
     }
   };
-  if (const auto entry = indexes_by_subject_.find(peer.certificate_subject);
+  if (const auto entry = indexes_by_subject_.find(absl::AsciiStrToLower(peer.certificate_subject));
       entry != indexes_by_subject_.end()) {
     search_rules(entry->second);
   }

@@ -152,6 +152,9 @@ EtcdOptions parse_etcd(const toml::table& root, const std::filesystem::path& dir
   }
   if (!options.user.empty())
     options.password = read_private_file(table, "password_file", directory);
+  if (options.password.find('\0') != std::string::npos) {
+    table.reject("password_file", "has a zero byte; save it as UTF-8, not UTF-16");
+  }
   return options;
 }
 
