@@ -188,3 +188,12 @@ volumes while another group was down for 4 to 8 s.
 - **What remains.** If a group is down for longer than the lease deadline, a client with locks there
   stops writing everywhere, since those locks may guard the writes: 2.6 s of a 7.1 s outage with a 5 s
   lease. The checker accepts that part only.
+
+A later cluster run, of 827,526 locks, had one overlap of 2 ms, which is not fixed. A client resumed after
+a lease, got a lock in a healthy group, and then learned that it had lost a lock in another. Fencing
+closed all its files, and so released the new lock while the program still counted on it. Its write
+failed and no data was wrong. The simulator misses this because its applications learn of a loss at
+once. Either the reported deadline must be the earliest over all groups, or the close must wait for it.
+
+The same run had three `EIO` errors that the checker wrongly rejected: a holder whose replies are dropped
+is still heard, so its waiters get the documented error after one lease.

@@ -111,6 +111,9 @@ def run_program(options, comparison, stack):
             pending_names = pending_names or generator.sample(episode_names, len(episode_names))
             episodes.run_episode(pending_names.pop())
     program.compare_trees()
+    for path in deployment.directory.glob("*.log"):
+        if "Sanitizer:" in path.read_text():
+            raise Mismatch(f"{path} has a sanitizer report")
     if deployment.crashes:
         raise Mismatch(", ".join(deployment.crashes))
 

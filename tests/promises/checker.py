@@ -39,7 +39,9 @@ class Fault:
     """The start and end of an interval in which `client` ran but reached no server."""
 
     def get_recovery_seconds(self):
-        """The last part of the fault, in which the client may already have been heard again."""
+        """The last part of the fault, in which the server may hear from the client."""
+        if self.name == "drop_replies":
+            return self.end - self.start
         return RECONNECT_SECONDS if self.name == "partition_client" else 0
 
 
@@ -246,7 +248,7 @@ class Checker:
     def is_recall_overdue(self, call):
         """Whether `call` waited a lease for a holder that resumed, and renewed, just before."""
         return any(
-            fault.name in ("stop_client", "partition_client")
+            fault.name in ("stop_client", "partition_client", "drop_replies")
             and fault.client != call["client"]
             and fault.start + self.lease_seconds < call["end"]
             and fault.end - fault.get_recovery_seconds() < call["end"] < fault.end + RETURN_SECONDS

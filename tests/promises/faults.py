@@ -290,7 +290,7 @@ class FaultInjector:
         self.partition_clients(self.long_seconds, may_revoke=True)
 
     def drop_replies_past_lease(self):
-        with self.record_host_fault("partition_client", may_revoke=True) as hosts:
+        with self.record_host_fault("drop_replies", may_revoke=True) as hosts:
             with self.network.drop_packets(self.network.list_other_hosts(hosts), hosts):
                 time.sleep(self.long_seconds)
 
