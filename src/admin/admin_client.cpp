@@ -3,6 +3,7 @@
 #include <absl/strings/strip.h>
 #include <fmt/format.h>
 #include <httplib.h>
+#include <pwd.h>
 
 #include <cstring>
 #include <optional>
@@ -81,6 +82,13 @@ AdminResult send_command(httplib::Client& client, const std::string& server_name
                                          httplib::to_string(response.error())));
 }
 
+/// The name that the audit log records. It is trusted, as is everyone who can open the socket.
+std::string get_operator_name() {
+  if (const char* name = std::getenv("SUDO_USER")) return name;
+  const passwd* user = getpwuid(getuid());
+  return user != nullptr ? user->pw_name : std::to_string(getuid());
+}
+
 }  // namespace
 
 AdminResult call_admin_command(const AdminTarget& target, const std::string& name,
@@ -108,7 +116,9 @@ AdminResult call_admin_command(const AdminTarget& target, const std::string& nam
   }
   httplib::Client client{socket_path.get_path(), 80};
   client.set_address_family(AF_UNIX);
-  return send_command(client, data_directory.native(), name, arguments, show_progress,
+  AdminJson attributed_arguments = arguments;
+  attributed_arguments["operator"] = get_operator_name();
+  return send_command(client, data_directory.native(), name, attributed_arguments, show_progress,
                       reply_timeout);
 }
 

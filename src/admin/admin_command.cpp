@@ -1,7 +1,6 @@
 #include "admin/admin_command.h"
 
 #include <fmt/format.h>
-#include <pwd.h>
 #include <toml++/toml.h>
 #include <unistd.h>
 
@@ -51,13 +50,6 @@ struct ServerCall {
   std::shared_future<AdminResult> result;
 };
 
-/// The name that the audit log records. It is trusted, as is everyone who can open the socket.
-std::string get_operator_name() {
-  if (const char* name = std::getenv("SUDO_USER")) return name;
-  const passwd* user = getpwuid(getuid());
-  return user != nullptr ? user->pw_name : std::to_string(getuid());
-}
-
 /// A result that is one member "text" is printed verbatim.
 std::string format_result(const AdminJson& result) {
   if (result.size() == 1 && result.contains("text")) return result.at("text").get<std::string>();
@@ -90,8 +82,7 @@ void print_results(const std::vector<ServerCall>& calls, bool prints_json) {
   }
 }
 
-void run_subcommand(const AdminApp& admin, const std::string& name, AdminJson arguments) {
-  arguments["operator"] = get_operator_name();
+void run_subcommand(const AdminApp& admin, const std::string& name, const AdminJson& arguments) {
   std::vector<ServerCall> calls;
   const NamedTargets targets =
       admin.targets.empty() ? select_configured_server(kDefaultConfigFile) : admin.targets;
