@@ -4,6 +4,7 @@
 #include <fuse_lowlevel.h>
 
 #include "base/time.h"
+#include "mount/thread_status.h"
 #include "rangefs/types.h"
 
 namespace rangefs::mount {
@@ -13,9 +14,12 @@ namespace rangefs::mount {
 class CredentialCache {
  public:
   [[nodiscard]] client::Credentials get_credentials(fuse_req_t request);
+  [[nodiscard]] pid_t get_process_id(fuse_req_t request);
 
  private:
-  absl::flat_hash_map<std::tuple<pid_t, uid_t, gid_t>, std::vector<uint32_t>> groups_;
+  const ThreadIdentity& get_identity(const fuse_ctx& context);
+
+  absl::flat_hash_map<std::tuple<pid_t, uid_t, gid_t>, ThreadIdentity> identities_;
   TimePoint expiry_time_;
 };
 

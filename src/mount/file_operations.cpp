@@ -54,6 +54,7 @@ client::Callback<client::File> FileSystem::make_open_callback(InterruptMonitor::
                                                               int flags, fuse_ino_t node_id,
                                                               std::string name) {
   const bool is_create = !name.empty();
+  const pid_t process_id = credentials_.get_process_id(ticket.request);
   return [=, this, name = std::move(name)](client::Result<client::File> file) {
     interrupts_.finish_request(ticket);
     if (is_create) record_change(node_id);
@@ -62,6 +63,7 @@ client::Callback<client::File> FileSystem::make_open_callback(InterruptMonitor::
     OpenHandle& handle = files_.create_handle(info);
     handle.file = std::move(*file);
     handle.access = get_access(flags);
+    handle.process_id = process_id;
     const auto entry = is_create ? make_entry(node_id, name, handle.file.get_node())
                                  : fuse_entry_param{.ino = node_id};
     Inode& inode = inodes_.get_inode(entry.ino);
@@ -71,9 +73,11 @@ client::Callback<client::File> FileSystem::make_open_callback(InterruptMonitor::
     if (const uint64_t serial = handle.file.get_delegation_serial();
         handle.file.is_delegated() &&
         inode.kernel_size.is_exactly(handle.file.get_node().attributes.size) &&
-        inodes_.list_mapped_inodes().empty()) {
+        inodes_.list_mapped_inodes().empty() &&
+        unlocked_files_.list_shared_inodes(process_id).empty()) {
       handle.validated_serial = serial;
     }
+    unlocked_files_.add_handle(handle, inode);
     if (handle.access != client::Access::kRead) inode.writable_files.add_file(handle.file);
     if (handle.access == client::Access::kReadWrite) inode.read_write_files.add_file(handle.file);
     KernelChannel::reply_open(ticket.request, info.fh, is_create ? &entry : nullptr);
@@ -177,6 +181,7 @@ void FileSystem::sync_file(fuse_req_t request, fuse_ino_t node_id, int /*is_data
 void FileSystem::release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
   const auto handle = files_.remove_handle(info);
   Inode& inode = inodes_.get_inode(node_id);
+  unlocked_files_.remove_handle(*handle);
   inode.writable_files.remove_file(handle->file);
   inode.read_write_files.remove_file(handle->file);
   if (--inode.open_count == 0) {

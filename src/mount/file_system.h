@@ -10,6 +10,7 @@
 #include "mount/interrupt_monitor.h"
 #include "mount/page_invalidator.h"
 #include "mount/process_fence.h"
+#include "mount/unlocked_file_registry.h"
 #include "mount/wal_index_registry.h"
 #include "rangefs/client.h"
 
@@ -19,6 +20,7 @@ namespace rangefs::mount {
 struct OpenHandle {
   client::File file;
   client::Access access{};
+  pid_t process_id = 0;  ///< Of the opener.
   std::atomic<size_t> pending_lock_count = 0;
   /// The file's delegation serial from before the kernel's copies were last brought up to date.
   std::atomic<uint64_t> validated_serial = UINT64_MAX;
@@ -219,6 +221,7 @@ class FileSystem {
   InodeTable inodes_;
   DirectoryCache directory_cache_;
   HandleTable<OpenHandle> files_;
+  UnlockedFileRegistry unlocked_files_;
   HandleTable<DirectoryStream> directories_;
   ProcessFence fence_{inodes_, invalidator_};
   InterruptMonitor interrupts_;

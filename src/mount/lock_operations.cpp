@@ -67,6 +67,7 @@ void FileSystem::acquire_lock(fuse_req_t request, Inode* inode, OpenHandle& hand
                               const client::File& file, const client::LockRequest& lock) {
   const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kCancelOnSignal);
   ++handle.pending_lock_count;
+  unlocked_files_.remove_handle(handle);
   const auto file_handle = reinterpret_cast<uint64_t>(&handle);
   fence_.record_lock_request(file_handle, file, lock.owner);
   const auto reply = [=, this, &handle, owner = lock.owner,

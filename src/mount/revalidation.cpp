@@ -34,15 +34,18 @@ void FileSystem::revalidate_files(fuse_req_t request, Inode& inode, OpenHandle& 
       !handle.file.is_delegated() &&
       (range.length == client::kToEndOfFile ||
        inode.kernel_size.may_be_within(range.offset, range.offset + range.length));
-  if (grant.grantor == client::Grantor::kLocal && serial == handle.validated_serial &&
-      !may_have_new_end) {
-    return reply_status(request, {});
-  }
+  const bool may_follow_other_holder =
+      grant.grantor != client::Grantor::kLocal || serial != handle.validated_serial;
+  if (!may_follow_other_holder && !may_have_new_end) return reply_status(request, {});
   const pid_t thread_id = fuse_req_ctx(request)->pid;
-  // A lock in one file can guard the pages of another.
+  // A lock in one file can guard the pages and the size of another.
   auto inodes = inodes_.list_mapped_inodes();
-  if (std::find(inodes.begin(), inodes.end(), inode.shared_from_this()) == inodes.end()) {
-    inodes.push_back(inode.shared_from_this());
+  const auto add_inode = [&inodes](const std::shared_ptr<Inode>& file) {
+    if (std::ranges::find(inodes, file) == inodes.end()) inodes.push_back(file);
+  };
+  add_inode(inode.shared_from_this());
+  if (may_follow_other_holder) {
+    std::ranges::for_each(unlocked_files_.list_shared_inodes(handle.process_id), add_inode);
   }
   const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
   const auto group = std::make_shared<CompletionGroup>(

@@ -1,12 +1,11 @@
 #include "mount/thread_status.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include <array>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
@@ -61,6 +60,32 @@ SystemCall read_system_call(pid_t thread_id) {
   return call;
 }
 
+struct MemoryMapping {
+  std::string address_range;
+  bool is_shared = false;
+  ino_t inode_number = 0;
+  std::string path;
+};
+
+std::optional<std::vector<MemoryMapping>> read_mappings(pid_t thread_id) {
+  std::ifstream maps(fmt::format("/proc/{}/maps", thread_id));
+  if (!maps) return std::nullopt;
+  std::vector<MemoryMapping> mappings;
+  for (std::string line; std::getline(maps, line);) {
+    std::istringstream fields(line);
+    MemoryMapping mapping;
+    std::string permissions;
+    std::string offset;
+    std::string device;
+    fields >> mapping.address_range >> permissions >> offset >> device >> mapping.inode_number;
+    if (mapping.inode_number == 0) continue;
+    mapping.is_shared = permissions.ends_with('s');
+    std::getline(fields >> std::ws, mapping.path);
+    mappings.push_back(std::move(mapping));
+  }
+  return mappings;
+}
+
 /// Returns false if `path` is another file.
 bool refresh_size_at(const std::string& path, ino_t inode_number) {
   // The kernel discards a size if a write completed while it was requested.
@@ -81,9 +106,13 @@ bool refresh_size_at(const std::string& path, ino_t inode_number) {
 
 }  // namespace
 
-std::vector<uint32_t> read_groups(pid_t thread_id) {
-  std::istringstream field(get_field(read_status(thread_id), "Groups"));
-  return {std::istream_iterator<uint32_t>(field), {}};
+ThreadIdentity read_identity(pid_t thread_id) {
+  const std::string status = read_status(thread_id);
+  ThreadIdentity identity;
+  std::istringstream(get_field(status, "Tgid")) >> identity.process_id;
+  std::istringstream groups(get_field(status, "Groups"));
+  identity.groups.assign(std::istream_iterator<uint32_t>(groups), {});
+  return identity;
 }
 
 bool has_fatal_signal(pid_t thread_id) {
@@ -121,16 +150,11 @@ bool is_renaming(pid_t thread_id) {
 }
 
 std::optional<std::vector<ino_t>> list_shared_mappings(pid_t thread_id) {
-  std::ifstream maps(fmt::format("/proc/{}/maps", thread_id));
-  if (!maps) return std::nullopt;
+  const auto mappings = read_mappings(thread_id);
+  if (!mappings) return std::nullopt;
   std::vector<ino_t> inode_numbers;
-  for (std::string line; std::getline(maps, line);) {
-    // Addresses, permissions, offset, device, inode number and path.
-    const std::vector<absl::string_view> fields = absl::StrSplit(line, absl::MaxSplits(' ', 5));
-    if (ino_t number = 0;
-        fields.size() > 4 && fields[1].back() == 's' && absl::SimpleAtoi(fields[4], &number)) {
-      inode_numbers.push_back(number);
-    }
+  for (const MemoryMapping& mapping : *mappings) {
+    if (mapping.is_shared) inode_numbers.push_back(mapping.inode_number);
   }
   return inode_numbers;
 }
@@ -146,6 +170,14 @@ bool refresh_file_size(pid_t thread_id, ino_t inode_number) {
        entry.increment(error)) {
     // A file of another file system can have the same number, so the first match does not end it.
     is_refreshed = refresh_size_at(entry->path(), inode_number) || is_refreshed;
+  }
+  // A mapping outlives its descriptor. Only a privileged process may follow a link in map_files.
+  for (const MemoryMapping& mapping :
+       read_mappings(thread_id).value_or(std::vector<MemoryMapping>{})) {
+    if (mapping.inode_number != inode_number) continue;
+    const std::string link = fmt::format("/proc/{}/map_files/{}", thread_id, mapping.address_range);
+    is_refreshed = refresh_size_at(link, inode_number) ||
+                   refresh_size_at(mapping.path, inode_number) || is_refreshed;
   }
   return is_refreshed;
 }

@@ -11,8 +11,13 @@
 
 namespace rangefs::mount {
 
-/// The supplementary groups. fuse_req_getgroups of libfuse 3.14 reads past its buffer.
-[[nodiscard]] std::vector<uint32_t> read_groups(pid_t thread_id);
+struct ThreadIdentity {
+  pid_t process_id = 0;
+  std::vector<uint32_t> groups;  ///< The supplementary groups.
+};
+
+/// fuse_req_getgroups of libfuse 3.14 reads past its buffer.
+[[nodiscard]] ThreadIdentity read_identity(pid_t thread_id);
 
 /// Whether a signal is pending for the thread that will terminate its process on delivery.
 [[nodiscard]] bool has_fatal_signal(pid_t thread_id);
@@ -32,8 +37,9 @@ namespace rangefs::mount {
 /// Can wait for a page fault of that process.
 [[nodiscard]] std::optional<std::vector<ino_t>> list_shared_mappings(pid_t thread_id);
 
-/// Makes the kernel request the size of the file with `inode_number`, through a descriptor of the
-/// thread. Returns true once the kernel has taken it, and false if no such descriptor is visible.
+/// Makes the kernel request the size of the file with `inode_number`, through a descriptor or a
+/// mapping of the thread. Returns true once the kernel has taken it, and false if neither is
+/// visible.
 [[nodiscard]] bool refresh_file_size(pid_t thread_id, ino_t inode_number);
 
 }  // namespace rangefs::mount

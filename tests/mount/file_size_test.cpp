@@ -43,6 +43,13 @@ class FileSizeTest : public MountFixture {
     ASSERT_EQ(flock(other.get(), LOCK_UN), 0);
     ASSERT_EQ(flock(descriptor, LOCK_EX), 0);
   }
+  /// The other mount replaces the contents under a lock on the index file.
+  void write_under_lock(const std::string& contents) const {
+    const UniqueFd index(open((other_path_ + ".idx").c_str(), O_RDWR | O_CLOEXEC));
+    ASSERT_EQ(flock(index.get(), LOCK_EX), 0);
+    write_text_file(other_path_, contents);
+    ASSERT_EQ(flock(index.get(), LOCK_UN), 0);
+  }
 
   std::string path_;
   std::string other_path_;
@@ -123,6 +130,48 @@ TEST_F(FileSizeTest, MappingUnderALockReachesTheNewEnd) {
   ASSERT_EQ(read_text_file(other_path_), "headAAAA");
   hand_over_contents(mapping.get_descriptor(), std::string(kRecordSize, '.') + "tail");
   EXPECT_EQ(mapping.load_text(kRecordSize), "tail");
+}
+
+TEST_F(FileSizeTest, LockInOneFileShowsTheSizeOfAnotherOpenFile) {
+  const UniqueFd file = open_ledger();
+  const UniqueFd copy(memfd_create("copy", MFD_CLOEXEC));
+  const UniqueFd index(open((path_ + ".idx").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
+  for (const int lock_count : {1, 300}) {
+    // The second count is enough for a range delegation.
+    for (int iteration = 0; iteration < lock_count; ++iteration) {
+      ASSERT_EQ(flock(index.get(), LOCK_EX), 0);
+      ASSERT_EQ(flock(index.get(), LOCK_UN), 0);
+    }
+    write_under_lock(std::string(10'000 + lock_count, 'a'));
+    ASSERT_EQ(flock(index.get(), LOCK_EX), 0);
+    off_t offset = 0;
+    EXPECT_EQ(sendfile(copy.get(), file.get(), &offset, 1 << 20), 10'000 + lock_count);
+    ASSERT_EQ(flock(index.get(), LOCK_UN), 0);
+  }
+}
+
+TEST_F(FileSizeTest, LockInANewlyDelegatedFileShowsTheSizeOfAnotherOpenFile) {
+  const UniqueFd file = open_ledger(O_RDWR | O_APPEND);
+  write_text_file(other_path_, "a longer record");
+  const UniqueFd index(open((path_ + ".idx").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
+  ASSERT_EQ(flock(index.get(), LOCK_EX), 0);
+  ASSERT_EQ(write(file.get(), "!", 1), 1);
+  EXPECT_EQ(lseek(file.get(), 0, SEEK_CUR), 16);
+}
+
+TEST_F(FileSizeTest, LockInOneFileExtendsAMappingWithoutADescriptor) {
+  if (!has_kernel("6.16")) GTEST_SKIP() << "this test needs Linux 6.16";
+  const UniqueFd index(open((path_ + ".idx").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
+  // A descriptor of another file system with the same inode number.
+  const UniqueFd other(open(other_path_.c_str(), O_RDONLY | O_CLOEXEC));
+  void* address = mmap(nullptr, kRecordSize, PROT_WRITE, MAP_SHARED, open_ledger().get(), 0);
+  ASSERT_NE(address, MAP_FAILED);
+  write_under_lock("head....");
+  EXPECT_EQ(flock(index.get(), LOCK_EX), 0);
+  std::string_view{"AAAA"}.copy(static_cast<char*>(address) + 4, 4);
+  EXPECT_EQ(flock(index.get(), LOCK_UN), 0);
+  EXPECT_EQ(read_text_file(other_path_), "headAAAA");
+  munmap(address, kRecordSize);
 }
 
 TEST_F(FileSizeTest, AppendsWithoutALockLoseNoLine) {
