@@ -13,20 +13,25 @@ struct EpochHistory {
   /// Call for each mutation.
   void advance_position(LogPosition previous, LogPosition next) {
     if (get_epoch(previous) == get_epoch(next)) return;
-    if (end_positions.size() == kMaxEpochCount) end_positions.erase(end_positions.begin());
-    end_positions.push_back(previous);
+    if (boundaries.size() >= 2 * kMaxEpochCount) {
+      boundaries.erase(boundaries.begin(), boundaries.begin() + 2);
+    }
+    boundaries.insert(boundaries.end(), {previous, next});
   }
 
   /// Whether the log passed through `position` on its way to `last_position`. False if the epoch
   /// of `position` has been forgotten.
   [[nodiscard]] bool is_ancestor(LogPosition position, LogPosition last_position) const {
     if (position > last_position) return false;
-    if (get_epoch(position) == get_epoch(last_position)) return true;
-    const auto end = std::lower_bound(end_positions.begin(), end_positions.end(), position);
-    return end != end_positions.end() && get_epoch(*end) == get_epoch(position);
+    const auto next = std::lower_bound(boundaries.begin(), boundaries.end(), position);
+    const LogPosition upper = next != boundaries.end() ? *next : last_position;
+    const LogPosition lower = next != boundaries.begin() ? *std::prev(next) : upper;
+    return (next != boundaries.end() && *next == position) ||
+           (get_epoch(lower) == get_epoch(position) && get_epoch(upper) == get_epoch(position));
   }
 
-  std::vector<LogPosition> end_positions;  ///< The last position of each finished epoch, ascending.
+  /// The last position of each finished epoch, and the first of the next one. Ascending.
+  std::vector<LogPosition> boundaries;
 };
 
 }  // namespace rangefs

@@ -8,13 +8,29 @@ namespace {
 using Interval = boost::icl::right_open_interval<uint64_t>;
 using IntervalSet = boost::icl::interval_set<uint64_t, std::less, Interval>;
 
+std::pair<int64_t, uint32_t> get_create_time(const BackupFile& file) {
+  const Timestamp time = file.get_header().value_or(BackupHeader{}).create_time;
+  return {time.seconds, time.nanoseconds};
+}
+
 bool is_older(const BackupFile& first, const BackupFile& second) {
-  const auto get_age = [](const BackupHeader& header) {
-    return std::tuple{header.cursor.position, header.create_time.seconds,
-                      header.create_time.nanoseconds};
+  const auto get_age = [](const BackupFile& file) {
+    return std::pair{file.get_header().value_or(BackupHeader{}).cursor.position,
+                     get_create_time(file)};
   };
-  return get_age(first.get_header().value_or(BackupHeader{})) <
-         get_age(second.get_header().value_or(BackupHeader{}));
+  return get_age(first) < get_age(second);
+}
+
+/// After the rollback of a data directory, positions do not tell which backup is the newest.
+IoResult<> check_is_newest(const BackupFile& newest, const std::vector<BackupFile>& unused_files) {
+  for (const BackupFile& file : unused_files) {
+    if (get_create_time(file) <= get_create_time(newest)) continue;
+    return make_io_error(IoErrorKind::kInvalid,
+                         "{} was taken after {} but does not continue it; name only one of them, "
+                         "with its bases",
+                         file.get_name(), newest.get_name());
+  }
+  return {};
 }
 
 }  // namespace
@@ -44,7 +60,10 @@ IoResult<BackupChain> BackupChain::open(const std::vector<std::filesystem::path>
     const BackupFile& file = chain.files_.emplace_back(std::move(*next));
     files.erase(next);
     const uint64_t base_id = file.get_header().value_or(BackupHeader{}).base_backup_id;
-    if (base_id == 0) return chain;
+    if (base_id == 0) {
+      RANGEFS_RETURN_IF_ERROR(check_is_newest(chain.get_newest(), files));
+      return chain;
+    }
     next = std::find_if(files.begin(), files.end(), [&](const BackupFile& other) {
       return other.get_header() && other.get_header()->backup_id == base_id;
     });

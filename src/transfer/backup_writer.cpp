@@ -26,11 +26,15 @@ class BackupWriter {
   BackupWriter(const LogStore& store, const StoreView& view, BackupSink write_bytes)
       : store_(store), view_(view), write_bytes_(write_bytes) {}
 
-  IoResult<bool> write_backup(const std::optional<BackupHeader>& base) {
+  IoResult<bool> write_backup(const std::optional<BackupHeader>& base,
+                              const std::optional<std::string>& snapshot_name) {
     BackupHeader header{.backup_id = generate_random_id(),
                         .store_id = view_.get_store_id(),
                         .cursor = view_.get_cursor(),
                         .create_time = store_.get_current_time()};
+    for (const NamedSnapshot& snapshot : store_.list_named_snapshots()) {
+      if (snapshot.name == snapshot_name) header.create_time = snapshot.create_time;
+    }
     if (base && base->store_id != header.store_id) {
       return make_io_error(IoErrorKind::kInvalid, "the base is a backup of another store");
     }
@@ -178,7 +182,7 @@ class BackupWriter {
 IoResult<bool> write_backup(LogStore& store, const BackupRequest& request, BackupSink write_bytes) {
   const auto view = store.open_view(request.snapshot_name);
   RANGEFS_RETURN_IF_ERROR(view);
-  return BackupWriter{store, **view, write_bytes}.write_backup(request.base);
+  return BackupWriter{store, **view, write_bytes}.write_backup(request.base, request.snapshot_name);
 }
 
 }  // namespace rangefs

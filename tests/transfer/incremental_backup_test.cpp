@@ -121,5 +121,40 @@ TEST_F(IncrementalBackupTest, ABaseFromAnotherHistoryGivesAFullBackup) {
               HasSubstr("a backup of another store"));
 }
 
+// As after the rollback of a virtual machine: both histories continue with the same epoch.
+TEST_F(IncrementalBackupTest, ABaseFromBeforeTheRollbackOfTheDirectoryGivesAFullBackup) {
+  const FileId file_id = create_file(*open_store(), "ledger");
+  fs::copy(data_, get_path("copy"), fs::copy_options::recursive);
+  const uint64_t lost_change = write_blocking(*open_store(), file_id, 0, "undone by the rollback");
+  back_up("monday");
+  fs::remove_all(data_);
+  fs::rename(get_path("copy"), data_);
+  std::string expected;
+  {
+    const auto store = open_store();
+    for (const uint64_t offset : {10'000, 20'000}) write_blocking(*store, file_id, offset, "new");
+    EXPECT_THAT(store->list_changed_ranges(file_id, lost_change, 10).value(),
+                testing::ElementsAre(DataExtent{0, 20'003}));
+    expected = describe_store(*store);
+  }
+  EXPECT_THAT(back_up("tuesday", "monday"), HasSubstr("this is a full backup"));
+  EXPECT_EQ(restore_and_describe({"tuesday"}), expected);
+}
+
+TEST_F(IncrementalBackupTest, RefusesToChooseBetweenTheHistoriesBeforeAndAfterARollback) {
+  open_store()->create_named_snapshot("close").value();
+  fs::copy(data_, get_path("copy"), fs::copy_options::recursive);
+  create_file(*open_store(), "ledger");
+  back_up("monday");
+  run_rangefs(0, {"backup", get_path("close"), "--snapshot", "close", "--data-dir", data_});
+  EXPECT_THAT(restore_and_describe({"close", "monday"}), HasSubstr("ledger"));
+  fs::remove_all(data_);
+  fs::rename(get_path("copy"), data_);
+  back_up("tuesday");
+  EXPECT_THAT(
+      run_rangefs(1, {"restore", "--data-dir", output_, get_path("monday"), get_path("tuesday")}),
+      HasSubstr("does not continue it"));
+}
+
 }  // namespace
 }  // namespace rangefs

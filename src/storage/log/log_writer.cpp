@@ -19,6 +19,8 @@ constexpr size_t kMaxDelayedSize = 256 << 10;
 /// Blocked writers retry this many at a time. There may be room for only a few of them, and the
 /// replies of the next commit wait behind the retries.
 constexpr size_t kWriterBatchSize = 16;
+/// Leaves three quarters of an epoch's positions to its mutations.
+constexpr uint64_t kMaxFirstIndex = uint64_t{1} << (kEpochShift - 2);
 
 }  // namespace
 
@@ -111,7 +113,10 @@ IoResult<> LogWriter::replay_log(const LogAnchor& anchor) {
 IoResult<> LogWriter::become_standalone() {
   Lock lock{*this};
   progress_.committed_position = UINT64_MAX;
-  return begin_epoch(lock, get_epoch(last_cursor_.position) + 1);
+  // An earlier copy of the directory, as after the rollback of a virtual machine, repeats epochs.
+  // It must not repeat their positions, which backups and clients' caches still hold.
+  return begin_epoch(lock, get_epoch(last_cursor_.position) + 1,
+                     make_random_source(options_.random_seed)() % kMaxFirstIndex);
 }
 
 void LogWriter::start_threads() {
@@ -184,14 +189,16 @@ char* LogWriter::extend_open_frame(Lock& lock, size_t size) {
 void LogWriter::advance_last_cursor(const LogCursor& cursor) {
   if (get_epoch(cursor.position) != get_epoch(last_cursor_.position)) {
     fork_positions_.emplace(get_epoch(cursor.position), last_cursor_.position);
+    epoch_start_position_ = cursor.position;
   }
   epochs_.advance_position(last_cursor_.position, cursor.position);
   last_cursor_ = cursor;
 }
 
 bool LogWriter::has_ancestor(LogPosition position) {
+  // In this order, so that the start is not that of an earlier epoch.
   const LogPosition last_position = last_position_;
-  if (get_epoch(position) == get_epoch(last_position)) return position <= last_position;
+  if (position >= epoch_start_position_ && position <= last_position) return true;
   const Lock lock{*this};
   return epochs_.is_ancestor(position, last_cursor_.position);
 }
@@ -220,13 +227,13 @@ LogPosition LogWriter::append_mutation(Lock& lock, LogPosition position,
   return position;
 }
 
-IoResult<> LogWriter::begin_epoch(Lock& lock, uint64_t epoch) {
+IoResult<> LogWriter::begin_epoch(Lock& lock, uint64_t epoch, uint64_t first_index) {
   if (epoch <= get_epoch(last_cursor_.position) || epoch > kMaxEpoch) {
     return make_io_error(IoErrorKind::kInvalid, "epoch={} must be above {} and at most {}", epoch,
                          get_epoch(last_cursor_.position), kMaxEpoch);
   }
   is_primary_ = true;
-  append_mutation(lock, epoch << kEpochShift, {});
+  append_mutation(lock, (epoch << kEpochShift) + first_index, {});
   lock.request_sync();
   return {};
 }
@@ -235,7 +242,7 @@ IoResult<> LogWriter::promote(uint64_t epoch) {
   Lock lock{*this};
   if (is_halted()) return make_halt_error();
   if (is_primary_) return make_io_error(IoErrorKind::kInvalid, "the store is not a standby");
-  RANGEFS_RETURN_IF_ERROR(begin_epoch(lock, epoch));
+  RANGEFS_RETURN_IF_ERROR(begin_epoch(lock, epoch, 0));
   replicated_position_ = 0;
   return {};
 }

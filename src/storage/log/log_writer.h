@@ -146,7 +146,7 @@ class LogWriter {
   void advance_last_cursor(const LogCursor& cursor);
   IoResult<> publish_mutation(const Mutation& mutation);
   LogPosition append_mutation(Lock& lock, LogPosition position, std::string_view operations);
-  IoResult<> begin_epoch(Lock& lock, uint64_t epoch);
+  IoResult<> begin_epoch(Lock& lock, uint64_t epoch, uint64_t first_index);
   void advance_durable_position();
   void report_failure(Guard& guard, const IoError& error);
   [[nodiscard]] bool can_write_frame() const;
@@ -165,6 +165,8 @@ class LogWriter {
   LogReader reader_;
   const std::shared_ptr<LogBufferPool> buffer_pool_;
   std::atomic<LogPosition> last_position_ = 0;
+  /// Of the current epoch, if that began after the checkpoint at start-up.
+  std::atomic<LogPosition> epoch_start_position_ = UINT64_MAX;
   alignas(64) std::atomic<LogPosition> durable_position_ = 0;
   std::atomic<LogPosition> synced_position_ = 0;
 
