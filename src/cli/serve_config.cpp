@@ -223,13 +223,19 @@ class ConfigLoader {
     return std::move(*result);
   }
 
+  /// The other cores are for the store's threads and the loop of the Unix socket peers.
+  static size_t choose_thread_count() {
+    const size_t cpu_count = count_usable_cpus();
+    return cpu_count < 8 ? cpu_count : cpu_count - cpu_count / 5;
+  }
+
   [[nodiscard]] TransportOptions convert_transport_settings() const {
     TransportOptions options;
     if (settings_.listen.empty()) reject("listen", "at least one address is required");
     for (const std::string& text : settings_.listen) {
       options.listen_endpoints.push_back(unwrap("listen", parse_endpoint(text)));
     }
-    options.thread_count = settings_.threads > 0 ? settings_.threads : count_usable_cpus();
+    options.thread_count = settings_.threads > 0 ? settings_.threads : choose_thread_count();
     // A client that reconnects after a restart may send nothing until it renews its lease.
     options.limits.first_request_timeout = std::max<Duration>(
         options.limits.first_request_timeout, std::chrono::seconds{settings_.lease_seconds});

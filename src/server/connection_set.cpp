@@ -1,95 +1,207 @@
 #include "server/connection_set.h"
 
-#include <sys/epoll.h>
+#include <absl/container/inlined_vector.h>
+#include <sys/eventfd.h>
 
 namespace rangefs {
 namespace {
 
-constexpr uint32_t kHangUpEvents = EPOLLRDHUP | EPOLLHUP | EPOLLERR;
+/// One read per connection and iteration, so that a busy connection cannot starve the others. One
+/// that fills it gets the whole buffer next: it has large records, or is a mount with many
+/// programs.
+constexpr size_t kReadSize = 32 << 10;
+/// Writes per iteration and priority. It bounds how long a new request stays unread.
+constexpr size_t kWriteBatchSize = 16;
+constexpr size_t kMaxEventCount = 64;
+/// In an epoll event, instead of a connection's ID.
+constexpr uint64_t kWakeupId = 0;
+
+std::span<const epoll_event> receive_events(const UniqueFd& epoll, std::span<epoll_event> buffer,
+                                            int timeout_ms) {
+  const int count = epoll_wait(epoll.get(), buffer.data(), buffer.size(), timeout_ms);
+  return buffer.first(std::max(count, 0));
+}
 
 }  // namespace
 
+NetResult<std::unique_ptr<ConnectionSet>> ConnectionSet::create(TransportContext& context) {
+  UniqueFd epoll(epoll_create1(EPOLL_CLOEXEC));
+  UniqueFd wakeup(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  // Not edge-triggered: another loop could take the edge from the one that waits.
+  epoll_event event{.events = EPOLLIN, .data = {.u64 = kWakeupId}};
+  if (!epoll || !wakeup || epoll_ctl(epoll.get(), EPOLL_CTL_ADD, wakeup.get(), &event) != 0) {
+    return make_system_error(errno, "cannot create an event loop");
+  }
+  return std::unique_ptr<ConnectionSet>(
+      new ConnectionSet(context, std::move(epoll), std::move(wakeup)));
+}
+
+ConnectionSet::ConnectionSet(TransportContext& context, UniqueFd epoll, UniqueFd wakeup)
+    : context_(context), epoll_(std::move(epoll)), wakeup_(std::move(wakeup)) {}
+
 void ConnectionSet::add_connection(AcceptedSocket accepted) {
+  const auto entry = std::make_shared<Entry>();
+  const std::lock_guard input_lock(entry->input_mutex);
   std::unique_lock lock(mutex_);
-  if (free_slots_.empty()) free_slots_.push_back(&slots_.emplace_back());
-  ConnectionSlot& slot = *free_slots_.back();
-  free_slots_.pop_back();
+  const uint64_t id = ++last_connection_id_;
+  auto connection = std::make_shared<SocketConnection>(std::move(accepted), context_, *this, id);
+  entry->connection = connection.get();
+  entry->handle = std::move(connection);
+  entries_[id] = entry;
+  ++connection_count_;
+  lock.unlock();
+  epoll_event event{.events = EPOLLIN, .data = {.u64 = id}};
+  if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, entry->connection->get_descriptor(), &event) != 0) {
+    disconnect_entry(*entry);
+  }
+}
+
+std::vector<std::shared_ptr<ConnectionSet::Entry>> ConnectionSet::list_entries() {
+  std::vector<std::shared_ptr<Entry>> entries;
+  const std::lock_guard lock(mutex_);
+  entries.reserve(entries_.size());
+  for (const auto& [id, entry] : entries_) entries.push_back(entry);
+  return entries;
+}
+
+ConnectionSet::WriteQueue& ConnectionSet::get_queue(WritePriority priority) {
+  return write_queues_.at(static_cast<size_t>(priority) - 1);
+}
+
+void ConnectionSet::schedule_write(std::shared_ptr<SocketConnection> connection,
+                                   WritePriority priority) {
+  std::unique_lock lock(mutex_);
+  get_queue(priority).push_back(std::move(connection));
+  ++write_count_;
+  lock.unlock();
+  wake_if_waiting();
+}
+
+void ConnectionSet::schedule_resume(const SocketConnection& connection) {
+  std::unique_lock lock(mutex_);
+  const auto found = entries_.find(connection.get_id());
+  if (found == entries_.end()) return;
+  resumed_entries_.push_back(found->second);
+  lock.unlock();
+  wake_if_waiting();
+}
+
+void ConnectionSet::wake_if_waiting() {
+  if (is_waiting_ && is_waiting_.exchange(false)) wake_up();
+}
+
+void ConnectionSet::wake_up() { eventfd_write(wakeup_.get(), 1); }
+
+void ConnectionSet::wait_for_input(std::chrono::milliseconds timeout, InputBuffers& buffers) {
+  bool may_wait = timeout.count() > 0 && write_count_ == 0;  // Spares a busy loop the mutex.
+  if (may_wait) {
+    const std::lock_guard lock(mutex_);
+    may_wait = is_waiting_ = write_count_ == 0 && resumed_entries_.empty();
+  }
+  std::array<epoll_event, kMaxEventCount> buffer;
+  const auto events = receive_events(epoll_, buffer, may_wait ? timeout.count() : 0);
+  if (may_wait) is_waiting_ = false;
+  for (const epoll_event& event : events) {
+    if (eventfd_t count = 0; event.data.u64 == kWakeupId) eventfd_read(wakeup_.get(), &count);
+  }
+  handle_events(events, buffers);
+}
+
+bool ConnectionSet::handle_ready_input(InputBuffers& buffers) {
+  std::array<epoll_event, kMaxEventCount> buffer;
+  return handle_events(receive_events(epoll_, buffer, 0), buffers);
+}
+
+bool ConnectionSet::handle_events(std::span<const epoll_event> events, InputBuffers& buffers) {
+  absl::InlinedVector<std::pair<std::shared_ptr<Entry>, uint32_t>, kMaxEventCount> ready_entries;
+  std::unique_lock lock(mutex_);
+  for (const epoll_event& event : events) {
+    if (const auto found = entries_.find(uint64_t{event.data.u64}); found != entries_.end()) {
+      ready_entries.emplace_back(found->second, uint32_t{event.events});
+    }
+  }
+  const auto resumed_entries = std::exchange(resumed_entries_, {});
   lock.unlock();
 
-  auto connection =
-      std::make_shared<SocketConnection>(std::move(accepted), context_, *queue_, slot);
-  std::unique_lock slot_lock(slot.mutex);
-  slot.connection = connection.get();
-  slot.handle = std::move(connection);
-  if (watch_socket(EPOLL_CTL_ADD, slot)) return;
-  slot.has_reader = true;
-  slot_lock.unlock();
-  disconnect_slot(slot);
-}
-
-void ConnectionSet::run_loop() {
-  InputBuffers buffers;
-  EventQueue::Loop& loop = queue_->add_loop();
-  while (const std::optional<ConnectionJob> job = queue_->take_job(loop)) run_job(*job, buffers);
-}
-
-void ConnectionSet::run_job(const ConnectionJob& job, InputBuffers& buffers) {
-  if (job.kind == ConnectionJob::Kind::kSocketEvent)
-    return serve_slot(*job.slot, job.events, buffers);
-  if (job.kind == ConnectionJob::Kind::kWrite) return write_output(*job.connection);
-  ConnectionSlot& slot = job.connection->get_slot();
-  std::unique_lock lock(slot.mutex);
-  if (slot.connection != job.connection.get()) return;
-  slot.needs_resume = true;
-  lock.unlock();
-  serve_slot(slot, 0, buffers);
-}
-
-/// Reads once, so that a busy connection cannot starve the others, and writes the replies.
-void ConnectionSet::serve_slot(ConnectionSlot& slot, uint32_t events, InputBuffers& buffers) {
-  std::unique_lock lock(slot.mutex);
-  if (slot.connection == nullptr) return;
-  if (std::exchange(slot.has_reader, true)) {
-    slot.needs_event = true;
-    return;
+  bool has_handled_event = !resumed_entries.empty();
+  for (const auto& entry : resumed_entries) resume_input(*entry);
+  for (const auto& [entry, flags] : ready_entries) {
+    has_handled_event |= handle_event(*entry, flags, buffers);
   }
-  const bool resumes = std::exchange(slot.needs_resume, false);
-  const bool is_unblocked = (events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0 &&
-                            std::exchange(slot.is_write_blocked, false);
-  if (is_unblocked) watch_socket(EPOLL_CTL_MOD, slot);
-  lock.unlock();
-
-  SocketConnection& connection = *slot.connection;
-  // With the token, the replies to this input leave in one write and need no job.
-  const bool has_write_token = is_unblocked || connection.take_write_token();
-  InputStatus status =
-      resumes ? connection.resume_input(slot.handle) : connection.read_input(slot.handle, buffers);
-  if (has_write_token) write_output(connection);
-  // A peer that has shut down only its output still reads the replies that another loop writes.
-  if (status == InputStatus::kEnded && connection.pause_input()) status = InputStatus::kPaused;
-  if (status == InputStatus::kEnded || status == InputStatus::kFailed ||
-      !connection.charge_buffers()) {
-    return disconnect_slot(slot);
-  }
-  // The end of the stream has no event of its own if it arrived together with data.
-  if (status == InputStatus::kPending ||
-      (status == InputStatus::kDrained && (events & kHangUpEvents) != 0)) {
-    const std::lock_guard guard(slot.mutex);
-    slot.needs_event = true;
-  }
-  end_reading(slot);
+  return has_handled_event;
 }
 
-void ConnectionSet::end_reading(ConnectionSlot& slot) {
-  const std::lock_guard lock(slot.mutex);
-  slot.has_reader = false;
-  if (std::exchange(slot.needs_event, false)) watch_socket(EPOLL_CTL_MOD, slot);
-  if (slot.needs_resume) {
-    queue_->push_job({ConnectionJob::Kind::kResumeInput, slot.connection->shared_from_this()});
-  }
+// Events are level-triggered, so one that is skipped is reported again. One may also be outdated,
+// because another loop has handled it.
+bool ConnectionSet::handle_event(Entry& entry, uint32_t events, InputBuffers& buffers) {
+  const std::unique_lock input_lock(entry.input_mutex, std::try_to_lock);
+  if (!input_lock || entry.is_disconnected) return false;
+  if ((events & EPOLLOUT) != 0 && take_blocked_write(entry)) write_output(*entry.connection);
+  const bool is_readable = (events & EPOLLIN) != 0 && !entry.is_input_paused;
+  finish_input(entry,
+               is_readable ? read_input(entry, buffers) : (events & (EPOLLHUP | EPOLLERR)) == 0);
+  return true;
 }
 
-/// Precondition: the caller holds the write token.
+void ConnectionSet::resume_input(Entry& entry) {
+  const std::lock_guard input_lock(entry.input_mutex);
+  if (entry.is_disconnected) return;
+  finish_input(entry, entry.connection->resume_input(entry.handle, BootClock::now()));
+}
+
+bool ConnectionSet::read_input(Entry& entry, InputBuffers& buffers) {
+  std::vector<char>& buffer = buffers.received;
+  SocketConnection& connection = *entry.connection;
+  const size_t size = entry.has_large_input ? buffer.size() : kReadSize;
+  const ssize_t byte_count = recv(connection.get_descriptor(), buffer.data(), size, 0);
+  if (byte_count == 0) return !flush_final_output(entry);
+  if (byte_count < 0) return errno == EAGAIN || errno == EINTR;
+  entry.has_large_input = static_cast<size_t>(byte_count) >= kReadSize;
+  return connection.handle_input(entry.handle, {buffer.data(), static_cast<size_t>(byte_count)},
+                                 buffers.plaintext, BootClock::now());
+}
+
+/// Returns false while another loop holds the write token. A peer that has only
+/// shut down its output still reads those replies, and epoll reports its end of stream again.
+bool ConnectionSet::flush_final_output(Entry& entry) {
+  if (entry.connection->claim_queued_write()) write_output(*entry.connection);
+  if (!entry.connection->is_write_token_held()) return true;
+  const std::lock_guard lock(mutex_);
+  return entry.is_write_blocked;
+}
+
+void ConnectionSet::finish_input(Entry& entry, bool is_open) {
+  // Output that only waits in a queue must not count against `max_buffered_bytes`.
+  if (entry.connection->has_large_output() && entry.connection->claim_queued_write()) {
+    write_output(*entry.connection);
+  }
+  if (!is_open || !entry.connection->charge_buffers()) return disconnect_entry(entry);
+  if (entry.is_input_paused == entry.connection->is_input_paused()) return;
+  const std::lock_guard lock(mutex_);
+  entry.is_input_paused = !entry.is_input_paused;
+  update_events(entry);
+}
+
+bool ConnectionSet::write_queued_output() {
+  bool has_written = false;
+  for (const auto priority : {WritePriority::kUrgent, WritePriority::kImmediate}) {
+    WriteQueue& queue = get_queue(priority);
+    for (size_t count = 0; count < kWriteBatchSize && write_count_ > 0;) {
+      std::unique_lock lock(mutex_);
+      if (queue.empty()) break;
+      const auto connection = std::move(queue.front());
+      queue.pop_front();
+      --write_count_;
+      lock.unlock();
+      if (!connection->claim_queued_write()) continue;
+      write_output(*connection);
+      has_written = true;
+      ++count;
+    }
+  }
+  return has_written;
+}
+
 void ConnectionSet::write_output(SocketConnection& connection) {
   for (std::string_view output; !(output = connection.take_output()).empty();) {
     const ssize_t byte_count =
@@ -104,75 +216,59 @@ void ConnectionSet::write_output(SocketConnection& connection) {
   }
 }
 
-/// Passes the write token to the slot, unless the connection is disconnected.
+/// Takes over the write token, unless the connection is disconnected.
 bool ConnectionSet::wait_until_writable(const SocketConnection& connection) {
-  ConnectionSlot& slot = connection.get_slot();
-  const std::lock_guard lock(slot.mutex);
-  if (slot.connection != &connection) return false;
-  slot.is_write_blocked = true;
-  watch_socket(EPOLL_CTL_MOD, slot);
+  const std::lock_guard lock(mutex_);
+  const auto found = entries_.find(connection.get_id());
+  if (found == entries_.end()) return false;
+  found->second->is_write_blocked = true;
+  update_events(*found->second);
   return true;
 }
 
-/// Precondition: the caller holds the slot's mutex.
-bool ConnectionSet::watch_socket(int operation, ConnectionSlot& slot) {
-  return queue_->watch_socket(operation, slot.connection->get_descriptor(),
-                              EPOLLIN | EPOLLRDHUP | (slot.is_write_blocked ? EPOLLOUT : 0U), slot);
+/// Returns whether the caller has got the write token.
+bool ConnectionSet::take_blocked_write(Entry& entry) {
+  const std::lock_guard lock(mutex_);
+  if (!std::exchange(entry.is_write_blocked, false)) return false;
+  update_events(entry);
+  return true;
 }
 
-std::vector<ConnectionSlot*> ConnectionSet::list_slots() {
-  std::vector<ConnectionSlot*> slots;
-  const std::lock_guard lock(mutex_);
-  slots.reserve(slots_.size());
-  for (ConnectionSlot& slot : slots_) slots.push_back(&slot);
-  return slots;
+void ConnectionSet::update_events(const Entry& entry) {
+  epoll_event event{
+      .events = (entry.is_input_paused ? 0U : EPOLLIN) | (entry.is_write_blocked ? EPOLLOUT : 0U),
+      .data = {.u64 = entry.connection->get_id()}};
+  epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, entry.connection->get_descriptor(), &event);
 }
 
 void ConnectionSet::check_timeouts(TimePoint now) {
-  for (ConnectionSlot* slot : list_slots()) {
-    std::unique_lock lock(slot->mutex);
-    if (slot->connection == nullptr || std::exchange(slot->has_reader, true)) continue;
-    lock.unlock();
-    if (slot->connection->check_timeouts(now)) {
-      end_reading(*slot);
-    } else {
-      disconnect_slot(*slot);
+  for (const auto& entry : list_entries()) {
+    const std::unique_lock input_lock(entry->input_mutex, std::try_to_lock);
+    if (input_lock && !entry->is_disconnected && !entry->connection->check_timeouts(now)) {
+      disconnect_entry(*entry);
     }
   }
 }
 
 void ConnectionSet::disconnect_all() {
-  EventQueue::Loop& loop = queue_->add_loop();
-  const auto write_queued_output = [&] {
-    while (const std::optional<ConnectionJob> job = queue_->take_job(loop)) {
-      if (job->kind == ConnectionJob::Kind::kWrite) write_output(*job->connection);
-    }
-  };
-  write_queued_output();
-  for (ConnectionSlot* slot : list_slots()) {
-    if (slot->connection != nullptr) disconnect_slot(*slot);
-  }
-  // A queued write token keeps its socket open.
-  write_queued_output();
+  for (const auto& entry : list_entries()) disconnect_entry(*entry);
 }
 
-/// Precondition: the caller is the reader.
-void ConnectionSet::disconnect_slot(ConnectionSlot& slot) {
-  SocketConnection& connection = *slot.connection;
-  // First, so that a writer that no longer finds the connection in its slot has no more output.
+void ConnectionSet::disconnect_entry(Entry& entry) {
+  SocketConnection& connection = *entry.connection;
+  if (connection.claim_queued_write()) write_output(connection);
+  // First, so that a writer that no longer finds the entry has no more output.
   connection.close_connection();
-  std::unique_lock slot_lock(slot.mutex);
-  watch_socket(EPOLL_CTL_DEL, slot);
-  const std::shared_ptr<Connection> handle = std::move(slot.handle);
-  const bool has_write_token = slot.is_write_blocked;
-  slot.connection = nullptr;
-  slot.has_reader = slot.needs_event = slot.needs_resume = slot.is_write_blocked = false;
-  slot_lock.unlock();
+  std::unique_lock lock(mutex_);
+  entry.is_disconnected = true;
+  const bool has_write_token = entry.is_write_blocked;
+  entries_.erase(connection.get_id());
+  --connection_count_;
+  lock.unlock();
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, connection.get_descriptor(), nullptr);
   connection.disconnect();
   if (has_write_token) connection.take_output();
-  context_.handler.handle_disconnect(handle);
-  const std::lock_guard lock(mutex_);
-  free_slots_.push_back(&slot);
+  context_.handler.handle_disconnect(entry.handle);
 }
 
 }  // namespace rangefs

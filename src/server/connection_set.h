@@ -1,58 +1,90 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <sys/epoll.h>
+
+#include <array>
 #include <deque>
+#include <span>
 #include <vector>
 
-#include "server/event_queue.h"
 #include "server/socket_connection.h"
 
 namespace rangefs {
 
-/// Where the events of one connection arrive. Slots are reused and never freed, so an event can be
-/// that of an earlier connection: its flags are only hints.
-struct ConnectionSlot {
-  std::mutex mutex;
-  /// Null while the slot is free. The reader may use both without the mutex.
-  std::shared_ptr<Connection> handle;
-  SocketConnection* connection = nullptr;
-  /// A thread is the connection's reader.
-  bool has_reader = false;
-  /// The socket's event must be repeated when the reader has finished.
-  bool needs_event = false;
-  bool needs_resume = false;
-  /// The slot holds the write token until the socket is writable.
-  bool is_write_blocked = false;
-};
-
-/// All connections of a transport, and the event loop that serves them. Thread-safe.
-class ConnectionSet {
+/// Connections with one epoll set and one write queue for each priority.
+///
+/// Thread-safe. One event loop waits for the set, but any loop may serve it. A loop that loses its
+/// CPU therefore delays only the connections that it has begun to read, resume or write.
+class ConnectionSet final : public ConnectionScheduler {
  public:
-  ConnectionSet(TransportContext& context, std::unique_ptr<EventQueue> queue)
-      : context_(context), queue_(std::move(queue)) {}
+  static NetResult<std::unique_ptr<ConnectionSet>> create(TransportContext& context);
 
   void add_connection(AcceptedSocket accepted);
-  /// Reads, executes and writes until `stop_loops`. Any number of threads may run it.
-  void run_loop();
-  void stop_loops() { queue_->stop(); }
+  [[nodiscard]] size_t get_connection_count() const { return connection_count_; }
+
+  void schedule_write(std::shared_ptr<SocketConnection> connection,
+                      WritePriority priority) override;
+  void schedule_resume(const SocketConnection& connection) override;
+
+  // For event loops.
+
+  /// Reads once from each ready connection, and returns whether there was one.
+  bool handle_ready_input(InputBuffers& buffers);
+  /// The same, after waiting for input, `wake_up` or a queued write. Always called by the same
+  /// thread.
+  void wait_for_input(std::chrono::milliseconds timeout, InputBuffers& buffers);
+  /// Writes a batch from each queue, so that neither starves. Returns whether there was output.
+  bool write_queued_output();
   void check_timeouts(TimePoint now);
+  void wake_up();
   /// Precondition: no loop is running.
   void disconnect_all();
 
  private:
-  std::vector<ConnectionSlot*> list_slots();
-  void run_job(const ConnectionJob& job, InputBuffers& buffers);
-  void serve_slot(ConnectionSlot& slot, uint32_t events, InputBuffers& buffers);
-  void end_reading(ConnectionSlot& slot);
+  struct Entry {
+    std::shared_ptr<Connection> handle;
+    SocketConnection* connection = nullptr;
+    /// Held for calls that the connection reserves for its reader. Taken before `mutex_`.
+    std::mutex input_mutex;
+    /// Changed under both mutexes.
+    bool is_input_paused = false;
+    bool is_disconnected = false;
+    bool has_large_input = false;   ///< Guarded by `input_mutex`.
+    bool is_write_blocked = false;  ///< This entry holds the write token. Guarded by `mutex_`.
+  };
+  using WriteQueue = std::deque<std::shared_ptr<SocketConnection>>;
+
+  ConnectionSet(TransportContext& context, UniqueFd epoll, UniqueFd wakeup);
+
+  std::vector<std::shared_ptr<Entry>> list_entries();
+  WriteQueue& get_queue(WritePriority priority);
+  void wake_if_waiting();
+  bool handle_events(std::span<const epoll_event> events, InputBuffers& buffers);
+  bool handle_event(Entry& entry, uint32_t events, InputBuffers& buffers);
+  void resume_input(Entry& entry);
+  bool read_input(Entry& entry, InputBuffers& buffers);
+  bool flush_final_output(Entry& entry);
+  void finish_input(Entry& entry, bool is_open);
   void write_output(SocketConnection& connection);
   bool wait_until_writable(const SocketConnection& connection);
-  bool watch_socket(int operation, ConnectionSlot& slot);
-  void disconnect_slot(ConnectionSlot& slot);
+  bool take_blocked_write(Entry& entry);
+  void update_events(const Entry& entry);
+  void disconnect_entry(Entry& entry);
 
   TransportContext& context_;
-  const std::unique_ptr<EventQueue> queue_;
-  std::mutex mutex_;  ///< Guards the two containers.
-  std::deque<ConnectionSlot> slots_;
-  std::vector<ConnectionSlot*> free_slots_;
+  const UniqueFd epoll_;
+  const UniqueFd wakeup_;
+
+  // Changed under `mutex_`.
+  alignas(64) std::mutex mutex_;
+  std::atomic<size_t> connection_count_ = 0;
+  std::atomic<size_t> write_count_ = 0;
+  std::atomic<bool> is_waiting_ = false;
+  uint64_t last_connection_id_ = 0;
+  absl::flat_hash_map<uint64_t, std::shared_ptr<Entry>> entries_;
+  std::array<WriteQueue, 2> write_queues_;
+  std::vector<std::shared_ptr<Entry>> resumed_entries_;
 };
 
 }  // namespace rangefs

@@ -3,9 +3,6 @@
 namespace rangefs {
 namespace {
 
-/// A connection that has filled a read of this size may fill the whole buffer with its next one: it
-/// carries large records, or is a mount with many programs.
-constexpr size_t kReadSize = 32 << 10;
 /// An idle connection keeps output buffers up to this capacity.
 constexpr size_t kRetainedCapacity = 1024;
 
@@ -29,10 +26,10 @@ std::string describe_peer(const AcceptedSocket& accepted) {
 }  // namespace
 
 SocketConnection::SocketConnection(AcceptedSocket accepted, TransportContext& context,
-                                   EventQueue& queue, ConnectionSlot& slot)
+                                   ConnectionScheduler& scheduler, uint64_t id)
     : context_(context),
-      queue_(queue),
-      slot_(slot),
+      scheduler_(scheduler),
+      id_(id),
       progress_time_(BootClock::now()),
       peer_(accepted.peer_address) {
   peer_address = describe_peer(accepted);
@@ -49,19 +46,26 @@ void SocketConnection::send_record(std::string_view record) {
     return;
   }
   (tls_ ? tls_->plaintext_output : output_).append(record);
-  schedule_write(lock);
+  schedule_write(lock, is_delivering_ ? WritePriority::kImmediate : WritePriority::kUrgent);
 }
 
-void SocketConnection::schedule_write(std::unique_lock<std::mutex>& lock) {
+void SocketConnection::schedule_write(std::unique_lock<std::mutex>& lock, WritePriority priority) {
   output_size_.store(get_output_size_locked(), std::memory_order_relaxed);
-  if (std::exchange(is_write_token_held_, true)) return;
+  if (write_priority_ >= priority) return;
+  write_priority_ = priority;
   lock.unlock();
-  queue_.push_job({ConnectionJob::Kind::kWrite, shared_from_this()});
+  scheduler_.schedule_write(shared_from_this(), priority);
 }
 
-bool SocketConnection::take_write_token() {
+bool SocketConnection::claim_queued_write() {
   const std::lock_guard lock(mutex_);
-  return !std::exchange(is_write_token_held_, true);
+  return write_priority_ != WritePriority::kNone &&
+         std::exchange(write_priority_, WritePriority::kWriting) != WritePriority::kWriting;
+}
+
+bool SocketConnection::is_write_token_held() {
+  const std::lock_guard lock(mutex_);
+  return write_priority_ == WritePriority::kWriting;
 }
 
 size_t SocketConnection::get_output_size_locked() const {
@@ -71,7 +75,7 @@ size_t SocketConnection::get_output_size_locked() const {
 void SocketConnection::close_connection() {
   const std::lock_guard lock(mutex_);
   // The set then receives a hang-up event.
-  if (!is_closing_.exchange(true)) shutdown(socket_.get(), SHUT_RDWR);
+  if (!std::exchange(is_closing_, true)) shutdown(socket_.get(), SHUT_RDWR);
 }
 
 std::string_view SocketConnection::take_output() {
@@ -92,51 +96,35 @@ std::string_view SocketConnection::take_output() {
   output_size_.store(sending_.size(), std::memory_order_relaxed);
   if (!sending_.empty()) return sending_;
 
-  is_write_token_held_ = false;
+  write_priority_ = WritePriority::kNone;
   if (is_disconnected_) socket_.reset();
   if (std::exchange(needs_resume_, false)) {
     lock.unlock();
-    queue_.push_job({ConnectionJob::Kind::kResumeInput, shared_from_this()});
+    scheduler_.schedule_resume(*this);
   }
   return {};
 }
 
 void SocketConnection::consume_output(size_t byte_count) { sent_size_ += byte_count; }
 
-InputStatus SocketConnection::read_input(const std::shared_ptr<Connection>& handle,
-                                         InputBuffers& buffers) {
-  if (is_closing_) return InputStatus::kFailed;
-  if (is_input_paused_) return InputStatus::kPaused;
-  const size_t size = has_large_input_ ? buffers.received.size() : kReadSize;
-  const ssize_t byte_count = recv(socket_.get(), buffers.received.data(), size, 0);
-  if (byte_count == 0) return InputStatus::kEnded;
-  if (byte_count < 0) return errno == EAGAIN ? InputStatus::kDrained : InputStatus::kFailed;
-  std::string_view input{buffers.received.data(), static_cast<size_t>(byte_count)};
-  const bool is_buffer_full = input.size() == size;
-  has_large_input_ = input.size() >= kReadSize;
-  if (tls_) {
-    buffers.plaintext.clear();
-    if (!decrypt_input(input, buffers.plaintext)) return InputStatus::kFailed;
-    input = buffers.plaintext;
-  }
-  if (!deliver_records(handle, input, BootClock::now())) return InputStatus::kFailed;
-  if (is_input_paused_) return InputStatus::kPaused;
-  return is_buffer_full ? InputStatus::kPending : InputStatus::kDrained;
+bool SocketConnection::handle_input(const std::shared_ptr<Connection>& handle,
+                                    std::string_view input, std::string& plaintext, TimePoint now) {
+  if (!tls_) return deliver_records(handle, input, now);
+  plaintext.clear();
+  return decrypt_input(input, plaintext) && deliver_records(handle, plaintext, now);
 }
 
-InputStatus SocketConnection::resume_input(const std::shared_ptr<Connection>& handle) {
-  const TimePoint now = BootClock::now();
+bool SocketConnection::resume_input(const std::shared_ptr<Connection>& handle, TimePoint now) {
   is_input_paused_ = false;
   if (is_admitted_) progress_time_ = now;
   const std::string input = std::exchange(paused_input_, {});
-  if (is_closing_ || !deliver_records(handle, input, now)) return InputStatus::kFailed;
-  return is_input_paused_ ? InputStatus::kPaused : InputStatus::kPending;
+  return deliver_records(handle, input, now);
 }
 
 bool SocketConnection::decrypt_input(std::string_view ciphertext, std::string& plaintext) {
   std::unique_lock lock(mutex_);
   const auto result = tls_->session.decrypt(ciphertext, plaintext, output_);
-  if (!output_.empty()) schedule_write(lock);
+  if (!output_.empty()) schedule_write(lock, WritePriority::kUrgent);
   if (result) return true;
   if (result.error().error_number == ECONNRESET) return false;
   if (lock) lock.unlock();
@@ -174,13 +162,16 @@ bool SocketConnection::deliver_records(const std::shared_ptr<Connection>& handle
       is_admitted_ = true;
     }
     progress_time_ = now;
+    is_delivering_.store(true, std::memory_order_relaxed);
     context_.handler.handle_record(handle, record, now);
+    is_delivering_.store(false, std::memory_order_relaxed);
   }
 }
 
+/// Returns false if the output has drained meanwhile.
 bool SocketConnection::pause_input() {
   const std::lock_guard lock(mutex_);
-  is_input_paused_ = is_write_token_held_;
+  is_input_paused_ = write_priority_ != WritePriority::kNone;
   needs_resume_ = is_input_paused_;
   return is_input_paused_;
 }
@@ -266,7 +257,7 @@ void SocketConnection::disconnect() {
   is_disconnected_ = true;
   free_buffer(output_);
   tls_.reset();
-  if (!is_write_token_held_) socket_.reset();
+  if (write_priority_ != WritePriority::kWriting) socket_.reset();
 }
 
 /// Returns false.

@@ -7,13 +7,35 @@
 #include <vector>
 
 #include "net/socket.h"
-#include "server/event_queue.h"
 #include "server/transport_context.h"
 #include "wire/rpc.h"
 
 namespace rangefs {
 
-struct ConnectionSlot;
+class SocketConnection;
+
+/// The order in which an event loop writes. A write costs several times as much as reading and
+/// executing a request, so an overloaded loop's queue is here. See journal/transport-scheduling.md.
+enum class WritePriority : uint8_t {
+  kNone,
+  /// A reply to the input that is being delivered.
+  kImmediate,
+  /// Callbacks, and replies that have already waited for a recall, a lock or the disk.
+  kUrgent,
+  /// Not queued: a loop holds the write token.
+  kWriting,
+};
+
+/// What a connection needs from the set that serves it. Thread-safe.
+class ConnectionScheduler {
+ public:
+  virtual void schedule_write(std::shared_ptr<SocketConnection> connection,
+                              WritePriority priority) = 0;
+  virtual void schedule_resume(const SocketConnection& connection) = 0;
+
+ protected:
+  ~ConnectionScheduler() = default;
+};
 
 /// The scratch memory of one event loop.
 struct InputBuffers {
@@ -21,19 +43,11 @@ struct InputBuffers {
   std::string plaintext;
 };
 
-enum class InputStatus : uint8_t {
-  kDrained,  ///< The socket has no more input.
-  kPending,  ///< The socket may have more input.
-  kPaused,   ///< A kResumeInput job follows when the output has been written.
-  kEnded,    ///< The peer has shut down its output.
-  kFailed,
-};
-
 /// The buffers, record framing and TLS state of one client connection.
 ///
-/// Input is handled by one thread at a time, the reader. Output is written by whichever event loop
-/// holds the connection's write token. A record that finds the token free queues it in a job.
-/// `take_output` releases it when nothing is left.
+/// Input is handled by one event loop at a time, the reader. Output waits in a queue of the set,
+/// and is written by whichever loop claims the connection's write token. `take_output` releases the
+/// token when nothing is left.
 class SocketConnection final : public Connection,
                                public std::enable_shared_from_this<SocketConnection> {
  public:
@@ -45,18 +59,21 @@ class SocketConnection final : public Connection,
   static constexpr size_t kUnchargedSize = 16 << 10;
 
   /// Precondition: `context.admit_peer` accepted the peer.
-  SocketConnection(AcceptedSocket accepted, TransportContext& context, EventQueue& queue,
-                   ConnectionSlot& slot);
+  SocketConnection(AcceptedSocket accepted, TransportContext& context,
+                   ConnectionScheduler& scheduler, uint64_t id);
 
   void send_record(std::string_view record) override;
   void close_connection() override;
 
-  [[nodiscard]] ConnectionSlot& get_slot() const { return slot_; }
+  /// Unique within the set.
+  [[nodiscard]] uint64_t get_id() const { return id_; }
   /// Valid for the reader until `disconnect`, and for the holder of the write token.
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
 
-  /// Returns false if the token is held already.
-  bool take_write_token();
+  /// Takes the write token, if there is output and no loop holds the token.
+  bool claim_queued_write();
+  [[nodiscard]] bool is_write_token_held();
+  [[nodiscard]] bool has_large_output() const { return output_size_ > kUnchargedSize; }
 
   // For the holder of the write token.
 
@@ -64,14 +81,14 @@ class SocketConnection final : public Connection,
   std::string_view take_output();
   void consume_output(size_t byte_count);
 
-  // For the reader. After kFailed or a result of false, it must call `disconnect`.
+  // For the reader. A result of false means that the caller must call `disconnect`.
 
-  /// Reads once, and delivers the complete records. `handle` must point to this object.
-  InputStatus read_input(const std::shared_ptr<Connection>& handle, InputBuffers& buffers);
-  /// Delivers the records that were read before the input paused.
-  InputStatus resume_input(const std::shared_ptr<Connection>& handle);
-  /// Pauses the input until the write token is free. Returns false if it is free now.
-  bool pause_input();
+  /// Delivers the complete records. `handle` must point to this object. If the input pauses, the
+  /// rest is kept, and the reader is later told to call `resume_input`.
+  bool handle_input(const std::shared_ptr<Connection>& handle, std::string_view input,
+                    std::string& plaintext, TimePoint now);
+  bool resume_input(const std::shared_ptr<Connection>& handle, TimePoint now);
+  [[nodiscard]] bool is_input_paused() const { return is_input_paused_; }
   /// Updates this connection's share of `max_buffered_bytes`.
   bool charge_buffers();
   bool check_timeouts(TimePoint now);
@@ -89,24 +106,26 @@ class SocketConnection final : public Connection,
   bool decrypt_input(std::string_view ciphertext, std::string& plaintext);
   bool answer_before_admission(std::string_view record);
   void send_reply(uint32_t xid, const ReplyHeader& header);
-  void schedule_write(std::unique_lock<std::mutex>& lock);
+  bool pause_input();
+  void schedule_write(std::unique_lock<std::mutex>& lock, WritePriority priority);
   [[nodiscard]] size_t get_output_size_locked() const;
   bool report_drop(std::string_view reason);
 
   TransportContext& context_;
-  EventQueue& queue_;
-  ConnectionSlot& slot_;
+  ConnectionScheduler& scheduler_;
+  const uint64_t id_;
   UniqueFd socket_;
 
   // Guarded by `mutex_`. Only the reader assigns `tls_`, so it may test the pointer without.
   std::mutex mutex_;
-  bool is_write_token_held_ = false;
-  std::atomic<bool> is_closing_ = false;  ///< May be read without the mutex.
+  WritePriority write_priority_ = WritePriority::kNone;
+  bool is_closing_ = false;
   bool is_disconnected_ = false;
   bool needs_resume_ = false;
   std::string output_;
   std::unique_ptr<TlsState> tls_;
   std::atomic<size_t> output_size_ = 0;  ///< Includes `sending_`. May be read without the mutex.
+  std::atomic<bool> is_delivering_ = false;  ///< Changed by the reader, without the mutex.
 
   // Used by the holder of the write token, which resizes `sending_` only under `mutex_`.
   std::string sending_;
@@ -115,7 +134,6 @@ class SocketConnection final : public Connection,
   // Used by the reader.
   bool is_admitted_ = false;  ///< A record has reached the handler, so the identity is fixed.
   bool is_input_paused_ = false;
-  bool has_large_input_ = false;
   RecordAssembler assembler_;
   std::string paused_input_;
   size_t charged_size_ = 0;

@@ -7,8 +7,7 @@
 
 #include <algorithm>
 
-#include "base/scheduling.h"
-#include "server/connection_set.h"
+#include "server/event_loop.h"
 #include "state/model/timer_queue.h"
 
 namespace rangefs {
@@ -16,7 +15,7 @@ namespace {
 
 /// Bounds the delay that a burst of connections adds to a tick.
 constexpr int kMaxAcceptBatchSize = 256;
-constexpr std::chrono::milliseconds kTimeoutCheckInterval{250};
+constexpr size_t kReservedLoopConnectionCount = 2;
 
 /// Frees the connections of vanished hosts after about five minutes. Accepted sockets inherit it.
 void enable_keepalive(int listener) {
@@ -33,33 +32,28 @@ void enable_keepalive(int listener) {
 
 NetResult<std::unique_ptr<Transport>> Transport::start(TransportOptions options,
                                                        RecordHandler& handler) {
-  auto queue = EventQueue::create();
-  if (!queue) return tl::make_unexpected(queue.error());
-  std::unique_ptr<Transport> transport(
-      new Transport(std::move(options), handler, std::move(*queue)));
+  std::unique_ptr<Transport> transport(new Transport(std::move(options), handler));
   for (const Endpoint& endpoint : transport->context_.options.listen_endpoints) {
     if (auto added = transport->add_listener(endpoint); !added) {
       return tl::make_unexpected(added.error());
     }
   }
-  const size_t loop_count = transport->context_.options.thread_count;
-  for (size_t index = 0; index < loop_count; ++index) {
-    transport->loops_.emplace_back([&connections = *transport->connections_, index, loop_count] {
-      pthread_setname_np(pthread_self(), "rangefs-loop");
-      // Otherwise the scheduler often wakes a loop behind a running one.
-      restrict_to_cpu_share(index, loop_count);
-      connections.run_loop();
-    });
+  // The last loop is the one that `select_set` reserves.
+  while (transport->loops_.size() <= transport->context_.options.thread_count) {
+    auto connections = ConnectionSet::create(transport->context_);
+    if (!connections) return tl::make_unexpected(connections.error());
+    transport->loops_.push_back(std::make_unique<EventLoop>(std::move(*connections)));
+  }
+  for (size_t index = 0; index < transport->loops_.size(); ++index) {
+    transport->loops_[index]->start(transport->loops_, index);
   }
   transport->acceptor_ = std::jthread(
       [self = transport.get()](const std::stop_token& token) { self->run_acceptor(token); });
   return transport;
 }
 
-Transport::Transport(TransportOptions options, RecordHandler& handler,
-                     std::unique_ptr<EventQueue> queue)
-    : context_(std::move(options), handler),
-      connections_(std::make_unique<ConnectionSet>(context_, std::move(queue))) {}
+Transport::Transport(TransportOptions options, RecordHandler& handler)
+    : context_(std::move(options), handler) {}
 
 Transport::~Transport() { stop(); }
 
@@ -72,9 +66,8 @@ void Transport::stop() {
     if (endpoints_[index].is_unix()) unlink(endpoints_[index].unix_path.c_str());
   }
   listeners_.clear();
-  connections_->stop_loops();
-  loops_.clear();
-  connections_->disconnect_all();
+  for (const auto& loop : loops_) loop->stop();
+  for (const auto& loop : loops_) loop->get_connections().disconnect_all();
 }
 
 NetResult<void> Transport::add_listener(const Endpoint& endpoint) {
@@ -96,16 +89,11 @@ void Transport::run_acceptor(const std::stop_token& stop_token) {
   entries.reserve(listeners_.size());
   for (const UniqueFd& listener : listeners_) entries.push_back({listener.get(), POLLIN, 0});
   TimePoint next_tick_time;
-  TimePoint next_check_time;
   while (!stop_token.stop_requested()) {
     const TimePoint now = BootClock::now();
     if (now >= next_tick_time) {
       context_.handler.advance_time(now);
       next_tick_time = now + kTickInterval;
-    }
-    if (now >= next_check_time) {
-      connections_->check_timeouts(now);
-      next_check_time = now + kTimeoutCheckInterval;
     }
     const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(next_tick_time - now);
     if (poll(entries.data(), entries.size(), timeout.count()) <= 0) continue;
@@ -114,6 +102,20 @@ void Transport::run_acceptor(const std::stop_token& stop_token) {
       if (!accept_connections(entry.fd)) std::this_thread::sleep_for(timeout);
     }
   }
+}
+
+/// The server host's mount carries the requests of all batch jobs on one Unix socket connection.
+/// A fair share of a loop that also serves hundreds of desktops would starve it.
+ConnectionSet& Transport::select_set(const AcceptedSocket& accepted) {
+  ConnectionSet& reserved = loops_.back()->get_connections();
+  if (accepted.peer_address.storage.ss_family == AF_UNIX &&
+      reserved.get_connection_count() < kReservedLoopConnectionCount) {
+    return reserved;
+  }
+  const auto loop = std::ranges::min_element(
+      loops_.begin(), loops_.begin() + context_.options.thread_count, {},
+      [](auto& other) { return other->get_connections().get_connection_count(); });
+  return (*loop)->get_connections();
 }
 
 /// Returns false if the process lacks descriptors or memory.
@@ -127,7 +129,8 @@ bool Transport::accept_connections(int listener) {
       return false;
     }
     if (!context_.admit_peer(accepted->peer_address)) continue;
-    connections_->add_connection(std::move(*accepted));
+    ConnectionSet& connections = select_set(*accepted);
+    connections.add_connection(std::move(*accepted));
   }
   return true;
 }

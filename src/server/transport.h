@@ -9,11 +9,12 @@
 
 namespace rangefs {
 
+struct AcceptedSocket;
 class ConnectionSet;
-class EventQueue;
+class EventLoop;
 
 /// ONC RPC over TCP and Unix sockets: the listeners, the event loops, and one more thread that
-/// accepts connections, checks their timeouts and calls `advance_time` every `kTickInterval`.
+/// accepts connections and calls `advance_time` every `kTickInterval`.
 class Transport {
  public:
   /// `handler` must stay valid until `stop` returns.
@@ -31,17 +32,17 @@ class Transport {
   [[nodiscard]] const TransportStatistics& get_statistics() const { return context_.statistics; }
 
  private:
-  Transport(TransportOptions options, RecordHandler& handler, std::unique_ptr<EventQueue> queue);
+  Transport(TransportOptions options, RecordHandler& handler);
 
   NetResult<void> add_listener(const Endpoint& endpoint);
   void run_acceptor(const std::stop_token& stop_token);
+  ConnectionSet& select_set(const AcceptedSocket& accepted);
   bool accept_connections(int listener);
 
   TransportContext context_;
   std::vector<UniqueFd> listeners_;
   std::vector<Endpoint> endpoints_;
-  std::unique_ptr<ConnectionSet> connections_;
-  std::vector<std::jthread> loops_;
+  std::vector<std::unique_ptr<EventLoop>> loops_;
   std::jthread acceptor_;
 };
 

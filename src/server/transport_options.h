@@ -44,7 +44,7 @@ struct TransportLimits {
 struct TransportOptions {
   std::vector<Endpoint> listen_endpoints;
   std::shared_ptr<AccessControl> access = std::make_shared<AccessControl>();
-  /// Event loops. Each serves every connection.
+  /// Event loops that have connections. One more is reserved for Unix socket peers.
   size_t thread_count = 1;
   TransportLimits limits;
 };

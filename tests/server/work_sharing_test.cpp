@@ -7,7 +7,7 @@ namespace {
 
 using WorkSharingTest = TransportFixture;
 
-TEST_F(WorkSharingTest, AStalledLoopDelaysOnlyTheConnectionThatItReads) {
+TEST_F(WorkSharingTest, ABusyLoopServesTheConnectionsOfAStalledOne) {
   start_transport();
   Stream blocker = connect_client();
   ASSERT_TRUE(blocker.write_all(make_record("block"), get_deadline()));
@@ -15,12 +15,12 @@ TEST_F(WorkSharingTest, AStalledLoopDelaysOnlyTheConnectionThatItReads) {
   ASSERT_TRUE(wait_until([&] { return record_count_ == 1; }));
   ASSERT_TRUE(blocker.write_all(make_record("after"), get_deadline()));
 
-  // One of the two loops is blocked.
+  // One of the two loops is blocked, and each of these clients is in a different set.
   std::atomic<int> finished_count = 0;
-  std::vector<std::jthread> clients;
-  for (const size_t endpoint_index : {0, 1}) {
-    clients.emplace_back([&, endpoint_index] {
-      Stream client = connect_client(endpoint_index);
+  std::vector<std::jthread> clients(2);
+  for (std::jthread& thread : clients) {
+    thread = std::jthread([&] {
+      Stream client = connect_client();
       for (int count = 1; finished_count < 2 && !HasFailure(); ++count) {
         EXPECT_EQ(exchange_record(client, "request"), "request");
         if (count == 100) ++finished_count;

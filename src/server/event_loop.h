@@ -1,0 +1,37 @@
+#pragma once
+
+#include <span>
+#include <thread>
+
+#include "server/connection_set.h"
+
+namespace rangefs {
+
+/// One thread that serves a set of connections. It also serves the set of a loop that has stalled.
+/// See journal/loop-takeover.md.
+class EventLoop {
+ public:
+  using Group = std::span<const std::unique_ptr<EventLoop>>;
+
+  explicit EventLoop(std::unique_ptr<ConnectionSet> connections)
+      : connections_(std::move(connections)) {}
+
+  /// This loop is `loops[index]`. No loop may be destroyed before all have stopped.
+  void start(Group loops, size_t index);
+  void stop();
+
+  [[nodiscard]] ConnectionSet& get_connections() const { return *connections_; }
+
+ private:
+  void run_loop(Group loops, size_t index);
+  /// For the threads of other loops. Returns whether there was work.
+  bool serve_if_stalled(TimePoint now, InputBuffers& buffers);
+
+  const std::unique_ptr<ConnectionSet> connections_;
+  std::atomic<bool> is_stopping_ = false;
+  std::thread thread_;
+  /// When this loop last made progress, or another loop found nothing to do for it.
+  alignas(64) std::atomic<TimePoint> progress_time_;
+};
+
+}  // namespace rangefs
