@@ -102,6 +102,15 @@ On an idle machine a commit now takes 4.0 ms and a copied file 1.3 ms. A FUSE fi
 runnable threads as cores, a commit was slower than in 0.1.0, 10 to 12 ms against 7.5. Its `fdatasync` took 750 us
 instead of 440, probably because an eager sync used to overlap the calls before it.
 
+Those idle figures precede the removal of cached file entries, which added three requests to a commit. The final code
+was timed against 0.1.0 only on the busy machine, in turn, in seconds. The third column adds 500 us of polling to the
+server's loop, which was not kept: the loop was being rewritten, and the close was not measured with it.
+
+| Workload | 0.1.0 | Now | With polling |
+|---|---|---|---|
+| 200 SQLite commits | 5.5, 2.1, 2.1 | 3.3, 1.9, 1.5 | 2.7, 1.5, 1.4 |
+| `cp -a` of 1,000 files | 4.7, 4.1, 4.7 | 6.6, 3.4, 2.1 | 4.1, 1.8, 1.7 |
+
 | Not built | Why |
 |---|---|
 | Acknowledge a write before the server has it | It would save 10 round trips a commit. But a reader no longer recalls the delegation, and could miss a write that has returned. |

@@ -27,7 +27,7 @@ process on its own requests.
 The one-second cache of directory names outlived a lock handoff: a holder renamed `current/` and created it
 again, and the next holder, on another mount, appended to the renamed directory. The listing cache could
 likewise answer a `stat` with attributes from before another client's change. Both are gone;
-`directory-leases.md` has the exact replacement for the first. `ls -l` is one round trip for each file again.
+`directory-leases.md` has the exact replacement for the first. `ls -l` is two round trips for each file again.
 
 Leaving all permission checks to the server was wrong too. NFS lets a client read a file that it may
 only execute, and lets an owner truncate a read-only file. Opening a FIFO and connecting to a socket send
