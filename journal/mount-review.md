@@ -40,9 +40,13 @@ Two details each needed a test of their own:
 
 - A thread that calls `setgroups`, and has used the mount with the same uid and gid within the last second,
   gets `EACCES` for a new group. Only reading `/proc` for every request would be exact.
-- Six processes on two mounts that create, rename and remove the same directories at random got `ESTALE` 14
-  times in 10 s. The cause was not traced; a directory that is removed during a call would explain it. Both
-  mounts then listed the same tree.
+- While one mount renames new empty directories over one name without a pause, the other gets `ESTALE` from
+  343 of 2,848 listings, 2 `stat` calls of the name and 3 of a name below it. A local disk lists a removed
+  directory as empty. Doing that here would also turn any other stale filehandle into an empty listing
+  without an error. Six processes that create, rename and remove the same directories at random got `ESTALE`
+  14 times in 10 s, and both mounts then listed the same tree.
+- After a parent has locked and unlocked a description and its child has locked it, `admin waits` names the
+  parent. The suggested `revoke --pid` does end the child's lock, and fences the parent too.
 
 ## What held
 
@@ -57,9 +61,10 @@ Two details each needed a test of their own:
 | Another user's 0711 file, 0600 FIFO and 0600 socket; truncating a 0444 file by path or `O_TRUNC` | `EACCES` on both mounts |
 | A writer behind four staggered readers, in three placements on the mounts | Served in 0.7 s, about one hold time |
 | Locks on a file that is merely named `*-shm` | Granted |
-| Open, `stat` and `chmod` of a name that is replaced without a pause | No error in 817 rounds of four calls |
+| Open, `stat` and `chmod` of a name that is replaced without a pause | No error in 817 rounds of four calls, nor in 18,457 opens |
 | A killed Python program's successor, also after a restart | Has the lock within 0.01 s |
 | Cycles of two and three processes over as many files, on one mount and two, after 300 locks or across a restart | Exactly one `EDEADLK` in each of nine cases |
+| A cycle of a Python program and a program on a mount, in both orders | The later waiter gets the error. |
 | 41 groups, with a restart under the lock | Access by the last group |
 | `fallocate`, `SEEK_HOLE` and `SEEK_DATA` across mounts and a restart | Correct |
 | `utimes`, `chmod`, truncation and `unlink` beside unstable writes, then a restart | Nothing is undone. |
