@@ -116,3 +116,5 @@ Earlier that day, the old code had done up to 137,000 opens and 40,000 updates o
 A loop polls without sleeping while a stalled thread holds one of its readable connections, or the write
 token of a half-closed one: 500 ms of CPU time in 500 ms, with the holder blocked on purpose. It still serves
 its other connections, and the polling ends with the stall.
+
+[transport-scheduling.md](transport-scheduling.md) remeasures these heuristics with range delegations.

@@ -47,3 +47,5 @@ review by another model showed a bulk client falling to under 800 replies a seco
 The count now expires after 250 ms; the table is from before that. Two findings remain. A probe can spend
 0.4 s of its 0.7 s in the bulk queue, so packet loss on top causes a reconnect. One slow holder with eight
 recalls in a row also counts as congestion.
+
+[transport-scheduling.md](transport-scheduling.md) remeasures these heuristics with range delegations.

@@ -106,3 +106,5 @@ remote clients, not a gain, and both are reported.
 ## Sequel
 
 The fixed CPU shares made each loop depend on one core: see [loop-takeover.md](loop-takeover.md).
+
+[transport-scheduling.md](transport-scheduling.md) remeasures these heuristics with range delegations.

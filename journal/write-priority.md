@@ -83,3 +83,5 @@ benchmark lost 1 to 5% (140, 151 and 152 against 144, 160 and 154 thousand pairs
 At commit `df6298b`, with 12 server cores, the p99 handoff wait was 30 ms for library clients and
 606 ms through the mount, and the bystanders' p99 was 120 ms against 6 ms when quiet (one run). The
 targets are 10 ms and twice the quiet figure. [storm-latency.md](storm-latency.md) continues from there.
+
+[transport-scheduling.md](transport-scheduling.md) remeasures these heuristics with range delegations.
