@@ -134,9 +134,10 @@ void MountSupervisor::start_mount_process(int lock_file) {
   std::error_code error;
   const fs::path log_file = options_.data_directory / kLogFileName;
   log_offset_ = fs::exists(log_file, error) ? fs::file_size(log_file, error) : 0;
-  const auto pid =
-      spawn_process("/proc/self/exe", {"rangefs", "mount", options_.server_address, mountpoint},
-                    log_file, lock_file);
+  const auto pid = spawn_process(
+      "/proc/self/exe",
+      {"rangefs", "mount", options_.server_address, mountpoint, "--options=all_groups"}, log_file,
+      lock_file);
   if (!pid) {
     spdlog::error("{}", pid.error().message);
     return;

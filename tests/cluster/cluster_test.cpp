@@ -158,7 +158,9 @@ TEST_F(ClusterTest, AVolumeIsFoundWithoutTheRootGroupAndASecondOneConnectsAll) {
     }
     return count;
   };
+  add_volume("/payroll", "west");
   const auto clerk = connect_to_root();
+  const client::Handle root_handle = clerk->resolve_path("/").value().handle;
   const auto get_root_compounds = [&] {
     uint64_t count = 0;
     for (const LocalMember& member : root_.members) {
@@ -173,6 +175,7 @@ TEST_F(ClusterTest, AVolumeIsFoundWithoutTheRootGroupAndASecondOneConnectsAll) {
   const uint64_t root_compound_count = get_root_compounds();
   ASSERT_GT(root_compound_count, 0);
   EXPECT_TRUE(clerk->resolve_path("/clients/west"));
+  EXPECT_TRUE(clerk->lookup(root_handle, "payroll"));
   EXPECT_EQ(get_root_compounds(), root_compound_count);
   EXPECT_EQ(count_clients(groups[2]), 0);
 

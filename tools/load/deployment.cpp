@@ -51,6 +51,8 @@ void check_process(Child& child, const std::filesystem::path& log_path) {
 Deployment::Deployment(const RunOptions& options, const Workload& workload)
     : options_(options),
       lease_seconds_(workload.server.lease_seconds),
+      connects_to_all_groups_(workload.close.connects_to_all_groups &&
+                              workload.files.volumes.size() > 1),
       addresses_(options.server_addresses) {
   const uint32_t memory_limit_mib = workload.server.memory_limit_mib;
   if (!addresses_.empty() && (!workload.server.kill_times.empty() || memory_limit_mib > 0)) {
@@ -90,13 +92,15 @@ void Deployment::start(bool needs_server, bool needs_mount) {
   if (starts_mount) {
     start_mount(server_ ? unix_address_ : fmt::format("{}", fmt::join(addresses_, ",")),
                 get_mount_directory(),
-                options_.mount_cpus.empty() ? options_.server_cpus : options_.mount_cpus);
+                options_.mount_cpus.empty() ? options_.server_cpus : options_.mount_cpus,
+                connects_to_all_groups_);
   }
 }
 
 std::string Deployment::start_private_mount() {
   std::string directory = options_.output_directory / fmt::format("mount-{}", mounts_.size());
-  start_mount(fmt::format("{}", fmt::join(addresses_, ",")), directory, options_.client_cpus);
+  start_mount(fmt::format("{}", fmt::join(addresses_, ",")), directory, options_.client_cpus,
+              false);
   return directory;
 }
 
@@ -124,9 +128,10 @@ void Deployment::start_server() {
 }
 
 void Deployment::start_mount(const std::string& address, const std::string& directory,
-                             const std::vector<int>& cpus) {
+                             const std::vector<int>& cpus, bool connects_to_all_groups) {
   std::filesystem::create_directory(directory);
   std::vector<std::string> arguments = {options_.server_program, "mount", address, directory};
+  if (connects_to_all_groups) arguments.emplace_back("--options=all_groups");
   arguments.insert(arguments.end(), options_.mount_arguments.begin(),
                    options_.mount_arguments.end());
   mounts_.try_emplace(directory, cpus, arguments, directory + ".log");

@@ -39,11 +39,12 @@ class Deployment {
 
  private:
   void start_mount(const std::string& address, const std::string& directory,
-                   const std::vector<int>& cpus);
+                   const std::vector<int>& cpus, bool connects_to_all_groups);
   [[nodiscard]] std::filesystem::path get_data_directory() const;
 
   const RunOptions& options_;
   uint32_t lease_seconds_;
+  bool connects_to_all_groups_;
   std::vector<std::string> addresses_;
   std::string unix_address_;
   UniqueFd port_reservation_;

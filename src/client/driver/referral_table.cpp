@@ -29,11 +29,12 @@ void ReferralTable::use_listed_referral(const Path& path) {
 }
 
 bool ReferralTable::apply_first_referral(Location& location) {
-  std::tuple key{location.base.group_index, location.base.bytes, Path{}};
+  const Handle base = normalize_base(location.base);
+  std::tuple key{base.group_index, base.bytes, Path{}};
   Path& prefix = std::get<2>(key);
   for (const std::string& component : location.components) {
     prefix.push_back(component);
-    if (location.base == Handle{}) use_listed_referral(prefix);
+    if (base == Handle{}) use_listed_referral(prefix);
     const auto entry = referrals_.find(key);
     if (entry == referrals_.end()) continue;
     Location target = entry->second;
@@ -55,7 +56,8 @@ void ReferralTable::apply_known_referrals(Location& location) {
 Result<void> ReferralTable::add_referral(const Location& location, const Referral& referral) {
   return groups_.find_or_add_group(referral.servers).map([&](uint32_t group_index) {
     const auto prefix = std::span{location.components}.first(referral.component_count);
-    referrals_[{location.base.group_index, location.base.bytes, {prefix.begin(), prefix.end()}}] =
+    const Handle base = normalize_base(location.base);
+    referrals_[{base.group_index, base.bytes, {prefix.begin(), prefix.end()}}] =
         Location{{.group_index = group_index}, referral.root_path};
     set_idle_timeouts();
   });
@@ -88,9 +90,13 @@ void ReferralTable::fetch_referrals(TimePoint now) {
     if (!can_list || std::exchange(is_fetching_, true)) return;
     submit_request<Referrals>(
         core, core.session.encode_credentials({}), Effect::kReadOnly,
-        [](nfs::CompoundBuilder& builder) { builder.add_operations(nfs::ListReferralsArgs{}); },
-        [](Reply& reply) -> Result<Referrals> {
+        [](nfs::CompoundBuilder& builder) {
+          builder.add_operations(nfs::PutRootFhArgs{}, nfs::GetFhArgs{}, nfs::ListReferralsArgs{});
+        },
+        [this](Reply& reply) -> Result<Referrals> {
           Referrals referrals;
+          reply.skip_results(1);
+          reply.take_result(root_handle_.bytes);
           reply.take_result(referrals);
           return referrals;
         },

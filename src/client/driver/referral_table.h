@@ -48,6 +48,10 @@ class ReferralTable {
  private:
   using Path = std::vector<std::string>;
 
+  /// A mount names the first group's root by its filehandle, and a path by the empty one.
+  [[nodiscard]] Handle normalize_base(const Handle& base) const {
+    return base == root_handle_ ? Handle{} : base;
+  }
   void use_listed_referral(const Path& path);
   bool apply_first_referral(Location& location);
   void set_idle_timeouts();
@@ -56,6 +60,7 @@ class ReferralTable {
   /// Those in use, by the group, base filehandle and path of the referring directory.
   std::map<std::tuple<uint32_t, std::string, Path>, Location> referrals_;
   std::map<Path, Referral> listed_referrals_;  ///< By path from the first group's root.
+  Handle root_handle_;                         ///< Empty until the referrals are listed.
   std::optional<uint32_t> last_open_group_index_;
   bool keeps_groups_connected_ = false;
   bool is_fetching_ = false;
