@@ -184,6 +184,32 @@ TEST_F(DamageTest, AReplicaRepairsTheBlocksBelowDamagedIndexNodes) {
   EXPECT_THAT(unwrap(get_store().check_allocation()), IsEmpty());
 }
 
+TEST_F(DamageTest, OverwritingAFileEndsTheDamageOfItsIndexPastItsEnd) {
+  // The writes of the second pass stay outside the tree.
+  for (const uint64_t record_count : {kRecordCount, uint64_t{3}}) {
+    SCOPED_TRACE(fmt::format("record_count={}", record_count));
+    get_store().update_metadata(file_id_, {.size = record_count * kBlockSize}).value();
+    get_store().run_pending_tasks();
+    damage_index_nodes();
+    scrub_data();
+    for (uint64_t index = 0; index < record_count; ++index) write_record(index, "second");
+    scrub_data();
+    EXPECT_THAT(get_store().list_damage(), IsEmpty());
+    get_store().update_metadata(file_id_, {.size = 2 * record_count * kBlockSize}).value();
+    EXPECT_EQ(read_record(record_count - 1), make_record(record_count - 1, "second"));
+    EXPECT_EQ(read_record(record_count), std::string(kBlockSize, '\0'));
+  }
+}
+
+TEST_F(DamageTest, AScrubDuringATransientReadErrorLosesNothing) {
+  get_disk().inject_failure(DiskOperation::kReadData, IoErrorKind::kIo);
+  scrub_data();
+  get_disk().clear_failures();
+  scrub_data();
+  EXPECT_THAT(get_store().list_damage(), IsEmpty());
+  EXPECT_TRUE(read_all(get_store(), file_id_) == read_all(*standby_.store, file_id_));
+}
+
 TEST_F(DamageTest, DamageThatOnlyASnapshotHasIsNamedAndRepaired) {
   get_store().create_named_snapshot("close").value();
   write_record(9, "second");

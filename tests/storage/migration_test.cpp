@@ -245,6 +245,22 @@ TEST_F(MigrationTest, AnUnreadableIndexNodeDoesNotTurnUnmigratedDataIntoZeros) {
   expect_migrated(*store);
 }
 
+TEST_F(MigrationTest, AnIndexNodeThatStaysUnreadableGivesErrorsInsteadOfZeros) {
+  const auto disk = make_memory_disk();
+  const auto store = unwrap(LogStore::open(disk, options_));
+  while (store->run_task(StoreTask::kApply)) {
+  }
+  disk->inject_failure(DiskOperation::kReadData, IoErrorKind::kIo);
+  while (fs::exists(path_ / "data")) store->run_pending_tasks();
+  disk->clear_failures();
+  const Tree tree = read_store_tree(*store);
+  // The ledger takes several steps, of which the later ones need the index that the first wrote.
+  EXPECT_EQ(tree.at("ledger"), "damaged");
+  for (const auto& [path, description] : tree) {
+    EXPECT_THAT(description, testing::AnyOf(expected_.at(path), "damaged")) << path;
+  }
+}
+
 TEST_F(MigrationTest, ListsATruncationThatADataFileAlreadyHadAsAChange) {
   const auto disk = make_memory_disk();
   std::map<FileId, uint64_t> old_changes;

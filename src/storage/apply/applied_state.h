@@ -62,6 +62,7 @@ class AppliedState {
   /// Writes the new blocks, after which readers see them. After a failure it can be called again.
   IoResult<> publish_changes();
 
+  [[nodiscard]] std::optional<uint64_t> find_file_size(FileId file_id) const;
   /// Of the named snapshots, ascending.
   [[nodiscard]] std::vector<LogPosition> list_snapshot_positions() const;
   /// Erases a few versions that nothing is pinned at any more. Returns whether there is more to do.
@@ -109,7 +110,6 @@ class AppliedState {
   Counters counters;
 
  private:
-  [[nodiscard]] std::optional<uint64_t> find_file_size(FileId file_id) const;
   void erase_rows(const MetadataKey& key, LogPosition position);
   void update_counters();
 

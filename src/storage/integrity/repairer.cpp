@@ -77,6 +77,41 @@ void Repairer::repair_from_replica(FileId file_id, LogPosition position, BlockRa
   }
 }
 
+void Repairer::repair_past_end(FileId file_id, uint64_t end_index) {
+  const std::lock_guard lock{state_.mutex};
+  const auto* entry =
+      state_.files.get_maps().find_version(make_file_key(file_id), kCurrentPosition);
+  const uint64_t first = count_blocks(state_.find_file_size(file_id).value_or(Store::kMaxFileSize));
+  if (entry == nullptr || first >= end_index) return;
+  // An unreadable node may recover, so it stays while the file needs it. Recent entries cannot
+  // override all of these blocks.
+  const BlockRange last_blocks{first - std::min(first, BlockMap::kMaxRecentCount + 1), first};
+  TreeWalker walker{state_.writer, *entry->second.value};
+  BlockPointer needed_node;
+  walker.visit_runs(last_blocks, std::nullopt, [&](const BlockRun& run) {
+    if (run.kind == BlockRun::Kind::kUnreadable) needed_node = run.pointer;
+    return true;
+  });
+  std::vector<BlockRun> runs;
+  walker.visit_runs({first, end_index}, std::nullopt, [&](const BlockRun& run) {
+    const bool is_unreadable = run.kind == BlockRun::Kind::kUnreadable;
+    if (is_unreadable && run.pointer == needed_node) {
+      runs.clear();
+    } else if (is_unreadable || run.kind == BlockRun::Kind::kLost) {
+      runs.push_back(run);
+    }
+    return true;
+  });
+  if (runs.empty()) return;
+  LogPosition change = 1;
+  for (const BlockRun& run : runs) change = std::max(change, run.pointer.change);
+  state_.files.rewrite_version(entry->first, [&](BlockMap&, TreeEditor& editor) {
+    editor.fill_range(cover_runs(runs), {.change = change}, TreeEditor::FillScope::kNonHoles);
+  });
+  // After a failure, the next checkpoint or mutation writes the new nodes, or reports the error.
+  static_cast<void>(state_.publish_changes());
+}
+
 void Repairer::repair_runs(FileId file_id, LogPosition position, std::span<const BlockRun> runs,
                            ReadMode failed_mode) {
   BlockRange range;
@@ -91,6 +126,7 @@ void Repairer::repair_runs(FileId file_id, LogPosition position, std::span<const
     change = std::max(change, run.pointer.change);
   }
   repair_from_replica(file_id, position, range, change);
+  if (position == kCurrentPosition) repair_past_end(file_id, range.end);
 }
 
 Repairer::Check Repairer::check_blocks(FileId file_id, LogPosition position, BlockRange range,

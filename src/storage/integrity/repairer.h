@@ -47,6 +47,8 @@ class Repairer {
   /// `change` is the latest one of the blocks of `range`.
   void repair_from_replica(FileId file_id, LogPosition position, BlockRange range,
                            LogPosition change);
+  /// Replaces damage past the end of the current version with the hole that belongs there.
+  void repair_past_end(FileId file_id, uint64_t end_index);
   void repair_runs(FileId file_id, LogPosition position, std::span<const BlockRun> runs,
                    ReadMode failed_mode);
 
