@@ -189,11 +189,14 @@ volumes while another group was down for 4 to 8 s.
   stops writing everywhere, since those locks may guard the writes: 2.6 s of a 7.1 s outage with a 5 s
   lease. The checker accepts that part only.
 
-A later cluster run, of 827,526 locks, had one overlap of 2 ms, which is not fixed. A client resumed after
+A later cluster run, of 827,526 locks, had one overlap of 2 ms. A client resumed after
 a lease, got a lock in a healthy group, and then learned that it had lost a lock in another. Fencing
 closed all its files, and so released the new lock while the program still counted on it. Its write
 failed and no data was wrong. The simulator misses this because its applications learn of a loss at
 once. Either the reported deadline must be the earliest over all groups, or the close must wait for it.
+Waiting would keep valid locks from others for most of a lease, so `get_lease_deadline` now returns the earliest.
+A lock that is granted past that deadline is useless, so new locks now wait as writes do. The first version kept one
+value for the client, which a renewal raised only after the grants that it released: 113 of 8,000 schedules failed.
 
 The same run had three `EIO` errors that the checker wrongly rejected: a holder whose replies are dropped
 is still heard, so its waiters get the documented error after one lease.

@@ -124,7 +124,8 @@ class File {
   [[nodiscard]] bool is_lost() const;
   /// The CLOCK_BOOTTIME value until which this file's locks are certain to be held, unless an
   /// administrator revokes them. It advances with each renewal and stops when the file is lost.
-  /// With locks in several replica groups, the earliest value counts for all of them.
+  /// With locks in several replica groups it is the earliest of their deadlines, because a loss in
+  /// one group ends the locks in all.
   [[nodiscard]] std::chrono::nanoseconds get_lease_deadline() const;
 
  private:

@@ -251,6 +251,21 @@ TEST_F(ClusterTest, LocksAndReferralsSurviveAChangeOfEachPrimary) {
   EXPECT_FALSE(file.is_lost());
 }
 
+TEST_F(ClusterTest, LeaseDeadlineIsTheEarliestOfTheGroupsWithLocks) {
+  start_group("east");
+  add_volume("/east", "east");
+  const auto desktop = connect_to_root();
+  const client::File idle_file = desktop->open("/east/ledger", kCreate).value();
+  ASSERT_TRUE(idle_file.lock(kTryLock));
+  const client::File busy_file = desktop->open("/ledger", kCreate).value();
+  ASSERT_TRUE(busy_file.lock(kTryLock));
+  for (int index = 0; index < 10; ++index) {
+    ASSERT_TRUE(busy_file.write(0, std::as_bytes(std::span{"text"})));  // Renews only its lease.
+    const auto busy_deadline = busy_file.get_lease_deadline();
+    EXPECT_LE(busy_deadline, idle_file.get_lease_deadline());
+  }
+}
+
 TEST_F(ClusterTest, HostMountOfAnotherGroupShowsTheWholeNamespace) {
   if (!UniqueFd{open("/dev/fuse", O_RDWR | O_CLOEXEC)}) GTEST_SKIP() << "FUSE is unavailable";
   start_group("east");

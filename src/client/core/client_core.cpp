@@ -90,7 +90,8 @@ bool ClientCore::try_local_lock(OpenInstance& file, const LockRequest& request, 
   const HeldLock lock{file.resolve_owner(request.owner), *range,
                       request.type == LockType::kShared ? LockKind::kShared : LockKind::kExclusive};
   return state.locks.try_fast_path([&](LocalLocks::Contents& contents) {
-    if (now >= state.lease.get_deadline() || file.is_closed.load(std::memory_order_relaxed) ||
+    if (now >= std::min(state.lease.get_deadline(), state.foreign_deadline.load()) ||
+        file.is_closed.load(std::memory_order_relaxed) ||
         !contents.delegated.may_grant(lock.range, lock.kind) ||
         contents.table.get_lock_count() >= contents.lock_quota ||
         !contents.table.acquire_lock(lock)) {
@@ -251,7 +252,8 @@ bool ClientCore::is_lost(const OpenInstance& file) { return file.file->is_lost; 
 
 TimePoint ClientCore::get_lease_deadline(const OpenInstance& file) {
   // In this order: a file is retired before the lease that no longer covers it is renewed.
-  const TimePoint deadline = file.file->lease.get_deadline();
+  const TimePoint deadline =
+      std::min(file.file->lease.get_deadline(), file.file->foreign_deadline.load());
   return std::min(deadline, file.file->final_deadline.load());
 }
 

@@ -194,7 +194,9 @@ class OpenRequest final : public Request {
 
   void encode_first_lock(nfs::CompoundBuilder& builder) {
     first_lock_.reset();
-    if (!options_.first_lock || options_.truncate || pin_.get() != nullptr) return;
+    if (!options_.first_lock || options_.truncate || pin_.get() != nullptr ||
+        !core_.are_other_leases_valid())
+      return;
     first_lock_ = *convert_lock_request(*open_, *options_.first_lock);
     if (const uint32_t process_id = options_.first_lock->owner.process_id; process_id != 0) {
       file_->locks.take_contents().process_ids[first_lock_->owner] = process_id;

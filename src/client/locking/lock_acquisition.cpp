@@ -37,7 +37,8 @@ class AcquireOperation final : public LockOperation {
 
   void run_locally() override {
     if (!callback_) return set_state(State::kDone);
-    if (!core_.session.is_lease_valid() || yields_to_earlier_waiter()) return;
+    if (!core_.session.is_lease_valid() || waits_for_other_leases() || yields_to_earlier_waiter())
+      return;
     if (get_table().acquire_lock(lock_)) {
       file_.locks.count_local_grant();
       finish(Grantor::kLocal);
@@ -53,6 +54,7 @@ class AcquireOperation final : public LockOperation {
       set_state(State::kDone);
       return false;
     }
+    if (callback_ && waits_for_other_leases()) return false;
     // A server grants no delegation while a request is parked, so owners that contend only with
     // each other would never get one. Until it has been asked for, they wait for each other here.
     if (is_blocking_ && callback_ && !is_queued_at_server_ &&
@@ -144,6 +146,17 @@ class AcquireOperation final : public LockOperation {
     if (awaits_withdrawal_) return;
     if (std::exchange(needs_restore_, false)) return submit_phase(Phase::kRestore);
     wait_for_next_poll();
+  }
+
+  /// Returns true, and tries again soon, while the lease of another group is uncertain.
+  bool waits_for_other_leases() {
+    if (core_.are_other_leases_valid()) return false;
+    if (core_.now >= lease_check_time_) {
+      lease_check_time_ = core_.now + kMinNotifiedPollInterval;
+      core_.timers.add_timer(lease_check_time_,
+                             [&core = core_, file = open_->file] { core.schedule_advance(*file); });
+    }
+    return true;
   }
 
   /// Keeps a stream of shared locks from starving an exclusive one.
@@ -358,6 +371,7 @@ class AcquireOperation final : public LockOperation {
   bool is_blocking_ = false;
   bool is_unbounded_ = false;
   std::optional<TimePoint> yield_deadline_;
+  TimePoint lease_check_time_;
   bool has_requested_ranges_ = false;
   bool has_waited_locally_ = false;
   bool is_in_flight_ = false;

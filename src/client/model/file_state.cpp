@@ -3,9 +3,42 @@
 #include "client/session/errors.h"
 
 namespace rangefs::client {
+namespace {
+
+/// Whether the lease of `core` may protect a lock at `now`. Until its deadline the core can grant
+/// one at any moment, so its files are not examined.
+bool may_have_locks(const CoreState& core, TimePoint now) {
+  return !core.files.empty() && (now < core.session.get_lease().get_deadline() ||
+                                 std::ranges::any_of(core.files, [](const auto& entry) {
+                                   return entry.second->locks.has_locks();
+                                 }));
+}
+
+void publish_deadlines(const SharedState& shared) {
+  CoreState* earliest = std::ranges::min(shared.cores, {}, &CoreState::fencing_deadline);
+  TimePoint second_deadline = TimePoint::max();
+  for (CoreState* core : shared.cores) {
+    if (core == earliest) continue;
+    second_deadline = std::min(second_deadline, core->fencing_deadline);
+    core->foreign_deadline.store(earliest->fencing_deadline, std::memory_order_release);
+  }
+  earliest->foreign_deadline.store(second_deadline, std::memory_order_release);
+}
+
+void update_fencing_deadline(CoreState& core) {
+  const TimePoint lease_deadline = core.session.get_lease().get_deadline();
+  const bool was_released_late = !core.files.empty() && core.last_release_time >= lease_deadline;
+  const TimePoint deadline =
+      was_released_late || may_have_locks(core, core.now) ? lease_deadline : TimePoint::max();
+  if (std::exchange(core.fencing_deadline, deadline) != deadline) publish_deadlines(*core.shared);
+}
+
+}  // namespace
 
 FileState::FileState(CoreState& core)
-    : cache(core.shared->block_pool), lease(core.session.get_lease()) {}
+    : cache(core.shared->block_pool),
+      lease(core.session.get_lease()),
+      foreign_deadline(core.foreign_deadline) {}
 
 void Interruption::arm(CoreState& core, RequestId id, Timeout timeout,
                        const std::function<void(Error)>& interrupt) {
@@ -27,6 +60,7 @@ CoreState::CoreState(CoreOptions core_options, CoreEffects& core_effects)
       shared(options.shared_state ? options.shared_state : std::make_shared<SharedState>()),
       session(*this, *this) {
   shared->cores.push_back(this);
+  publish_deadlines(*shared);
 }
 
 CoreState::~CoreState() {
@@ -48,6 +82,7 @@ void CoreState::execute(TimePoint time, absl::FunctionRef<void(CoreState&)> acti
   now = time;
   action(*this);
   run_pending_work();
+  update_fencing_deadline(*this);
   is_executing = false;
 }
 
@@ -71,13 +106,8 @@ void CoreState::run_pending_work() {
 TimePoint CoreState::get_write_deadline() {
   TimePoint earliest = TimePoint::max();
   for (const CoreState* other : shared->cores) {
-    if (other == this || other->files.empty()) continue;
-    const TimePoint deadline = other->session.get_lease().get_deadline();
-    // Until its deadline the other core can grant a lock at any moment, so it is not examined.
-    if (now < deadline || std::ranges::any_of(other->files, [](const auto& entry) {
-          return entry.second->locks.has_locks();
-        })) {
-      earliest = std::min(earliest, deadline);
+    if (other != this && may_have_locks(*other, now)) {
+      earliest = std::min(earliest, other->session.get_lease().get_deadline());
     }
   }
   return earliest;

@@ -140,6 +140,7 @@ struct FileState : std::enable_shared_from_this<FileState> {
 
   /// Any thread may read these.
   const Lease& lease;
+  const std::atomic<TimePoint>& foreign_deadline;
   std::atomic<bool> is_delegated{false};
   std::atomic<bool> is_lost{false};
   std::atomic<uint64_t> delegation_serial{0};
@@ -206,6 +207,8 @@ struct CoreState : CoreContext, SessionListener {
   /// Returns the live state for `handle`, or null.
   [[nodiscard]] FileState* find_file(std::string_view handle) const;
   [[nodiscard]] std::vector<FileReference> list_files() const;
+  /// False while the client's locks in another group may be lost, which would end a new lock too.
+  [[nodiscard]] bool are_other_leases_valid() const { return now < foreign_deadline.load(); }
   /// True while no other client can have changed `file`, so that its cache is exact.
   [[nodiscard]] bool may_cache(const FileState& file) const {
     return file.is_delegated && session.is_lease_valid();
@@ -243,6 +246,11 @@ struct CoreState : CoreContext, SessionListener {
   /// Of the latest unlock or close that dropped a lock, apart from those of the fast path, which
   /// all precede the lease deadline. A lock that was held past the deadline may have been lost.
   TimePoint last_release_time = TimePoint::min();
+  /// From then on this core may find that it has lost a lock, which ends the other cores' locks
+  /// too.
+  TimePoint fencing_deadline = TimePoint::max();
+  /// The earliest `fencing_deadline` of the other cores. Any thread may read it.
+  std::atomic<TimePoint> foreign_deadline{TimePoint::max()};
   bool is_watching_lock_waits = false;
   /// Calls that only a timer completes. An abort fails them.
   std::vector<std::shared_ptr<Callback<void>>> polled_calls;
