@@ -200,3 +200,5 @@ value for the client, which a renewal raised only after the grants that it relea
 
 The same run had three `EIO` errors that the checker wrongly rejected: a holder whose replies are dropped
 is still heard, so its waiters get the documented error after one lease.
+
+At bddc7e9, one run of each topology with all faults passed (`--seed 3`).

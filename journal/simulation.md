@@ -112,3 +112,6 @@ range recalls and 267,797 cached reads of files that another client had open.
 False alarms: a late rename of a killed administrator made its successor create a second file; a
 read was judged by what had been acknowledged at its end instead of its start; and a combined
 lock-and-read can return a local grant after the deadline, because its read waited.
+
+At 0834689, 850,000 schedules with one server and 150,000 with a group had 38.0 million faults, 6.1 million
+range recalls and 303 million checked reads. One failed: defect 12.
