@@ -8,6 +8,7 @@
 #include "mount/handle_table.h"
 #include "mount/inode_table.h"
 #include "mount/interrupt_monitor.h"
+#include "mount/open_handle.h"
 #include "mount/page_invalidator.h"
 #include "mount/process_fence.h"
 #include "mount/unlocked_file_registry.h"
@@ -15,24 +16,6 @@
 #include "rangefs/client.h"
 
 namespace rangefs::mount {
-
-/// One open file description.
-struct OpenHandle {
-  client::File file;
-  client::Access access{};
-  pid_t process_id = 0;  ///< Of the opener.
-  std::atomic<size_t> pending_lock_count = 0;
-  /// The file's delegation serial from before the kernel's copies were last brought up to date.
-  std::atomic<uint64_t> validated_serial = UINT64_MAX;
-
-  // Request loop only.
-  uint64_t flock_owner_id = 0;  ///< 0 until the first flock.
-  bool has_shared_flock = false;
-
-  std::mutex flock_mutex;
-  /// A second open, if flock needed more access than `file` has. Guarded by `flock_mutex`.
-  std::optional<client::File> flock_file;
-};
 
 /// One open directory. The kernel serializes its requests.
 struct DirectoryStream {

@@ -1,6 +1,7 @@
 #include "mount/unlocked_file_registry.h"
 
-#include "mount/file_system.h"
+#include "mount/inode_table.h"
+#include "mount/open_handle.h"
 
 namespace rangefs::mount {
 namespace {

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <mutex>
+#include <optional>
+
+#include "rangefs/client.h"
+
+namespace rangefs::mount {
+
+/// One open file description.
+struct OpenHandle {
+  client::File file;
+  client::Access access{};
+  pid_t process_id = 0;  ///< Of the opener.
+  std::atomic<size_t> pending_lock_count = 0;
+  /// The file's delegation serial from before the kernel's copies were last brought up to date.
+  std::atomic<uint64_t> validated_serial = UINT64_MAX;
+
+  // Request loop only.
+  uint64_t flock_owner_id = 0;  ///< 0 until the first flock.
+  bool has_shared_flock = false;
+
+  std::mutex flock_mutex;
+  /// A second open, if flock needed more access than `file` has. Guarded by `flock_mutex`.
+  std::optional<client::File> flock_file;
+};
+
+}  // namespace rangefs::mount
