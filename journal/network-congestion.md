@@ -49,3 +49,8 @@ The count now expires after 250 ms; the table is from before that. Two findings 
 recalls in a row also counts as congestion.
 
 [transport-scheduling.md](transport-scheduling.md) remeasures these heuristics with range delegations.
+
+## Later
+
+Pacing has been removed. [close-across-machines.md](close-across-machines.md) traces the stall to the
+tunnels, and has the full rate between machines.

@@ -1,0 +1,133 @@
+# The close at the real rate, on separate machines
+
+## Problem
+
+No close had run between machines at 200 operations a second for each desktop. The full one took 12 s,
+and [network-congestion.md](network-congestion.md) left a stall untraced. Range delegations and the cache
+should now have made the rate fit.
+
+## Set-up
+
+Virtual machines joined by user-space tunnels, with an MTU of 60,000. Eight primaries with 8 cores, eight
+standby machines with 4 cores (two groups each), ten client machines with 8 cores, and three for etcd.
+Batch jobs use a mount on their client machine. Each file has 256 KiB of records, because populating runs at
+about 45 MB/s for each group; the working set is still 512 records. Each client machine ran one part of
+`rangefs-load`, and all histories were checked together. Every run with figures passed.
+
+## Roofline
+
+| Echo test | Result |
+|---|---|
+| Idle round trip, ten pairs | p50 1.6 to 3.6 ms |
+| 80 connections to one server | 16,000 round trips/s at a p50 of 4.5 ms |
+| 640 connections: one 8-core server; one 4-core server | 36,000/s at 13 ms; 80,000/s at 6 ms |
+| 4,000 connections to another 8-core server | 86,000/s |
+| 640 connections, 4,200 bytes | 32,000/s, or 135 MB/s each way |
+| One client machine | 19,000 to 49,000/s |
+| One link, 60,000 bytes | 94 to 119 MB/s |
+
+The storm's second has 35,000 writes, 160 MB to each standby, and 250,000 packets into the primaries.
+That needs two groups for the links and three to seven for the packets, with no headroom. A handoff in the
+library is two round trips and one replicated sync, which is a third round trip: about 8 ms. A durable
+write alone took 5.5 ms, so the target is about 18 ms for handoffs and 16 ms for desktops.
+
+## Results
+
+Waits in ms. "Paced" is the transport that delayed its replies to recalled desktops. "Shared" is the one
+without pacing in which all loops share a queue (add1a8a).
+
+| Groups | Transport | Handoff p50 | p99 | Library p99 | Mount p99 | Desktops' p99 | Note |
+|---|---|---|---|---|---|---|---|
+| 8 | Paced | 16.6 | 169 | 44 | 258 | 38 | |
+| 4 | Paced | 87 | 953 | 497 | 1,149 | 805 | |
+| 8 | Shared | 10.5 | 58 | 23 | 90 | 21 | |
+| 8 | Shared | 11.6 | 69 | 30 | 103 | 23 | |
+| 8 | Shared | 14.1 | 107 | 81 | 180 | 38 | A primary lost 0.9 cores to the hypervisor |
+| 4 | Shared | 20.7 | 123 | 52 | 176 | 44 | |
+| 8 | Shared | 21.3 | 414 | 282 | 767 | 2,080 | 5% writes; a primary lost 0.9 cores |
+| 1 | Paced | 2,890 | 7,520 | 6,310 | 8,170 | 11,800 | 64 KiB in each file |
+| 1 | Shared | 2,010 | 6,040 | 4,810 | 6,580 | 8,320 | The same |
+
+The transports did not alternate, so the gain from removing pacing is indicative only. The target is
+missed. The library is near it; the mount's 13% of the handoffs set the p99, because the kernel looks up each
+path component and sends the open and the lock separately, and each is a round trip of 2 to 4 ms here.
+
+The tail follows the slowest primary. We first took the bad runs for effects of the faults injected in them.
+But their waits rose at 3.0 s, before the fault at 3.5 s, and in each the hypervisor had taken 0.9 to 2
+cores from one primary, against under 0.6 in the good ones.
+
+## Beyond capacity
+
+One group is overloaded before the close starts: it completes 8,800 of 12,600 writes a second. We suspected
+the replication code, because the link carries 110 MB/s of echo and the log got 40 to 50. The sockets
+showed otherwise: the primary's send queue held 2.9 MB, the standby's receive queue was empty, and the
+tunnel's own connection was limited by its receive window for 40% of the time.
+
+| Phase | Durable writes/s | Desktop operations/s, of 585,000 | Write p50 |
+|---|---|---|---|
+| Quiet | 8,839 | 478,000 | 260 ms |
+| Storm | 8,403 | 245,000 | 403 ms |
+| Rest of the close | 9,203 | 256,000 | 436 ms |
+| After | 11,241 | 518,000 | 260 ms |
+
+Throughput stays at 75% or more of its peak. Desktops, clerks and batch jobs all wait 5 to 8 s at the p99.
+Bystanders wait 16 s: each of their operations needs several commits in turn, so they fall behind fastest. In
+the paced run one standby lagged by over 0.4 s and left the in-sync set for 24 s. That also happened in
+several groups while files were populated.
+
+## The untraced stall
+
+The echo test reproduces it without rangefs. With 4,000 connections to one server, two client machines got
+740 and 820 round trips a second at medians of 0.8 and 0.6 s, while the other eight got 5,800 to 24,600 at 9
+to 25 ms. The server counted 4,600 retransmissions and 960 timeouts in those 3 s. So under overload the
+tunnels starve some machines, which is the "125 a second and then 1,314 at once" of the earlier run.
+
+The close adds real loss. The tunnel device queues 2,000 packets. When 3,500 connections each have a reply
+pending, it drops: 1,400 to 4,100 packets a second while 3,000 desktops warmed their caches on one group, with
+up to 1,100 retransmission timeouts a second, and 3,100 to 5,700 in the storm. A lost reply is the only packet in
+flight on its connection, so it waits for a tail loss probe or a timeout of 200 ms.
+
+The earlier close offered ten times the network's rate throughout. Now the drops end after the storm's first
+two seconds, and all ten client machines completed handoffs at the same rate (350 to 359 in the first second).
+With four or eight groups no packet was dropped.
+
+## Faults in the storm
+
+Four generators ran at once on disjoint volumes, so that each fault has its own figures and a control.
+The fault came 0.5 s into the storm, except the partition, which came 0.2 s before it. "Back" is the end of the
+last 100 ms in which the desktops' p99 was above 60 ms, their level in an undisturbed close on these machines.
+
+| Fault | No lock for | Back after | Reclaimed locks | Transport |
+|---|---|---|---|---|
+| Primary killed | 1.07 s | 2.5 s | 19,033 | Paced |
+| Primary paused | 1.19 s | 2.8 s | 19,043 | Paced |
+| Primary killed, etcd's leader paused | 1.11 s | 2.3 s | not separable | Paced |
+| Primary and etcd's leader paused | 1.20 s | 3.2 s | 19,032 | Paced |
+| Primary's machine cut off | 1.17 s | 2.7 s | 19,125 | Shared |
+| Standby paused; with etcd's leader | Writes' p99 369 ms in both | 0.5 s; 0.7 s | 0 | Paced |
+| Standby's machine cut off (two groups) | No write for 0.32 s | 1.3 s | 0 | Shared |
+
+- There is no stampede. The volume that lost its primary's machine sent 288,455 requests, and its control
+  284,034. Caches survive, and each of the 18,750 held locks is reclaimed once.
+- A desktop keeps its locks and its cache, but its operations are serial, so it stops at its next write or
+  cold read: the rate halves every 100 ms. After the failover it catches up at two to three times its rate,
+  and that backlog is most of the time until "back".
+- Control volumes reclaimed nothing and never went 80 ms without a grant. Their desktops' p99 in the storm was 21,
+  44, 84 and 604 ms. The last one began before the fault.
+- etcd's leader alone: no primary changed, and no gap exceeded 9 ms. The run's tail was bad (handoff p99 617
+  ms) from before the fault; one primary lost 2 cores to the hypervisor.
+- A client machine with 300 desktops was cut off for 8 s. 2,124 handoffs waited for it, at most 9.7 s: TCP
+  retransmits up to 1.7 s after the link returns. No lock was lost. Other files had a handoff p99 of 292 ms, in a
+  run in which two primaries lost 1 and 1.3 cores, so an effect on them is not excluded. A machine that stays
+  away blocks its files for the lease, as [failures-at-full-size.md](failures-at-full-size.md) measured.
+
+No stall outlasted a failover. The 1.29 s with etcd's leader and a standby did not recur.
+
+## Mistakes
+
+- Desktops seemed to send 16 extra requests a second. They were the probes of half a minute of waiting
+  for the start, charged to the first operation.
+- Auditors' owner numbers collided when parts had different sizes. The checker refused that run, and it was
+  repeated.
+- One part missed the start by 0.2 s, and its killed desktops blocked all other parts' clerks. Four queued runs
+  were lost with it.
