@@ -202,3 +202,7 @@ The same run had three `EIO` errors that the checker wrongly rejected: a holder 
 is still heard, so its waiters get the documented error after one lease.
 
 At bddc7e9, one run of each topology with all faults passed (`--seed 3`).
+
+At 6a36f40 one server and a group passed, and the cluster had 87 late calls and nothing else. Locks through
+a mount on healthy volumes waited from the start of another group's outage. The likely cause is that a lock
+now refreshes the size of the process's other open files, also of those in the group that is down.

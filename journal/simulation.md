@@ -107,7 +107,7 @@ range recalls and 267,797 cached reads of files that another client had open.
 | 9 | A downgrade recalled the client's own range. When that recall was overdue, the client took the error for lost state. | 1 of 32,000 |
 | 10 | A returning client that waited for the result of an old call was fenced for not reclaiming. | 1 of 32,000 |
 | 11 | A writer died with a write in flight on one volume and its lock on another. The next holder read the write, and a crash undid it. On one volume the durable revocation covers the write. | 1 of 200,000 |
-| 12 | Open: a revoked client that lost no lock holds all its calls until every file is open again. One open waited a lease for a silent holder, and a lock on another file then waited a second lease. | 1 of 150,000 with a group |
+| 12 | A revoked client that lost no lock held all its calls until every file was open again. One open waited a lease for a silent holder, and a lock on another file then waited a second lease. | 1 of 150,000 with a group |
 
 False alarms: a late rename of a killed administrator made its successor create a second file; a
 read was judged by what had been acknowledged at its end instead of its start; and a combined
