@@ -70,3 +70,11 @@ Two details each needed a test of their own:
 | `utimes`, `chmod`, truncation and `unlink` beside unstable writes, then a restart | Nothing is undone. |
 | `getdents` with buffers of 280 to 70,000 bytes | Each of 1,500 names once |
 | 180 processes killed while they lock, map and write | No lock stays, and nothing hangs. |
+
+## Other replica groups
+
+The refresh of a process's other descriptors first included those of other replica groups. The cluster's promise check
+then had 87 calls that were up to 7 s late: during one group's outage, locks in the healthy groups waited for its
+attributes. The kernel has no way to mark a size as unknown, so the mount can only wait or not refresh. It now refreshes
+only files of the lock's own group, and mapped files. A program that guards a file of another group and uses `sendfile`
+or a new mapping on it needs `fstat` after the lock.

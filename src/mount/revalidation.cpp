@@ -45,7 +45,10 @@ void FileSystem::revalidate_files(fuse_req_t request, Inode& inode, OpenHandle& 
   };
   add_inode(inode.shared_from_this());
   if (may_follow_other_holder) {
-    std::ranges::for_each(unlocked_files_.list_shared_inodes(handle.process_id), add_inode);
+    for (const auto& file : unlocked_files_.list_shared_inodes(handle.process_id)) {
+      // Otherwise an outage of one replica group would stall the locks of the others.
+      if (file->handle.group_index == inode.handle.group_index) add_inode(file);
+    }
   }
   const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
   const auto group = std::make_shared<CompletionGroup>(
