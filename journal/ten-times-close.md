@@ -98,3 +98,70 @@ the close is the next thing to try.
 With a standby paused, `rangefs cluster status` printed nothing within 40 s: the paused process's
 kernel accepts the connection, and the administration client waited 120 s for a reply. Probes now
 wait 5 s.
+
+# Again, at the real rate
+
+The runs above had desktops at 1 lock a second and no records. These have 200 operations a second on real
+records: 5.85 million a second in all.
+
+**Set-up.** 194 virtual machines with 894 cores: 64 groups, each with a primary of 4 cores; 64 standby machines
+of 2 cores, each in two groups; 59 client machines of 8 cores; three for etcd. 192 volumes with a skew of 0.3 were
+assigned to the least loaded group in turn, so the busiest group has 1.16 times the mean. Each file has 256 KiB of
+records, 100 GB in all. [close-across-machines.md](close-across-machines.md) suggests 80 groups of 8 cores and 100
+client machines, which is 1,760 cores. We had half of that.
+
+## Changes for this size
+
+| Change | Reason | Gain |
+|---|---|---|
+| No probes on a connection without an open file or a call | 4,000 clerks on 64 groups would send 366,000 probes a second all day, twice the real work of a normal day | An idle connection sends nothing between lease renewals; a test counts it. Its first call after a silent failure waits 1.4 s |
+| Clients connect to up to 128 groups, not 32 | Otherwise half of a clerk's groups cost a session in the storm | Primaries accepted no clerk's connection in the storm |
+| `-o all_groups` for the mount, and listed referrals also from the root's filehandle | In the first run each primary accepted 58 connections in the storm's second, one from each mount | 58 became 0 on all but one primary. The mount's median wait did not change, because the packet rate is the limit |
+
+## Results
+
+Waits in ms. The first run had the shared-queue transport and lacked the mount's change.
+
+| Arrival | Handoff p50 | p99 | Library p99 | Mount p50 | Desktops' p99: quiet | Worst | Holds checked |
+|---|---|---|---|---|---|---|---|
+| 1 s | 235 | 2,868 | 982 | 1,464 | 17 | 3,220 | 104 million |
+| 1 s | 280 | 4,155 | 2,085 | 1,498 | 57 | 8,320 | 102 million |
+| 5 s | 31 | 2,849 | 402 | 231 | 20 | 4,830 | 103 million |
+
+The normal day fits, and the storm does not. Ten times the brief's storm is 2.5 million packets a second into the
+primaries, or 39,000 each. They stopped at a mean of 25,000, with the server process on 1.1 of their 4 cores and the
+rest of the machine, mostly tunnels, on 1.6. Even the close's later seconds reach 24,000, which is why spreading the
+arrivals cut the median but not the tail; two primaries also lost 0.7 cores to the hypervisor in that run. We estimate
+that a tenth of those packets are probes of clerks that have a file open on a group and are idle there. One probe for
+each machine instead of each process would remove them; it was not built.
+
+## Scaling
+
+| Each process uses | Lock pairs/s | Of linear | Durable updates/s | Of linear |
+|---|---|---|---|---|
+| One volume | 830,249 (55 groups) | 97% | 402,714 | 84% |
+| Eight files on any of 59 volumes | 416,913 | 46% | 238,989 | 54% |
+
+The first row compares the same six and five groups, alone and with all others busy. The second divides by 59 times
+their mean. It is worse than the 65% of ten groups. Clients on one volume sent one packet for each reply; on
+several they sent 1.7, because a connection then idles past TCP's delayed acknowledgement. The primaries
+received nearly the same packets a second in both, 26,000 and 24,600. An earlier attempt had nine primaries on
+2-core machines by mistake, and reached 386,000 lock pairs.
+
+## Three histories failed, because of the clocks
+
+The second and third close and the update run on several volumes failed their checks, with 4, 13 and 1
+violations. In each close's examples one machine was a party, and the intervals missed by 101 to 135 ms. In one, a
+reader had seen an update 130 ms before it was made, which no server fault can cause. A UDP exchange then measured
+the clocks: that machine was 93 ms ahead and its counterparts 31 to 58 ms behind, beyond the checker's assumed 100 ms.
+
+Widening the tolerance to 160 ms passed the second close, but weakens the check. So we subtracted each machine's
+measured offset in its histories' headers, and narrowed the tolerance to 30 ms. All three passed. The generator
+should measure these offsets itself.
+
+## Runs without figures
+
+- With 55 s for set-up, four client machines were up to 5 s late, and their killed desktops blocked the clerks.
+- With the starts spread over 3 s instead of 5 to 15, the root group reached its 11,000 connections, and processes on
+  about half of the machines timed out after 30 s. The root is out of the close, but not out of the start.
+- The first update run on several volumes did not finish its set-up while the root's primary was on a 2-core machine.
