@@ -57,3 +57,25 @@ from the cache. At a tenth of the size, where nobody falls behind, an operation 
   number of a larger run's ledger, and the checker rightly reported a record that nobody wrote.
 - **The first range race did not race.** A grant's reply and a recall leave on one connection, in order,
   unless the reply waits for the disk. A third process now writes the file at that moment.
+
+## Where the round ended
+
+[Performance](../docs/performance.md) has the figures of `b091e91`. The column for 0.1.0 used commit
+`bf44fdc` on the branch `record-generator-on-0.1.0`: 2369f76 with the current generator, minus the calls that
+its library lacks. The desktops' p99 fell from 7.8 s to 3 ms. The handoff p99 rose from 4.5 ms to 14 and
+107 ms, all of it in the mount, which no longer has a nearly idle server to itself.
+
+These ran once on a machine that was busy with compilers, so their waits say little. All histories were clean.
+
+| Workload | Result |
+|---|---|
+| Ten minutes, a tenth of the size | 0.105 requests per contended operation, 169 MiB, longest gap between writes 0.12 s, desktops' p99 52 ms |
+| 300 desktops with 4,608 records each | 0.065 requests, handoff p99 8.2 ms, desktops' p99 5.2 ms |
+| 100 desktops on their own mounts | Handoff p99 96 ms, desktops' p99 336 ms before the close |
+| Two desktops on a file, three runs | 2.0 requests per operation against 3.0 for 0.1.0; p99 520, 839 and 38 ms against 1,879, 176 and 23 ms, which decides nothing |
+| Grant and recall race, 5,000 opens a second | 21,185 of 24,124 recalls overtook their grant |
+| Range race, 5,000 attempts a second | 20,622 grants and 1,705 recalls in 10 s, of which only 36 met a request in flight |
+
+A full close with a memory limit of 1 GiB looked like any other (handoff p99 21 ms, desktops' 4.7 ms), but
+it reused kept data whose pages were already cached outside the cgroup. Reads from disk remain unmeasured
+at full size.

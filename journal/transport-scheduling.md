@@ -82,3 +82,9 @@ All clerks close their files together, so one second later the server recalled t
 within a few ticks, to delegate them whole. At a tenth of the size, the desktops' requests rose sixfold for
 0.2 s. The holders lose nothing by waiting, so the server now starts at most 80 such recalls in a tick and
 spreads the others over 2 s. Its gain in waits was not measured by itself.
+
+## Afterwards
+
+The final lock-pair run used only 7 of 8 cores. In the comparison of spare loops, the mount's idle loop had
+taken over for the busy ones, and it now never does. Letting it take over while it has no connection should
+return about an eighth; that is not measured.
