@@ -123,6 +123,27 @@ last 100 ms in which the desktops' p99 was above 60 ms, their level in an undist
 
 No stall outlasted a failover. The 1.29 s with etcd's leader and a standby did not recur.
 
+## Again with the final transport
+
+The shared queue was then dropped for connections owned by each loop, without pacing. These runs have that
+server, on the machines of the [tenfold close](ten-times-close.md): primaries of 4 cores and standbys of 2. Each
+is an eighth of the close on one group, and they ran at the same time.
+
+| Fault | No lock for, s | Back after, s |
+|---|---|---|
+| None: handoff p99 57, 65 and 80 ms; desktops' p99 17, 22 and 36 ms | | |
+| Standby paused: no write for 0.31, 0.37 and 0.39 s | | 0.6, 0.6, 0.7 |
+| Primary killed; successor has 2 cores | 1.5, 1.8 | 8.0, 9.2 |
+| Primary paused; successor has 2 cores | 1.15, 1.19, 1.30 | 7.3, 10.3, not by the end |
+| Primary killed; successor has 4 cores | 0.95, 1.06 | 2.5 (two later spikes), 2.1 |
+| Primary paused; successor has 4 cores | 1.31 | 3.2 |
+
+The slow recoveries looked like a regression. But the 2-core successors received only about 10,000 packets a
+second, and failing back to the 4-core machines restored the earlier times. So a standby that is enough to follow
+the log can be too small to serve. The whole close on eight such groups had a handoff p99 of 551 ms and a desktops'
+p99 of 1.1 s; one primary lost 0.8 cores to the hypervisor. Three more runs have no figures. One finished its set-up
+27 s late, and two never ran their load. We did not find why.
+
 ## Mistakes
 
 - Desktops seemed to send 16 extra requests a second. They were the probes of half a minute of waiting
