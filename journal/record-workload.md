@@ -79,3 +79,17 @@ These ran once on a machine that was busy with compilers, so their waits say lit
 A full close with a memory limit of 1 GiB looked like any other (handoff p99 21 ms, desktops' 4.7 ms), but
 it reused kept data whose pages were already cached outside the cgroup. Reads from disk remain unmeasured
 at full size.
+
+## More cores for the mount
+
+The mount's reply threads waited for a core longer than they ran, so we tried six cores for the mount and its batch
+jobs instead of four, alternately, at full size with the final code. The hypervisor took 8 to 10 cores in all six runs,
+so this says nothing about a quiet host. Every history was clean.
+
+| Mount cores | Handoff p99, ms | Library's, ms | Desktops' p99, ms |
+|---|---|---|---|
+| 4 | 949, 405, 497 | 253, 57, 228 | 260, 38, 252 |
+| 6 | 725, 363, 514 | 243, 95, 119 | 285, 59, 92 |
+
+No gain. The mount's handoffs were 2 to 9 times the library's in both. Next to try: several FUSE request threads, and
+fewer FUSE requests for an open.

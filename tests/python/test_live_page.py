@@ -120,7 +120,7 @@ def test_list_says_that_it_is_cut(client, other_client, browser):
 
 
 def test_figures_agree_with_the_load_generator_and_survive_a_reload(server, browser):
-    overrides = "files.data_kib=8 close.batch_interface=library duration_seconds=5"
+    overrides = "files.data_kib=8 close.batch_interface=library duration_seconds=10"
     overrides += " close.start_seconds=1 close.duration_seconds=2 desktops.pause_seconds=2"
     output = run_program(
         BUILD_DIRECTORY / "rangefs-load",
@@ -130,8 +130,12 @@ def test_figures_agree_with_the_load_generator_and_survive_a_reload(server, brow
     )
     summary = json.loads(output)
     browser.refresh()
-    # After the timed work, the generator's audit recalls every delegation.
-    recall_count = summary["counters"]["recalls"] + summary["counters"]["delegated_at_end"]
+    # After the timed work, the generator's audit recalls every delegation. The bounds are equal
+    # unless a file is delegated again only after the generator has counted.
+    counters = summary["counters"]
+    recall_count = server.run_admin("status")["totals"]["recalls_completed"]
+    audit_recall_count = recall_count - counters["recalls"]
+    assert counters["delegated_at_end"] <= audit_recall_count <= counters["delegated_at_start"]
     wait_until(lambda: f"Recalls answered\n{recall_count:,}\n" in get_text(browser, "#tiles"))
     handoff_count = server.run_admin("status")["waits"][1]["count"]
     wait_until(lambda: f"waits: {handoff_count:,}," in get_text(browser, "#timeline-summary"))
