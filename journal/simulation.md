@@ -115,3 +115,20 @@ lock-and-read can return a local grant after the deadline, because its read wait
 
 At 0834689, 850,000 schedules with one server and 150,000 with a group had 38.0 million faults, 6.1 million
 range recalls and 303 million checked reads. One failed: defect 12.
+
+## The second million
+
+With defect 12 fixed, a million other seeds (3,000,000 to 3,999,999, the same mix) had three failures.
+
+| # | Defect | Rate |
+|---|---|---|
+| 13 | The fix of 12 let a revoked client lock its other files while one open still waited. After a restart the server had no record of that open and refused its reclaim. The client took the refusal for a lost lock and fenced every file. Such a file is now only opened again. | 2 of 850,000 |
+| 14 | A lock in a shared file guarded an unstable write to a delegated file, and its release waited for the COMMIT. A restart dropped the released lock, and the client ended its reclaim before it resent the write, because the delegation protected those bytes. Another client took the lock. The writer was then partitioned and killed, and the write was lost after its lock had passed on. Unless all its files are delegated, the client now makes every write stable before RECLAIM_COMPLETE. | 1 of 850,000 |
+
+Defect 14 first looked like a false alarm, since an unstable write may be lost when both the server
+and the client fail. The trace showed the grant to the second client, after which it may not.
+
+With both fixed, the same million had no failure. These seeds found the defects, so they are no
+fresh sample: each million so far has found something, and another may. The three seeds are a test,
+which holds only until a change to the messages alters their schedules. The restart benchmark
+predates the fix of 14, which adds one stable write for each delegated file with uncommitted data.

@@ -50,6 +50,14 @@ TEST(SimulationTest, ReplicaGroupKeepsEveryPromise) {
                    "checked_reads"});
 }
 
+// A restart while a revoked client opens its files again (the first two seeds), and a restart
+// between the release of a lock and the commit of the delegated file that it guarded.
+TEST(SimulationTest, RareRestartsKeepEveryPromise) {
+  for (const uint64_t seed : {3054522U, 3209503U, 3820319U}) {
+    EXPECT_EQ(run_schedule({.seed = seed}).violation, "") << "seed " << seed;
+  }
+}
+
 TEST(SimulationTest, SeedDeterminesTheSchedule) {
   for (uint64_t seed = 0; seed < kSeedCount / 20; ++seed) {
     const ScheduleOptions options{.seed = seed, .is_group = seed % 3 == 0};

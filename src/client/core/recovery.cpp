@@ -88,7 +88,11 @@ class ReclaimBatch final : public Request {
   };
 
   void handle_refusal(FileState& file, Status status) {
-    if (files_to_open_.empty() || file.final_error || has_locks_or_writes(core_, file)) {
+    // The server has no record of a file that still waited to be opened again after a revocation.
+    // Such a file has no locks and no writes, so its refusal says nothing about the other files.
+    const bool was_closed_at_server = file.final_deadline.load() != TimePoint::max();
+    if (files_to_open_.empty() || file.final_error ||
+        (!was_closed_at_server && has_locks_or_writes(core_, file))) {
       return core_.lose_file(file, status);
     }
     reopen_file(core_, file);

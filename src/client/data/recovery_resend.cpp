@@ -1,5 +1,7 @@
 #include "client/data/recovery_resend.h"
 
+#include <algorithm>
+
 #include "client/data/uncommitted_writes.h"
 #include "client/session/errors.h"
 
@@ -73,8 +75,11 @@ void resend_range_writes(CoreState& core, std::function<void()> on_done) {
   // Other servers refuse writes during their grace period.
   if (!core.session.has_feature(nfs::kFeatureCallRecords)) return on_done();
   std::vector<FileReference> files = core.list_files();
-  std::erase_if(files,
-                [](const auto& file) { return file->delegation == DelegationState::kActive; });
+  // A lock that was released in a file without a delegation may have guarded writes to any file.
+  const auto is_delegated = [](const auto& file) {
+    return file->delegation == DelegationState::kActive;
+  };
+  if (std::ranges::all_of(files, is_delegated)) return on_done();
   std::make_shared<ResendRequest>(core, std::move(files), std::move(on_done))->continue_resend();
 }
 
