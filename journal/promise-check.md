@@ -206,3 +206,11 @@ At bddc7e9, one run of each topology with all faults passed (`--seed 3`).
 At 6a36f40 one server and a group passed, and the cluster had 87 late calls and nothing else. Locks through
 a mount on healthy volumes waited from the start of another group's outage. The likely cause is that a lock
 now refreshes the size of the process's other open files, also of those in the group that is down.
+
+## After the last client fix
+
+At 7c9bf88 the full check passed for one server (1.04 million calls, 84 faults) and for a group (2.20
+million, 100). The cluster (4.13 million, 104) reported two violations: opens that failed with
+ENOTCONN 9 and 12 ms after their mount was killed. The harness had recorded the new mount as ready
+4.4 ms after the kill. Its test was `ismount`, which a dead mount can satisfy from cached attributes.
+It now also requires `statvfs`. Only the `kill_mount` fault was repeated after that change.

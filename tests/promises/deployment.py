@@ -34,6 +34,15 @@ def wait_until(predicate):
     return result
 
 
+def is_mount_serving(mount_point):
+    """A killed mount still answers stat from the kernel's cache, but never statvfs."""
+    try:
+        os.statvfs(mount_point)
+    except OSError:
+        return False
+    return os.path.ismount(mount_point)
+
+
 class Deployment:
     def __init__(self, options):
         self.options = options
@@ -192,7 +201,7 @@ class Deployment:
         self.mounts[name] = self.start_process(
             host, name, self.program, "mount", self.addresses, mount_point
         )
-        wait_until(lambda: os.path.ismount(mount_point))
+        wait_until(lambda: is_mount_serving(mount_point))
 
     def get_library_host(self, worker_index):
         host_index = (worker_index - MOUNT_COUNT * WORKERS_PER_MOUNT) // LIBRARY_CLIENTS_PER_HOST
