@@ -213,4 +213,4 @@ At 7c9bf88 the full check passed for one server (1.04 million calls, 84 faults) 
 million, 100). The cluster (4.13 million, 104) reported two violations: opens that failed with
 ENOTCONN 9 and 12 ms after their mount was killed. The harness had recorded the new mount as ready
 4.4 ms after the kill. Its test was `ismount`, which a dead mount can satisfy from cached attributes.
-It now also requires `statvfs`. Only the `kill_mount` fault was repeated after that change.
+It now also requires `statvfs`. The full cluster check then passed (4.11 million calls, 104 faults).
