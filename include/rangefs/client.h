@@ -226,12 +226,12 @@ class Client {
                          Callback<Node> callback);
   void read_link_async(const Handle& link, const Caller& caller, Callback<std::string> callback);
   void create_link_async(const Handle& file, const Handle& directory, std::string_view name,
-                         const Caller& caller, Callback<Node> callback);
+                         const Caller& caller, Callback<Node> callback, NameOptions options = {});
   void remove_async(const Handle& directory, std::string_view name, const Caller& caller,
-                    Callback<void> callback);
+                    Callback<void> callback, NameOptions options = {});
   void rename_async(const Handle& source_directory, std::string_view source_name,
                     const Handle& target_directory, std::string_view target_name,
-                    const Caller& caller, Callback<void> callback);
+                    const Caller& caller, Callback<void> callback, NameOptions options = {});
   void get_usage_async(const Handle& handle, const Caller& caller,
                        Callback<FileSystemUsage> callback);
 

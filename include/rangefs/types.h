@@ -141,6 +141,18 @@ struct NodeSpecification {
   uint32_t device_minor = 0;
 };
 
+/// For a removal, a rename or a new link. The server checks each condition atomically with the
+/// change. Other servers, and rangefs before 0.3.0, fail `no_replace` with EINVAL, complete a
+/// `dry_run` at once, and ignore the rest.
+struct NameOptions {
+  bool no_replace = false;  ///< A rename fails with EEXIST if the target name exists.
+  /// If set, a removal fails with ENOTDIR or EISDIR unless the entry's type agrees.
+  std::optional<bool> is_directory;
+  /// Fails with EAGAIN instead of waiting for a file's recall or grace period.
+  bool no_wait = false;
+  bool dry_run = false;  ///< Only waits for those, and changes nothing.
+};
+
 struct DirectoryEntry {
   std::string name;
   uint64_t cookie = 0;  ///< Resumes the listing after this entry; always above 2.

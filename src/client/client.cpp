@@ -335,29 +335,29 @@ void Client::read_link_async(const Handle& link, const Caller& caller,
 }
 
 void Client::create_link_async(const Handle& file, const Handle& directory, std::string_view name,
-                               const Caller& caller, Callback<Node> callback) {
+                               const Caller& caller, Callback<Node> callback, NameOptions options) {
   start_on_handle(*driver_, directory, std::move(callback), [&](CoreState& core, auto done) {
     if (file.group_index != directory.group_index) return done(make_cross_volume_error(name));
-    client::create_link(core, file, directory, std::string{name}, caller, std::move(done));
+    client::create_link(core, file, directory, std::string{name}, caller, std::move(done), options);
   });
 }
 
 void Client::remove_async(const Handle& directory, std::string_view name, const Caller& caller,
-                          Callback<void> callback) {
+                          Callback<void> callback, NameOptions options) {
   start_on_handle(*driver_, directory, std::move(callback), [&](CoreState& core, auto done) {
-    remove_entry(core, directory, std::string{name}, caller, std::move(done));
+    remove_entry(core, directory, std::string{name}, caller, std::move(done), options);
   });
 }
 
 void Client::rename_async(const Handle& source_directory, std::string_view source_name,
                           const Handle& target_directory, std::string_view target_name,
-                          const Caller& caller, Callback<void> callback) {
+                          const Caller& caller, Callback<void> callback, NameOptions options) {
   start_on_handle(*driver_, source_directory, std::move(callback), [&](CoreState& core, auto done) {
     if (source_directory.group_index != target_directory.group_index) {
       return done(make_cross_volume_error(source_name));
     }
     rename_entry(core, source_directory, std::string{source_name}, target_directory,
-                 std::string{target_name}, caller, std::move(done));
+                 std::string{target_name}, caller, std::move(done), options);
   });
 }
 

@@ -58,7 +58,7 @@ client::Callback<client::File> FileSystem::make_open_callback(InterruptMonitor::
   return [=, this, name = std::move(name)](client::Result<client::File> file) {
     interrupts_.finish_request(ticket);
     if (is_create) record_change(node_id);
-    if (!file) return reply_error(ticket.request, file.error());
+    if (!file) return (is_create ? reply_entry_error : reply_error)(ticket.request, file.error());
     fuse_file_info info{};
     OpenHandle& handle = files_.create_handle(info);
     handle.file = std::move(*file);

@@ -11,6 +11,7 @@
 #include "mount/open_handle.h"
 #include "mount/page_invalidator.h"
 #include "mount/process_fence.h"
+#include "mount/restarted_call_table.h"
 #include "mount/unlocked_file_registry.h"
 #include "mount/wal_index_registry.h"
 #include "rangefs/client.h"
@@ -63,6 +64,11 @@ class FileSystem {
                               TimePoint expiry = {});
   static void reply_attributes(fuse_req_t request, Inode& inode,
                                const client::Attributes& attributes, TimePoint expiry = {});
+  void get_directory_attributes(fuse_req_t request, const std::shared_ptr<Inode>& inode);
+  /// For a request that names an entry. A directory that the server no longer has is empty.
+  static void reply_entry_error(fuse_req_t request, const client::Error& error) {
+    fuse_reply_err(request, is_stale(error) ? ENOENT : client::get_errno(error));
+  }
 
   // attribute_operations.cpp
   void set_attributes(fuse_req_t request, fuse_ino_t node_id, struct stat* values, int mask,
@@ -90,6 +96,11 @@ class FileSystem {
 
   void create_node(fuse_req_t request, fuse_ino_t parent, const char* name,
                    const client::NodeSpecification& specification);
+  /// Runs `start(options, callback)`, which changes the entry `name` of `parent`. If that must wait
+  /// for a file, restarts the system call instead.
+  template <typename Value>
+  void change_name(fuse_req_t request, fuse_ino_t parent, const char* name,
+                   client::NameOptions options, auto start, client::Callback<Value> callback);
   /// The completion of a call that adds `name` to `parent`.
   client::Callback<client::Node> make_creation_callback(fuse_req_t request, fuse_ino_t parent,
                                                         const char* name);
@@ -203,6 +214,7 @@ class FileSystem {
 
   InodeTable inodes_;
   DirectoryCache directory_cache_;
+  RestartedCallTable restarted_calls_;
   HandleTable<OpenHandle> files_;
   UnlockedFileRegistry unlocked_files_;
   HandleTable<DirectoryStream> directories_;

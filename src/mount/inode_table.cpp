@@ -192,6 +192,8 @@ ino_t InodeTable::make_inode_number(const client::Attributes& attributes) {
 
 struct stat make_stat(Inode& inode, const client::Attributes& attributes) {
   inode.kernel_size.record_report(attributes.size);
+  // A stale root can mean that the server has another store, which must not look empty.
+  if (inode.node_id != FUSE_ROOT_ID) inode.last_attributes.record_report(attributes);
   struct stat status {};
   status.st_ino = inode.inode_number;
   status.st_mode = get_type_bits(attributes.type) | attributes.mode;

@@ -9,6 +9,7 @@
 
 #include "base/time.h"
 #include "mount/kernel_file_size.h"
+#include "mount/last_attributes.h"
 #include "mount/mapped_file.h"
 #include "mount/pending_attributes.h"
 #include "rangefs/client.h"
@@ -56,6 +57,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::unique_ptr<DirectoryState> directory;  ///< Null for other files.
   /// The kernel has had two inodes for this directory, and would keep only one of them current.
   std::atomic<bool> has_alias = false;
+  LastAttributes last_attributes;
   KernelFileSize kernel_size;
   /// The handle through which each lock owner last requested a lock. Request loop only.
   absl::flat_hash_map<uint64_t, OpenHandle*> handle_by_lock_owner;

@@ -67,7 +67,7 @@ void FileSystem::finish_lookup(const Lookup& lookup, DirectoryCache::Ticket leas
   if (!interrupts_.finish_request(lookup.ticket)) return;
   fuse_req_t request = lookup.ticket.request;
   if (!node) {
-    if (client::get_errno(node.error()) != ENOENT) return reply_error(request, node.error());
+    if (client::get_errno(node.error()) != ENOENT) return reply_entry_error(request, node.error());
     return reply_absent_entry(request, lease.expiry);
   }
   // Another client has moved the directory. During a rename the kernel cannot move its own entry
@@ -96,20 +96,36 @@ void FileSystem::forget_inode(fuse_req_t request, fuse_ino_t node_id, uint64_t r
 
 void FileSystem::get_attributes(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* /*info*/) {
   const std::shared_ptr<Inode> inode = inodes_.get_inode(node_id).shared_from_this();
+  if (inode->directory) return get_directory_attributes(request, inode);
   const client::Caller caller = credentials_.get_credentials(request);
-  if (inode->directory) {
-    using CachedAttributes = DirectoryCache::CachedAttributes;
-    return directory_cache_.get_attributes(
-        *inode, caller,
-        make_query_callback<CachedAttributes>(request, [=](const CachedAttributes& cached) {
-          reply_attributes(request, *inode, cached.attributes, cached.expiry);
-        }));
-  }
+  const auto reply = make_query_callback<client::Attributes>(
+      request,
+      [=](const client::Attributes& attributes) { reply_attributes(request, *inode, attributes); });
   client_.get_attributes_async(
-      inode->handle, caller,
-      make_query_callback<client::Attributes>(request, [=](const client::Attributes& attributes) {
-        reply_attributes(request, *inode, attributes);
-      }));
+      inode->handle, caller, [=](client::Result<client::Attributes> result) {
+        reply(inode->last_attributes.substitute_if_removed(std::move(result)));
+      });
+}
+
+void FileSystem::get_directory_attributes(fuse_req_t request, const std::shared_ptr<Inode>& inode) {
+  using CachedAttributes = DirectoryCache::CachedAttributes;
+  const client::Caller caller = credentials_.get_credentials(request);
+  const auto wait = restarted_calls_.take_wait(fuse_req_ctx(request)->pid, inode->node_id);
+  const auto reply =
+      make_query_callback<CachedAttributes>(request, [=, this](const CachedAttributes& cached) {
+        const bool may_cache = !restarted_calls_.is_awaiting_getattr(inode->node_id);
+        reply_attributes(request, *inode, cached.attributes,
+                         may_cache ? cached.expiry : TimePoint{});
+      });
+  const auto query = [=, this] {
+    directory_cache_.get_attributes(
+        *inode, caller, [=](const client::Result<CachedAttributes>& cached) {
+          if (cached) return reply(cached);
+          reply(inode->last_attributes.substitute_if_removed(tl::make_unexpected(cached.error()))
+                    .map([](const client::Attributes& last) { return CachedAttributes{last}; }));
+        });
+  };
+  wait ? wait(query) : query();
 }
 
 void FileSystem::read_link(fuse_req_t request, fuse_ino_t node_id) {

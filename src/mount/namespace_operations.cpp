@@ -8,6 +8,7 @@ namespace rangefs::mount {
 namespace {
 
 using client::Caller;
+using client::NameOptions;
 
 constexpr uint32_t kDirectoryPageBytes = 256 * 1024;
 constexpr unsigned long kUsageBlockSize = 4096;
@@ -51,7 +52,7 @@ client::Callback<client::Node> FileSystem::make_creation_callback(fuse_req_t req
   directory_cache_.record_new_name(inodes_.get_inode(parent), name);
   return [=, this, name = std::string{name}](const client::Result<client::Node>& node) {
     record_change(parent);
-    if (!node) return reply_error(request, node.error());
+    if (!node) return reply_entry_error(request, node.error());
     const fuse_entry_param entry = make_entry(parent, name, *node);
     if (Inode& inode = inodes_.get_inode(entry.ino); inode.directory) {
       directory_cache_.record_creation(inode, node->attributes);
@@ -74,8 +75,12 @@ void FileSystem::get_usage(fuse_req_t request, fuse_ino_t node_id) {
     };
     fuse_reply_statfs(request, &status);
   };
+  const auto callback = make_query_callback<client::FileSystemUsage>(request, reply);
   client_.get_usage_async(handle, caller,
-                          make_query_callback<client::FileSystemUsage>(request, reply));
+                          [=, this](const client::Result<client::FileSystemUsage>& usage) {
+                            if (usage || !is_stale(usage.error())) return callback(usage);
+                            client_.get_usage_async(get_handle(FUSE_ROOT_ID), caller, callback);
+                          });
 }
 
 void FileSystem::create_node(fuse_req_t request, fuse_ino_t parent, const char* name,
@@ -115,23 +120,51 @@ void FileSystem::make_symlink(fuse_req_t request, const char* target, fuse_ino_t
               {.type = client::FileType::kSymlink, .mode = ACCESSPERMS, .link_target = target});
 }
 
+template <typename Value>
+void FileSystem::change_name(fuse_req_t request, fuse_ino_t parent, const char* name,
+                             client::NameOptions options, auto start,
+                             client::Callback<Value> callback) {
+  const RestartedCallTable::Call call{fuse_req_ctx(request)->pid, parent, name};
+  // All threads outside the mount's PID namespace have the ID 0.
+  options.no_wait = call.thread_id != 0 && !restarted_calls_.remove_call(call);
+  start(options, [=, this, callback = std::move(callback)](client::Result<Value> result) {
+    if (result || client::get_errno(result.error()) != EAGAIN) return callback(std::move(result));
+    restarted_calls_.add_call(call, [=](const std::function<void()>& next) {
+      start({.no_replace = options.no_replace, .dry_run = true},
+            [next](const client::Result<Value>& /*result*/) { next(); });
+    });
+    fuse_reply_err(request, ESTALE);
+  });
+}
+
 void FileSystem::make_link(fuse_req_t request, fuse_ino_t node_id, fuse_ino_t parent,
                            const char* name) {
-  client_.create_link_async(get_handle(node_id), get_handle(parent), name,
-                            credentials_.get_credentials(request),
-                            make_creation_callback(request, parent, name));
+  change_name(
+      request, parent, name, {},
+      [this, file = get_handle(node_id), directory = get_handle(parent), name = std::string{name},
+       caller = credentials_.get_credentials(request)](NameOptions options,
+                                                       client::Callback<client::Node> callback) {
+        client_.create_link_async(file, directory, name, caller, std::move(callback), options);
+      },
+      make_creation_callback(request, parent, name));
 }
 
 void FileSystem::remove_file(fuse_req_t request, fuse_ino_t parent, const char* name) {
   Inode& directory = inodes_.get_inode(parent);
   const DirectoryCache::Ticket lease = directory_cache_.get_ticket(directory);
-  client_.remove_async(
-      directory.handle, name, credentials_.get_credentials(request),
+  change_name<void>(
+      request, parent, name, {.is_directory = false},
+      [this, handle = directory.handle, name = std::string{name},
+       caller = credentials_.get_credentials(request)](NameOptions options,
+                                                       client::Callback<void> callback) {
+        client_.remove_async(handle, name, caller, std::move(callback), options);
+      },
       [=, this, &directory, name = std::string{name}](const client::Result<void>& result) {
         record_change(directory);
+        if (!result) return reply_entry_error(request, result.error());
         // The kernel allows no other change of the directory until the reply.
-        if (result) directory_cache_.record_removal(directory, name, lease);
-        reply_status(request, result);
+        directory_cache_.record_removal(directory, name, lease);
+        fuse_reply_err(request, 0);
       });
 }
 
@@ -140,26 +173,35 @@ void FileSystem::remove_directory(fuse_req_t request, fuse_ino_t parent, const c
                        [=, this](const client::Result<void>& result) {
                          directory_cache_.discard_all();
                          record_change(parent);
-                         reply_status(request, result);
-                       });
+                         if (!result) return reply_entry_error(request, result.error());
+                         fuse_reply_err(request, 0);
+                       },
+                       {.is_directory = true});
 }
 
 void FileSystem::rename_entry(fuse_req_t request, fuse_ino_t source_parent, const char* source_name,
                               fuse_ino_t target_parent, const char* target_name, unsigned flags) {
-  // NFS cannot do RENAME_NOREPLACE or RENAME_EXCHANGE atomically. EINVAL makes callers fall back.
-  if (flags != 0) return static_cast<void>(fuse_reply_err(request, EINVAL));
+  if ((flags & ~RENAME_NOREPLACE) != 0) return static_cast<void>(fuse_reply_err(request, EINVAL));
   directory_cache_.record_new_name(inodes_.get_inode(target_parent), target_name);
-  client_.rename_async(
-      get_handle(source_parent), source_name, get_handle(target_parent), target_name,
-      credentials_.get_credentials(request),
-      [=, this, source = std::string{source_name},
-       target = std::string{target_name}](const client::Result<void>& result) {
+  const std::string source = source_name;
+  const std::string target = target_name;
+  change_name<void>(
+      request, source_parent, source_name, {.no_replace = flags != 0},
+      [=, this, source_directory = get_handle(source_parent),
+       target_directory = get_handle(target_parent),
+       caller = credentials_.get_credentials(request)](NameOptions options,
+                                                       client::Callback<void> callback) {
+        client_.rename_async(source_directory, source, target_directory, target, caller,
+                             std::move(callback), options);
+      },
+      [=, this](const client::Result<void>& result) {
         if (result && inodes_.record_rename(source_parent, source, target_parent, target)) {
           directory_cache_.discard_all();
         }
         record_change(source_parent);
         if (target_parent != source_parent) record_change(target_parent);
-        reply_status(request, result);
+        if (!result) return reply_entry_error(request, result.error());
+        fuse_reply_err(request, 0);
       });
 }
 
@@ -198,13 +240,15 @@ void FileSystem::read_directory(fuse_req_t request, fuse_ino_t node_id, size_t s
   }
   const Caller caller = credentials_.get_credentials(request);
   const client::Handle handle = get_handle(node_id);
+  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
   client_.read_directory_async(handle, offset > kFirstEntryOffset ? offset : 0, kDirectoryPageBytes,
                                caller,
-                               make_query_callback<client::DirectoryPage>(
-                                   request, [=, this, &stream](client::DirectoryPage page) {
-                                     stream = {std::move(page)};
-                                     reply_directory(request, stream, size, offset);
-                                   }));
+                               [=, this, &stream](client::Result<client::DirectoryPage> page) {
+                                 if (!interrupts_.finish_request(ticket)) return;
+                                 if (!page) return reply_entry_error(request, page.error());
+                                 stream = {std::move(*page)};
+                                 reply_directory(request, stream, size, offset);
+                               });
 }
 
 void FileSystem::release_directory(fuse_req_t request, fuse_ino_t /*node_id*/,

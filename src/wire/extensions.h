@@ -26,6 +26,8 @@ inline constexpr Features kFeatureReplacedFiles = 1 << 10;
 inline constexpr Features kFeatureRanges = 1;
 /// LEASE_DIRECTORY (directory_lease_types.h).
 inline constexpr Features kFeatureDirectoryLeases = 1 << 12;
+/// SET_NAME_FLAGS (name_types.h).
+inline constexpr Features kFeatureNameFlags = 1 << 13;
 
 /// The operations of call_types.h.
 inline constexpr Features kFeatureCallRecords = 1 << 4;
@@ -38,10 +40,10 @@ inline constexpr Features kFeatureProcessRevocation = 1 << 15;
 inline constexpr Features kFeatureReferralList = 1 << 16;
 
 /// All that this build implements.
-inline constexpr Features kAllFeatures = kFeatureLocalWaits | kFeatureProcessRevocation |
-                                         kFeatureRanges | kFeatureCallRecords | kFeatureManyGroups |
-                                         kFeatureProcesses | kFeatureReplacedFiles |
-                                         kFeatureDirectoryLeases | kFeatureReferralList;
+inline constexpr Features kAllFeatures =
+    kFeatureLocalWaits | kFeatureProcessRevocation | kFeatureRanges | kFeatureCallRecords |
+    kFeatureManyGroups | kFeatureProcesses | kFeatureReplacedFiles | kFeatureDirectoryLeases |
+    kFeatureNameFlags | kFeatureReferralList;
 
 /// Sent once for each client ID.
 struct ExtensionsArgs {

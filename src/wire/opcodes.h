@@ -85,6 +85,7 @@ enum class Op : uint32_t {
   kReportWaits = 0x52460025,
   kSetDeadline = 0x52460026,
   kLeaseDirectory = 0x52460030,
+  kSetNameFlags = 0x52460031,
   kReportLocalWait = 0x52460040,
   kListReferrals = 0x52460050,
 };

@@ -6,6 +6,7 @@
 #include "wire/directory_lease_types.h"
 #include "wire/extensions.h"
 #include "wire/file_types.h"
+#include "wire/name_types.h"
 #include "wire/process_types.h"
 #include "wire/range_types.h"
 #include "wire/sparse_types.h"
@@ -49,9 +50,9 @@ using Operations = boost::mp11::mp_push_back<
     Operation<PutFhArgs>, Operation<GetFhArgs, std::string_view>, Operation<SaveFhArgs>,
     Operation<RestoreFhArgs>, Operation<LookupArgs>, Operation<LookupPArgs>,
     Operation<ReadLinkArgs, std::string_view>, Operation<RemoveArgs, ChangeInfo>,
-    Operation<LinkArgs, ChangeInfo>, Operation<RenameArgs, RenameResult>,
-    Operation<CreateArgs, CreateResult>, Operation<ReadDirArgs, ReadDirResult>,
-    Operation<SecInfoArgs, std::vector<AuthFlavor>>,
+    Operation<SetNameFlagsArgs>, Operation<LinkArgs, ChangeInfo>,
+    Operation<RenameArgs, RenameResult>, Operation<CreateArgs, CreateResult>,
+    Operation<ReadDirArgs, ReadDirResult>, Operation<SecInfoArgs, std::vector<AuthFlavor>>,
     Operation<SecInfoNoNameArgs, std::vector<AuthFlavor>>, Operation<AccessArgs, AccessResult>,
     Operation<GetAttrArgs, Attributes>, Operation<SetAttrArgs, Bitmap>, Operation<VerifyArgs>,
     Operation<NVerifyArgs>, Operation<CommitArgs, Verifier>, Operation<TagCallArgs>,

@@ -5,6 +5,7 @@
 #include "client/core/attribute_conversion.h"
 #include "client/core/file_lifecycle.h"
 #include "client/core/simple_request.h"
+#include "wire/name_types.h"
 
 namespace rangefs::client {
 namespace {
@@ -152,6 +153,40 @@ Result<DirectoryPage> decode_directory(const CoreState& core, Reply& reply) {
   }
   if (!reader(page.is_last)) return tl::make_unexpected(convert_status(Status::kBadXdr));
   return page;
+}
+
+uint32_t encode_name_flags(NameOptions options) {
+  return (options.no_replace ? nfs::kNameNoReplace : 0) |
+         (options.is_directory == true ? nfs::kNameRequireDirectory : 0) |
+         (options.is_directory == false ? nfs::kNameRejectDirectory : 0) |
+         (options.no_wait ? nfs::kNameNoFileWait : 0) | (options.dry_run ? nfs::kNameDryRun : 0);
+}
+
+/// Like `submit_request`, for a LINK, REMOVE or RENAME.
+template <typename T>
+SimpleRequest<T>& submit_name_change(CoreState& core, const Caller& caller, NameOptions options,
+                                     auto encoder, auto decoder, Callback<T> callback) {
+  const uint32_t flags = encode_name_flags(options);
+  const bool requires_flags = options.no_replace || options.dry_run;
+  // Shared with the decoder, because a new session can have other features.
+  const auto has_sent_flags = std::make_shared<bool>();
+  auto& request = submit_request<T>(
+      core, core.session.encode_credentials(caller),
+      options.dry_run ? Effect::kReadOnly : Effect::kModifies,
+      [=, &core](CompoundBuilder& builder) {
+        *has_sent_flags = flags != 0 && core.session.has_feature(nfs::kFeatureNameFlags);
+        if (*has_sent_flags) builder.add_operations(nfs::SetNameFlagsArgs{flags});
+        if (*has_sent_flags || !requires_flags) encoder(builder);
+      },
+      [=](Reply& reply) -> Result<T> {
+        if (*has_sent_flags) reply.skip_results(1);
+        if (*has_sent_flags || !requires_flags) return decoder(reply);
+        if (options.dry_run) return {};
+        return tl::make_unexpected(make_errno_error(EINVAL, "the server lacks no_replace"));
+      },
+      std::move(callback));
+  request.may_wait = !options.no_wait || !core.session.has_feature(nfs::kFeatureNameFlags);
+  return request;
 }
 
 }  // namespace
@@ -348,9 +383,9 @@ void read_link(CoreState& core, const Handle& link, const Caller& caller,
 }
 
 void create_link(CoreState& core, const Handle& file, const Handle& directory, std::string name,
-                 const Caller& caller, Callback<Node> callback) {
-  submit_request<Node>(
-      core, core.session.encode_credentials(caller), Effect::kModifies,
+                 const Caller& caller, Callback<Node> callback, NameOptions options) {
+  submit_name_change<Node>(
+      core, caller, options,
       [file, directory, name = std::move(name)](CompoundBuilder& builder) {
         builder.add_operations(PutFhArgs{file.bytes}, nfs::SaveFhArgs{}, PutFhArgs{directory.bytes},
                                nfs::LinkArgs{name}, nfs::RestoreFhArgs{}, make_getattr());
@@ -369,9 +404,9 @@ void create_link(CoreState& core, const Handle& file, const Handle& directory, s
 }
 
 void remove_entry(CoreState& core, const Handle& directory, std::string name, const Caller& caller,
-                  Callback<void> callback) {
-  submit_request<void>(
-      core, core.session.encode_credentials(caller), Effect::kModifies,
+                  Callback<void> callback, NameOptions options) {
+  submit_name_change<void>(
+      core, caller, options,
       [directory, name = std::move(name)](CompoundBuilder& builder) {
         builder.add_operations(PutFhArgs{directory.bytes}, nfs::RemoveArgs{name});
       },
@@ -385,9 +420,9 @@ void remove_entry(CoreState& core, const Handle& directory, std::string name, co
 
 void rename_entry(CoreState& core, const Handle& source_directory, std::string source_name,
                   const Handle& target_directory, std::string target_name, const Caller& caller,
-                  Callback<void> callback) {
-  submit_request<void>(
-      core, core.session.encode_credentials(caller), Effect::kModifies,
+                  Callback<void> callback, NameOptions options) {
+  submit_name_change<void>(
+      core, caller, options,
       [source_directory, source_name = std::move(source_name), target_directory,
        target_name = std::move(target_name)](CompoundBuilder& builder) {
         builder.add_operations(PutFhArgs{source_directory.bytes}, nfs::SaveFhArgs{},

@@ -43,6 +43,7 @@ class SimpleRequest final : public Request {
     if (!is_idempotent) ++core_.namespace_version;
     Result<T> result = decoder_(reply);
     const nfs::Status status = reply.get_status();
+    if (is_transient(status) && !may_wait) return handle_failure(make_errno_error(EAGAIN));
     if (is_transient(status)) return core_.session.retry_later(shared_from_this());
     if (status == nfs::Status::kOk) return finish(std::move(result));
     if constexpr (std::is_void_v<T>) {
@@ -65,6 +66,7 @@ class SimpleRequest final : public Request {
   /// Completes a call that took effect, but whose reply was lost. Required unless T is void.
   std::function<void(const nfs::FindCallResult&, Callback<T>)> recover;
   bool requires_open = false;
+  bool may_wait = true;  ///< If false, it fails with EAGAIN instead of a retry.
   /// The status that means success if an earlier attempt may have been executed before a restart.
   std::optional<nfs::Status> status_after_repeat;
 

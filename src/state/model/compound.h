@@ -53,6 +53,8 @@ struct Compound : std::enable_shared_from_this<Compound> {
 
   TimePoint write_deadline = TimePoint::max();  ///< Set by SET_DEADLINE.
 
+  uint32_t name_flags = 0;  ///< Set by SET_NAME_FLAGS.
+
   CurrentFile current;
   CurrentFile saved;
   /// As the latest LOOKUP found it. Answers a GETATTR if the file is removed in between.

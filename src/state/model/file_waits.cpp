@@ -1,5 +1,7 @@
 #include "state/model/file_waits.h"
 
+#include "wire/name_types.h"
+
 namespace rangefs {
 namespace {
 
@@ -68,7 +70,7 @@ Status park_on_file(Compound& compound, FileState& file, Status retry_status, Fi
                 .use = use,
                 .range = range,
                 .start_time = compound.arrival_time};
-  if (!try_park(compound)) {
+  if ((compound.name_flags & nfs::kNameNoFileWait) != 0 || !try_park(compound)) {
     if (file.waits.size() < kMaxWaitCount) {
       wait.kind = std::exchange(compound.wait_kind, std::nullopt);
       keep_wait(compound, file, std::move(wait));

@@ -56,6 +56,8 @@ void mark_if_orphan(Store& store, FileState& file) {
   file.is_orphan = metadata && metadata->link_count == 0;
 }
 
+bool has_flag(const Compound& compound, uint32_t flag) { return (compound.name_flags & flag) != 0; }
+
 Status check_saved_file(const Compound& compound) {
   return compound.saved.file_id == 0 ? Status::kNoFileHandle : Status::kOk;
 }
@@ -67,7 +69,18 @@ NfsResult<FileMetadata> get_modified_directory(Compound& compound, const Current
   return get_parent_directory(compound, directory, name);
 }
 
+Status finish_dry_run(Compound& compound, const auto& result) {
+  compound.reply(result);
+  return Status::kOk;
+}
+
 }  // namespace
+
+Status execute_operation(Compound& compound, const nfs::SetNameFlagsArgs& args) {
+  if ((args.flags & ~nfs::kAllNameFlags) != 0) return Status::kInval;
+  compound.name_flags = args.flags;
+  return Status::kOk;
+}
 
 Status execute_operation(Compound& compound, const nfs::CreateArgs& args) {
   if (args.type <= nfs::FileKind::kRegular || args.type > nfs::FileKind::kFifo) {
@@ -114,6 +127,7 @@ Status execute_operation(Compound& compound, const nfs::LinkArgs& args) {
   RANGEFS_RETURN_IF_ERROR(check_permissions(compound.caller, directory, kMayWrite));
   RANGEFS_RETURN_IF_ERROR(check_io_permissions(compound.caller, source, nfs::kShareBoth));
   RANGEFS_ASSIGN_OR_RETURN(file, lock_for_name_change(compound, source));
+  if (has_flag(compound, nfs::kNameDryRun)) return finish_dry_run(compound, nfs::ChangeInfo{});
   RANGEFS_RETURN_IF_ERROR(wait_for_directory_leases(compound, {directory.file_id}));
   RANGEFS_ASSIGN_OR_RETURN(position, store.link_file(file->id, directory.file_id, args.name,
                                                      compound.get_call_record()));
@@ -128,7 +142,11 @@ Status execute_operation(Compound& compound, const nfs::RemoveArgs& args) {
   RANGEFS_ASSIGN_OR_RETURN(directory,
                            get_modified_directory(compound, compound.current, args.name));
   RANGEFS_ASSIGN_OR_RETURN(metadata, lookup_child(compound, directory.file_id, args.name));
+  const bool is_directory = metadata.type == FileType::kDirectory;
+  if (is_directory && has_flag(compound, nfs::kNameRejectDirectory)) return Status::kIsDir;
+  if (!is_directory && has_flag(compound, nfs::kNameRequireDirectory)) return Status::kNotDir;
   RANGEFS_ASSIGN_OR_RETURN(file, lock_for_unlink(compound, directory, metadata));
+  if (has_flag(compound, nfs::kNameDryRun)) return finish_dry_run(compound, nfs::ChangeInfo{});
   if (has_share_conflict(compound, *file, nfs::kShareWrite, 0)) return Status::kFileOpen;
   RANGEFS_RETURN_IF_ERROR(
       wait_for_directory_leases(compound, {directory.file_id, get_directory_id(metadata)}));
@@ -153,6 +171,7 @@ Status execute_operation(Compound& compound, const nfs::RenameArgs& args) {
   RANGEFS_ASSIGN_OR_RETURN(source,
                            lookup_child(compound, source_directory.file_id, args.source_name));
   const auto target = lookup_child(compound, target_directory.file_id, args.target_name);
+  if (target && has_flag(compound, nfs::kNameNoReplace)) return Status::kExist;
   RANGEFS_RETURN_IF_ERROR(check_permissions(compound.caller, target_directory, kMayWrite));
   if (source.type == FileType::kDirectory && source_directory.file_id != target_directory.file_id) {
     RANGEFS_RETURN_IF_ERROR(check_permissions(compound.caller, source, kMayWrite));
@@ -163,6 +182,7 @@ Status execute_operation(Compound& compound, const nfs::RenameArgs& args) {
     RANGEFS_ASSIGN_OR_RETURN(source_file, lock_for_unlink(compound, source_directory, source));
     RANGEFS_ASSIGN_OR_RETURN(
         target_file, target ? lock_for_unlink(compound, target_directory, *target) : LockedFile{});
+    if (has_flag(compound, nfs::kNameDryRun)) return finish_dry_run(compound, nfs::RenameResult{});
     for (const LockedFile* file : {&source_file, &target_file}) {
       if (*file && has_share_conflict(compound, **file, nfs::kShareWrite, 0)) {
         return Status::kFileOpen;

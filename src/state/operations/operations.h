@@ -9,6 +9,7 @@
 #include "wire/call_types.h"
 #include "wire/directory_lease_types.h"
 #include "wire/extensions.h"
+#include "wire/name_types.h"
 #include "wire/process_types.h"
 #include "wire/range_types.h"
 #include "wire/sparse_types.h"
@@ -32,6 +33,7 @@ namespace rangefs {
   X(ReportWaitsArgs)                       \
   X(TagCallArgs)                           \
   X(FindCallArgs)                          \
+  X(SetNameFlagsArgs)                      \
   X(ListReferralsArgs)                     \
   X(SequenceArgs)                          \
   X(BackchannelCtlArgs)                    \

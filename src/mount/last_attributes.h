@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "rangefs/error.h"
+#include "rangefs/types.h"
+
+namespace rangefs::mount {
+
+/// Whether the server no longer has a file of the call.
+[[nodiscard]] inline bool is_stale(const client::Error& error) {
+  return client::get_errno(error) == ESTALE;
+}
+
+/// The attributes that the kernel was last given for one inode. The server keeps a removed file
+/// only if it is regular and open, but programs can also go on using a directory, FIFO, socket or
+/// symbolic link. The mount then answers from this copy. Thread-safe.
+class LastAttributes {
+ public:
+  void record_report(const client::Attributes& attributes);
+  /// Returns `result`, unless it shows that the file was removed and the file is not regular. Then
+  /// applies `changes` to the copy, and returns that with a link count of 0.
+  [[nodiscard]] client::Result<client::Attributes> substitute_if_removed(
+      client::Result<client::Attributes> result, const client::AttributeChanges& changes = {});
+
+ private:
+  std::mutex mutex_;
+  std::unique_ptr<client::Attributes> attributes_;
+};
+
+}  // namespace rangefs::mount

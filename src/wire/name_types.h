@@ -1,0 +1,26 @@
+#pragma once
+
+#include "wire/opcodes.h"
+
+namespace rangefs::nfs {
+
+/// RENAME fails with NFS4ERR_EXIST if the target name exists.
+inline constexpr uint32_t kNameNoReplace = 1;
+/// REMOVE fails with NFS4ERR_NOTDIR unless the entry is a directory.
+inline constexpr uint32_t kNameRequireDirectory = 2;
+/// REMOVE fails with NFS4ERR_ISDIR if the entry is a directory.
+inline constexpr uint32_t kNameRejectDirectory = 4;
+/// An operation that must wait for a file's recall or grace period starts the recall, and fails at
+/// once with NFS4ERR_DELAY or NFS4ERR_GRACE.
+inline constexpr uint32_t kNameNoFileWait = 8;
+/// LINK, REMOVE and RENAME succeed once their files need no wait, but change nothing.
+inline constexpr uint32_t kNameDryRun = 16;
+inline constexpr uint32_t kAllNameFlags = 31;
+
+/// Sets kName* bits for the rest of the compound. It has no result.
+struct SetNameFlagsArgs {
+  static constexpr Op kOp = Op::kSetNameFlags;
+  uint32_t flags = 0;
+};
+
+}  // namespace rangefs::nfs
