@@ -51,6 +51,9 @@ ServerDaemon::~ServerDaemon() {
 }
 
 tl::expected<void, std::string> ServerDaemon::start() {
+  auto saved_rules = read_saved_rules(config_.data_directory);
+  RANGEFS_RETURN_IF_ERROR(saved_rules);
+  saved_rules_ = std::move(*saved_rules);
   return config_.group_config.empty() ? start_single_server() : start_group_member();
 }
 
@@ -91,18 +94,20 @@ tl::expected<void, std::string> ServerDaemon::start_group_member() {
     };
   }
   volumes_ = std::make_unique<VolumeService>(std::move(volume_options));
-  shared_rules_ = std::make_unique<SharedRules>(SharedRulesOptions{
+  SharedRulesOptions rule_options{
       .etcd = group.etcd,
       .root_group = group.root_group,
       .group = group.name,
       .member_name = config_.node_name,
+      .data_directory = config_.data_directory,
       .get_own_rules = [this] { return access_->get_own_rule_text(); },
       .is_primary =
           [this] {
             const std::lock_guard lock(service_mutex_);
             return service_ != nullptr;
           },
-      .on_rules_changed = [this](const std::string& rules) { access_->inherit_rules(rules); }});
+      .on_rules_changed = [this](const std::string& rules) { access_->inherit_rules(rules); }};
+  shared_rules_ = std::make_unique<SharedRules>(std::move(rule_options), saved_rules_);
   node_->run();
   return {};
 }
@@ -115,6 +120,7 @@ tl::expected<void, std::string> ServerDaemon::start_admin() {
   if (!admin) return tl::make_unexpected(admin.error());
   admin_ = std::move(*admin);
   access_ = std::make_unique<AccessService>(config_, load_config_, *admin_);
+  access_->inherit_rules(saved_rules_.get_inherited_rules());
   config_.transport.access = access_->get_control();
   config_.transport.listen_endpoints.push_back(access_->get_administrator_endpoint());
   add_backup_command(*admin_, config_.data_directory, [this] { return acquire_current_store(); });

@@ -60,6 +60,7 @@ class ServerDaemon {
   std::unique_ptr<MountSupervisor> mount_;
   bool is_stopping_ = false;
   std::unique_ptr<VolumeService> volumes_;
+  SavedRules saved_rules_;                     ///< As they were at the start.
   std::unique_ptr<SharedRules> shared_rules_;  ///< Null for a single server.
 };
 

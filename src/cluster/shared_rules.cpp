@@ -2,65 +2,108 @@
 
 #include <spdlog/spdlog.h>
 
-#include <nlohmann/json.hpp>
-
 #include "base/periodic_thread.h"
+#include "replication/driver/json_file.h"
 
 namespace rangefs {
+
+// Members of version 0.2.0 publish no `time_us`.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RulePublication, version, member, rules, time_us)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SavedRules, format_version, own_group, root_group, is_publisher)
+
 namespace {
 
-constexpr int kFormatVersion = 1;
+constexpr const char* kFileName = "replica-rules.json";
 constexpr std::chrono::seconds kEtcdTimeout{1};
 constexpr std::chrono::milliseconds kPollInterval{1000};
 constexpr std::chrono::milliseconds kStartPollInterval{50};
 
-struct Publication {
-  int version = kFormatVersion;
-  std::string member;
-  std::string rules;
-};
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Publication, version, member, rules)
-
-EtcdClient::Result<Publication> decode_publication(const EtcdClient::Entry& value) try {
-  const auto publication =
-      value ? nlohmann::json::parse(value->value).get<Publication>() : Publication{};
-  if (publication.version == kFormatVersion) return publication;
+EtcdClient::Result<RulePublication> decode_publication(const EtcdClient::Entry& value) try {
+  if (!value) return RulePublication{};
+  const auto publication = nlohmann::json::parse(value->value).get<RulePublication>();
+  if (publication.version == RulePublication{}.version) return publication;
   return tl::make_unexpected(fmt::format("they have format version {}", publication.version));
 } catch (const nlohmann::json::exception& error) {
   return tl::make_unexpected(error.what());
 }
 
+/// Returns `previous` if it has that content, and otherwise a later publication.
+RulePublication make_successor(const RulePublication& previous, const std::string& member,
+                               const std::string& rules) {
+  if (previous.member == member && previous.rules == rules) return previous;
+  const int64_t now_us =
+      std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds{1};
+  return {.member = member, .rules = rules, .time_us = std::max(previous.time_us + 1, now_us)};
+}
+
 }  // namespace
 
-SharedRules::SharedRules(SharedRulesOptions options)
+tl::expected<SavedRules, std::string> read_saved_rules(
+    const std::filesystem::path& data_directory) {
+  return read_json_file<SavedRules>(data_directory / kFileName).map_error([](const IoError& error) {
+    return error.message;
+  });
+}
+
+SharedRules::SharedRules(SharedRulesOptions options, SavedRules saved)
     : options_(std::move(options)),
       etcd_(options_.etcd, kEtcdTimeout),
+      known_(saved),
+      saved_(std::move(saved)),
       thread_(start_periodic_thread([this] { return update_rules(); })) {}
 
-EtcdClient::Result<std::string> SharedRules::exchange_rules() {
-  const std::string key = "/client-rules/" + options_.root_group;
+EtcdClient::Result<void> SharedRules::exchange_rules(const std::string& group,
+                                                     RulePublication& known) {
+  const bool is_primary = options_.is_primary();
+  const std::string key = "/client-rules/" + group;
   const auto value = etcd_.get_entry(key);
-  auto published = value.and_then(decode_publication);
-  if (published && options_.group == options_.root_group) {
-    const Publication own{.member = options_.member_name, .rules = options_.get_own_rules()};
-    const bool is_publisher = published->member == own.member;
-    const bool may_publish = is_publisher || (!own.rules.empty() && options_.is_primary());
-    if (may_publish && (own.rules != published->rules || !is_publisher)) {
-      published = etcd_.compare_and_swap(key, *value, nlohmann::json(own).dump())
-                      .and_then(decode_publication);
-    }
+  const auto published = value.and_then(decode_publication);
+  RANGEFS_RETURN_IF_ERROR(published);
+
+  RulePublication latest = known.time_us > published->time_us ? known : *published;
+  if (*value && published->time_us == RulePublication::kUnknown) {
+    latest = make_successor(known, published->member, published->rules);
   }
-  return published.map([](const Publication& publication) { return publication.rules; });
+  // A standby may have an empty disk, which says nothing about the rules before etcd lost them.
+  if (is_primary) latest.time_us = std::max(latest.time_us, RulePublication::kNeverPublished);
+  if (group == options_.group) {
+    const std::string own_rules = options_.get_own_rules();
+    const bool has_own_name = latest.member == options_.member_name;
+    known_.is_publisher = own_rules.empty() ? has_own_name && known_.is_publisher
+                                            : has_own_name || is_primary || latest.rules.empty();
+    if (known_.is_publisher) latest = make_successor(latest, options_.member_name, own_rules);
+  }
+  if (latest != *published) {
+    const auto stored = etcd_.compare_and_swap(key, *value, nlohmann::json(latest).dump())
+                            .and_then(decode_publication);
+    RANGEFS_RETURN_IF_ERROR(stored);
+    if (stored->time_us > latest.time_us) latest = *stored;
+  }
+  known = std::move(latest);
+  return {};
 }
 
 Duration SharedRules::update_rules() {
-  const auto rules = exchange_rules();
-  if (!std::exchange(has_failed_, !rules) && !rules) {
-    spdlog::warn("the client rules in etcd were not updated: {}", rules.error());
+  const bool is_root = options_.group == options_.root_group;
+  const SavedRules previous = known_;
+  auto result = exchange_rules(options_.group, known_.own_group);
+  if (result && !is_root) result = exchange_rules(options_.root_group, known_.root_group);
+  if (!result) known_ = previous;
+
+  if (known_.get_inherited_rules() != previous.get_inherited_rules()) {
+    options_.on_rules_changed(known_.get_inherited_rules());
   }
-  if (rules) {
-    if (std::exchange(known_rules_, *rules) != *rules) options_.on_rules_changed(*rules);
+  if (result && known_.own_group.time_us != RulePublication::kUnknown &&
+      (is_root || known_.root_group.time_us != RulePublication::kUnknown)) {
     are_rules_known_ = true;
+  }
+  if (known_ != saved_) {
+    result = write_json_file(options_.data_directory / kFileName, known_)
+                 .map([&] { saved_ = known_; })
+                 .map_error([](const IoError& error) { return error.message; });
+  }
+  if (!std::exchange(has_failed_, !result) && !result) {
+    spdlog::warn("the shared client rules were not updated: {}", result.error());
   }
   return are_rules_known_ ? kPollInterval : kStartPollInterval;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <filesystem>
 #include <functional>
 #include <thread>
 
@@ -8,23 +9,58 @@
 
 namespace rangefs {
 
+/// The client rules of one replica group, as etcd and each member's disk hold them.
+struct RulePublication {
+  /// Values of `time_us`, both older than any rules that a member has published.
+  static constexpr int64_t kUnknown = -1;
+  static constexpr int64_t kNeverPublished = 0;
+
+  int version = 1;
+  std::string member;
+  std::string rules;  ///< TOML text; empty for none.
+  /// Calendar time, which orders the publications when etcd has lost or rolled back its data.
+  int64_t time_us = kUnknown;
+
+  bool operator==(const RulePublication&) const = default;
+};
+
+/// The last publications that a data directory has seen.
+struct SavedRules {
+  uint32_t format_version = 1;
+  RulePublication own_group;
+  RulePublication root_group;  ///< Unused in the root group.
+  /// Whether `own_group` came from this directory, and not only from a member of the same name.
+  bool is_publisher = false;
+
+  bool operator==(const SavedRules&) const = default;
+  /// The rules for a server that has none of its own.
+  [[nodiscard]] const std::string& get_inherited_rules() const {
+    return own_group.rules.empty() ? root_group.rules : own_group.rules;
+  }
+};
+
+tl::expected<SavedRules, std::string> read_saved_rules(const std::filesystem::path& data_directory);
+
 struct SharedRulesOptions {
   EtcdOptions etcd;
   std::string root_group;
   std::string group;
   std::string member_name;
+  std::filesystem::path data_directory;
   /// These run on the service's thread. Rules are TOML text, which is empty for none.
   std::function<std::string()> get_own_rules;
   std::function<bool()> is_primary;
   std::function<void(const std::string&)> on_rules_changed;
 };
 
-/// Carries the client rules of a namespace to all its servers, so that a server without rules of
-/// its own is no way around them. The root group's primary publishes its rules in etcd. Only the
-/// member that published them withdraws them, so a failover never does. Thread-safe.
+/// Carries the client rules of a group to all its members, and those of the root group to all
+/// groups, so that a server without rules of its own is no way around them. They pass through etcd,
+/// and every member restores them there from its disk. Only the member that published them
+/// withdraws them. Thread-safe.
 class SharedRules {
  public:
-  explicit SharedRules(SharedRulesOptions options);
+  /// The caller has applied the inherited rules of `saved`.
+  SharedRules(SharedRulesOptions options, SavedRules saved);
 
   /// False until `on_rules_changed` has had the published rules. The member must not serve before.
   [[nodiscard]] bool are_rules_known() const { return are_rules_known_; }
@@ -32,13 +68,15 @@ class SharedRules {
  private:
   /// Returns the time until the next update.
   Duration update_rules();
-  EtcdClient::Result<std::string> exchange_rules();
+  /// Replaces `known` and the value in etcd with the latest publication of `group`.
+  EtcdClient::Result<void> exchange_rules(const std::string& group, RulePublication& known);
 
   const SharedRulesOptions options_;
   std::atomic<bool> are_rules_known_ = false;
   // Used by the thread.
   EtcdClient etcd_;
-  std::string known_rules_;
+  SavedRules known_;
+  SavedRules saved_;
   bool has_failed_ = false;
   std::jthread thread_;
 };
