@@ -82,7 +82,9 @@ void print_results(const std::vector<ServerCall>& calls, bool prints_json) {
   }
 }
 
-void run_subcommand(const AdminApp& admin, const std::string& name, const AdminJson& arguments) {
+void run_subcommand(const AdminApp& admin, const std::string& name, AdminJson arguments) {
+  const CLI::Option* cluster_option = admin.get_option_no_throw("--cluster");
+  if (cluster_option != nullptr && cluster_option->count() > 0) arguments["all_groups"] = true;
   std::vector<ServerCall> calls;
   const NamedTargets targets =
       admin.targets.empty() ? select_configured_server(kDefaultConfigFile) : admin.targets;
@@ -92,6 +94,12 @@ void run_subcommand(const AdminApp& admin, const std::string& name, const AdminJ
     };
     calls.push_back({server_name, std::async(std::launch::async, call_admin_command, target, name,
                                              arguments, show_progress, kAdminReplyTimeout)});
+  }
+  if (std::ranges::none_of(calls, [](const ServerCall& call) {
+        return !call.result.get() || call.result.get()->value("has_path", true);
+      })) {
+    throw std::runtime_error(fmt::format("path={} does not exist in any group",
+                                         make_printable(arguments.value("path", "/"))));
   }
   print_results(calls, admin.get_option("--json")->count() > 0);
   for (const auto& call : calls) {

@@ -3,12 +3,19 @@
 #include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <filesystem>
+
+#include "state/model/server_options.h"
 
 namespace rangefs {
 namespace {
 
-/// The path of the result is normalized, and empty for the root.
+bool is_remote_volume(const StoreResult<FileMetadata>& metadata) {
+  return metadata && (metadata->volume_id & kReferralVolumeFlag) != 0;
+}
+
+/// The path of the result is normalized, and empty for the root. Stops at a remote volume.
 StoreResult<NamedFile> resolve_path(const Store& store, std::string_view path) {
   NamedFile file{.file_id = kRootFileId};
   const auto normalized = (std::filesystem::path{"/"} / path).lexically_normal();
@@ -17,25 +24,35 @@ StoreResult<NamedFile> resolve_path(const Store& store, std::string_view path) {
     const auto child_id = store.lookup_name(file.file_id, component.native());
     if (!child_id) return tl::make_unexpected(child_id.error());
     file = {*child_id, file.path + "/" + component.native()};
+    if (is_remote_volume(store.get_metadata(file.file_id))) break;
   }
   return file;
 }
 
-/// Calls `visit(NamedFile)` for the regular files at or below `start`.
-template <typename Visitor>
-void visit_regular_files(const Store& store, NamedFile start, const Visitor& visit) {
+}  // namespace
+
+tl::expected<FileListing, std::string> list_regular_files(const Store& store,
+                                                          std::string_view path) {
+  auto start = resolve_path(store, path);
+  if (!start) {
+    return tl::make_unexpected(
+        fmt::format("path={} does not exist; paths start at the root of the export", path));
+  }
+  FileListing listing{.is_remote = is_remote_volume(store.get_metadata(start->file_id))};
+  absl::flat_hash_set<FileId> visited_ids;
   constexpr size_t kEntriesPerCall = 1024;
   std::vector<NamedFile> pending;
-  pending.push_back(std::move(start));
+  pending.push_back(std::move(*start));
   while (!pending.empty()) {
     NamedFile file = std::move(pending.back());
     pending.pop_back();
     const auto metadata = store.get_metadata(file.file_id);
     if (!metadata) continue;
     if (metadata->type == FileType::kRegular) {
-      visit(std::move(file));
+      if (visited_ids.insert(file.file_id).second) listing.files.push_back(std::move(file));
       continue;
     }
+    if (is_remote_volume(metadata)) listing.remote_volumes.push_back(file.path);
     for (uint64_t cookie = 0; metadata->type == FileType::kDirectory;) {
       const auto entries = store.list_directory(file.file_id, cookie, kEntriesPerCall);
       if (!entries || entries->empty()) break;
@@ -45,23 +62,8 @@ void visit_regular_files(const Store& store, NamedFile start, const Visitor& vis
       cookie = entries->back().cookie;
     }
   }
-}
-
-}  // namespace
-
-tl::expected<std::vector<NamedFile>, std::string> list_regular_files(const Store& store,
-                                                                     std::string_view path) {
-  auto start = resolve_path(store, path);
-  if (!start) {
-    return tl::make_unexpected(
-        fmt::format("path={} does not exist; paths start at the root of the export", path));
-  }
-  std::vector<NamedFile> files;
-  absl::flat_hash_set<FileId> visited_ids;
-  visit_regular_files(store, std::move(*start), [&](NamedFile file) {
-    if (visited_ids.insert(file.file_id).second) files.push_back(std::move(file));
-  });
-  return files;
+  std::ranges::sort(listing.files, {}, &NamedFile::path);
+  return listing;
 }
 
 std::string find_path(const Store& store, FileId file_id) {

@@ -13,10 +13,17 @@ struct NamedFile {
   std::string path;  ///< From the root of the export, starting with "/".
 };
 
-/// The regular file at `path`, or each regular file below the directory at `path`, once.
-/// Symbolic links are not followed. Fails with a message if `path` does not exist.
-tl::expected<std::vector<NamedFile>, std::string> list_regular_files(const Store& store,
-                                                                     std::string_view path);
+struct FileListing {
+  std::vector<NamedFile> files;  ///< Each file once, ordered by path.
+  /// The volumes of other replica groups that contain the listed path, or lie below it.
+  std::vector<std::string> remote_volumes;
+  bool is_remote = false;  ///< The listed path is in `remote_volumes[0]`.
+};
+
+/// The regular file at `path`, or each regular file below the directory at `path`. Symbolic links
+/// are not followed. Fails with a message if `path` does not exist.
+tl::expected<FileListing, std::string> list_regular_files(const Store& store,
+                                                          std::string_view path);
 
 /// One path of the file, or "(deleted file ID)".
 std::string find_path(const Store& store, FileId file_id);

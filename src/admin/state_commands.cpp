@@ -1,6 +1,7 @@
 #include "admin/state_commands.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 #include <absl/strings/match.h>
 #include <fmt/format.h>
 
@@ -44,14 +45,24 @@ AdminResult list_clients(AttachedServer& attached, const AdminJson& arguments) {
   return AdminJson{{"clients", std::move(rows).finish_table()}};
 }
 
-tl::expected<std::vector<NamedFile>, std::string> list_sorted_files(const AttachedServer& attached,
-                                                                    const AdminJson& arguments) {
-  auto files = list_regular_files(attached.store, arguments.value("path", "/"));
-  if (files) {
-    std::sort(files->begin(), files->end(),
-              [](const auto& left, const auto& right) { return left.path < right.path; });
-  }
-  return files;
+/// Runs `command` on this server's files at the argument "path". The result fails if the path has
+/// files in other groups, unless the caller asks every group ("all_groups").
+AdminResult run_on_path(const Store& store, const AdminJson& arguments,
+                        absl::FunctionRef<AdminResult(std::vector<NamedFile>&)> command) {
+  const bool asks_all_groups = arguments.value("all_groups", false);
+  auto listing = list_regular_files(store, arguments.value("path", "/"));
+  if (asks_all_groups && (!listing || listing->is_remote)) return AdminJson{{"has_path", false}};
+  if (!listing) return tl::make_unexpected(listing.error());
+  if (asks_all_groups || listing->remote_volumes.empty()) return command(listing->files);
+
+  const std::string message = fmt::format(
+      "other groups hold {}; run the command on their primaries (`rangefs cluster status` names "
+      "them), or a read-only one with --cluster",
+      fmt::join(listing->remote_volumes, ", "));
+  if (listing->is_remote) return tl::make_unexpected(message);
+  AdminResult result = command(listing->files);
+  if (result) result->update({{"ok", false}, {"incomplete", message}});
+  return result;
 }
 
 AdminJson append_process_columns(AdminJson row, const PartyName& name) {
@@ -87,7 +98,8 @@ AdminJson describe_delegation(const std::string& path, const DelegationReport& d
       delegation.client);
 }
 
-AdminResult list_locks(AttachedServer& attached, const AdminJson& arguments) {
+AdminResult list_locks(AttachedServer& attached, const AdminJson& arguments,
+                       const std::vector<NamedFile>& files) {
   const uint64_t offset = arguments.value("offset", uint64_t{0});
   const uint64_t length = arguments.value("length", LockRange::kLastOffset);
   const auto range = LockRange::from_length(offset, length);
@@ -95,15 +107,13 @@ AdminResult list_locks(AttachedServer& attached, const AdminJson& arguments) {
     return tl::make_unexpected(
         fmt::format("offset={} and length={} give an empty range or overflow", offset, length));
   }
-  const auto files = list_sorted_files(attached, arguments);
-  if (!files) return tl::make_unexpected(files.error());
 
   PartyNamer namer;
   EncodedTable holders;
   EncodedTable waiters;
   EncodedTable delegations;
   EncodedTable parked_requests;
-  for (const auto& [file_id, path] : *files) {
+  for (const auto& [file_id, path] : files) {
     FileReport report = attached.server.describe_file(file_id);
     std::sort(report.locks.begin(), report.locks.end(), [](const auto& left, const auto& right) {
       return left.range.first < right.range.first;
@@ -137,11 +147,10 @@ AdminResult list_locks(AttachedServer& attached, const AdminJson& arguments) {
   return result;
 }
 
-AdminResult list_delegations(AttachedServer& attached, const AdminJson& arguments) {
+AdminResult list_delegations(AttachedServer& attached, const AdminJson& arguments,
+                             const std::vector<NamedFile>& files) {
   const bool only_overdue = arguments.value("overdue", false);
   const bool only_recalled = only_overdue || arguments.value("recalled", false);
-  const auto files = list_sorted_files(attached, arguments);
-  if (!files) return tl::make_unexpected(files.error());
 
   absl::flat_hash_map<FileId, std::vector<DelegationReport>> delegations;
   for (auto& delegation : attached.server.list_delegations(only_recalled)) {
@@ -151,7 +160,7 @@ AdminResult list_delegations(AttachedServer& attached, const AdminJson& argument
   }
   PartyNamer namer;
   EncodedTable rows;
-  for (const auto& [file_id, path] : *files) {
+  for (const auto& [file_id, path] : files) {
     if (const auto entry = delegations.extract(file_id)) {
       for (const auto& delegation : entry.mapped())
         rows.append_row(describe_delegation(path, delegation, namer));
@@ -234,31 +243,28 @@ AdminResult describe_contention(AttachedServer& attached, const AdminJson& argum
 }
 
 /// Starts the recalls, then waits for the returns without holding the server between polls.
-AdminResult recall_subtree(const ServerSlot& slot, const AdminRequest& request) {
+AdminResult recall_files(const ServerSlot& slot, std::shared_ptr<AttachedServer>& attached,
+                         const AdminRequest& request, std::vector<NamedFile>& files) {
   const Duration holdoff = get_duration_argument(request.arguments, "hold_seconds");
   const TimePoint start = BootClock::now();
   const TimePoint deadline = start + get_duration_argument(request.arguments, "wait_seconds");
-  auto attached = slot.get_server();
-  if (!attached) return tl::make_unexpected(kNotServingMessage);
-  auto files = list_sorted_files(*attached, request.arguments);
-  if (!files) return tl::make_unexpected(files.error());
-  AdminJson result{{"files", files->size()}};
-  std::erase_if(*files, [&](const NamedFile& file) {
+  AdminJson result{{"files", files.size()}};
+  std::erase_if(files, [&](const NamedFile& file) {
     return !attached->server.recall_file(file.file_id, holdoff, BootClock::now());
   });
-  result["recalled"] = files->size();
+  result["recalled"] = files.size();
 
   for (TimePoint next_report = start + 1s;;) {
-    std::erase_if(*files, [&](const NamedFile& file) {
+    std::erase_if(files, [&](const NamedFile& file) {
       const auto delegation = attached->server.describe_file(file.file_id).delegation;
       return !delegation || !delegation->recall_age;
     });
-    if (files->empty() || BootClock::now() >= deadline) break;
+    if (files.empty() || BootClock::now() >= deadline) break;
     attached.reset();
     std::this_thread::sleep_for(20ms);
     if (BootClock::now() >= next_report) {
       next_report += 1s;
-      if (!request.report_progress(fmt::format("waiting for {} delegations", files->size()))) {
+      if (!request.report_progress(fmt::format("waiting for {} delegations", files.size()))) {
         return tl::make_unexpected("the wait was interrupted; the recalls continue");
       }
     }
@@ -268,7 +274,7 @@ AdminResult recall_subtree(const ServerSlot& slot, const AdminRequest& request) 
 
   PartyNamer namer;
   auto outstanding = AdminJson::array();
-  for (const auto& [file_id, path] : *files) {
+  for (const auto& [file_id, path] : files) {
     for (const auto& delegation : attached->server.describe_file(file_id).delegations) {
       if (delegation.recall_age)
         outstanding.push_back(describe_delegation(path, delegation, namer));
@@ -292,16 +298,29 @@ void add_state_commands(const CommandRegistrar& register_command, const ServerSl
       return run(*attached, request.arguments);
     });
   };
+  const auto add_path_command = [&](const char* name, auto run) {
+    add_command(
+        name, AdminAccess::kReadOnly, [run](AttachedServer& attached, const AdminJson& arguments) {
+          return run_on_path(attached.store, arguments,
+                             [&](const auto& files) { return run(attached, arguments, files); });
+        });
+  };
   add_command("clients", AdminAccess::kReadOnly, list_clients);
-  add_command("locks", AdminAccess::kReadOnly, list_locks);
-  add_command("delegations", AdminAccess::kReadOnly, list_delegations);
+  add_path_command("locks", list_locks);
+  add_path_command("delegations", list_delegations);
   add_command("grace", AdminAccess::kReadOnly, describe_grace);
   add_command("contention", AdminAccess::kReadOnly, describe_contention);
   add_command("waits", AdminAccess::kReadOnly, list_waits);
   register_command("revoke", AdminAccess::kPrivileged,
                    [&slot](const AdminRequest& request) { return revoke_locks(slot, request); });
   register_command("recall", AdminAccess::kPrivileged,
-                   [&slot](const AdminRequest& request) { return recall_subtree(slot, request); });
+                   [&slot](const AdminRequest& request) -> AdminResult {
+                     auto attached = slot.get_server();
+                     if (!attached) return tl::make_unexpected(kNotServingMessage);
+                     return run_on_path(attached->store, request.arguments, [&](auto& files) {
+                       return recall_files(slot, attached, request, files);
+                     });
+                   });
 }
 
 }  // namespace rangefs

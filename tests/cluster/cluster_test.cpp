@@ -55,6 +55,11 @@ class ClusterTest : public testing::Test {
     for (const LocalMember& member : root_.members) addresses.push_back(member.nfs_address);
     return connect_client(addresses);
   }
+  static const LocalMember& find_primary(const LocalGroup& group) {
+    return *std::ranges::find_if(group.members, [](const LocalMember& member) {
+      return call_admin_command(member.data_directory, "group").value().at("serving") == true;
+    });
+  }
   static void switch_primary(const LocalGroup& group) {
     EXPECT_TRUE(
         std::any_of(group.members.begin(), group.members.end(), [](const LocalMember& member) {
@@ -97,6 +102,32 @@ TEST_F(ClusterTest, AddsAGroupAndVolumesWhileServing) {
   EXPECT_EQ(locks.exit_code, 0) << locks.output;
   EXPECT_THAT(locks.output, HasSubstr("/clients/east/ledger"));
   EXPECT_EQ(AdminJson::parse(run_cluster_command({"targets"}).output).size(), 6);
+}
+
+TEST_F(ClusterTest, CommandsOnAPathNeverOmitAnotherGroupsFilesSilently) {
+  start_group("east");
+  add_volume("/clients/east", "east");
+  const auto desktop = connect_to_root();
+  const client::File file = desktop->open("/clients/east/ledger", kCreate).value();
+  ASSERT_TRUE(file.lock(kTryLock));
+  const auto run_admin = [](const std::string& target, const char* command, const char* path) {
+    return run_command({get_program_path(), "admin", target, command, path});
+  };
+  const std::string root = "--data-dir=" + find_primary(root_).data_directory.native();
+  const std::string cluster = "--cluster=" + root_.config_path.native();
+  for (const char* path : {"/clients", "/clients/east", "/clients/east/ledger"}) {
+    for (const char* command : {"locks", "delegations", "recall"}) {
+      const CommandResult result = run_admin(root, command, path);
+      EXPECT_EQ(result.exit_code, 1) << command << " " << path;
+      EXPECT_THAT(result.output, HasSubstr("other groups hold /clients/east"));
+    }
+    const CommandResult result = run_admin(cluster, "delegations", path);
+    EXPECT_EQ(result.exit_code, 0) << result.output;
+    EXPECT_THAT(result.output, HasSubstr("/clients/east/ledger"));
+  }
+  const CommandResult missing = run_admin(cluster, "locks", "/clients/east/missing");
+  EXPECT_EQ(missing.exit_code, 1);
+  EXPECT_THAT(missing.output, HasSubstr("does not exist"));
 }
 
 TEST_F(ClusterTest, RulesOfTheRootGroupApplyOnADirectConnectionToAnotherGroup) {
@@ -213,9 +244,7 @@ TEST_F(ClusterTest, ListedReferralsFollowNewAddressesAndRespectPrivateParents) {
   EXPECT_TRUE(clerk->open("/parent/moved/ledger",
                           {.creation = client::Creation::kCreateNew, .timeout = kTestTimeout}));
 
-  const LocalMember& primary = *std::ranges::find_if(root_.members, [](const LocalMember& member) {
-    return call_admin_command(member.data_directory, "group").value().at("serving") == true;
-  });
+  const LocalMember& primary = find_primary(root_);
   const auto administrator =
       client::Client::connect(
           {.addresses = {"unix:" + (primary.data_directory / kAdminNfsSocketName).native()},
