@@ -25,3 +25,20 @@ run twice, and the stuck slot would have suppressed the periodic resend that Lin
 **A wrong turn.** Refusing new delegations while the backchannel is unresponsive seemed prudent. It
 starved a client that returns delegations promptly but is late with its callback replies, and an overdue
 recall already stops new grants.
+
+## Late replies
+
+A range recall's reply carries a result, which a CB_RECALL's does not, and three of the rules above threw it away
+or delayed it. A holder that answered after more than a third of a lease never returned anything:
+
+- The flag made it bind again, the retransmission got a new XID, and the reply to the original was then
+  unknown. A slot now keeps one XID for all transmissions, on any connection that was bound to the session.
+- The copy in a moved callback's slot had no reply handler. It now has one for range recalls, whose replies are
+  ordered by the client's sequence numbers and so may be applied twice.
+- A second range was recalled only after the reply for the first, so an answer after 0.6 leases made the
+  second request wait for 1.2. Each new range now has its own callback at once.
+
+**Who may revoke.** The file's timer revoked any expired client with an unanswered recall. But the server also
+recalls to offer the whole file, after a late return, and for requests that have since given up, so a client lost
+its locks in all files without any conflict. The timer now only wakes the parked requests, and they revoke. An
+administrator's recall counts as such a request.

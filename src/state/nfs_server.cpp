@@ -102,6 +102,7 @@ bool NfsServer::recall_file(FileId file_id, Duration holdoff, TimePoint now) {
   reserve_file(*state_, *file, 0, holdoff);
   for (Delegation* delegation : file->delegations.list_delegations()) {
     begin_recall(context, *file, *delegation);
+    delegation->recall->is_administrative = true;
   }
   return !file->delegations.is_empty();
 }

@@ -23,10 +23,11 @@ class RangeDelegationTest : public ProtocolTest {
   static ByteRange get_record(uint64_t index) {
     return {index * kRecordSize, (index + 1) * kRecordSize - 1};
   }
-  RangeGetResult request_ranges() {
+  RangeGetResult request_ranges(bool wants_file = false) {
     const RangeGetArgs args{.open_stateid = held_.stateid,
                             .sequence = ++sequence_,
                             .is_exclusive = true,
+                            .wants_file = wants_file,
                             .max_foreign_access_count = UINT32_MAX};
     return desktop_.call_server(PutFhArgs{held_.filehandle}, args)
         .get_result<RangeGetResult>(Op::kRangeGet);
@@ -257,6 +258,92 @@ TEST_F(RangeDelegationTest, AnUnlockedWriteWaitsForAnAbsentHolderAfterARestart) 
   desktop_.establish_session();
   desktop_.complete_reclaims();
   EXPECT_EQ(clerk_.get_reply(xid).status, Status::kOk);
+}
+
+/// `desktop_` also has a lock in a file that no other client uses.
+class UncontestedRecallTest : public RangeDelegationTest {
+ protected:
+  UncontestedRecallTest() { EXPECT_EQ(desktop_.lock_record(private_, 0), Status::kOk); }
+
+  void expect_lock_survives_silence() {
+    advance_time(3 * kLease, {&clerk_});
+    ASSERT_GT(server->get_statistics().active_recalls, 0);
+    EXPECT_EQ(server->get_statistics().revocations, 0);
+    EXPECT_EQ(desktop_.call_server().status, Status::kOk);
+    EXPECT_EQ(clerk_.lock_record(clerk_.open_file("private"), 0), Status::kDenied);
+  }
+
+  OpenFile private_ = desktop_.open_file("private", kShareBoth | kWantNoDelegation);
+};
+
+TEST_F(UncontestedRecallTest, AnOfferOfTheWholeFileRevokesNothing) {
+  request_ranges(true);
+  clerk_.call_server(PutFhArgs{visited_.filehandle}, CloseArgs{.stateid = visited_.stateid});
+  expect_lock_survives_silence();
+}
+
+TEST_F(UncontestedRecallTest, TheRecallAfterALateReturnRevokesNothing) {
+  request_ranges();
+  clerk_.send_lock(visited_, 2);
+  advance_time(700ms);
+  return_in_reply(take_recall(), sequence_, get_record(2));
+  expect_lock_survives_silence();
+}
+
+TEST_F(UncontestedRecallTest, AnAbandonedRequestRevokesNothing) {
+  request_ranges();
+  clerk_.send_lock(visited_, 2);
+  ASSERT_TRUE(desktop_.open_file("delegated").delegation);
+  clerk_.send_open("delegated");
+  expect_lock_survives_silence();
+}
+
+TEST_F(UncontestedRecallTest, AHolderThatResumesHasTimeToReturn) {
+  request_ranges();
+  clerk_.send_lock(visited_, 2);
+  advance_time(3 * kLease, {&clerk_});
+  advance_time(kLease / 2, {&desktop_, &clerk_});
+  const uint32_t xid = clerk_.send_lock(visited_, 2);
+  return_in_reply(take_recall(), sequence_, get_record(2));
+  EXPECT_EQ(clerk_.get_reply(xid).status, Status::kOk);
+}
+
+TEST_F(RangeDelegationTest, ALateReplyCountsAfterARetransmission) {
+  request_ranges();
+  clerk_.send_lock(visited_, 2);
+  const ReceivedCallback original = take_recall();
+  advance_time(kLease / 2, {&desktop_, &clerk_});
+  desktop_.send_without_sequence(BindConnToSessionArgs{.session_id = desktop_.session_id});
+  advance_time(20ms);
+  take_recall();
+  return_in_reply(original, sequence_, get_record(2));
+  EXPECT_TRUE(clerk_.has_reply(clerk_.send_lock(visited_, 2)));
+}
+
+TEST_F(RangeDelegationTest, ALateReplyCountsAfterTheRecallMovedToAnotherSession) {
+  request_ranges();
+  clerk_.send_lock(visited_, 2);
+  const ReceivedCallback original = take_recall();
+  TestClient second_session{*this, "desktop"};
+  second_session.establish_session();
+  advance_time(kLease / 2, {&desktop_, &clerk_});
+  ASSERT_EQ(second_session.take_callbacks().size(), 1);
+  return_in_reply(original, sequence_, get_record(2));
+  EXPECT_TRUE(clerk_.has_reply(clerk_.send_lock(visited_, 2)));
+}
+
+// Otherwise a holder that answers after 0.6 leases makes the second request wait for 1.2.
+TEST_F(RangeDelegationTest, ARecallDoesNotWaitForTheReplyToAnEarlierOne) {
+  request_ranges();
+  const uint32_t first_xid = clerk_.send_lock(visited_, 2);
+  const ReceivedCallback first_recall = take_recall();
+  const uint32_t second_xid = clerk_.send_lock(visited_, 4);
+  const ReceivedCallback second_recall = take_recall();
+  return_in_reply(first_recall, sequence_, get_record(2));
+  EXPECT_EQ(clerk_.get_reply(first_xid).status, Status::kOk);
+  EXPECT_FALSE(clerk_.has_reply(second_xid));
+  return_in_reply(second_recall, sequence_, get_record(4));
+  EXPECT_EQ(clerk_.get_reply(second_xid).status, Status::kOk);
 }
 
 }  // namespace

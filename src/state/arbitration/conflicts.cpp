@@ -86,9 +86,13 @@ std::optional<HeldLock> find_live_conflict(EventContext& context, FileState& fil
 
 void check_file(EventContext& context, FileState& file) {
   for (Delegation* delegation : file.delegations.list_delegations()) {
-    if (delegation->recall && !drop_holder_if_expired(context, file, *delegation->holder)) {
-      check_recall(context, file, *delegation);
+    if (!delegation->recall) continue;
+    // An administrator's recall is a conflicting request. The server's own recalls are not.
+    if (delegation->recall->is_administrative &&
+        drop_holder_if_expired(context, file, *delegation->holder)) {
+      continue;
     }
+    check_recall(context, file, *delegation);
   }
   release_unopened_holders(context, file);
   check_range_upgrade(context, file);

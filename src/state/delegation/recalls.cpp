@@ -55,7 +55,6 @@ void send_recall(ServerState& server, FileState& file, Delegation& delegation) {
   Recall& recall = *delegation.recall;
   recall.send_time = server.get_lease_time() + get_resend_interval(server);
   if (!recall.callback.expired()) return;
-  recall.has_unsent_ranges = false;
   auto callback = std::make_shared<Callback>();
   callback->file_id = file.id;
   callback->handle_reply = handle_recall_reply;
@@ -88,8 +87,9 @@ void handle_recall_reply(EventContext& context, const Client& client, const Call
   const LockedFile file = server.files.lock_file_if_present(callback.file_id);
   Delegation* delegation = file ? file->delegations.find_delegation(client) : nullptr;
   if (delegation == nullptr || callback.is_cancelled || !delegation->recall) return;
+  if (reader != nullptr && delegation->kind != DelegationKind::kRanges) return;
   Recall& recall = *delegation->recall;
-  recall.callback.reset();
+  if (recall.callback.lock().get() == &callback) recall.callback.reset();
   nfs::CallbackRecallRangeResult result;
   // A RANGE_GET that overtook the reply has given its bytes to the client again.
   if (reader == nullptr || !(*reader)(result) || result.returned.size() > nfs::kMaxExtentCount ||
@@ -99,10 +99,6 @@ void handle_recall_reply(EventContext& context, const Client& client, const Call
     return schedule_file_check(server, *file, recall.send_time);
   }
   if (!result.returned.empty()) release_ranges(context, *file, *delegation, result.returned);
-  delegation = file->delegations.find_delegation(client);
-  if (delegation != nullptr && delegation->recall && delegation->recall->has_unsent_ranges) {
-    send_recall(server, *file, *delegation);
-  }
 }
 
 void count_new_recall(ServerState& server, FileState& file, const Delegation& delegation) {
@@ -136,7 +132,7 @@ void add_recalled_range(EventContext& context, FileState& file, Delegation& dele
   }
   recall.ranges.push_back({range, server.get_lease_time(), context.now});
   recall.is_file_available = is_file_available;
-  recall.has_unsent_ranges = true;
+  recall.callback.reset();  // The new range does not wait for the reply to an earlier callback.
   send_recall(server, file, delegation);
   schedule_file_check(server, file,
                       std::min(recall.send_time, delegation.client->lease_expiry.load()));
@@ -204,7 +200,14 @@ void check_recall(EventContext& context, FileState& file, Delegation& delegation
   Recall& recall = *delegation.recall;
   const RecalledRange& oldest = recall.ranges.front();
   const LeaseTime now = server.get_lease_time();
-  const LeaseTime overdue_time = oldest.start_lease_time + server.options.lease;
+  const LeaseTime expiry = client.lease_expiry;
+  if (now >= expiry) {
+    // Only a conflicting request revokes a client. One that resumes has time to answer.
+    wake_parked_compounds(context, file);
+    recall.last_expired_time = now;
+  }
+  const LeaseTime overdue_time =
+      std::max(oldest.start_lease_time, recall.last_expired_time) + server.options.lease;
   // Lease time was up to a tick behind when the recall began, so real time must agree. A silent
   // holder is about to expire, so its waiters keep waiting.
   if (!recall.is_overdue && now >= overdue_time &&
@@ -218,7 +221,7 @@ void check_recall(EventContext& context, FileState& file, Delegation& delegation
   }
   if (now >= recall.send_time) send_recall(server, file, delegation);
   schedule_file_check(server, file,
-                      std::min({recall.send_time, client.lease_expiry.load(),
+                      std::min({recall.send_time, now < expiry ? expiry : kNever,
                                 recall.is_overdue ? kNever : overdue_time}));
 }
 

@@ -18,7 +18,8 @@ void begin_recall(EventContext& context, FileState& file, Delegation& delegation
 /// Recalls all of a range delegation, and tells its holder to ask for the file.
 void recall_ranges_for_file(EventContext& context, FileState& file, Delegation& delegation);
 
-/// Resends the recall or marks it overdue, as time requires. Precondition: a recall has begun.
+/// Resends the recall, marks it overdue, or wakes the requests that may now revoke its holder, as
+/// time requires. Precondition: a recall has begun.
 void check_recall(EventContext& context, FileState& file, Delegation& delegation);
 
 /// Takes back returned bytes of a range delegation, which ends with its last extent, and wakes the

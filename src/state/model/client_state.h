@@ -40,7 +40,8 @@ struct Callback {
 
 struct CallbackSlot {
   uint32_t sequence_id = 1;  ///< Of the unanswered callback, or else of the next one.
-  uint32_t xid = 0;          ///< 0 while the callback waits to be sent again.
+  uint32_t xid = 0;          ///< Of every transmission, so that a reply to any of them counts.
+  bool needs_transmission = false;
   std::shared_ptr<Callback> callback;
   LeaseTime send_time{};
   /// The callback went to another session. The slot keeps a copy, for a retransmission.

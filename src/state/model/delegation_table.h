@@ -43,10 +43,11 @@ struct Recall {
   boost::container::small_vector<RecalledRange, 1> ranges;
   LeaseTime send_time{};  ///< When to send the callback again.
   Duration retry_interval{};
-  std::weak_ptr<Callback> callback;  ///< Alive while queued or unanswered.
-  bool has_unsent_ranges = false;
+  std::weak_ptr<Callback> callback;  ///< The latest. Alive while queued or unanswered.
+  LeaseTime last_expired_time{};     ///< When the holder's lease was last found expired.
   bool is_file_available = false;  ///< Ranges are recalled so that the whole file can be delegated.
   bool is_overdue = false;
+  bool is_administrative = false;
 };
 
 /// One client's right to grant locks on a file, or on ranges of it, and to cache their data.

@@ -53,7 +53,8 @@ void start_callback_timer(ServerState& server, const std::shared_ptr<Session>& s
 }
 
 /// Queues the unanswered callbacks of `session` for the client's other sessions. Each slot keeps a
-/// copy, because it is usable again only after a retransmission (RFC 8881 section 2.10.6.2).
+/// copy, because it is usable again only after a retransmission (RFC 8881 section 2.10.6.2). A late
+/// reply to the copy of a range recall still returns its ranges.
 void reassign_callbacks(Session& session) {
   for (CallbackSlot& slot : session.callback_slots) {
     if (!slot.callback || std::exchange(slot.is_reassigned, true)) continue;
@@ -61,6 +62,8 @@ void reassign_callbacks(Session& session) {
     copy->op = slot.callback->op;
     copy->arguments = slot.callback->arguments;
     copy->granting_call = slot.callback->granting_call;
+    copy->file_id = slot.callback->file_id;
+    if (copy->op == nfs::CallbackOp::kRecallRange) copy->handle_reply = slot.callback->handle_reply;
     session.client->callback_queue.push_front(std::exchange(slot.callback, std::move(copy)));
   }
 }
@@ -77,7 +80,7 @@ void transmit_callback(ServerState& server, Session& session, uint32_t slot_id) 
     sequence.referring_calls.push_back(
         {callback.granting_call->session_id, {callback.granting_call->call}});
   }
-  slot.xid = server.next_callback_xid++;
+  slot.needs_transmission = false;
   XdrWriter writer;
   begin_record(writer, slot.xid, MessageType::kCall);
   writer(CallHeader{.program = session.callback_program,
@@ -102,6 +105,7 @@ void fill_session_slots(ServerState& server, Session& session) {
     slot.callback = std::move(queue.front());
     slot.send_time = server.get_lease_time();
     slot.is_reassigned = false;
+    slot.xid = server.next_callback_xid++;
     queue.pop_front();
     transmit_callback(server, session, slot_id);
   }
@@ -139,7 +143,7 @@ void resume_backchannel(EventContext& context, const std::shared_ptr<Session>& b
   if (!session.backchannel) return;
   for (uint32_t slot_id = 0; slot_id < session.callback_slots.size(); ++slot_id) {
     const CallbackSlot& slot = session.callback_slots[slot_id];
-    if (slot.callback && slot.xid == 0) transmit_callback(server, session, slot_id);
+    if (slot.callback && slot.needs_transmission) transmit_callback(server, session, slot_id);
   }
   fill_callback_slots(server, *session.client);
 }
@@ -166,11 +170,9 @@ Status decode_sequence_status(XdrReader& reader) {
 /// Frees the slot that awaits `xid`, if this session has one, and returns its callback.
 std::shared_ptr<Callback> release_callback_slot(ServerState& server,
                                                 const std::shared_ptr<Session>& session,
-                                                const Connection& connection, uint32_t xid,
-                                                Status sequence_status) {
+                                                uint32_t xid, Status sequence_status) {
   Client& client = *session->client;
   const std::scoped_lock lock{client.mutex};
-  if (session->backchannel.get() != &connection || xid == 0) return nullptr;
   const auto slot = std::ranges::find_if(session->callback_slots, [&](const CallbackSlot& other) {
     return other.callback && other.xid == xid;
   });
@@ -183,7 +185,7 @@ std::shared_ptr<Callback> release_callback_slot(ServerState& server,
       if (!client.is_fenced) renew_lease(server, client);  // RFC 8881 section 20.9.3.
       break;
     case Status::kDelay:  // The original may still be executing under this sequence ID.
-      slot->xid = 0;
+      slot->needs_transmission = true;
       server.timers.add_timer(server.get_lease_time() + kRetransmissionDelay, session,
                               resume_backchannel);
       return nullptr;
@@ -224,8 +226,7 @@ void handle_callback_reply(EventContext& context, Connection& connection, uint32
                            XdrReader& reader) {
   const Status sequence_status = decode_sequence_status(reader);
   for (const auto& session : list_backchannel_sessions(connection)) {
-    const auto callback =
-        release_callback_slot(context.server, session, connection, xid, sequence_status);
+    const auto callback = release_callback_slot(context.server, session, xid, sequence_status);
     if (!callback) continue;
     const bool is_success = sequence_status == Status::kOk &&
                             reader.read_value<nfs::CallbackResultHeader>().status == Status::kOk &&
@@ -283,7 +284,7 @@ void bind_backchannel(Compound& compound, const std::shared_ptr<Session>& sessio
   session->backchannel = compound.connection;
   session->is_backchannel_unresponsive = false;
   for (CallbackSlot& slot : session->callback_slots) {
-    slot.xid = 0;
+    slot.needs_transmission = true;
     slot.send_time = compound.get_server().get_lease_time();
   }
   compound.get_server().timers.add_timer({}, session, resume_backchannel);
