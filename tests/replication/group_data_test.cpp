@@ -250,5 +250,102 @@ TEST_F(GroupDataTest, AStandbyBacksUpWhileWritersLapItsLog) {
   }));
 }
 
+enum class Rollback { kRebuildGroup, kRebuildFromSingleServer, kRestoreImagesWithEtcd };
+
+/// The group continues from an earlier copy, and so abandons the later part of its history.
+class AbandonedHistoryTest : public GroupDataTest, public testing::WithParamInterface<Rollback> {
+ protected:
+  void write_records(uint64_t first_index, uint64_t count, uint64_t value) {
+    const auto client = connect_client(group_.get_nfs_addresses());
+    const client::File file = open_ledger(*client, "ledger");
+    for (uint64_t index = 0; index < count; ++index)
+      write_counter(file, value, first_index + index);
+    client->shut_down();
+    wait_for_commit(group_.get_nfs_addresses());
+  }
+
+  void kill_members() {
+    for (size_t index = 0; index < 3; ++index) group_.kill_member(index);
+  }
+
+  static void copy_directory(const std::string& source, const std::string& destination) {
+    fs::remove_all(destination);
+    ASSERT_EQ(run_command({"cp", "-a", source, destination}).exit_code, 0);
+  }
+
+  void save_images() {
+    kill_members();
+    group_.get_etcd().kill();
+    copy_directory(group_.get_etcd().get_data_directory(), directory_.get_path("etcd"));
+    for (const size_t index : {0, 1}) {
+      copy_directory(group_.get_data_directory(index), directory_.get_path(std::to_string(index)));
+    }
+    group_.get_etcd().start();
+  }
+
+  /// Leaves member c stopped, with its data directory moved to "abandoned".
+  void roll_back() {
+    const AdminJson abandoned_epoch = group_.get_status(2)["epoch"];
+    kill_members();
+    fs::rename(group_.get_data_directory(2), directory_.get_path("abandoned"));
+    copy_directory(directory_.get_path("0"), group_.get_data_directory(0));
+    if (GetParam() == Rollback::kRestoreImagesWithEtcd) {
+      copy_directory(directory_.get_path("1"), group_.get_data_directory(1));
+      group_.get_etcd().kill();
+      copy_directory(directory_.get_path("etcd"), group_.get_etcd().get_data_directory());
+      group_.get_etcd().start();
+      for (const size_t index : {0, 1}) group_.start_member(index);
+      // A member whose log has a later epoch than etcd stays out.
+      ASSERT_TRUE(wait_until([&] {
+        const size_t primary = group_.wait_for_primary();
+        if (group_.get_status(primary)["epoch"] >= abandoned_epoch) return true;
+        run_on_member(primary, {"admin", "switchover"});
+        return false;
+      }));
+      return;
+    }
+    replace_disk(1);
+    group_.get_etcd().erase_data();
+    if (GetParam() == Rollback::kRebuildFromSingleServer)
+      fs::remove(group_.get_data_directory(0) / "replica.json");
+    group_.start_all();
+    replace_disk(2);
+  }
+
+  TemporaryDirectory directory_;
+};
+INSTANTIATE_TEST_SUITE_P(Rollbacks, AbandonedHistoryTest,
+                         testing::Values(Rollback::kRebuildGroup,
+                                         Rollback::kRebuildFromSingleServer,
+                                         Rollback::kRestoreImagesWithEtcd));
+
+TEST_P(AbandonedHistoryTest, NeitherAnIncrementNorAReturningMemberMixesTwoHistories) {
+  group_.start_all();
+  write_ledger("ledger", ledger_);
+  group_.wait_until_logs_are_equal();
+  save_images();
+
+  group_.start_all();
+  write_records(0, 10, 7);
+  const std::string base = directory_.get_path("base");
+  expect_success(group_.wait_until_logs_are_equal(), {"backup", base});
+
+  roll_back();
+  write_records(100, 100, 8);
+  std::fill_n(&ledger_[100 * size_t{512}], 100 * 512, 8);
+  const std::string increment = directory_.get_path("increment");
+  expect_success(group_.wait_for_primary(), {"backup", increment, "--base", base});
+
+  fs::rename(directory_.get_path("abandoned"), group_.get_data_directory(2));
+  group_.start_all();
+  make_primary(2);
+  expect_ledger(ledger_);
+
+  // The base is not an ancestor, so the later backup is complete.
+  write_ledger("ledger", make_ledger(0));
+  expect_success(group_.wait_for_primary(), {"restore", increment, "--path", "/ledger"});
+  expect_ledger(ledger_);
+}
+
 }  // namespace
 }  // namespace rangefs

@@ -263,6 +263,19 @@ TEST_P(GroupMemberTest, RecoversFromTheLossOfEtcdData) {
   EXPECT_LT(group_.measure_write_stall(), 3s);
 }
 
+TEST_P(GroupMemberTest, AMemberThatOutlivedItsGroupFollowsTheRebuiltOne) {
+  for (Node* node : {&primary_, &standby_}) group_.crash_node(*node);
+  Node survivor = std::move(other_standby_);
+  other_standby_ = {.name = survivor.name, .disk = group_.make_empty_disk()};
+  group_.run_for(1s);
+  group_.etcd_state.reset();
+  for (Node& node : group_.nodes) group_.start_node(node);
+  ASSERT_LT(group_.run_until([&] { return group_.etcd_state.has_value(); }, 5s), kNever);
+  other_standby_ = std::move(survivor);
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+  EXPECT_LT(wait_until_intact(), 3s);
+}
+
 /// Injects random faults. At most one disk at a time is replaced by an empty or old one.
 class FaultInjector {
  public:
@@ -377,7 +390,7 @@ TEST(GroupScheduleTest, StaysSafeUnderRandomFaultsAndRecoversAfterThem) {
     ASSERT_EQ(group.violation, "");
     ASSERT_LT(write_stall, 4s);
     ASSERT_LT(group.run_until([&] { return group.are_all_intact(); }, 5s), kNever);
-    epoch_count += group.etcd_state->epoch;
+    epoch_count += group.epoch_count;
   }
   EXPECT_GT(epoch_count, 4 * seed_count);
 }

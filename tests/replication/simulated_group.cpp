@@ -173,7 +173,10 @@ void SimulatedGroup::send_etcd_request(Node& node, const EtcdRequest& request) {
   if (cut_links.contains({node.name, "etcd"})) return;
   // A request can take effect after its timeout, and after its process has ended.
   schedule_event(etcd_request_delay + draw_delay() + draw_delay(), [=, this, &node] {
-    if (request.desired && request.expected == etcd_state) etcd_state = request.desired;
+    if (request.desired && request.expected == etcd_state) {
+      epoch_count += !etcd_state || etcd_state->epoch != request.desired->epoch;
+      etcd_state = request.desired;
+    }
     if (cut_links.contains({"etcd", node.name})) return;
     schedule_event(draw_delay(), [=, state = etcd_state] { answer({true, state}); });
   });

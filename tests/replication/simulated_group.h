@@ -67,7 +67,8 @@ class SimulatedGroup {
   /// The percentage of messages that are lost, duplicated, or delayed by up to three leases.
   uint64_t disorder_percent = 0;
   Duration etcd_request_delay{};
-  std::string violation;  ///< The first one.
+  uint64_t epoch_count = 0;  ///< How many epochs etcd has recorded.
+  std::string violation;     ///< The first one.
 
  private:
   void schedule_event(Duration delay, std::function<void()> event);

@@ -12,7 +12,7 @@ namespace rangefs {
 
 void TestEtcd::start() {
   std::vector<std::string> command =
-      make_etcd_command(directory_.get_path("data"), get_address(), peer_port_.get_address());
+      make_etcd_command(get_data_directory(), get_address(), peer_port_.get_address());
   command.insert(command.end(), extra_arguments_.begin(), extra_arguments_.end());
   process_.emplace(command);
   EtcdClient client({.endpoints = {"http://" + get_address()}}, std::chrono::seconds{1});
@@ -22,6 +22,12 @@ void TestEtcd::start() {
       })) {
     throw std::runtime_error("etcd did not start: " + process_->get_output());
   }
+}
+
+void TestEtcd::erase_data() {
+  kill();
+  std::filesystem::remove_all(get_data_directory());
+  start();
 }
 
 void TestEtcd::enable_authentication(const std::string& root_password) const {
@@ -147,6 +153,19 @@ size_t TestGroup::wait_until_in_sync() {
            }) == kMemberCount;
   });
   if (!is_in_sync) throw std::runtime_error("not in sync: " + get_status(index).dump());
+  return index;
+}
+
+size_t TestGroup::wait_until_logs_are_equal() {
+  size_t index = 0;
+  const bool are_equal = wait_until([&] {
+    index = wait_until_in_sync();
+    const AdminJson members = get_status(index).value("members", AdminJson::array());
+    return std::count_if(members.begin(), members.end(), [&](const AdminJson& member) {
+             return member["log_position"] == members[index]["log_position"];
+           }) == kMemberCount;
+  });
+  if (!are_equal) throw std::runtime_error("the logs differ: " + get_status(index).dump());
   return index;
 }
 

@@ -21,6 +21,9 @@ class TestEtcd {
   void start();
   void enable_authentication(const std::string& root_password) const;
   void kill() { process_.reset(); }
+  /// Restarts etcd without any key.
+  void erase_data();
+  [[nodiscard]] std::string get_data_directory() const { return directory_.get_path("data"); }
   [[nodiscard]] std::string get_address() const { return client_port_.get_address(); }
 
  private:
@@ -55,6 +58,8 @@ class TestGroup {
   size_t wait_for_primary(std::optional<size_t> excluded_index = {});
   /// Waits until every member is in sync and reachable, and returns the primary's index.
   size_t wait_until_in_sync();
+  /// The same, and until every member has the primary's whole log.
+  size_t wait_until_logs_are_equal();
   /// The result of `rangefs admin group`, or an empty object.
   AdminJson get_status(size_t index);
 

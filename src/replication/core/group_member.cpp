@@ -163,7 +163,10 @@ void GroupMember::receive_etcd_reply(const EtcdReply& reply, TimePoint now) {
 }
 
 void GroupMember::adopt_state(const GroupState& state, TimePoint now) {
-  if (state_ && state.version <= state_->version) return;
+  // A rebuilt group counts versions from 1, while a member that kept running has the old state.
+  if (state_ && std::tie(state.epoch, state.version) <= std::tie(state_->epoch, state_->version)) {
+    return;
+  }
   if (!state_ || state.epoch != state_->epoch) {
     primary_.reset();
     verification_target_.reset();

@@ -5,6 +5,19 @@
 #include "replication/core/group_member.h"
 
 namespace rangefs {
+namespace {
+
+constexpr Epoch kMinSkippedEpochCount = 4096;
+
+/// Without a state in etcd, nothing records the epochs that followed `disk.tail` on copies that are
+/// absent. Backups, clients and a member that returns may still hold their positions. The random
+/// part separates two groups that start from the same copy.
+Epoch select_first_epoch(const DiskState& disk, uint64_t random_value) {
+  if (disk.is_empty()) return 1;
+  return disk.tail.epoch + kMinSkippedEpochCount + random_value % kMinSkippedEpochCount;
+}
+
+}  // namespace
 
 std::optional<GroupState> GroupMember::plan_bootstrap(TimePoint now) const {
   if (!disk_.is_ready || disk_.store_id.empty()) return std::nullopt;
@@ -25,7 +38,7 @@ std::optional<GroupState> GroupMember::plan_bootstrap(TimePoint now) const {
     }
   }
   return GroupState{.version = 1,
-                    .epoch = disk_.tail.epoch + 1,
+                    .epoch = select_first_epoch(disk_, options_.process_id),
                     .primary = options_.name,
                     .primary_process_id = options_.process_id,
                     .store_id = disk_.store_id,

@@ -19,8 +19,10 @@ constexpr size_t kMaxDelayedSize = 256 << 10;
 /// Blocked writers retry this many at a time. There may be room for only a few of them, and the
 /// replies of the next commit wait behind the retries.
 constexpr size_t kWriterBatchSize = 16;
-/// Leaves three quarters of an epoch's positions to its mutations.
-constexpr uint64_t kMaxFirstIndex = uint64_t{1} << (kEpochShift - 2);
+/// An epoch of a group starts in the first quarter of its indexes, and one of a single server in
+/// the third. A member's copy that is served alone therefore shares no new position with its group.
+constexpr uint64_t kFirstIndexCount = uint64_t{1} << (kEpochShift - 2);
+constexpr uint64_t kMinStandaloneIndex = 2 * kFirstIndexCount;
 
 }  // namespace
 
@@ -113,10 +115,7 @@ IoResult<> LogWriter::replay_log(const LogAnchor& anchor) {
 IoResult<> LogWriter::become_standalone() {
   Lock lock{*this};
   progress_.committed_position = UINT64_MAX;
-  // An earlier copy of the directory, as after the rollback of a virtual machine, repeats epochs.
-  // It must not repeat their positions, which backups and clients' caches still hold.
-  return begin_epoch(lock, get_epoch(last_cursor_.position) + 1,
-                     make_random_source(options_.random_seed)() % kMaxFirstIndex);
+  return begin_epoch(lock, get_epoch(last_cursor_.position) + 1, kMinStandaloneIndex);
 }
 
 void LogWriter::start_threads() {
@@ -227,13 +226,16 @@ LogPosition LogWriter::append_mutation(Lock& lock, LogPosition position,
   return position;
 }
 
-IoResult<> LogWriter::begin_epoch(Lock& lock, uint64_t epoch, uint64_t first_index) {
+IoResult<> LogWriter::begin_epoch(Lock& lock, uint64_t epoch, uint64_t min_index) {
   if (epoch <= get_epoch(last_cursor_.position) || epoch > kMaxEpoch) {
     return make_io_error(IoErrorKind::kInvalid, "epoch={} must be above {} and at most {}", epoch,
                          get_epoch(last_cursor_.position), kMaxEpoch);
   }
   is_primary_ = true;
-  append_mutation(lock, (epoch << kEpochShift) + first_index, {});
+  // An earlier copy of the directory, as after the rollback of a virtual machine, repeats epochs.
+  // It must not repeat their positions, which replicas, backups and clients' caches still hold.
+  const uint64_t index = min_index + make_random_source(options_.random_seed)() % kFirstIndexCount;
+  append_mutation(lock, (epoch << kEpochShift) + index, {});
   lock.request_sync();
   return {};
 }

@@ -146,7 +146,7 @@ class LogWriter {
   void advance_last_cursor(const LogCursor& cursor);
   IoResult<> publish_mutation(const Mutation& mutation);
   LogPosition append_mutation(Lock& lock, LogPosition position, std::string_view operations);
-  IoResult<> begin_epoch(Lock& lock, uint64_t epoch, uint64_t first_index);
+  IoResult<> begin_epoch(Lock& lock, uint64_t epoch, uint64_t min_index);
   void advance_durable_position();
   void report_failure(Guard& guard, const IoError& error);
   [[nodiscard]] bool can_write_frame() const;
