@@ -24,6 +24,7 @@ struct Arguments {
   bool overwrites_files = false;
   bool salvages = false;
   bool skips_data = false;
+  bool skips_volumes = false;
 };
 
 using Command = IoResult<> (*)(const Arguments&, TransferReport&);
@@ -36,6 +37,7 @@ CLI::App* add_command(CLI::App& app, const std::shared_ptr<Arguments>& arguments
       ->required();
   return command->callback([=] {
     TransferReport report{action};
+    report.set_skips_volumes(arguments->skips_volumes);
     if (const auto result = run_command(*arguments, report); !result) {
       const bool is_locked = result.error().kind == IoErrorKind::kLocked;
       TransferReport::print_message(result.error().message + (is_locked ? "; stop it first" : ""));
@@ -102,6 +104,10 @@ void add_transfer_commands(CLI::App& app) {
   const auto add_path = [&](CLI::App* command, const char* name, const char* description) {
     command->add_option(name, arguments->path, description)->type_name("")->required();
   };
+  const auto add_volume_flag = [&](CLI::App* command) {
+    command->add_flag("--skip-volumes", arguments->skips_volumes,
+                      "Succeed although the volumes of other groups are left out");
+  };
 
   CLI::App* command = add_command(app, arguments, "import",
                                   "Copy a tree into a stopped server's store; repeat it to resume",
@@ -121,6 +127,7 @@ void add_transfer_commands(CLI::App& app) {
       ->capture_default_str();
   command->add_flag("--salvage", arguments->salvages,
                     "If the log is corrupt, export without the changes from the damage on");
+  add_volume_flag(command);
 
   command = add_command(app, arguments, "backup",
                         "Write a consistent backup of a running or stopped server", "backed up",
@@ -130,6 +137,7 @@ void add_transfer_commands(CLI::App& app) {
       ->type_name("FILE");
   command->add_option("--snapshot", arguments->snapshot_name, "Back up this named snapshot")
       ->type_name("NAME");
+  add_volume_flag(command);
 
   command = add_command(app, arguments, "restore",
                         "Restore a path on a running server, or fill an empty data directory",
@@ -147,6 +155,7 @@ void add_transfer_commands(CLI::App& app) {
       ->type_name("NAME")
       ->needs(path)
       ->excludes(files->type_name(""));
+  add_volume_flag(command);
 
   command = add_command(app, arguments, "check", "Verify a stopped server's store, or a backup",
                         "checked", run_check);

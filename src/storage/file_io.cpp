@@ -70,6 +70,14 @@ tl::expected<void, int> write_fully(int descriptor, uint64_t offset, std::string
   return {};
 }
 
+tl::expected<void, int> write_back_file(int descriptor, DataExtent range, unsigned flags) {
+  if (sync_file_range(descriptor, range.offset, range.length, flags) == 0 || errno == ENOSYS ||
+      errno == EPERM || errno == ESPIPE) {
+    return {};
+  }
+  return tl::make_unexpected(errno);
+}
+
 void inherit_owner(int directory, const char* name) {
   static const bool is_root = geteuid() == 0;
   struct stat status {};

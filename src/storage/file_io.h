@@ -16,6 +16,10 @@ tl::expected<size_t, int> read_fully(int descriptor, uint64_t offset, std::span<
 IoResult<> read_exactly(int descriptor, uint64_t offset, std::span<char> output, ReadMode mode,
                         const std::filesystem::path& path);
 tl::expected<void, int> write_fully(int descriptor, uint64_t offset, std::string_view data);
+/// Calls sync_file_range, where the file supports it. The kernel reports a writeback error only
+/// once, so a later fsync succeeds although this call has failed.
+[[nodiscard]] tl::expected<void, int> write_back_file(int descriptor, DataExtent range,
+                                                      unsigned flags);
 /// With O_CREAT, the mode is 0600, and the owner is that of `inherit_owner`.
 IoResult<UniqueFd> open_path(const std::filesystem::path& path, int flags);
 IoResult<> sync_path(const std::filesystem::path& path);

@@ -260,6 +260,8 @@ class SnapshotInstaller {
   [[nodiscard]] virtual const std::string& get_manifest() const = 0;
   /// Takes the chunks in order. Returns true after the last one, when the copy is durable.
   virtual IoResult<bool> install_chunk(std::string_view chunk) = 0;
+  /// Makes the blocks of a range unreadable in a restored store. Call before the last chunk.
+  virtual void mark_lost_range(FileId file_id, DataExtent range) = 0;
 };
 
 }  // namespace rangefs

@@ -11,7 +11,8 @@
 
 #include "admin/admin_client.h"
 #include "net/socket.h"
-#include "transfer/backup_file.h"
+#include "storage/file_io.h"
+#include "transfer/backup_ancestry.h"
 #include "transfer/backup_service.h"
 #include "transfer/backup_writer.h"
 #include "transfer/store_access.h"
@@ -63,12 +64,29 @@ class BackupOutput {
     }
     // Starts writeback early: one large flush at the end would delay a server on the same disk.
     if ((unflushed_size_ += bytes.size()) >= kWritebackSize) {
-      sync_file_range(fileno(file_.get()), 0, 0,
-                      SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE);
+      const auto written = write_back_file(fileno(file_.get()), {},
+                                           SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE);
+      if (!written) return make_system_error(written.error(), "write", path_.native());
       unflushed_size_ = 0;
     }
     report_.add_bytes(bytes.size());
     return {};
+  }
+
+  /// The header of the backup that `finish_output` would replace.
+  [[nodiscard]] const std::optional<BackupHeader>& get_replaced_header() const {
+    return replaced_header_;
+  }
+
+  /// If the destination holds a backup, changes it to another name.
+  IoResult<> keep_existing_backup() {
+    std::error_code error;
+    if (temporary_path_.empty() || !fs::exists(path_, error) || fs::is_empty(path_, error)) {
+      return {};
+    }
+    report_.print_note(fmt::format("{0} is kept; this backup is {0}.incomplete", path_.native()));
+    path_ += ".incomplete";
+    return check_is_replaceable();
   }
 
   IoResult<> finish_output() {
@@ -97,12 +115,13 @@ class BackupOutput {
     return {};
   }
 
-  [[nodiscard]] IoResult<> check_is_replaceable() const {
+  IoResult<> check_is_replaceable() {
     StdioFile file{std::fopen(path_.c_str(), "re"), std::fclose};
     if (!file && errno != ENOENT) return make_system_error(errno, "open", path_.native());
     std::error_code error;
     if (!file || fs::is_empty(path_, error)) return {};
     const auto backup = BackupFile::open(std::move(file), path_);
+    if (backup) replaced_header_ = backup->get_header();
     if (backup || backup.error().kind == IoErrorKind::kCorrupt) return {};
     return make_io_error(IoErrorKind::kInvalid, "{} exists and is not a rangefs backup",
                          path_.native());
@@ -110,14 +129,32 @@ class BackupOutput {
 
   fs::path path_;
   fs::path temporary_path_;
+  std::optional<BackupHeader> replaced_header_;
   TransferReport& report_;
   size_t unflushed_size_ = 0;
   StdioFile file_{nullptr, std::fclose};
 };
 
-/// Verifies the stream as it copies it. Returns whether the backup is incremental.
-IoResult<bool> receive_backup(const fs::path& data_directory, const BackupRequest& request,
-                              BackupOutput& output) {
+/// Reads a backup from a socket, and closes that.
+using BackupReceiver = absl::FunctionRef<IoResult<>(StdioFile input)>;
+
+IoResult<> receive_from_store(LogStore& store, const BackupRequest& request,
+                              BackupReceiver receive_backup) {
+  std::array<int, 2> sockets{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
+    return make_system_error(errno, "create", "a socket pair");
+  }
+  auto sender = std::async(std::launch::async, [&] {
+    const UniqueFd socket{sockets[1]};
+    return send_backup(store, request, socket.get(), [](const SnapshotProgress&) { return false; });
+  });
+  IoResult<> received = receive_backup({fdopen(sockets[0], "r"), std::fclose});
+  RANGEFS_RETURN_IF_ERROR(sender.get());
+  return received;
+}
+
+IoResult<> receive_from_server(const fs::path& data_directory, const BackupRequest& request,
+                               BackupReceiver receive_backup) {
   const AdminSocketPath directory{data_directory};
   const uint64_t socket_id = getpid();
   const std::string socket_path = get_backup_socket_path(directory, socket_id);
@@ -129,6 +166,7 @@ IoResult<bool> receive_backup(const fs::path& data_directory, const BackupReques
   AdminJson arguments = {{"socket_id", socket_id}};
   if (request.snapshot_name) arguments["snapshot"] = *request.snapshot_name;
   if (request.base) arguments["base"] = absl::BytesToHexString(encode_value(*request.base));
+  arguments["lineage"] = absl::BytesToHexString(encode_value(request.lineage));
   command = std::async(std::launch::async, [&, arguments] {
     return call_admin_command(data_directory, kBackupCommandName, arguments,
                               TransferReport::print_message);
@@ -140,63 +178,82 @@ IoResult<bool> receive_backup(const fs::path& data_directory, const BackupReques
   StdioFile input{fdopen(accept4(listener->get(), nullptr, nullptr, SOCK_CLOEXEC), "r"),
                   std::fclose};
   std::move(remove_socket).Invoke();
-  IoResult<bool> received = make_io_error(IoErrorKind::kIo, "the server sent no backup");
-  IoResult<> written;
-  if (input) {
-    const auto copy_bytes = [&](std::string_view bytes) {
-      return written = output.write_bytes(bytes);
-    };
-    received = BackupFile::open(std::move(input), "the server's backup", copy_bytes)
-                   .and_then([&](BackupFile&& file) -> IoResult<bool> {
-                     if (!file.get_header() && request.snapshot_name) {
-                       return make_io_error(IoErrorKind::kInvalid, "the server has no snapshots");
-                     }
-                     RANGEFS_RETURN_IF_ERROR(file.verify_contents());
-                     return file.get_header().value_or(BackupHeader{}).base_backup_id != 0;
-                   });
-  }
+  IoResult<> received = make_io_error(IoErrorKind::kIo, "the server sent no backup");
+  if (input) received = receive_backup(std::move(input));
   const AdminResult result = command.get();
-  RANGEFS_RETURN_IF_ERROR(written);
   if (!received && !result) return make_io_error(IoErrorKind::kIo, "{}", result.error());
   return received;
 }
 
-IoResult<BackupRequest> make_request(const BackupOptions& options) {
-  BackupRequest request;
-  if (!options.snapshot_name.empty()) request.snapshot_name = options.snapshot_name;
-  if (options.base_path.empty()) return request;
-  if (std::error_code error; fs::equivalent(options.base_path, options.backup_path, error)) {
-    return make_io_error(IoErrorKind::kInvalid, "an increment cannot replace its own base {}",
-                         options.base_path.native());
-  }
+/// Gives `request` the base, unless the increment might then not restore. Returns the reason if so.
+IoResult<std::string> select_base(const BackupOptions& options, const BackupOutput& output,
+                                  BackupRequest& request) {
   const auto base = BackupFile::open(options.base_path);
   RANGEFS_RETURN_IF_ERROR(base);
+  if (!base->get_header()) return "it has format version 1";
+  const BackupAncestry ancestry = trace_ancestry(*base);
+  if (const auto& replaced = output.get_replaced_header()) {
+    if (ancestry.includes(*replaced)) {
+      return make_io_error(IoErrorKind::kInvalid,
+                           "an increment cannot replace its own base {}; choose another name, or "
+                           "omit --base",
+                           options.backup_path.native());
+    }
+    if (ancestry.may_continue_with(*replaced)) {
+      return fmt::format("it may need the backup in {}", options.backup_path.native());
+    }
+  }
+  if (!ancestry.defect.empty()) return ancestry.defect;
   request.base = base->get_header();
-  return request;
+  request.lineage.full_position = ancestry.reaches_full_backup()
+                                      ? ancestry.headers.back().cursor.position
+                                      : ancestry.lineage.full_position;
+  if (std::error_code error; base->is_regular_file()) {
+    request.lineage.base_path = fs::canonical(options.base_path, error);
+  }
+  return "";
 }
 
 }  // namespace
 
 IoResult<> create_backup(const BackupOptions& options, TransferReport& report) {
-  const auto request = make_request(options);
-  RANGEFS_RETURN_IF_ERROR(request);
   const auto offline = open_offline_store(options.data_directory);
   if (!offline && offline.error().kind != IoErrorKind::kLocked) RANGEFS_RETURN_IF_ERROR(offline);
   BackupOutput output{options.backup_path, report};
   RANGEFS_RETURN_IF_ERROR(output.open_output());
-  const auto is_incremental =
-      offline ? write_backup(*offline->store, *request,
-                             [&](std::string_view bytes, const SnapshotProgress&) {
-                               return output.write_bytes(bytes);
-                             })
-              : receive_backup(options.data_directory, *request, output);
-  RANGEFS_RETURN_IF_ERROR(is_incremental);
-  if (!*is_incremental && !options.base_path.empty()) {
-    report.print_note(
-        fmt::format("this is a full backup, because {} has format version 1 or is not an earlier "
-                    "state of the store",
-                    options.base_path.native()));
-  }
+  BackupRequest request;
+  if (!options.snapshot_name.empty()) request.snapshot_name = options.snapshot_name;
+  const auto base_defect = options.base_path.empty() ? "" : select_base(options, output, request);
+  RANGEFS_RETURN_IF_ERROR(base_defect);
+
+  BackupOmissions omissions;
+  IoResult<> written;
+  // Verifies the stream as it copies it.
+  const auto receive_backup = [&](StdioFile input) -> IoResult<> {
+    auto file = BackupFile::open(
+        std::move(input), "the server's backup",
+        [&](std::string_view bytes) { return written = output.write_bytes(bytes); });
+    RANGEFS_RETURN_IF_ERROR(file);
+    if (!file->get_header() && request.snapshot_name) {
+      return make_io_error(IoErrorKind::kInvalid, "the server has no snapshots");
+    }
+    if (!options.base_path.empty() &&
+        file->get_header().value_or(BackupHeader{}).base_backup_id == 0) {
+      report.print_note(fmt::format(
+          "this is a full backup, because {} cannot be its base: {}", options.base_path.native(),
+          base_defect->empty() ? "it is not an earlier state of the store" : *base_defect));
+    }
+    return file->verify_contents(omissions);
+  };
+  const auto received = offline
+                            ? receive_from_store(*offline->store, request, receive_backup)
+                            : receive_from_server(options.data_directory, request, receive_backup);
+  RANGEFS_RETURN_IF_ERROR(written);
+  RANGEFS_RETURN_IF_ERROR(received);
+  omissions.report_lost_data(report);
+  omissions.report_volumes(report);
+  // The existing backup may have the only intact copy of the lost data.
+  if (omissions.has_lost_data()) RANGEFS_RETURN_IF_ERROR(output.keep_existing_backup());
   return output.finish_output();
 }
 

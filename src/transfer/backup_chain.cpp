@@ -43,6 +43,10 @@ IoResult<BackupChain> BackupChain::open(const std::vector<std::filesystem::path>
     RANGEFS_RETURN_IF_ERROR(file);
     files.push_back(std::move(*file));
   }
+  return select_files(std::move(files));
+}
+
+IoResult<BackupChain> BackupChain::select_files(std::vector<BackupFile> files) {
   auto next = std::max_element(files.begin(), files.end(), is_older);
   for (const BackupFile& file : files) {
     if (!next->get_header() && files.size() > 1) {
@@ -99,7 +103,7 @@ IoResult<> BackupChain::limit_sizes(BackupFile& base) {
   });
 }
 
-IoResult<> BackupChain::visit_data(const FileIdSet* file_ids, DataVisitor visitor) {
+IoResult<> BackupChain::visit_data(const FileIdSet* file_ids, BackupFile::RangeVisitor visitor) {
   absl::flat_hash_map<FileId, IntervalSet> newer_ranges;
   for (BackupFile& file : files_) {
     if (&file != &files_.front()) RANGEFS_RETURN_IF_ERROR(limit_sizes(file));
@@ -110,11 +114,17 @@ IoResult<> BackupChain::visit_data(const FileIdSet* file_ids, DataVisitor visito
           if (end_offset <= range.offset) return {};
           const Interval interval{range.offset, end_offset};
           IntervalSet& newer = newer_ranges[range.file_id];
-          if (!range.data.empty()) {
-            for (const Interval& part : IntervalSet{interval} - (newer & interval)) {
+          if (!range.data.empty() || range.is_lost) {
+            IntervalSet parts{interval};
+            for (auto [overlap, end] = newer.equal_range(interval); overlap != end; ++overlap) {
+              parts -= *overlap;
+            }
+            for (const Interval& part : parts) {
+              const auto data = range.is_lost
+                                    ? std::string_view{}
+                                    : range.data.substr(part.lower() - range.offset, length(part));
               RANGEFS_RETURN_IF_ERROR(
-                  visitor(range.file_id, part.lower(),
-                          range.data.substr(part.lower() - range.offset, length(part))));
+                  visitor({range.file_id, part.lower(), length(part), data, range.is_lost}));
             }
           }
           if (&file != &files_.back()) newer += interval;

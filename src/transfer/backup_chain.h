@@ -10,22 +10,22 @@ namespace rangefs {
 /// read once and sequentially, newest first, so each byte is delivered once. Not thread-safe.
 class BackupChain {
  public:
-  using DataVisitor =
-      absl::FunctionRef<IoResult<>(FileId file_id, uint64_t offset, std::string_view data)>;
-
   /// `paths` may be in any order, and include backups that the newest does not need. Fails if a
   /// base is missing. `observer` gets the bytes of all files.
   static IoResult<BackupChain> open(const std::vector<std::filesystem::path>& paths,
                                     const BackupFile::Observer& observer = {});
 
-  /// The methods below require that it has format version 2.
+  /// The same for open files, which must not be empty.
+  static IoResult<BackupChain> select_files(std::vector<BackupFile> files);
+
+  /// The methods below require that it has a header.
   [[nodiscard]] BackupFile& get_newest() { return files_.front(); }
   /// Newest first.
   [[nodiscard]] std::vector<std::string> list_names() const;
 
   /// Call each once, in this order. A null `file_ids` selects all files. Holes are not visited.
   IoResult<> visit_rows(StoreView::RowVisitor visitor);
-  IoResult<> visit_data(const FileIdSet* file_ids, DataVisitor visitor);
+  IoResult<> visit_data(const FileIdSet* file_ids, BackupFile::RangeVisitor visitor);
 
  private:
   IoResult<> limit_sizes(BackupFile& base);

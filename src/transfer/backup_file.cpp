@@ -1,5 +1,9 @@
 #include "transfer/backup_file.h"
 
+#include <sys/stat.h>
+
+#include "storage/file_io.h"
+
 namespace rangefs {
 
 IoResult<BackupFile> BackupFile::open(const std::filesystem::path& path, Observer observer) {
@@ -21,18 +25,34 @@ IoResult<> BackupFile::read_header() {
   IoResult<> read = read_bytes(kBackupSignature.size());
   if (!read && read.error().kind != IoErrorKind::kCorrupt) return read;
   if (buffer_ == kVersion1BackupSignature) return {};
-  if (buffer_ != kBackupSignature) {
+  is_version2_ = buffer_ == kVersion2BackupSignature;
+  if (buffer_ != kBackupSignature && !is_version2_) {
     return make_io_error(IoErrorKind::kInvalid,
-                         "{} is not a rangefs backup of format version 1 or 2; if it is "
+                         "{} is not a rangefs backup of format version 1 to 3; if it is "
                          "compressed, decompress it first",
                          name_);
   }
   RANGEFS_RETURN_IF_ERROR(read_prefix());
   RANGEFS_RETURN_IF_ERROR(read_payload());
-  if (prefix_.kind != FrameKind::kHeader || !decode_value(buffer_, header_.emplace())) {
+  XdrReader reader{buffer_};
+  if (prefix_.kind != FrameKind::kHeader || !reader(header_.emplace()) ||
+      (!is_version2_ && !reader(lineage_)) || !reader.get_remaining().empty()) {
     return make_damage_error();
   }
   return {};
+}
+
+bool BackupFile::is_regular_file() const {
+  struct stat status {};
+  return fstat(fileno(input_.get()), &status) == 0 && S_ISREG(status.st_mode);
+}
+
+bool BackupFile::has_complete_end() const {
+  struct stat status {};
+  std::string bytes(FramePrefix::kEncodedSize, '\0');
+  return fstat(fileno(input_.get()), &status) == 0 &&
+         read_fully(fileno(input_.get()), status.st_size - bytes.size(), bytes) &&
+         bytes.starts_with(encode_value(FramePrefix{.payload_checksum = compute_checksum({})}));
 }
 
 IoResult<> BackupFile::read_bytes(size_t size) {
@@ -96,8 +116,11 @@ IoResult<> BackupFile::visit_ranges(const FileIdSet* file_ids, RangeVisitor visi
     RANGEFS_RETURN_IF_ERROR(is_needed ? read_payload() : skip_payload());
     for (XdrReader reader{buffer_}; is_needed && !reader.get_remaining().empty();) {
       BackupRange range;
-      if (!reader(range) || (!range.data.empty() && range.data.size() != range.length) ||
-          range.offset > Store::kMaxFileSize || range.length > Store::kMaxFileSize) {
+      if (!reader(range.file_id, range.offset, range.length, range.data) ||
+          (!is_version2_ && !reader(range.is_lost)) ||
+          (!range.data.empty() && range.data.size() != range.length) ||
+          range.offset > Store::kMaxFileSize ||
+          range.length > (range.is_lost ? kMaxFrameSize : Store::kMaxFileSize)) {
         return make_damage_error();
       }
       if (file_ids == nullptr || file_ids->contains(range.file_id)) {
@@ -107,7 +130,9 @@ IoResult<> BackupFile::visit_ranges(const FileIdSet* file_ids, RangeVisitor visi
     first_file_id = prefix_.last_file_id;
     RANGEFS_RETURN_IF_ERROR(read_prefix());
   }
-  if (prefix_.kind != FrameKind::kEnd) return make_damage_error();
+  if (prefix_.kind != FrameKind::kEnd && prefix_.kind != FrameKind::kEndWithLosses) {
+    return make_damage_error();
+  }
   return {};
 }
 
@@ -134,10 +159,16 @@ IoResult<> BackupFile::visit_chunks(ChunkVisitor visitor) {
   }
 }
 
-IoResult<> BackupFile::verify_contents() {
-  const auto ignore = [](const auto&...) { return IoResult<>{}; };
-  if (!header_) return visit_chunks(ignore);
-  return visit_rows(ignore).and_then([&] { return visit_ranges(nullptr, ignore); });
+IoResult<> BackupFile::verify_contents(BackupOmissions& omissions) {
+  if (!header_) return visit_chunks([](const auto&...) { return IoResult<>{}; });
+  RANGEFS_RETURN_IF_ERROR(visit_rows([&](const MetadataKey& key, std::string_view value) {
+    omissions.add_row(key, value);
+    return IoResult<>{};
+  }));
+  return visit_ranges(nullptr, [&](const BackupRange& range) {
+    omissions.add_range(range);
+    return IoResult<>{};
+  });
 }
 
 }  // namespace rangefs

@@ -5,7 +5,7 @@
 #include <cstdio>
 #include <filesystem>
 
-#include "transfer/backup_format.h"
+#include "transfer/backup_omissions.h"
 
 namespace rangefs {
 
@@ -30,11 +30,18 @@ class BackupFile {
   /// Absent in format version 1.
   [[nodiscard]] const std::optional<BackupHeader>& get_header() const { return header_; }
 
-  /// Reads the rest of a backup of either version.
-  IoResult<> verify_contents();
+  [[nodiscard]] const BackupLineage& get_lineage() const { return lineage_; }
+  /// Whether the input is a regular file, rather than a pipe or a device.
+  [[nodiscard]] bool is_regular_file() const;
+  /// Whether the backup was written to its end, without a lost range. Reads only its last bytes.
+  /// Precondition: `is_regular_file()`.
+  [[nodiscard]] bool has_complete_end() const;
 
-  /// Format version 2: call each once, in this order. If `file_ids` is not null, the data of other
-  /// files is neither visited nor, where possible, read.
+  /// Reads the rest of a backup of any version.
+  IoResult<> verify_contents(BackupOmissions& omissions);
+
+  /// From format version 2 on: call each once, in this order. If `file_ids` is not null, the data
+  /// of other files is neither visited nor, where possible, read.
   IoResult<> visit_rows(StoreView::RowVisitor visitor);
   IoResult<> visit_ranges(const FileIdSet* file_ids, RangeVisitor visitor);
 
@@ -56,6 +63,8 @@ class BackupFile {
   std::string name_;
   Observer observer_;
   std::optional<BackupHeader> header_;
+  BackupLineage lineage_;
+  bool is_version2_ = false;
   std::string buffer_;
   FramePrefix prefix_;  ///< Of the frame whose payload is next.
   uint64_t frame_count_ = 0;

@@ -1,22 +1,24 @@
 #pragma once
 
-// The formats of a backup file, described in docs/backup.md. Both are written and read
+// The formats of a backup file, described in docs/backup.md. All are written and read
 // sequentially, so a backup can go through a pipe.
 
 #include "storage/format.h"
 
 namespace rangefs {
 
-inline constexpr std::string_view kBackupSignature = "rangefs backup 2\n";
+inline constexpr std::string_view kBackupSignature = "rangefs backup 3\n";
+inline constexpr std::string_view kVersion2BackupSignature = "rangefs backup 2\n";
 inline constexpr std::string_view kVersion1BackupSignature = "rangefs backup 1\n";
 inline constexpr size_t kMaxFrameSize = size_t{8} << 20;
 
 /// The frames of a backup follow each other in this order.
 enum class FrameKind : uint32_t {
-  kHeader = 1,  ///< One BackupHeader.
+  kHeader = 1,  ///< One BackupHeader and, from version 3 on, one BackupLineage.
   kRows = 2,    ///< BackupRows in key order: all files and directories, also in an increment.
   kData = 3,    ///< BackupRanges, ordered by file and offset.
   kEnd = 4,
+  kEndWithLosses = 5,  ///< Instead of kEnd, if a range is lost.
 };
 
 /// Precedes each payload, and is followed by its own checksum. The seed of that is the backup's ID
@@ -38,6 +40,12 @@ struct BackupHeader {
   Timestamp create_time;
 };
 
+/// Where an increment's chain continues. All zero in a full backup, and where it is unknown.
+struct BackupLineage {
+  std::string base_path;          ///< Absolute. Empty if the base was read from a pipe.
+  LogPosition full_position = 0;  ///< No backup of the chain has an earlier position.
+};
+
 struct BackupRow {
   MetadataKey key;
   std::string_view value;
@@ -48,7 +56,8 @@ struct BackupRange {
   FileId file_id = 0;
   uint64_t offset = 0;
   uint64_t length = 0;
-  std::string_view data;  ///< Empty for a hole, which only an increment lists.
+  std::string_view data;  ///< Empty for a hole, which only an increment lists, and if `is_lost`.
+  bool is_lost = false;   ///< The store could not read the range. From version 3 on.
 };
 
 /// A version 1 backup is a sequence of these, each after its length and before its checksum. It is

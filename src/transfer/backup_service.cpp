@@ -5,7 +5,6 @@
 #include <sys/socket.h>
 
 #include "net/socket.h"
-#include "transfer/backup_writer.h"
 
 namespace rangefs {
 namespace {
@@ -16,16 +15,18 @@ constexpr std::chrono::seconds kProgressInterval{2};
 IoResult<BackupRequest> parse_request(const AdminJson& arguments) {
   BackupRequest request;
   if (arguments.contains("snapshot")) request.snapshot_name = arguments["snapshot"];
-  if (arguments.contains("base") &&
-      !decode_value(absl::HexStringToBytes(arguments["base"].get<std::string>()),
-                    request.base.emplace())) {
-    return make_io_error(IoErrorKind::kInvalid, "the argument base is not a backup header");
+  const auto decode_argument = [&](const char* name, auto& value) {
+    return decode_value(absl::HexStringToBytes(arguments[name].get<std::string>()), value);
+  };
+  if ((arguments.contains("base") && !decode_argument("base", request.base.emplace())) ||
+      (arguments.contains("lineage") && !decode_argument("lineage", request.lineage))) {
+    return make_io_error(IoErrorKind::kInvalid, "the argument base or lineage is malformed");
   }
   return request;
 }
 
-IoResult<bool> send_backup(const std::filesystem::path& data_directory,
-                           const StoreSlot::Reference& reference, const AdminRequest& request) {
+IoResult<> serve_backup(const std::filesystem::path& data_directory,
+                        const StoreSlot::Reference& reference, const AdminRequest& request) {
   const auto backup_request = parse_request(request.arguments);
   RANGEFS_RETURN_IF_ERROR(backup_request);
   const AdminSocketPath directory{data_directory};
@@ -44,17 +45,23 @@ IoResult<bool> send_backup(const std::filesystem::path& data_directory,
                                                 progress.copied_file_count,
                                                 progress.total_file_count));
   };
+  return send_backup(reference.store, *backup_request, socket->get(), is_cancelled);
+}
+
+}  // namespace
+
+IoResult<> send_backup(LogStore& store, const BackupRequest& request, int socket,
+                       absl::FunctionRef<bool(const SnapshotProgress&)> is_cancelled) {
   return write_backup(
-      reference.store, *backup_request,
-      [&](std::string_view bytes, const SnapshotProgress& progress) -> IoResult<> {
+      store, request, [&](std::string_view bytes, const SnapshotProgress& progress) -> IoResult<> {
         while (!is_cancelled(progress)) {
           if (bytes.empty()) return {};
           const ssize_t count =
-              send(socket->get(), bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+              send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
           if (count >= 0) {
             bytes.remove_prefix(count);
           } else if (errno == EAGAIN) {
-            pollfd descriptor{socket->get(), POLLOUT};
+            pollfd descriptor{socket, POLLOUT};
             poll(&descriptor, 1, kCancellationPollMilliseconds);
           } else {
             return make_system_error(errno, "send", "the backup");
@@ -63,8 +70,6 @@ IoResult<bool> send_backup(const std::filesystem::path& data_directory,
         return make_io_error(IoErrorKind::kIo, "the server closed its store during the backup");
       });
 }
-
-}  // namespace
 
 std::string get_backup_socket_path(const AdminSocketPath& directory, uint64_t socket_id) {
   return directory.get_path(fmt::format("backup-{}.sock", socket_id).c_str());
@@ -75,10 +80,9 @@ void add_backup_command(AdminService& admin, const std::filesystem::path& data_d
   admin.add_command(kBackupCommandName, AdminAccess::kPrivileged,
                     [data_directory, acquire_store = std::move(acquire_store)](
                         const AdminRequest& request) -> AdminResult {
-                      const IoResult<bool> sent =
-                          acquire_store().and_then([&](const auto& reference) {
-                            return send_backup(data_directory, *reference, request);
-                          });
+                      const IoResult<> sent = acquire_store().and_then([&](const auto& reference) {
+                        return serve_backup(data_directory, *reference, request);
+                      });
                       if (!sent) return tl::make_unexpected(sent.error().message);
                       return AdminJson::object();
                     });

@@ -5,10 +5,15 @@
 #include "admin/admin_service.h"
 #include "admin/admin_socket.h"
 #include "replication/driver/store_slot.h"
+#include "transfer/backup_writer.h"
 
 namespace rangefs {
 
 inline constexpr const char* kBackupCommandName = "backup";
+
+/// Writes a backup to `socket`. Polls `is_cancelled` also while the receiver does not read.
+IoResult<> send_backup(LogStore& store, const BackupRequest& request, int socket,
+                       absl::FunctionRef<bool(const SnapshotProgress&)> is_cancelled);
 
 /// The socket in the data directory on which `rangefs backup` waits for the server.
 std::string get_backup_socket_path(const AdminSocketPath& directory, uint64_t socket_id);

@@ -25,7 +25,12 @@ class BackupView final : public StoreView {
     }));
     const auto file_ids = allocate_regions(path);
     RANGEFS_RETURN_IF_ERROR(file_ids);
-    return chain.visit_data(&*file_ids, std::bind_front(&BackupView::write_region, this));
+    return chain.visit_data(&*file_ids, [&](const BackupRange& range) {
+      if (!range.is_lost) return write_region(range.file_id, range.offset, range.data);
+      lost_offsets_[{range.file_id, range.offset + range.length}] = range.offset;
+      // Not zeros, which the file system may store as a hole: `find_data_extent` must report it.
+      return write_region(range.file_id, range.offset, std::string(range.length, '?'));
+    });
   }
 
   [[nodiscard]] LogCursor get_cursor() const override { return header_.cursor; }
@@ -69,6 +74,11 @@ class BackupView final : public StoreView {
 
   IoResult<> read_file_blocking(FileId file_id, uint64_t offset,
                                 std::span<char> output) const override {
+    if (const auto lost = lost_offsets_.upper_bound({file_id, offset});
+        lost != lost_offsets_.end() && lost->first.first == file_id &&
+        lost->second < offset + output.size()) {
+      return make_io_error(IoErrorKind::kCorrupt, "the backup lacks byte {}", lost->second);
+    }
     const auto read = read_fully(spool_.get(), regions_.at(file_id).offset + offset, output);
     if (!read) return make_system_error(read.error(), "read", spool_name_);
     return {};
@@ -164,6 +174,8 @@ class BackupView final : public StoreView {
   BackupHeader header_;
   absl::btree_map<MetadataKey, std::string> rows_;
   absl::flat_hash_map<FileId, DataExtent> regions_;
+  /// The start of each lost range, by its file and its end.
+  absl::btree_map<std::pair<FileId, uint64_t>, uint64_t> lost_offsets_;
   UniqueFd spool_;
   std::string spool_name_;
 };

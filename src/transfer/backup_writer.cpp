@@ -6,6 +6,7 @@
 #include <future>
 
 #include "replication/driver/replica_disk.h"
+#include "transfer/store_access.h"
 
 namespace rangefs {
 namespace {
@@ -26,8 +27,8 @@ class BackupWriter {
   BackupWriter(const LogStore& store, const StoreView& view, BackupSink write_bytes)
       : store_(store), view_(view), write_bytes_(write_bytes) {}
 
-  IoResult<bool> write_backup(const std::optional<BackupHeader>& base,
-                              const std::optional<std::string>& snapshot_name) {
+  IoResult<> write_backup(const BackupRequest& request) {
+    const auto& [snapshot_name, base, lineage] = request;
     BackupHeader header{.backup_id = generate_random_id(),
                         .store_id = view_.get_store_id(),
                         .cursor = view_.get_cursor(),
@@ -43,7 +44,8 @@ class BackupWriter {
       base_position_ = base->cursor.position;
     }
     RANGEFS_RETURN_IF_ERROR(write_bytes_(kBackupSignature, progress_));
-    RANGEFS_RETURN_IF_ERROR(write_frame(encode_frame(FrameKind::kHeader, encode_value(header), 0)));
+    RANGEFS_RETURN_IF_ERROR(write_frame(encode_frame(
+        FrameKind::kHeader, encode_xdr(header, base_position_ ? lineage : BackupLineage{}), 0)));
     next_seed_ = header.backup_id + 1;
     RANGEFS_RETURN_IF_ERROR(write_rows());
     progress_.total_file_count = files_.size();
@@ -52,9 +54,8 @@ class BackupWriter {
       ++progress_.copied_file_count;
     }
     RANGEFS_RETURN_IF_ERROR(start_frame(0));
-    return write_frame(encode_frame(FrameKind::kEnd, {}, next_seed_)).map([&] {
-      return base_position_.has_value();
-    });
+    const FrameKind end_kind = has_lost_range_ ? FrameKind::kEndWithLosses : FrameKind::kEnd;
+    return write_frame(encode_frame(end_kind, {}, next_seed_));
   }
 
  private:
@@ -142,17 +143,20 @@ class BackupWriter {
   }
 
   [[nodiscard]] IoResult<std::string> read_frame(const std::vector<PlannedRange>& ranges,
-                                                 uint64_t seed) const {
+                                                 uint64_t seed) {
     XdrWriter payload;
-    std::string data;
-    for (const auto& [file_id, extent, is_hole] : ranges) {
-      data.resize(is_hole ? 0 : extent.length);
-      if (const auto read =
-              is_hole ? IoResult<>{} : view_.read_file_blocking(file_id, extent.offset, data);
-          !read) {
-        return describe_failure(file_id, read.error());
-      }
-      payload(BackupRange{file_id, extent.offset, extent.length, data});
+    std::string buffer;
+    for (const PlannedRange& range : ranges) {
+      const auto add_range = [&](DataExtent part, std::string_view data) {
+        const bool is_lost = !range.is_hole && data.empty();
+        if (is_lost) has_lost_range_ = true;
+        payload(BackupRange{range.file_id, part.offset, part.length, data, is_lost});
+        return IoResult<>{};
+      };
+      const auto read = range.is_hole ? add_range(range.extent, {})
+                                      : visit_readable_parts(view_, range.file_id, range.extent,
+                                                             buffer, add_range);
+      if (!read) return describe_failure(range.file_id, read.error());
     }
     return encode_frame(FrameKind::kData, payload.get_bytes(), seed, ranges.back().file_id);
   }
@@ -174,15 +178,16 @@ class BackupWriter {
   uint64_t next_seed_ = 0;
   std::vector<PlannedRange> planned_ranges_;
   size_t planned_size_ = 0;
+  std::atomic<bool> has_lost_range_ = false;
   std::deque<std::future<IoResult<std::string>>> pending_frames_;
 };
 
 }  // namespace
 
-IoResult<bool> write_backup(LogStore& store, const BackupRequest& request, BackupSink write_bytes) {
+IoResult<> write_backup(LogStore& store, const BackupRequest& request, BackupSink write_bytes) {
   const auto view = store.open_view(request.snapshot_name);
   RANGEFS_RETURN_IF_ERROR(view);
-  return BackupWriter{store, **view, write_bytes}.write_backup(request.base, request.snapshot_name);
+  return BackupWriter{store, **view, write_bytes}.write_backup(request);
 }
 
 }  // namespace rangefs

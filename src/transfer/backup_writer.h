@@ -7,14 +7,15 @@ namespace rangefs {
 struct BackupRequest {
   std::optional<std::string> snapshot_name;  ///< Absent: the current contents.
   std::optional<BackupHeader> base;          ///< Absent: a full backup.
+  BackupLineage lineage;
 };
 
 using BackupSink =
     absl::FunctionRef<IoResult<>(std::string_view bytes, const SnapshotProgress& progress)>;
 
 /// Passes a backup of one instant of `store` to `write_bytes`, piece by piece. It is a full backup
-/// if that instant does not descend from the base. Fails if a block is damaged beyond repair.
-/// Returns whether the backup is incremental.
-IoResult<bool> write_backup(LogStore& store, const BackupRequest& request, BackupSink write_bytes);
+/// if that instant does not descend from the base. A block that is damaged beyond repair
+/// becomes a lost range.
+IoResult<> write_backup(LogStore& store, const BackupRequest& request, BackupSink write_bytes);
 
 }  // namespace rangefs

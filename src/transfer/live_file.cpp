@@ -29,7 +29,9 @@ class DifferenceCopier {
       RANGEFS_RETURN_IF_ERROR(clear_range(offset, std::min(data_offset, target_size_)));
       for (offset = data_offset; offset < data_end;) {
         const size_t length = std::min<uint64_t>(data_end - offset, kCopyBufferSize);
-        RANGEFS_RETURN_IF_ERROR(copy_data(offset, length));
+        RANGEFS_RETURN_IF_ERROR(
+            visit_readable_parts(source_, file_id_, {offset, length}, buffer_,
+                                 std::bind_front(&DifferenceCopier::copy_data, this)));
         offset += length;
       }
     }
@@ -37,6 +39,8 @@ class DifferenceCopier {
   }
 
   [[nodiscard]] bool has_written() const { return has_written_; }
+  /// The first byte of the source that could not be read, and the number of such bytes.
+  [[nodiscard]] DataExtent get_damage() const { return damage_; }
 
  private:
   IoResult<> clear_range(uint64_t offset, uint64_t end_offset) {
@@ -52,16 +56,20 @@ class DifferenceCopier {
     return convert_result(target_.deallocate({offset, end_offset - offset}));
   }
 
-  IoResult<> copy_data(uint64_t offset, size_t length) {
-    expected_.resize(length);
+  IoResult<> copy_data(DataExtent part, std::string_view expected) {
+    const uint64_t offset = part.offset;
+    const size_t length = part.length;
+    if (expected.empty()) {
+      if (damage_.length == 0) damage_.offset = offset;
+      damage_.length += length;
+      return {};
+    }
     current_.resize(length);
-    RANGEFS_RETURN_IF_ERROR(source_.read_file_blocking(file_id_, offset, expected_));
     const bool is_comparable =
         offset < target_size_ &&
         target_.read(offset, std::as_writable_bytes(std::span{current_})).value_or(0) == length;
     const auto is_block_equal = [&](size_t start) {
-      return is_comparable &&
-             expected_.compare(start, kBlockSize, current_, start, kBlockSize) == 0;
+      return is_comparable && expected.compare(start, kBlockSize, current_, start, kBlockSize) == 0;
     };
     std::vector<std::future<client::Result<void>>> writes;
     for (size_t start = 0; start < length; start += kBlockSize) {
@@ -71,7 +79,7 @@ class DifferenceCopier {
       const auto promise = std::make_shared<std::promise<client::Result<void>>>();
       writes.push_back(promise->get_future());
       target_.write_async(
-          offset + start, std::as_bytes(std::span{expected_}.subspan(start, end - start)),
+          offset + start, std::as_bytes(std::span{expected}.subspan(start, end - start)),
           client::Stability::kStable,
           [promise](const client::Result<void>& result) { promise->set_value(result); });
       report_.add_bytes(end - start);
@@ -90,7 +98,8 @@ class DifferenceCopier {
   TransferReport& report_;
   uint64_t next_target_data_ = 0;  ///< The target has a hole from the last range up to here.
   bool has_written_ = false;
-  std::string expected_;
+  DataExtent damage_;
+  std::string buffer_;
   std::string current_;
 };
 
@@ -99,7 +108,7 @@ class DifferenceCopier {
 IoResult<bool> copy_differences(const StoreView& source, const FileMetadata& file,
                                 const client::File& target, uint64_t target_size,
                                 const std::optional<std::vector<DataExtent>>& changes,
-                                TransferReport& report) {
+                                std::string_view target_path, TransferReport& report) {
   if (target_size != file.size) RANGEFS_RETURN_IF_ERROR(convert_result(target.set_size(file.size)));
   DifferenceCopier copier{source, file.file_id, target, target_size, report};
   const uint64_t tail_offset = changes ? target_size / kBlockSize * kBlockSize : 0;
@@ -109,6 +118,12 @@ IoResult<bool> copy_differences(const StoreView& source, const FileMetadata& fil
         range.offset, std::min(range.offset + range.length, has_tail ? tail_offset : file.size)));
   }
   if (has_tail) RANGEFS_RETURN_IF_ERROR(copier.copy_range(tail_offset, file.size));
+  if (const DataExtent damage = copier.get_damage(); damage.length > 0) {
+    report.add_problem(
+        fmt::format("{}: {} bytes, the first at offset {}, are damaged in the snapshot or backup "
+                    "and were not restored; restore the file from another one",
+                    target_path, damage.length, damage.offset));
+  }
   return copier.has_written() || target_size != file.size;
 }
 

@@ -18,10 +18,11 @@ IoResult<T> convert_result(const client::Result<T>& result) {
 
 /// Gives `target`, of `target_size` bytes, the size and contents of `file`, durably, by writing
 /// only the blocks that differ or cannot be read. `changes`, if present, covers every difference
-/// below `target_size`. Returns whether anything was written.
+/// below `target_size`. Returns whether anything was written. Damage in the source is reported as a
+/// problem of `target_path`, and the rest is copied.
 IoResult<bool> copy_differences(const StoreView& source, const FileMetadata& file,
                                 const client::File& target, uint64_t target_size,
                                 const std::optional<std::vector<DataExtent>>& changes,
-                                TransferReport& report);
+                                std::string_view target_path, TransferReport& report);
 
 }  // namespace rangefs

@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "admin/admin_socket.h"
-#include "state/model/server_options.h"
+#include "storage/format.h"
 #include "transfer/live_file.h"
 #include "transfer/store_access.h"
 
@@ -28,6 +28,9 @@ struct Entry {
   bool is_created = false;
   std::optional<client::Node> node;
   client::File file;
+  /// The file that the name has, if other names need its contents. The name then gets a new file.
+  std::optional<client::Node> unlinked_node;
+  client::File unlinked_file;
   Entry* first_link =
       nullptr;  ///< An entry of the same source file that this one becomes a link to.
 };
@@ -44,6 +47,9 @@ class LiveRestore {
 
   IoResult<> restore_tree() {
     RANGEFS_RETURN_IF_ERROR(plan_path());
+    if (is_remote_volume(entries_.back().source)) {
+      return make_volume_error(options_.source_path);
+    }
     // The deque grows meanwhile.
     for (size_t index = entries_.size() - 1; index < entries_.size(); ++index) {
       RANGEFS_RETURN_IF_ERROR(plan_children(entries_[index]));
@@ -103,10 +109,14 @@ class LiveRestore {
     return {};
   }
 
+  static tl::unexpected<IoError> make_volume_error(std::string_view path) {
+    return make_io_error(IoErrorKind::kInvalid, "{} is a volume of another group; restore it there",
+                         path);
+  }
+
   static IoResult<> set_node(Entry& entry, const client::Node& node) {
     if (node.handle.bytes.empty() || node.handle.group_index != 0) {
-      return make_io_error(IoErrorKind::kInvalid,
-                           "{} is a volume of another group; restore it there", entry.path);
+      return make_volume_error(entry.path);
     }
     if (static_cast<FileType>(node.attributes.type) != entry.source.type) {
       return make_io_error(IoErrorKind::kInvalid,
@@ -130,8 +140,8 @@ class LiveRestore {
     const auto children = source_.list_directory(directory.source.file_id, 0, SIZE_MAX).value();
     for (const StoredEntry& child : children) {
       Entry& entry = add_entry(&directory, child.name, child.file_id);
-      if ((entry.source.volume_id & kReferralVolumeFlag) != 0) {
-        report_.print_note(fmt::format("{} is a volume of another group: left out", entry.path));
+      if (is_remote_volume(entry.source)) {
+        report_.add_omitted_volume(entry.path);
         entries_.pop_back();
       } else if (const auto node = nodes.find(child.name); node != nodes.end()) {
         const auto matched = set_node(entry, node->second);
@@ -141,21 +151,36 @@ class LiveRestore {
     return {};
   }
 
+  /// Of the entries that are links to one file on the server, the one whose source that file takes.
+  /// Null if it is another file than each source, and has a link that the restore must not change.
+  [[nodiscard]] Entry* select_writer(const std::vector<Entry*>& links) const {
+    const client::Node& node = *links.front()->node;
+    for (Entry* entry : links) {
+      // A filehandle ends with the file's ID and generation.
+      const std::string identity = encode_xdr(entry->source.file_id, entry->source.generation);
+      if (options_.target_path.empty() && node.handle.bytes.ends_with(identity)) return entry;
+    }
+    return links.size() >= node.attributes.link_count ? links.front() : nullptr;
+  }
+
   /// Each file on the server gets one writer, and a missing link joins a file that is restored.
   void plan_links() {
-    absl::flat_hash_map<std::string, Entry*> entries_by_handle;
+    absl::flat_hash_map<std::string, std::vector<Entry*>> entries_by_handle;
     absl::flat_hash_map<FileId, Entry*> entries_by_source;
     for (Entry& entry : entries_) {
       if (is_directory(entry) || !entry.node) continue;
-      entries_by_source.try_emplace(entry.source.file_id, &entry);
-      const auto [first, is_first] =
-          entries_by_handle.try_emplace(entry.node->handle.bytes, &entry);
-      if (is_first) continue;
-      entry.first_link = first->second;
-      if (entry.first_link->source.file_id != entry.source.file_id) {
-        report_.add_problem(
-            fmt::format("{} and {} have become links to one file; remove one of them",
-                        entry.first_link->path, entry.path));
+      entries_by_handle[entry.node->handle.bytes].push_back(&entry);
+    }
+    for (const auto& [handle, links] : entries_by_handle) {
+      Entry* writer = select_writer(links);
+      for (Entry* entry : links) {
+        if (entry == writer) {
+          entries_by_source.try_emplace(entry->source.file_id, entry);
+        } else if (writer != nullptr && writer->source.file_id == entry->source.file_id) {
+          entry->first_link = writer;
+        } else {
+          entry->unlinked_node = std::exchange(entry->node, std::nullopt);
+        }
       }
     }
     for (Entry& entry : entries_) {
@@ -185,15 +210,24 @@ class LiveRestore {
   }
 
   IoResult<> lock_file(Entry& entry) {
-    if (entry.source.type != FileType::kRegular || !entry.node || entry.first_link != nullptr) {
+    const auto& node = entry.unlinked_node ? entry.unlinked_node : entry.node;
+    if (entry.source.type != FileType::kRegular || !node ||
+        (entry.node && entry.first_link != nullptr)) {
       return {};
     }
-    auto file = client_.open_handle(entry.node->handle, {.first_lock = kWholeFileLock});
+    auto file = client_.open_handle(node->handle, {.first_lock = kWholeFileLock});
     if (!file && get_errno(file.error()) == EAGAIN) {
       return make_io_error(IoErrorKind::kInvalid,
                            "it is locked; `rangefs admin locks` shows by whom");
     }
-    return convert_result(file).map([&](const client::File& opened) { entry.file = opened; });
+    return convert_result(file).map([&](const client::File& opened) {
+      (entry.node ? entry.file : entry.unlinked_file) = opened;
+    });
+  }
+
+  IoResult<> unlink_file(const Entry& entry) {
+    if (!entry.unlinked_node) return {};
+    return convert_result(client_.remove(entry.parent->node->handle, entry.name));
   }
 
   IoResult<> create_node(Entry& entry) {
@@ -213,6 +247,7 @@ class LiveRestore {
 
   IoResult<> restore_file(Entry& entry) {
     if (is_directory(entry) || entry.first_link != nullptr) return {};
+    RANGEFS_RETURN_IF_ERROR(unlink_file(entry));
     const auto is_changed =
         entry.source.type == FileType::kRegular ? restore_data(entry) : restore_special_file(entry);
     RANGEFS_RETURN_IF_ERROR(is_changed);
@@ -237,7 +272,8 @@ class LiveRestore {
     if (options_.list_changes && attributes->file_id == entry.source.file_id) {
       changes = options_.list_changes(entry.source);
     }
-    return copy_differences(source_, entry.source, entry.file, attributes->size, changes, report_);
+    return copy_differences(source_, entry.source, entry.file, attributes->size, changes,
+                            entry.path, report_);
   }
 
   IoResult<bool> restore_special_file(Entry& entry) {
@@ -285,6 +321,7 @@ class LiveRestore {
       report_.add_unchanged_file();
       return {};
     }
+    RANGEFS_RETURN_IF_ERROR(unlink_file(entry));
     return convert_result(client_.create_link(entry.first_link->node->handle,
                                               entry.parent->node->handle, entry.name))
         .map([&](const client::Node&) { report_.add_file(); });
@@ -296,6 +333,7 @@ class LiveRestore {
   }
 
   IoResult<> close_file(Entry& entry) {
+    static_cast<void>(entry.unlinked_file.close());
     const client::Result<void> closed = entry.file.close();
     return !closed && closed.error().code == client::ErrorCode::kBadFile ? IoResult<>{}
                                                                          : convert_result(closed);

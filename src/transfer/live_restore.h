@@ -19,7 +19,7 @@ struct LiveRestoreOptions {
 };
 
 /// Makes a file or subtree of a running server equal to that of `source`, in place. Files that the
-/// source lacks are kept.
+/// source lacks are kept, also if a restored name has become a link to one.
 ///
 /// It acts as an NFS client, so the server recalls delegations and advances change attributes as
 /// for any writer. It holds an exclusive lock on every file from before the first change until

@@ -4,6 +4,7 @@
 
 #include "admin/admin_client.h"
 #include "replication/driver/replica_disk.h"
+#include "transfer/backup_ancestry.h"
 #include "transfer/backup_view.h"
 #include "transfer/snapshot_service.h"
 
@@ -42,7 +43,8 @@ IoResult<std::unique_ptr<SnapshotInstaller>> create_installer(
   return SnapshotInstaller::create(*disk, {}, SnapshotUse::kRestore);
 }
 
-IoResult<> install_chain(BackupChain& chain, SnapshotInstaller& installer) {
+IoResult<> install_chain(BackupChain& chain, SnapshotInstaller& installer, TransferReport& report) {
+  BackupOmissions omissions;
   OperationWriter operations;
   OperationChunk chunk{.cursor = chain.get_newest().get_header()->cursor};
   const auto install_chunk = [&]() -> IoResult<> {
@@ -61,6 +63,7 @@ IoResult<> install_chain(BackupChain& chain, SnapshotInstaller& installer) {
   // From the first chunk on, a server refuses the directory until the restore is complete.
   RANGEFS_RETURN_IF_ERROR(install_chunk());
   RANGEFS_RETURN_IF_ERROR(chain.visit_rows([&](const MetadataKey& key, std::string_view value) {
+    omissions.add_row(key, value);
     operations.put_row(key, value);
     if (const auto file = decode_file_row(key, value);
         file && file->type == FileType::kRegular && file->size > 0) {
@@ -68,11 +71,16 @@ IoResult<> install_chain(BackupChain& chain, SnapshotInstaller& installer) {
     }
     return install_if_full();
   }));
-  RANGEFS_RETURN_IF_ERROR(
-      chain.visit_data(nullptr, [&](FileId file_id, uint64_t offset, std::string_view data) {
-        operations.write_data(file_id, offset, data);
-        return install_if_full();
-      }));
+  RANGEFS_RETURN_IF_ERROR(chain.visit_data(nullptr, [&](const BackupRange& range) {
+    omissions.add_range(range);
+    if (range.is_lost) {
+      installer.mark_lost_range(range.file_id, {range.offset, range.length});
+    } else {
+      operations.write_data(range.file_id, range.offset, range.data);
+    }
+    return install_if_full();
+  }));
+  omissions.report_lost_data(report);
   chunk.is_last = true;
   return install_chunk();
 }
@@ -80,19 +88,27 @@ IoResult<> install_chain(BackupChain& chain, SnapshotInstaller& installer) {
 }  // namespace
 
 IoResult<> verify_backups(const BackupPaths& backup_paths, TransferReport& report) {
+  std::vector<BackupFile> files;
   for (const std::filesystem::path& path : backup_paths) {
+    BackupOmissions omissions;
     const IoResult<> verified =
-        BackupFile::open(path, make_byte_counter(report)).and_then([](BackupFile&& file) {
-          return file.verify_contents();
+        BackupFile::open(path, make_byte_counter(report)).and_then([&](BackupFile&& file) {
+          return files.emplace_back(std::move(file)).verify_contents(omissions);
         });
     if (!verified) report.add_problem(verified.error().message);
+    omissions.report_lost_data(report);
   }
-  const bool can_read_again = std::all_of(backup_paths.begin(), backup_paths.end(),
-                                          [](const auto& path) { return is_regular_file(path); });
-  if (backup_paths.size() > 1 && can_read_again) {
-    RANGEFS_RETURN_IF_ERROR(BackupChain::open(backup_paths));
+  if (files.empty()) return {};
+  if (files.size() == 1 && files.front().get_header()) {
+    const BackupAncestry ancestry = trace_ancestry(files.front());
+    if (!ancestry.defect.empty() && report.get_problem_count() == 0) {
+      return make_io_error(IoErrorKind::kInvalid, "{} cannot be restored: {}",
+                           files.front().get_name(), ancestry.defect);
+    }
+    // The bases of a backup that comes through a pipe are probably compressed too.
+    if (ancestry.reaches_full_backup() || !files.front().is_regular_file()) return {};
   }
-  return {};
+  return BackupChain::select_files(std::move(files)).map([](const BackupChain&) {});
 }
 
 IoResult<> restore_store(const BackupPaths& backup_paths,
@@ -101,7 +117,7 @@ IoResult<> restore_store(const BackupPaths& backup_paths,
   RANGEFS_RETURN_IF_ERROR(chain);
   const auto installer = create_installer(data_directory);
   RANGEFS_RETURN_IF_ERROR(installer);
-  if (chain->get_newest().get_header()) return install_chain(*chain, **installer);
+  if (chain->get_newest().get_header()) return install_chain(*chain, **installer, report);
   return chain->get_newest().visit_chunks([&](const OperationChunk&, std::string_view encoding) {
     return (*installer)->install_chunk(encoding).map([](bool) {});
   });
@@ -123,10 +139,12 @@ IoResult<> restore_path_from_backup(const BackupPaths& backup_paths,
 
 IoResult<> restore_path_from_snapshot(const std::string& snapshot_name,
                                       const LiveRestoreOptions& options, TransferReport& report) {
-  const AdminResult result = call_admin_command(
-      options.data_directory, kRestoreCommandName,
-      {{"snapshot", snapshot_name}, {"path", options.source_path}, {"to", options.target_path}},
-      TransferReport::print_message);
+  const AdminResult result = call_admin_command(options.data_directory, kRestoreCommandName,
+                                                {{"snapshot", snapshot_name},
+                                                 {"path", options.source_path},
+                                                 {"to", options.target_path},
+                                                 {"skip_volumes", report.skips_volumes()}},
+                                                TransferReport::print_message);
   if (!result) return make_io_error(IoErrorKind::kIo, "{}", result.error());
   report.set_counts({result->at("files"), result->at("unchanged_files"),
                      result->at("written_bytes"), result->at("problems")});

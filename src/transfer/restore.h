@@ -9,7 +9,7 @@ namespace rangefs {
 
 using BackupPaths = std::vector<std::filesystem::path>;
 
-/// Verifies every checksum of each backup and, given several, that the newest has all its bases.
+/// Verifies every checksum of each backup and that the newest has all its bases.
 IoResult<> verify_backups(const BackupPaths& backup_paths, TransferReport& report);
 
 /// Fills a data directory that is empty, absent or left by an interrupted restore. No client can

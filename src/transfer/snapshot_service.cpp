@@ -4,6 +4,7 @@
 #include <absl/time/time.h>
 
 #include "transfer/live_restore.h"
+#include "transfer/store_access.h"
 
 namespace rangefs {
 namespace {
@@ -90,8 +91,15 @@ AdminResult restore_from_snapshot(const std::filesystem::path& data_directory,
   TransferReport report{"restored", [&](const std::string& line) {
                           if (!request.report_progress(line)) cancellation.request_stop();
                         }};
+  report.set_skips_volumes(request.arguments.value("skip_volumes", false));
   const auto list_changes =
       [&](const FileMetadata& file) -> std::optional<std::vector<DataExtent>> {
+    // A block that has not changed since the snapshot may be damaged.
+    std::string buffer(std::min<uint64_t>(kCopyBufferSize, file.size + kBlockSize), '\0');
+    const auto check_cancellation = [&](uint64_t, std::string_view) {
+      return cancellation.stop_requested() ? tl::make_unexpected(IoError{}) : IoResult<>{};
+    };
+    if (!visit_file_data(store, file.file_id, buffer, check_cancellation)) return std::nullopt;
     auto ranges = store.list_changed_ranges(file.file_id, file.change, kMaxChangedRangeCount);
     return ranges ? std::optional{std::move(*ranges)} : std::nullopt;
   };

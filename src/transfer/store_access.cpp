@@ -3,6 +3,8 @@
 #include <absl/strings/str_split.h>
 #include <sys/stat.h>
 
+#include "state/model/server_options.h"
+
 namespace rangefs {
 namespace {
 
@@ -86,6 +88,36 @@ IoResult<> visit_file_data(
       offset += data.size();
     }
   }
+}
+
+IoResult<> visit_readable_parts(
+    const StoreView& view, FileId file_id, DataExtent extent, std::string& buffer,
+    absl::FunctionRef<IoResult<>(DataExtent part, std::string_view data)> visitor) {
+  buffer.resize(extent.length);
+  if (view.read_file_blocking(file_id, extent.offset, buffer)) return visitor(extent, buffer);
+  std::vector<std::pair<DataExtent, bool>> parts;  // With whether each is intact.
+  for (size_t start = 0, size = 0; start < buffer.size(); start += size) {
+    const uint64_t offset = extent.offset + start;
+    size = std::min(buffer.size() - start, kBlockSize - offset % kBlockSize);
+    auto read = view.read_file_blocking(file_id, offset, {buffer.data() + start, size});
+    if (!read && read.error().kind != IoErrorKind::kCorrupt &&
+        read.error().kind != IoErrorKind::kIo) {
+      return read;
+    }
+    if (parts.empty() || parts.back().second != read.has_value()) {
+      parts.emplace_back(DataExtent{offset, 0}, read.has_value());
+    }
+    parts.back().first.length += size;
+  }
+  for (const auto& [part, is_intact] : parts) {
+    RANGEFS_RETURN_IF_ERROR(visitor(
+        part, {buffer.data() + (part.offset - extent.offset), is_intact ? part.length : 0}));
+  }
+  return {};
+}
+
+bool is_remote_volume(const FileMetadata& file) {
+  return (file.volume_id & kReferralVolumeFlag) != 0;
 }
 
 FileType get_file_type(mode_t mode) {

@@ -35,6 +35,15 @@ IoResult<> visit_file_data(
     LogStore& store, FileId file_id, std::span<char> buffer,
     absl::FunctionRef<IoResult<>(uint64_t offset, std::string_view data)> visitor);
 
+/// Reads a range of a file into `buffer`, and passes it to `visitor` in ascending parts that are
+/// each wholly intact or wholly damaged. The `data` of a damaged part is empty.
+IoResult<> visit_readable_parts(
+    const StoreView& view, FileId file_id, DataExtent extent, std::string& buffer,
+    absl::FunctionRef<IoResult<>(DataExtent part, std::string_view data)> visitor);
+
+/// Whether the file is the empty directory that refers clients to a volume of another group.
+bool is_remote_volume(const FileMetadata& file);
+
 /// Conversions of the S_IFMT bits of a mode.
 FileType get_file_type(mode_t mode);
 mode_t get_mode_type(FileType type);

@@ -31,6 +31,12 @@ void TransferReport::add_problem(const std::string& message) {
   add_count(&TransferCounts::problem_count, 1);
 }
 
+void TransferReport::add_omitted_volume(const std::string& path) {
+  const std::string message = fmt::format("{} is a volume of another group: left out", path);
+  if (skips_volumes_) return print_note(message);
+  add_problem(message + "; run the command on that group too, and here with --skip-volumes");
+}
+
 void TransferReport::print_note(const std::string& message) {
   const std::lock_guard lock{mutex_};
   print_line_(message);

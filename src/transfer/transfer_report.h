@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <mutex>
 #include <optional>
@@ -33,6 +34,11 @@ class TransferReport {
   void add_problem(const std::string& message);
   /// Prints `message` as `add_problem` does, without counting it.
   void print_note(const std::string& message);
+  /// Reports a volume of another group that the command leaves out: as a problem, unless the user
+  /// has asked to skip volumes.
+  void add_omitted_volume(const std::string& path);
+  void set_skips_volumes(bool skips_volumes) { skips_volumes_ = skips_volumes; }
+  [[nodiscard]] bool skips_volumes() const { return skips_volumes_; }
   void print_progress_if_due();
   /// Prints one line to standard error.
   static void print_message(const std::string& message);
@@ -52,6 +58,7 @@ class TransferReport {
   mutable std::recursive_mutex mutex_;
   std::optional<uint64_t> total_file_count_;
   TransferCounts counts_;
+  std::atomic<bool> skips_volumes_ = false;
   TimePoint progress_time_ = start_time_;
 };
 

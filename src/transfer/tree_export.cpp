@@ -45,6 +45,9 @@ class TreeExporter {
   IoResult<> export_tree(FileId directory_id, const fs::path& path) {
     std::vector<std::pair<FileId, fs::path>> directories = {{directory_id, path}};
     for (size_t index = 0; index < directories.size(); ++index) {
+      if (is_remote_volume(*store_.get_metadata(directories[index].first))) {
+        report_.add_omitted_volume(directories[index].second);
+      }
       const auto entries = store_.list_directory(directories[index].first, 0, SIZE_MAX).value();
       for (const StoredEntry& entry : entries) {
         const fs::path entry_path = directories[index].second / entry.name;

@@ -228,5 +228,41 @@ TEST_F(DataDirectoryTest, RefusesAStoreWithAMissingPart) {
   }
 }
 
+TEST_F(DataDirectoryTest, GivesNoWrongAnswerWithOneFileLostAndAnotherDamaged) {
+  FileId file_id = 0;
+  {
+    const auto store = unwrap(open_store());
+    file_id = create_file(*store, "general-ledger");
+    store->write_file(file_id, 0, "opening balance").value();
+    unwrap(store->write_checkpoint());
+    store->write_file(file_id, kBlockSize, "closing balance").value();
+  }
+  const fs::path original_path = directory_.get_path("original");
+  fs::rename(path_, original_path);
+  const std::map<std::string, std::string> patterns = {{"log", "closing balance"},
+                                                       {"log.mark", "RFK"},
+                                                       {"metadata", "general-ledger"},
+                                                       {"blocks/0", "opening balance"}};
+  for (const fs::path& lost_path : fs::recursive_directory_iterator{original_path}) {
+    for (const auto& [damaged_name, pattern] : patterns) {
+      for (const bool is_emptied : {false, true}) {
+        SCOPED_TRACE(fmt::format("lost={} damaged={} is_emptied={}", lost_path.native(),
+                                 damaged_name, is_emptied));
+        fs::remove_all(path_);
+        fs::copy(original_path, path_, fs::copy_options::recursive);
+        is_emptied ? fs::resize_file(path_ / damaged_name, 0)
+                   : corrupt_file(path_ / damaged_name, pattern);
+        fs::remove_all(path_ / lost_path.lexically_relative(original_path));
+        const auto store = open_store();
+        if (!store) continue;
+        ASSERT_EQ((*store)->get_metadata(file_id).value_or(FileMetadata{}).size, kBlockSize + 15);
+        EXPECT_EQ(read_range(**store, file_id, kBlockSize, 15), "closing balance");
+        std::string data(15, '?');
+        EXPECT_TRUE(!(*store)->read_file_blocking(file_id, 0, data) || data == "opening balance");
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace rangefs

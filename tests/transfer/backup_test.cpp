@@ -169,5 +169,54 @@ TEST_F(BackupTest, WritesThroughASymbolicLinkAndNeverReplacesIt) {
   run_rangefs(0, {"check", "--backup", backup_});
 }
 
+TEST_F(BackupTest, AFailedWritebackKeepsTheEarlierBackup) {
+  const FileId file_id = create_file(*open_store(), "ledger");
+  run_rangefs(0, {"backup", backup_, "--data-dir", data_});
+  const std::string expected = read_text_file(backup_);
+  {
+    const auto store = open_store();
+    for (uint64_t index = 0; index < 160; ++index) {
+      write_blocking(*store, file_id, index << 16, std::string(1 << 16, 'l'));
+    }
+  }
+  const std::string trigger = directory_.get_path("trigger");
+  write_text_file(trigger, "");
+  ChildProcess backup{{get_program_path(), "backup", backup_, "--data-dir", data_},
+                      {"LD_PRELOAD=" + get_program_path("libsync_fault.so"),
+                       "ASAN_OPTIONS=verify_asan_link_order=0", "SYNC_FAULT_CALL=sync_file_range",
+                       "SYNC_FAULT_TRIGGER=" + trigger}};
+  EXPECT_EQ(backup.wait_for_exit(), 1);
+  EXPECT_THAT(backup.get_output(), HasSubstr("Input/output error"));
+  EXPECT_TRUE(read_text_file(backup_) == expected);
+}
+
+TEST_F(BackupTest, ACommandThatLeavesOutAVolumeFailsUnlessToldToSkipIt) {
+  ServerProcess server;
+  ASSERT_EQ(server.terminate(), 0);
+  {
+    const auto store = unwrap(LogStore::open(server.get_data_directory()));
+    const FileId parent_id = create_file(*store, "clients", FileType::kDirectory);
+    store->create_file(parent_id, "east", {.type = FileType::kDirectory, .volume_id = 0x80000001})
+        .value();
+    store->create_named_snapshot("close").value();
+  }
+  const auto expect_omission = [&](std::vector<std::string> arguments) {
+    arguments.insert(arguments.end(), {"--data-dir", server.get_data_directory()});
+    EXPECT_THAT(run_rangefs(1, arguments), HasSubstr("/east is a volume of another group"));
+    fs::remove_all(output_);
+    arguments.emplace_back("--skip-volumes");
+    run_rangefs(0, arguments);
+  };
+  expect_omission({"export", output_});
+  expect_omission({"backup", backup_});
+  server.start();
+  expect_omission({"backup", backup_});
+  expect_omission({"restore", backup_, "--path", "/clients", "--to", "/first"});
+  expect_omission({"restore", "--snapshot", "close", "--path", "/clients", "--to", "/second"});
+  EXPECT_THAT(run_rangefs(1, {"restore", backup_, "--path", "/clients/east", "--to", "/third",
+                              "--data-dir", server.get_data_directory()}),
+              HasSubstr("restore it there"));
+}
+
 }  // namespace
 }  // namespace rangefs

@@ -1,5 +1,3 @@
-
-
 #include "storage/random_workload.h"
 #include "transfer/transfer_fixture.h"
 
@@ -154,6 +152,71 @@ TEST_F(IncrementalBackupTest, RefusesToChooseBetweenTheHistoriesBeforeAndAfterAR
   EXPECT_THAT(
       run_rangefs(1, {"restore", "--data-dir", output_, get_path("monday"), get_path("tuesday")}),
       HasSubstr("does not continue it"));
+}
+
+TEST_F(IncrementalBackupTest, NeverReplacesABackupThatItsChainNeeds) {
+  const std::vector<std::string> names = {"sunday", "monday", "tuesday", "wednesday"};
+  for (size_t index = 0; index < names.size(); ++index) {
+    create_file(*open_store(), names[index]);
+    back_up(names[index], index > 0 ? names[index - 1] : "");
+  }
+  const std::string expected = describe_store(*open_store());
+  for (const std::string& name : names) {
+    EXPECT_THAT(run_rangefs(1, {"backup", get_path(name), "--base", get_path("wednesday"),
+                                "--data-dir", data_}),
+                HasSubstr("cannot replace its own base"));
+  }
+  ASSERT_EQ(restore_and_describe(names), expected);
+
+  // With a link of the chain elsewhere, only the positions tell what it may need.
+  fs::create_directory(get_path("tape"));
+  fs::rename(get_path("tuesday"), get_path("tape/tuesday"));
+  EXPECT_THAT(back_up("thursday", "wednesday"), testing::Not(HasSubstr("full backup")));
+  EXPECT_THAT(back_up("sunday", "thursday"), HasSubstr("this is a full backup"));
+  EXPECT_EQ(restore_and_describe({"sunday"}), expected);
+}
+
+TEST_F(IncrementalBackupTest, CheckFailsForAnIncrementWhoseBaseIsMissingReplacedOrTruncated) {
+  create_file(*open_store(), "ledger");
+  back_up("sunday");
+  back_up("monday", "sunday");
+  const std::vector<std::string> check = {"check", "--backup", get_path("monday")};
+  fs::rename(get_path("sunday"), get_path("renamed"));
+  run_rangefs(0, check);
+  fs::resize_file(get_path("renamed"), fs::file_size(get_path("renamed")) - 40);
+  EXPECT_THAT(run_rangefs(1, check), HasSubstr("renamed is incomplete"));
+  EXPECT_THAT(back_up("tuesday", "monday"), HasSubstr("this is a full backup"));
+  fs::remove(get_path("renamed"));
+  EXPECT_THAT(run_rangefs(1, check), HasSubstr("monday is incremental"));
+  back_up("sunday");
+  EXPECT_THAT(run_rangefs(1, check), HasSubstr("sunday has been replaced"));
+}
+
+TEST_F(IncrementalBackupTest, EveryBackupOfARandomRotationThatSucceedsRestores) {
+  std::mt19937 random{7};
+  RandomWorkload workload{7};
+  std::vector<std::string> names;
+  for (int step = 0; step < 25; ++step) {
+    std::string expected;
+    {
+      const auto store = open_store();
+      for (int count = 0; count < 40; ++count) workload.mutate(*store);
+      expected = describe_without_clients(*store);
+    }
+    const std::string name = std::to_string(random() % 5);
+    std::vector<std::string> arguments = {get_program_path(), "backup", get_path(name),
+                                          "--data-dir", data_};
+    if (!names.empty() && random() % 5 != 0) {
+      arguments.insert(arguments.end(), {"--base", get_path(names[random() % names.size()])});
+    }
+    const CommandResult result = run_command(arguments);
+    if (result.exit_code != 0) {
+      ASSERT_THAT(result.output, HasSubstr("cannot replace its own base"));
+      continue;
+    }
+    if (std::ranges::count(names, name) == 0) names.push_back(name);
+    ASSERT_EQ(restore_and_describe(names), expected) << "step=" << step;
+  }
 }
 
 }  // namespace

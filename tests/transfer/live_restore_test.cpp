@@ -34,6 +34,19 @@ class RunningServerTest : public TransferTest {
 
   client::Node get_node(const std::string& path) { return client_->resolve_path(path).value(); }
 
+  /// Restarts the server with a changed byte in the block that holds `marker`.
+  void damage_block(std::string_view marker) {
+    client_.reset();
+    ASSERT_EQ(server_.terminate(), 0);
+    const std::filesystem::path data_directory = server_.get_data_directory();
+    unwrap(unwrap(LogStore::open(data_directory))->write_checkpoint());
+    std::string blocks = read_text_file(data_directory / "blocks/0");
+    blocks.at(blocks.find(marker)) ^= 1;
+    write_text_file(data_directory / "blocks/0", blocks);
+    server_.start();
+    client_ = client::Client::connect({.addresses = {server_.get_address()}}).value();
+  }
+
   // The restore must not depend on the rights that clients have.
   ServerProcess server_{{.squashes_root = true}};
   std::unique_ptr<client::Client> client_ =
@@ -150,6 +163,31 @@ TEST_P(LiveRestoreTest, RestoresUnderAnotherPathAndRefusesWhatDoesNotFit) {
   EXPECT_THAT(restore(1, {"--path", "/missing"}), HasSubstr("has no file /missing"));
 }
 
+TEST_P(LiveRestoreTest, KeepsAFileToWhichARestoredNameHasBecomeALink) {
+  const client::Handle books = get_node("/books").handle;
+  const auto force_link = [&](const std::string& path, const char* name) {
+    static_cast<void>(client_->remove(books, name));
+    ASSERT_TRUE(client_->create_link(get_node(path).handle, books, name));
+  };
+  write_file("/books/current", "december");
+  write_file("/books/index", "index");
+  save_state();
+  write_file("/books/january", "january");
+  force_link("/books/january", "current");
+  force_link("/books/ledger", "index");
+  restore(0, {"--path", "/books"});
+  EXPECT_EQ(read_file("/books/january"), "january");
+  EXPECT_EQ(read_file("/books/current"), "december");
+  EXPECT_EQ(read_file("/books/index"), "index");
+  EXPECT_TRUE(read_file("/books/ledger") == ledger_);
+
+  write_file("/books/ledger", "newer");
+  force_link("/books/ledger", "old");
+  restore(0, {"--path", "/books/ledger", "--to", "/books/old"});
+  EXPECT_TRUE(read_file("/books/old") == ledger_);
+  EXPECT_EQ(read_file("/books/ledger").substr(0, 5), "newer");
+}
+
 TEST_P(LiveRestoreTest, ARestoreThatWaitsForARecallEndsWithTheServer) {
   save_state();
   TcpProxy proxy{server_.get_address()};
@@ -191,20 +229,46 @@ TEST_F(RunningServerTest, DamageFailsABackupUntilTheFileIsRestored) {
   const std::string ledger = std::string(8192, 'a') + "marker" + std::string(8192, 'b');
   write_file("/ledger", ledger);
   run_on_server(0, {"backup", backup});
-  client_->shut_down();
-  ASSERT_EQ(server_.terminate(), 0);
-  const std::filesystem::path data_directory = server_.get_data_directory();
-  unwrap(unwrap(LogStore::open(data_directory))->write_checkpoint());
-  std::string blocks = read_text_file(data_directory / "blocks/0");
-  blocks.at(blocks.find("marker")) = 'M';
-  write_text_file(data_directory / "blocks/0", blocks);
-  server_.start();
+  damage_block("marker");
 
   EXPECT_THAT(run_on_server(1, {"backup", backup}), HasSubstr("cannot read /ledger"));
   run_on_server(0, {"restore", backup, "--path", "/ledger"});
   run_on_server(0, {"backup", backup});
-  client_ = client::Client::connect({.addresses = {server_.get_address()}}).value();
   EXPECT_EQ(read_file("/ledger"), ledger);
+}
+
+TEST_F(RunningServerTest, ABackupOfADamagedStoreHasEverythingElseAndNamesTheFile) {
+  const std::string backup = directory_.get_path("backup");
+  const std::string tail(5000, 'b');
+  write_file("/ledger", std::string(8192, 'a') + "marker" + std::string(4090, 'm') + tail);
+  write_file("/other", "intact");
+  damage_block("marker");
+
+  EXPECT_THAT(run_on_server(1, {"backup", backup}), HasSubstr("cannot read /ledger"));
+  EXPECT_THAT(run_on_server(1, {"backup", backup}), HasSubstr("backup.incomplete"));
+  EXPECT_THAT(run_on_server(1, {"backup", backup + "-2", "--base", backup}), HasSubstr("/ledger"));
+  EXPECT_THAT(run_rangefs(1, {"check", "--backup", backup + ".incomplete"}), HasSubstr("/ledger"));
+  ASSERT_THAT(run_rangefs(1, {"restore", backup, "--data-dir", data_}), HasSubstr("/ledger"));
+  const auto store = open_store();
+  EXPECT_EQ(read_all(*store, store->lookup_name(kRootFileId, "other").value()), "intact");
+  const FileId file_id = store->lookup_name(kRootFileId, "ledger").value();
+  EXPECT_EQ(read_range(*store, file_id, 0, 8192), std::string(8192, 'a'));
+  EXPECT_EQ(read_range(*store, file_id, 12288, 8192), tail);
+  std::string lost(1, '?');
+  EXPECT_EQ(get_error_kind(store->read_file_blocking(file_id, 8192, lost)), IoErrorKind::kCorrupt);
+
+  EXPECT_THAT(run_on_server(1, {"restore", backup, "--path", "/", "--to", "/copy"}),
+              HasSubstr("/copy/ledger: 4096 bytes, the first at offset 8192"));
+  EXPECT_EQ(read_file("/copy/ledger", 12288), tail);
+  EXPECT_EQ(read_file("/copy/other"), "intact");
+}
+
+TEST_F(RunningServerTest, ARestoreFailsIfTheSnapshotSharesTheDamagedBlock) {
+  write_file("/ledger", std::string(8192, 'a') + "marker");
+  run_on_server(0, {"admin", "create-snapshot", "close"});
+  damage_block("marker");
+  EXPECT_THAT(run_on_server(1, {"restore", "--snapshot", "close", "--path", "/"}),
+              HasSubstr("/ledger: 6 bytes, the first at offset 8192, are damaged"));
 }
 
 // The fixture is a backup that version 0.1.0 made while /books/busy was truncated and rewritten.

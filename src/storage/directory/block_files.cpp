@@ -151,11 +151,10 @@ void BlockFiles::discard_blocks(DataExtent extent) {
 void BlockFiles::write_back_range(DataExtent range) {
   const File& file = *find_file(range.offset);
   const std::lock_guard lock{write_back_mutex_};
-  if (sync_file_range(file.descriptor.get(), range.offset % kFileSize, range.length,
-                      SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER) != 0 &&
-      errno != ENOSYS && errno != EPERM) {
-    write_back_result_ = make_system_error(errno, "sync", file.path.native());
-  }
+  const auto written =
+      write_back_file(file.descriptor.get(), {range.offset % kFileSize, range.length},
+                      SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
+  if (!written) write_back_result_ = make_system_error(written.error(), "sync", file.path.native());
 }
 
 void BlockFiles::write_back_blocks(Disk::ProgressCallback on_progress) {

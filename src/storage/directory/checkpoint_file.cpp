@@ -26,11 +26,8 @@ std::string encode_header(const FileHeader& header) {
 tl::expected<void, int> write_paced(int descriptor, uint64_t offset, std::string_view bytes) {
   for (; bytes.size() > kWriteSize; bytes.remove_prefix(kWriteSize), offset += kWriteSize) {
     RANGEFS_RETURN_IF_ERROR(write_fully(descriptor, offset, bytes.substr(0, kWriteSize)));
-    if (sync_file_range(descriptor, offset, kWriteSize,
-                        SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER) != 0 &&
-        errno != ENOSYS && errno != EPERM) {
-      return tl::make_unexpected(errno);
-    }
+    RANGEFS_RETURN_IF_ERROR(write_back_file(descriptor, {offset, kWriteSize},
+                                            SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER));
   }
   return write_fully(descriptor, offset, bytes);
 }

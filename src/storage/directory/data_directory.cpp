@@ -16,6 +16,8 @@ namespace fs = std::filesystem;
 
 constexpr const char* kLogName = "log";
 constexpr const char* kLogMarkName = "log.mark";
+/// Without a mark, damage to the last frame would pass for a torn write.
+constexpr const char* kLogMarkCopyName = "log.mark.copy";
 constexpr const char* kMetadataName = "metadata";
 constexpr const char* kBlocksName = "blocks";
 constexpr const char* kReserveName = "reserve";
@@ -33,12 +35,14 @@ IoResult<> allocate_file(int descriptor, uint64_t byte_count, const fs::path& pa
 class DataDirectory final : public Disk {
  public:
   DataDirectory(fs::path path, UniqueFd directory, UniqueFd log, UniqueFd log_mark,
-                std::unique_ptr<BlockFiles> block_files, std::unique_ptr<LegacyDirectory> legacy)
+                UniqueFd log_mark_copy, std::unique_ptr<BlockFiles> block_files,
+                std::unique_ptr<LegacyDirectory> legacy)
       : path_(std::move(path)),
         log_path_(path_ / kLogName),
         directory_(std::move(directory)),
         log_(std::move(log)),
         log_mark_(std::move(log_mark)),
+        log_mark_copy_(std::move(log_mark_copy)),
         block_files_(std::move(block_files)),
         checkpoints_(path_ / kMetadataName),
         legacy_(std::move(legacy)) {}
@@ -119,13 +123,17 @@ class DataDirectory final : public Disk {
   IoResult<> write_log_mark(std::string_view mark) override {
     auto written = write_fully(log_mark_.get(), 0, mark);
     if (written && fdatasync(log_mark_.get()) != 0) written = tl::make_unexpected(errno);
-    if (written) return {};
-    return make_system_error(written.error(), "write", (path_ / kLogMarkName).native());
+    if (!written)
+      return make_system_error(written.error(), "write", (path_ / kLogMarkName).native());
+    // The copy needs no sync, and may fail on a full disk: an older mark is still true.
+    std::ignore = write_fully(log_mark_copy_.get(), 0, mark);
+    return {};
   }
 
   IoResult<std::string> read_log_mark() override {
     std::string mark(kMaxLogMarkSize, '\0');
-    const auto size = read_fully(log_mark_.get(), 0, mark);
+    auto size = read_fully(log_mark_.get(), 0, mark);
+    if (size == size_t{0}) size = read_fully(log_mark_copy_.get(), 0, mark).value_or(0);
     if (!size) return make_system_error(size.error(), "read", (path_ / kLogMarkName).native());
     return mark.substr(0, *size);
   }
@@ -161,6 +169,7 @@ class DataDirectory final : public Disk {
   const UniqueFd directory_;  ///< Holds the lock.
   const UniqueFd log_;
   const UniqueFd log_mark_;
+  const UniqueFd log_mark_copy_;  ///< Invalid if the disk was too full to create it.
   const std::unique_ptr<BlockFiles> block_files_;
   CheckpointFile checkpoints_;
   const std::unique_ptr<LegacyDirectory> legacy_;
@@ -232,9 +241,10 @@ IoResult<std::shared_ptr<Disk>> open_data_directory(const fs::path& path,
   auto block_files = BlockFiles::open(path / kBlocksName);
   RANGEFS_RETURN_IF_ERROR(block_files);
   if (!has_legacy_table && !fs::exists(path / LegacyDirectory::kDataName, error)) legacy.reset();
-  return std::make_shared<DataDirectory>(path, std::move(*directory), std::move(*log),
-                                         std::move(*log_mark), std::move(*block_files),
-                                         std::move(legacy));
+  return std::make_shared<DataDirectory>(
+      path, std::move(*directory), std::move(*log), std::move(*log_mark),
+      open_path(path / kLogMarkCopyName, O_RDWR | O_CREAT | O_NOFOLLOW).value_or(UniqueFd{}),
+      std::move(*block_files), std::move(legacy));
 }
 
 }  // namespace rangefs

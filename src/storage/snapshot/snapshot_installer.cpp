@@ -98,6 +98,10 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
     return false;
   }
 
+  void mark_lost_range(FileId file_id, DataExtent range) override {
+    lost_ranges_.emplace_back(file_id, BlockRange::cover_extent(range));
+  }
+
  private:
   IoResult<> begin_installation(Phase phase) {
     const uint64_t log_salt = make_log_salt(state_->header.anchor.log_salt, random_source_());
@@ -122,6 +126,11 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
     if (use_ == SnapshotUse::kRestore) {
       cursor.position += (kMinSkippedEpochs + random_source_() % kMinSkippedEpochs) << kEpochShift;
     }
+    for (const auto& [file_id, range] : lost_ranges_) {
+      state_->files.fill_blocks(file_id, range, BlockPointer::kLost, 0);
+      state_->damage.add_damage({file_id}, range, true);
+    }
+    state_->files.finish_edits();
     if (state_->header.phase == Phase::kInstallingVersion1) {
       for (const auto& [key, row] : state_->rows.get_versions()) {
         if (FileMetadata file; key.key == make_file_key(key.key.id) &&
@@ -253,6 +262,7 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
   std::function<uint64_t()> random_source_;
   std::unique_ptr<AppliedState> state_;
   std::string manifest_;
+  std::vector<std::pair<FileId, BlockRange>> lost_ranges_;
   uint64_t chunk_count_ = 0;
   uint64_t uncommitted_bytes_ = 0;
   bool is_resumable_ = false;  ///< Whether the state is between two chunks of a copy for a replica.

@@ -1,8 +1,10 @@
 // For LD_PRELOAD. While the file $SYNC_FAULT_TRIGGER exists, the call that $SYNC_FAULT_CALL names
 // misbehaves. fdatasync does nothing and fails with errno $SYNC_FAULT_ERRNO, or succeeds if that is
 // 0, on files whose path ends with $SYNC_FAULT_PATH. For preadv2, one read with RWF_NOWAIT returns
-// 0 and removes the trigger file.
+// 0 and removes the trigger file. For sync_file_range, one call that waits fails with EIO and
+// removes it.
 
+#include <fcntl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -44,6 +46,16 @@ extern "C" int fdatasync(int descriptor) {
   errno = std::atoi(error_number);
   return errno == 0 ? 0 : -1;
 }
+
+extern "C" int sync_file_range(int descriptor, off64_t offset, off64_t size, unsigned flags) {
+  const char* trigger = flags != SYNC_FILE_RANGE_WRITE ? find_trigger("sync_file_range") : nullptr;
+  if (trigger == nullptr)
+    return static_cast<int>(syscall(SYS_sync_file_range, descriptor, offset, size, flags));
+  unlink(trigger);
+  errno = EIO;
+  return -1;
+}
+
 extern "C" ssize_t preadv2(int descriptor, const iovec* vectors, int count, off_t offset,
                            int flags) {
   const char* trigger = (flags & RWF_NOWAIT) != 0 ? find_trigger("preadv2") : nullptr;

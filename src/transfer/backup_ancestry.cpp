@@ -1,0 +1,79 @@
+#include "transfer/backup_ancestry.h"
+
+namespace rangefs {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Nothing unless `path` is a regular file with a backup header.
+std::optional<BackupFile> open_regular_backup(const fs::path& path) {
+  if (std::error_code error; !fs::is_regular_file(path, error)) return std::nullopt;
+  auto file = BackupFile::open(path);
+  if (!file || !file->get_header()) return std::nullopt;
+  return std::move(*file);
+}
+
+class BaseFinder {
+ public:
+  std::optional<BackupFile> find_base(const BackupFile& increment) {
+    const uint64_t base_id = increment.get_header()->base_backup_id;
+    if (auto base = open_regular_backup(increment.get_lineage().base_path);
+        base && base->get_header()->backup_id == base_id) {
+      return base;
+    }
+    if (std::error_code error; !paths_.contains(base_id) && increment.is_regular_file()) {
+      scan_directory(fs::canonical(increment.get_name(), error).parent_path());
+    }
+    return paths_.contains(base_id) ? open_regular_backup(paths_[base_id]) : std::nullopt;
+  }
+
+ private:
+  void scan_directory(const fs::path& directory) {
+    std::error_code error;
+    for (fs::directory_iterator entry{directory, error}, end; !error && entry != end;
+         entry.increment(error)) {
+      if (const auto file = open_regular_backup(*entry)) {
+        const auto [path, is_new] = paths_.try_emplace(file->get_header()->backup_id);
+        if (is_new || file->has_complete_end()) path->second = *entry;
+      }
+    }
+  }
+
+  absl::flat_hash_map<uint64_t, fs::path> paths_;  ///< By backup ID.
+};
+
+}  // namespace
+
+bool BackupAncestry::includes(const BackupHeader& backup) const {
+  return backup.backup_id == headers.front().backup_id ||
+         std::ranges::count(headers, backup.backup_id, &BackupHeader::base_backup_id) > 0;
+}
+
+bool BackupAncestry::may_continue_with(const BackupHeader& backup) const {
+  return !reaches_full_backup() && backup.store_id == headers.back().store_id &&
+         backup.cursor.position >= lineage.full_position &&
+         backup.cursor.position <= headers.back().cursor.position;
+}
+
+BackupAncestry trace_ancestry(const BackupFile& backup) {
+  BackupAncestry ancestry;
+  BaseFinder finder;
+  std::optional<BackupFile> base;
+  for (const BackupFile* file = &backup; file != nullptr; file = base ? &*base : nullptr) {
+    const uint64_t base_id = ancestry.headers.emplace_back(*file->get_header()).base_backup_id;
+    ancestry.lineage = file->get_lineage();
+    if (file->is_regular_file() && !file->has_complete_end()) {
+      ancestry.defect = fmt::format("{} is incomplete", file->get_name());
+    }
+    const bool is_cycle =
+        std::ranges::count(ancestry.headers, base_id, &BackupHeader::backup_id) > 0;
+    if (ancestry.reaches_full_backup() || is_cycle) return ancestry;
+    base = finder.find_base(*file);
+  }
+  if (std::error_code error; fs::is_regular_file(ancestry.lineage.base_path, error)) {
+    ancestry.defect = fmt::format("its base {} has been replaced", ancestry.lineage.base_path);
+  }
+  return ancestry;
+}
+
+}  // namespace rangefs

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "transfer/backup_file.h"
+
+namespace rangefs {
+
+/// What the file system shows of the chain of a backup.
+struct BackupAncestry {
+  /// The backup and the bases that were found, newest first.
+  std::vector<BackupHeader> headers;
+  /// That of the last of `headers`.
+  BackupLineage lineage;
+  /// Why the chain certainly cannot be restored. Empty if it is complete, or if a base is merely
+  /// absent: that may have been moved or compressed.
+  std::string defect;
+
+  [[nodiscard]] bool reaches_full_backup() const { return headers.back().base_backup_id == 0; }
+  [[nodiscard]] bool includes(const BackupHeader& backup) const;
+  /// Whether `backup` could be one of the bases that were not found.
+  [[nodiscard]] bool may_continue_with(const BackupHeader& backup) const;
+};
+
+/// Looks for each base at the path that its increment records, and then beside that increment.
+/// Reads only headers and ends. Precondition: `backup` has a header.
+BackupAncestry trace_ancestry(const BackupFile& backup);
+
+}  // namespace rangefs

@@ -1,0 +1,41 @@
+#include "transfer/backup_omissions.h"
+
+#include "transfer/store_access.h"
+
+namespace rangefs {
+
+void BackupOmissions::add_row(const MetadataKey& key, std::string_view value) {
+  if (const auto file = decode_file_row(key, value)) {
+    if (is_remote_volume(*file)) referral_ids_.push_back(file->file_id);
+  } else if (EntryRow entry; key.table == MetadataTable::kFiles && key.child_id > kSymlinkChildId &&
+                             decode_value(value, entry)) {
+    links_.try_emplace(entry.file_id, key.id, entry.name);
+  }
+}
+
+void BackupOmissions::add_range(const BackupRange& range) {
+  if (range.is_lost) lost_sizes_[range.file_id] += range.length;
+}
+
+std::string BackupOmissions::get_path(FileId file_id) const {
+  std::string path;
+  for (auto link = links_.find(file_id); link != links_.end() && path.size() < PATH_MAX;
+       link = links_.find(link->second.first)) {
+    path.insert(0, "/" + link->second.second);
+  }
+  return path.empty() ? fmt::format("file {}", file_id) : path;
+}
+
+void BackupOmissions::report_lost_data(TransferReport& report) const {
+  for (const auto& [file_id, size] : lost_sizes_) {
+    report.add_problem(
+        fmt::format("cannot read {}: the backup lacks {} bytes that were damaged in the store",
+                    get_path(file_id), size));
+  }
+}
+
+void BackupOmissions::report_volumes(TransferReport& report) const {
+  for (const FileId file_id : referral_ids_) report.add_omitted_volume(get_path(file_id));
+}
+
+}  // namespace rangefs
