@@ -86,6 +86,18 @@ TEST_F(RunTest, CloseHandsOverEveryContendedFile) {
   EXPECT_GE(summary["history"]["updates"], 60);
 }
 
+TEST_F(RunTest, ReportsOneCallbackForEachHandoff) {
+  json summary = run_workload(
+      "close",
+      {"--scale=0.003", "--set=files.data_kib=64", "--set=duration_seconds=6",
+       "--set=desktops.locks_per_second=0", "--set=close.batch_interface=library",
+       "--set=close.start_seconds=2", "--set=close.duration_seconds=3",
+       "--set=close.clerk_updates_per_second=0", "--set=close.batch_updates_per_second=0"});
+  const json& cost = summary["cost"]["handoff_in_whole_run"];
+  EXPECT_NEAR(cost["callbacks"], 1, 0.2);
+  EXPECT_GE(cost["messages"], 5);
+}
+
 TEST_F(RunTest, RestartLosesNoLock) {
   json summary =
       run_workload("close", make_close_arguments() + Arguments{"--set=server.kill_at_seconds=[1]"});
@@ -182,8 +194,16 @@ TEST_F(RunTest, CheckerRejectsRunWithTwoArbiters) {
 
 TEST_F(RunTest, MergesPartsOfOneRun) {
   const ServerProcess server;
+  const ReservedPort echo_port;
+  const std::string echo_address = echo_port.get_address();
+  const Arguments echo_command = {get_program_path("rangefs-load"), "echo", "127.0.0.1",
+                                  "--port=" + echo_address.substr(echo_address.find(':') + 1)};
+  const ChildProcess echo_server(echo_command + Arguments{"--listen"});
+  ASSERT_TRUE(wait_until(
+      [&] { return run_command(echo_command + Arguments{"--seconds=0.2"}).exit_code == 0; }));
   const Arguments arguments =
-      make_close_arguments() + Arguments{"--parts=2", "--server=" + server.get_address(),
+      make_close_arguments() + Arguments{"--parts=2", "--clock-server=" + echo_address,
+                                         "--server=" + server.get_address(),
                                          fmt::format("--start-at={}", std::time(nullptr) + 15)};
   ChildProcess first(make_command("close") + arguments);
   ChildProcess second(make_command("close", "second") + arguments + Arguments{"--part=1"});

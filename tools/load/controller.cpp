@@ -6,9 +6,11 @@
 #include <csignal>
 #include <deque>
 #include <fstream>
+#include <future>
 #include <thread>
 
 #include "load/deployment.h"
+#include "load/network_echo.h"
 #include "load/usage.h"
 #include "load/worker.h"
 
@@ -22,7 +24,9 @@ using std::chrono::seconds;
 constexpr milliseconds kSlowRunTime{20};
 constexpr uint32_t kMaxPopulatorCount = 48;
 
-Duration get_unix_offset() {
+/// From this machine's BootClock to the Unix time that all machines of the run share.
+Duration measure_unix_offset(const RunOptions& options) {
+  if (!options.clock_server.empty()) return measure_clock_offset(options.clock_server);
   return std::chrono::system_clock::now().time_since_epoch() - BootClock::now().time_since_epoch();
 }
 
@@ -76,7 +80,7 @@ class Controller {
     wait_for_exits("writing histories", workers_);
     Measurement measurement = collect_measurement(plan_, shared_, options_.part_count);
     measurement.restarts = restarts_;
-    measurement.usage = usage_;
+    measurement.usage = compute_usage(usage_totals_);
     return measurement;
   }
 
@@ -106,7 +110,7 @@ class Controller {
         .mount_directory = deployment_.get_mount_directory(),
         .history_directory = options_.output_directory / "history",
         .history_header = {.clock_id = get_clock_id(options_.part),
-                           .unix_offset = get_unix_offset().count(),
+                           .unix_offset = measure_unix_offset(options_).count(),
                            .may_lose_locks = options_.allows_lock_loss},
         .run_id = static_cast<uint32_t>(std::hash<std::string>{}(make_run_name(options_))) | 1,
         .part = options_.part,
@@ -171,7 +175,7 @@ class Controller {
       return now + milliseconds{100} + std::chrono::microseconds{200} * workers_.size();
     }
     const TimePoint start_time{convert_from_seconds(options_.start_at_unix_seconds) -
-                               get_unix_offset()};
+                               Duration{context_->history_header.unix_offset}};
     if (start_time < now) {
       throw std::runtime_error(fmt::format("set-up ended {:.1f} s after --start-at",
                                            convert_to_seconds(now - start_time)));
@@ -188,7 +192,7 @@ class Controller {
 
     std::multimap<Duration, std::function<void()>> events;
     events.emplace(Duration{}, [this] {
-      measure_usage();
+      sample_usage();
       print_progress("started");
     });
     for (Duration time = seconds{1}; time <= workload_.duration; time += seconds{1}) {
@@ -210,6 +214,7 @@ class Controller {
       sleep_for(start_time_ + time - BootClock::now());
       handle_event();
     }
+    usage_sampling_.get();
   }
 
   void schedule_stops(std::multimap<Duration, std::function<void()>>& events) {
@@ -248,14 +253,26 @@ class Controller {
     return convert_to_seconds(BootClock::now() - start_time_);
   }
 
-  Usage measure_usage() {
-    return usage_monitor_.measure_usage(get_seconds(), deployment_.get_server_pid(),
-                                        deployment_.get_mount_pid());
+  /// Reads the usage on another thread, so that the schedule is not delayed, and prints it after
+  /// `progress_text`.
+  void sample_usage(const std::string& progress_text = {}) {
+    UsageSources sources{.server_pid = deployment_.get_server_pid(),
+                         .mount_pid = deployment_.get_mount_pid(),
+                         .data_directory = deployment_.get_data_directory()};
+    for (const Child& worker : workers_) sources.client_pids.push_back(worker.get_pid());
+    if (usage_sampling_.valid()) usage_sampling_.get();
+    usage_sampling_ = std::async(std::launch::async, [this, sources, progress_text] {
+      usage_totals_.push_back(read_usage_totals(start_time_, sources));
+      if (usage_totals_.size() < 2) return;
+      const Usage usage = compute_usage(usage_totals_).back();
+      print_progress(fmt::format("{}  cores: server {:.1f}, mount {:.1f}, machine {:.1f}",
+                                 progress_text, usage.server_cores, usage.mount_cores,
+                                 usage.machine_cores));
+    });
   }
 
   void report_second(Duration time) {
     count_running(workers_);
-    const Usage& usage = usage_.emplace_back(measure_usage());
     std::string text = fmt::format("{:3} s", time / seconds{1});
     for (const auto& [metric, label] : {std::pair{Metric::kLocalLock, "local locks"},
                                         {Metric::kServerLock, "server locks"},
@@ -271,8 +288,7 @@ class Controller {
       const uint64_t count = total - std::exchange(reported_counts_[metric], total);
       if (total > 0) text += fmt::format("  {:>7} {}", count, label);
     }
-    print_progress(fmt::format("{}  cores: server {:.1f}, mount {:.1f}, machine {:.1f}", text,
-                               usage.server_cores, usage.mount_cores, usage.machine_cores));
+    sample_usage(text);
   }
 
   void print_progress(const std::string& text) const {
@@ -331,8 +347,8 @@ class Controller {
   /// Indexed like `processes_`.
   std::deque<Child> workers_;
   TimePoint start_time_;
-  UsageMonitor usage_monitor_;
-  std::vector<Usage> usage_;
+  std::vector<Usage> usage_totals_;
+  std::future<void> usage_sampling_;  ///< Appends to `usage_totals_`.
   std::vector<Restart> restarts_;
   std::map<Metric, uint64_t> reported_counts_;
 };

@@ -32,6 +32,8 @@ class Deployment {
 
   [[nodiscard]] const std::vector<std::string>& get_addresses() const { return addresses_; }
   [[nodiscard]] std::string get_mount_directory() const;
+  /// Of a server that the run started.
+  [[nodiscard]] std::filesystem::path get_data_directory() const;
   /// 0 if unknown or not running.
   [[nodiscard]] pid_t get_server_pid() const;
   /// Of the shared mount.
@@ -40,7 +42,6 @@ class Deployment {
  private:
   void start_mount(const std::string& address, const std::string& directory,
                    const std::vector<int>& cpus, bool connects_to_all_groups);
-  [[nodiscard]] std::filesystem::path get_data_directory() const;
 
   const RunOptions& options_;
   uint32_t lease_seconds_;

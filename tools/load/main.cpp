@@ -146,6 +146,8 @@ void add_run_options(CLI::App& command, RunArguments& arguments) {
   command.add_option("--tls-ca", options.tls.ca_file, "Connects with TLS, and verifies the server");
   command.add_option("--tls-certificate", options.tls.certificate_file, "The clients' certificate");
   command.add_option("--tls-key", options.tls.key_file, "The key of --tls-certificate");
+  command.add_option("--clock-server", options.clock_server,
+                     "HOST[:PORT] of `rangefs-load echo --listen`, whose clock all parts then use");
   auto* start_at = command.add_option("--start-at", options.start_at_unix_seconds,
                                       "Unix time at which the timed work starts");
   command.add_option("--parts", options.part_count, "Number of machines that share the run")
@@ -167,7 +169,8 @@ CLI::App* add_echo_command(CLI::App& app, EchoOptions& options) {
   CLI::App* command = app.add_subcommand("echo", "Measures TCP round trips between machines");
   command->option_defaults()->always_capture_default();
   command->add_option("host", options.endpoint.host, "Of the echo server")->required();
-  command->add_option("--port", options.endpoint.port, "Of the echo server")->default_val(2051);
+  command->add_option("--port", options.endpoint.port, "Of the echo server")
+      ->default_val(kDefaultEchoPort);
   command->add_flag("--listen", options.listens, "Runs the echo server until it is interrupted");
   command->add_option("--connections", options.connection_count, "Each has one message in flight")
       ->check(CLI::Range(1, 9000));

@@ -12,8 +12,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handoff, holder, interface, scheduled_at, sta
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Traffic, operations, writes, cold_reads, requests,
                                    uncontended_operations, uncontended_requests)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Restart, killed_at, started_at)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Usage, time, server_cores, mount_cores, machine_cores,
-                                   stolen_cores, server_mib)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Usage, time, server_cores, mount_cores,
+                                                machine_cores, stolen_cores, server_mib,
+                                                client_cores, packets, context_switches, messages,
+                                                callbacks)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurement, workload, parameters, interval, series, traffic,
                                    counters, handoffs, activity, last_clerk_close,
                                    last_desktop_server_lock, restarts, usage)

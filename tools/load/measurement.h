@@ -41,6 +41,12 @@ struct Usage {
   /// Time for which the hypervisor ran something else. Figures are unreliable if it is large.
   double stolen_cores = 0;
   double server_mib = 0;
+  double client_cores = 0;
+  // Rates, per second. The first two are those of the whole machine.
+  double packets = 0;
+  double context_switches = 0;
+  double messages = 0;  ///< Requests, callbacks and the replies to both.
+  double callbacks = 0;
 };
 
 /// The raw results of a run, or of one machine's part of it. Times are seconds from time zero.

@@ -1,12 +1,15 @@
 #include "load/network_echo.h"
 
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 #include <future>
+#include <map>
 #include <thread>
 
 #include "load/workload.h"
@@ -15,7 +18,14 @@
 namespace rangefs::load {
 namespace {
 
-UniqueFd take_socket(NetResult<UniqueFd> result) {
+/// The echo server answers this message with its time. Other messages hold zeros.
+struct ClockMessage {
+  char tag = 'T';
+  std::array<char, 23> unix_nanoseconds{};  ///< Decimal.
+};
+
+template <typename Value>
+Value take_value(NetResult<Value> result) {
   if (!result) throw std::runtime_error(result.error().message);
   return std::move(*result);
 }
@@ -29,8 +39,26 @@ UniqueFd take_socket(NetResult<UniqueFd> result) {
     for (int index = 0; index < count; ++index) {
       const int socket = events[index].data.fd;
       const ssize_t size = recv(socket, buffer.data(), buffer.size(), 0);
+      if (size == sizeof(ClockMessage) && buffer[0] == ClockMessage{}.tag) {
+        fmt::format_to(&buffer[1], "{}",
+                       Duration{std::chrono::system_clock::now().time_since_epoch()}.count());
+      }
       if (size <= 0 || send(socket, buffer.data(), size, MSG_NOSIGNAL) != size) close(socket);
     }
+  }
+}
+
+UniqueFd connect_blocking_socket(const Endpoint& endpoint) {
+  UniqueFd socket = take_value(connect_to(endpoint, std::chrono::seconds{10}));
+  fcntl(socket.get(), F_SETFL, 0);
+  return socket;
+}
+
+/// Overwrites `message` with the reply.
+void exchange_message(int socket, void* message, ssize_t size) {
+  if (send(socket, message, size, MSG_NOSIGNAL) != size ||
+      recv(socket, message, size, MSG_WAITALL) != size) {
+    throw std::runtime_error("the echo connection failed");
   }
 }
 
@@ -38,10 +66,7 @@ std::vector<Duration> measure_round_trips(int socket, size_t message_size, TimeP
   std::vector<char> message(message_size);
   std::vector<Duration> round_trips;
   for (TimePoint sent_at = BootClock::now(); sent_at < end_time; sent_at += round_trips.back()) {
-    if (send(socket, message.data(), message.size(), MSG_NOSIGNAL) != std::ssize(message) ||
-        recv(socket, message.data(), message.size(), MSG_WAITALL) != std::ssize(message)) {
-      throw std::runtime_error("the echo connection failed");
-    }
+    exchange_message(socket, message.data(), std::ssize(message));
     round_trips.push_back(BootClock::now() - sent_at);
   }
   return round_trips;
@@ -50,7 +75,7 @@ std::vector<Duration> measure_round_trips(int socket, size_t message_size, TimeP
 }  // namespace
 
 void serve_echo(const EchoOptions& options) {
-  const UniqueFd listener = take_socket(listen_on(options.endpoint));
+  const UniqueFd listener = take_value(listen_on(options.endpoint));
   std::vector<UniqueFd> epolls;
   while (epolls.size() < std::max(std::thread::hardware_concurrency(), 1U)) {
     std::thread(run_echo_loop, epolls.emplace_back(epoll_create1(0)).get()).detach();
@@ -69,8 +94,7 @@ void serve_echo(const EchoOptions& options) {
 nlohmann::ordered_json measure_echo(const EchoOptions& options) {
   std::vector<UniqueFd> sockets;
   while (sockets.size() < options.connection_count) {
-    sockets.push_back(take_socket(connect_to(options.endpoint, std::chrono::seconds{10})));
-    fcntl(sockets.back().get(), F_SETFL, 0);
+    sockets.push_back(connect_blocking_socket(options.endpoint));
   }
   const TimePoint end_time = BootClock::now() + convert_from_seconds(options.duration_seconds);
   std::vector<std::future<std::vector<Duration>>> results;
@@ -91,6 +115,26 @@ nlohmann::ordered_json measure_echo(const EchoOptions& options) {
           {"p50_ms", get_milliseconds(50)},
           {"p99_ms", get_milliseconds(99)},
           {"max_ms", get_milliseconds(100)}};
+}
+
+Duration measure_clock_offset(const std::string& address) {
+  constexpr int kSampleCount = 50;
+  const UniqueFd socket =
+      connect_blocking_socket(take_value(parse_endpoint(address, kDefaultEchoPort)));
+  std::map<Duration, Duration> offsets_by_round_trip;
+  for (int index = 0; index < kSampleCount; ++index) {
+    ClockMessage message;
+    const TimePoint sent_at = BootClock::now();
+    exchange_message(socket.get(), &message, sizeof(message));
+    const Duration round_trip = BootClock::now() - sent_at;
+    message.unix_nanoseconds.back() = '\0';
+    if (int64_t time = 0; absl::SimpleAtoi(message.unix_nanoseconds.data(), &time)) {
+      offsets_by_round_trip[round_trip] =
+          Duration{time} - (sent_at + round_trip / 2).time_since_epoch();
+    }
+  }
+  if (offsets_by_round_trip.empty()) throw std::runtime_error(address + " did not send its time");
+  return offsets_by_round_trip.begin()->second;
 }
 
 }  // namespace rangefs::load

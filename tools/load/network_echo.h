@@ -3,11 +3,13 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/time.h"
 #include "net/address.h"
 
 namespace rangefs::load {
 
 constexpr size_t kMaxEchoSize = 65536;
+constexpr uint16_t kDefaultEchoPort = 2051;
 
 struct EchoOptions {
   Endpoint endpoint;
@@ -22,5 +24,9 @@ struct EchoOptions {
 
 /// Closed loop, one thread for each connection. Returns the rate and quantiles of the round trips.
 nlohmann::ordered_json measure_echo(const EchoOptions& options);
+
+/// The echo server's Unix time minus this machine's BootClock, within half the shortest of several
+/// round trips. `address` is HOST[:PORT].
+Duration measure_clock_offset(const std::string& address);
 
 }  // namespace rangefs::load

@@ -29,6 +29,7 @@ struct RunOptions {
   uint32_t part = 0;
   uint32_t part_count = 1;
   double start_at_unix_seconds = 0;
+  std::string clock_server;
   double ramp_seconds = 0;
   Duration timeout = std::chrono::seconds{300};
   bool allows_lock_loss = false;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "load/cost.h"
+
 namespace rangefs::load {
 namespace {
 
@@ -233,6 +235,8 @@ void add_close(const Measurement& measurement, Json& summary) {
       {"quiet", describe_traffic(measurement, {0, start})},
       {"close", describe_traffic(measurement, {start + kSettlingSeconds, close_end})}};
   summary["handoff"] = describe_handoffs(measurement);
+  if (Json costs = describe_costs(measurement); !costs.is_null())
+    summary["cost"] = std::move(costs);
   summary["last_close_seconds"] = measurement.last_clerk_close;
   // If a desktop locked at the server in the last half second, the resumption was not observed.
   if (measurement.last_desktop_server_lock < parameters.at("duration") - 0.5) {
@@ -396,6 +400,7 @@ std::string format_summary(const Json& summary) {
     text += format_table("handoff wait", rows);
   }
   if (summary.contains("stopped")) text += format_stopped(summary["stopped"]);
+  if (summary.contains("cost")) text += format_costs(summary["cost"]);
   return text + format_figures(summary);
 }
 
