@@ -33,7 +33,12 @@ enum class FileType : uint32_t {
 struct Timestamp {
   int64_t seconds = 0;
   uint32_t nanoseconds = 0;
-  bool operator==(const Timestamp&) const = default;
+  auto operator<=>(const Timestamp&) const = default;
+};
+
+struct WriteTimes {
+  Timestamp modify_time;
+  Timestamp change_time;
 };
 
 struct FileMetadata {
@@ -206,9 +211,13 @@ class Store {
   virtual void prefetch_range(FileId file_id, uint64_t offset, size_t length,
                               std::function<void()> callback) = 0;
   /// Returns kWouldBlock while the write buffer is full: call `call_when_writable` and retry.
+  /// The file gets `times`, or the current time if that is null.
   virtual StoreResult<LogPosition> write_file(FileId file_id, uint64_t offset,
                                               std::string_view data,
-                                              const CallRecord* call = nullptr) = 0;
+                                              const CallRecord* call = nullptr,
+                                              const WriteTimes* times = nullptr) = 0;
+  /// Whether the mutation at `position`, and so each earlier one, has survived all crashes since.
+  [[nodiscard]] virtual bool has_ancestor(LogPosition position) const = 0;
   /// Runs `callback` once, on a store thread, when a retry of the write can make progress.
   virtual void call_when_writable(std::function<void()> callback) = 0;
   /// Makes the part of the range that is within the file a hole. Like a truncation, it is accepted

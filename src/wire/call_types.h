@@ -1,6 +1,6 @@
 #pragma once
 
-// The private operations of kFeatureCallRecords (docs/protocol.md).
+// The private operations of kFeatureCallRecords and kFeatureResends (docs/protocol.md).
 
 #include "wire/file_types.h"
 
@@ -40,6 +40,16 @@ struct AppendArgs {
 struct AppendResult {
   uint64_t offset = 0;
   WriteResult write;
+};
+
+/// Precedes the WRITEs that repeat unstable writes after a restart, with the current file's
+/// attributes after the last of those. Fails with NFS4ERR_SAME if they have survived. Otherwise the
+/// compound's WRITEs restore these times. Valid only before RECLAIM_COMPLETE.
+struct BeginResendArgs {
+  static constexpr Op kOp = Op::kBeginResend;
+  uint64_t change = 0;
+  Time modify_time;
+  Time change_time;
 };
 
 }  // namespace rangefs::nfs

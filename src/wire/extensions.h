@@ -31,6 +31,10 @@ inline constexpr Features kFeatureNameFlags = 1 << 13;
 
 /// The operations of call_types.h.
 inline constexpr Features kFeatureCallRecords = 1 << 4;
+/// BEGIN_RESEND (call_types.h).
+inline constexpr Features kFeatureResends = 1 << 5;
+/// FENCE_DEAD (process_types.h).
+inline constexpr Features kFeatureDeathFence = 1 << 6;
 
 /// REPORT_LOCAL_WAIT (admin_types.h).
 inline constexpr Features kFeatureLocalWaits = 1 << 14;
@@ -42,8 +46,8 @@ inline constexpr Features kFeatureReferralList = 1 << 16;
 /// All that this build implements.
 inline constexpr Features kAllFeatures =
     kFeatureLocalWaits | kFeatureProcessRevocation | kFeatureRanges | kFeatureCallRecords |
-    kFeatureManyGroups | kFeatureProcesses | kFeatureReplacedFiles | kFeatureDirectoryLeases |
-    kFeatureNameFlags | kFeatureReferralList;
+    kFeatureResends | kFeatureDeathFence | kFeatureManyGroups | kFeatureProcesses |
+    kFeatureReplacedFiles | kFeatureDirectoryLeases | kFeatureNameFlags | kFeatureReferralList;
 
 /// Sent once for each client ID.
 struct ExtensionsArgs {

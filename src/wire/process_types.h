@@ -43,11 +43,21 @@ struct ListDisconnectedArgs {
   static constexpr size_t kMaxNameCount = 256;
 };
 
-/// Revokes those of the listed clients whose instance token is in `tokens`.
+/// Revokes those of the listed clients whose instance token is in `tokens`. Skips those that may
+/// have used another replica group.
 struct ReleaseDeadArgs {
   static constexpr Op kOp = Op::kReleaseDead;
 
   std::vector<std::string_view> tokens;
+};
+
+/// Refuses all further requests of the clients with the caller's host name and principal and this
+/// instance token, connected or not. Fails with NFS4ERR_DELAY while one of their requests executes.
+struct FenceDeadArgs {
+  static constexpr Op kOp = Op::kFenceDead;
+
+  std::string_view token;
+  bool releases_state = false;  ///< The process is fenced in every other group that it used.
 };
 
 /// An instance token is a public name followed by a secret of the same size, in hexadecimal.

@@ -254,7 +254,7 @@ TEST_F(CoreTest, NeverResendsBytesThatALaterWriteReplaced) {
   write_bytes(5, "0123456789", Stability::kUnstable);
   server_.restart();
   core_.handle_disconnect(now_);
-  connect_core();
+  start_connection();
   PendingResult<void> commit;
   core_.commit(file, now_, commit.make_callback());
   std::string resent_bytes;

@@ -1,4 +1,6 @@
-// A resend of an unstable write must never undo a later change.
+// A resend of an unstable write changes no data and no attribute, or the writer is fenced.
+
+#include <fstream>
 
 #include "client/client_fixture.h"
 #include "support/cluster_process.h"
@@ -16,12 +18,19 @@ class UnstableWriteTest : public ClientFixture {
     server_.restart();
     get_value(file.commit());
   }
+  /// Applies at the next start.
+  void make_server_read_only() {
+    const std::string path = directory_.get_path("server.toml");
+    std::ofstream{path} << "[[client]]\nnetwork = \"127.0.0.1\"\nread_only = true\n";
+    server_.get_options().extra_arguments = {"--config", path};
+  }
   static uint64_t count_messages(const Client& client, const std::function<void()>& action) {
     const uint64_t initial_count = client.get_statistics().message_count;
     action();
     return client.get_statistics().message_count - initial_count;
   }
 
+  TemporaryDirectory directory_;
   TcpProxy proxy_{server_.get_address()};
   Client& writer_ = connect_client({.addresses = {proxy_.get_address()}});
   Client& other_ = connect_client();
@@ -57,6 +66,47 @@ TEST_F(UnstableWriteTest, KeepsTheWritersOwnLaterTimes) {
   get_value(writer_.set_attributes(handle, {.modify_time = timespec{.tv_sec = 1000}}));
   restart_and_commit(data);
   EXPECT_EQ(get_value(other_.get_attributes(handle)).modify_time.tv_sec, 1000);
+}
+
+TEST_F(UnstableWriteTest, ResendKeepsTheTimesOfTheWrite) {
+  const File data = open_file(writer_);
+  const auto get_times = [&] {
+    const Attributes attributes = get_value(other_.get_attributes(data.get_node().handle));
+    return std::tuple{attributes.modify_time.tv_sec, attributes.modify_time.tv_nsec,
+                      attributes.change_time.tv_sec, attributes.change_time.tv_nsec};
+  };
+  for (const bool survives_crash : {false, true}) {
+    SCOPED_TRACE(survives_crash);
+    get_value(write_text(data, 0, "100", Stability::kUnstable));
+    get_value(data.append(std::as_bytes(std::span{"250"}), Stability::kUnstable));
+    const auto expected_times = get_times();
+    if (survives_crash) open_file(other_, "syncs the log");
+    restart_and_commit(data);
+    EXPECT_EQ(get_times(), expected_times);
+  }
+}
+
+TEST_F(UnstableWriteTest, RefusedResendFencesTheWriter) {
+  const File index = open_file(writer_, "t.idx");
+  const File data = open_file(writer_, "t.dat");
+  get_value(index.lock({}));
+  get_value(write_text(data, 0, "100", Stability::kUnstable));
+  make_server_read_only();
+  server_.restart();
+  const File reader = get_value(other_.open("t.dat", {.access = Access::kRead}));
+  // The commit timer can come first on a slow machine.
+  const bool is_kept = read_text(reader, 0, 3) == "100";
+  EXPECT_EQ(get_error_code(index.unlock({})),
+            is_kept ? std::nullopt : std::optional{ErrorCode::kLockLost});
+}
+
+TEST_F(UnstableWriteTest, WriteThatSurvivedTheCrashNeedsNoWriteAccess) {
+  const File data = open_file(writer_);
+  get_value(write_text(data, 0, "100", Stability::kUnstable));
+  open_file(other_, "syncs the log");
+  make_server_read_only();
+  restart_and_commit(data);
+  EXPECT_EQ(read_text(data, 0, 3), "100");
 }
 
 TEST_F(UnstableWriteTest, AnEmptyAppendCostsNoLaterWriteItsResend) {

@@ -6,9 +6,10 @@
 
 namespace rangefs {
 
-ClusterProcess::ClusterProcess()
+ClusterProcess::ClusterProcess(int lease_seconds)
     : process_({get_program_path(), "local-cluster", "--dir", directory_.get_path(), "--groups=2",
-                "--members=2", "--port=0", "--", "--threads=1", "--log-size-mib=16"}) {
+                "--members=2", "--port=0", "--", "--threads=1", "--log-size-mib=16",
+                "--lease-seconds=" + std::to_string(lease_seconds)}) {
   constexpr std::string_view kPrefix = "listening on ";
   std::string output;
   size_t start = 0;

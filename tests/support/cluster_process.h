@@ -12,7 +12,7 @@ namespace rangefs {
 /// are /volume0 and /volume1. The constructor waits until it serves, and throws if it does not.
 class ClusterProcess {
  public:
-  ClusterProcess();
+  explicit ClusterProcess(int lease_seconds = 90);
 
   /// The NFS addresses of the root group.
   [[nodiscard]] const std::vector<std::string>& get_addresses() const { return addresses_; }

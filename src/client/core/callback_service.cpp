@@ -67,6 +67,7 @@ class CallbackCompound {
     if (op == CallbackOp::kRevokeProcess && core_.options.may_revoke_processes) {
       nfs::CallbackRevokeProcessArgs args;
       if (!reader_(args)) return Status::kBadXdr;
+      core_.shared->pending_changes.widen_guards();
       core_.effects.revoke_process(args.process_id);
       return Status::kOk;
     }

@@ -2,6 +2,7 @@
 
 #include "client/core/callback_service.h"
 #include "client/core/combined_calls.h"
+#include "client/core/dead_client_release.h"
 #include "client/core/file_lifecycle.h"
 #include "client/core/open_request.h"
 #include "client/core/recovery.h"
@@ -23,6 +24,9 @@ struct Core final : CoreState {
   }
   void forget_server_state() override { client::forget_server_state(*this); }
   void start_reclaim() override { client::start_reclaim(*this); }
+  void release_dead_client(DeathProof proof) override {
+    client::release_dead_client(*this, std::move(proof));
+  }
   void handle_revocation() override {
     for (const FileReference& file : list_files()) lose_file(*file, nfs::Status::kExpired);
   }
@@ -34,6 +38,13 @@ struct Core final : CoreState {
     session.abort(error);
   }
 };
+
+/// Whether a lock on `range` may guard a pending change, so that the fast path must not end it.
+bool may_guard_change(const FileState& file, const LocalLocks::Contents& contents,
+                      LockRange range) {
+  return file.pending_changes.has_indirect_guards() ||
+         (contents.change_count > 0 && contents.changing_range.overlaps(range));
+}
 
 }  // namespace
 
@@ -93,6 +104,7 @@ bool ClientCore::try_local_lock(OpenInstance& file, const LockRequest& request, 
     if (now >= std::min(state.lease.get_deadline(), state.foreign_deadline.load()) ||
         file.is_closed.load(std::memory_order_relaxed) ||
         !contents.delegated.may_grant(lock.range, lock.kind) ||
+        (lock.kind == LockKind::kShared && may_guard_change(state, contents, lock.range)) ||
         contents.table.get_lock_count() >= contents.lock_quota ||
         !contents.table.acquire_lock(lock)) {
       return false;
@@ -111,6 +123,7 @@ bool ClientCore::try_local_unlock(OpenInstance& file, Range range, LockOwner own
   return lock_range && file.file->locks.try_fast_path([&](LocalLocks::Contents& contents) {
     if (now >= file.file->lease.get_deadline() || file.is_closed.load(std::memory_order_relaxed) ||
         contents.delegated.get_authority(*lock_range) == Authority::kNone ||
+        may_guard_change(*file.file, contents, *lock_range) ||
         contents.table.get_lock_count() > contents.lock_quota) {
       return false;
     }
@@ -209,6 +222,7 @@ void ClientCore::shut_down(TimePoint now, Callback<void> callback) {
     for (const FileReference& file : core.list_files()) {
       file->locks.disable_fast_path();
       file->open_count = 0;
+      file->has_committed_for_close = false;
       cancel_lock_waits(core, *file, nullptr, *core.final_error);
     }
     core.session.destroy_when_idle([callback = std::move(callback)] { callback({}); });

@@ -95,32 +95,34 @@ bool is_unused(const FileState& file) {
          !file.has_lock_operations();
 }
 
-/// True if closing `file` lets others take a lock that may have guarded an unstable write.
-bool must_commit_for_close(const CoreState& core, const FileState& file) {
-  return has_unstable_writes(core) && !file.has_committed_for_close &&
-         (file.locks.get_local_grant_count() > 0 || file.has_had_server_locks);
+/// True if closing `file` lets others take a lock that may guard a pending or unstable write.
+bool must_commit_for_close(CoreState& core, FileState& file) {
+  if (file.has_committed_for_close) return false;
+  const bool has_had_locks = file.locks.get_local_grant_count() > 0 || file.has_had_server_locks;
+  return (has_had_locks && has_unstable_writes(core)) ||
+         core.shared->pending_changes.has_guarded_change({&core, file.shared_from_this()});
 }
 
 void close_unused_file(CoreState& core, FileState& file) {
   if (must_commit_for_close(core, file)) {
     file.has_committed_for_close = true;
-    return call_when_writes_stable(
-        core, [pin = FilePin{core, file.shared_from_this()}]() mutable { pin.release(); });
+    const FileReference reference = file.shared_from_this();
+    return core.shared->pending_changes.call_after_guarded_changes(
+        {&core, reference}, [&core, pin = FilePin{core, reference}] {
+          call_when_writes_stable(core, [pin = pin]() mutable { pin.release(); });
+        });
   }
   if (!file.uncommitted.is_clean()) return start_commit(core, file);
-  Result<void> commit_result = take_commit_result(file);
+
   auto callbacks = std::exchange(file.close_callbacks, {});
   retire_file(core, file, {.code = ErrorCode::kBadFile, .detail = "the file is closed"});
   close_at_server(core, file.shared_from_this(),
-                  [callbacks = std::move(callbacks),
-                   commit_result = std::move(commit_result)](const Result<void>& result) {
-                    for (const auto& callback : callbacks) {
-                      callback(commit_result ? result : commit_result);
-                    }
+                  [callbacks = std::move(callbacks)](const Result<void>& result) {
+                    for (const auto& callback : callbacks) callback(result);
                   });
 }
 
-void end_lost_file(CoreState& core, FileState& file, nfs::Status status, Callback<void> on_closed) {
+void end_lost_file(CoreState& core, FileState& file, nfs::Status status) {
   if (file.final_error) return;
   const FileReference reference = file.shared_from_this();
   const size_t lock_count = file.locks.take_contents().table.get_lock_count();
@@ -131,22 +133,16 @@ void end_lost_file(CoreState& core, FileState& file, nfs::Status status, Callbac
                              .lock_count = lock_count});
   retire_file(core, file,
               {.code = ErrorCode::kLockLost, .nfs_status = static_cast<uint32_t>(status)});
-  close_at_server(core, reference, std::move(on_closed));
+  close_at_server(core, reference, nullptr);
 }
 
 /// `losing_core` has lost a lock or a write.
 void fence_client(CoreState& losing_core, nfs::Status status) {
-  const auto count_close = [&losing_core](const Result<void>& /*result*/) {
-    --losing_core.fencing_close_count;
-  };
+  // First, so that no core sends a CLOSE before another one has been fenced.
+  losing_core.shared->pending_changes.abandon_changes(nullptr);
   for (CoreState* core : losing_core.shared->cores) {
     core->execute(losing_core.now, [&](CoreState& fenced) {
-      for (const FileReference& file : fenced.list_files()) {
-        const bool is_awaited = core != &losing_core && fenced.session.is_lease_valid() &&
-                                file->pending_request_count > 0 && !file->final_error;
-        losing_core.fencing_close_count += is_awaited ? 1 : 0;
-        end_lost_file(fenced, *file, status, is_awaited ? Callback<void>{count_close} : nullptr);
-      }
+      for (const FileReference& file : fenced.list_files()) end_lost_file(fenced, *file, status);
     });
   }
 }
@@ -194,7 +190,7 @@ void close_open(CoreState& core, const OpenReference& open, Callback<void> callb
   call_when_committed(
       core, file,
       [&core, open, callback = std::move(callback), pin = FilePin{core, open->file}]() mutable {
-        const Result<void> commit_result = take_commit_result(*open->file);
+        const Result<void> commit_result = get_commit_result(*open->file);
         auto finish = [open, commit_result, callback](const Result<void>& result) {
           FileState& closing_file = *open->file;
           if (!result || !commit_result) return callback(result ? commit_result : result);
@@ -222,8 +218,9 @@ void retire_file(CoreState& core, FileState& file, const Error& error) {
   core.statistics.local_lock_count += file.locks.get_local_grant_count();
   core.statistics.cached_read_count += file.locks.get_cached_read_count();
   core.files.erase(file.handle);
+  core.shared->pending_changes.abandon_changes(&file);
   fail_lock_operations(file, error);
-  discard_uncommitted_writes(core, file, error);
+  discard_uncommitted_writes(core, file);
   complete_closes(file, tl::make_unexpected(error));
 }
 
@@ -239,7 +236,7 @@ bool has_locks_or_writes(const CoreState& core, FileState& file) {
 void lose_file(CoreState& core, FileState& file, nfs::Status status) {
   if (file.final_error) return;
   const bool must_fence = has_locks_or_writes(core, file);
-  end_lost_file(core, file, status, nullptr);
+  end_lost_file(core, file, status);
   if (must_fence) fence_client(core, status);
 }
 

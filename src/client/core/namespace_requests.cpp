@@ -286,6 +286,10 @@ void set_attributes(CoreState& core, const OpenReference& open, const AttributeC
   if (const auto usable = check_open(core, *open, changes.size ? nfs::kShareWrite : 0); !usable) {
     return callback(tl::make_unexpected(usable.error()));
   }
+  if (changes.size) {
+    callback = core.shared->pending_changes.track_change(core, *open->file, {*changes.size},
+                                                         std::move(callback));
+  }
   submit_setattr(core, open->file->handle, open, changes, open->credentials, std::move(callback));
 }
 

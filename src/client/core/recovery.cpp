@@ -26,10 +26,9 @@ constexpr size_t kPutFhCost = 2;
 
 constexpr Duration kFencingPollInterval = std::chrono::milliseconds{5};
 
-/// RECLAIM_COMPLETE lets the server release what an administrator has revoked. The writes that
-/// those locks guarded on other servers must first have ended, by a CLOSE or by their deadline.
+/// RECLAIM_COMPLETE lets the server release the locks of the lost files.
 void complete_reclaim(CoreState& core) {
-  if (core.fencing_close_count == 0 || !core.session.is_lease_valid()) {
+  if (!core.shared->pending_changes.has_abandoned_change(core, false)) {
     return core.session.complete_reclaim();
   }
   core.timers.add_timer(core.now + kFencingPollInterval, [&core, epoch = core.session.get_epoch()] {
@@ -38,7 +37,7 @@ void complete_reclaim(CoreState& core) {
 }
 
 void finish_reclaim(CoreState& core) {
-  resend_range_writes(core, [&core] { complete_reclaim(core); });
+  restore_unstable_writes(core, [&core] { complete_reclaim(core); });
 }
 
 /// Reclaims the opens and delegations of files that share credentials, then their locks.

@@ -42,6 +42,8 @@ void change_space(CoreState& core, const OpenReference& open, Range range,
   // An allocation changes only the size.
   const Range changed_range = Args::kOp == nfs::Op::kDeallocate ? range : Range{0, 0};
   open->file->cache.begin_change(changed_range);
+  callback = core.shared->pending_changes.track_change(
+      core, *open->file, {range.offset, range.offset + range.length - 1}, std::move(callback));
   Callback<void> finish = [file = open->file, changed_range,
                            callback = std::move(callback)](Result<void> result) {
     file->cache.invalidate_range(changed_range.offset, changed_range.length);

@@ -30,6 +30,10 @@ class ResendRequest final : public Request {
   bool encode(nfs::CompoundBuilder& builder) override {
     const FileState& file = *files_.back();
     builder.add_operations(nfs::PutFhArgs{file.handle});
+    // The budget below leaves room for one more operation.
+    has_version_ =
+        file.uncommitted.is_version_known && core_.session.has_feature(nfs::kFeatureResends);
+    if (has_version_) builder.add_operations(file.uncommitted.version);
     const size_t max_count = core_.session.get_operation_budget(kArgumentSize, kResultSize);
     size_t space = core_.session.get_max_io_size();
     ranges_.clear();
@@ -46,7 +50,10 @@ class ResendRequest final : public Request {
 
   void handle_reply(Reply& reply) override {
     FileState& file = *files_.back();
-    reply.skip_results(1);
+    if (!reply.skip_results(has_version_ ? 2 : 1) && reply.get_status() == nfs::Status::kSame) {
+      confirm_writes(core_, file, file.uncommitted.last_serial);
+      return continue_resend();
+    }
     for (const Range range : ranges_) {
       if (nfs::WriteResult result; reply.take_result(result)) {
         forget_writes(core_, file, {range.offset, result.count});
@@ -54,11 +61,11 @@ class ResendRequest final : public Request {
     }
     if (is_transient(reply.get_status())) return core_.session.retry_later(shared_from_this());
     if (reply.get_status() == nfs::Status::kOk) return continue_resend();
-    handle_failure(handle_file_status(core_, file, reply.get_status()));
+    handle_failure(convert_status(reply.get_status()));
   }
 
   void handle_failure(const Error& error) override {
-    discard_uncommitted_writes(core_, *files_.back(), error);
+    handle_lost_writes(core_, *files_.back(), error);
     continue_resend();
   }
 
@@ -67,20 +74,15 @@ class ResendRequest final : public Request {
   std::vector<FileReference> files_;
   std::function<void()> on_done_;
   std::vector<Range> ranges_;  // Of the WRITEs in flight.
+  bool has_version_ = false;   // They follow a BEGIN_RESEND.
 };
 
 }  // namespace
 
-void resend_range_writes(CoreState& core, std::function<void()> on_done) {
+void restore_unstable_writes(CoreState& core, std::function<void()> on_done) {
   // Other servers refuse writes during their grace period.
   if (!core.session.has_feature(nfs::kFeatureCallRecords)) return on_done();
-  std::vector<FileReference> files = core.list_files();
-  // A lock that was released in a file without a delegation may have guarded writes to any file.
-  const auto is_delegated = [](const auto& file) {
-    return file->delegation == DelegationState::kActive;
-  };
-  if (std::ranges::all_of(files, is_delegated)) return on_done();
-  std::make_shared<ResendRequest>(core, std::move(files), std::move(on_done))->continue_resend();
+  std::make_shared<ResendRequest>(core, core.list_files(), std::move(on_done))->continue_resend();
 }
 
 }  // namespace rangefs::client

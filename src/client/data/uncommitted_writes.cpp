@@ -167,9 +167,7 @@ class CommitRequest final : public Request {
     core_.session.submit(shared_from_this());
   }
 
-  void handle_failure(const Error& error) override {
-    discard_uncommitted_writes(core_, *file_, error);
-  }
+  void handle_failure(const Error& error) override { handle_lost_writes(core_, *file_, error); }
 
  private:
   CoreState& core_;
@@ -214,10 +212,21 @@ void end_write_attempt(CoreState& core, FileState& file, Stability stability) {
   }
 }
 
+void encode_write_version(const CoreState& core, Stability stability,
+                          nfs::CompoundBuilder& builder) {
+  using nfs::Attr;
+  if (stability == Stability::kUnstable && core.session.has_feature(nfs::kFeatureResends)) {
+    builder.add_operations(
+        nfs::GetAttrArgs{{Attr::kChange, Attr::kTimeMetadata, Attr::kTimeModify}});
+  }
+}
+
 void record_write(CoreState& core, FileState& file, uint64_t offset, std::string_view data,
-                  const nfs::WriteResult& result) {
+                  const nfs::WriteResult& result, Reply remaining_results) {
   UncommittedWrites& state = file.uncommitted;
   if (state.is_clean()) {
+    state.version = {};
+    state.is_version_known = true;
     state.verifier.reset();
     state.has_verifier_changed = false;
   }
@@ -226,6 +235,13 @@ void record_write(CoreState& core, FileState& file, uint64_t offset, std::string
   if (result.committed != nfs::Stability::kUnstable) return;
   if (data.empty()) return;  // Its extent would take the key of the next one that ends at `offset`.
   note_verifier(state, result.verifier);
+  nfs::Attributes attributes;
+  if (!core.session.has_feature(nfs::kFeatureResends) ||
+      !remaining_results.take_result(attributes)) {
+    state.is_version_known = false;
+  } else if (attributes.change > state.version.change) {
+    state.version = {attributes.change, attributes.time_modify, attributes.time_metadata};
+  }
   add_extent(core, state, {offset, std::string{data}, ++state.last_serial});
   schedule_commit(core, file);
 }
@@ -275,11 +291,8 @@ void call_when_writes_stable(CoreState& core, std::function<void()> action) {
   }
 }
 
-Result<void> take_commit_result(FileState& file) {
+Result<void> get_commit_result(const FileState& file) {
   if (file.final_error) return tl::make_unexpected(*file.final_error);
-  if (auto error = std::exchange(file.uncommitted.error, std::nullopt)) {
-    return tl::make_unexpected(std::move(*error));
-  }
   return {};
 }
 
@@ -303,11 +316,13 @@ void submit_deferred_requests(CoreState& core) {
     core.session.submit(std::move(request));
 }
 
-void discard_uncommitted_writes(CoreState& core, FileState& file, const Error& error) {
-  if (file.uncommitted.is_clean()) return;
-  file.uncommitted.error = error;
-  file.cache.clear();
-  finish_commit(core, file, file.uncommitted.last_serial);
+void discard_uncommitted_writes(CoreState& core, FileState& file) {
+  if (!file.uncommitted.is_clean()) finish_commit(core, file, file.uncommitted.last_serial);
+}
+
+void handle_lost_writes(CoreState& core, FileState& file, const Error& error) {
+  if (file.uncommitted.extents.empty()) return discard_uncommitted_writes(core, file);
+  core.lose_file(file, static_cast<nfs::Status>(error.nfs_status));
 }
 
 }  // namespace rangefs::client

@@ -12,9 +12,13 @@ namespace rangefs::client {
 /// Ends an attempt, after `record_write` if it succeeded.
 void end_write_attempt(CoreState& core, FileState& file, Stability stability);
 
+/// Appends the operations that follow a WRITE or APPEND with `stability`.
+void encode_write_version(const CoreState& core, Stability stability,
+                          nfs::CompoundBuilder& builder);
 /// Keeps a copy of an acknowledged write for as long as a server crash could undo it.
+/// `remaining_results` are those of `encode_write_version`.
 void record_write(CoreState& core, FileState& file, uint64_t offset, std::string_view data,
-                  const nfs::WriteResult& result);
+                  const nfs::WriteResult& result, Reply remaining_results);
 
 /// Forgets the writes up to `last_serial`, which a later stable change has made stable. That holds
 /// only for a server with one ordered log.
@@ -38,8 +42,8 @@ void call_when_committed(CoreState& core, FileState& file, std::function<void()>
 /// none. It must precede each release that another client can see: a lock can guard another file.
 void call_when_writes_stable(CoreState& core, std::function<void()> action);
 
-/// Returns, once, the failure of an earlier commit. Always fails for a retired file.
-[[nodiscard]] Result<void> take_commit_result(FileState& file);
+/// For an action of `call_when_committed`: fails if the file is retired, so its writes may be lost.
+[[nodiscard]] Result<void> get_commit_result(const FileState& file);
 
 /// Sends the recorded writes again, because the server may have lost them.
 void resend_uncommitted_writes(CoreState& core, FileState& file);
@@ -50,6 +54,9 @@ bool defer_during_recovery(CoreState& core, const FileState* file, Request& requ
 /// Call when a file has recovered. The requests of the others are deferred again.
 void submit_deferred_requests(CoreState& core);
 
-void discard_uncommitted_writes(CoreState& core, FileState& file, const Error& error);
+/// For a file that is retired.
+void discard_uncommitted_writes(CoreState& core, FileState& file);
+/// A commit or a resend has failed with `error`. Fences the client, unless all writes are stable.
+void handle_lost_writes(CoreState& core, FileState& file, const Error& error);
 
 }  // namespace rangefs::client

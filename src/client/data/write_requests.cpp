@@ -56,6 +56,7 @@ class WriteStream final : public TransferStream {
     }
     builder.add_operations(nfs::WriteArgs{file_.open_stateid, offset, convert_stability(*attempt_),
                                           view_data(call_->data.subspan(position, size))});
+    encode_write_version(core_, *attempt_, builder);
   }
 
   std::optional<size_t> decode_chunk(Reply& reply, size_t position, uint32_t size) override {
@@ -63,7 +64,7 @@ class WriteStream final : public TransferStream {
     if (!reply.take_result(result) || result.count == 0 || result.count > size) return std::nullopt;
     const uint64_t offset = call_->offset + position;
     const auto data = call_->data.subspan(position, result.count);
-    record_write(core_, file_, offset, view_data(data), result);
+    record_write(core_, file_, offset, view_data(data), result, reply);
     if (result.committed != nfs::Stability::kUnstable && core_.session.is_server_rangefs()) {
       confirm_writes(core_, file_, earlier_serial_);
     }
@@ -130,6 +131,7 @@ class AppendRequest final : public Request {
     builder.add_operations(
         nfs::PutFhArgs{file_->handle},
         nfs::AppendArgs{file_->open_stateid, convert_stability(*attempt_), view_data(data_)});
+    encode_write_version(core_, *attempt_, builder);
     return true;
   }
 
@@ -142,7 +144,7 @@ class AppendRequest final : public Request {
       return handle_failure(handle_file_status(core_, *file_, reply.get_status()));
     }
     if (!file_->final_error) {
-      record_write(core_, *file_, result.offset, view_data(data_), result.write);
+      record_write(core_, *file_, result.offset, view_data(data_), result.write, reply);
     } else if (result.write.committed == nfs::Stability::kUnstable) {
       return handle_failure(*file_->final_error);
     }
@@ -222,8 +224,10 @@ void write_file(CoreState& core, const OpenReference& open, uint64_t offset,
     return callback(tl::make_unexpected(
         make_errno_error(EFBIG, fmt::format("write offset={} size={}", offset, data.size()))));
   }
-  if (stability == Stability::kUnstable)
-    note_unstable_write(core, *open->file, {offset, offset + data.size() - 1});
+  const LockRange range{offset, offset + data.size() - 1};
+  if (stability == Stability::kUnstable) note_unstable_write(core, *open->file, range);
+  callback =
+      core.shared->pending_changes.track_change(core, *open->file, range, std::move(callback));
   start_transfer<WriteStream>(core, WriteCall{{.open = open, .offset = offset, .size = data.size()},
                                               data,
                                               stability,
@@ -235,6 +239,9 @@ void append_file(CoreState& core, const OpenReference& open, std::span<const std
   if (const auto usable = check_open(core, *open, nfs::kShareWrite); !usable) {
     return callback(tl::make_unexpected(usable.error()));
   }
+  // The offset is not known yet. Only a lock without an end is certain to cover it.
+  callback = core.shared->pending_changes.track_change(core, *open->file, {LockRange::kLastOffset},
+                                                       std::move(callback));
   core.session.submit(
       std::make_shared<AppendRequest>(core, open, data, stability, std::move(callback)));
 }
@@ -243,7 +250,7 @@ void commit_file(CoreState& core, const OpenReference& open, Callback<void> call
   if (auto usable = check_open(core, *open); !usable) return callback(std::move(usable));
   open->file->ranges.missed_write_count = 0;
   call_when_committed(core, *open->file, [file = open->file, callback = std::move(callback)] {
-    callback(take_commit_result(*file));
+    callback(get_commit_result(*file));
   });
 }
 

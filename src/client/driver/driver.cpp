@@ -88,7 +88,7 @@ CoreOptions make_core_options(const ClientOptions& options, const InstanceFile* 
           .may_revoke_processes = options.on_process_revoked != nullptr,
           .serves_other_processes = options.serves_other_processes,
           .process_secret = process_secret,
-          .prove_death = InstanceFile::prove_death,
+
           .shared_state = std::make_shared<SharedState>(options.cache_size)};
 }
 
@@ -150,6 +150,13 @@ struct Driver::Channel final : CoreEffects {
       note_progress(now);
     }
     core.handle_timer(now);
+  }
+  void record_group_use(const std::string& server_scope) override {
+    InstanceFile::Group group{server_scope};
+    for (const Endpoint& endpoint : connector.get_endpoints()) {
+      group.addresses.push_back(format_endpoint(endpoint));
+    }
+    if (driver.instance_file_) driver.instance_file_->add_group(group);
   }
   void revoke_process(uint32_t process_id) override {
     driver.defer_action(
@@ -301,6 +308,7 @@ bool Driver::wait_until(Lock& lock, absl::FunctionRef<bool()> is_done,
 Driver::Channel& Driver::add_channel(std::vector<Endpoint> endpoints) {
   CoreOptions options = core_options_;
   options.group_index = static_cast<uint32_t>(channels_.size());
+  options.prove_death = [this](std::string_view name) { return prove_death(name); };
   // Two groups may turn out to be one server, where each core must still be its own client.
   if (options.group_index > 0) options.client_owner += fmt::format(".{}", options.group_index);
   if (endpoints.size() > 1) options.failover_timeout = kFailoverTimeout;
@@ -314,15 +322,42 @@ ClientCore& Driver::get_core(uint32_t group_index) {
 Result<uint32_t> Driver::find_or_add_group(const std::vector<std::string>& servers) {
   auto endpoints = parse_location_servers(servers);
   if (!endpoints) return tl::make_unexpected(endpoints.error());
+  return find_or_add_channel(std::move(*endpoints));
+}
+
+std::optional<DeathProof> Driver::prove_death(std::string_view name) {
+  auto contents = InstanceFile::prove_death(name);
+  if (!contents) return std::nullopt;
+  DeathProof proof{std::move(contents->token)};
+  if (!contents->groups) return proof;
+  std::vector<uint32_t>& indexes = proof.group_indexes.emplace();
+  if (contents->groups->size() <= 1) return proof;
+  for (const InstanceFile::Group& group : *contents->groups) {
+    const auto& cores = core_options_.shared_state->cores;
+    const auto known = std::ranges::find_if(cores, [&](const CoreState* core) {
+      return core->session.get_server_scope() == group.server_scope;
+    });
+    const Result<uint32_t> index =
+        known != cores.end() ? (*known)->options.group_index
+                             : parse_addresses(group.addresses)
+                                   .and_then(std::bind_front(&Driver::find_or_add_channel, this));
+    if (!index) return std::nullopt;
+    indexes.push_back(*index);
+  }
+  referrals.set_idle_timeouts();
+  return proof;
+}
+
+Result<uint32_t> Driver::find_or_add_channel(std::vector<Endpoint> endpoints) {
   for (const auto& channel : channels_) {
     const std::vector<Endpoint> known = channel->connector.get_endpoints();
-    if (std::find_first_of(known.begin(), known.end(), endpoints->begin(), endpoints->end()) !=
+    if (std::find_first_of(known.begin(), known.end(), endpoints.begin(), endpoints.end()) !=
         known.end()) {
       return channel->index;
     }
   }
   if (is_shutting_down_) return tl::make_unexpected(Error{.code = ErrorCode::kShutDown});
-  return add_channel(std::move(*endpoints)).index;
+  return add_channel(std::move(endpoints)).index;
 }
 
 void Driver::replace_group_servers(uint32_t group_index, const std::vector<std::string>& servers) {

@@ -10,6 +10,7 @@
 #include "client/driver/connector.h"
 #include "client/driver/instance_file.h"
 #include "client/driver/referral_table.h"
+#include "client/model/shared_state.h"
 
 namespace rangefs::client {
 
@@ -47,10 +48,12 @@ class Driver final : private GroupSet {
     } call;
     if (is_inherited()) return make_inherited_error();
     Lock lock{mutex_};
+    core_options_.shared_state->is_caller_blocked = true;
     start(BootClock::now(), Callback<T>{[this, &call](Result<T> result) {
             call.result.emplace(std::move(result));
             wake_waiter(call.waiter);
           }});
+    core_options_.shared_state->is_caller_blocked = false;
     wait_for_completion(lock, call.waiter);
     return std::move(*call.result);
   }
@@ -126,6 +129,9 @@ class Driver final : private GroupSet {
   static tl::unexpected<Error> make_inherited_error();
   Result<void> start();
   Channel& add_channel(std::vector<Endpoint> endpoints);
+  Result<uint32_t> find_or_add_channel(std::vector<Endpoint> endpoints);
+  /// Implements `CoreOptions::prove_death`.
+  std::optional<DeathProof> prove_death(std::string_view name);
   void attach_connection(Channel& channel, Stream stream);
   void detach_connection(Channel& channel);
   void start_reconnect(Channel& channel);

@@ -23,6 +23,9 @@ constexpr time_t kSweepIntervalSeconds = 600;
 constexpr time_t kRetentionSeconds = 3600;
 constexpr mode_t kLiveMode = 0600;
 constexpr mode_t kEndedMode = 0400;
+/// Follows the first line, and precedes the groups in XDR. Version 0.2.0 wrote only that line.
+constexpr uint32_t kFormatVersion = 2;
+constexpr off_t kMaxFileSize = 1 << 20;
 
 std::string get_directory_path() { return fmt::format("/dev/shm/rangefs-{}", geteuid()); }
 
@@ -48,7 +51,7 @@ UniqueFd open_if_ended(const UniqueFd& directory, std::string_view name) {
 }
 
 /// The token, and what distinguishes `file` from any copy of it.
-std::string format_contents(std::string_view token, const UniqueFd& file) {
+std::string format_first_line(std::string_view token, const UniqueFd& file) {
   std::string boot_id;
   std::ifstream{"/proc/sys/kernel/random/boot_id"} >> boot_id;
   struct statx status {};
@@ -96,12 +99,12 @@ std::unique_ptr<InstanceFile> InstanceFile::create() {
   UniqueFd file{
       openat(directory.get(), name.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, kLiveMode)};
   if (!file) return nullptr;
-  const std::string contents = format_contents(token, file);
+  const std::string contents = format_first_line(token, file) + encode_xdr(kFormatVersion);
   const bool is_written =
       flock(file.get(), LOCK_EX | LOCK_NB) == 0 &&
       write(file.get(), contents.data(), contents.size()) == std::ssize(contents);
   // A mapping keeps the lock without a descriptor, which the program might close by mistake.
-  void* mapping = is_written ? mmap(nullptr, 1, PROT_NONE, MAP_SHARED, file.get(), 0) : MAP_FAILED;
+  void* mapping = is_written ? mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, file.get(), 0) : MAP_FAILED;
   file.reset();
   std::unique_ptr<InstanceFile> instance;
   if (mapping != MAP_FAILED) instance.reset(new InstanceFile{std::move(token), mapping});
@@ -116,14 +119,35 @@ void InstanceFile::remove_file() const {
   unlinkat(open_directory().get(), token_.substr(0, nfs::kInstanceNameSize).c_str(), 0);
 }
 
-std::optional<std::string> InstanceFile::prove_death(std::string_view name) {
+void InstanceFile::add_group(const Group& group) const {
+  const UniqueFd file{openat(open_directory().get(),
+                             token_.substr(0, nfs::kInstanceNameSize).c_str(),
+                             O_WRONLY | O_APPEND | O_NOFOLLOW | O_CLOEXEC)};
+  const std::string entry = encode_xdr(group);
+  if (write(file.get(), entry.data(), entry.size()) == std::ssize(entry)) return;
+  // Through the mapping, which also works after a change of the user or the root directory.
+  *static_cast<volatile char*>(mapping_) = 0;
+}
+
+std::optional<InstanceFile::Contents> InstanceFile::prove_death(std::string_view name) {
   const UniqueFd file = open_if_ended(open_directory(), name);
-  if (!file) return std::nullopt;
-  std::string contents(256, '\0');
-  contents.resize(std::max<ssize_t>(read(file.get(), contents.data(), contents.size()), 0));
-  std::string token = contents.substr(0, 2 * nfs::kInstanceNameSize);
-  if (!token.starts_with(name) || contents != format_contents(token, file)) return std::nullopt;
-  return token;
+  const off_t size = file ? lseek(file.get(), 0, SEEK_END) : -1;
+  if (size < 0 || size > kMaxFileSize) return std::nullopt;
+  std::string bytes(size, '\0');
+  if (pread(file.get(), bytes.data(), size, 0) != size) return std::nullopt;
+  Contents contents{bytes.substr(0, 2 * nfs::kInstanceNameSize)};
+  const std::string first_line = format_first_line(contents.token, file);
+  if (!bytes.starts_with(name) || first_line.empty() || !bytes.starts_with(first_line)) {
+    return std::nullopt;
+  }
+  if (bytes == first_line) return contents;
+  XdrReader reader{std::string_view{bytes}.substr(first_line.size())};
+  if (reader.read_value<uint32_t>() != kFormatVersion) return std::nullopt;
+  std::vector<Group>& groups = contents.groups.emplace();
+  while (!reader.get_remaining().empty()) {
+    if (!reader(groups.emplace_back())) return std::nullopt;
+  }
+  return contents;
 }
 
 }  // namespace rangefs::client

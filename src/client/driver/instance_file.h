@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace rangefs::client {
 
@@ -15,6 +16,16 @@ namespace rangefs::client {
 /// nothing.
 class InstanceFile {
  public:
+  struct Group {
+    std::string server_scope;
+    std::vector<std::string> addresses;
+  };
+  struct Contents {
+    std::string token;
+    /// Those in which the process has opened files. Absent in a file of version 0.2.0.
+    std::optional<std::vector<Group>> groups;
+  };
+
   /// Returns null if the host has no usable directory. The client then keeps its locks for a lease.
   [[nodiscard]] static std::unique_ptr<InstanceFile> create();
   /// Unlocks the file.
@@ -24,12 +35,14 @@ class InstanceFile {
 
   /// The instance token of wire/process_types.h.
   [[nodiscard]] const std::string& get_token() const { return token_; }
+  /// Invalidates the file if it cannot be extended, because its list would be incomplete.
+  void add_group(const Group& group) const;
   /// For a client that has left no state at any server.
   void remove_file() const;
 
-  /// Returns the token of the instance with the public `name`, if it ran here and has ended.
+  /// Returns the file of the instance with the public `name`, if it ran here and has ended.
   /// `name` comes from the server, and may be any bytes.
-  [[nodiscard]] static std::optional<std::string> prove_death(std::string_view name);
+  [[nodiscard]] static std::optional<Contents> prove_death(std::string_view name);
 
  private:
   InstanceFile(std::string token, void* mapping) : token_(std::move(token)), mapping_(mapping) {}

@@ -44,6 +44,8 @@ class ReferralTable {
   /// Calls `connect_all_groups` at the first open in a second group. A program that works in one
   /// volume keeps its single connection.
   void record_open(TimePoint now, uint32_t group_index);
+  /// Call after a group has been added.
+  void set_idle_timeouts();
 
  private:
   using Path = std::vector<std::string>;
@@ -54,7 +56,6 @@ class ReferralTable {
   }
   void use_listed_referral(const Path& path);
   bool apply_first_referral(Location& location);
-  void set_idle_timeouts();
 
   GroupSet& groups_;
   /// Those in use, by the group, base filehandle and path of the referring directory.

@@ -192,13 +192,6 @@ class AcquireOperation final : public LockOperation {
     });
   }
 
-  [[nodiscard]] bool is_downgrade() const {
-    if (lock_.kind != LockKind::kShared) return false;
-    const auto held = get_table().list_locks(lock_.owner, lock_.range);
-    return std::any_of(held.begin(), held.end(),
-                       [](const HeldLock& lock) { return lock.kind == LockKind::kExclusive; });
-  }
-
   void enter_phase(Phase phase) {
     phase_ = phase;
     epoch_ = core_.session.get_epoch();

@@ -20,8 +20,26 @@ bool is_owner_busy(const FileState& file, const HeldLock& lock) {
   return !owner.stateid || (next != owner.busy_ranges.end() && next->second <= lock.range.last);
 }
 
+/// A call that does not wait must not overtake an unlock that could change its answer.
+bool depends_on_other_unlocks(const LockOperation& operation) {
+  return !operation.is_release() && !operation.is_blocking();
+}
+
+bool must_follow_any(const LockOperation& operation, std::span<const HeldLock> unlocks) {
+  const HeldLock& lock = operation.get_lock();
+  return std::ranges::any_of(unlocks, [&](const HeldLock& unlock) {
+    return unlock.range.overlaps(lock.range) &&
+           (unlock.owner == lock.owner || depends_on_other_unlocks(operation));
+  });
+}
+
 void advance_local_operations(FileState& file) {
+  std::vector<HeldLock> delayed_changes;
   for (const auto& operation : file.lock_operations) {
+    if (operation->is_held_back() || must_follow_any(*operation, delayed_changes)) {
+      delayed_changes.push_back(operation->get_lock());
+      continue;
+    }
     operation->poll_now();
     // A sleeping operation awaits a commit, which local arbitration does not need. If it were
     // skipped, an unlock would run after its owner's next lock, and release it.
@@ -35,11 +53,6 @@ void advance_when_lease_valid(CoreState& core, FileState& file) {
     reference->is_waiting_for_lease = false;
     core.schedule_advance(*reference);
   });
-}
-
-/// A call that does not wait must not overtake an unlock that could change its answer.
-bool depends_on_other_unlocks(const LockOperation& operation) {
-  return !operation.is_release() && !operation.is_blocking();
 }
 
 bool overlaps_submitted_unlock(const FileState& file, LockRange range) {
@@ -59,10 +72,10 @@ void advance_shared_file_operations(FileState& file) {
     const auto position = next++;
     LockOperation& operation = **position;
     const HeldLock& lock = operation.get_lock();
-    const auto must_follow = [&](const HeldLock& unlock) {
-      return unlock.range.overlaps(lock.range) &&
-             (unlock.owner == lock.owner || depends_on_other_unlocks(operation));
-    };
+    if (operation.is_held_back()) {
+      delayed_unlocks.push_back(lock);
+      continue;
+    }
     const bool is_covered = delegated.has_ranges() && operation.is_covered_by(delegated);
     if (is_covered) operation.poll_now();
     // Releases go on while a new delegation waits for the calls in flight, which may wait for them.
@@ -71,7 +84,7 @@ void advance_shared_file_operations(FileState& file) {
     // The searches come last: they take as long as the queue, which grows while nothing can run.
     const bool is_next =
         (is_covered || may_submit) && operation.get_state() == State::kQueued &&
-        std::none_of(delayed_unlocks.begin(), delayed_unlocks.end(), must_follow) &&
+        !must_follow_any(operation, delayed_unlocks) &&
         !(depends_on_other_unlocks(operation) && overlaps_submitted_unlock(file, lock.range));
     if (is_next && is_covered) {
       if (!is_owner_busy(file, lock)) operation.run_locally();
@@ -143,6 +156,23 @@ void LockOperation::set_state(State state) {
   core_.schedule_advance(file_);
 }
 
+void LockOperation::wait_for_guarded_changes() {
+  PendingChanges& changes = core_.shared->pending_changes;
+  if (changes.is_empty() || !(is_release() || is_downgrade())) return;
+  is_held_back_ = true;
+  changes.call_after_guarded_changes({&core_, open_->file, lock_.owner, lock_.range},
+                                     [self = share(this)] {
+                                       self->is_held_back_ = false;
+                                       self->core_.schedule_advance(self->file_);
+                                     });
+}
+
+bool LockOperation::is_downgrade() const {
+  return lock_.kind == LockKind::kShared &&
+         std::ranges::count(get_table().list_locks(lock_.owner, lock_.range), LockKind::kExclusive,
+                            &HeldLock::kind) > 0;
+}
+
 bool LockOperation::require_commit() {
   if (!has_unstable_writes(core_) || std::exchange(is_commit_requested_, true)) return true;
   set_state(State::kSleeping);
@@ -193,6 +223,7 @@ bool LockOperation::decode_changes(Reply& reply) {
 
 void enqueue_operation(CoreState& core, FileState& file, std::shared_ptr<LockOperation> operation) {
   file.locks.disable_fast_path();
+  operation->wait_for_guarded_changes();
   file.lock_operations.push_back(std::move(operation));
   core.schedule_advance(file);
 }

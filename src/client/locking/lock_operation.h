@@ -49,6 +49,10 @@ class LockOperation : public Request {
   /// False once the caller has its result.
   [[nodiscard]] virtual bool is_pending() const { return state_ != State::kDone; }
 
+  /// Holds the operation back while a lock that it ends or weakens may guard a pending change.
+  void wait_for_guarded_changes();
+  [[nodiscard]] bool is_held_back() const { return is_held_back_; }
+
   /// `position` is this operation's in `FileState::lock_operations`.
   void submit_to_session(LockOperationList::iterator position);
   void handle_failure(const Error& error) final;
@@ -72,6 +76,8 @@ class LockOperation : public Request {
   /// Returns true if the writes completed before this call are committed. Otherwise sleeps until
   /// they are: resending them after a crash would overwrite the next holder's data.
   bool require_commit();
+  /// Whether the lock is shared, and its owner holds a part of the range exclusively.
+  [[nodiscard]] bool is_downgrade() const;
   [[nodiscard]] bool overlaps_submitted_operation() const;
   /// Encodes `changes_`, and a request for a delegation if one is due.
   bool encode_changes(nfs::CompoundBuilder& builder);
@@ -89,6 +95,7 @@ class LockOperation : public Request {
   TimePoint start_time_ = core_.now;
   State state_ = State::kQueued;
   LockOperationList::iterator position_;  // Valid in kSubmitted.
+  bool is_held_back_ = false;
   bool is_commit_requested_ = false;
   bool is_delegation_requested_ = false;
 };

@@ -31,6 +31,11 @@ class ReleaseOperation final : public LockOperation {
         });
   }
 
+  /// Reports success now. The lock stays in the table until the operation runs.
+  void complete_early() {
+    std::exchange(callback_, [](const Result<void>&) {})({});
+  }
+
   void run_locally() override {
     if (callback_) get_table().release_lock(lock_.owner, lock_.range);
     finish();
@@ -182,9 +187,14 @@ void release_locks(CoreState& core, const OpenReference& open, OwnerId owner,
     core.schedule_advance(file);
     return callback(tl::make_unexpected(convert_status(Status::kLockRange)));
   }
-  enqueue_operation(
-      core, file,
-      std::make_shared<ReleaseOperation>(core, open, owner, range, std::move(callback)));
+  const auto operation =
+      std::make_shared<ReleaseOperation>(core, open, owner, range, std::move(callback));
+  enqueue_operation(core, file, operation);
+  // The guarded change waits for this lease, and a local unlock needs no server.
+  if (operation->is_held_back() && !core.session.is_lease_valid() &&
+      operation->is_covered_by(file.locks.get_delegated_bytes())) {
+    operation->complete_early();
+  }
 }
 
 void test_lock(CoreState& core, const OpenReference& open, const LockRequest& request,

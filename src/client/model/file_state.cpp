@@ -5,13 +5,14 @@
 namespace rangefs::client {
 namespace {
 
-/// Whether the lease of `core` may protect a lock at `now`. Until its deadline the core can grant
+/// Whether the lease of `core` may protect a lock at `now`, or did so past its deadline: the
+/// program may then have lost the lock before it unlocked. Until its deadline the core can grant
 /// one at any moment, so its files are not examined.
 bool may_have_locks(const CoreState& core, TimePoint now) {
-  return !core.files.empty() && (now < core.session.get_lease().get_deadline() ||
-                                 std::ranges::any_of(core.files, [](const auto& entry) {
-                                   return entry.second->locks.has_locks();
-                                 }));
+  const TimePoint deadline = core.session.get_lease().get_deadline();
+  const auto has_locks = [](const auto& entry) { return entry.second->locks.has_locks(); };
+  return !core.files.empty() && (now < deadline || core.last_release_time >= deadline ||
+                                 std::ranges::any_of(core.files, has_locks));
 }
 
 void publish_deadlines(const SharedState& shared) {
@@ -26,10 +27,8 @@ void publish_deadlines(const SharedState& shared) {
 }
 
 void update_fencing_deadline(CoreState& core) {
-  const TimePoint lease_deadline = core.session.get_lease().get_deadline();
-  const bool was_released_late = !core.files.empty() && core.last_release_time >= lease_deadline;
   const TimePoint deadline =
-      was_released_late || may_have_locks(core, core.now) ? lease_deadline : TimePoint::max();
+      may_have_locks(core, core.now) ? core.session.get_lease().get_deadline() : TimePoint::max();
   if (std::exchange(core.fencing_deadline, deadline) != deadline) publish_deadlines(*core.shared);
 }
 
@@ -38,7 +37,8 @@ void update_fencing_deadline(CoreState& core) {
 FileState::FileState(CoreState& core)
     : cache(core.shared->block_pool),
       lease(core.session.get_lease()),
-      foreign_deadline(core.foreign_deadline) {}
+      foreign_deadline(core.foreign_deadline),
+      pending_changes(core.shared->pending_changes) {}
 
 void Interruption::arm(CoreState& core, RequestId id, Timeout timeout,
                        const std::function<void(Error)>& interrupt) {
@@ -83,6 +83,9 @@ void CoreState::execute(TimePoint time, absl::FunctionRef<void(CoreState&)> acti
   action(*this);
   run_pending_work();
   update_fencing_deadline(*this);
+  if (!files.empty() && !std::exchange(is_group_use_recorded, true)) {
+    effects.record_group_use(session.get_server_scope());
+  }
   is_executing = false;
 }
 
@@ -110,6 +113,8 @@ TimePoint CoreState::get_write_deadline() {
       earliest = std::min(earliest, other->session.get_lease().get_deadline());
     }
   }
+  if (earliest != TimePoint::max())
+    latest_write_deadline = std::max(latest_write_deadline, earliest);
   return earliest;
 }
 

@@ -64,8 +64,9 @@ struct UncommittedWrites {
   size_t unstable_in_flight_count = 0;
   std::vector<std::function<void()>> drain_waiters;  ///< Until no unstable write is in flight.
   std::shared_ptr<Request> waiting_resend;           ///< Until no write is in flight.
-  /// A failure to commit, kept for the next `commit` or `close`.
-  std::optional<Error> error;
+  /// The file's attributes after the latest of the writes, if the server has kFeatureResends.
+  nfs::BeginResendArgs version;
+  bool is_version_known = true;
 };
 
 struct ReadAhead {
@@ -141,6 +142,7 @@ struct FileState : std::enable_shared_from_this<FileState> {
   /// Any thread may read these.
   const Lease& lease;
   const std::atomic<TimePoint>& foreign_deadline;
+  const PendingChanges& pending_changes;
   std::atomic<bool> is_delegated{false};
   std::atomic<bool> is_lost{false};
   std::atomic<uint64_t> delegation_serial{0};
@@ -225,6 +227,9 @@ struct CoreState : CoreContext, SessionListener {
   virtual void lose_file(FileState& file, nfs::Status status) = 0;
   [[nodiscard]] bool has_open_files() const override { return !files.empty(); }
   [[nodiscard]] TimePoint get_write_deadline() override;
+  [[nodiscard]] bool may_release_state() const override {
+    return !shared->pending_changes.has_abandoned_change(*this, true);
+  }
 
   const std::shared_ptr<SharedState> shared;
   /// The files with an unstable write, acknowledged or in flight, by serial.
@@ -254,8 +259,9 @@ struct CoreState : CoreContext, SessionListener {
   bool is_watching_lock_waits = false;
   /// Calls that only a timer completes. An abort fails them.
   std::vector<std::shared_ptr<Callback<void>>> polled_calls;
-  /// CLOSE requests on other servers that this core's loss of a lock has caused.
-  size_t fencing_close_count = 0;
+  /// No request that this core has sent with a deadline can change data afterwards.
+  TimePoint latest_write_deadline;
+  bool is_group_use_recorded = false;
   /// Delegations returned without having been seen, in case their grant is still in flight.
   std::deque<nfs::Stateid> unknown_delegations;
   /// Set by shutdown and abort: the result of every later call.

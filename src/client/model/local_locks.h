@@ -27,6 +27,9 @@ class LocalLocks {
     size_t lock_quota = 0;
     /// `LockOwner::process_id` of the owners that gave one.
     absl::flat_hash_map<OwnerId, uint32_t> process_ids;
+    /// The file's entries in PendingChanges, and a range that contains all their bytes.
+    size_t change_count = 0;
+    LockRange changing_range;
   };
 
   /// Thread-safe. Returns `action(contents)`, or false if the fast path is disabled.
@@ -38,15 +41,20 @@ class LocalLocks {
     return is_done;
   }
 
-  /// For the core. Leaves the fast path as it is.
-  [[nodiscard]] bool has_locks() {
-    bool result = false;
-    const auto test = [&](const Contents& contents) {
-      result = contents.table.get_lock_count() > 0;
+  /// For the core. Returns `visit(contents)`, and leaves the fast path as it is.
+  template <typename Visit>
+  auto visit_contents(const Visit& visit) {
+    decltype(visit(contents_)) result{};
+    const auto action = [&](Contents& contents) {
+      result = visit(contents);
       return true;
     };
-    if (!try_fast_path(test)) test(contents_);
+    if (!try_fast_path(action)) action(contents_);
     return result;
+  }
+  [[nodiscard]] bool has_locks() {
+    return visit_contents(
+        [](const Contents& contents) { return contents.table.get_lock_count() > 0; });
   }
 
   /// For the core. Disables the fast path, waiting for a thread that is in it.

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <vector>
 
 #include "client/cache/block_pool.h"
+#include "client/model/pending_changes.h"
 #include "rangefs/types.h"
 
 namespace rangefs::client {
@@ -20,6 +22,11 @@ struct SharedState {
   std::vector<CoreState*> cores;
   bool is_suspended = false;  ///< No core takes a delegation.
   size_t uncommitted_byte_count = 0;
+  /// The thread that makes the current call does nothing else until that call is complete.
+  bool is_caller_blocked = false;
+  PendingChanges pending_changes;
+  /// Instance tokens, once for each pending request that fences or releases that process.
+  std::multiset<std::string> dead_client_tokens;
 };
 
 }  // namespace rangefs::client

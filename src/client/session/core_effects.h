@@ -27,9 +27,19 @@ class CoreEffects {
   virtual nfs::ProcessDescription describe_process(uint32_t process_id) { return {process_id}; }
   /// A lock call without a timeout has waited for long, and may be part of a deadlock.
   virtual void report_long_wait() {}
+  /// The core has opened its first file. Precedes its first change of file data.
+  virtual void record_group_use(const std::string& /*server_scope*/) {}
 };
 
 struct SharedState;
+
+/// What a process of this host has left behind.
+struct DeathProof {
+  std::string token;  ///< The instance token of wire/process_types.h.
+  /// The groups in which it has opened files, as indexes of this client's cores; empty if there was
+  /// only one. Absent for version 0.2.0, which kept no list.
+  std::optional<std::vector<uint32_t>> group_indexes;
+};
 
 struct CoreOptions {
   std::string client_owner;  ///< Unique among the server's clients.
@@ -42,9 +52,8 @@ struct CoreOptions {
   bool may_revoke_processes = false;
   bool serves_other_processes = false;
   uint64_t process_secret = 0;  ///< For REGISTER_PROCESS. If 0, that is not sent.
-  /// Returns the instance token of the client with this public name, if it is proven dead. May be
-  /// empty.
-  std::function<std::optional<std::string>(std::string_view name)> prove_death;
+  /// Succeeds if the client with this public name is proven dead. May add cores, and may be empty.
+  std::function<std::optional<DeathProof>(std::string_view name)> prove_death;
   /// If positive, the core probes the server after half this much silence, and drops the
   /// connection after all of it, so that the caller can try another address. Silence counts only
   /// while a file is open or a call is in flight.

@@ -1,4 +1,4 @@
-// Releases the state of processes of this host that have died. See journal/proof-of-death.md.
+// Finds the processes of this host that have died and left state at the server.
 
 #include "client/session/session.h"
 
@@ -10,23 +10,6 @@ using namespace std::chrono_literals;
 /// A request that was refused after this long was parked behind another client.
 constexpr Duration kMinParkedTime = 500ms;
 constexpr Duration kMinCheckInterval = 900ms;
-
-/// Its failure only means that those clients keep their state until their leases end.
-class ReleaseRequest final : public Request {
- public:
-  explicit ReleaseRequest(std::vector<std::string> tokens) : tokens_(std::move(tokens)) {
-    priority = Priority::kRecovery;
-  }
-  bool encode(nfs::CompoundBuilder& builder) override {
-    builder.add_operations(nfs::ReleaseDeadArgs{{tokens_.begin(), tokens_.end()}});
-    return true;
-  }
-  void handle_reply(Reply& /*reply*/) override {}
-  void handle_failure(const Error& /*error*/) override {}
-
- private:
-  std::vector<std::string> tokens_;
-};
 
 }  // namespace
 
@@ -50,11 +33,10 @@ class Session::DeathCheck final : public Request {
 void Session::release_dead_clients(Reply& reply) {
   std::vector<std::string_view> names;
   if (!reply.take_result(names) || names.size() > nfs::ListDisconnectedArgs::kMaxNameCount) return;
-  std::vector<std::string> tokens;
   for (const std::string_view name : names) {
-    if (auto token = context_.options.prove_death(name)) tokens.push_back(std::move(*token));
+    if (auto proof = context_.options.prove_death(name))
+      listener_.release_dead_client(std::move(*proof));
   }
-  if (!tokens.empty()) submit(std::make_shared<ReleaseRequest>(std::move(tokens)));
 }
 
 void Session::check_for_dead_clients(const Request& refused_request) {

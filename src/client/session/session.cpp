@@ -125,6 +125,7 @@ bool Session::may_send(Priority priority) const {
   if (is_destroying_ || !(priority == Priority::kRecovery ? phase_ == Phase::kBound : is_ready())) {
     return false;
   }
+  if (priority == Priority::kUrgent && !listener_.may_release_state()) return false;
   if (priority == Priority::kStorage && 2 * storage_request_count_ >= limits_.max_requests)
     return false;
   // One slot is kept for lease renewal and one for returns, which parked requests must not block.

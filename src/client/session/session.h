@@ -41,6 +41,10 @@ class SessionListener {
   /// When the locks that the client has on other servers stop being certain, or the maximum. One of
   /// them may guard any write.
   [[nodiscard]] virtual TimePoint get_write_deadline() = 0;
+  /// False while no request may release state.
+  [[nodiscard]] virtual bool may_release_state() const = 0;
+  /// The server has state of the process that `proof` is about.
+  virtual void release_dead_client(DeathProof proof) = 0;
   /// No session can be established with this server.
   virtual void handle_fatal_error(const Error& error) = 0;
 };
@@ -91,6 +95,7 @@ class Session {
   /// Starts that destruction if it is due. Call it when no other work is left to do.
   void destroy_if_idle();
   void abort(const Error& error);
+  [[nodiscard]] bool is_aborted() const { return abort_error_.has_value(); }
   /// See ClientCore.
   [[nodiscard]] bool has_calls_in_flight() const { return get_busy_slot_count() > 0; }
   void set_idle_timeout(Duration timeout) { idle_timeout_ = timeout; }
@@ -101,6 +106,8 @@ class Session {
   }
   /// Changes when the server loses the client's state. Stateids of other epochs are invalid.
   [[nodiscard]] uint64_t get_epoch() const { return epoch_; }
+  /// Identifies the replica group. Empty before the first session.
+  [[nodiscard]] const std::string& get_server_scope() const { return server_scope_; }
   [[nodiscard]] bool is_server_rangefs() const { return is_server_rangefs_; }
   /// Whether the server has this private extension. Known before reclaim starts.
   [[nodiscard]] bool has_feature(nfs::Features feature) const { return (features_ & feature) != 0; }

@@ -175,6 +175,7 @@ AccessLevel get_required_level(Op op) {
     case Op::kReportLocalWait:
     case Op::kLockU:
     case Op::kCommit:
+    case Op::kBeginResend:
       return kNone;
     case Op::kLookup:
     case Op::kLookupP:

@@ -52,6 +52,7 @@ struct Compound : std::enable_shared_from_this<Compound> {
   std::optional<CallRecord> call_record;  ///< Set by TAG_CALL.
 
   TimePoint write_deadline = TimePoint::max();  ///< Set by SET_DEADLINE.
+  std::optional<WriteTimes> resend_times;       ///< Set by BEGIN_RESEND.
 
   uint32_t name_flags = 0;  ///< Set by SET_NAME_FLAGS.
 

@@ -1,4 +1,4 @@
-// READ, WRITE and COMMIT (RFC 8881 sections 18.22, 18.32 and 18.3), and APPEND.
+// READ, WRITE and COMMIT (RFC 8881 sections 18.22, 18.32 and 18.3), APPEND and BEGIN_RESEND.
 
 #include "state/arbitration/io_access.h"
 #include "state/linux_compat/stale_page_guard.h"
@@ -6,6 +6,7 @@
 #include "state/model/stateids.h"
 #include "state/operations/operations.h"
 #include "state/recovery/call_records.h"
+#include "state/recovery/grace.h"
 
 namespace rangefs {
 namespace {
@@ -34,10 +35,19 @@ bool needs_durable_data(const Compound& compound, const FileState& file) {
   return own != nullptr && own->kind == DelegationKind::kRanges;
 }
 
-Status store_data(Compound& compound, FileId file_id, uint64_t offset, std::string_view data,
-                  bool is_stable) {
+/// The times of a file after a resend. Another client's later change may have preceded it.
+WriteTimes merge_times(const FileMetadata& metadata, const WriteTimes& resent) {
+  if (resent.change_time >= metadata.change_time) return resent;
+  return {std::max(metadata.modify_time, resent.modify_time), metadata.change_time};
+}
+
+Status store_data(Compound& compound, const FileMetadata& metadata, uint64_t offset,
+                  std::string_view data, bool is_stable) {
   Store& store = compound.get_store();
-  const auto position = store.write_file(file_id, offset, data, compound.get_call_record());
+  std::optional<WriteTimes> times;
+  if (compound.resend_times) times = merge_times(metadata, *compound.resend_times);
+  const auto position = store.write_file(metadata.file_id, offset, data, compound.get_call_record(),
+                                         times ? &*times : nullptr);
   if (!position && position.error() == StoreError::kWouldBlock) {
     if (!try_reserve_memory(compound)) return Status::kDelay;
     store.call_when_writable(make_wake_callback(compound));
@@ -48,14 +58,14 @@ Status store_data(Compound& compound, FileId file_id, uint64_t offset, std::stri
   return Status::kOk;
 }
 
-Status store_guarded_data(Compound& compound, FileState& file, const nfs::WriteArgs& args,
-                          std::string_view data, bool is_stable) {
+Status store_guarded_data(Compound& compound, FileState& file, const FileMetadata& metadata,
+                          const nfs::WriteArgs& args, std::string_view data, bool is_stable) {
   const auto state = find_state(compound, file, resolve_current_stateid(compound, args.stateid));
   RANGEFS_ASSIGN_OR_RETURN(
       parts, guard_write(compound, file, state ? state->lock : nullptr, args.offset, data));
   for (const ByteSpan part : parts) {
     RANGEFS_RETURN_IF_ERROR(
-        store_data(compound, file.id, part.offset,
+        store_data(compound, metadata, part.offset,
                    data.substr(part.offset - args.offset, part.end - part.offset), is_stable));
   }
   for (const ByteSpan part : parts) forget_extents(compound, file, part);
@@ -75,9 +85,9 @@ Status write_data(Compound& compound, FileState& file, const FileMetadata& metad
       !admit_unstable_write(compound, file, get_io_range(args.offset, data.size()));
   if (!data.empty()) {
     RANGEFS_RETURN_IF_ERROR(clear_set_id_bits(compound, metadata));
-    RANGEFS_RETURN_IF_ERROR(file.stale_pages
-                                ? store_guarded_data(compound, file, args, data, is_stable)
-                                : store_data(compound, file.id, args.offset, data, is_stable));
+    RANGEFS_RETURN_IF_ERROR(
+        file.stale_pages ? store_guarded_data(compound, file, metadata, args, data, is_stable)
+                         : store_data(compound, metadata, args.offset, data, is_stable));
   }
   compound.reply(nfs::WriteResult{static_cast<uint32_t>(data.size()),
                                   is_stable ? nfs::Stability::kFileSync : nfs::Stability::kUnstable,
@@ -139,6 +149,22 @@ Status execute_operation(Compound& compound, const nfs::AppendArgs& args) {
   compound.reply(metadata.size);
   return write_data(compound, *file, metadata,
                     {args.stateid, metadata.size, args.stability, args.data});
+}
+
+Status execute_operation(Compound& compound, const nfs::BeginResendArgs& args) {
+  const auto& [change, modify_time, change_time] = args;
+  if (std::max(modify_time.nanoseconds, change_time.nanoseconds) >= std::nano::den) {
+    return Status::kInval;
+  }
+  RANGEFS_RETURN_IF_ERROR(authorize_reclaim(compound, nfs::kShareWrite));
+  Store& store = compound.get_store();
+  if (store.has_ancestor(change)) {
+    compound.require_durable(store.get_last_position());
+    return Status::kSame;
+  }
+  compound.resend_times = {{modify_time.seconds, modify_time.nanoseconds},
+                           {change_time.seconds, change_time.nanoseconds}};
+  return Status::kOk;
 }
 
 Status execute_operation(Compound& compound, const nfs::CommitArgs& args) {

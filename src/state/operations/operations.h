@@ -30,6 +30,7 @@ namespace rangefs {
   X(RegisterProcessArgs)                   \
   X(ListDisconnectedArgs)                  \
   X(ReleaseDeadArgs)                       \
+  X(FenceDeadArgs)                         \
   X(ReportWaitsArgs)                       \
   X(TagCallArgs)                           \
   X(FindCallArgs)                          \
@@ -82,6 +83,7 @@ namespace rangefs {
   X(SeekArgs)                         \
   X(ReadArgs)                         \
   X(AppendArgs)                       \
+  X(BeginResendArgs)                  \
   X(WriteArgs)                        \
   X(CommitArgs)
 

@@ -47,6 +47,14 @@ std::vector<std::shared_ptr<Client>> list_disconnected_clients(ServerState& serv
   return clients;
 }
 
+/// Whether a lock of the client here may guard its writes to another replica group. The owner of a
+/// client that followed a referral has a suffix.
+bool may_use_other_groups(ServerState& server, const ClientName& name) {
+  const std::shared_lock lock{server.volume_mutex};
+  return !server.remote_volumes.empty() ||
+         !name.owner.ends_with(nfs::find_instance_token(name.owner));
+}
+
 }  // namespace
 
 Status execute_operation(Compound& compound, const nfs::SetGroupsArgs& args) {
@@ -96,7 +104,7 @@ Status execute_operation(Compound& compound, const nfs::ReleaseDeadArgs& args) {
   const auto is_proven_dead = [&](const ClientName& name, const Principal& principal) {
     const std::string_view token = nfs::find_instance_token(name.owner);
     return is_same_host_and_principal(caller, name, principal) && !token.empty() &&
-           tokens.contains(token);
+           tokens.contains(token) && !may_use_other_groups(server, name);
   };
   {
     // The connection is closed, so every request has arrived. The revocation follows the client's
@@ -110,6 +118,35 @@ Status execute_operation(Compound& compound, const nfs::ReleaseDeadArgs& args) {
   }
   revoke_absent_clients(*compound.context, RevocationReason::kClientRestarted, is_proven_dead);
   return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::FenceDeadArgs& args) {
+  if (args.token.size() != 2 * nfs::kInstanceNameSize) return Status::kInval;
+  ServerState& server = compound.get_server();
+  const Client& caller = compound.get_client();
+  const auto is_proven_dead = [&](const ClientName& name, const Principal& principal) {
+    return is_same_host_and_principal(caller, name, principal) &&
+           nfs::find_instance_token(name.owner) == args.token;
+  };
+  if (is_proven_dead(caller.name, caller.principal)) return Status::kInval;
+  bool is_executing = false;
+  {
+    const std::scoped_lock registry_lock{server.registry_mutex};
+    for (const auto& [client_id, client] : server.clients) {
+      if (!is_proven_dead(client->name, client->principal)) continue;
+      if (args.releases_state) {
+        revoke_client(*compound.context, client, RevocationReason::kClientRestarted);
+        continue;
+      }
+      fence_client(server, client);
+      const std::scoped_lock client_lock{client->mutex};
+      is_executing = is_executing || client->executing_count > 0;
+    }
+  }
+  if (args.releases_state) {
+    revoke_absent_clients(*compound.context, RevocationReason::kClientRestarted, is_proven_dead);
+  }
+  return is_executing ? Status::kDelay : Status::kOk;
 }
 
 Status execute_operation(Compound& compound, const nfs::ListBlockersArgs& args) {

@@ -184,7 +184,8 @@ StoreResult<LogPosition> LogStoreImpl::deallocate_range(FileId file_id, DataExte
 }
 
 StoreResult<LogPosition> LogStoreImpl::write_file(FileId file_id, uint64_t offset,
-                                                  std::string_view data, const CallRecord* call) {
+                                                  std::string_view data, const CallRecord* call,
+                                                  const WriteTimes* times) {
   if (data.size() > log_->get_file().get_max_write_size()) {
     return tl::make_unexpected(StoreError::kInvalid);
   }
@@ -203,6 +204,10 @@ StoreResult<LogPosition> LogStoreImpl::write_file(FileId file_id, uint64_t offse
       std::min(round_up_to_block(file->size),
                file->space_used + round_up_to_block(offset % kBlockSize + data.size()));
   mark_modified(lock, get_current_time(), *file);
+  if (times != nullptr) {
+    file->modify_time = times->modify_time;
+    file->change_time = times->change_time;
+  }
   operations_.write_data(file_id, offset, data);
   operations_.put_metadata(*file);
   return commit_operations(lock, call);

@@ -35,7 +35,11 @@ class LogStoreImpl final : public LogStore {
   void prefetch_range(FileId file_id, uint64_t offset, size_t length,
                       std::function<void()> callback) override;
   StoreResult<LogPosition> write_file(FileId file_id, uint64_t offset, std::string_view data,
-                                      const CallRecord* call = nullptr) override;
+                                      const CallRecord* call = nullptr,
+                                      const WriteTimes* times = nullptr) override;
+  [[nodiscard]] bool has_ancestor(LogPosition position) const override {
+    return log_->has_ancestor(position);
+  }
   [[nodiscard]] RecoveryRecords get_recovery_records() const override;
   LogPosition put_lease_seconds(uint32_t lease_seconds) override;
   LogPosition put_client_record(uint64_t record_id, std::string_view identity) override;

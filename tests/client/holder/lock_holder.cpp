@@ -1,9 +1,12 @@
-// Usage: lock_holder ADDRESS[,ADDRESS] plain|serves|forks PATH...
-// Locks each PATH whole, prints "locked" and its child's process ID, and waits to be killed.
+// Usage: lock_holder ADDRESS[,ADDRESS] plain|serves|forks|writes PATH...
+// Locks each PATH whole, prints "locked" and its child's process ID, and waits to be killed. With
+// "writes", it meanwhile writes "old" to the last PATH at SIGUSR1.
 
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <unistd.h>
+
+#include <csignal>
 
 #include "rangefs/client.h"
 
@@ -27,6 +30,15 @@ int main(int argument_count, char** arguments) {
     sleep(60);
     _exit(0);
   }
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGUSR1);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   fmt::print(stderr, "locked {}\n", child_id);
+  if (mode == "writes" && sigwaitinfo(&signals, nullptr) > 0) {
+    std::string record = "old";
+    record.resize(4096);
+    if (!files.back().write(0, std::as_bytes(std::span{record}))) return 1;
+  }
   pause();
 }

@@ -1,0 +1,77 @@
+#include "client/core/dead_client_release.h"
+
+#include "client/session/errors.h"
+
+namespace rangefs::client {
+namespace {
+
+/// The release of one process's state, which its requests share.
+struct Release {
+  DeathProof proof;
+  std::vector<CoreState*> cores;
+  size_t unfenced_count = 0;
+};
+
+class ReleaseRequest final : public Request {
+ public:
+  ReleaseRequest(CoreState& core, std::shared_ptr<Release> release)
+      : core_(core), release_(std::move(release)) {
+    priority = Priority::kUrgent;
+  }
+
+  static void submit_to_all_cores(const std::shared_ptr<Release>& release, TimePoint now) {
+    for (CoreState* core : release->cores) {
+      core->shared->dead_client_tokens.insert(release->proof.token);
+      core->execute(now, [&](CoreState& state) {
+        state.session.submit(std::make_shared<ReleaseRequest>(state, release));
+      });
+    }
+  }
+
+  bool encode(nfs::CompoundBuilder& builder) override {
+    const DeathProof& proof = release_->proof;
+    if (release_->cores.size() > 1 ||
+        (proof.group_indexes && core_.session.has_feature(nfs::kFeatureDeathFence))) {
+      // A server without the operation refuses it, which ends the release.
+      builder.add_operations(nfs::FenceDeadArgs{proof.token, release_->unfenced_count == 0});
+    } else {
+      builder.add_operations(nfs::ReleaseDeadArgs{{proof.token}});
+    }
+    return true;
+  }
+
+  void handle_reply(Reply& reply) override {
+    const bool is_done = reply.take_result();
+    if (is_transient(reply.get_status())) return core_.session.retry_later(shared_from_this());
+    finish();
+    if (is_done && release_->unfenced_count > 0 && --release_->unfenced_count == 0) {
+      submit_to_all_cores(release_, core_.now);
+    }
+  }
+
+  void handle_failure(const Error& /*error*/) override { finish(); }
+
+ private:
+  void finish() { core_.shared->dead_client_tokens.extract(release_->proof.token); }
+
+  CoreState& core_;
+  std::shared_ptr<Release> release_;
+};
+
+}  // namespace
+
+void release_dead_client(CoreState& core, DeathProof proof) {
+  if (core.shared->dead_client_tokens.contains(proof.token)) return;
+  std::vector<CoreState*> cores = core.shared->cores;
+  std::erase_if(cores, [&](const CoreState* other) {
+    return other != &core &&
+           !(proof.group_indexes &&
+             std::ranges::count(*proof.group_indexes, other->options.group_index) > 0);
+  });
+  const size_t unfenced_count = cores.size() > 1 ? cores.size() : 0;
+  ReleaseRequest::submit_to_all_cores(
+      std::make_shared<Release>(Release{std::move(proof), std::move(cores), unfenced_count}),
+      core.now);
+}
+
+}  // namespace rangefs::client

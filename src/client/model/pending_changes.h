@@ -1,0 +1,104 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "base/time.h"
+#include "locks/lock_table.h"
+#include "rangefs/error.h"
+
+namespace rangefs::client {
+
+struct CoreState;
+struct FileState;
+
+/// The locks that an unlock, a downgrade or a close ends.
+struct EndingLocks {
+  CoreState* core = nullptr;
+  std::shared_ptr<FileState> file;
+  std::optional<OwnerId> owner;  ///< All owners if absent.
+  LockRange range;
+};
+
+/// A client's incomplete changes of file data, in all replica groups, and the barrier that keeps a
+/// lock from passing on before the changes that it may guard. Not thread-safe, unless noted.
+///
+/// A change names no lock. So a lock is taken to guard the changes of its own bytes, and each
+/// change that no exclusive lock in its own file covers, unless that change is known to be
+/// concurrent with the lock's end: see `Change::guards`.
+class PendingChanges {
+ public:
+  /// Registers a change of `range`, until the returned wrapper of `callback` runs. That must not
+  /// happen while a request of the change is in flight, except by an abort.
+  template <typename T>
+  [[nodiscard]] Callback<T> track_change(CoreState& core, FileState& file, LockRange range,
+                                         Callback<T> callback) {
+    return [this, serial = begin_change(core, file, range),
+            callback = std::move(callback)](Result<T> result) {
+      end_change(serial);
+      callback(std::move(result));
+    };
+  }
+
+  [[nodiscard]] bool is_empty() const { return changes_.empty(); }
+  /// Thread-safe. If false, a lock with a valid lease guards only changes of its own bytes.
+  [[nodiscard]] bool has_indirect_guards() const {
+    return indirectly_guarded_count_.load(std::memory_order_relaxed) > 0;
+  }
+  [[nodiscard]] bool has_guarded_change(const EndingLocks& locks) {
+    return find_guarded_change(locks, last_serial_) != nullptr;
+  }
+  /// Runs `action` in `locks.core` once the present changes that `locks` may guard have ended.
+  void call_after_guarded_changes(const EndingLocks& locks, std::function<void()> action) {
+    continue_wait(locks, last_serial_, std::move(action));
+  }
+  /// Lets any lock guard the present changes, because locks are about to end without their owner.
+  void widen_guards();
+
+  /// The changes of `file`, or of all files if it is null, are not sent again, because the file is
+  /// retired. Those in flight may still land.
+  void abandon_changes(const FileState* file);
+  /// While an abandoned change may land, `core` must release nothing: its guard is no longer known.
+  /// A change in the group of `core` counts only if `includes_own_group`.
+  [[nodiscard]] bool has_abandoned_change(const CoreState& core, bool includes_own_group) const;
+
+ private:
+  /// Which locks may guard a change, besides those on its own bytes.
+  enum class Guards : uint8_t {
+    kNone,  ///< It is under an exclusive lock.
+    /// Those past their lease deadline, which is what holds the change back. For a client that
+    /// serves other processes, each of which waits for its own changes.
+    kExpired,
+    /// Also those in other groups. For a blocking call: only another thread can end a lock
+    /// meanwhile, and one connection carries both requests in order.
+    kOtherGroups,
+    kAll,
+  };
+
+  struct Change {
+    CoreState* core = nullptr;
+    std::shared_ptr<FileState> file;
+    LockRange range;
+    Guards guards = Guards::kNone;
+    /// Set if the change is abandoned: the server refuses it from then on.
+    std::optional<TimePoint> expiry;
+    std::vector<std::function<void(TimePoint now)>> waiters;
+  };
+
+  uint64_t begin_change(CoreState& core, FileState& file, LockRange range);
+  void end_change(uint64_t serial);
+  void erase_change(uint64_t serial);
+  void set_guards(Change& change, Guards guards);
+  /// The latest one up to `last_serial`, or null.
+  Change* find_guarded_change(const EndingLocks& locks, uint64_t last_serial);
+  void continue_wait(const EndingLocks& locks, uint64_t last_serial, std::function<void()> action);
+
+  std::map<uint64_t, Change> changes_;  // By serial.
+  uint64_t last_serial_ = 0;
+  size_t abandoned_count_ = 0;
+  std::atomic<size_t> indirectly_guarded_count_ = 0;  // With kOtherGroups or kAll.
+};
+
+}  // namespace rangefs::client
