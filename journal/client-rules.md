@@ -54,6 +54,28 @@ reload would drop locks. So PUTFH always succeeds, and transfers, reclaims, unlo
 level. A mount connects as root even if its rule lists only the desktop's user; an unlisted user
 therefore gets sessions and name lookups, as the anonymous user, and nothing else.
 
+### Rights that outlived the rule
+
+Checking each request was not enough, because two kinds of state gave rights without a path check.
+
+**Delegations.** A holder locks and reads its cache without a request. After a reload took its path, it kept doing
+both. The same followed a restart with new rules (a reclaim needs no level), a move of any directory above the file,
+a move of a file with range delegations, and the removal of the only reachable link. One function now compares a
+delegation with the client's level and recalls it, and each of those events calls it.
+
+| Option | Why not |
+|---|---|
+| Recall everything when a rule changes | Adding one path to the desktops' rule would recall 40,000 files. It is done only when a rule's users or groups change, because the server does not know which users rely on a delegation. |
+| Revoke the client | It loses acknowledged locks. |
+| Have the reload wait for the returns | One stopped desktop would block it for a lease. Until its return, a holder sees only data from before the reload: any other client's write recalls it first. |
+
+A request that was parked on the closed connection gets NFS4ERR_DELAY, so its retry has the new rights.
+
+**Files without a name.** An open file that had lost its last link got the highest level of *any* of the client's
+paths. So a save by rename gave a client back the file that a reload had taken from it, with what others still wrote
+there. Such a file now has the rights of its last path. That path is logged if the file is open: failing closed after a
+restart would have broken every unlinked temporary file of a client with `paths`.
+
 ## Local users
 
 SO_PEERCRED covers Unix sockets. For TCP, `/proc/net/tcp` costs a scan of all sockets for each

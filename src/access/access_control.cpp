@@ -126,6 +126,7 @@ size_t AccessControl::replace_policy(AccessPolicy policy) {
     entry->second.client_expiry = decision.client_expiry;
     if (decision.access == connection->access) continue;
     if (!decision.access.refusal.empty()) report_refusal(*connection, decision.access.refusal);
+    connection->is_access_outdated = true;
     connection->close_connection();
     entries_.erase(entry);
     ++closed_count;

@@ -135,6 +135,7 @@ TEST_F(LocalUserTest, ExternalAddressOfThisHostIsLocalAndOtherHostsAreNot) {
 
 TEST_F(LocalUserTest, MonitorHidesNamesUnlessTheUserIsListed) {
   const client::File file = root_->open("own", {.caller = {{kClerk}}}).value();
+  ASSERT_TRUE(file.lock(kTryLock));
   EXPECT_THAT(run_as_clerk([&] { return call_monitor("locks"); }).error(),
               HasSubstr("monitor_users"));
   EXPECT_EQ(run_as_clerk([&] { return call_monitor("status"); }).value()["state"], "serving");

@@ -15,6 +15,11 @@ AccessLevel get_root_level(const ClientAccess& access) {
   return root == access.subtrees.end() ? kNone : root->second;
 }
 
+bool has_subtree_with_prefix(const ClientAccess& access, const std::string& prefix) {
+  const auto subtree = access.subtrees.lower_bound(prefix);
+  return subtree != access.subtrees.end() && subtree->first.starts_with(prefix);
+}
+
 /// `path` has no final slash.
 AccessLevel get_path_level(const ClientAccess& access, const std::string& path) {
   const std::string prefix = path + '/';
@@ -24,49 +29,47 @@ AccessLevel get_path_level(const ClientAccess& access, const std::string& path) 
     if (subtree != access.subtrees.end()) level = std::max(level, subtree->second);
   }
   if (level != kNone) return level;
-  const auto below = access.subtrees.lower_bound(prefix);
-  return below != access.subtrees.end() && below->first.starts_with(prefix) ? kTraverse : kNone;
+  return has_subtree_with_prefix(access, prefix) ? kTraverse : kNone;
 }
 
-/// The level that the client's state gives it. A file that is open stays usable without a name.
-AccessLevel get_holder_level(Compound& compound, FileId file_id, bool is_orphan) {
-  const LockedFile file = compound.get_server().files.lock_file_if_present(file_id);
-  const Holder* holder = file ? file->find_holder(compound.get_client()) : nullptr;
-  if (holder == nullptr) return kNone;
-  if (!is_orphan) return kTraverse;
-  AccessLevel max_level = kNone;
-  for (const auto& [path, level] : compound.connection->access.subtrees) {
-    max_level = std::max(max_level, level);
+/// The highest level over the file's links or, with a `name`, over that entry's paths. Nothing if
+/// the file has no path.
+std::optional<AccessLevel> find_link_level(const Store& store, const ClientAccess& access,
+                                           FileId file_id, std::string_view name = {}) {
+  const AccessLevel root_level = get_root_level(access);
+  if (root_level != kNone && access.subtrees.size() == 1) return root_level;
+  std::optional<AccessLevel> level;
+  for (std::string& path : store.list_paths(file_id)) {
+    if (file_id == kRootFileId) path.clear();
+    if (!name.empty()) path.append("/").append(name);
+    level = std::max(level.value_or(kNone), get_path_level(access, path));
   }
-  const bool is_open_for_writing = std::ranges::any_of(holder->opens, [](const auto& entry) {
-    return (entry.second.access & nfs::kShareWrite) != 0;
-  });
-  return std::min(max_level, is_open_for_writing ? kWrite : kRead);
+  return level;
 }
 
-/// The highest level over the file's links. Stops once it reaches `required_level`.
+AccessLevel get_orphan_level(const ClientAccess& access, const FileState& file) {
+  return file.last_path ? get_path_level(access, file.last_path->path) : get_root_level(access);
+}
+
+/// Stops once it reaches `required_level`.
 AccessLevel find_level(Compound& compound, FileId file_id, std::string_view name,
                        AccessLevel required_level) {
+  ServerState& server = compound.get_server();
   const ClientAccess& access = compound.connection->access;
-  AccessLevel level = get_root_level(access);
-  if (level != kNone && access.subtrees.size() == 1) return level;
-  bool is_orphan = true;
-  const auto visit_paths = [&] {
-    for (std::string& path : compound.get_store().list_paths(file_id)) {
-      if (file_id == kRootFileId) path.clear();
-      if (!name.empty()) path.append("/").append(name);
-      level = std::max(level, get_path_level(access, path));
-      is_orphan = false;
-    }
-  };
-  visit_paths();
-  if (is_orphan) {
-    // The paths may have been read during a rename.
-    const std::scoped_lock lock{compound.get_server().namespace_mutex};
-    visit_paths();
+  auto link_level = find_link_level(server.store, access, file_id, name);
+  if (!link_level) {
+    // The paths may have been read during a rename or a removal.
+    const std::scoped_lock lock{server.namespace_mutex};
+    link_level = find_link_level(server.store, access, file_id, name);
   }
-  if (level >= required_level || !name.empty()) return level;
-  return std::max(level, get_holder_level(compound, file_id, is_orphan));
+  AccessLevel level = link_level ? *link_level : get_root_level(access);
+  if (level >= required_level || (link_level && !name.empty())) return level;
+  const LockedFile file = server.files.lock_file_if_present(file_id);
+  if (!file) return level;
+  if (!link_level) level = get_orphan_level(access, *file);
+  // A client reads a file's attributes while it returns or reclaims its state.
+  const bool has_state = name.empty() && file->find_holder(compound.get_client()) != nullptr;
+  return std::max(level, has_state ? kTraverse : kNone);
 }
 
 Status require_file_access(Compound& compound, FileId file_id, AccessLevel required_level,
@@ -87,7 +90,7 @@ Status require_file_access(Compound& compound, FileId file_id, AccessLevel requi
   }
   // A file that was deleted has no path, but its filehandle is stale, not forbidden.
   const auto metadata = compound.get_store().get_metadata(file_id);
-  if (!metadata || metadata->link_count == 0) return Status::kStale;
+  if (!metadata || (metadata->link_count == 0 && level == kNone)) return Status::kStale;
   compound.refusal_reason = "the client's rule does not include this path";
   return Status::kAccess;
 }
@@ -236,6 +239,17 @@ Status authorize_operation(Compound& compound, const nfs::LinkArgs& /*args*/) {
 
 Status authorize_operation(Compound& compound, const nfs::RenameArgs& /*args*/) {
   return require_write_access_to_both(compound);
+}
+
+AccessLevel get_file_level(const Store& store, const ClientAccess& access, const FileState& file) {
+  const auto link_level = find_link_level(store, access, file.id);
+  return link_level ? *link_level : get_orphan_level(access, file);
+}
+
+bool may_move_reduce_access(const ClientAccess& access, const std::string& old_path,
+                            const std::string& new_path) {
+  return get_path_level(access, new_path) < get_path_level(access, old_path) ||
+         has_subtree_with_prefix(access, old_path + '/');
 }
 
 bool is_path_visible(const ClientAccess& access, std::span<const std::string> path) {

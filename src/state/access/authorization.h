@@ -1,7 +1,8 @@
 #pragma once
 
-// Enforces a connection's ClientAccess. Rights follow a file's current paths, so a filehandle gives
-// none. Whatever its rights, a client can release, transfer and reclaim the state that it has.
+// Enforces a connection's ClientAccess. Rights follow a file's current paths, or its last one, so a
+// filehandle gives none. Whatever its rights, a client can release, transfer and reclaim the state
+// that it has.
 
 #include "state/model/compound.h"
 #include "wire/range_types.h"
@@ -50,6 +51,14 @@ Status authorize_operation(Compound& compound, const nfs::LockArgs& args);
 Status authorize_operation(Compound& compound, const nfs::RangeGetArgs& args);
 Status authorize_operation(Compound& compound, const nfs::LinkArgs& args);
 Status authorize_operation(Compound& compound, const nfs::RenameArgs& args);
+
+/// The level that `access` gives on `file`. Without the namespace mutex, it can be too low during a
+/// rename. Requires the file's mutex.
+AccessLevel get_file_level(const Store& store, const ClientAccess& access, const FileState& file);
+
+/// Whether moving a directory can lower the level of a file below it. No path has a final slash.
+bool may_move_reduce_access(const ClientAccess& access, const std::string& old_path,
+                            const std::string& new_path);
 
 /// Whether `access` lets a client look up the file at `path`.
 bool is_path_visible(const ClientAccess& access, std::span<const std::string> path);

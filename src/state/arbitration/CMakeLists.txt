@@ -1,1 +1,1 @@
-rangefs_add_library(state_arbitration rangefs_state_delegation rangefs_state_recovery)
+rangefs_add_library(state_arbitration rangefs_state_access rangefs_state_delegation rangefs_state_recovery)

@@ -97,6 +97,9 @@ struct Recovery {
   FileAccessMap files;
 };
 
+/// Which delegations are recalled after a client's rights may have changed.
+enum class AccessReview : uint8_t { kNone, kForbiddenPaths, kAllPaths };
+
 /// One client ID and its lease.
 struct Client {
   ClientName name;
@@ -135,6 +138,8 @@ struct Client {
   uint64_t request_count_since_reclaim = 0;
   bool has_renewed_since_reclaim = false;
   std::unique_ptr<Recovery> recovery;
+  std::shared_ptr<const ClientAccess> access;  ///< Of its newest connection.
+  AccessReview pending_access_review = AccessReview::kNone;
 
   Duration longest_recall{};
 

@@ -21,6 +21,7 @@ void wake_compound(EventContext& context, std::shared_ptr<Compound> compound) {
 }
 
 bool try_park(Compound& compound) {
+  compound.progress.was_parked = true;
   ServerState& server = compound.get_server();
   const LeaseTime now = server.get_lease_time();
   if (compound.is_wait_cancelled) return false;

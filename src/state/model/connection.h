@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -31,6 +32,8 @@ class Connection {
   std::string peer_identity;
   /// Constant from the first record on.
   ClientAccess access;
+  /// Set before the connection is closed because `access` no longer applies.
+  std::atomic<bool> is_access_outdated = false;
 
   /// Used only by the core.
   struct CoreState {

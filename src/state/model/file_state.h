@@ -108,6 +108,12 @@ struct FileWait {
   std::string holding_owner;  ///< For a wait inside a client.
 };
 
+/// The path by which client rules apply to a file that has lost its last name.
+struct LastPath {
+  std::string path;
+  uint64_t record_id = 0;  ///< 0 if it is not stored.
+};
+
 /// The locking state of one file. Exists only while it is needed. All fields are guarded by
 /// `mutex`.
 struct FileState {
@@ -116,6 +122,7 @@ struct FileState {
   std::mutex mutex;
   bool is_removed = false;  ///< From the file table: look the file up again.
   bool is_orphan = false;
+  std::unique_ptr<LastPath> last_path;  ///< Only of an orphan.
 
   SerialMap<std::unique_ptr<Holder>, 2> holders;  ///< By client serial.
   LogPosition release_position = 0;  ///< Of the last recovery record that a holder released.

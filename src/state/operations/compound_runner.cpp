@@ -2,6 +2,7 @@
 
 #include "state/access/access_events.h"
 #include "state/access/authorization.h"
+#include "state/arbitration/access_review.h"
 #include "state/model/file_waits.h"
 #include "state/model/filehandles.h"
 #include "state/operations/operations.h"
@@ -32,6 +33,7 @@ Status decode_and_execute(Compound& compound, XdrReader& reader, bool needs_file
       uses_file && !compound.has_full_access ? authorize_operation(compound, args) : Status::kOk;
   if (status == Status::kOk) status = execute_operation(compound, args);
   if (status != Status::kOk) record_if_refused(compound, Args::kOp, status, get_entry_name(args));
+  if (status == Status::kOk && is_reclaim(args)) review_reclaimed_file(compound);
   if (status != Status::kOk && status != kSuspended && is_reclaim(args)) {
     compound.get_server().observer.record_refused_reclaim(
         {compound.get_client().name, compound.current.file_id, format_status(status)});
@@ -73,6 +75,10 @@ Status dispatch_operation(Compound& compound, Op op, XdrReader& reader) {
   // A request that was waiting when its client was revoked must not take effect afterwards.
   if (compound.session && compound.get_client().is_revoked) {
     return Status::kExpired;
+  }
+  // The retry has the client's new rights.
+  if (compound.progress.was_parked && compound.connection->is_access_outdated) {
+    return Status::kDelay;
   }
   switch (op) {
 #define RANGEFS_DISPATCH_WITHOUT_FILE(Args) \

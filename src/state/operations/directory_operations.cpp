@@ -2,6 +2,7 @@
 
 #include "state/access/access_events.h"
 #include "state/access/authorization.h"
+#include "state/arbitration/access_review.h"
 #include "state/arbitration/conflicts.h"
 #include "state/arbitration/holders.h"
 #include "state/linux_compat/attribute_queries.h"
@@ -51,9 +52,11 @@ NfsResult<LockedFile> lock_for_unlink(Compound& compound, const FileMetadata& di
 }
 
 /// A file without a name is deleted when its last state is released.
-void mark_if_orphan(Store& store, FileState& file) {
-  const auto metadata = store.get_metadata(file.id);
+void handle_removed_name(Compound& compound, FileState& file, FileId directory_id,
+                         std::string_view name) {
+  const auto metadata = compound.get_store().get_metadata(file.id);
   file.is_orphan = metadata && metadata->link_count == 0;
+  review_removed_name(compound, file, directory_id, name);
 }
 
 bool has_flag(const Compound& compound, uint32_t flag) { return (compound.name_flags & flag) != 0; }
@@ -153,7 +156,7 @@ Status execute_operation(Compound& compound, const nfs::RemoveArgs& args) {
   RANGEFS_ASSIGN_OR_RETURN(
       position, store.remove_entry(directory.file_id, args.name, compound.get_call_record()));
   record_removal(compound, directory.file_id, args.name);
-  mark_if_orphan(store, *file);
+  handle_removed_name(compound, *file, directory.file_id, args.name);
   compound.require_durable(position);
   compound.reply(get_change_info(compound, directory));
   return Status::kOk;
@@ -198,8 +201,9 @@ Status execute_operation(Compound& compound, const nfs::RenameArgs& args) {
         store.rename_entry(source_directory.file_id, args.source_name, target_directory.file_id,
                            args.target_name, compound.get_call_record()));
     record_rename(compound, args, target.has_value());
+    handle_removed_name(compound, *source_file, source_directory.file_id, args.source_name);
     if (target_file) {
-      mark_if_orphan(store, *target_file);
+      handle_removed_name(compound, *target_file, target_directory.file_id, args.target_name);
       if (target_file->is_orphan) {
         reserve_file(compound.get_server(), *target_file, 0, kReplacedFileRetention);
       }

@@ -1,5 +1,6 @@
 // The operations that create, bind and destroy client IDs and sessions.
 
+#include "state/arbitration/access_review.h"
 #include "state/operations/operations.h"
 #include "state/recovery/call_records.h"
 #include "state/recovery/grace.h"
@@ -240,6 +241,7 @@ Status execute_operation(Compound& compound, const nfs::BindConnToSessionArgs& a
   using nfs::ChannelDirection;
   const auto session = find_session(compound.get_server(), args.session_id, *compound.connection);
   if (!session) return Status::kBadSession;
+  adopt_connection_access(compound.get_server(), session->client, *compound.connection);
   const std::scoped_lock lock{session->client->mutex};
   if (session->is_destroyed || session->client->is_revoked || session->client->is_fenced) {
     return Status::kBadSession;

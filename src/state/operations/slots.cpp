@@ -1,5 +1,6 @@
 // SEQUENCE and the reply cache (RFC 8881 section 2.10.6).
 
+#include "state/arbitration/access_review.h"
 #include "state/operations/operations.h"
 #include "state/session/callbacks.h"
 #include "state/session/leases.h"
@@ -47,6 +48,7 @@ Status execute_operation(Compound& compound, const nfs::SequenceArgs& args) {
   if (!session || session->id != args.session_id) {
     session = find_session(server, args.session_id, *compound.connection);
     if (!session) return Status::kBadSession;
+    adopt_connection_access(server, session->client, *compound.connection);
   }
   Client& client = *session->client;
   const std::scoped_lock lock{client.mutex};
@@ -101,6 +103,10 @@ void release_slot(Compound& compound) {
   if (compound.park_deadline != kNever) {
     --session.parked_count;
     compound.add_statistic(&ServerStatistics::waiting_requests, -1);
+  }
+  if (compound.connection->is_access_outdated) {
+    // It may have got a delegation after the review that the new connection started.
+    schedule_access_review(compound.get_server(), session.client, AccessReview::kAllPaths);
   }
   --client.executing_count;
   extend_lease(compound.get_server(), client);  // RFC 8881 section 8.3.

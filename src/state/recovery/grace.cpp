@@ -2,6 +2,7 @@
 
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/model/file_waits.h"
+#include "state/recovery/last_paths.h"
 #include "state/session/client_record.h"
 #include "state/session/leases.h"
 #include "state/session/sessions.h"
@@ -39,8 +40,9 @@ void fence_if_reclaiming(EventContext& context, const std::shared_ptr<Client>& c
   server.timers.add_timer(now + kMaxTickGap, client, fence_if_reclaiming);
 }
 
-/// Loads the records of the stale page guards, and erases the records that serve no purpose.
-void load_guards(ServerState& server, const RecoveryRecords& records) {
+/// Loads the records of the stale page guards and last paths, and erases those that serve no
+/// purpose.
+void load_file_records(ServerState& server, const RecoveryRecords& records) {
   std::map<uint64_t, const Recovery*> recoveries;
   for (const auto& [key, recovery] : server.absent_clients) {
     recoveries.emplace(recovery->record_id, recovery.get());
@@ -49,7 +51,8 @@ void load_guards(ServerState& server, const RecoveryRecords& records) {
     return recoveries.contains(record_id) && recoveries.at(record_id)->files.contains(file_id);
   };
   for (const ClientRecord& record : records.clients) {
-    if (!recoveries.contains(record.record_id) && !load_guard_record(server, record, is_recorded)) {
+    if (!recoveries.contains(record.record_id) && !load_guard_record(server, record, is_recorded) &&
+        !load_last_path(server, record)) {
       server.store.erase_client_record(record.record_id);
     }
   }
@@ -120,7 +123,7 @@ void start_grace(ServerState& server) {
                      {.owner = identity.owner, .host = identity.host, .address = identity.address},
                      std::move(files)}));
   }
-  load_guards(server, records);
+  load_file_records(server, records);
   for (const FileId file_id : server.store.list_orphans()) {
     server.files.lock_file(file_id)->is_orphan = true;
   }
