@@ -1,10 +1,12 @@
 /*
  * Range delegations on two records of one file: grant, local locks, recall, return, cached reads,
- * revocation and restart. A set of records is a bit mask.
+ * revocation and restart, the handoff of the whole file in a callback's reply, and the upgrade from
+ * ranges to the whole file. A set of records is a bit mask.
  *
  * The holder has one lock owner. It has at most one lock request, one numbered request (RANGE_GET,
- * or LOCK_TRANSFER with RANGE_RETURN), one earlier attempt of such a request, one READ of record 0
- * and one callback reply in flight, and they arrive in any order. A recall may arrive at any time,
+ * FILE_GET, HAND_OVER, or LOCK_TRANSFER with RANGE_RETURN), one earlier attempt of such a request,
+ * one READ of record 0 and one callback reply of each kind in flight, and they arrive in any order.
+ * The reply with a handoff may also be lost or repeated. A recall may arrive at any time,
  * which covers recalls that are early, late or repeated. Sequence numbers appear only as the fact
  * that a later request has overtaken a message.
  *
@@ -22,7 +24,7 @@
 #define without(set, removed) ((set) & (3 ^ (removed)))
 #define contains(set, subset) (without(subset, set) == 0)
 
-mtype = { NONE, SHARED, EXCLUSIVE, UNLOCK, RETURN, SENT, GRANTED, DENIED };
+mtype = { NONE, SHARED, EXCLUSIVE, UNLOCK, RETURN, UPGRADE, SENT, GRANTED, DENIED };
 
 /* Locks or extents. `exclusive` is a subset of `any`. */
 typedef Modes { unsigned any : 2; unsigned exclusive : 2 };
@@ -43,6 +45,8 @@ byte pending_recalls;
 bool is_recovering;
 bool is_within_deadline = true;
 bool is_cached;
+bool has_file;
+bool is_handoff_unconfirmed;
 
 /* The visitor, which uses record 0 only. The server knows all of this, except during its grace. */
 Modes visitor_table;
@@ -52,7 +56,7 @@ Modes visitor_extents;
 mtype lock_request = NONE;      /* SHARED, EXCLUSIVE or UNLOCK */
 mtype lock_status = NONE;
 byte lock_mask;
-mtype range_request = NONE;     /* SHARED or EXCLUSIVE for RANGE_GET, or RETURN */
+mtype range_request = NONE;     /* SHARED or EXCLUSIVE for RANGE_GET, RETURN or UPGRADE */
 mtype range_status = NONE;
 byte returned_mask;
 Modes range_payload;            /* The transferred locks, or the granted extents. */
@@ -65,10 +69,16 @@ Modes old_payload;
 bool is_old_request_overtaken;
 mtype read_status = NONE;
 bool may_store_read;
+bool is_file_granted;           /* In the reply to UPGRADE. */
+Modes handoff_locks;
+byte handoff_kept_mask;
+bool is_handoff_in_reply;
+bool is_handoff_current;        /* It names the stateid that the server has. */
 
 /* The server. */
 Modes locks;                    /* The holder's. */
-Modes extents;
+Modes extents;                  /* All records while the whole file is delegated. */
+bool is_file_delegated;
 bool has_session = true;
 bool may_holder_reclaim;
 bool may_visitor_reclaim;
@@ -100,6 +110,7 @@ inline clear_range_slot() {
   returned_mask = 0;
   remove_modes(range_payload, ALL);
   is_change_listed = false;
+  is_file_granted = false;
   is_changed_since_listing = false
 }
 
@@ -116,6 +127,16 @@ inline clear_read() {
   is_read_stale = false
 }
 
+inline clear_unused_handoff() {
+  if
+  :: !is_handoff_unconfirmed && !is_handoff_in_reply ->
+     remove_modes(handoff_locks, ALL);
+     handoff_kept_mask = 0;
+     is_handoff_current = false
+  :: else
+  fi
+}
+
 inline record_new_content() {
   is_cache_stale = is_cached;
   is_read_stale = read_status == GRANTED
@@ -123,11 +144,18 @@ inline record_new_content() {
 
 /* ---- The holder's application ---- */
 
-#ifdef WITHOUT_LOCK_PAUSE_DURING_RANGE_REQUEST
-#define may_send_lock (lock_request == NONE && !is_recovering)
+#ifdef WITHOUT_CONFIRMATION_BEFORE_LOCK
+#define is_handoff_pending false
 #else
-#define may_send_lock (lock_request == NONE && !is_recovering && range_request == NONE)
+#define is_handoff_pending is_handoff_unconfirmed
 #endif
+#ifdef WITHOUT_LOCK_PAUSE_DURING_RANGE_REQUEST
+#define is_range_request_pending false
+#else
+#define is_range_request_pending (range_request != NONE)
+#endif
+#define may_send_lock \
+  (lock_request == NONE && !is_recovering && !is_range_request_pending && !is_handoff_pending)
 #ifdef WITHOUT_OWNER_CALL_ORDER
 #define is_local(records, set) contains(set, records)
 #else
@@ -139,7 +167,8 @@ inline record_new_content() {
 #define has_no_lock_request (lock_request == NONE)
 #endif
 #define may_send_get \
-  (range_request == NONE && has_no_lock_request && !is_recovering && pending_recalls == 0)
+  (range_request == NONE && has_no_lock_request && !is_recovering && pending_recalls == 0 && \
+   !has_file)
 
 /* The application gives a lock up before the request is sent. */
 inline send_lock(operation, records) {
@@ -172,6 +201,9 @@ proctype run_application() {
   LOCK_CALLS(ALL)
   :: d_step { may_send_get -> range_request = SHARED; range_status = SENT }
   :: d_step { may_send_get -> range_request = EXCLUSIVE; range_status = SENT }
+  :: d_step { may_send_get -> range_request = UPGRADE; range_status = SENT }
+  /* A HAND_OVER alone. Every other numbered request starts with one while it is unconfirmed. */
+  :: d_step { may_send_get && is_handoff_unconfirmed -> range_request = RETURN; range_status = SENT }
   :: d_step { has_data && (authority.any & CACHED) != 0 && may_use_state ->
               /* A cached read returns the server's current content. */
               assert(!is_cache_stale);
@@ -197,6 +229,8 @@ inline receive_grant() {
   fi;
 #endif
   is_changed = is_changed_since_listing;
+  has_file = is_file_granted;
+  if :: has_file -> pending_recalls = 0 :: else fi;
 #ifdef WITHOUT_PENDING_RECALLS_IN_GRANT
   copy_modes(authority, range_payload, ALL)
 #else
@@ -230,6 +264,23 @@ inline receive_recall(records) {
   fi
 }
 
+/* The reply pushes every lock, and keeps the records that are neither recalled nor locked. */
+inline receive_file_recall(records) {
+  has_file = false;
+#ifndef WITHOUT_LOCKS_IN_HANDOFF
+  copy_modes(handoff_locks, table, ALL);
+#endif
+#ifdef WITHOUT_HOLES_FOR_PUSHED_LOCKS
+  handoff_kept_mask = without(ALL, records);
+#else
+  handoff_kept_mask = without(ALL, records | table.any);
+#endif
+  copy_modes(authority, authority, handoff_kept_mask);
+  is_handoff_unconfirmed = true;
+  is_handoff_in_reply = true;
+  is_handoff_current = is_file_delegated
+}
+
 #ifdef WITHOUT_DURABLE_CHANGE_LIST
 #define is_reply_deferred false
 #else
@@ -246,15 +297,23 @@ proctype run_library() {
               fi;
               clear_lock_slot() }
   :: d_step { range_status == GRANTED && !is_reply_deferred ->
-              if :: range_request != RETURN -> receive_grant() :: else fi;
+              if
+              :: range_request != RETURN && (range_request != UPGRADE || is_file_granted) ->
+                 receive_grant()
+              :: else
+              fi;
+              is_handoff_unconfirmed = false;
+              clear_unused_handoff();
               clear_range_slot() }
   :: d_step { pending_recalls != 0 && range_request == NONE &&
 #ifndef WITHOUT_UNLOCK_BEFORE_RETURN
               lock_request != UNLOCK &&
 #endif
               true -> send_return() }
-  :: d_step { callback_reply == 0 && !is_recovering -> receive_recall(1) }
-  :: d_step { callback_reply == 0 && !is_recovering && !has_data -> receive_recall(2) }
+  :: d_step { callback_reply == 0 && !is_recovering && !has_file -> receive_recall(1) }
+  :: d_step { callback_reply == 0 && !is_recovering && !has_file && !has_data -> receive_recall(2) }
+  :: d_step { has_file && !is_recovering && !is_handoff_in_reply -> receive_file_recall(1) }
+  :: d_step { is_handoff_unconfirmed -> is_handoff_in_reply = true }
   :: d_step { read_status == GRANTED ->
               if
               :: may_store_read && (authority.any & CACHED) != 0 ->
@@ -267,8 +326,14 @@ proctype run_library() {
   :: d_step { !has_session && !is_recovering ->
               is_recovering = true;
 #ifndef WITHOUT_EXTENT_DROP_AT_RESTART
-              remove_modes(authority, ALL);
+              if :: !has_file -> remove_modes(authority, ALL) :: else fi;
 #endif
+#ifdef WITHOUT_LOCK_RECLAIM_AFTER_HANDOFF
+              has_file = has_file || is_handoff_unconfirmed;
+#endif
+              is_handoff_unconfirmed = false;
+              is_handoff_in_reply = false;
+              clear_unused_handoff();
               pending_recalls = 0;
               callback_reply = 0;
               is_callback_reply_overtaken = false;
@@ -290,7 +355,8 @@ proctype run_library() {
 #define own_extents extents.any
 #endif
 #define must_lock_wait (may_visitor_reclaim || \
-  ((own_extents | get_conflicts(visitor_extents, lock_request == EXCLUSIVE)) & lock_mask) != 0)
+  (((is_file_delegated -> 0 : own_extents) | \
+    get_conflicts(visitor_extents, lock_request == EXCLUSIVE)) & lock_mask) != 0)
 
 inline execute_lock() {
   lock_status = GRANTED;
@@ -329,9 +395,44 @@ inline execute_get(kind) {
   mask = 0
 }
 
+#define is_file_unused_by_visitor \
+  (!may_visitor_reclaim && visitor_table.any == 0 && visitor_extents.any == 0)
+
+inline delegate_file() {
+  is_file_delegated = true;
+  set_modes(extents, ALL, true)
+}
+
+inline execute_handoff() {
+  if
+#ifndef WITHOUT_HANDOFF_STATEID_CHECK
+  :: !is_handoff_current
+#endif
+  :: else ->
+     is_handoff_current = false;
+     is_file_delegated = false;
+#ifndef WITHOUT_HANDOFF_SEQUENCE
+     is_callback_reply_overtaken = callback_reply != 0;
+#endif
+     locks.any = locks.any | handoff_locks.any & extents.any;
+     locks.exclusive = locks.exclusive | handoff_locks.exclusive & extents.any;
+     copy_modes(extents, extents, handoff_kept_mask)
+  fi
+}
+
 inline execute_numbered_request(request, records, transferred) {
   is_callback_reply_overtaken = callback_reply != 0;
   if
+  :: is_file_delegated
+  :: request == UPGRADE ->
+     if
+     :: extents.any != 0 && is_file_unused_by_visitor ->
+#ifndef WITHOUT_LOCK_ABSORPTION_IN_UPGRADE
+        remove_modes(locks, ALL);
+#endif
+        delegate_file()
+     :: else
+     fi
   :: request == RETURN ->
      locks.any = locks.any | transferred.any & extents.any;
      locks.exclusive = locks.exclusive | transferred.exclusive & extents.any;
@@ -342,7 +443,12 @@ inline execute_numbered_request(request, records, transferred) {
 
 inline execute_reclaim() {
   if
-  :: is_revoked -> remove_modes(table, ALL); is_revoked = false
+  :: is_revoked ->
+     remove_modes(table, ALL);
+     if :: has_file -> remove_modes(authority, ALL) :: else fi;
+     has_file = false;
+     is_revoked = false
+  :: !is_revoked && has_file -> assert(visitor_table.any == 0); delegate_file()
   :: else ->
      /* Retention: a reclaim never meets a conflict. */
      assert(!are_conflicting(table, visitor_table) && !are_conflicting(table, visitor_extents));
@@ -359,10 +465,14 @@ proctype run_server() {
               execute_lock() }
   :: d_step { has_session && range_status == SENT ->
               is_old_request_overtaken = old_request != NONE;
+#ifndef WITHOUT_HANDOFF_IN_REQUEST
+              if :: is_handoff_unconfirmed -> execute_handoff() :: else fi;
+#endif
               execute_numbered_request(range_request, returned_mask, range_payload);
               if
               :: range_request != RETURN ->
                  copy_modes(range_payload, extents, ALL);
+                 is_file_granted = range_request == UPGRADE && is_file_delegated;
                  is_change_listed = is_changed
               :: else -> returned_mask = 0; remove_modes(range_payload, ALL)
               fi;
@@ -380,10 +490,38 @@ proctype run_server() {
 #ifndef WITHOUT_CALLBACK_SEQUENCE_CHECK
               :: is_callback_reply_overtaken
 #endif
+              :: is_file_delegated
               :: else -> remove_modes(extents, callback_reply)
               fi;
               callback_reply = 0;
               is_callback_reply_overtaken = false }
+  :: d_step { is_handoff_in_reply && has_session ->
+              execute_handoff();
+              is_handoff_in_reply = false;
+              clear_unused_handoff();
+              skip }
+  :: d_step { is_handoff_in_reply -> is_handoff_in_reply = false; clear_unused_handoff(); skip }
+  /* An OPEN grants the file. It is not numbered, and the holder drops its cache. */
+  :: d_step { has_session && may_send_get && !is_handoff_unconfirmed && extents.any == 0 &&
+              locks.any == 0 && is_file_unused_by_visitor && !is_write_unsynced ->
+              delegate_file();
+              has_file = true;
+              set_modes(authority, ALL, true);
+              may_store_read = false;
+              is_cached = false;
+              is_cache_stale = false }
+  /* The holder answers the recall of a stateid that it does not know with DELEGRETURN. */
+  :: d_step { is_file_delegated && !has_file &&
+#ifndef WITHOUT_KNOWN_STATEID_AFTER_HANDOFF
+              !is_handoff_unconfirmed &&
+#endif
+#ifndef WITHOUT_DEFERRED_RETURN_DURING_UPGRADE
+              range_request != UPGRADE &&
+#endif
+              true ->
+              is_file_delegated = false;
+              is_handoff_current = false;
+              remove_modes(extents, ALL) }
   :: d_step { has_session && read_status == SENT -> read_status = GRANTED }
   :: d_step { is_recovering -> execute_reclaim() }
   od
@@ -433,6 +571,8 @@ proctype run_visitor() {
 
 inline end_session() {
   has_session = false;
+  is_file_delegated = false;
+  is_handoff_current = false;
   remove_modes(locks, ALL);
   remove_modes(extents, ALL);
   clear_old_request()
@@ -473,7 +613,8 @@ init {
 #define is_exclusion_kept (!may_use_state || !are_conflicting(table, visitor_table))
 
 /* When nothing is in flight, the server has exactly the locks outside the holder's extents. */
-#define is_idle (has_session && lock_request == NONE && range_request == NONE && pending_recalls == 0)
+#define is_idle (has_session && lock_request == NONE && range_request == NONE && \
+                 pending_recalls == 0 && !is_handoff_unconfirmed)
 #define has_exact_locks (locks.any == without(table.any, extents.any) && \
                          locks.exclusive == without(table.exclusive, extents.exclusive))
 

@@ -100,10 +100,7 @@ bool NfsServer::recall_file(FileId file_id, Duration holdoff, TimePoint now) {
   EventContext context{*state_, now};
   const LockedFile file = state_->files.lock_file(file_id);
   reserve_file(*state_, *file, 0, holdoff);
-  for (Delegation* delegation : file->delegations.list_delegations()) {
-    begin_recall(context, *file, *delegation);
-    delegation->recall->is_administrative = true;
-  }
+  recall_for_administrator(context, *file);
   return !file->delegations.is_empty();
 }
 

@@ -49,7 +49,7 @@ std::optional<CurrentWait> describe_file_wait(const ServerState& server, const F
     return file.grace_count > 0 ? std::optional{wait} : std::nullopt;
   }
   if (entry.cause == WaitCause::kLock) {
-    if (file.delegations.find_delegation(*entry.client) == nullptr) return std::nullopt;
+    if (!file.delegations.has_delegation(*entry.client)) return std::nullopt;
     wait.holder = {entry.client->name, entry.uid, entry.holding_owner};
     return wait;
   }

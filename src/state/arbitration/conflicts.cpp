@@ -13,7 +13,7 @@ namespace {
 void release_unopened_holders(EventContext& context, FileState& file) {
   std::vector<Holder*> unopened;
   for (const auto& [client_serial, holder] : file.holders) {
-    if (holder->opens.empty() && file.delegations.find_delegation(*holder->client) == nullptr) {
+    if (holder->opens.empty() && !file.delegations.has_delegation(*holder->client)) {
       unopened.push_back(holder.get());
     }
   }
@@ -33,7 +33,7 @@ Status wait_for_recall(Compound& compound, FileState& file, FileUse use, LockRan
   Client& client = compound.get_client();
   continue_retried_wait(compound, file, use, range);
   bool must_wait = false;
-  for (Delegation* delegation : file.delegations.find_conflicts(client, use, range)) {
+  for (const Delegation* delegation : file.delegations.find_conflicts(client, use, range)) {
     if (delegation->client != &client &&
         drop_holder_if_expired(context, file, *delegation->holder)) {
       continue;
@@ -67,10 +67,9 @@ Status wait_for_grace_and_recall(Compound& compound, FileState& file, FileUse us
 }
 
 bool is_delegated_use(const FileState& file, const Client& client, FileUse use) {
-  const Delegation* own = file.delegations.find_delegation(client);
-  return own != nullptr && (own->kind == DelegationKind::kWrite ||
-                            (own->kind == DelegationKind::kRead &&
-                             (use == FileUse::kRead || use == FileUse::kSharedLock)));
+  const std::optional<DelegationKind> kind = file.delegations.find_kind(client);
+  return kind == DelegationKind::kWrite ||
+         (kind == DelegationKind::kRead && (use == FileUse::kRead || use == FileUse::kSharedLock));
 }
 
 std::optional<HeldLock> find_live_conflict(EventContext& context, FileState& file,
@@ -85,7 +84,7 @@ std::optional<HeldLock> find_live_conflict(EventContext& context, FileState& fil
 }
 
 void check_file(EventContext& context, FileState& file) {
-  for (Delegation* delegation : file.delegations.list_delegations()) {
+  for (const Delegation* delegation : file.delegations.list_delegations()) {
     if (!delegation->recall) continue;
     // An administrator's recall is a conflicting request. The server's own recalls are not.
     if (delegation->recall->is_administrative &&

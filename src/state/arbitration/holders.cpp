@@ -86,7 +86,7 @@ NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file, const Fil
 
 void release_holder_if_unused(EventContext& context, FileState& file, Holder& holder) {
   const std::shared_ptr<Client> client = holder.client;
-  if (!holder.opens.empty() || file.delegations.find_delegation(*client) != nullptr) return;
+  if (!holder.opens.empty() || file.delegations.has_delegation(*client)) return;
   end_stale_page_guard(context.server, file, client->record_id);
   {
     const std::scoped_lock lock{client->mutex};
@@ -106,7 +106,7 @@ void drop_holder(EventContext& context, FileState& file, Holder& holder) {
   while (!holder.opens.empty()) {
     drop_open_state(context, file, holder, holder.opens.rbegin()->first);
   }
-  if (Delegation* delegation = file.delegations.find_delegation(*holder.client)) {
+  if (const Delegation* delegation = file.delegations.find_delegation(*holder.client)) {
     end_delegation(context, file, *delegation);
   }
   release_holder_if_unused(context, file, holder);
@@ -122,7 +122,7 @@ void drop_open_state(EventContext& context, FileState& file, Holder& holder, uin
   OpenState& open = holder.opens.at(serial);
   drop_lock_states(context, file, holder, serial,
                    [&](const LockState& state) { return state.open_serial == serial; });
-  Delegation* delegation = file.delegations.find_delegation(*holder.client);
+  const Delegation* delegation = file.delegations.find_delegation(*holder.client);
   if (delegation != nullptr && delegation->kind == DelegationKind::kRanges &&
       delegation->open_serial == serial) {
     end_delegation(context, file, *delegation);

@@ -1,5 +1,6 @@
 #include "state/delegation/delegations.h"
 
+#include "state/delegation/delegation_edit.h"
 #include "state/delegation/recalls.h"
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/locking/lock_queue.h"
@@ -136,13 +137,13 @@ nfs::OpenDelegation grant_delegation(Compound& compound, FileState& file, Holder
   }
   const bool is_write = type == DelegationType::kWrite;
   const Delegation& delegation = file.delegations.add_delegation(
-      {.kind = is_write ? DelegationKind::kWrite : DelegationKind::kRead,
-       .holder = &holder,
-       .client = holder.client.get(),
-       .grant_time = compound.get_server().get_lease_time(),
-       .version = allocate_stateid(*holder.client),
-       .granting_call = {compound.session->id, compound.call},
-       .granted_change = metadata.change});
+      kEditKey, {.kind = is_write ? DelegationKind::kWrite : DelegationKind::kRead,
+                 .holder = &holder,
+                 .client = holder.client.get(),
+                 .grant_time = compound.get_server().get_lease_time(),
+                 .version = allocate_stateid(*holder.client),
+                 .granting_call = {compound.session->id, compound.call},
+                 .granted_change = metadata.change});
   ++holder.client->delegation_count;
   if (is_write) remove_lock_waiters(*compound.context, file, *holder.client);
   // After a restart, no earlier user of the file may be able to reclaim beside this delegation.
@@ -187,7 +188,7 @@ nfs::OpenDelegation reclaim_delegation(Compound& compound, FileState& file, Hold
   if (file.delegations.find_delegation(*holder.client) == nullptr) {
     grant_delegation(compound, file, holder, metadata, type);
   }
-  Delegation& delegation = *file.delegations.find_delegation(*holder.client);
+  Delegation& delegation = edit_delegation(file, *file.delegations.find_delegation(*holder.client));
   delegation.is_reclaimed = true;
   const NfsServerOptions& options = compound.get_server().options;
   const bool is_shared = type == DelegationType::kRead
@@ -198,6 +199,18 @@ nfs::OpenDelegation reclaim_delegation(Compound& compound, FileState& file, Hold
     begin_recall(*compound.context, file, delegation);
   }
   return encode_delegation(file, delegation);
+}
+
+bool admit_unstable_write(const Compound& compound, FileState& file, LockRange range) {
+  const Client& client = compound.get_client();
+  const Delegation* delegation = file.delegations.find_delegation(client);
+  if (delegation == nullptr || !client.is_write_through) return false;
+  if (delegation->kind != DelegationKind::kRanges) {
+    return delegation->kind == DelegationKind::kWrite && !delegation->recall;
+  }
+  if (!file.delegations.has_exclusive_extent(*delegation, range)) return false;
+  edit_delegation(file, *delegation).has_unstable_writes = true;
+  return true;
 }
 
 }  // namespace rangefs

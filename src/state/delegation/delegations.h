@@ -35,4 +35,9 @@ nfs::OpenDelegation offer_delegation(Compound& compound, FileState& file, Holder
 nfs::OpenDelegation reclaim_delegation(Compound& compound, FileState& file, Holder& holder,
                                        const FileMetadata& metadata, nfs::DelegationType type);
 
+/// A client resends its unstable writes after a restart, which must not undo or hide a change that
+/// another client has made or seen. So a write may stay unstable only if its bytes are delegated
+/// exclusively to a client that commits before it returns them, which Linux does not.
+bool admit_unstable_write(const Compound& compound, FileState& file, LockRange range);
+
 }  // namespace rangefs

@@ -1,5 +1,6 @@
 #include "state/delegation/range_grants.h"
 
+#include "state/delegation/delegation_edit.h"
 #include "state/delegation/delegations.h"
 #include "state/delegation/recalls.h"
 #include "state/locking/lock_states.h"
@@ -95,17 +96,18 @@ std::optional<Duration> delegate_free_bytes(Compound& compound, FileState& file,
   // Idle readers give up all their ranges after the first few recalls.
   if (extents.empty()) return kShortRetryTime;
   if (extents.size() > nfs::kMaxExtentCount / 2) return kLongRetryTime;
-  Delegation* delegation = file.delegations.find_delegation(client);
+  const Delegation* delegation = file.delegations.find_delegation(client);
   if (delegation == nullptr) {
-    delegation = &file.delegations.add_delegation({.kind = DelegationKind::kRanges,
-                                                   .holder = &holder,
-                                                   .client = &client,
-                                                   .grant_time = server.get_lease_time()});
+    delegation =
+        &file.delegations.add_delegation(kEditKey, {.kind = DelegationKind::kRanges,
+                                                    .holder = &holder,
+                                                    .client = &client,
+                                                    .grant_time = server.get_lease_time()});
     ++client.delegation_count;
     compound.add_statistic(&ServerStatistics::range_delegations);
   }
   for (const HeldLock& extent : extents) {
-    file.delegations.add_extent(*delegation, extent.range, kind);
+    file.delegations.add_extent(kEditKey, edit_delegation(file, *delegation), extent.range, kind);
     change_locks(server, file, client, [&](LockTable& locks) {
       for (const auto& [owner_id, serial] : open.lock_serials) {
         locks.release_lock(owner_id, extent.range);
@@ -132,10 +134,11 @@ nfs::RangeGetResult grant_ranges(Compound& compound, FileState& file, Holder& ho
   if (retry_time) {
     result.retry_milliseconds = std::chrono::ceil<std::chrono::milliseconds>(*retry_time).count();
   }
-  Delegation* delegation = file.delegations.find_delegation(client);
+  const Delegation* delegation = file.delegations.find_delegation(client);
   if (delegation == nullptr || delegation->kind != DelegationKind::kRanges) return result;
-  delegation->open_serial = open.version.serial;
-  delegation->wants_file = args.wants_file;
+  Delegation& edited = edit_delegation(file, *delegation);
+  edited.open_serial = open.version.serial;
+  edited.wants_file = args.wants_file;
   for (const HeldLock& extent : file.delegations.list_extents(*delegation)) {
     result.extents.push_back(
         {{extent.range.first, extent.range.last}, extent.kind == LockKind::kExclusive});
@@ -147,7 +150,7 @@ nfs::RangeGetResult grant_ranges(Compound& compound, FileState& file, Holder& ho
 void check_range_upgrade(EventContext& context, FileState& file) {
   if (file.delegations.get_count() != 1) return;
   ServerState& server = context.server;
-  Delegation& delegation = *file.delegations.list_delegations().front();
+  const Delegation& delegation = *file.delegations.list_delegations().front();
   if (!delegation.wants_file || delegation.recall ||
       has_other_user(server, file, *delegation.client)) {
     return;

@@ -1,5 +1,6 @@
 #include "state/delegation/recalls.h"
 
+#include "state/delegation/delegation_edit.h"
 #include "state/model/file_waits.h"
 #include "state/model/filehandles.h"
 #include "state/model/stateids.h"
@@ -51,8 +52,8 @@ bool has_renewed_since(Client& client, LeaseTime time) {
 void handle_recall_reply(EventContext& context, const Client& client, const Callback& callback,
                          XdrReader* reader);
 
-void send_recall(ServerState& server, FileState& file, Delegation& delegation) {
-  Recall& recall = *delegation.recall;
+void send_recall(ServerState& server, FileState& file, const Delegation& delegation) {
+  Recall& recall = *edit_delegation(file, delegation).recall;
   recall.send_time = server.get_lease_time() + get_resend_interval(server);
   if (!recall.callback.expired()) return;
   auto callback = std::make_shared<Callback>();
@@ -85,10 +86,10 @@ void handle_recall_reply(EventContext& context, const Client& client, const Call
   if (reader != nullptr && callback.op == nfs::CallbackOp::kRecall) return;
   ServerState& server = context.server;
   const LockedFile file = server.files.lock_file_if_present(callback.file_id);
-  Delegation* delegation = file ? file->delegations.find_delegation(client) : nullptr;
+  const Delegation* delegation = file ? file->delegations.find_delegation(client) : nullptr;
   if (delegation == nullptr || callback.is_cancelled || !delegation->recall) return;
   if (reader != nullptr && delegation->kind != DelegationKind::kRanges) return;
-  Recall& recall = *delegation->recall;
+  Recall& recall = *edit_delegation(*file, *delegation).recall;
   if (recall.callback.lock().get() == &callback) recall.callback.reset();
   nfs::CallbackRecallRangeResult result;
   // A RANGE_GET that overtook the reply has given its bytes to the client again.
@@ -114,14 +115,15 @@ void count_new_recall(ServerState& server, FileState& file, const Delegation& de
   }
 }
 
-void add_recalled_range(EventContext& context, FileState& file, Delegation& delegation,
+void add_recalled_range(EventContext& context, FileState& file, const Delegation& delegation,
                         LockRange range, bool is_file_available) {
   ServerState& server = context.server;
   if (!delegation.recall) {
     count_new_recall(server, file, delegation);
-    delegation.recall.emplace(Recall{.retry_interval = kFirstRecallRetryInterval});
+    edit_delegation(file, delegation)
+        .recall.emplace(Recall{.retry_interval = kFirstRecallRetryInterval});
   }
-  Recall& recall = *delegation.recall;
+  Recall& recall = *edit_delegation(file, delegation).recall;
   const auto contains_range = [&](const RecalledRange& recalled) {
     return recalled.range.contains(range);
   };
@@ -144,7 +146,7 @@ void recall_all_ranges(EventContext& context, const std::shared_ptr<Client>& cli
   lock.unlock();
   for (const auto& [file_id, access] : files) {
     const LockedFile file = context.server.files.lock_file(file_id);
-    Delegation* delegation = file->delegations.find_delegation(*client);
+    const Delegation* delegation = file->delegations.find_delegation(*client);
     if (delegation != nullptr && delegation->kind == DelegationKind::kRanges) {
       begin_recall(context, *file, *delegation);
     }
@@ -166,10 +168,10 @@ void clear_overdue_state(ServerState& server, Delegation& delegation) {
   server.statistics.add(&ServerStatistics::overdue_recalls, -1);
 }
 
-void finish_recall(EventContext& context, FileState& file, Delegation& delegation) {
+void finish_recall(EventContext& context, FileState& file, const Delegation& delegation) {
   ServerState& server = context.server;
-  clear_overdue_state(server, delegation);
-  const Recall recall = *std::exchange(delegation.recall, std::nullopt);
+  clear_overdue_state(server, edit_delegation(file, delegation));
+  const Recall recall = *std::exchange(edit_delegation(file, delegation).recall, std::nullopt);
   if (const auto callback = recall.callback.lock()) callback->is_cancelled = true;
   server.statistics.add(&ServerStatistics::active_recalls, -1);
   if (delegation.kind == DelegationKind::kRanges) return;
@@ -184,20 +186,28 @@ void finish_recall(EventContext& context, FileState& file, Delegation& delegatio
 
 }  // namespace
 
-void begin_recall(EventContext& context, FileState& file, Delegation& delegation, LockRange range) {
+void begin_recall(EventContext& context, FileState& file, const Delegation& delegation,
+                  LockRange range) {
   constexpr uint64_t kMask = kRecallAlignment - 1;
   if (delegation.kind != DelegationKind::kRanges) range = {};
   add_recalled_range(context, file, delegation, {range.first & ~kMask, range.last | kMask}, false);
 }
 
-void recall_ranges_for_file(EventContext& context, FileState& file, Delegation& delegation) {
+void recall_for_administrator(EventContext& context, FileState& file) {
+  for (const Delegation* delegation : file.delegations.list_delegations()) {
+    begin_recall(context, file, *delegation);
+    edit_delegation(file, *delegation).recall->is_administrative = true;
+  }
+}
+
+void recall_ranges_for_file(EventContext& context, FileState& file, const Delegation& delegation) {
   add_recalled_range(context, file, delegation, {}, true);
 }
 
-void check_recall(EventContext& context, FileState& file, Delegation& delegation) {
+void check_recall(EventContext& context, FileState& file, const Delegation& delegation) {
   ServerState& server = context.server;
   Client& client = *delegation.client;
-  Recall& recall = *delegation.recall;
+  Recall& recall = *edit_delegation(file, delegation).recall;
   const RecalledRange& oldest = recall.ranges.front();
   const LeaseTime now = server.get_lease_time();
   const LeaseTime expiry = client.lease_expiry;
@@ -225,7 +235,7 @@ void check_recall(EventContext& context, FileState& file, Delegation& delegation
                                 recall.is_overdue ? kNever : overdue_time}));
 }
 
-bool release_ranges(EventContext& context, FileState& file, Delegation& delegation,
+bool release_ranges(EventContext& context, FileState& file, const Delegation& delegation,
                     std::span<const nfs::ByteRange> ranges) {
   DelegationTable& table = file.delegations;
   const auto is_whole_file = [](const nfs::ByteRange& range) {
@@ -236,16 +246,16 @@ bool release_ranges(EventContext& context, FileState& file, Delegation& delegati
     return false;
   }
   for (const nfs::ByteRange& range : ranges) {
-    table.remove_extents(delegation, {range.first, range.last});
+    table.remove_extents(kEditKey, delegation, {range.first, range.last});
   }
   if (delegation.recall) {
-    auto& recalled = delegation.recall->ranges;
+    auto& recalled = edit_delegation(file, delegation).recall->ranges;
     const auto is_returned = [&](const RecalledRange& entry) {
       return !table.has_extent(delegation, entry.range);
     };
     if (is_returned(recalled.front())) {
       penalize_late_return(context.server, delegation);
-      clear_overdue_state(context.server, delegation);
+      clear_overdue_state(context.server, edit_delegation(file, delegation));
     }
     if (std::ranges::all_of(recalled, is_returned)) {
       finish_recall(context, file, delegation);
@@ -265,7 +275,7 @@ bool release_ranges(EventContext& context, FileState& file, Delegation& delegati
   return true;
 }
 
-void end_delegation(EventContext& context, FileState& file, Delegation& delegation) {
+void end_delegation(EventContext& context, FileState& file, const Delegation& delegation) {
   if (delegation.recall) finish_recall(context, file, delegation);
   Client& client = *delegation.client;
   --client.delegation_count;
@@ -275,7 +285,7 @@ void end_delegation(EventContext& context, FileState& file, Delegation& delegati
     --client.stateid_count;
     context.server.statistics.add(&ServerStatistics::delegations, -1);
   }
-  file.delegations.remove_delegation(client);
+  file.delegations.remove_delegation(kEditKey, client);
   wake_parked_compounds(context, file);
 }
 

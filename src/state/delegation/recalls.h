@@ -12,25 +12,28 @@ namespace rangefs {
 
 /// Asks the holder to give up `range`, which for a file delegation means all of it. Does nothing if
 /// it has been asked.
-void begin_recall(EventContext& context, FileState& file, Delegation& delegation,
+void begin_recall(EventContext& context, FileState& file, const Delegation& delegation,
                   LockRange range = {});
 
+/// Recalls every delegation of the file. These recalls revoke a holder whose lease has expired.
+void recall_for_administrator(EventContext& context, FileState& file);
+
 /// Recalls all of a range delegation, and tells its holder to ask for the file.
-void recall_ranges_for_file(EventContext& context, FileState& file, Delegation& delegation);
+void recall_ranges_for_file(EventContext& context, FileState& file, const Delegation& delegation);
 
 /// Resends the recall, marks it overdue, or wakes the requests that may now revoke its holder, as
 /// time requires. Precondition: a recall has begun.
-void check_recall(EventContext& context, FileState& file, Delegation& delegation);
+void check_recall(EventContext& context, FileState& file, const Delegation& delegation);
 
 /// Takes back returned bytes of a range delegation, which ends with its last extent, and wakes the
 /// requests that waited for them.
 /// Returns false, and changes nothing, if the delegation is so fragmented that the client has
 /// ignored a recall of all of it, unless `ranges` is the whole file.
-bool release_ranges(EventContext& context, FileState& file, Delegation& delegation,
+bool release_ranges(EventContext& context, FileState& file, const Delegation& delegation,
                     std::span<const nfs::ByteRange> ranges);
 
 /// Destroys the delegation and wakes the requests that waited for it.
-void end_delegation(EventContext& context, FileState& file, Delegation& delegation);
+void end_delegation(EventContext& context, FileState& file, const Delegation& delegation);
 
 DelegationReport describe_delegation(const ServerState& server, const FileState& file,
                                      const Delegation& delegation);

@@ -25,12 +25,13 @@ void visit_cached_files(Compound& compound, std::span<FileMetadata> files, auto 
 }
 
 void apply_report(ServerState& server, FileState& file, const nfs::Attributes& report) {
-  Delegation& delegation = *file.delegations.get_writer();
+  const Delegation& delegation = *file.delegations.get_writer();
   const auto stored = server.store.get_metadata(file.id);
   if (!stored || (kQueried - report.mask).has_any()) return;
-  delegation.reported_size.reset();
-  if (report.change == delegation.granted_change && report.size == stored->size) return;
-  delegation.reported_size = report.size;
+  const bool is_modified =
+      report.change != delegation.granted_change || report.size != stored->size;
+  file.delegations.set_reported_size(is_modified ? std::optional{report.size} : std::nullopt);
+  if (!is_modified) return;
   // Advances the change attribute too. Should that fail, the size is still reported.
   static_cast<void>(
       server.store.update_metadata(file.id, {.modify_time = server.store.get_current_time()}));

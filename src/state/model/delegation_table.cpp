@@ -15,9 +15,14 @@ DelegationTable::List DelegationTable::list_delegations() const {
   return list;
 }
 
-Delegation* DelegationTable::find_delegation(const Client& client) const {
+const Delegation* DelegationTable::find_delegation(const Client& client) const {
   const auto entry = delegations_.find(client.serial);
   return entry == delegations_.end() ? nullptr : entry->second.get();
+}
+
+std::optional<DelegationKind> DelegationTable::find_kind(const Client& client) const {
+  const Delegation* delegation = find_delegation(client);
+  return delegation == nullptr ? std::nullopt : std::optional{delegation->kind};
 }
 
 DelegationTable::List DelegationTable::find_conflicts(const Client& client, FileUse use,
@@ -29,7 +34,7 @@ DelegationTable::List DelegationTable::find_conflicts(const Client& client, File
     conflicts.push_back(writer_);
   }
   if (use == FileUse::kRead) return conflicts;
-  Delegation* own = find_delegation(client);
+  const Delegation* own = find_delegation(client);
   const bool is_lock = use == FileUse::kSharedLock || use == FileUse::kExclusiveLock;
   if (is_lock && own != nullptr && has_extent(*own, range)) conflicts.push_back(own);
 
@@ -55,7 +60,11 @@ DelegationTable::List DelegationTable::find_conflicts(const Client& client, File
   return conflicts;
 }
 
-Delegation& DelegationTable::add_delegation(Delegation delegation) {
+Delegation& DelegationTable::get_mutable(const EditKey& /*key*/, const Delegation& delegation) {
+  return *delegations_.at(delegation.client->serial);
+}
+
+Delegation& DelegationTable::add_delegation(const EditKey& /*key*/, Delegation delegation) {
   std::unique_ptr<Delegation>& added = delegations_[delegation.client->serial];
   RANGEFS_CHECK(!added);
   added = std::make_unique<Delegation>(std::move(delegation));
@@ -66,21 +75,21 @@ Delegation& DelegationTable::add_delegation(Delegation delegation) {
   return *added;
 }
 
-std::unique_ptr<Delegation> DelegationTable::remove_delegation(const Client& client) {
-  std::unique_ptr<Delegation> removed = std::move(delegations_.at(client.serial));
+void DelegationTable::remove_delegation(const EditKey& /*key*/, const Client& client) {
+  if (writer_ != nullptr && writer_->client == &client) writer_ = nullptr;
   delegations_.erase(client.serial);
   extents_.release_owner(get_extent_owner(client));
-  if (removed.get() == writer_) writer_ = nullptr;
-  return removed;
 }
 
-void DelegationTable::add_extent(Delegation& delegation, LockRange range, LockKind kind) {
+void DelegationTable::add_extent(const EditKey& /*key*/, Delegation& delegation, LockRange range,
+                                 LockKind kind) {
   RANGEFS_CHECK(
       extents_.acquire_lock({get_extent_owner(*delegation.client), range, kind}).has_value());
   if (kind == LockKind::kExclusive) delegation.extent_kind = kind;
 }
 
-void DelegationTable::remove_extents(const Delegation& delegation, LockRange range) {
+void DelegationTable::remove_extents(const EditKey& /*key*/, const Delegation& delegation,
+                                     LockRange range) {
   extents_.release_lock(get_extent_owner(*delegation.client), range);
 }
 

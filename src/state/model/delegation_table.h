@@ -76,26 +76,35 @@ struct Delegation {
 /// exclusively to one client, or shared by several. Not thread-safe.
 class DelegationTable {
  public:
-  using List = boost::container::small_vector<Delegation*, 2>;
+  using List = boost::container::small_vector<const Delegation*, 2>;
+  /// Required for every change. Only state/delegation defines it.
+  struct EditKey;
 
   [[nodiscard]] bool is_empty() const { return delegations_.empty(); }
   [[nodiscard]] size_t get_count() const { return delegations_.size(); }
   [[nodiscard]] List list_delegations() const;
-  [[nodiscard]] Delegation* find_delegation(const Client& client) const;
+  [[nodiscard]] const Delegation* find_delegation(const Client& client) const;
+  [[nodiscard]] bool has_delegation(const Client& client) const {
+    return delegations_.contains(client.serial);
+  }
+  [[nodiscard]] std::optional<DelegationKind> find_kind(const Client& client) const;
   /// The write delegation, or null.
-  [[nodiscard]] Delegation* get_writer() const { return writer_; }
+  [[nodiscard]] const Delegation* get_writer() const { return writer_; }
+  /// Records the writer's answer to CB_GETATTR, which changes nobody's authority.
+  void set_reported_size(std::optional<uint64_t> size) { writer_->reported_size = size; }
 
   /// The delegations that must give up `range` before `client` may `use` it. For a lock these
   /// include the client's own ranges, in which the server does not know its locks.
   [[nodiscard]] List find_conflicts(const Client& client, FileUse use, LockRange range) const;
 
+  [[nodiscard]] Delegation& get_mutable(const EditKey& key, const Delegation& delegation);
   /// Precondition: the client has no delegation.
-  Delegation& add_delegation(Delegation delegation);
-  std::unique_ptr<Delegation> remove_delegation(const Client& client);
+  Delegation& add_delegation(const EditKey& key, Delegation delegation);
+  void remove_delegation(const EditKey& key, const Client& client);
 
   /// Precondition: the delegation is of ranges, and no other client's extent conflicts.
-  void add_extent(Delegation& delegation, LockRange range, LockKind kind);
-  void remove_extents(const Delegation& delegation, LockRange range);
+  void add_extent(const EditKey& key, Delegation& delegation, LockRange range, LockKind kind);
+  void remove_extents(const EditKey& key, const Delegation& delegation, LockRange range);
   [[nodiscard]] bool has_extent(const Delegation& delegation, LockRange range = {}) const;
   /// Whether all of `range` is in exclusive extents of `delegation`.
   [[nodiscard]] bool has_exclusive_extent(const Delegation& delegation, LockRange range) const;

@@ -1,6 +1,7 @@
 // READ, WRITE and COMMIT (RFC 8881 sections 18.22, 18.32 and 18.3), APPEND and BEGIN_RESEND.
 
 #include "state/arbitration/io_access.h"
+#include "state/delegation/delegations.h"
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/model/filehandles.h"
 #include "state/model/stateids.h"
@@ -11,28 +12,12 @@
 namespace rangefs {
 namespace {
 
-/// A client resends its unstable writes after a restart, which must not undo or hide a change that
-/// another client has made or seen. So a write may stay unstable only if its bytes are delegated
-/// exclusively to a client that commits before it returns them, which Linux does not.
-bool admit_unstable_write(const Compound& compound, FileState& file, LockRange range) {
-  const Client& client = compound.get_client();
-  Delegation* delegation = file.delegations.find_delegation(client);
-  if (delegation == nullptr || !client.is_write_through) return false;
-  if (delegation->kind != DelegationKind::kRanges) {
-    return delegation->kind == DelegationKind::kWrite && !delegation->recall;
-  }
-  if (!file.delegations.has_exclusive_extent(*delegation, range)) return false;
-  delegation->has_unstable_writes = true;
-  return true;
-}
-
 /// Whether a READ must not return a write that a crash could still undo.
 bool needs_durable_data(const Compound& compound, const FileState& file) {
   // The server with the lock releases a dead writer's lock without waiting for this server's log.
   if (file.has_remotely_guarded_write) return true;
   // A write past the end recalls no range, and no list of changes would remove it from the cache.
-  const Delegation* own = file.delegations.find_delegation(compound.get_client());
-  return own != nullptr && own->kind == DelegationKind::kRanges;
+  return file.delegations.find_kind(compound.get_client()) == DelegationKind::kRanges;
 }
 
 /// The times of a file after a resend. Another client's later change may have preceded it.

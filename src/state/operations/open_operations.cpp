@@ -132,7 +132,7 @@ Status admit_claim(Compound& compound, FileState& file, const FileMetadata& meta
     }
     // This client may have locks from after the other one returned the delegation that it
     // reclaimed.
-    for (Delegation* other : file.delegations.find_conflicts(client, use, {})) {
+    for (const Delegation* other : file.delegations.find_conflicts(client, use, {})) {
       begin_recall(*compound.context, file, *other);
     }
     return Status::kOk;

@@ -110,7 +110,7 @@ Status execute_operation(Compound& compound, const nfs::RangeReturnArgs& args) {
   Holder* holder = file->find_holder(compound.get_client());
   if (holder == nullptr) return Status::kBadStateid;
   RANGEFS_RETURN_IF_ERROR(advance_sequence(*holder, args.sequence));
-  Delegation* delegation = file->delegations.find_delegation(compound.get_client());
+  const Delegation* delegation = file->delegations.find_delegation(compound.get_client());
   if (delegation == nullptr || delegation->kind != DelegationKind::kRanges) return Status::kOk;
   return release_ranges(*compound.context, *file, *delegation, args.ranges) ? Status::kOk
                                                                             : Status::kNoSpc;

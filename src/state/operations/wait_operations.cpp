@@ -11,8 +11,7 @@ Status execute_operation(Compound& compound, const nfs::ReportLocalWaitArgs& arg
     return Status::kInval;
   }
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
-  if (file->delegations.find_delegation(compound.get_client()) == nullptr)
-    return Status::kBadStateid;
+  if (!file->delegations.has_delegation(compound.get_client())) return Status::kBadStateid;
   compound.add_statistic(&ServerStatistics::local_wait_reports);
   record_local_wait(compound, *file, args);
   return Status::kOk;
