@@ -44,6 +44,7 @@ ServerDaemon::ServerDaemon(ServeConfig config, AccessService::ConfigLoader load_
 ServerDaemon::~ServerDaemon() {
   take_mount();
   if (node_) node_->stop();
+  standby_listener_.reset();
   store_monitor_.detach_admin();
   if (admin_) admin_->stop();
   stop_service();
@@ -72,12 +73,20 @@ tl::expected<void, std::string> ServerDaemon::start_group_member() {
   auto node = ReplicaNode::start(
       {config_.group_config, config_.node_name, config_.data_directory, config_.store},
       {.start_service = std::bind_front(&ServerDaemon::start_service, this),
-       .stop_service = [this] { stop_service(); },
+       .stop_service =
+           [this] {
+             stop_service();
+             delay_standby_listener();
+           },
+       .on_primary_lost = [this] { delay_standby_listener(); },
        .on_failure = exit_after_failure});
   if (!node) return tl::make_unexpected(node.error());
   node_ = std::move(*node);
   RANGEFS_RETURN_IF_ERROR(start_admin());
   add_replication_admin(*admin_, *node_);
+  config_.transport.list_members = [this] { return node_->get_member_list(); };
+  standby_listener_ = std::make_unique<StandbyListener>(config_.transport);
+  delay_standby_listener();
 
   // The mount shows the whole namespace, so it starts at the root group.
   const GroupConfig& group = node_->get_config();
@@ -172,6 +181,7 @@ tl::expected<void, std::string> ServerDaemon::start_service(LogStore& store,
   NfsServerOptions options = config_.nfs;
   options.may_reply = may_reply;
   options.observer = &admin_->get_observer();
+  if (standby_listener_) standby_listener_->suspend_listening();
   auto service = NfsService::start(store, std::move(options), config_.transport);
   if (!service) return tl::make_unexpected(service.error());
   admin_->attach_server((*service)->get_server(), store, std::move(may_reply));
@@ -189,6 +199,11 @@ void ServerDaemon::stop_service() {
   if (volumes_) volumes_->detach_server();
   const std::lock_guard lock(service_mutex_);
   service_.reset();
+}
+
+// A failover takes one lease, and clients find the new primary within half of another.
+void ServerDaemon::delay_standby_listener() {
+  standby_listener_->resume_listening(node_->get_config().timing.lease * 3 / 2);
 }
 
 IoResult<std::shared_ptr<StoreSlot::Reference>> ServerDaemon::acquire_current_store() {

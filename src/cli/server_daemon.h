@@ -16,6 +16,7 @@
 #include "cluster/shared_rules.h"
 #include "cluster/volume_service.h"
 #include "replication/driver/replica_node.h"
+#include "server/standby_listener.h"
 
 namespace rangefs {
 
@@ -42,6 +43,7 @@ class ServerDaemon {
   std::unique_ptr<MountSupervisor> take_mount();
   tl::expected<void, std::string> start_service(LogStore& store, std::function<bool()> may_reply);
   void stop_service();
+  void delay_standby_listener();
   IoResult<std::shared_ptr<StoreSlot::Reference>> acquire_current_store();
   std::vector<MetricSample> collect_metrics();
   std::optional<std::string> check_health();
@@ -50,6 +52,7 @@ class ServerDaemon {
   const AccessService::ConfigLoader load_config_;
   StoreMonitor store_monitor_;
   std::unique_ptr<LogStore> store_;  ///< Null in a group, where `node_` owns the store.
+  std::unique_ptr<StandbyListener> standby_listener_;
   std::unique_ptr<ReplicaNode> node_;
   StoreSlot serving_slot_;
   std::unique_ptr<AdminService> admin_;

@@ -23,6 +23,13 @@ std::string describe_peer(const AcceptedSocket& accepted) {
   return fmt::format("unix:pid={}", credentials.pid);
 }
 
+std::string encode_reply(uint32_t xid, const ReplyHeader& header, const auto&... results) {
+  XdrWriter writer;
+  begin_record(writer, xid, MessageType::kReply);
+  writer(header, results...);
+  return std::string{finish_record(writer)};
+}
+
 }  // namespace
 
 SocketConnection::SocketConnection(AcceptedSocket accepted, TransportContext& context,
@@ -176,44 +183,51 @@ bool SocketConnection::pause_input() {
   return is_input_paused_;
 }
 
-/// Implements RFC 9289 section 4.1. Returns false if `record` is for the handler.
+/// Implements RFC 9289 section 4.1, and kListMembersProcedure. Returns false if `record` is for the
+/// handler.
 bool SocketConnection::answer_before_admission(std::string_view record) {
   const auto policy = context_.options.access->get_policy();
-  if (!policy->tls || tls_) return false;
-  const bool is_tls_required = policy->require_tls && peer_.storage.ss_family != AF_UNIX;
+  const bool may_start_tls = policy->tls && !tls_;
+  const bool is_tls_required =
+      may_start_tls && policy->require_tls && peer_.storage.ss_family != AF_UNIX;
   XdrReader reader(record);
   MessagePrefix prefix;
   CallHeader call;
   if (!reader(prefix, call) || prefix.type != MessageType::kCall) return is_tls_required;
 
-  const bool is_null_call = call.rpc_version == kRpcVersion && call.program == kNfsProgram &&
-                            call.version == kNfsVersion && call.procedure == kNullProcedure;
-  if (!context_.handler.may_reply()) {
+  const bool is_nfs_call =
+      call.rpc_version == kRpcVersion && call.program == kNfsProgram && call.version == kNfsVersion;
+  const auto& list_members = context_.options.list_members;
+  if (is_nfs_call && call.procedure == kListMembersProcedure && list_members && !is_tls_required) {
+    MemberList list = list_members();
+    list.is_serving = context_.handler.may_reply();
+    send_record(encode_reply(prefix.xid, ReplyHeader{}, list));
+    return true;
+  }
+  if (!may_start_tls) return false;
+
+  const bool is_null_call = is_nfs_call && call.procedure == kNullProcedure;
+  const bool is_tls_probe = is_null_call && call.credential.flavor == AuthFlavor::kTls;
+  if (!context_.handler.may_reply() && !(is_tls_probe && list_members)) {
     close_connection();
-  } else if (is_null_call && call.credential.flavor == AuthFlavor::kTls) {
-    send_reply(prefix.xid, {.verifier = {.body = kStartTlsVerifier}});
+  } else if (is_tls_probe) {
+    send_record(encode_reply(prefix.xid, {.verifier = {.body = kStartTlsVerifier}}));
     auto tls = std::make_unique<TlsState>(TlsState{TlsSession(*policy->tls)});
     const std::lock_guard lock(mutex_);
     tls_ = std::move(tls);
   } else if (is_null_call) {
-    send_reply(prefix.xid, {});
+    send_record(encode_reply(prefix.xid, {}));
   } else if (is_tls_required) {
     context_.options.access->report_refusal(
         {.address = peer_address, .reason = "require_tls is set"});
     context_.drop_log.log_warning(
         fmt::format("rejected a request from {}: require_tls is set", peer_address));
-    send_reply(prefix.xid, {.status = ReplyStatus::kDenied, .auth_status = AuthStatus::kTooWeak});
+    send_record(encode_reply(
+        prefix.xid, {.status = ReplyStatus::kDenied, .auth_status = AuthStatus::kTooWeak}));
   } else {
     return false;
   }
   return true;
-}
-
-void SocketConnection::send_reply(uint32_t xid, const ReplyHeader& header) {
-  XdrWriter writer;
-  begin_record(writer, xid, MessageType::kReply);
-  writer(header);
-  send_record(finish_record(writer));
 }
 
 bool SocketConnection::charge_buffers() {

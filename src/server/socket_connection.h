@@ -105,7 +105,6 @@ class SocketConnection final : public Connection,
                        TimePoint now);
   bool decrypt_input(std::string_view ciphertext, std::string& plaintext);
   bool answer_before_admission(std::string_view record);
-  void send_reply(uint32_t xid, const ReplyHeader& header);
   bool pause_input();
   void schedule_write(std::unique_lock<std::mutex>& lock, WritePriority priority);
   [[nodiscard]] size_t get_output_size_locked() const;

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -11,6 +12,7 @@
 #include "base/time.h"
 #include "net/address.h"
 #include "state/model/connection.h"
+#include "wire/member_list.h"
 
 namespace rangefs {
 
@@ -22,8 +24,8 @@ class RecordHandler {
                              TimePoint now) = 0;
   virtual void handle_disconnect(const std::shared_ptr<Connection>& connection) = 0;
   virtual void advance_time(TimePoint now) = 0;
-  /// While this is false, the transport answers no call itself: a load balancer would take a reply
-  /// to NULL for a healthy server.
+  /// While this is false, the transport does not answer NULL: a load balancer would take the reply
+  /// for a healthy server.
   [[nodiscard]] virtual bool may_reply() const { return true; }
 };
 
@@ -47,6 +49,8 @@ struct TransportOptions {
   /// Event loops that have connections. One more is reserved for Unix socket peers.
   size_t thread_count = 1;
   TransportLimits limits;
+  /// Set on the members of a replica group. Runs on an event loop, which sets `is_serving` itself.
+  std::function<MemberList()> list_members;
 };
 
 struct TransportStatistics {

@@ -146,9 +146,18 @@ TEST_P(FailoverTest, KeepsLocksAndWritesAndFencesThePreviousPrimary) {
 }
 
 TEST(DivergenceTest, APreviousPrimaryDropsItsUnreplicatedWriteWithoutASnapshot) {
+  // The client of a Unix socket cannot resend its write to the next primary.
+  const TemporaryDirectory directory;
+  const auto get_socket_address = [&](size_t index) {
+    return "unix:" + directory.get_path(TestGroup::get_name(index));
+  };
   TestGroup group;
-  const size_t primary = group.start_all();
-  const auto client = connect_client({group.get_nfs_address(primary)});
+  for (size_t index = 0; index < TestGroup::kMemberCount; ++index) {
+    group.extra_arguments = {"--listen=" + get_socket_address(index)};
+    group.start_member(index);
+  }
+  const size_t primary = group.wait_until_in_sync();
+  const auto client = connect_client({get_socket_address(primary)});
   const client::File file = open_ledger(*client, "ledger");
   write_counter(file, 1);
   const AdminJson position = group.get_status(primary)["members"][primary]["log_position"];

@@ -47,12 +47,9 @@ class GroupDataTest : public testing::Test {
   }
 
   void make_primary(size_t index) {
-    ASSERT_TRUE(wait_until([&] {
-      const size_t primary = group_.wait_until_in_sync();
-      if (primary == index) return true;
-      run_on_member(primary, {"admin", "switchover", "--to", TestGroup::get_name(index)});
-      return false;
-    }));
+    group_.wait_until_in_sync();
+    group_.make_primary(index);
+    group_.wait_until_in_sync();
   }
 
   void expect_ledger(const std::vector<uint64_t>& expected) {

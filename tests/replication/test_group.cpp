@@ -56,13 +56,13 @@ TestGroup::~TestGroup() {
   }
 }
 
-void TestGroup::write_config(size_t index) {
+void TestGroup::write_config(size_t index, const std::vector<size_t>& member_indexes) {
   Member& member = members_[index];
-  member.etcd_proxy.emplace(etcd_.get_address());
+  if (!member.etcd_proxy) member.etcd_proxy.emplace(etcd_.get_address());
   std::string config = fmt::format(
       "name = 'test'\nsecret_file = '{}.key'\netcd.endpoints = ['http://{}', 'http://{}']\n",
       get_name(index), silent_etcd_.get_address(), member.etcd_proxy->get_address());
-  for (size_t peer = 0; peer < kMemberCount; ++peer) {
+  for (const size_t peer : member_indexes) {
     std::string address = members_[peer].replication_port.get_address();
     if (peer != index) {
       address = member.peer_proxies.try_emplace(peer, address).first->second.get_address();
@@ -167,6 +167,17 @@ size_t TestGroup::wait_until_logs_are_equal() {
   });
   if (!are_equal) throw std::runtime_error("the logs differ: " + get_status(index).dump());
   return index;
+}
+
+void TestGroup::make_primary(size_t index) {
+  const bool is_primary = wait_until([&] {
+    const size_t primary = wait_for_primary();
+    if (primary == index) return true;
+    static_cast<void>(
+        call_admin_command(get_data_directory(primary), "switchover", {{"to", get_name(index)}}));
+    return false;
+  });
+  if (!is_primary) throw std::runtime_error("no switchover: " + get_status(index).dump());
 }
 
 void TestGroup::hold_traffic(size_t sender, size_t recipient) {

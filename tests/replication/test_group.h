@@ -44,6 +44,8 @@ class TestGroup {
   TestGroup();
   ~TestGroup();
 
+  /// Lists only these members in the configuration file of member `index`.
+  void write_config(size_t index, const std::vector<size_t>& member_indexes = {0, 1, 2});
   void start_member(size_t index);
   /// Starts every stopped member, and calls `wait_until_in_sync`.
   size_t start_all();
@@ -60,6 +62,8 @@ class TestGroup {
   size_t wait_until_in_sync();
   /// The same, and until every member has the primary's whole log.
   size_t wait_until_logs_are_equal();
+  /// Switches over until member `index` serves.
+  void make_primary(size_t index);
   /// The result of `rangefs admin group`, or an empty object.
   AdminJson get_status(size_t index);
 
@@ -104,8 +108,6 @@ class TestGroup {
     std::optional<ChildProcess> process;
     std::string earlier_output;
   };
-
-  void write_config(size_t index);
 
   TemporaryDirectory directory_;
   TestEtcd etcd_;

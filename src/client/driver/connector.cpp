@@ -1,5 +1,6 @@
 #include "client/driver/connector.h"
 
+#include <algorithm>
 #include <random>
 #include <set>
 
@@ -28,12 +29,15 @@ constexpr Duration kMaxOverloadPause = 3s;
 constexpr Duration kMinConnectInterval = 20ms;
 constexpr Duration kLongOutage = 4s;
 
-/// Calls the NULL procedure. The kernel of a paused server still accepts connections.
-NetResult<void> ping_server(Stream& stream, TimePoint deadline) {
+/// Returns nothing if the server rejects the procedure. That still shows that it runs, whereas the
+/// kernel of a paused server accepts connections too.
+NetResult<std::optional<MemberList>> request_member_list(Stream& stream, TimePoint deadline) {
   XdrWriter writer;
   begin_record(writer, 0, MessageType::kCall);
-  writer(CallHeader{.procedure = kNullProcedure});
-  if (auto sent = stream.write_all(finish_record(writer), deadline); !sent) return sent;
+  writer(CallHeader{.procedure = kListMembersProcedure});
+  if (auto sent = stream.write_all(finish_record(writer), deadline); !sent) {
+    return tl::make_unexpected(sent.error());
+  }
   RecordAssembler assembler;
   std::array<char, 512> buffer{};
   while (true) {
@@ -42,7 +46,13 @@ NetResult<void> ping_server(Stream& stream, TimePoint deadline) {
     std::string_view input{buffer.data(), *size};
     std::string_view record;
     const auto outcome = assembler.take_record(input, record);
-    if (outcome == RecordAssembler::Outcome::kRecord) return {};
+    if (outcome == RecordAssembler::Outcome::kRecord) {
+      MessagePrefix prefix;
+      ReplyHeader header;
+      MemberList list;
+      const bool has_list = XdrReader{record}(prefix, header, list) && header.is_success();
+      return has_list ? std::optional{std::move(list)} : std::nullopt;
+    }
     if (outcome == RecordAssembler::Outcome::kTooLarge) {
       return make_net_error(EPROTO, "the peer is not an NFS server");
     }
@@ -52,7 +62,7 @@ NetResult<void> ping_server(Stream& stream, TimePoint deadline) {
 }  // namespace
 
 Connector::Connector(std::vector<Endpoint> endpoints, std::optional<TlsSettings> tls)
-    : tls_(std::move(tls)), endpoints_(std::move(endpoints)) {}
+    : tls_(std::move(tls)), addresses_(std::move(endpoints)) {}
 
 NetResult<Stream> Connector::connect_once(const Endpoint& endpoint, TimePoint deadline) {
   NetResult<UniqueFd> socket = connect_to(endpoint, deadline - BootClock::now());
@@ -65,10 +75,35 @@ NetResult<Stream> Connector::connect_once(const Endpoint& endpoint, TimePoint de
     result = stream.start_rpc_tls(
         tls_->context, tls_->server_name.empty() ? endpoint.host : tls_->server_name, deadline);
   }
-  if (result) result = ping_server(stream, deadline);
+  if (result) result = check_server(endpoint, stream, deadline);
   if (result) return stream;
   return make_net_error(result.error().error_number,
                         fmt::format("{}: {}", format_endpoint(endpoint), result.error().message));
+}
+
+NetResult<void> Connector::check_server(const Endpoint& endpoint, Stream& stream,
+                                        TimePoint deadline) {
+  const auto answer = request_member_list(stream, deadline);
+  if (!answer) return tl::make_unexpected(answer.error());
+  const MemberList* list = *answer ? &**answer : nullptr;
+  const std::lock_guard lock{mutex_};
+  if (!addresses_.record_answer(endpoint, list)) {
+    return make_net_error(ECONNREFUSED, "the server is not a member of this replica group");
+  }
+  if (list != nullptr && !list->is_serving) {
+    return make_net_error(ECONNREFUSED, "the server is not the primary of its replica group");
+  }
+  return {};
+}
+
+// The mount on a member's host also learns that member's TCP address. Only the Unix socket gives it
+// a local user's identity and an event loop of its own.
+Stream Connector::prefer_unix_socket(const Endpoint& endpoint, Stream stream) {
+  const std::vector<Endpoint> configured = get_endpoints();
+  const auto local = std::ranges::find_if(configured, &Endpoint::is_unix);
+  if (local == configured.end() || std::ranges::count(configured, endpoint) > 0) return stream;
+  NetResult<Stream> local_stream = connect_once(*local, BootClock::now() + kMinAttemptTimeout);
+  return std::move(local_stream ? *local_stream : stream);
 }
 
 Result<Stream> Connector::connect(TimePoint deadline, bool has_state,
@@ -78,7 +113,7 @@ Result<Stream> Connector::connect(TimePoint deadline, bool has_state,
   std::minstd_rand random{static_cast<uint32_t>(start_time.time_since_epoch().count())};
   Duration attempt_timeout = has_state ? kMinAttemptTimeout : kMinStatelessAttemptTimeout;
   Duration long_outage = kLongOutage;
-  if (get_endpoints().size() == 1) attempt_timeout = kMaxAttemptTimeout;
+  if (list_candidates().size() == 1) attempt_timeout = kMaxAttemptTimeout;
   Duration overload_pause = kMinOverloadPause;
   bool is_overloaded = false;
   const auto draw_duration = [&](Duration low, Duration high) {
@@ -88,14 +123,14 @@ Result<Stream> Connector::connect(TimePoint deadline, bool has_state,
   Error error{.code = ErrorCode::kConnectionFailed};
   std::set<std::string> reported_messages;
   for (size_t attempt_count = 1; sleep_for(pause); ++attempt_count) {
-    const std::vector<Endpoint> endpoints = get_endpoints();
+    const std::vector<Endpoint> endpoints = list_candidates();
     const Endpoint& endpoint = endpoints[next_index_++ % endpoints.size()];
     NetResult<Stream> stream =
         connect_once(endpoint, std::min(deadline, BootClock::now() + attempt_timeout));
     const TimePoint now = BootClock::now();
     if (stream) {
       last_connect_time_ = now;
-      return std::move(*stream);
+      return prefer_unix_socket(endpoint, std::move(*stream));
     }
     const int error_number = stream.error().error_number;
     if (error.detail.empty() || now < deadline) error.detail = stream.error().message;
@@ -136,12 +171,17 @@ bool Connector::sleep_for(Duration duration) {
 
 std::vector<Endpoint> Connector::get_endpoints() {
   const std::lock_guard lock{mutex_};
-  return endpoints_;
+  return addresses_.get_configured();
+}
+
+std::vector<Endpoint> Connector::list_candidates() {
+  const std::lock_guard lock{mutex_};
+  return addresses_.list_endpoints();
 }
 
 void Connector::replace_endpoints(std::vector<Endpoint> endpoints) {
   const std::lock_guard lock{mutex_};
-  endpoints_ = std::move(endpoints);
+  addresses_.replace_configured(std::move(endpoints));
 }
 
 void Connector::cancel() {

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "net/address.h"
+#include "client/driver/group_addresses.h"
 #include "net/stream.h"
 #include "rangefs/error.h"
 
@@ -16,7 +16,8 @@ struct TlsSettings {
   std::string server_name;  ///< Empty means the host of the address.
 };
 
-/// Finds the member of a replica group that is serving. One thread at a time may call `connect`.
+/// Finds the member of a replica group that is serving, also at an address that only another
+/// member names. One thread at a time may call `connect`.
 class Connector {
  public:
   Connector(std::vector<Endpoint> endpoints, std::optional<TlsSettings> tls);
@@ -34,12 +35,17 @@ class Connector {
   /// Thread-safe and final.
   void cancel();
 
-  /// Both are thread-safe. `endpoints` must not be empty.
+  /// The configured endpoints. Both are thread-safe. `endpoints` must not be empty.
   [[nodiscard]] std::vector<Endpoint> get_endpoints();
   void replace_endpoints(std::vector<Endpoint> endpoints);
 
  private:
   NetResult<Stream> connect_once(const Endpoint& endpoint, TimePoint deadline);
+  /// Fails unless the server is the group's primary, or a server at a configured address that has
+  /// no member list.
+  NetResult<void> check_server(const Endpoint& endpoint, Stream& stream, TimePoint deadline);
+  [[nodiscard]] std::vector<Endpoint> list_candidates();
+  Stream prefer_unix_socket(const Endpoint& endpoint, Stream stream);
   /// Returns false if cancelled.
   bool sleep_for(Duration duration);
 
@@ -48,7 +54,7 @@ class Connector {
   TimePoint last_connect_time_;
 
   std::mutex mutex_;
-  std::vector<Endpoint> endpoints_;
+  GroupAddresses addresses_;
   std::condition_variable cancellation_;
   bool is_cancelled_ = false;
 };

@@ -76,7 +76,8 @@ struct Heartbeat {
   /// The sender was the primary of `released_epoch`, has stopped serving, and proposes `successor`.
   Epoch released_epoch = 0;
   std::string successor;
-  uint32_t protocol_version = 1;  ///< See GroupMemberOptions.
+  uint32_t protocol_version = 1;           ///< See GroupMemberOptions.
+  std::vector<std::string> nfs_addresses;  ///< From a primary: where its members accept clients.
 };
 
 /// A linearizable read if `desired` is absent. Otherwise a compare-and-swap, in which an absent

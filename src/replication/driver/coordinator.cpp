@@ -22,7 +22,10 @@ Coordinator::Coordinator(const GroupConfig& config, std::string name, const Repl
     : config_(config),
       name_(std::move(name)),
       disk_(disk),
-      member_(make_member_options(config, name_), BootClock::now()) {}
+      member_(make_member_options(config, name_), BootClock::now()) {
+  const DiskState state = disk_.get_state();
+  member_list_ = {false, state.store_id, state.tail.epoch, config_.list_nfs_addresses()};
+}
 
 void Coordinator::start(PeerNetwork& network) {
   update_member([&](GroupMember&, TimePoint) { network_ = &network; });
@@ -62,11 +65,32 @@ void Coordinator::update_member(Action action) {
     etcd_condition_.notify_all();
   }
   for (Heartbeat& heartbeat : effects.heartbeats) {
+    if (heartbeat.is_primary) heartbeat.nfs_addresses = config_.list_nfs_addresses();
+    adopt_member_list(heartbeat);
     if (network_ != nullptr) network_->post_heartbeat(std::move(heartbeat));
   }
   member_condition_.notify_all();
   log_changes(now);
   log_stalls(disk.durable_position, now);
+}
+
+void Coordinator::receive_heartbeat(const Heartbeat& heartbeat) {
+  update_member([&](GroupMember& member, TimePoint now) {
+    member.receive_heartbeat(heartbeat, now);
+    adopt_member_list(heartbeat);
+  });
+}
+
+// A primary reads its configuration only when it starts, so an epoch has one list.
+void Coordinator::adopt_member_list(const Heartbeat& heartbeat) {
+  const std::optional<GroupState>& state = heartbeat.state;
+  if (heartbeat.nfs_addresses.empty() || !state || state->epoch < member_list_.version) return;
+  member_list_ = {false, state->store_id, state->epoch, heartbeat.nfs_addresses};
+}
+
+MemberList Coordinator::get_member_list() {
+  const std::lock_guard lock(mutex_);
+  return member_list_;
 }
 
 void Coordinator::record_acknowledgement(Epoch epoch, const Replica& replica,

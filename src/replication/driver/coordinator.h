@@ -10,6 +10,7 @@
 #include "replication/driver/group_config.h"
 #include "replication/driver/peer_network.h"
 #include "replication/driver/replica_disk.h"
+#include "wire/member_list.h"
 
 namespace rangefs {
 
@@ -51,6 +52,7 @@ class Coordinator {
 
   /// Runs `action` under the mutex, then the member's timers and effects.
   void update_member(Action action);
+  void receive_heartbeat(const Heartbeat& heartbeat);
   /// The commit path: runs no timers.
   void record_acknowledgement(Epoch epoch, const Replica& replica, LogPosition position);
   /// Returns whether the group is still a single copy.
@@ -74,6 +76,9 @@ class Coordinator {
   /// Shows `progress` in the status and, once a second, in the log. Null ends the report.
   void report_catch_up(const std::string& member, const SnapshotProgress* progress);
   [[nodiscard]] GroupStatus get_status();
+  /// The members in the configuration of the latest primary that this process has heard from, or
+  /// else in its own. Configurations differ while a member is added or removed.
+  [[nodiscard]] MemberList get_member_list();
 
  private:
   struct PendingRequest {
@@ -83,6 +88,7 @@ class Coordinator {
   };
 
   void publish_commit();
+  void adopt_member_list(const Heartbeat& heartbeat);
   [[nodiscard]] std::string describe_etcd_errors() const;
   [[nodiscard]] std::string describe_unavailability(TimePoint now) const;
   void log_changes(TimePoint now);
@@ -107,6 +113,7 @@ class Coordinator {
   std::shared_ptr<PendingRequest> etcd_request_;    ///< Null once it is answered.
   std::map<std::string, std::string> etcd_errors_;  ///< By endpoint; empty after a success.
   std::map<std::string, std::string> catch_up_;
+  MemberList member_list_;
   TimePoint next_catch_up_log_time_;
   uint64_t logged_version_ = 0;
   TimePoint update_time_ = TimePoint::max();

@@ -199,15 +199,17 @@ GroupConfig parse_group(const toml::table& root, const std::filesystem::path& di
     config.referral_addresses.push_back(
         format_endpoint(table.parse_address("referral_addresses", address, kNfsPort)));
   }
-  if (config.referral_addresses.empty()) {
-    for (const MemberConfig& member : config.members) {
-      config.referral_addresses.push_back(member.nfs_address);
-    }
-  }
+  if (config.referral_addresses.empty()) config.referral_addresses = config.list_nfs_addresses();
   return config;
 }
 
 }  // namespace
+
+std::vector<std::string> GroupConfig::list_nfs_addresses() const {
+  std::vector<std::string> addresses(members.size());
+  std::ranges::transform(members, addresses.begin(), &MemberConfig::nfs_address);
+  return addresses;
+}
 
 const MemberConfig* GroupConfig::find_member(const std::string& member_name) const {
   const auto member = std::find_if(members.begin(), members.end(), [&](const MemberConfig& entry) {

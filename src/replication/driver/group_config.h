@@ -31,6 +31,7 @@ struct GroupConfig {
 
   /// Null if there is no such member.
   [[nodiscard]] const MemberConfig* find_member(const std::string& member_name) const;
+  [[nodiscard]] std::vector<std::string> list_nfs_addresses() const;
   /// The key of the GroupState, for EtcdClient.
   [[nodiscard]] std::string get_state_key() const { return "/groups/" + name; }
 };

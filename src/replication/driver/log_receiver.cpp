@@ -116,8 +116,10 @@ IoResult<> LogReceiver::follow_primary(const Role& role, const std::stop_token& 
       }
       (*channel)->shut_down();
     }
-    if (result || BootClock::now() - start_time > timing.lease) retry_delay = kMinRetryDelay;
+    const bool was_established = BootClock::now() - start_time > timing.lease;
+    if (result || was_established) retry_delay = kMinRetryDelay;
     if (result) continue;
+    if (channel && was_established) on_stream_end();
     if (retry_delay == timing.standby_timeout && result.error().message != logged_message) {
       logged_message = result.error().message;
       spdlog::warn("cannot follow the primary {}: {}", role.primary, logged_message);

@@ -13,6 +13,7 @@ struct LogReceiver {
   const PeerNetwork& network;
   Coordinator& coordinator;
   ReplicaDisk& disk;
+  std::function<void()> on_stream_end;  ///< Runs if the connection had lasted for a lease.
 
   /// Keeps `disk` a copy of the primary of `role`, reconnecting as necessary, until `stop_token` is
   /// stopped. Fails only if the local disk does.

@@ -49,7 +49,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Heartbeat, sender, recipient, pr
                                                 send_time, echo_process_id, echo_time, state, disk,
                                                 is_primary, is_etcd_available, lease_epoch,
                                                 lease_expiry, released_epoch, successor,
-                                                protocol_version)
+                                                protocol_version, nfs_addresses)
 
 namespace {
 

@@ -48,10 +48,7 @@ void ReplicaNode::run() {
   spdlog::info("starting as member {} of group {}, replicating on {}", name_, config_.name,
                format_endpoint(get_local_endpoint(listener_.get())));
   PeerNetwork::Handlers handlers;
-  handlers.receive_heartbeat = [this](const Heartbeat& heartbeat) {
-    coordinator_->update_member(
-        [&](GroupMember& member, TimePoint now) { member.receive_heartbeat(heartbeat, now); });
-  };
+  handlers.receive_heartbeat = std::bind_front(&Coordinator::receive_heartbeat, coordinator_.get());
   handlers.serve_standby = std::bind_front(&ReplicaNode::serve_standby, this);
   handlers.serve_repairs = [this](Channel& channel) {
     serve_repair_requests(channel, disk_->get_slot());
@@ -98,7 +95,8 @@ void ReplicaNode::serve_standby(const std::shared_ptr<Channel>& channel, const H
 }
 
 void ReplicaNode::run_roles(const std::stop_token& stop_token) {
-  const LogReceiver receiver{name_, config_.timing, *network_, *coordinator_, *disk_};
+  const LogReceiver receiver{name_,         config_.timing, *network_,
+                             *coordinator_, *disk_,         hooks_.on_primary_lost};
   while (!stop_token.stop_requested()) {
     std::pair<Role, std::stop_source> current = coordinator_->get_role();
     const std::stop_callback on_stop(stop_token, [&] { current.second.request_stop(); });

@@ -28,6 +28,8 @@ struct ReplicaNodeHooks {
       start_service;
   /// Destroys that instance. `may_reply` is already false and the store is already stopped.
   std::function<void()> stop_service;
+  /// A log stream from the primary has ended, so a failover may have begun. On the node's thread.
+  std::function<void()> on_primary_lost = [] {};
   /// The node cannot continue, and the process should exit. Runs on any thread; must not block.
   std::function<void(const std::string& message)> on_failure;
 };
@@ -49,6 +51,7 @@ class ReplicaNode {
   /// claimed the next epoch. Returns that member.
   tl::expected<std::string, std::string> switch_over(const std::string& successor);
   [[nodiscard]] GroupStatus get_status() { return coordinator_->get_status(); }
+  [[nodiscard]] MemberList get_member_list() { return coordinator_->get_member_list(); }
   /// The store of the primary, or of a standby that is in sync and reaches the primary.
   [[nodiscard]] IoResult<std::shared_ptr<StoreSlot::Reference>> acquire_current_store();
   [[nodiscard]] const GroupConfig& get_config() const { return config_; }

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "net/address.h"
+#include "wire/member_list.h"
+
+namespace rangefs::client {
+
+/// The addresses of one replica group: those that are configured, and those that its members have
+/// listed. Performs no I/O. Not thread-safe.
+class GroupAddresses {
+ public:
+  static constexpr size_t kMaxLearnedCount = 16;
+
+  explicit GroupAddresses(std::vector<Endpoint> configured) : configured_(std::move(configured)) {}
+
+  [[nodiscard]] const std::vector<Endpoint>& get_configured() const { return configured_; }
+  void replace_configured(std::vector<Endpoint> endpoints) { configured_ = std::move(endpoints); }
+  /// The configured addresses, then the learned ones that differ from them.
+  [[nodiscard]] std::vector<Endpoint> list_endpoints() const;
+
+  /// Records the answer of the server at `source`; `list` is null if it has no such procedure.
+  /// Returns false, and changes nothing, if `source` is a learned address that now belongs to a
+  /// server outside the group.
+  [[nodiscard]] bool record_answer(const Endpoint& source, const MemberList* list);
+
+ private:
+  std::vector<Endpoint> configured_;
+  std::vector<Endpoint> learned_;
+  std::string store_id_;
+  uint64_t version_ = 0;
+};
+
+}  // namespace rangefs::client

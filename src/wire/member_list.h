@@ -1,0 +1,21 @@
+#pragma once
+
+// The private RPC procedure that names the members of a replica group. See docs/protocol.md.
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace rangefs {
+
+/// A procedure of the NFS program. It has no arguments, needs no session, and returns a MemberList.
+inline constexpr uint32_t kListMembersProcedure = 0x52460051;
+
+struct MemberList {
+  bool is_serving = false;  ///< Whether the sender is the primary and holds its lease.
+  std::string store_id;     ///< Identifies the group.
+  uint64_t version = 0;     ///< The epoch in which the group had these `addresses`.
+  std::vector<std::string> addresses;
+};
+
+}  // namespace rangefs
