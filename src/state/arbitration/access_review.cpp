@@ -16,7 +16,7 @@ std::shared_ptr<const ClientAccess> get_access(Client& client) {
 /// Recalls the client's delegation of `file`, if it has one that needs more than `level`.
 void recall_above_level(EventContext& context, FileState& file, const Client& client,
                         AccessLevel level) {
-  Delegation* delegation = file.delegations.find_delegation(client);
+  const Delegation* delegation = file.delegations.find_delegation(client);
   if (delegation == nullptr) return;
   const bool is_exclusive =
       delegation->kind == DelegationKind::kWrite || delegation->extent_kind == LockKind::kExclusive;
