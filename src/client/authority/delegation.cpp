@@ -51,12 +51,12 @@ class ValidationRequest final : public DelegationRequest {
 
  private:
   void encode_operations(nfs::CompoundBuilder& builder) override {
-    builder.add_operations(nfs::TestStateidArgs{{file_->delegation_stateid}});
+    builder.add_operations(nfs::TestStateidArgs{{file_->delegation.get_stateid()}});
   }
   void handle_results(Reply& reply) override {
     std::vector<Status> statuses;
     if (!reply.take_result(statuses) || statuses != std::vector{Status::kOk}) {
-      file_->is_recalled = true;
+      file_->delegation.mark_recalled();
     }
     finish();
   }
@@ -95,7 +95,7 @@ class HandoffRequest final : public DelegationRequest {
 
  private:
   void begin_return() override {
-    file_->delegation = DelegationState::kReturning;
+    file_->delegation.begin_return();
     is_extended_ = core_.session.has_feature(nfs::kFeatureRanges);
     if (!is_extended_) return changes_.add_locks(file_->locks.take_contents().table);
     transfer_.select_locks(*file_, std::array{LockRange{}});
@@ -109,7 +109,7 @@ class HandoffRequest final : public DelegationRequest {
     // The cache is exact until the return, which an earlier attempt may have made.
     is_version_encoded_ = is_extended_ && !may_have_executed;
     if (is_version_encoded_) builder.add_operations(nfs::ListChangesArgs{});
-    builder.add_operations(nfs::DelegReturnArgs{file_->delegation_stateid});
+    builder.add_operations(nfs::DelegReturnArgs{file_->delegation.get_stateid()});
     if (!range_kind_) return;
     encode_range_request(core_, *file_, *range_kind_, builder);
     // Unless the request that caused the recall writes, the change attribute stays the same.
@@ -145,9 +145,8 @@ class HandoffRequest final : public DelegationRequest {
       return retry_or_lose_file(reply.get_status());
     }
     file_->ranges.last_use_time = core_.now;
-    file_->delegation = DelegationState::kNone;
-    file_->is_recalled = false;
-    file_->next_delegation_request_time = core_.now + kDelegationRequestInterval;
+    file_->delegation.end_delegation();
+    file_->delegation.defer_request(core_.now + kDelegationRequestInterval);
     ++core_.statistics.handoff_count;
     core_.statistics.transferred_lock_count +=
         transfer_.get_lock_count() + changes_.get_completed_count();
@@ -170,31 +169,32 @@ class HandoffRequest final : public DelegationRequest {
   std::optional<LockKind> range_kind_;  // Set if RANGE_GET follows the return.
 };
 
+bool is_grant(const nfs::OpenDelegation& delegation) {
+  return delegation.type == nfs::DelegationType::kWrite ||
+         delegation.type == nfs::DelegationType::kRead;
+}
+
 /// Returns the file if the delegation is new to it.
 FileState* install_delegation(CoreState& core, std::string_view handle,
                               const nfs::OpenDelegation& delegation, const Reply& reply) {
-  if (delegation.type != nfs::DelegationType::kWrite &&
-      delegation.type != nfs::DelegationType::kRead) {
-    return nullptr;
-  }
+  if (!is_grant(delegation)) return nullptr;
   const nfs::Stateid stateid = make_unversioned(delegation.stateid);
   FileState* file = core.find_file(handle);
-  const bool has_delegation = file != nullptr && file->delegation != DelegationState::kNone;
+  const bool has_delegation = file != nullptr && file->delegation.is_held();
 
-  if ((has_delegation && file->delegation_stateid == stateid) ||
+  if ((has_delegation && file->delegation.get_stateid() == stateid) ||
       was_returned_early(core, stateid)) {
     return nullptr;
   }
   // RFC 8881 section 10.4.2: a read delegation does not allow local locks.
-  if (file == nullptr || has_delegation || file->is_delegation_busy ||
+  if (file == nullptr || has_delegation || file->delegation.is_busy() ||
       delegation.type == nfs::DelegationType::kRead || !core.options.use_delegations ||
       core.shared->is_suspended) {
     return_delegation(core, std::string{handle}, stateid);
     return nullptr;
   }
   ++core.statistics.delegation_count;
-  file->delegation = DelegationState::kPending;
-  file->delegation_stateid = stateid;
+  file->delegation.accept_grant(stateid);
   if (delegation.is_recalled) mark_recalled(core, *file);
   if (reply.is_retransmitted) core.session.submit(std::make_shared<ValidationRequest>(core, *file));
   core.schedule_advance(*file);
@@ -209,14 +209,13 @@ void accept_delegation(CoreState& core, std::string_view handle,
 }
 
 bool is_delegation_request_due(const CoreState& core, const FileState& file) {
-  return file.wants_delegation && !core.shared->is_suspended &&
-         core.now >= file.next_delegation_request_time &&
-         file.delegation == DelegationState::kNone && core.server_supports_want_delegation &&
-         file.open_count > 0 && !file.locks.get_delegated_bytes().has_ranges();
+  return file.delegation.is_request_due(core.now) && !core.shared->is_suspended &&
+         core.server_supports_want_delegation && file.open_count > 0 &&
+         !file.locks.get_delegated_bytes().has_ranges();
 }
 
 void request_delegation(CoreState& core, FileState& file, nfs::CompoundBuilder& builder) {
-  file.next_delegation_request_time = core.now + kDelegationRequestInterval;
+  file.delegation.defer_request(core.now + kDelegationRequestInterval);
   builder.add_operations(nfs::WantDelegationArgs{});
   request_changes(core, file, builder);
 }
@@ -237,8 +236,7 @@ void recall_delegation(CoreState& core, std::string_view handle, const nfs::Stat
                        const std::vector<nfs::ReferringCallList>& referring_calls) {
   const nfs::Stateid recalled = make_unversioned(stateid);
   FileState* file = core.find_file(handle);
-  if (file != nullptr && file->delegation != DelegationState::kNone &&
-      file->delegation_stateid == recalled) {
+  if (file != nullptr && file->delegation.is_held() && file->delegation.get_stateid() == recalled) {
     return mark_recalled(core, *file);
   }
   // The recall overtook the reply with the grant (RFC 8881 section 2.10.6.3).
@@ -271,28 +269,73 @@ void return_delegation(CoreState& core, std::string handle, const nfs::Stateid& 
 
 void advance_delegation(CoreState& core, FileState& file) {
   // Until the file is reclaimed, its delegation stateid is that of the previous server instance.
-  if (file.is_delegation_busy || file.open_epoch != core.session.get_epoch()) return;
-  if (file.delegation == DelegationState::kActive && file.is_recalled) {
+  if (file.delegation.is_busy() || file.open_epoch != core.session.get_epoch()) return;
+  if (file.delegation.is_active() && file.delegation.is_recalled()) {
     return std::make_shared<HandoffRequest>(core, file)->submit_when_writes_stable();
   }
-  if (file.delegation != DelegationState::kPending) return;
-  if (file.is_recalled) {
-    file.delegation = DelegationState::kNone;
-    file.is_recalled = false;
+  if (!file.delegation.is_pending()) return;
+  if (file.delegation.is_recalled()) {
+    file.delegation.end_delegation();
     ++core.statistics.handoff_count;
-    return_delegation(core, file.handle, file.delegation_stateid, file.credentials);
+    return_delegation(core, file.handle, file.delegation.get_stateid(), file.credentials);
   } else if (file.submitted_lock_operations.empty()) {
-    file.delegation = DelegationState::kActive;
+    file.delegation.mark_active();
     absl::erase_if(file.owners, [](const auto& entry) { return !entry.second.stateid; });
     if (!file.owners.empty()) core.session.submit(std::make_shared<CleanupRequest>(core, file));
   }
 }
 
 void mark_recalled(CoreState& core, FileState& file) {
-  if (file.delegation == DelegationState::kNone || std::exchange(file.is_recalled, true)) return;
+  if (!file.delegation.mark_recalled()) return;
   ++core.statistics.recall_count;
   file.locks.take_contents().delegated.set_whole_file(false);
   core.schedule_advance(file);
+}
+
+void enable_delegation_requests(FileState& file, bool includes_file) {
+  file.ranges.is_wanted = true;
+  if (includes_file) file.delegation.mark_wanted();
+}
+
+void publish_delegation(FileState& file) {
+  const bool is_delegated = file.delegation.is_usable();
+  if (file.is_delegated == is_delegated) return;
+  file.is_delegated = is_delegated;
+  file.locks.take_contents().delegated.set_whole_file(is_delegated);
+  const auto granted = std::exchange(file.granted_attributes, std::nullopt);
+  const bool is_current = is_delegated && granted && granted->second == file.cache.get_version();
+  file.cache.invalidate_attributes();
+  if (is_current) file.cache.store_attributes(granted->first, file.cache.get_version());
+}
+
+void suspend_authority(FileState& file) {
+  file.locks.take_contents().delegated = {};
+  file.is_delegated = false;
+}
+
+void drop_authority(FileState& file) {
+  suspend_authority(file);
+  file.delegation.end_delegation();
+}
+
+void forget_delegation_requests(FileState& file) {
+  // Once DELEGRETURN may have been executed, another client may hold locks that it will reclaim.
+  if (!file.delegation.is_active()) file.delegation.end_delegation();
+  file.delegation.set_busy(false);
+}
+
+bool restore_delegation(CoreState& core, FileState& file, const nfs::OpenDelegation& delegation) {
+  if (file.delegation.is_active() && delegation.type == nfs::DelegationType::kWrite &&
+      !was_returned_early(core, delegation.stateid)) {
+    file.delegation.accept_grant(make_unversioned(delegation.stateid));
+    file.delegation.mark_active();
+    if (delegation.is_recalled) file.delegation.mark_recalled();
+    return true;
+  }
+  if (is_grant(delegation))
+    return_delegation(core, file.handle, delegation.stateid, file.credentials);
+  file.delegation.end_delegation();
+  return false;
 }
 
 }  // namespace rangefs::client

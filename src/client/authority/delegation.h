@@ -9,6 +9,8 @@ namespace rangefs::client {
 void accept_delegation(CoreState& core, std::string_view handle,
                        const nfs::OpenDelegation& delegation, const Reply& reply);
 
+/// Lets the client ask for ranges of the file, and if `includes_file` for a write delegation.
+void enable_delegation_requests(FileState& file, bool includes_file);
 [[nodiscard]] bool is_delegation_request_due(const CoreState& core, const FileState& file);
 /// Appends WANT_DELEGATION, and what revalidates the cache for it.
 void request_delegation(CoreState& core, FileState& file, nfs::CompoundBuilder& builder);
@@ -30,5 +32,18 @@ void return_delegation(CoreState& core, std::string handle, const nfs::Stateid& 
 
 /// Activates a pending delegation, or takes the next step of a handoff.
 void advance_delegation(CoreState& core, FileState& file);
+
+/// Makes the delegation's state visible to the fast path and to other threads.
+void publish_delegation(FileState& file);
+
+/// Stops all local grants and cached reads, for a file that is being closed.
+void suspend_authority(FileState& file);
+/// The same for a file of which the server has no state.
+void drop_authority(FileState& file);
+
+/// The server has restarted. Only an active delegation remains, to be reclaimed.
+void forget_delegation_requests(FileState& file);
+/// Handles the result of a reclaim. Returns true if the file has its delegation again.
+bool restore_delegation(CoreState& core, FileState& file, const nfs::OpenDelegation& delegation);
 
 }  // namespace rangefs::client

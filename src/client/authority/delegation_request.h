@@ -12,7 +12,7 @@ class DelegationRequest : public Request {
       : core_(core), file_(file.shared_from_this()) {
     credentials = file.credentials;
     priority = Priority::kUrgent;
-    file.is_delegation_busy = true;
+    file.delegation.set_busy(true);
   }
   bool encode(nfs::CompoundBuilder& builder) final {
     if (file_->final_error || epoch_ != core_.session.get_epoch()) return false;
@@ -39,7 +39,7 @@ class DelegationRequest : public Request {
   virtual void begin_return() {}
 
   void finish() {
-    file_->is_delegation_busy = false;
+    file_->delegation.set_busy(false);
     core_.schedule_advance(*file_);
   }
   void retry_or_lose_file(nfs::Status status) {

@@ -16,8 +16,7 @@ constexpr Duration kMissRetryTime = 20ms;
 
 /// False during a handoff, whose last compound may ask for ranges.
 bool has_file_delegation(const FileState& file) {
-  return file.delegation == DelegationState::kPending ||
-         file.delegation == DelegationState::kActive;
+  return file.delegation.is_pending() || file.delegation.is_active();
 }
 
 std::vector<nfs::ByteRange> encode_ranges(std::span<const LockRange> ranges) {
@@ -64,7 +63,8 @@ class RangeReturnRequest final : public DelegationRequest {
   RangeReturnRequest(CoreState& core, FileState& file)
       : DelegationRequest(core, file),
         ranges_(std::exchange(file.ranges.recalled, {})),
-        wants_file_(std::exchange(file.ranges.is_file_available, false) && file.wants_delegation) {}
+        wants_file_(std::exchange(file.ranges.is_file_available, false) &&
+                    file.delegation.is_wanted()) {}
 
  private:
   void begin_return() override { transfer_.select_locks(*file_, ranges_); }
@@ -106,10 +106,9 @@ bool request_ranges(CoreState& core, FileState& file, LockRange range, LockKind 
                        file.locks.get_delegated_bytes().has_ranges();
   if (!is_busy || !state.is_wanted || core.shared->is_suspended ||
       !core.session.has_feature(nfs::kFeatureRanges) || core.now < state.next_request_time ||
-      state.credit.get_balance(get_use_count(file)) < 0 ||
-      file.delegation != DelegationState::kNone || is_range_change_pending(file) ||
-      !file.submitted_lock_operations.empty() || file.open_count == 0 ||
-      file.open_epoch != core.session.get_epoch()) {
+      state.credit.get_balance(get_use_count(file)) < 0 || file.delegation.is_held() ||
+      is_range_change_pending(file) || !file.submitted_lock_operations.empty() ||
+      file.open_count == 0 || file.open_epoch != core.session.get_epoch()) {
     return false;
   }
   core.session.submit(std::make_shared<GrantRequest>(core, file, range, kind));
@@ -132,7 +131,7 @@ nfs::CallbackRecallRangeResult recall_ranges(CoreState& core,
   if (file == nullptr || has_file_delegation(*file)) return result;
   RangeState& state = file->ranges;
   ++core.statistics.range_recall_count;
-  if (file->is_delegation_busy) ++core.statistics.range_race_count;
+  if (file->delegation.is_busy()) ++core.statistics.range_race_count;
   core.schedule_advance(*file);
   state.credit.settle(get_use_count(*file), args.foreign_access_count);
   state.is_file_available = state.is_file_available || args.is_file_available;
@@ -168,7 +167,8 @@ void advance_ranges(CoreState& core, FileState& file) {
     request_ranges(core, file, *range, LockKind::kShared);
   }
   // A LOCKU that the transfer overtook would leave the server with a released lock.
-  if (state.recalled.empty() || file.is_delegation_busy || file.submitted_release_count > 0) return;
+  if (state.recalled.empty() || file.delegation.is_busy() || file.submitted_release_count > 0)
+    return;
   std::make_shared<RangeReturnRequest>(core, file)->submit_when_writes_stable();
 }
 

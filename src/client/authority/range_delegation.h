@@ -12,7 +12,7 @@ namespace rangefs::client {
 
 /// True while lock operations that need the server must wait.
 [[nodiscard]] inline bool is_range_change_pending(const FileState& file) {
-  return file.is_delegation_busy || !file.ranges.recalled.empty();
+  return file.delegation.is_busy() || !file.ranges.recalled.empty();
 }
 
 /// Call for a lock that the client has no authority to grant. Returns true if it has asked for

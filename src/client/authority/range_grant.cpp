@@ -45,7 +45,7 @@ void encode_range_request(CoreState& core, FileState& file, LockKind kind,
       .sequence = core.next_serial++,
       .is_exclusive =
           kind == LockKind::kExclusive || file.locks.get_delegated_bytes().has_exclusive_range(),
-      .wants_file = file.wants_delegation,
+      .wants_file = file.delegation.is_wanted(),
       .max_foreign_access_count = file.ranges.credit.get_affordable_count(get_use_count(file))});
 }
 
@@ -98,7 +98,7 @@ void give_up_range(FileState& file, LockRange range) {
 
 void return_all_ranges(CoreState& core, FileState& file) {
   if (!file.locks.take_contents().delegated.has_ranges()) return;
-  if (!file.is_delegation_busy) file.ranges.returned_bytes = file.locks.take_contents().delegated;
+  if (!file.delegation.is_busy()) file.ranges.returned_bytes = file.locks.take_contents().delegated;
   give_up_range(file, {});
   core.schedule_advance(file);
 }

@@ -34,8 +34,9 @@ class CloseRequest : public Request {
     builder.add_operations(nfs::PutFhArgs{file_->handle});
     is_close_encoded_ = unlocks_.encode(core_, *file_, builder);
     if (is_close_encoded_) builder.add_operations(nfs::CloseArgs{.stateid = file_->open_stateid});
-    is_return_encoded_ = unlocks_.is_complete() && file_->delegation != DelegationState::kNone;
-    if (is_return_encoded_) builder.add_operations(nfs::DelegReturnArgs{file_->delegation_stateid});
+    is_return_encoded_ = unlocks_.is_complete() && file_->delegation.is_held();
+    if (is_return_encoded_)
+      builder.add_operations(nfs::DelegReturnArgs{file_->delegation.get_stateid()});
     return true;
   }
 
@@ -52,9 +53,8 @@ class CloseRequest : public Request {
     if (!is_closed && is_transient(reply.get_status())) {
       return core_.session.retry_later(shared_from_this());
     }
-    if (file_->delegation != DelegationState::kNone &&
-        !(is_return_encoded_ && reply.take_result())) {
-      return_delegation(core_, file_->handle, file_->delegation_stateid, credentials);
+    if (file_->delegation.is_held() && !(is_return_encoded_ && reply.take_result())) {
+      return_delegation(core_, file_->handle, file_->delegation.get_stateid(), credentials);
     }
     // Any other error means that the server no longer has the open.
     finish({});
@@ -91,7 +91,7 @@ void complete_closes(FileState& file, const Result<void>& result) {
 }
 
 bool is_unused(const FileState& file) {
-  return file.open_count == 0 && file.pending_request_count == 0 && !file.is_delegation_busy &&
+  return file.open_count == 0 && file.pending_request_count == 0 && !file.delegation.is_busy() &&
          !file.has_lock_operations();
 }
 
@@ -155,17 +155,9 @@ void advance_file(CoreState& core, FileState& file) {
   if (!is_unused(file)) advance_ranges(core, file);
   advance_lock_operations(core, file);
   if (file.final_error) return;
-  const bool is_delegated = file.delegation == DelegationState::kActive && !file.is_recalled;
-  if (file.is_delegated != is_delegated) {
-    file.is_delegated = is_delegated;
-    file.locks.take_contents().delegated.set_whole_file(is_delegated);
-    const auto granted = std::exchange(file.granted_attributes, std::nullopt);
-    const bool is_current = is_delegated && granted && granted->second == file.cache.get_version();
-    file.cache.invalidate_attributes();
-    if (is_current) file.cache.store_attributes(granted->first, file.cache.get_version());
-  }
+  publish_delegation(file);
   if (is_unused(file)) return close_unused_file(core, file);
-  if ((is_delegated || file.locks.get_delegated_bytes().has_ranges()) &&
+  if ((file.delegation.is_usable() || file.locks.get_delegated_bytes().has_ranges()) &&
       !file.has_lock_operations() && !core.final_error) {
     file.locks.enable_fast_path();
   }
@@ -181,7 +173,7 @@ void close_open(CoreState& core, const OpenReference& open, Callback<void> callb
   file.has_committed_for_close = false;
   if (--file.open_count == 0 && file.pending_request_count == 0 && !file.has_lock_operations()) {
     // No later open may keep the locks alive, so the state ends in this call or after its commit.
-    if (!file.is_delegation_busy && file.uncommitted.is_clean() &&
+    if (!file.delegation.is_busy() && file.uncommitted.is_clean() &&
         !must_commit_for_close(core, file)) {
       file.close_callbacks.push_back(std::move(callback));
       return close_unused_file(core, file);
@@ -210,8 +202,7 @@ void retire_file(CoreState& core, FileState& file, const Error& error) {
   if (file.final_error) return;
   const FileReference reference = file.shared_from_this();
   file.final_error = error;
-  file.locks.take_contents().delegated = {};
-  file.is_delegated = false;
+  suspend_authority(file);
   file.cache.clear();
   schedule_memory_release(core);
   file.final_deadline = std::min(core.now, file.lease.get_deadline());

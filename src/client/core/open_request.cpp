@@ -120,7 +120,7 @@ class OpenRequest final : public Request {
     if (is_usable) core_.files.emplace(file_->handle, file_);
     accept_delegation(core_, handle, result.delegation, reply);
     if (!is_usable) return handle_redundant_open(status);
-    if (file_->delegation == DelegationState::kPending && !reply.is_retransmitted) {
+    if (file_->delegation.is_pending() && !reply.is_retransmitted) {
       file_->granted_attributes = {{open_->node.attributes, namespace_version_},
                                    file_->cache.get_version()};
     }
@@ -255,9 +255,9 @@ class OpenRequest final : public Request {
   void attach_to_file(FileState& file) {
     if ((open_->share_access & ~file.share_access) != 0) file.credentials = credentials;
     file.share_access |= open_->share_access;
-    file.wants_delegation = file.wants_delegation || wants_delegation();
-    file.ranges.is_wanted =
-        file.ranges.is_wanted || (core_.options.use_delegations && options_.want_delegation);
+    if (core_.options.use_delegations && options_.want_delegation) {
+      enable_delegation_requests(file, wants_delegation());
+    }
     ++file.open_count;
     static_cast<void>(reserve_lock(core_, file, false));  // Lets the first lock use the fast path.
     // The closes that waited for this state to end are complete: it lives on for this open.

@@ -103,7 +103,7 @@ class ReclaimBatch final : public Request {
     encoded_count_ = std::min(files_to_open_.size(), std::max<size_t>(budget / 2, 1));
     for (size_t index = 0; index < encoded_count_; ++index) {
       const FileState& file = *files_to_open_[index];
-      const bool is_delegated = file.delegation == DelegationState::kActive;
+      const bool is_delegated = file.delegation.is_active();
       const std::string owner_name = format_open_owner(file.serial);
       builder.add_operations(
           nfs::PutFhArgs{file.handle},
@@ -132,23 +132,12 @@ class ReclaimBatch final : public Request {
     file->open_stateid = make_unversioned(result.stateid);
     file->open_epoch = core_.session.get_epoch();
     if (!file->final_error) file->final_deadline = TimePoint::max();
-    const nfs::OpenDelegation& delegation = result.delegation;
     const LockTable& table = file->locks.take_contents().table;
     core_.schedule_advance(*file);
-    if (file->delegation == DelegationState::kActive &&
-        delegation.type == nfs::DelegationType::kWrite &&
-        !was_returned_early(core_, delegation.stateid)) {
-      file->delegation_stateid = make_unversioned(delegation.stateid);
-      file->is_recalled = file->is_recalled || delegation.is_recalled;
+    if (restore_delegation(core_, *file, result.delegation)) {
       core_.statistics.reclaimed_lock_count += table.get_lock_count();
       return;
     }
-    if (delegation.type == nfs::DelegationType::kWrite ||
-        delegation.type == nfs::DelegationType::kRead) {
-      return_delegation(core_, file->handle, delegation.stateid, credentials);
-    }
-    file->delegation = DelegationState::kNone;
-    file->is_recalled = false;
     if (table.get_lock_count() == 0) return;
     FileLocks& entry = files_to_lock_.emplace_back(FileLocks{.file = file});
     entry.changes.is_reclaim = true;
@@ -186,12 +175,7 @@ class ReclaimBatch final : public Request {
 };
 
 void forget_file_state(CoreState& core, FileState& file) {
-  // Once DELEGRETURN may have been executed, another client may hold locks that it will reclaim.
-  if (file.delegation != DelegationState::kActive) {
-    file.delegation = DelegationState::kNone;
-    file.is_recalled = false;
-  }
-  file.is_delegation_busy = false;
+  forget_delegation_requests(file);
   forget_ranges(file);
   for (auto& [owner, state] : file.owners) state.stateid.reset();
   resend_uncommitted_writes(core, file);

@@ -75,10 +75,7 @@ class ReopenRequest final : public Request {
 void reopen_file(CoreState& core, FileState& file) {
   // The new lease covers the file only once it is open again.
   file.final_deadline = std::min({core.now, file.lease.get_deadline(), file.final_deadline.load()});
-  file.delegation = DelegationState::kNone;
-  file.is_recalled = false;
-  file.is_delegated = false;
-  file.locks.take_contents().delegated = {};
+  drop_authority(file);
   discard_cache(file);
   core.session.submit(std::make_shared<ReopenRequest>(core, file));
 }

@@ -16,8 +16,7 @@ bool return_authority(CoreState& core) {
     mark_recalled(core, *file);
     return_all_ranges(core, *file);
     start_commit(core, *file);
-    is_done =
-        is_done && file->delegation == DelegationState::kNone && !is_range_change_pending(*file);
+    is_done = is_done && !file->delegation.is_held() && !is_range_change_pending(*file);
   }
   return is_done;
 }

@@ -188,7 +188,7 @@ Stability begin_write_attempt(CoreState& core, FileState& file, LockRange range,
   // A lock in another replica group may guard this write. If its release had to wait for a commit,
   // an outage of this group would stall the users of that one.
   const bool may_have_remote_guard = core.get_write_deadline() != TimePoint::max();
-  if (requested == Stability::kStable || may_have_remote_guard || file.is_recalled ||
+  if (requested == Stability::kStable || may_have_remote_guard || file.delegation.is_recalled() ||
       !file.locks.get_delegated_bytes().may_grant(range, LockKind::kExclusive) ||
       !state.drain_waiters.empty() || core.shared->uncommitted_byte_count >= kMaxUncommittedBytes) {
     return Stability::kStable;

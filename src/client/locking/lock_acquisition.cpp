@@ -225,7 +225,7 @@ class AcquireOperation final : public LockOperation {
     } else if (is_new_epoch || changes_.get_completed_count() == 0) {
       const bool is_abandoned = !callback_ && !is_queued_at_server_;
       const bool may_be_granted = may_have_executed && !is_new_epoch;
-      if ((is_abandoned || file_.delegation != DelegationState::kNone) && !may_be_granted) {
+      if ((is_abandoned || file_.delegation.is_held()) && !may_be_granted) {
         end_failed_attempt();
         return false;
       }

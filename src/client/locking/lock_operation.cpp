@@ -79,8 +79,8 @@ void advance_shared_file_operations(FileState& file) {
     const bool is_covered = delegated.has_ranges() && operation.is_covered_by(delegated);
     if (is_covered) operation.poll_now();
     // Releases go on while a new delegation waits for the calls in flight, which may wait for them.
-    const bool may_submit = (file.delegation == DelegationState::kNone || operation.is_release()) &&
-                            !is_range_change_pending(file);
+    const bool may_submit =
+        (!file.delegation.is_held() || operation.is_release()) && !is_range_change_pending(file);
     // The searches come last: they take as long as the queue, which grows while nothing can run.
     const bool is_next =
         (is_covered || may_submit) && operation.get_state() == State::kQueued &&
@@ -230,9 +230,9 @@ void enqueue_operation(CoreState& core, FileState& file, std::shared_ptr<LockOpe
 
 void advance_lock_operations(CoreState& core, FileState& file) {
   if (file.lock_operations.empty()) return;
-  if (file.delegation == DelegationState::kNone || file.delegation == DelegationState::kPending) {
+  if (!file.delegation.is_held() || file.delegation.is_pending()) {
     advance_shared_file_operations(file);
-  } else if (file.delegation == DelegationState::kActive && !file.is_recalled) {
+  } else if (file.delegation.is_usable()) {
     advance_local_operations(file);
   }
   advance_when_lease_valid(core, file);

@@ -7,6 +7,7 @@
 
 #include "client/cache/file_cache.h"
 #include "client/cache/scan_detector.h"
+#include "client/model/file_delegation.h"
 #include "client/model/local_locks.h"
 #include "client/model/location.h"
 #include "client/model/range_state.h"
@@ -17,13 +18,6 @@ namespace rangefs::client {
 
 class LockOperation;
 using LockOperationList = std::list<std::shared_ptr<LockOperation>>;
-
-enum class DelegationState : uint8_t {
-  kNone,       ///< The server arbitrates.
-  kPending,    ///< Granted, but lock calls are in flight; the server's locks are still exact.
-  kActive,     ///< This client arbitrates, until `is_recalled`.
-  kReturning,  ///< Locks are being transferred, and DELEGRETURN may have been sent.
-};
 
 /// A lock owner that the server knows, or is being told about.
 struct OwnerState {
@@ -112,12 +106,7 @@ struct FileState : std::enable_shared_from_this<FileState> {
   bool has_committed_for_close = false;  ///< The client's writes, since the latest `close`.
   bool needs_advance = false;
 
-  DelegationState delegation = DelegationState::kNone;
-  nfs::Stateid delegation_stateid;
-  bool is_recalled = false;
-  bool is_delegation_busy = false;  ///< A request or commit on behalf of the delegation is pending.
-  bool wants_delegation = false;
-  TimePoint next_delegation_request_time;
+  FileDelegation delegation;
   RangeState ranges;
   uint64_t validated_change = 0;  ///< See authority/revalidation.h. 0 if unknown.
 
