@@ -54,3 +54,17 @@ The same test found two more ways to starve a writer.
 - Linux does not poll after NFS4ERR_DENIED, so its priority lapsed after 250 ms. When another request yields to
   such a waiter, the server now sends it CB_NOTIFY_LOCK. A live one polls and keeps its priority; an abandoned one
   costs the reader half a second, once.
+
+## Unbounded doubling stalled a whole file
+
+A held one record, B had waited 8.5 s for the whole file, and C asked for a free record: C waited 7.5 s, and an hour
+later would have waited an hour. The yield gained B nothing, because A's lock was not going away.
+
+| Option | Result |
+|---|---|
+| Cap the interval at 2 s | Readers with 20 s holds starve a writer again. C also gets only one lock every 2 s for as long as A stays, where a desktop needs 400. |
+| No yield for free bytes | Any two busy desktops starve a request for the whole file. |
+| **Cap it, and stop yielding once one lock has blocked the waiter for a whole interval** | C waits only during B's first 2 s. The cap is 32 s for a reader that joins other readers, since it prolongs the very lock that blocks the waiter. |
+
+The lock table has no times, so each waiter remembers one lock that blocks it, and since when. The cost: staggered
+locks of over 2 s on different records can starve a whole-file request, as they do on a local disk.

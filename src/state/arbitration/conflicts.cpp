@@ -32,7 +32,7 @@ Status wait_for_recall(Compound& compound, FileState& file, FileUse use, LockRan
   EventContext& context = *compound.context;
   Client& client = compound.get_client();
   continue_retried_wait(compound, file, use, range);
-  bool must_wait = false;
+  boost::container::small_vector<uint64_t, 1> blocker_serials;
   for (const Delegation* delegation : file.delegations.find_conflicts(client, use, range)) {
     if (delegation->client != &client &&
         drop_holder_if_expired(context, file, *delegation->holder)) {
@@ -40,15 +40,16 @@ Status wait_for_recall(Compound& compound, FileState& file, FileUse use, LockRan
     }
     begin_recall(context, file, *delegation, range);
     if (delegation->recall->is_overdue) return Status::kIo;
-    must_wait = true;
+    blocker_serials.push_back(delegation->client->serial);
     if (compound.wait_kind != WaitKind::kHandoff) {
       compound.wait_kind =
           delegation->kind == DelegationKind::kRanges ? WaitKind::kRange : WaitKind::kHandoff;
     }
   }
-  if (must_wait) {
+  if (!blocker_serials.empty()) {
     compound.has_waited_for_recall = true;
-    return park_on_file(compound, file, Status::kDelay, use, range);
+    return park_on_file(compound, file, Status::kDelay, use, range,
+                        {blocker_serials.data(), blocker_serials.size()});
   }
   if (!file.reservations.empty()) file.reservations.erase(client.serial);
   return Status::kOk;

@@ -43,20 +43,14 @@ bool release_lock_owner(ServerState& server, FileState& file, Holder& holder, Ow
   return true;
 }
 
-/// Destroys the lock stateids from `first_serial` on that satisfy `matches`. Shifts the array and
-/// scans the waiters once, however many there are.
-void drop_lock_states(EventContext& context, FileState& file, Holder& holder, uint64_t first_serial,
-                      auto matches) {
-  auto& states = holder.lock_states;
-  const auto first = states.lower_bound(first_serial);
-  const auto is_dropped = [&](const auto& entry) { return matches(entry.second); };
+/// Destroys the lock stateids of `open`. Returns whether that released locks.
+bool drop_lock_states(ServerState& server, FileState& file, Holder& holder, OpenState& open) {
   bool has_released_locks = false;
-  for (auto entry = first; entry != states.end(); ++entry) {
-    if (!is_dropped(*entry)) continue;
-    has_released_locks |= release_lock_owner(context.server, file, holder, entry->second.owner_id);
+  for (const auto& [owner_id, serial] : std::exchange(open.lock_serials, {})) {
+    holder.lock_states.erase(serial);
+    has_released_locks |= release_lock_owner(server, file, holder, owner_id);
   }
-  states.erase(std::remove_if(first, states.end(), is_dropped), states.end());
-  if (has_released_locks) wake_lock_waiters(context, file, LockRange{});
+  return has_released_locks;
 }
 
 }  // namespace
@@ -101,8 +95,12 @@ void release_holder_if_unused(EventContext& context, FileState& file, Holder& ho
 }
 
 void drop_holder(EventContext& context, FileState& file, Holder& holder) {
-  drop_lock_states(context, file, holder, 0, [](const LockState&) { return true; });
-  // From the back, so that the array of opens is not shifted each time.
+  // First, so that the waiters are scanned once, however many opens there are.
+  bool has_released_locks = false;
+  for (auto& [serial, open] : holder.opens) {
+    has_released_locks |= drop_lock_states(context.server, file, holder, open);
+  }
+  if (has_released_locks) wake_lock_waiters(context, file, LockRange{});
   while (!holder.opens.empty()) {
     drop_open_state(context, file, holder, holder.opens.rbegin()->first);
   }
@@ -120,8 +118,9 @@ bool drop_holder_if_expired(EventContext& context, FileState& file, Holder& hold
 
 void drop_open_state(EventContext& context, FileState& file, Holder& holder, uint64_t serial) {
   OpenState& open = holder.opens.at(serial);
-  drop_lock_states(context, file, holder, serial,
-                   [&](const LockState& state) { return state.open_serial == serial; });
+  if (drop_lock_states(context.server, file, holder, open)) {
+    wake_lock_waiters(context, file, LockRange{});
+  }
   const Delegation* delegation = file.delegations.find_delegation(*holder.client);
   if (delegation != nullptr && delegation->kind == DelegationKind::kRanges &&
       delegation->open_serial == serial) {
@@ -135,15 +134,18 @@ void drop_open_state(EventContext& context, FileState& file, Holder& holder, uin
 }
 
 void drop_lock_state(EventContext& context, FileState& file, Holder& holder, uint64_t serial) {
-  const LockState& dropped = holder.lock_states.at(serial);
+  const LockState dropped = holder.lock_states.extract(serial).mapped();
   holder.opens.at(dropped.open_serial).lock_serials.erase(dropped.owner_id);
-  drop_lock_states(context, file, holder, serial,
-                   [&](const LockState& state) { return state.version.serial == serial; });
+  if (release_lock_owner(context.server, file, holder, dropped.owner_id)) {
+    wake_lock_waiters(context, file, LockRange{});
+  }
 }
 
 void set_share_mode(FileState& file, OpenState& open, uint32_t access, uint32_t deny) {
   if (open.deny != 0) --file.denying_open_count;
   if (deny != 0) ++file.denying_open_count;
+  if ((open.access & nfs::kShareWrite) != 0) --file.writing_open_count;
+  if ((access & nfs::kShareWrite) != 0) ++file.writing_open_count;
   open.access = access;
   open.deny = deny;
 }

@@ -21,9 +21,8 @@ bool only_reads(const Holder& holder) {
 }
 
 bool has_writer(const FileState& file) {
-  return file.delegations.get_writer() != nullptr ||
-         !std::ranges::all_of(file.holders,
-                              [](const auto& entry) { return only_reads(*entry.second); });
+  return file.delegations.get_writer() != nullptr || file.writing_open_count > 0 ||
+         file.denying_open_count > 0;
 }
 
 /// A client that writes through can share a file with opens that do not lock, because each of

@@ -109,8 +109,8 @@ std::optional<Duration> delegate_free_bytes(Compound& compound, FileState& file,
   for (const HeldLock& extent : extents) {
     file.delegations.add_extent(kEditKey, edit_delegation(file, *delegation), extent.range, kind);
     change_locks(server, file, client, [&](LockTable& locks) {
-      for (const auto& [owner_id, serial] : open.lock_serials) {
-        locks.release_lock(owner_id, extent.range);
+      for (const HeldLock& lock : locks.list_overlapping_locks(extent.range)) {
+        if (open.lock_serials.contains(lock.owner)) locks.release_lock(lock.owner, extent.range);
       }
     });
   }

@@ -267,7 +267,7 @@ bool release_ranges(EventContext& context, FileState& file, const Delegation& de
     end_delegation(context, file, delegation);
     return true;
   }
-  wake_parked_compounds(context, file);
+  wake_unblocked_compounds(context, file);
   // The client answers this with the whole delegation.
   if (table.list_extents(delegation).size() > nfs::kMaxExtentCount) {
     begin_recall(context, file, delegation);
@@ -286,7 +286,7 @@ void end_delegation(EventContext& context, FileState& file, const Delegation& de
     context.server.statistics.add(&ServerStatistics::delegations, -1);
   }
   file.delegations.remove_delegation(kEditKey, client);
-  wake_parked_compounds(context, file);
+  wake_unblocked_compounds(context, file);
 }
 
 DelegationReport describe_delegation(const ServerState& server, const FileState& file,

@@ -85,18 +85,24 @@ LockWaiter* find_earlier_waiter(const ServerState& server, FileState& file, Wait
                                 const Client& client, const LockRequest& request) {
   if (position == file.lock_waiters.begin()) return nullptr;
   const LeaseTime now = server.get_lease_time();
-  bool yields_to_blocked = position == file.lock_waiters.end() || now < position->deferral_end;
+  const Duration request_age =
+      position == file.lock_waiters.end() ? Duration{} : now - position->start_lease_time;
+  bool is_oldest = true;
   for (auto earlier = file.lock_waiters.begin(); earlier != position; ++earlier) {
     if ((now >= earlier->priority_end && !earlier->awaits_probe) ||
         !conflicts_with(*earlier, client, request)) {
       continue;
     }
     // The first conflicting waiter is the oldest, so it decides for the later ones too.
-    yields_to_blocked =
-        yields_to_blocked && (!file.locks.has_locks(request.lock.owner) ||
-                              (now - earlier->start_lease_time >= kStarvationThreshold &&
-                               !is_blocking_a_waiter(file, client, request)));
-    if (yields_to_blocked || !file.locks.find_conflict(get_request(file, *earlier).lock)) {
+    const HeldLock earlier_lock = get_request(file, *earlier).lock;
+    const Duration age = now - earlier->start_lease_time;
+    const bool yields_to_blocked =
+        std::exchange(is_oldest, false) &&
+        earlier->yield_policy.get_remaining_yield(file.locks, earlier_lock, age, request.lock,
+                                                  request_age) > Duration{} &&
+        (!file.locks.has_locks(request.lock.owner) ||
+         (age >= kStarvationThreshold && !is_blocking_a_waiter(file, client, request)));
+    if (yields_to_blocked || !file.locks.find_conflict(earlier_lock)) {
       return &*earlier;
     }
   }
@@ -122,18 +128,13 @@ bool wait_for_lock(Compound& compound, FileState& file, WaiterPosition position,
       return false;
     }
     ++client.lock_waiter_count;
-    const auto oldest = std::ranges::find_if(file.lock_waiters, [&](const LockWaiter& waiter) {
-      return conflicts_with(waiter, client, request);
-    });
-    const Duration oldest_age = oldest == position ? Duration{} : now - oldest->start_lease_time;
-    position =
-        file.lock_waiters.insert(position, {.client = compound.session->client,
-                                            .owner = std::string{request.owner},
-                                            .range = request.lock.range,
-                                            .kind = request.lock.kind,
-                                            .start_time = compound.context->now,
-                                            .start_lease_time = now,
-                                            .deferral_end = now + get_yield_duration(oldest_age)});
+    position = file.lock_waiters.insert(position, {.client = compound.session->client,
+                                                   .owner = std::string{request.owner},
+                                                   .range = request.lock.range,
+                                                   .kind = request.lock.kind,
+                                                   .start_time = compound.context->now,
+                                                   .start_lease_time = now});
+    position->yield_policy.observe_blocker(file.locks, request.lock, {});
   }
   LockWaiter& waiter = *position;
   waiter.uid = compound.caller.uid;
@@ -213,7 +214,9 @@ void check_lock_waiters(
     if (now >= waiter.priority_end && waiter.parked_compound) {
       wake_compound(context, std::exchange(waiter.parked_compound, nullptr));
     }
-    requests.emplace_back(waiter.client, get_request(file, waiter).lock);
+    const HeldLock lock = get_request(file, waiter).lock;
+    waiter.yield_policy.observe_blocker(file.locks, lock, now - waiter.start_lease_time);
+    requests.emplace_back(waiter.client, lock);
   }
   for (const auto& [client, lock] : requests) drop_expired_blockers(*client, lock);
   wake_lock_waiters(context, file, LockRange{});

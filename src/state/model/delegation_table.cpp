@@ -25,38 +25,53 @@ std::optional<DelegationKind> DelegationTable::find_kind(const Client& client) c
   return delegation == nullptr ? std::nullopt : std::optional{delegation->kind};
 }
 
+bool DelegationTable::is_conflict(const Delegation& delegation, const Client& client, FileUse use,
+                                  LockRange range) const {
+  const bool is_shared = use == FileUse::kSharedLock;
+  const bool is_lock = is_shared || use == FileUse::kExclusiveLock;
+  if (delegation.client == &client) return is_lock && has_extent(delegation, range);
+  if (delegation.kind == DelegationKind::kWrite) {
+    // A holder that writes through has no data that a reader would miss, unless it is resending.
+    return !(use == FileUse::kRead && writer_->client->is_write_through && !writer_->is_reclaimed);
+  }
+  if (use == FileUse::kRead) return false;
+  const auto conflicts_with_request = [&](const HeldLock& extent) {
+    return !is_shared || extent.kind == LockKind::kExclusive;
+  };
+  return delegation.kind == DelegationKind::kRead
+             ? !is_shared
+             : (is_lock || use == FileUse::kWrite ||
+                (use == FileUse::kMetadata && delegation.has_unstable_writes)) &&
+                   std::ranges::any_of(list_extents(delegation, range), conflicts_with_request);
+}
+
+bool DelegationTable::has_recalled_conflict(uint64_t holder_serial, const Client& client,
+                                            FileUse use, LockRange range) const {
+  const auto entry = delegations_.find(holder_serial);
+  if (entry == delegations_.end() || !entry->second->recall) return false;
+  return is_conflict(*entry->second, client, use, range) &&
+         std::ranges::any_of(entry->second->recall->ranges, [&](const RecalledRange& recalled) {
+           return recalled.range.contains(range);
+         });
+}
+
 DelegationTable::List DelegationTable::find_conflicts(const Client& client, FileUse use,
                                                       LockRange range) const {
   List conflicts;
-  // A holder that writes through has no data that a reader would miss, unless it is resending.
-  if (writer_ != nullptr && writer_->client != &client &&
-      !(use == FileUse::kRead && writer_->client->is_write_through && !writer_->is_reclaimed)) {
-    conflicts.push_back(writer_);
-  }
-  if (use == FileUse::kRead) return conflicts;
-  const Delegation* own = find_delegation(client);
-  const bool is_lock = use == FileUse::kSharedLock || use == FileUse::kExclusiveLock;
-  if (is_lock && own != nullptr && has_extent(*own, range)) conflicts.push_back(own);
-
-  const bool is_shared = use == FileUse::kSharedLock;
-  const HeldLock request{get_extent_owner(client), range,
-                         is_shared ? LockKind::kShared : LockKind::kExclusive};
-  // Spares a shared lock the scan of a file's many readers.
-  if (is_shared && !extents_.find_conflict(request)) return conflicts;
-  for (const auto& [client_serial, delegation] : delegations_) {
-    if (delegation.get() == own) continue;
-    const auto conflicts_with_request = [&](const HeldLock& extent) {
-      return extent.conflicts_with(request);
-    };
-    if (delegation->kind == DelegationKind::kRead
-            ? !is_shared
-            : delegation->kind == DelegationKind::kRanges &&
-                  (is_lock || use == FileUse::kWrite ||
-                   (use == FileUse::kMetadata && delegation->has_unstable_writes)) &&
-                  std::ranges::any_of(list_extents(*delegation, range), conflicts_with_request)) {
-      conflicts.push_back(delegation.get());
+  const auto add_if_conflict = [&](const Delegation* delegation) {
+    if (delegation != nullptr && is_conflict(*delegation, client, use, range)) {
+      conflicts.push_back(delegation);
     }
+  };
+  // Spares a read or a shared lock the scan of a file's many readers.
+  if (use == FileUse::kRead ||
+      (use == FileUse::kSharedLock &&
+       !extents_.find_conflict({get_extent_owner(client), range, LockKind::kShared}))) {
+    add_if_conflict(writer_);
+    add_if_conflict(find_delegation(client));
+    return conflicts;
   }
+  for (const auto& [client_serial, delegation] : delegations_) add_if_conflict(delegation.get());
   return conflicts;
 }
 

@@ -96,6 +96,9 @@ class DelegationTable {
   /// The delegations that must give up `range` before `client` may `use` it. For a lock these
   /// include the client's own ranges, in which the server does not know its locks.
   [[nodiscard]] List find_conflicts(const Client& client, FileUse use, LockRange range) const;
+  /// Whether those include the delegation of `holder_serial`, and `range` is recalled from it.
+  [[nodiscard]] bool has_recalled_conflict(uint64_t holder_serial, const Client& client,
+                                           FileUse use, LockRange range) const;
 
   [[nodiscard]] Delegation& get_mutable(const EditKey& key, const Delegation& delegation);
   /// Precondition: the client has no delegation.
@@ -113,6 +116,9 @@ class DelegationTable {
                                                    LockRange range = {}) const;
 
  private:
+  [[nodiscard]] bool is_conflict(const Delegation& delegation, const Client& client, FileUse use,
+                                 LockRange range) const;
+
   boost::container::small_flat_map<uint64_t, std::unique_ptr<Delegation>, 1> delegations_;
   Delegation* writer_ = nullptr;
   LockTable extents_;  // Of the range delegations. The owner is the client's serial.

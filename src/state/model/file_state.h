@@ -10,6 +10,7 @@
 #include <mutex>
 
 #include "locks/lock_table.h"
+#include "locks/yield_policy.h"
 #include "state/model/client_state.h"
 #include "state/model/delegation_table.h"
 #include "state/model/stale_pages.h"
@@ -17,11 +18,6 @@
 namespace rangefs {
 
 struct Compound;
-
-/// A sorted array by serial, stored inside its owner up to `kInlineCount` entries, which saves a
-/// cache miss on each request. Serials increase, so insertion usually appends.
-template <typename Value, size_t kInlineCount>
-using SerialMap = boost::container::small_flat_map<uint64_t, Value, kInlineCount>;
 
 struct OpenState {
   StateVersion version;
@@ -47,8 +43,8 @@ struct AccessCounts {
 /// One client's state on one file. The client's recovery record names the file while it exists.
 struct Holder {
   std::shared_ptr<Client> client;
-  SerialMap<LockState, 1> lock_states;
-  SerialMap<OpenState, 1> opens;
+  absl::btree_map<uint64_t, LockState> lock_states;
+  absl::btree_map<uint64_t, OpenState> opens;
   absl::btree_map<std::string, uint64_t> open_serials;
   absl::btree_map<std::string, OwnerId> lock_owner_ids;
   LogPosition record_position = 0;
@@ -80,7 +76,7 @@ struct LockWaiter {
   LockKind kind = LockKind::kShared;
   TimePoint start_time;
   LeaseTime start_lease_time{};
-  LeaseTime deferral_end{};  ///< Until then it also yields to earlier waiters that are blocked.
+  YieldPolicy yield_policy;
   LeaseTime priority_end{};  ///< Until then later waiters yield to it.
   LeaseTime expiry{};
   bool is_notified = false;
@@ -91,7 +87,7 @@ struct LockWaiter {
 };
 
 /// A wait outside the lock queue: for a recall or the grace period, or for a lock inside a client.
-/// It only informs administrators.
+// NOLINTNEXTLINE(bugprone-exception-escape): moving a small_vector allocates nothing.
 struct FileWait {
   std::shared_ptr<Client> client;
   uint32_t uid = 0;
@@ -102,6 +98,9 @@ struct FileWait {
   TimePoint start_time;
   std::optional<WaitKind> kind;        ///< How the wait is counted, if at all.
   const Compound* compound = nullptr;  ///< While it is parked.
+  /// Client serials of the delegations that the compound was parked for. It is woken once none of
+  /// them conflicts.
+  boost::container::small_vector<uint64_t, 1> blocker_serials;
   // Otherwise the client was last heard at `last_time`, and has given up at `expiry`.
   TimePoint last_time;
   LeaseTime expiry = kNever;
@@ -124,10 +123,12 @@ struct FileState {
   bool is_orphan = false;
   std::unique_ptr<LastPath> last_path;  ///< Only of an orphan.
 
-  SerialMap<std::unique_ptr<Holder>, 2> holders;  ///< By client serial.
+  /// By client serial. The inline entries save a cache miss on each request.
+  boost::container::small_flat_map<uint64_t, std::unique_ptr<Holder>, 2> holders;
   LogPosition release_position = 0;  ///< Of the last recovery record that a holder released.
   /// A write has had a deadline, so a lock on another server may have guarded it.
   bool has_remotely_guarded_write = false;
+  size_t writing_open_count = 0;
   size_t denying_open_count = 0;
   size_t grace_count = 0;  ///< Unresolved Recovery objects that name this file.
 

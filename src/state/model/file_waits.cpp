@@ -1,5 +1,6 @@
 #include "state/model/file_waits.h"
 
+#include "base/check.h"
 #include "wire/name_types.h"
 
 namespace rangefs {
@@ -62,7 +63,7 @@ void schedule_file_check(ServerState& server, FileState& file, LeaseTime deadlin
 }
 
 Status park_on_file(Compound& compound, FileState& file, Status retry_status, FileUse use,
-                    LockRange range) {
+                    LockRange range, std::span<const uint64_t> blocker_serials) {
   FileWait wait{.client = compound.session->client,
                 .uid = compound.caller.uid,
                 .process = std::string{get_process_name(compound)},
@@ -79,6 +80,7 @@ Status park_on_file(Compound& compound, FileState& file, Status retry_status, Fi
     return retry_status;
   }
   wait.compound = &compound;
+  wait.blocker_serials.assign(blocker_serials.begin(), blocker_serials.end());
   file.waits.push_back(std::move(wait));
   file.parked_compounds.push_back(compound.shared_from_this());
   compound.progress.parked_file_id = file.id;
@@ -135,6 +137,29 @@ void wake_parked_compounds(EventContext& context, FileState& file) {
   for (auto& compound : std::exchange(file.parked_compounds, {})) {
     wake_compound(context, std::move(compound));
   }
+  std::erase_if(file.waits, [](const FileWait& wait) { return wait.compound != nullptr; });
+}
+
+void wake_unblocked_compounds(EventContext& context, FileState& file) {
+  if (file.parked_compounds.empty()) return;
+  file.contention_time = context.server.get_lease_time();
+  // The parked compounds are in the order of their waits.
+  auto compound = file.parked_compounds.begin();
+  for (FileWait& wait : file.waits) {
+    if (wait.compound == nullptr) continue;
+    auto& serials = wait.blocker_serials;
+    while (!serials.empty() && !file.delegations.has_recalled_conflict(serials.back(), *wait.client,
+                                                                       wait.use, wait.range)) {
+      serials.pop_back();
+    }
+    RANGEFS_CHECK(compound->get() == wait.compound);
+    if (serials.empty()) wake_compound(context, std::move(*compound));
+    ++compound;
+  }
+  std::erase(file.parked_compounds, nullptr);
+  std::erase_if(file.waits, [](const FileWait& wait) {
+    return wait.compound != nullptr && wait.blocker_serials.empty();
+  });
 }
 
 void reserve_file(ServerState& server, FileState& file, uint64_t client_serial, Duration duration) {

@@ -12,9 +12,9 @@ namespace rangefs {
 void schedule_file_check(ServerState& server, FileState& file, LeaseTime deadline);
 
 /// Parks the compound on `file`. If it may not wait, reserves the file for its retry and returns
-/// `retry_status`.
+/// `retry_status`. See `FileWait` for `blocker_serials`.
 Status park_on_file(Compound& compound, FileState& file, Status retry_status, FileUse use,
-                    LockRange range);
+                    LockRange range, std::span<const uint64_t> blocker_serials = {});
 
 /// If the compound is the retry of a request that `park_on_file` turned away, it continues that
 /// request's wait, so that the wait counts once.
@@ -29,6 +29,8 @@ std::string_view get_process_name(const Compound& compound);
 void leave_parked_file(Compound& compound);
 
 void wake_parked_compounds(EventContext& context, FileState& file);
+/// Wakes only those for which no delegation remains. Call it when one has shrunk or ended.
+void wake_unblocked_compounds(EventContext& context, FileState& file);
 
 /// Keeps the file from being delegated to anyone but `client_serial` for `duration`.
 void reserve_file(ServerState& server, FileState& file, uint64_t client_serial, Duration duration);

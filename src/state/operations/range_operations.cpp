@@ -72,6 +72,7 @@ Status execute_operation(Compound& compound, const nfs::RangeGetArgs& args) {
 }
 
 Status execute_operation(Compound& compound, const nfs::LockTransferArgs& args) {
+  if (args.owners.size() > nfs::kMaxTransferLockCount) return Status::kInval;
   Client& client = compound.get_client();
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
   RANGEFS_ASSIGN_OR_RETURN(state,
@@ -85,7 +86,8 @@ Status execute_operation(Compound& compound, const nfs::LockTransferArgs& args) 
   for (const auto& [owner, locks] : args.owners) {
     if (owner.size() > nfs::kMaxOwnerSize) return Status::kBadXdr;
     RANGEFS_RETURN_IF_ERROR(check_client_limit(
-        client.stateid_count, compound.get_server().options.limits.max_stateids_per_client, true));
+        client.stateid_count, compound.get_server().options.limits.max_stateids_per_client,
+        !extents.empty()));
     const LockState& lock_state = update_lock_state(*file, *state.holder, *state.open, owner,
                                                     find_owner_id(*file, client, owner));
     for (const auto& [range, is_exclusive] : locks) {

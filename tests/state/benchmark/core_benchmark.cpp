@@ -3,6 +3,7 @@
 
 #include <benchmark/benchmark.h>
 
+#include <deque>
 #include <random>
 
 #include "base/check.h"
@@ -61,6 +62,21 @@ class CoreFixture {
     call_server(get_client(index + 1), PutFhArgs{view_bytes(files_[index].filehandle)},
                 OpenArgs{.share_access = kShareBoth, .owner = {.name = "second"}},
                 CloseArgs{.stateid = kCurrentStateid});
+  }
+
+  /// Returns the stateid of a new owner without locks, on the first file.
+  Stateid add_lock_owner() {
+    const std::string name = std::to_string(random_());
+    const std::string_view results =
+        call_server(get_client(0), PutFhArgs{view_bytes(files_[0].filehandle)},
+                    OpenArgs{.share_access = kShareBoth},
+                    LockArgs{.length = 1, .locker = {true, kCurrentStateid, {.name = name}}},
+                    LockUArgs{.stateid = kCurrentStateid, .length = 1});
+    return XdrReader{results.substr(results.size() - 16)}.read_value<Stateid>();
+  }
+
+  void free_stateid(const Stateid& stateid) {
+    call_server(get_client(0), FreeStateidArgs{stateid});
   }
 
  private:
@@ -146,6 +162,19 @@ void measure_open_and_close(benchmark::State& state) {
   while (state.KeepRunning()) fixture.open_and_close_random_file();
 }
 BENCHMARK(measure_open_and_close)->Arg(2)->Arg(3000)->Iterations(100'000);
+
+/// Replaces the oldest of a file's lock owners.
+void measure_owner_replacement(benchmark::State& state) {
+  CoreFixture fixture{1};
+  std::deque<Stateid> stateids(state.range(0));
+  for (Stateid& stateid : stateids) stateid = fixture.add_lock_owner();
+  while (state.KeepRunning()) {
+    fixture.free_stateid(stateids.front());
+    stateids.pop_front();
+    stateids.push_back(fixture.add_lock_owner());
+  }
+}
+BENCHMARK(measure_owner_replacement)->Arg(10)->Arg(80'000)->Arg(900'000)->Iterations(500);
 
 }  // namespace
 }  // namespace rangefs::nfs
