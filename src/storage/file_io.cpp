@@ -25,7 +25,7 @@ IoResult<> read_exactly(int descriptor, uint64_t offset, std::span<char> output,
                         const std::filesystem::path& path) {
   const bool may_block = mode != ReadMode::kCachedOnly;
   auto byte_count = read_fully(descriptor, offset, output, may_block ? 0 : RWF_NOWAIT);
-  // tmpfs and overlayfs do not support RWF_NOWAIT.
+  // Only for data files of format version 1: the pool has ResidencyReader.
   if (!byte_count && byte_count.error() == EOPNOTSUPP) {
     byte_count = read_fully(descriptor, offset, output);
   }

@@ -185,6 +185,23 @@ TEST_F(FaultTest, AFullDiskRefusesWritesAndRecoversAfterADeletion) {
   EXPECT_TRUE(failures_.empty());
 }
 
+TEST_F(FaultTest, OverwritesOnANearlyFullDiskWaitForTheCheckpoint) {
+  constexpr uint64_t kFileSize = 512 << 10;
+  // The reserve, the margin below which writes are refused, the file, and its overridden blocks.
+  disk_->set_capacity(2 * options_.write_buffer_bytes + kFileSize + (192 << 10));
+  const std::string data(64 << 10, 'a');
+  for (uint64_t offset = 0; offset < 20 * kFileSize; offset += data.size()) {
+    auto written = store_->write_file(file_id_, offset % kFileSize, data);
+    if (get_error(written) == StoreError::kWouldBlock) {
+      store_->run_pending_tasks();
+      written = store_->write_file(file_id_, offset % kFileSize, data);
+    }
+    ASSERT_EQ(get_error(written), std::nullopt) << "offset=" << offset;
+    commit_log();
+    store_->run_task(StoreTask::kApply);
+  }
+}
+
 TEST_F(FaultTest, SmallScatteredWritesDoNotOutgrowTheDisk) {
   disk_->set_capacity(2 << 20);
   store_->run_pending_tasks();

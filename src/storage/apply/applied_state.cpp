@@ -125,13 +125,15 @@ void AppliedState::update_counters() {
   counters.used_bytes = allocator.get_used_count() * kBlockSize;
   counters.free_bytes = allocator.get_free_count() * kBlockSize;
   counters.released_bytes = allocator.get_released_count() * kBlockSize;
+  counters.unused_bytes = allocator.get_unused_count() * kBlockSize;
 }
 
 IoResult<> AppliedState::publish_changes() {
   allocator.set_may_grow(counters.may_grow_pool);
-  auto published = files.publish_edits();
+  files.finish_edits();
+  // The replaced blocks must count as unused before the file system counts the new ones.
   update_counters();
-  return published;
+  return files.publish_edits();
 }
 
 bool AppliedState::erase_unpinned_versions() {
@@ -145,6 +147,14 @@ bool AppliedState::erase_unpinned_versions() {
                  [&](const VersionKey& key) { rows.erase_version(key); });
   erase_unpinned(files.get_maps(), pins, next_map_key_,
                  [&](const VersionKey& key) { files.queue_erasure(key); });
+  return true;
+}
+
+bool AppliedState::discard_excess_region(bool is_space_low) {
+  const auto region = allocator.take_excess_region(is_space_low);
+  if (!region) return false;
+  disk.discard_blocks(*region);
+  update_counters();
   return true;
 }
 

@@ -67,6 +67,8 @@ class AppliedState {
   [[nodiscard]] std::vector<LogPosition> list_snapshot_positions() const;
   /// Erases a few versions that nothing is pinned at any more. Returns whether there is more to do.
   bool erase_unpinned_versions();
+  /// See `BlockAllocator::take_excess_region`. Returns false if there is none.
+  bool discard_excess_region(bool is_space_low);
   /// Call without `mutex`.
   void unpin_position(LogPosition position, bool is_snapshot);
 
@@ -92,6 +94,7 @@ class AppliedState {
     std::atomic<uint64_t> used_bytes = 0;
     std::atomic<uint64_t> free_bytes = 0;
     std::atomic<uint64_t> released_bytes = 0;  ///< The next checkpoint frees them.
+    std::atomic<uint64_t> unused_bytes = 0;    ///< See `BlockAllocator::get_unused_count`.
     std::atomic<uint64_t> full_record_bytes = 0;
     std::atomic<uint64_t> encoded_checkpoint_count = 0;
     std::atomic<uint64_t> committed_checkpoint_count = 0;

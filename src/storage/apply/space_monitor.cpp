@@ -43,6 +43,7 @@ void SpaceMonitor::refresh_space() {
   const std::lock_guard lock{mutex_};
   Disk& disk = state_.disk;
   const uint64_t pool_free_bytes = state_.counters.free_bytes;
+  uint64_t unused_bytes = state_.counters.unused_bytes;
   auto space = disk.query_space();
   // After a restart the reserve usually exists, and takes no further space.
   if (!has_reserve_ || (space && !*has_reserve_ && space->available_bytes >= reserve_bytes_ &&
@@ -57,10 +58,13 @@ void SpaceMonitor::refresh_space() {
   }
   const uint64_t growth_bytes = subtract_saturating(unallocated_bytes_, get_checkpoint_headroom());
   spare_bytes_ = subtract_saturating(growth_bytes + pool_free_bytes, reserve_bytes_);
+  // The pool may have taken or returned space during the query.
+  unused_bytes = std::max(unused_bytes, state_.counters.unused_bytes.load());
+  available_bytes_ = subtract_saturating(growth_bytes + unused_bytes, reserve_bytes_);
   usable_bytes_ = growth_bytes + pool_free_bytes;
   // For the sake of sequential writes, the pool takes at most half of the space that is free.
   state_.counters.may_grow_pool = growth_bytes >= std::max(pool_free_bytes, 4 * reserve_bytes_);
-  const bool is_out_of_space = error_count_ > 0 || !*has_reserve_ || spare_bytes_ == 0 ||
+  const bool is_out_of_space = error_count_ > 0 || !*has_reserve_ || available_bytes_ == 0 ||
                                available_file_count_ < kMinAvailableFileCount;
   if (is_out_of_space_.exchange(is_out_of_space) == is_out_of_space) return;
   log_.set_out_of_space(is_out_of_space);
@@ -89,8 +93,7 @@ bool SpaceMonitor::handle_write_error(const IoError& error) {
 }
 
 SpaceUsage SpaceMonitor::get_space_usage() const {
-  const uint64_t available_bytes =
-      is_out_of_space_ ? 0 : spare_bytes_ + state_.counters.released_bytes;
+  const uint64_t available_bytes = is_out_of_space_ ? 0 : available_bytes_.load();
   return {.total_bytes = total_bytes_,
           .available_bytes = available_bytes,
           // A file takes no inode of the file system, and less than a block until it has data.

@@ -29,13 +29,16 @@ class SpaceMonitor {
   [[nodiscard]] bool is_overcommitted() const {
     return pending_bytes_ + reserve_bytes_ / 4 > usable_bytes_;
   }
-  [[nodiscard]] bool has_pending_operations() const { return pending_bytes_ > 0; }
+  /// Whether the pool is overcommitted until those are applied, or a checkpoint frees blocks.
+  [[nodiscard]] bool must_writes_wait() const {
+    return is_overcommitted() && (pending_bytes_ > 0 || !is_out_of_space_);
+  }
   [[nodiscard]] bool is_out_of_space() const { return is_out_of_space_; }
   /// Whether a write has failed even without the reserve.
   [[nodiscard]] bool is_stalled() const { return error_count_ > 1; }
   /// What the file system has free.
   [[nodiscard]] uint64_t get_unallocated_bytes() const { return unallocated_bytes_; }
-  /// How much more can be stored before writes are refused.
+  /// How much more can be stored without the blocks that the next checkpoint frees.
   [[nodiscard]] uint64_t get_spare_bytes() const { return spare_bytes_; }
   /// Whether the file system has too little left for checkpoints and the reserve.
   [[nodiscard]] bool is_file_system_full() const;
@@ -54,7 +57,8 @@ class SpaceMonitor {
   std::atomic<uint64_t> total_bytes_ = 0;
   std::atomic<uint64_t> unallocated_bytes_ = 0;
   std::atomic<uint64_t> spare_bytes_ = 0;
-  std::atomic<uint64_t> usable_bytes_ = 0;  ///< For new blocks, without the reserve.
+  std::atomic<uint64_t> available_bytes_ = 0;  ///< `spare_bytes_` after the next checkpoint.
+  std::atomic<uint64_t> usable_bytes_ = 0;     ///< For new blocks, without the reserve.
   std::atomic<uint64_t> pending_bytes_ = 0;
   std::atomic<uint64_t> available_file_count_ = 0;
 

@@ -52,8 +52,7 @@ void BlockAllocator::mark_dirty(uint32_t region_index) {
 }
 
 uint64_t BlockAllocator::get_used_count() const {
-  return end_index_ - free_count_ - released_count_ - checkpoint_count_ -
-         discarded_regions_.size() * kRegionBlockCount;
+  return end_index_ - get_unused_count() - discarded_regions_.size() * kRegionBlockCount;
 }
 
 uint64_t BlockAllocator::get_slack_count() const {

@@ -48,6 +48,10 @@ class BlockAllocator {
   [[nodiscard]] uint64_t get_free_count() const { return free_count_; }
   /// Released since the last `encode_checkpoint`.
   [[nodiscard]] uint64_t get_released_count() const { return released_count_; }
+  /// Free, or free once the checkpoints have caught up.
+  [[nodiscard]] uint64_t get_unused_count() const {
+    return free_count_ + released_count_ + checkpoint_count_;
+  }
 
  private:
   using Bitmap = std::array<uint64_t, kRegionBlockCount / 64>;

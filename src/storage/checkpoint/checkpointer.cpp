@@ -75,7 +75,8 @@ bool Checkpointer::is_checkpoint_due(const LogProgress& progress) {
          file.get_checkpoint_capacity(progress.applied_offset) != capacity ||
          progress.applied_offset >=
              progress.checkpoint_offset + std::min(kMaxCheckpointIntervalBytes, capacity / 4) ||
-         state_.counters.released_bytes > (space_.is_out_of_space() ? 0 : kMaxReleasedBytes);
+         state_.counters.released_bytes >
+             (space_.is_out_of_space() || space_.get_spare_bytes() == 0 ? 0 : kMaxReleasedBytes);
 }
 
 bool Checkpointer::has_work() {

@@ -56,7 +56,9 @@ IoResult<BlockFiles::File*> BlockFiles::open_file(uint64_t index) {
   posix_fadvise(descriptor->get(), 0, 0, POSIX_FADV_RANDOM);
   const uint64_t size = lseek(descriptor->get(), 0, SEEK_END);
   if (size == 0) RANGEFS_RETURN_IF_ERROR(sync_path(path_));
-  return files_[index] = new File{path, std::move(*descriptor), size};
+  auto mapping = ResidencyReader::map_file(descriptor->get(), kFileSize, path);
+  RANGEFS_RETURN_IF_ERROR(mapping);
+  return files_[index] = new File{path, std::move(*descriptor), size, std::move(*mapping)};
 }
 
 IoResult<> BlockFiles::read_file_part(uint64_t offset, std::span<char> output, ReadMode mode) {
@@ -75,7 +77,18 @@ IoResult<> BlockFiles::read_file_part(uint64_t offset, std::span<char> output, R
       return {};
     }
   }
-  return read_exactly(file->descriptor.get(), offset % kFileSize, output, mode, file->path);
+  const auto read_file = [&](ReadMode file_mode) {
+    return read_exactly(file->descriptor.get(), offset % kFileSize, output, file_mode, file->path);
+  };
+  if (!file->mapping) return read_file(mode);
+  if (ResidencyReader::is_resident(file->mapping.get() + offset % kFileSize, output.size())) {
+    return read_file(ReadMode::kBlocking);
+  }
+  if (mode != ReadMode::kCachedOnly) {
+    return read_file(mode).map([&] { residency_reader_.keep_blocks(offset, output); });
+  }
+  if (residency_reader_.read_blocks(offset, output)) return {};
+  return tl::make_unexpected(IoError{IoErrorKind::kWouldBlock});
 }
 
 IoResult<> BlockFiles::read_blocks(uint64_t offset, std::span<char> output, ReadMode mode) {
@@ -100,6 +113,7 @@ IoResult<> BlockFiles::write_blocks(uint64_t offset, std::string_view data) {
     RANGEFS_RETURN_IF_ERROR(file);
     const auto written = write_fully((*file)->descriptor.get(), offset % kFileSize, part);
     if (!written) return make_system_error(written.error(), "write", (*file)->path.native());
+    if ((*file)->mapping) residency_reader_.forget_blocks({offset, part.size()});
     (*file)->has_unsynced_writes = true;
     const std::lock_guard lock{mutex_};
     dirty_ranges_.push_back({offset, part.size()});
@@ -125,16 +139,21 @@ void BlockFiles::track_growth(DataExtent extent) {
 bool BlockFiles::prepare_growth() {
   const uint64_t end_offset = growth_end_offset_;
   // A writer that has caught up allocates the next step itself, in parallel.
-  const uint64_t offset = std::max(prepared_end_offset_,
+  const uint64_t offset = std::max(prepared_end_offset_.load(),
                                    (end_offset / kPreparationStepSize + 2) * kPreparationStepSize);
   const File* file = find_file(offset);
   if (offset >= end_offset + kPreparedSize || file == nullptr) return false;
-  prepared_end_offset_ = offset + kPreparationStepSize;
   if (fallocate(file->descriptor.get(), 0, offset % kFileSize, kPreparationStepSize) != 0) {
     return false;
   }
+  prepared_end_offset_ = offset + kPreparationStepSize;
   read_ahead({offset, kPreparationStepSize});
   return true;
+}
+
+uint64_t BlockFiles::get_prepared_size() const {
+  const uint64_t end_offset = prepared_end_offset_;
+  return end_offset - std::min(end_offset, growth_end_offset_.load());
 }
 
 void BlockFiles::discard_blocks(DataExtent extent) {

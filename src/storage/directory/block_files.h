@@ -3,7 +3,7 @@
 #include <atomic>
 #include <mutex>
 
-#include "storage/file_io.h"
+#include "storage/directory/residency_reader.h"
 #include "storage/worker.h"
 
 namespace rangefs {
@@ -22,6 +22,8 @@ class BlockFiles {
   void discard_blocks(DataExtent extent);
   void write_back_blocks(Disk::ProgressCallback on_progress);
   IoResult<> sync_blocks();
+  /// The space that is allocated ahead of a growing pool.
+  [[nodiscard]] uint64_t get_prepared_size() const;
 
  private:
   /// Below the smallest limit of a Linux file system, which is 16 GiB for ext3 with 1 KiB blocks.
@@ -32,6 +34,7 @@ class BlockFiles {
     std::filesystem::path path;
     UniqueFd descriptor;
     uint64_t initial_size = 0;
+    std::shared_ptr<char> mapping;  ///< See `ResidencyReader::map_file`.
     std::atomic<bool> has_unsynced_writes = false;
   };
 
@@ -48,6 +51,7 @@ class BlockFiles {
 
   std::filesystem::path path_;
   std::array<std::atomic<File*>, kMaxFileCount> files_{};  ///< Owned.
+  ResidencyReader residency_reader_;
   std::mutex mutex_;
   std::vector<DataExtent> dirty_ranges_;
   /// The kernel reports a writeback error once, to whichever call waits first.
@@ -56,7 +60,7 @@ class BlockFiles {
 
   std::atomic<uint64_t> growth_end_offset_ = 0;  ///< Of the writes that have extended a file.
   uint64_t growth_size_ = 0;
-  uint64_t prepared_end_offset_ = 0;
+  std::atomic<uint64_t> prepared_end_offset_ = 0;
   Worker growth_worker_;
 };
 

@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
+#include <random>
+
 #include "storage/directory/block_files.h"
 #include "storage/directory/checkpoint_file.h"
 #include "storage/directory/legacy_directory.h"
@@ -23,8 +25,24 @@ constexpr const char* kBlocksName = "blocks";
 constexpr const char* kReserveName = "reserve";
 constexpr size_t kMaxLogMarkSize = 512;
 
+/// On ZFS, fallocate reserves nothing, and zeros take no space. Returns an errno value, or 0.
+int fill_unallocated_file(int descriptor, uint64_t byte_count) {
+  struct stat status {};
+  if (fstat(descriptor, &status) != 0) return errno;
+  if (static_cast<uint64_t>(status.st_blocks) * S_BLKSIZE >= byte_count) return 0;
+  std::string noise(kMaxBatchBytes, '\0');
+  std::ranges::generate(noise, std::mt19937{std::random_device{}()});
+  for (uint64_t offset = 0; offset < byte_count; offset += noise.size()) {
+    const auto written =
+        write_fully(descriptor, offset, std::string_view{noise}.substr(0, byte_count - offset));
+    if (!written) return written.error();
+  }
+  return 0;
+}
+
 IoResult<> allocate_file(int descriptor, uint64_t byte_count, const fs::path& path) {
-  const int error_number = posix_fallocate(descriptor, 0, byte_count);
+  int error_number = posix_fallocate(descriptor, 0, byte_count);
+  if (error_number == 0) error_number = fill_unallocated_file(descriptor, byte_count);
   if (error_number == 0) return {};
   // A partial allocation would take the last free blocks.
   std::ignore = ftruncate(descriptor, 0);
@@ -55,9 +73,10 @@ class DataDirectory final : public Disk {
       return make_system_error(errno, "query the space of", path_.native());
     }
     // File systems without an inode limit report 0 inodes.
-    return SpaceUsage{.total_bytes = status.f_blocks * status.f_frsize,
-                      .available_bytes = status.f_bavail * status.f_frsize,
-                      .available_file_count = status.f_files == 0 ? UINT32_MAX : status.f_favail};
+    return SpaceUsage{
+        .total_bytes = status.f_blocks * status.f_frsize,
+        .available_bytes = status.f_bavail * status.f_frsize + block_files_->get_prepared_size(),
+        .available_file_count = status.f_files == 0 ? UINT32_MAX : status.f_favail};
   }
 
   IoResult<> resize_reserve(uint64_t byte_count) override {
@@ -76,7 +95,10 @@ class DataDirectory final : public Disk {
     const auto file = open_path(log_path_, O_RDWR | O_TRUNC);
     RANGEFS_RETURN_IF_ERROR(file);
     RANGEFS_RETURN_IF_ERROR(allocate_file(file->get(), byte_count, log_path_));
-    RANGEFS_RETURN_IF_ERROR(zero_log(*this, {0, byte_count}));
+    // Unless `allocate_file` has filled it, which zeros would undo.
+    std::array<char, 16> prefix{};
+    RANGEFS_RETURN_IF_ERROR(read_exactly(file->get(), 0, prefix, ReadMode::kBlocking, log_path_));
+    if (prefix == decltype(prefix){}) RANGEFS_RETURN_IF_ERROR(zero_log(*this, {0, byte_count}));
     RANGEFS_RETURN_IF_ERROR(sync_path(log_path_));
     RANGEFS_RETURN_IF_ERROR(sync_path(path_));
     // The parent may be unreadable. Journaling file systems commit the new entry with its inode.

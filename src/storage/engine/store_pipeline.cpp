@@ -47,8 +47,7 @@ StorePipeline::StorePipeline(AppliedState& applied, StoreState& state, const Sto
                   apply_worker_.wake();
                   mark_worker_.wake();
                 },
-            .is_pool_overcommitted =
-                [this] { return space_.has_pending_operations() && space_.is_overcommitted(); }}),
+            .is_pool_overcommitted = [this] { return space_.must_writes_wait(); }}),
       space_(applied, log_, options.write_buffer_bytes),
       applier_(applied, log_, space_, std::bind_front(&FileIndex::retire_operation, &state.files)),
       log_growth_(applied.disk, log_, options.max_log_bytes),
@@ -155,12 +154,8 @@ bool StorePipeline::reclaim_or_grow() {
     return true;
   }
   const std::lock_guard lock{applied_.mutex};
-  if (applied_.erase_unpinned_versions()) return true;
-  const auto region = applied_.allocator.take_excess_region(space_.is_file_system_full());
-  if (!region) return false;
-  applied_.disk.discard_blocks(*region);
-  applied_.counters.free_bytes = applied_.allocator.get_free_count() * kBlockSize;
-  return true;
+  return applied_.erase_unpinned_versions() ||
+         applied_.discard_excess_region(space_.is_file_system_full());
 }
 
 bool StorePipeline::run_checkpoint_step() {

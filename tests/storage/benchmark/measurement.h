@@ -21,13 +21,16 @@ struct BenchmarkSettings {
   uint64_t file_count = 20'000;
   uint64_t records_per_file = 32;
   uint64_t record_spacing = 1;
+  uint64_t record_size = kRecordSize;
+  uint64_t snapshot_count = 0;
+  uint64_t updates_per_snapshot = 0;
   uint64_t client_count = 460;
   double update_rate = 0;
   double probe_rate = 2000;
   double seconds = 10;
   bool is_uniform = false;
   bool skips_reads = false;
-  bool takes_snapshot = false;
+  bool starts_cold = false;
 };
 
 struct RecordAddress {
@@ -43,7 +46,7 @@ inline RecordAddress draw_record(const BenchmarkSettings& settings) {
       2 + (settings.is_uniform ? absl::Uniform<uint64_t>(random, 0, settings.file_count)
                                : absl::Zipf<uint64_t>(random, settings.file_count - 1, 1.1, 100)),
       absl::Uniform<uint64_t>(random, 0, settings.records_per_file) * settings.record_spacing *
-          kRecordSize};
+          settings.record_size};
 }
 
 inline double get_seconds_since(TimePoint start_time) {

@@ -5,6 +5,7 @@
 #include <sys/sysmacros.h>
 
 #include <fstream>
+#include <map>
 
 #include "base/check.h"
 #include "storage/benchmark/measurement.h"
@@ -21,6 +22,19 @@ inline uint64_t get_written_bytes(const std::filesystem::path& path) {
   uint64_t sector_count = 0;
   for (int field_index = 0; field_index < 7; ++field_index) input >> sector_count;
   return sector_count * 512;
+}
+
+/// The CPU time of this process's threads in nanoseconds, by thread name.
+inline std::map<std::string, double> get_thread_times() {
+  std::map<std::string, double> times;
+  for (const auto& task : std::filesystem::directory_iterator{"/proc/self/task"}) {
+    std::string name;
+    double nanoseconds = 0;
+    std::ifstream{task.path() / "comm"} >> name;
+    std::ifstream{task.path() / "schedstat"} >> nanoseconds;
+    times[name] += nanoseconds;
+  }
+  return times;
 }
 
 /// Updates of records, or only reads, and beside them recovery records as an OPEN writes them.
@@ -53,6 +67,11 @@ class RecordLoad {
     const double rate = count / get_seconds_since(start_time);
     // Requests that still wait are the slowest ones.
     while (active_count_ > 0) std::this_thread::sleep_for(std::chrono::milliseconds{1});
+    for (const auto& [name, nanoseconds] : get_thread_times()) {
+      if (name.starts_with("store-"))
+        fmt::print("{} {:.1f} us, ", name.substr(6), nanoseconds / 1000 / requests_.get_count());
+    }
+    fmt::print("of CPU for each request\n");
     store_.stop();
     const StoreStatistics after = store_.get_statistics();
     rusage usage{};
@@ -86,7 +105,8 @@ class RecordLoad {
   }
 
   void continue_request(TimePoint start_time, RecordAddress record) {
-    std::array<char, kRecordSize> data{};
+    std::array<char, kRecordSize> buffer{};
+    const std::span data{buffer.data(), settings_.record_size};
     const auto retry = [&]() -> std::function<void()> {
       return [this, start_time, record] { continue_request(start_time, record); };
     };

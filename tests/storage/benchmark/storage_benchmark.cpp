@@ -18,29 +18,58 @@ std::unique_ptr<LogStore> open_store(const BenchmarkSettings& settings) {
   return std::move(*store);
 }
 
+void write_blocking(LogStore& store, RecordAddress record, std::string_view data) {
+  while (!store.write_file(record.file_id, record.offset, data)) {
+    RANGEFS_CHECK(!store.get_statistics().is_out_of_space);
+    wait_for_callback([&](auto callback) { store.call_when_writable(callback); });
+  }
+}
+
+/// Adds snapshots, each after `updates_per_snapshot` updates, until there are `snapshot_count`.
+void create_snapshots(LogStore& store, const BenchmarkSettings& settings) {
+  const std::string data(settings.record_size, 's');
+  for (size_t index = store.list_named_snapshots().size(); index < settings.snapshot_count;
+       ++index) {
+    for (uint64_t count = 0; count < settings.updates_per_snapshot; ++count) {
+      write_blocking(store, draw_record(settings), data);
+    }
+    RANGEFS_CHECK(store.create_named_snapshot(std::to_string(index)));
+  }
+}
+
 /// Creates the files unless they exist. They are dense if `record_spacing` is 1, and otherwise
 /// holes.
-void populate_store(const BenchmarkSettings& settings) {
+void fill_store(const BenchmarkSettings& settings) {
   const auto store = open_store(settings);
   const uint64_t size = settings.records_per_file * settings.record_spacing * kRecordSize;
   const std::string data(std::min<uint64_t>(size, 1 << 20), 'd');
   for (uint64_t index = 0; index < settings.file_count; ++index) {
     const auto file = store->create_file(kRootFileId, fmt::format("ledger-{:06}.dat", index),
                                          {.metadata = {.size = size}});
-    for (uint64_t offset = 0; file && settings.record_spacing == 1 && offset < size;) {
-      if (store->write_file(file->metadata.file_id, offset, data)) {
-        offset += data.size();
-      } else {
-        RANGEFS_CHECK(!store->get_statistics().is_out_of_space);
-        wait_for_callback([&](auto callback) { store->call_when_writable(callback); });
-      }
+    for (uint64_t offset = 0; file && settings.record_spacing == 1 && offset < size;
+         offset += data.size()) {
+      write_blocking(*store, {file->metadata.file_id, offset}, data);
     }
     if (index < 3000) store->put_client_record(index, "a client's identity of typical length");
     store->add_client_file(index % 3000, index + 2);
   }
-  static_cast<void>(store->delete_named_snapshot("benchmark"));
-  if (settings.takes_snapshot) RANGEFS_CHECK(store->create_named_snapshot("benchmark"));
+  create_snapshots(*store, settings);
   RANGEFS_CHECK(store->write_checkpoint());
+}
+
+/// Fills the store in a child process, whose memory does not count as the measurement's.
+void populate_store(const BenchmarkSettings& settings) {
+  const pid_t child = fork();
+  if (child == 0) {
+    fill_store(settings);
+    _exit(0);
+  }
+  int status = 0;
+  RANGEFS_CHECK(child > 0 && waitpid(child, &status, 0) == child && status == 0);
+  for (const auto& entry : std::filesystem::recursive_directory_iterator{settings.directory}) {
+    if (!settings.starts_cold) break;
+    posix_fadvise(open_path(entry, O_RDONLY).value().get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
 }
 
 void measure_updates(const BenchmarkSettings& settings) {
@@ -48,11 +77,9 @@ void measure_updates(const BenchmarkSettings& settings) {
   RecordLoad{*open_store(settings), settings}.run_load();
 }
 
-void measure_cold_reads(const BenchmarkSettings& settings) {
+void measure_cold_reads(BenchmarkSettings settings) {
+  settings.starts_cold = true;
   populate_store(settings);
-  for (const auto& entry : std::filesystem::directory_iterator{settings.directory / "blocks"}) {
-    posix_fadvise(open_path(entry, O_RDONLY).value().get(), 0, 0, POSIX_FADV_DONTNEED);
-  }
   RecordLoad{*open_store(settings), settings, false}.run_load();
 }
 
@@ -149,7 +176,11 @@ int run_benchmark(int argc, char** argv) {
   app.add_option("--rate", settings.update_rate, "Requests per second in an open loop");
   app.add_option("--probe-rate", settings.probe_rate, "Recovery records per second");
   app.add_option("--seconds", settings.seconds);
-  app.add_flag("--snapshot", settings.takes_snapshot, "Take a named snapshot first");
+  app.add_option("--record-size", settings.record_size)->check(CLI::Range(size_t{1}, kRecordSize));
+  app.add_option("--snapshots", settings.snapshot_count, "Named snapshots to take first");
+  app.add_option("--snapshot-updates", settings.updates_per_snapshot,
+                 "Updates before each snapshot");
+  app.add_flag("--cold", settings.starts_cold, "Evict the store from the page cache first");
   const auto add_command = [&](const char* name, const char* description, auto measure) {
     return app.add_subcommand(name, description)->callback([&, measure] { measure(settings); });
   };

@@ -1,4 +1,3 @@
-#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <sched.h>
@@ -143,6 +142,24 @@ TEST_F(ServerFaultTest, AFalseEndOfFileFromANonblockingReadIsNotServedAsZeros) {
   }));
 }
 
+TEST_F(ServerFaultTest, OnlyStoreThreadsWaitForAFileSystemWithoutNonBlockingReads) {
+  write_text_file(trigger_path_, "");
+  ServerProcess server{make_faulty_options("zfs")};
+  write_ledger(server, {"balance"});
+  ASSERT_EQ(server.terminate(), 0);
+  unwrap(unwrap(LogStore::open(server.get_data_directory()))->write_checkpoint());
+  server.start();
+  EXPECT_EQ(read_ledger(server), "balance");
+  EXPECT_THAT(server.get_process().get_output(), testing::Not(HasSubstr("blocking read")));
+}
+
+TEST_F(ServerFaultTest, TheReserveTakesSpaceIfFallocateReservesNothing) {
+  write_text_file(trigger_path_, "");
+  const ServerProcess server{make_faulty_options("zfs")};
+  const std::string reserve = read_text_file(server.get_data_directory() + "/reserve");
+  EXPECT_LT(std::ranges::count(reserve, '\0'), reserve.size() / 100);
+}
+
 TEST_F(ServerFaultTest, AFailedLogSyncStopsTheServerWithoutAReply) {
   ServerProcess server{make_faulty_options("fdatasync", "/log")};
   const auto client = connect_client(server);
@@ -176,18 +193,45 @@ TEST_F(ServerFaultTest, AFailedCheckpointSyncStopsTheServerAndLosesNothing) {
   EXPECT_THAT(load.stop_and_verify(), IsEmpty());
 }
 
-TEST_F(ServerFaultTest, AFullDiskRefusesWritesButKeepsServingLocksAndDeletions) {
-  const std::string path = directory_.get_path();
-  if (unshare(CLONE_NEWNS) != 0 ||
-      mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
-      mount("tmpfs", path.c_str(), "tmpfs", 0, "size=96m") != 0) {
-    GTEST_SKIP() << "cannot mount a small file system";
+/// A server on a file system that has 80 MiB beside the log.
+class SmallDiskTest : public testing::Test {
+ protected:
+  void start_server(int log_size_mib) {
+    const std::string options = fmt::format("size={}m", log_size_mib + 80);
+    if (unshare(CLONE_NEWNS) != 0 ||
+        mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
+        mount("tmpfs", path_.c_str(), "tmpfs", 0, options.c_str()) != 0) {
+      GTEST_SKIP() << "cannot mount a small file system";
+    }
+    const std::string default_directory = std::filesystem::temp_directory_path();
+    setenv("TMPDIR", path_.c_str(), 1);
+    server_.emplace(ServerProcessOptions{.log_size_mib = log_size_mib});
+    setenv("TMPDIR", default_directory.c_str(), 1);
   }
-  const absl::Cleanup unmount = [&] { umount2(path.c_str(), MNT_DETACH); };
-  const std::string default_directory = std::filesystem::temp_directory_path();
-  setenv("TMPDIR", path.c_str(), 1);
-  ServerProcess server{{.log_size_mib = 16}};
-  setenv("TMPDIR", default_directory.c_str(), 1);
+
+  void TearDown() override {
+    server_.reset();
+    umount2(path_.c_str(), MNT_DETACH);
+  }
+
+  TemporaryDirectory directory_;
+  const std::string path_ = directory_.get_path();
+  std::optional<ServerProcess> server_;
+};
+
+TEST_F(SmallDiskTest, AcceptsRepeatedOverwritesThatExceedTheFreeSpace) {
+  start_server(128);
+  if (IsSkipped()) return;
+  const auto client = connect_client(*server_);
+  const auto ledger = client->open("ledger", {.creation = client::Creation::kCreateNew}).value();
+  const std::vector<std::byte> data(10 << 20, std::byte{7});
+  for (int count = 0; count < 20; ++count) ASSERT_TRUE(ledger.write(0, data)) << "count=" << count;
+}
+
+TEST_F(SmallDiskTest, AFullDiskRefusesWritesButKeepsServingLocksAndDeletions) {
+  start_server(16);
+  if (IsSkipped()) return;
+  ServerProcess& server = *server_;
   const auto client = connect_client(server);
   const client::OpenOptions create{.creation = client::Creation::kCreateNew,
                                    .want_delegation = false};
@@ -201,7 +245,7 @@ TEST_F(ServerFaultTest, AFullDiskRefusesWritesButKeepsServingLocksAndDeletions) 
 
   // Another program takes the remaining space, and the server restarts.
   EXPECT_NE(
-      run_command({"dd", "if=/dev/zero", "of=" + path + "/filler", "bs=1M", "count=96"}).exit_code,
+      run_command({"dd", "if=/dev/zero", "of=" + path_ + "/filler", "bs=1M", "count=96"}).exit_code,
       0);
   server.restart();
   EXPECT_TRUE(ledger.lock({}));
@@ -209,7 +253,7 @@ TEST_F(ServerFaultTest, AFullDiskRefusesWritesButKeepsServingLocksAndDeletions) 
   contents.resize(ledger.read(0, contents).value());
   EXPECT_TRUE(contents == std::vector<std::byte>(size, std::byte{7}));
 
-  std::filesystem::remove(path + "/filler");
+  std::filesystem::remove(path_ + "/filler");
   ASSERT_TRUE(ledger.set_size(0));
   EXPECT_TRUE(wait_until([&] { return ledger.write(0, block).has_value(); }));
 }

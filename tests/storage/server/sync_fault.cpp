@@ -2,9 +2,12 @@
 // misbehaves. fdatasync does nothing and fails with errno $SYNC_FAULT_ERRNO, or succeeds if that is
 // 0, on files whose path ends with $SYNC_FAULT_PATH. For preadv2, one read with RWF_NOWAIT returns
 // 0 and removes the trigger file. For sync_file_range, one call that waits fails with EIO and
-// removes it.
+// removes it. "zfs" imitates that file system: RWF_NOWAIT is unsupported, no page is resident, and
+// posix_fallocate reserves nothing. A read of the pool outside the store's threads is then printed.
 
 #include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -56,8 +59,31 @@ extern "C" int sync_file_range(int descriptor, off64_t offset, off64_t size, uns
   return -1;
 }
 
+extern "C" int mincore(void* address, size_t size, unsigned char* residency) noexcept {
+  const auto result = static_cast<int>(syscall(SYS_mincore, address, size, residency));
+  if (find_trigger("zfs") != nullptr) residency[0] = 0;
+  return result;
+}
+
+extern "C" int posix_fallocate(int descriptor, off_t offset, off_t size) {
+  const int result = find_trigger("zfs") != nullptr ? ftruncate(descriptor, offset + size)
+                                                    : fallocate(descriptor, 0, offset, size);
+  return result == 0 ? 0 : errno;
+}
+
 extern "C" ssize_t preadv2(int descriptor, const iovec* vectors, int count, off_t offset,
                            int flags) {
+  if (find_trigger("zfs") != nullptr) {
+    if ((flags & RWF_NOWAIT) != 0) {
+      errno = EOPNOTSUPP;
+      return -1;
+    }
+    std::array<char, 16> name{};
+    prctl(PR_GET_NAME, name.data());
+    if (gettid() != getpid() && !std::string_view{name.data()}.starts_with("store-")) {
+      std::fprintf(stderr, "blocking read on thread %s\n", name.data());
+    }
+  }
   const char* trigger = (flags & RWF_NOWAIT) != 0 ? find_trigger("preadv2") : nullptr;
   if (trigger != nullptr) return unlink(trigger);
   return syscall(SYS_preadv2, descriptor, vectors, count, offset, 0L, flags);
