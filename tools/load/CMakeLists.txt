@@ -5,7 +5,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX /main\\.cpp$)
 add_library(rangefs_load STATIC ${sources})
 target_link_libraries(rangefs_load PUBLIC rangefs_client rangefs_history rangefs_net rangefs_wire
-                                          absl::strings PRIVATE rangefs_admin)
+                                          absl::strings PRIVATE rangefs_admin rangefs_storage)
 
 add_executable(rangefs-load main.cpp)
 target_link_libraries(rangefs-load PRIVATE rangefs_load)

@@ -9,6 +9,7 @@
 #include <future>
 #include <thread>
 
+#include "admin/admin_client.h"
 #include "load/deployment.h"
 #include "load/network_echo.h"
 #include "load/usage.h"
@@ -132,6 +133,8 @@ class Controller {
     }
     wait_for_workers("setting up", shared_.get_totals().ready_count);
     deployment_.sync_data();
+    if (workload_.server.snapshots > 0) deployment_.evict_data();
+    if (workload_.server.runs_backup) deployment_.start_backup();
   }
 
   void populate_files() {
@@ -141,10 +144,26 @@ class Controller {
       start_process({Role::kPopulator, options_.part * count + index}, populators);
     }
     const uint32_t file_count = workload_.files.count;
+    SharedState::Totals& totals = shared_.get_totals();
     wait_for_stage("populating", file_count, "files", [&] {
-      const uint32_t next_file = shared_.get_totals().next_unpopulated_file;
-      return count_running(populators) + file_count - std::min(next_file, file_count);
+      const uint32_t next_file = totals.next_unpopulated_file;
+      return count_running(populators) == 0 ? 0 : file_count - std::min(next_file, file_count);
     });
+    const Workload::Server& server = workload_.server;
+    wait_for_stage("taking snapshots", server.snapshots, "snapshots", [&] {
+      if (totals.snapshot_count < server.snapshots &&
+          (count_running(populators) == 0 ||
+           totals.snapshot_count < totals.rewrite_count / server.updates_per_snapshot)) {
+        const AdminResult result =
+            call_admin_command(deployment_.get_data_directory(), "create-snapshot",
+                               {{"name", std::to_string(totals.snapshot_count)}});
+        if (!result) throw std::runtime_error(result.error());
+        ++totals.snapshot_count;
+      }
+      return server.snapshots - totals.snapshot_count;
+    });
+    wait_for_exits("populating", populators);
+    if (server.snapshots > 0) deployment_.restart_with_scrub();
   }
 
   void create_directories(Interface interface) const {

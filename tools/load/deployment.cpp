@@ -11,6 +11,7 @@
 #include <sstream>
 
 #include "net/socket.h"
+#include "storage/log_store.h"
 
 namespace rangefs::load {
 namespace {
@@ -46,6 +47,14 @@ void check_process(Child& child, const std::filesystem::path& log_path) {
                   log.view().substr(std::max(log.view().size(), kMaxLogSize) - kMaxLogSize)));
 }
 
+void create_old_store(const std::filesystem::path& directory) {
+  constexpr int64_t kAgeSeconds = int64_t{365} * 24 * 3600;
+  const auto store = LogStore::open(
+      directory, {.has_threads = false,
+                  .wall_clock = [] { return Timestamp{std::time(nullptr) - kAgeSeconds}; }});
+  if (!store) throw std::runtime_error(store.error().message);
+}
+
 }  // namespace
 
 Deployment::Deployment(const RunOptions& options, const Workload& workload)
@@ -53,11 +62,17 @@ Deployment::Deployment(const RunOptions& options, const Workload& workload)
       lease_seconds_(workload.server.lease_seconds),
       connects_to_all_groups_(workload.close.connects_to_all_groups &&
                               workload.files.volumes.size() > 1),
-      addresses_(options.server_addresses) {
+      addresses_(options.server_addresses),
+      defers_scrub_(workload.server.snapshots > 0) {
   const uint32_t memory_limit_mib = workload.server.memory_limit_mib;
   if (!addresses_.empty() && (!workload.server.kill_times.empty() || memory_limit_mib > 0)) {
     throw std::runtime_error(
         "server.kill_at_seconds and server.memory_limit_mib cannot be used with --server");
+  }
+  if ((defers_scrub_ || workload.server.runs_backup) &&
+      !(addresses_.empty() && options.data_directory.empty())) {
+    throw std::runtime_error(
+        "server.snapshots and server.runs_backup cannot be used with --server or --data-dir");
   }
   if (memory_limit_mib > 0) memory_cgroup_.emplace(memory_limit_mib);
 }
@@ -80,14 +95,9 @@ void Deployment::start(bool needs_server, bool needs_mount) {
     const Endpoint endpoint = get_local_endpoint(port_reservation_.get());
     addresses_ = {format_endpoint(endpoint)};
     unix_address_ = "unix:" + (options_.output_directory / "socket").string();
+    if (defers_scrub_) create_old_store(get_data_directory());
     start_server();
-    const auto is_listening = [&] {
-      check_processes();
-      return connect_to(endpoint, std::chrono::seconds{1}).has_value();
-    };
-    if (!wait_until(is_listening, options_.timeout)) {
-      throw std::runtime_error("timed out waiting for the server to listen");
-    }
+    wait_for_server();
   }
   if (starts_mount) {
     start_mount(server_ ? unix_address_ : fmt::format("{}", fmt::join(addresses_, ",")),
@@ -95,6 +105,37 @@ void Deployment::start(bool needs_server, bool needs_mount) {
                 options_.mount_cpus.empty() ? options_.server_cpus : options_.mount_cpus,
                 connects_to_all_groups_);
   }
+}
+
+void Deployment::wait_for_server() {
+  const Endpoint endpoint = get_local_endpoint(port_reservation_.get());
+  const auto is_listening = [&] {
+    check_processes();
+    return connect_to(endpoint, std::chrono::seconds{1}).has_value();
+  };
+  if (!wait_until(is_listening, options_.timeout)) {
+    throw std::runtime_error("timed out waiting for the server to listen");
+  }
+}
+
+void Deployment::restart_with_scrub() {
+  server_->terminate();
+  defers_scrub_ = false;
+  start_server();
+  wait_for_server();
+}
+
+void Deployment::evict_data() const {
+  for (const auto& entry : std::filesystem::recursive_directory_iterator{get_data_directory()}) {
+    const UniqueFd file(open(entry.path().c_str(), O_RDONLY | O_CLOEXEC));
+    if (file) posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+}
+
+void Deployment::start_backup() {
+  const std::vector<std::string> arguments = {options_.server_program, "backup", "/dev/null",
+                                              "--data-dir=" + get_data_directory().string()};
+  backup_.emplace(options_.server_cpus, arguments, options_.output_directory / "backup.log");
 }
 
 std::string Deployment::start_private_mount() {
@@ -121,6 +162,7 @@ void Deployment::start_server() {
                                         "--listen=" + unix_address_,
                                         "--listen=" + addresses_.front(),
                                         fmt::format("--lease-seconds={}", lease_seconds_)};
+  if (defers_scrub_) arguments.emplace_back("--scrub-mib-per-second=0");
   arguments.insert(arguments.end(), options_.server_arguments.begin(),
                    options_.server_arguments.end());
   server_.emplace(options_.server_cpus, arguments, options_.output_directory / "server.log");
@@ -157,6 +199,9 @@ void Deployment::stop_mounts() {
 void Deployment::kill_server() { server_.reset(); }
 
 void Deployment::check_processes() {
+  if (backup_ && backup_->poll_exit().value_or(0) != 0) {
+    check_process(*backup_, options_.output_directory / "backup.log");
+  }
   if (server_) check_process(*server_, options_.output_directory / "server.log");
   for (auto& [directory, mount] : mounts_) check_process(mount, directory + ".log");
 }

@@ -23,6 +23,12 @@ class Deployment {
   void stop_mounts();
   /// Writes back the file system of a server that the run started.
   void sync_data() const;
+  /// Ends the set-up of snapshots: restarts the server, whose scrub is then overdue and starts.
+  void restart_with_scrub();
+  /// Removes the data directory from the page cache.
+  void evict_data() const;
+  /// Starts a full backup to /dev/null. The run does not wait for it.
+  void start_backup();
   /// Sends SIGKILL, and waits for the exit.
   void kill_server();
   /// Does not wait until the server listens.
@@ -40,6 +46,7 @@ class Deployment {
   [[nodiscard]] pid_t get_mount_pid() const;
 
  private:
+  void wait_for_server();
   void start_mount(const std::string& address, const std::string& directory,
                    const std::vector<int>& cpus, bool connects_to_all_groups);
 
@@ -50,7 +57,9 @@ class Deployment {
   std::string unix_address_;
   UniqueFd port_reservation_;
   std::optional<MemoryCgroup> memory_cgroup_;
+  bool defers_scrub_;
   std::optional<Child> server_;
+  std::optional<Child> backup_;
   /// By directory.
   std::map<std::string, Child> mounts_;
 };

@@ -12,7 +12,7 @@ void require_success(const Outcome<void>& result, const std::string& path) {
   if (!result) throw std::runtime_error("cannot populate " + path + ": " + result.error().message);
 }
 
-void populate_file(Worker& worker, uint32_t number, std::span<uint64_t> buffer) {
+WorkFile populate_file(Worker& worker, uint32_t number, std::span<uint64_t> buffer) {
   const Plan& plan = worker.get_plan();
   const std::string path = plan.get_path(number);
   const uint32_t record_count = plan.get_data_record_count();
@@ -39,7 +39,27 @@ void populate_file(Worker& worker, uint32_t number, std::span<uint64_t> buffer) 
           path);
     }
   }
-  worker.close_file(file);
+  return file;
+}
+
+/// Rewrites random records of `files` with their initial contents, until the controller has taken
+/// all snapshots.
+void rewrite_records(Worker& worker, std::vector<WorkFile>& files, RecordWords words) {
+  const Plan& plan = worker.get_plan();
+  const Workload::Server& server = plan.get_workload().server;
+  SharedState::Totals& totals = worker.get_shared().get_totals();
+  Random random = worker.make_random();
+  while (!files.empty()) {
+    const uint32_t snapshot = totals.rewrite_count++ / server.updates_per_snapshot;
+    if (snapshot >= server.snapshots) return;
+    wait_until([&] { return totals.snapshot_count >= snapshot; }, std::chrono::hours{1},
+               std::chrono::milliseconds{1});
+    const WorkFile& file = files[random.draw_index(files.size())];
+    const uint32_t record = plan.draw_data_record(random);
+    encode_record({file.number, record}, {}, 0, words);
+    require_success(file.handle->write_records(record, std::as_bytes(words)),
+                    plan.get_path(file.number));
+  }
 }
 
 }  // namespace
@@ -49,11 +69,19 @@ void run_populator(Worker& worker) {
   const Plan& plan = worker.get_plan();
   std::vector<uint64_t> buffer(kRecordsPerWrite * RecordWords::extent);
   std::atomic<uint32_t>& next_file = worker.get_shared().get_totals().next_unpopulated_file;
+  std::vector<WorkFile> open_files;
   for (uint32_t file = 0; (file = next_file++) < plan.get_workload().files.count;) {
     if (plan.get_file_part(file, context.part_count) == context.part) {
-      populate_file(worker, file, buffer);
+      WorkFile populated = populate_file(worker, file, buffer);
+      if (plan.get_workload().server.snapshots == 0) {
+        worker.close_file(populated);
+      } else {
+        open_files.push_back(std::move(populated));
+      }
     }
   }
+  rewrite_records(worker, open_files, std::span{buffer}.first<RecordWords::extent>());
+  for (WorkFile& file : open_files) worker.close_file(file);
 }
 
 }  // namespace rangefs::load

@@ -118,6 +118,9 @@ class SharedState {
   struct Totals {
     std::atomic<TimePoint> start_time;
     std::atomic<uint32_t> next_unpopulated_file;
+    /// Populators rewrite records between snapshots.
+    std::atomic<uint32_t> rewrite_count;
+    std::atomic<uint32_t> snapshot_count;
     std::atomic<uint32_t> ready_count;
     std::atomic<uint32_t> finished_count;
     std::atomic<uint64_t> updated_record_count;

@@ -312,6 +312,9 @@ Workload read_workload(const std::filesystem::path& path, const std::vector<std:
                        workload.bystanders.operations_per_second, 0.1, 1e6);
   settings.read_number("server.lease_seconds", workload.server.lease_seconds, 1, kMaxSeconds);
   settings.read_number("server.memory_limit_mib", workload.server.memory_limit_mib, 0, 1e8);
+  settings.read_number("server.snapshots", workload.server.snapshots, 0, 1000);
+  settings.read_number("server.updates_per_snapshot", workload.server.updates_per_snapshot, 1, 1e6);
+  settings.read_flag("server.runs_backup", workload.server.runs_backup);
   settings.read_list("server.kill_at_seconds", workload.server.kill_times);
   settings.read_seconds("server.downtime_seconds", workload.server.downtime);
   settings.reject_unread_keys();

@@ -113,6 +113,9 @@ struct Workload {
     uint32_t lease_seconds = 90;
     /// 0 is unlimited.
     uint32_t memory_limit_mib = 0;
+    uint32_t snapshots = 0;
+    uint32_t updates_per_snapshot = 3000;
+    bool runs_backup = false;
     std::vector<Duration> kill_times;
     Duration downtime{};
   } server;
