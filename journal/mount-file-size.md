@@ -29,3 +29,5 @@ Treating every write at that offset as an append would move a real `pwrite`. The
 system call from `/proc` instead, but only for offsets at or past the smallest size that the kernel has had
 since the file was opened. Updates of existing records never pay for it. The bound is never raised while the
 file is open: a write that the kernel has already positioned may still be in the queue.
+
+`mount-change-reports.md` has the design that replaced the choice of files and the path through `/proc`.

@@ -98,6 +98,8 @@ class File {
                    Callback<void> callback) const;
   void append_async(std::span<const std::byte> data, Stability stability,
                     Callback<uint64_t> callback) const;
+  void append_async(std::span<const std::byte> data, Stability stability, AppendOptions options,
+                    Callback<uint64_t> callback) const;
   RequestId lock_and_read_async(const LockRequest& request, std::span<std::byte> buffer,
                                 Callback<LockedRead> callback) const;
   /// For a caller that keeps its own copies of file data, and must check them after a grant.
@@ -112,6 +114,9 @@ class File {
   void find_data_async(uint64_t offset, Callback<uint64_t> callback) const;
   void find_hole_async(uint64_t offset, Callback<uint64_t> callback) const;
   void close_async(Callback<void> callback) const;
+  /// For a caller that keeps copies of the data that it reads afterwards. Another client's next
+  /// change calls `ClientOptions::on_files_changed`, and waits up to 1 s for its acknowledgement.
+  void watch_data_async(Callback<void> callback) const;
 
   /// The handle, and the attributes at the time of the open. Precondition: not default-constructed.
   [[nodiscard]] const Node& get_node() const;
@@ -120,6 +125,12 @@ class File {
   /// Changes whenever the file or a range of it is delegated to this client. While it is the same,
   /// no other client has held a lock that conflicts with one that is granted locally.
   [[nodiscard]] uint64_t get_delegation_serial() const;
+  /// Changes when `Client::list_changed_files_async` has new entries for this file's replica group,
+  /// at the latest with the group's next grant of a lock or a delegation. No value if the server
+  /// reports no changes.
+  [[nodiscard]] std::optional<uint64_t> get_change_notice_count() const;
+  /// Whether any owner in this Client has a lock on the file. Not callable from a callback.
+  [[nodiscard]] bool has_locks() const;
   /// True once the server has revoked this file's state.
   [[nodiscard]] bool is_lost() const;
   /// The CLOCK_BOOTTIME value until which this file's locks are certain to be held, unless an
@@ -239,6 +250,13 @@ class Client {
   /// it.
   void lease_directory_async(const Handle& directory, const Caller& caller,
                              Callback<DirectoryLease> callback);
+
+  /// Lists the open files of a replica group that other clients may have resized, or changed after
+  /// `File::watch_data_async`, and acknowledges the previous result. One call at a time.
+  void list_changed_files_async(uint32_t group_index, Timeout timeout,
+                                Callback<ChangedFiles> callback);
+  /// Acknowledges the result with this `ChangedFiles::serial` now, in the background.
+  void acknowledge_changes(uint32_t group_index, uint64_t serial);
 
   [[nodiscard]] Statistics get_statistics() const;
 

@@ -241,6 +241,26 @@ struct Event {
 
 inline constexpr size_t kDefaultCacheSize = size_t{256} << 20;
 
+/// The result of `Client::list_changed_files_async`.
+struct ChangedFiles {
+  struct Entry {
+    Handle handle;
+    uint64_t size = 0;
+  };
+
+  std::vector<Entry> files;
+  bool has_more = false;
+  bool has_waiting_writer = false;  ///< Another client's write waits for the acknowledgement.
+  uint64_t serial = 0;
+};
+
+struct AppendOptions {
+  /// If the file has another size, the append fails with ERANGE and writes nothing.
+  std::optional<uint64_t> expected_size;
+  /// Other clients' appends wait for this client's next one, for up to 5 s.
+  bool has_next_part = false;
+};
+
 struct ClientOptions {
   /// The members of one replica group, tried in turn: "HOST:PORT", "HOST" (port 2049),
   /// "[IPV6]:PORT", or "unix:PATH".
@@ -259,6 +279,10 @@ struct ClientOptions {
   /// For a client that serves other processes, such as a mount: an administrator ends the locks of
   /// this process. Stop serving it, then release them. Called under the rules of Callback.
   std::function<void(uint32_t process_id)> on_process_revoked;
+  /// For a client whose caller keeps copies of sizes or data, such as a mount. Enables
+  /// `Client::list_changed_files_async`, and asks for that call when copies of data from this
+  /// replica group may be stale. Called under the rules of Callback.
+  std::function<void(uint32_t group_index)> on_files_changed;
   /// For a client that holds locks on behalf of other processes, as the mount does. Its death then
   /// releases nothing before the lease ends, and deadlock detection examines the process that
   /// `LockOwner::process_id` names, one of whose threads each waiting lock call must block.

@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
+#include "client/core/change_requests.h"
 #include "client/core/directory_lease_request.h"
 #include "client/core/namespace_requests.h"
 #include "client/core/open_request.h"
@@ -373,6 +374,20 @@ void Client::lease_directory_async(const Handle& directory, const Caller& caller
   start_on_handle(*driver_, directory, std::move(callback), [&](CoreState& core, auto done) {
     lease_directory(core, directory, caller, std::move(done));
   });
+}
+
+void Client::list_changed_files_async(uint32_t group_index, Timeout timeout,
+                                      Callback<ChangedFiles> callback) {
+  start_on_handle(
+      *driver_, {.group_index = group_index}, std::move(callback),
+      [&](CoreState& core, auto done) { list_changed_files(core, timeout, std::move(done)); });
+}
+
+void Client::acknowledge_changes(uint32_t group_index, uint64_t serial) {
+  start_on_handle(*driver_, {.group_index = group_index}, Callback<void>{},
+                  [&](CoreState& core, auto done) {
+                    client::acknowledge_changes(core, serial, std::move(done));
+                  });
 }
 
 Result<void> Client::prepare_for_suspend(Timeout timeout) {

@@ -1,7 +1,9 @@
+#include "client/core/change_requests.h"
 #include "client/core/combined_calls.h"
 #include "client/core/namespace_requests.h"
 #include "client/core/sparse_requests.h"
 #include "client/data/read_requests.h"
+#include "client/data/write_requests.h"
 #include "client/driver/open_file.h"
 #include "client/locking/lock_requests.h"
 #include "client/model/file_state.h"
@@ -227,6 +229,12 @@ void File::append_async(std::span<const std::byte> data, Stability stability,
   });
 }
 
+void File::append_async(std::span<const std::byte> data, Stability stability, AppendOptions options,
+                        Callback<uint64_t> callback) const {
+  call_async(open_file_, std::move(callback),
+             bind_request(open_file_, append_file, data, stability, options));
+}
+
 Result<LockedRead> File::lock_and_read(const LockRequest& request,
                                        std::span<std::byte> buffer) const {
   const LocalAttempt attempt{open_file_, request, buffer};
@@ -348,6 +356,10 @@ void File::find_hole_async(uint64_t offset, Callback<uint64_t> callback) const {
              bind_request(open_file_, find_content, nfs::DataContent::kHole, offset));
 }
 
+void File::watch_data_async(Callback<void> callback) const {
+  call_async(open_file_, std::move(callback), bind_request(open_file_, watch_data));
+}
+
 const Node& File::get_node() const { return ClientCore::get_node(*open_file_->open); }
 
 bool File::is_delegated() const {
@@ -356,6 +368,18 @@ bool File::is_delegated() const {
 
 uint64_t File::get_delegation_serial() const {
   return open_file_ ? open_file_->open->file->delegation_serial.load() : 0;
+}
+
+std::optional<uint64_t> File::get_change_notice_count() const {
+  if (!open_file_ || !open_file_->open->file->change_notices.is_supported) return std::nullopt;
+  return open_file_->open->file->change_notices.count;
+}
+
+bool File::has_locks() const {
+  const auto test = [](CoreState& /*core*/, const OpenReference& open, const Callback<bool>& done) {
+    done(open->file->locks.has_locks());
+  };
+  return call_blocking<bool>(open_file_, bind_request(open_file_, test)).value_or(false);
 }
 
 bool File::is_lost() const { return open_file_ && ClientCore::is_lost(*open_file_->open); }

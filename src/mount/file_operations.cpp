@@ -1,17 +1,12 @@
-// The FileSystem handlers that open, read, write and close regular files.
+// The FileSystem handlers that open, read and close regular files.
 
 #include <spdlog/spdlog.h>
-#include <sys/uio.h>
 
 #include "mount/file_system.h"
 #include "mount/kernel_channel.h"
-#include "mount/thread_status.h"
 
 namespace rangefs::mount {
 namespace {
-
-/// RWF_NOAPPEND of Linux 6.9.
-constexpr int kNoAppendFlag = 0x20;
 
 client::Access get_access(int flags) {
   if ((flags & O_ACCMODE) == O_WRONLY) return client::Access::kWrite;
@@ -23,18 +18,6 @@ client::OpenOptions make_open_options(int flags, client::Credentials credentials
   return {.access = get_access(flags),
           .truncate = (flags & O_TRUNC) != 0,
           .caller = std::move(credentials)};
-}
-
-/// A WRITE request has the flags of the descriptor, but not those of pwritev2. For an append, its
-/// `offset` is the last size that the kernel saw.
-bool is_append(fuse_req_t request, const Inode& inode, uint64_t offset, int open_flags) {
-  const pid_t thread_id = fuse_req_ctx(request)->pid;
-  if (open_flags & O_APPEND) {
-    return inode.kernel_size.is_exactly(offset) ||
-           (read_write_flags(thread_id) & kNoAppendFlag) == 0;
-  }
-  return inode.kernel_size.may_be_append_offset(offset) &&
-         (read_write_flags(thread_id) & RWF_APPEND) != 0;
 }
 
 /// A commit failure after the last close has no caller left to receive it.
@@ -55,6 +38,7 @@ client::Callback<client::File> FileSystem::make_open_callback(InterruptMonitor::
                                                               std::string name) {
   const bool is_create = !name.empty();
   const pid_t process_id = credentials_.get_process_id(ticket.request);
+  const uint64_t open_token = revalidator_.begin_open();
   return [=, this, name = std::move(name)](client::Result<client::File> file) {
     interrupts_.finish_request(ticket);
     if (is_create) record_change(node_id);
@@ -70,14 +54,7 @@ client::Callback<client::File> FileSystem::make_open_callback(InterruptMonitor::
     if (flags & O_TRUNC) record_truncation(inode, 0);
     if (inode.open_count++ == 0) inode.kernel_size.record_first_open();
     inodes_.revoke_attribute_timeout(inode);
-    if (const uint64_t serial = handle.file.get_delegation_serial();
-        handle.file.is_delegated() &&
-        inode.kernel_size.is_exactly(handle.file.get_node().attributes.size) &&
-        inodes_.list_mapped_inodes().empty() &&
-        unlocked_files_.list_shared_inodes(process_id).empty()) {
-      handle.validated_serial = serial;
-    }
-    unlocked_files_.add_handle(handle, inode);
+    revalidator_.add_handle(handle, inode, handle.file.get_node().attributes.size, open_token);
     if (handle.access != client::Access::kRead) inode.writable_files.add_file(handle.file);
     if (handle.access == client::Access::kReadWrite) inode.read_write_files.add_file(handle.file);
     KernelChannel::reply_open(ticket.request, info.fh, is_create ? &entry : nullptr);
@@ -120,49 +97,6 @@ void FileSystem::read_file(fuse_req_t request, fuse_ino_t node_id, size_t size, 
                   }));
 }
 
-void FileSystem::append_data(Inode& inode, const client::File& file,
-                             std::span<const std::byte> data, client::Stability stability,
-                             const client::Callback<uint64_t>& callback) {
-  const auto write_at_end = [=](const client::Result<client::Attributes>& attributes) {
-    if (!attributes) return callback(tl::make_unexpected(attributes.error()));
-    file.write_async(attributes->size, data, stability,
-                     [callback, offset = attributes->size](const client::Result<void>& result) {
-                       callback(result.map([&] { return offset; }));
-                     });
-  };
-  file.append_async(data, stability, [=, this, &inode](const client::Result<uint64_t>& offset) {
-    if (offset || client::get_errno(offset.error()) != EOPNOTSUPP) return callback(offset);
-    // Another kind of server. The kernel serializes the appends of this mount.
-    client_.get_attributes_async(inode.handle, {}, write_at_end);
-  });
-}
-
-void FileSystem::write_file(fuse_req_t request, fuse_ino_t node_id, const char* data, size_t size,
-                            off_t offset, fuse_file_info* info) {
-  if (info->writepage) return write_pages(request, node_id, {data, size}, offset, info);
-  const client::File file = files_.get_handle(info).file;
-  Inode& inode = inodes_.get_inode(node_id);
-  const auto stability =
-      info->flags & O_DSYNC ? client::Stability::kStable : client::Stability::kUnstable;
-  // The next request overwrites `data`.
-  const auto bytes = std::as_bytes(std::span{data, size});
-  const auto copy = std::make_shared<std::vector<std::byte>>(bytes.begin(), bytes.end());
-  const auto finish = [=, this, &inode](const client::Result<uint64_t>& written_offset) {
-    if (!written_offset) return reply_error(request, written_offset.error());
-    inode.kernel_size.record_write(offset + size);
-    drop_changed_pages(inode, {*written_offset, copy->size()},
-                       [request, size] { fuse_reply_write(request, size); });
-  };
-  const bool is_at_end = is_append(request, inode, offset, info->flags);
-  inode.pending_attributes.call_when_stable(FUSE_SET_ATTR_MTIME, [=, this, &inode] {
-    if (is_at_end) return append_data(inode, file, *copy, stability, finish);
-    file.write_async(offset, *copy, stability,
-                     [finish, offset](const client::Result<void>& result) {
-                       finish(result.map([&] { return static_cast<uint64_t>(offset); }));
-                     });
-  });
-}
-
 void FileSystem::sync_file(fuse_req_t request, fuse_ino_t node_id, int /*is_data_only*/,
                            fuse_file_info* info) {
   Inode& inode = inodes_.get_inode(node_id);
@@ -181,11 +115,12 @@ void FileSystem::sync_file(fuse_req_t request, fuse_ino_t node_id, int /*is_data
 void FileSystem::release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
   const auto handle = files_.remove_handle(info);
   Inode& inode = inodes_.get_inode(node_id);
-  unlocked_files_.remove_handle(*handle);
+  revalidator_.remove_handle(*handle, inode);
   inode.writable_files.remove_file(handle->file);
   inode.read_write_files.remove_file(handle->file);
   if (--inode.open_count == 0) {
     wal_indexes_.remove_file(inode);
+    ++inode.watch_generation;
     // A mapping keeps its file open, and the next open drops the cached pages.
     if (inode.is_mapped) {
       inodes_.set_mapped(inode, false);

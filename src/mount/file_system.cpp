@@ -5,9 +5,13 @@
 namespace rangefs::mount {
 namespace {
 
+FileSystem& get_file_system(fuse_req_t request) {
+  return *static_cast<FileSystem*>(fuse_req_userdata(request));
+}
+
 template <auto kMethod, typename... Arguments>
 void call_method(fuse_req_t request, Arguments... arguments) {
-  (static_cast<FileSystem*>(fuse_req_userdata(request))->*kMethod)(request, arguments...);
+  (get_file_system(request).*kMethod)(request, arguments...);
 }
 
 void configure_connection(void* /*file_system*/, fuse_conn_info* connection) {
@@ -22,9 +26,19 @@ void configure_connection(void* /*file_system*/, fuse_conn_info* connection) {
 fuse_lowlevel_ops FileSystem::get_operations() {
   fuse_lowlevel_ops operations{};
   operations.init = configure_connection;
-  operations.lookup = call_method<&FileSystem::look_up_name>;
+  operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+    FileSystem& self = get_file_system(request);
+    if (!self.size_refresher_.try_answer_lookup(request, parent)) {
+      self.look_up_name(request, parent, name);
+    }
+  };
   operations.forget = call_method<&FileSystem::forget_inode>;
-  operations.getattr = call_method<&FileSystem::get_attributes>;
+  operations.getattr = [](fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
+    FileSystem& self = get_file_system(request);
+    if (!self.size_refresher_.try_answer_getattr(request, node_id)) {
+      self.get_attributes(request, node_id, info);
+    }
+  };
   operations.setattr = call_method<&FileSystem::set_attributes>;
   operations.statfs = call_method<&FileSystem::get_usage>;
   operations.readlink = call_method<&FileSystem::read_link>;

@@ -12,7 +12,7 @@
 #include "mount/page_invalidator.h"
 #include "mount/process_fence.h"
 #include "mount/restarted_call_table.h"
-#include "mount/unlocked_file_registry.h"
+#include "mount/revalidator.h"
 #include "mount/wal_index_registry.h"
 #include "rangefs/client.h"
 
@@ -31,16 +31,19 @@ struct DirectoryStream {
 /// Each handler runs on the RequestLoop's thread, never blocks, and causes exactly one reply.
 class FileSystem {
  public:
-  FileSystem(client::Client& client, const client::Node& root, PageInvalidator& invalidator)
+  FileSystem(client::Client& client, const client::Node& root, PageInvalidator& invalidator,
+             const std::string& mountpoint)
       : client_(client),
         invalidator_(invalidator),
         inodes_(root),
         directory_cache_(client),
+        size_refresher_(client, inodes_, mountpoint),
         interrupts_(client) {}
 
   /// The session's user data must be a FileSystem.
   static fuse_lowlevel_ops get_operations();
   ProcessFence& get_fence() { return fence_; }
+  Revalidator& get_revalidator() { return revalidator_; }
 
  private:
   // lookup_operations.cpp
@@ -117,18 +120,27 @@ class FileSystem {
                    fuse_file_info* info);
   void read_file(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
                  fuse_file_info* info);
-  void write_file(fuse_req_t request, fuse_ino_t node_id, const char* data, size_t size,
-                  off_t offset, fuse_file_info* info);
   void sync_file(fuse_req_t request, fuse_ino_t node_id, int is_data_only, fuse_file_info* info);
   void release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
 
   /// For a CREATE, `name` is not empty and `node_id` is the parent directory.
   client::Callback<client::File> make_open_callback(InterruptMonitor::Ticket ticket, int flags,
                                                     fuse_ino_t node_id, std::string name = {});
-  /// Calls `callback` with the offset at which the data was written.
-  void append_data(Inode& inode, const client::File& file, std::span<const std::byte> data,
-                   client::Stability stability, const client::Callback<uint64_t>& callback);
   static void record_truncation(Inode& inode, uint64_t size);
+
+  // write_operations.cpp
+  void write_file(fuse_req_t request, fuse_ino_t node_id, const char* data, size_t size,
+                  off_t offset, fuse_file_info* info);
+
+  struct Write;
+  using WritePointer = std::shared_ptr<const Write>;
+  void write_at_offset(const WritePointer& write, uint64_t offset);
+  /// `call_size` is the size of all parts, or 0 if that is unknown.
+  void append_part(const WritePointer& write, uint64_t call_size);
+  /// For a write at the kernel's size, which may or may not be an append.
+  void write_with_unknown_flags(const WritePointer& write);
+  /// `offset` is where the data was written.
+  void finish_write(const WritePointer& write, const client::Result<uint64_t>& offset);
 
   // sparse_operations.cpp
   void allocate_range(fuse_req_t request, fuse_ino_t node_id, int mode, off_t offset, off_t length,
@@ -147,13 +159,6 @@ class FileSystem {
   void write_back_pages(pid_t thread_id, Inode& inode, StatusCallback callback);
   static void resend_failed_changes(Inode& inode, const std::shared_ptr<CompletionGroup>& group);
 
-  // revalidation.cpp
-  /// Brings the kernel's copies of sizes and pages up to date after a lock on `range` of `inode`.
-  void revalidate_files(fuse_req_t request, Inode& inode, OpenHandle& handle, client::Range range,
-                        const client::VersionedGrant& grant);
-  void revalidate_file(pid_t thread_id, Inode& inode, client::FileVersion version,
-                       const std::shared_ptr<CompletionGroup>& group);
-
   // lock_operations.cpp
   void test_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info, struct flock* lock);
   void set_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info, struct flock* lock,
@@ -164,6 +169,9 @@ class FileSystem {
   /// The grant revalidates `inode`, unless that is null.
   void acquire_lock(fuse_req_t request, Inode* inode, OpenHandle& handle, const client::File& file,
                     const client::LockRequest& lock);
+  /// Replies to `request` once the kernel's copies of sizes and pages are current.
+  void reply_grant(fuse_req_t request, Inode& inode, OpenHandle& handle,
+                   const client::LockRequest& lock, client::Grantor grantor);
   /// With a `caller`, it first opens the file again for reading and writing.
   void acquire_flock(fuse_req_t request, Inode& inode, OpenHandle& handle,
                      const client::LockRequest& lock, const client::Caller& caller);
@@ -216,7 +224,8 @@ class FileSystem {
   DirectoryCache directory_cache_;
   RestartedCallTable restarted_calls_;
   HandleTable<OpenHandle> files_;
-  UnlockedFileRegistry unlocked_files_;
+  SizeRefresher size_refresher_;
+  Revalidator revalidator_{client_, invalidator_, size_refresher_};
   HandleTable<DirectoryStream> directories_;
   ProcessFence fence_{inodes_, invalidator_};
   InterruptMonitor interrupts_;

@@ -12,6 +12,7 @@
 #include "mount/last_attributes.h"
 #include "mount/mapped_file.h"
 #include "mount/pending_attributes.h"
+#include "mount/split_append.h"
 #include "rangefs/client.h"
 
 namespace rangefs::mount {
@@ -59,6 +60,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::atomic<bool> has_alias = false;
   LastAttributes last_attributes;
   KernelFileSize kernel_size;
+  SplitAppend split_append;
   /// The handle through which each lock owner last requested a lock. Request loop only.
   absl::flat_hash_map<uint64_t, OpenHandle*> handle_by_lock_owner;
   std::atomic<size_t> open_count = 0;
@@ -70,6 +72,10 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::unique_ptr<MappedFile> mapped_file;  ///< Set once, by the request loop, before `is_mapped`.
   /// The change attribute from before the cached pages were last dropped.
   std::atomic<uint64_t> page_cache_change = 0;
+  /// Increases when a watch of the data ends. Pages are read only while `watched_generation`, its
+  /// value from before the latest watch was requested, is the same.
+  std::atomic<uint64_t> watch_generation = 1;
+  std::atomic<uint64_t> watched_generation = 0;
   /// For WalIndexRegistry: hashes of the latest name, and of the database that it belongs to, or 0.
   std::atomic<size_t> name_key = 0;
   std::atomic<size_t> database_name_key = 0;

@@ -67,21 +67,44 @@ void FileSystem::acquire_lock(fuse_req_t request, Inode* inode, OpenHandle& hand
                               const client::File& file, const client::LockRequest& lock) {
   const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kCancelOnSignal);
   ++handle.pending_lock_count;
-  unlocked_files_.remove_handle(handle);
   const auto file_handle = reinterpret_cast<uint64_t>(&handle);
   fence_.record_lock_request(file_handle, file, lock.owner);
-  const auto reply = [=, this, &handle, owner = lock.owner,
-                      range = lock.range](const client::Result<client::VersionedGrant>& result) {
+  const auto reply = [=, this, &handle](const client::Result<client::Grantor>& result) {
     interrupts_.finish_request(ticket);
     --handle.pending_lock_count;
-    if (result && fence_.release_if_revoked(file_handle, owner)) {
+    if (result && fence_.release_if_revoked(file_handle, lock.owner)) {
       return static_cast<void>(fuse_reply_err(ticket.request, EIO));
     }
-    if (result && inode != nullptr)
-      return revalidate_files(ticket.request, *inode, handle, range, *result);
+    if (result && inode != nullptr) {
+      return reply_grant(ticket.request, *inode, handle, lock, *result);
+    }
     fuse_reply_err(ticket.request, result ? 0 : client::get_errno(result.error()));
   };
-  interrupts_.set_request_id(ticket, file.lock_and_get_version_async(lock, reply));
+  interrupts_.set_request_id(ticket, file.lock_async(lock, reply));
+}
+
+void FileSystem::reply_grant(fuse_req_t request, Inode& inode, OpenHandle& handle,
+                             const client::LockRequest& lock, client::Grantor grantor) {
+  const bool is_local = grantor == client::Grantor::kLocal;
+  const uint64_t serial = handle.file.get_delegation_serial();
+  // Another client can extend the file without recalling a range.
+  const auto [offset, length] = lock.range;
+  const bool may_have_unreported_size =
+      is_local && !handle.file.is_delegated() &&
+      (length == client::kToEndOfFile || inode.kernel_size.may_be_within(offset, offset + length));
+  if (is_local && serial == handle.validated_serial && !may_have_unreported_size) {
+    return reply_status(request, {});
+  }
+  const Revalidator::Grant grant{inode.shared_from_this(),
+                                 static_cast<pid_t>(lock.owner.process_id), handle.process_id,
+                                 may_have_unreported_size};
+  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
+  const auto reply = [=, this, &handle](int error_number) {
+    if (!interrupts_.finish_request(ticket)) return;
+    if (error_number == 0 && is_local) handle.validated_serial = serial;
+    fuse_reply_err(request, error_number);
+  };
+  revalidator_.revalidate_files(grant, reply);
 }
 
 void FileSystem::call_when_written_back(fuse_req_t request, Inode& inode,

@@ -1,7 +1,6 @@
 // The FileSystem handlers for the kernel's page cache, which only mappings and sendfile use.
 //
-// Cached pages follow the locks: they are written back before an unlock and dropped after a grant.
-// See journal/mount-mmap.md.
+// Cached pages are written back before an unlock, and dropped when another client changes the file.
 
 #include <spdlog/spdlog.h>
 
@@ -59,8 +58,14 @@ void FileSystem::read_pages(fuse_req_t request, fuse_ino_t node_id, size_t size,
     }
     fuse_reply_buf(request, buffer.get(), read_size);
   };
-  file.read_async(offset, std::as_writable_bytes(std::span{buffer.get(), size}),
-                  make_query_callback<size_t>(request, reply));
+  const auto finish = make_query_callback<size_t>(request, reply);
+  const uint64_t generation = inode.watch_generation;
+  const auto read = [=, inode = inode.shared_from_this()](const client::Result<void>& watched) {
+    if (!watched) return finish(tl::make_unexpected(watched.error()));
+    inode->watched_generation = generation;
+    file.read_async(offset, std::as_writable_bytes(std::span{buffer.get(), size}), finish);
+  };
+  inode.watched_generation == generation ? read({}) : file.watch_data_async(read);
 }
 
 void FileSystem::write_pages(fuse_req_t request, fuse_ino_t node_id, std::string_view data,
@@ -80,7 +85,8 @@ void FileSystem::write_pages(fuse_req_t request, fuse_ino_t node_id, std::string
   }
   // The next unlock, fsync or close repeats a failed change and reports its error. The kernel would
   // report it to an unrelated call, and would then skip the FLUSH that releases a close's locks.
-  const auto reply = [request, &inode, size = data.size()](int /*error_number*/) {
+  const auto reply = [request, &inode, size = data.size(),
+                      write_back = revalidator_.begin_write_back()](int /*error_number*/) {
     inode.read_write_files.has_lost_file() ? fuse_reply_err(request, EIO)
                                            : fuse_reply_write(request, size);
   };

@@ -99,6 +99,10 @@ tl::expected<void, std::string> run_mount(MountOptions options,
   options.client.on_process_revoked = [&fence](uint32_t process_id) {
     if (ProcessFence* current = fence) current->revoke_process(static_cast<pid_t>(process_id));
   };
+  std::atomic<Revalidator*> revalidator = nullptr;
+  options.client.on_files_changed = [&revalidator](uint32_t group_index) {
+    if (Revalidator* current = revalidator) current->handle_notification(group_index);
+  };
   const auto connection = client::Client::connect(options.client);
   if (!connection) return tl::make_unexpected(client::format_error(connection.error()));
   client::Client& client = **connection;
@@ -115,7 +119,7 @@ tl::expected<void, std::string> run_mount(MountOptions options,
   {
     std::optional<KernelChannel> channel;
     PageInvalidator invalidator;
-    FileSystem file_system(client, *root, invalidator);
+    FileSystem file_system(client, *root, invalidator, options.mountpoint);
     session = create_session(options, file_system);
     if (!session) return tl::make_unexpected("invalid mount option");
     if (fuse_session_mount(session.get(), options.mountpoint.c_str()) != 0) {
@@ -124,6 +128,7 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     channel.emplace(session.get(), file_system.get_fence());
     invalidator.start_thread(session.get());
     fence = &file_system.get_fence();
+    revalidator = &file_system.get_revalidator();
     loop.start_thread(session.get());
     spdlog::info("mounted {} at {}", options.source, options.mountpoint);
     const ExitWatchdog watchdog(fuse_session_fd(session.get()));

@@ -3,9 +3,11 @@
 #include <sys/types.h>
 
 #include <atomic>
+#include <list>
 #include <mutex>
 #include <optional>
 
+#include "base/time.h"
 #include "rangefs/client.h"
 
 namespace rangefs::mount {
@@ -18,6 +20,10 @@ struct OpenHandle {
   std::atomic<size_t> pending_lock_count = 0;
   /// The file's delegation serial from before the kernel's copies were last brought up to date.
   std::atomic<uint64_t> validated_serial = UINT64_MAX;
+
+  // Guarded by the Revalidator's mutex.
+  TimePoint open_time;
+  std::list<OpenHandle*>::iterator position;
 
   // Request loop only.
   uint64_t flock_owner_id = 0;  ///< 0 until the first flock.

@@ -2,10 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/aio_abi.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 
 #include <array>
+#include <climits>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
@@ -55,9 +58,60 @@ SystemCall read_system_call(pid_t thread_id) {
     char* position = nullptr;
     call.number = static_cast<int>(std::strtol(text.data(), &position, 10));
     for (uint64_t& argument : call.arguments) argument = std::strtoull(position, &position, 16);
+    // A worker of io_uring shows the call of the thread that created it, but no stack pointer.
+    if (std::strtoull(position, nullptr, 16) == 0) return {};
     break;
   }
   return call;
+}
+
+/// Empty if the thread's memory cannot be read.
+template <typename Element>
+std::vector<Element> read_array(pid_t thread_id, uint64_t address, uint64_t count) {
+  if (count > IOV_MAX) return {};
+  std::vector<Element> elements(count);
+  const iovec local{elements.data(), count * sizeof(Element)};
+  const iovec remote{reinterpret_cast<void*>(address), local.iov_len};
+  if (process_vm_readv(thread_id, &local, 1, &remote, 1, 0) !=
+      static_cast<ssize_t>(local.iov_len)) {
+    return {};
+  }
+  return elements;
+}
+
+uint64_t read_vector_size(pid_t thread_id, uint64_t address, uint64_t count) {
+  uint64_t size = 0;
+  for (const iovec& part : read_array<iovec>(thread_id, address, count)) size += part.iov_len;
+  return size;
+}
+
+bool is_append(uint64_t write_flags, bool is_append_mode) {
+  constexpr uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
+  return is_append_mode ? (write_flags & kNoAppendFlag) == 0 : (write_flags & RWF_APPEND) != 0;
+}
+
+/// Nothing shows which control block of an io_submit is running, so all that can have caused a
+/// write at `offset` must agree.
+std::optional<WriteCall> read_submitted_write(pid_t thread_id, const SystemCall& call,
+                                              uint64_t offset, bool is_append_mode) {
+  std::optional<WriteCall> result;
+  for (const auto address :
+       read_array<uintptr_t>(thread_id, call.arguments[2], call.arguments[1])) {
+    const auto blocks = read_array<iocb>(thread_id, address, 1);
+    if (blocks.empty()) return std::nullopt;
+    const iocb& block = blocks.front();
+    const bool is_vector = block.aio_lio_opcode == IOCB_CMD_PWRITEV;
+    if (!is_vector && block.aio_lio_opcode != IOCB_CMD_PWRITE) continue;
+    const WriteCall candidate{is_append(block.aio_rw_flags, is_append_mode),
+                              is_vector
+                                  ? read_vector_size(thread_id, block.aio_buf, block.aio_nbytes)
+                                  : block.aio_nbytes};
+    if (!candidate.is_append && offset - block.aio_offset >= candidate.size) continue;
+    if (!result) result = candidate;
+    if (result->is_append != candidate.is_append) return std::nullopt;
+    if (result->size != candidate.size) result->size = 0;
+  }
+  return result;
 }
 
 struct MemoryMapping {
@@ -136,9 +190,39 @@ bool has_mapped_program(pid_t thread_id) {
   return get_size("VmExe") + get_size("VmLib") > 0;
 }
 
-int read_write_flags(pid_t thread_id) {
+std::optional<WriteCall> read_write_call(pid_t thread_id, uint64_t offset, bool is_append_mode) {
   const SystemCall call = read_system_call(thread_id);
-  return call.number == SYS_pwritev2 ? static_cast<int>(call.arguments.back()) : 0;
+  switch (call.number) {
+    case SYS_write:
+    case SYS_pwrite64:
+      return WriteCall{is_append_mode, call.arguments[2]};
+    case SYS_writev:
+    case SYS_pwritev:
+    case SYS_pwritev2:
+      if (!is_append(call.number == SYS_pwritev2 ? call.arguments.back() : 0, is_append_mode)) {
+        return WriteCall{};
+      }
+      return WriteCall{true, read_vector_size(thread_id, call.arguments[1], call.arguments[2])};
+    case SYS_sendfile:
+    case SYS_splice:
+    case SYS_copy_file_range:
+      return WriteCall{};
+    case SYS_io_submit:
+      return read_submitted_write(thread_id, call, offset, is_append_mode);
+    default:
+      return std::nullopt;
+  }
+}
+
+TimePoint read_start_time(pid_t thread_id) {
+  constexpr int kStartTimeIndex = 19;  // Among the fields after the name.
+  std::ostringstream text;
+  text << std::ifstream(fmt::format("/proc/{}/stat", thread_id)).rdbuf();
+  std::istringstream fields(text.str().substr(text.view().rfind(')') + 1));
+  const std::vector<std::string> values{std::istream_iterator<std::string>(fields), {}};
+  if (values.size() <= kStartTimeIndex) return TimePoint::max();
+  const int64_t tick_count = std::stoll(values[kStartTimeIndex]) + 1;
+  return TimePoint{tick_count * (Duration{std::chrono::seconds{1}} / sysconf(_SC_CLK_TCK))};
 }
 
 bool is_renaming(pid_t thread_id) {
@@ -161,9 +245,6 @@ std::optional<std::vector<ino_t>> list_shared_mappings(pid_t thread_id) {
 
 bool refresh_file_size(pid_t thread_id, ino_t inode_number) {
   const std::string directory = fmt::format("/proc/{}/fd", thread_id);
-  // The descriptor that is being locked.
-  const uint64_t descriptor = read_system_call(thread_id).arguments.front();
-  if (refresh_size_at(fmt::format("{}/{}", directory, descriptor), inode_number)) return true;
   bool is_refreshed = false;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;

@@ -9,6 +9,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/time.h"
+
 namespace rangefs::mount {
 
 struct ThreadIdentity {
@@ -26,9 +28,18 @@ struct ThreadIdentity {
 /// execve to end.
 [[nodiscard]] bool has_mapped_program(pid_t thread_id);
 
-/// The RWF_* flags of the pwritev2 call in which the thread waits; 0 for any other system call, or
-/// if this process may not trace the thread.
-[[nodiscard]] int read_write_flags(pid_t thread_id);
+struct WriteCall {
+  bool is_append = false;
+  uint64_t size = 0;  ///< Of all the buffers of an append, or 0 if that is unknown.
+};
+
+/// The call behind the thread's write at `offset`, through a descriptor that has O_APPEND if
+/// `is_append_mode`. No value for io_uring, or if this process may not trace the thread.
+[[nodiscard]] std::optional<WriteCall> read_write_call(pid_t thread_id, uint64_t offset,
+                                                       bool is_append_mode);
+
+/// An upper bound on the time at which the thread was created.
+[[nodiscard]] TimePoint read_start_time(pid_t thread_id);
 
 /// Whether the thread waits in a rename call; false if this process may not trace it.
 [[nodiscard]] bool is_renaming(pid_t thread_id);

@@ -43,11 +43,17 @@ inline constexpr Features kFeatureProcessRevocation = 1 << 15;
 /// LIST_REFERRALS (volume_types.h). A server without referrals does not offer it.
 inline constexpr Features kFeatureReferralList = 1 << 16;
 
+/// LIST_CHANGED_FILES, WATCH_DATA and CB_FILES_CHANGED (change_types.h). Only a mount asks for it.
+inline constexpr Features kFeatureChangeReports = 1 << 24;
+/// APPEND_PART (change_types.h).
+inline constexpr Features kFeatureAppendParts = 1 << 25;
+
 /// All that this build implements.
 inline constexpr Features kAllFeatures =
     kFeatureLocalWaits | kFeatureProcessRevocation | kFeatureRanges | kFeatureCallRecords |
     kFeatureResends | kFeatureDeathFence | kFeatureManyGroups | kFeatureProcesses |
-    kFeatureReplacedFiles | kFeatureDirectoryLeases | kFeatureNameFlags | kFeatureReferralList;
+    kFeatureReplacedFiles | kFeatureDirectoryLeases | kFeatureNameFlags | kFeatureReferralList |
+    kFeatureChangeReports | kFeatureAppendParts;
 
 /// Sent once for each client ID.
 struct ExtensionsArgs {

@@ -90,6 +90,10 @@ enum class Op : uint32_t {
   kSetNameFlags = 0x52460031,
   kReportLocalWait = 0x52460040,
   kListReferrals = 0x52460050,
+  kListChangedFiles = 0x52460060,
+  kWatchData = 0x52460061,
+  kAppendPart = 0x52460062,
+  kAcknowledgeChanges = 0x52460063,
 };
 
 /// nfs_cb_opnum4 (RFC 8881 section 19.2.1).
@@ -104,6 +108,7 @@ enum class CallbackOp : uint32_t {
   kIllegal = 10044,
   kRecallRange = 0x52460000,  ///< Private.
   kRevokeProcess = 0x52460040,
+  kFilesChanged = 0x52460060,
 };
 
 /// `op` is an Op or a CallbackOp.

@@ -1,8 +1,9 @@
 // The calls that use the kernel's copy of a file's size, after another mount has changed the size.
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/mount.h>
 #include <sys/sendfile.h>
 #include <sys/uio.h>
 
@@ -11,13 +12,34 @@
 
 #include "mount/support/mapping.h"
 #include "mount/support/mount_fixture.h"
+#include "support/cluster_process.h"
+#include "support/tcp_proxy.h"
 
 namespace rangefs {
 namespace {
 
-ssize_t write_with_flags(int descriptor, std::string text, int flags, off_t offset = -1) {
-  const iovec part{text.data(), text.size()};
-  return pwritev2(descriptor, &part, 1, offset, flags);
+UniqueFd open_path(const std::string& path, int flags = 0) {
+  return UniqueFd{open(path.c_str(), flags | O_RDWR | O_CREAT | O_CLOEXEC, 0644)};
+}
+
+std::string copy_with_sendfile(int descriptor) {
+  const UniqueFd copy(memfd_create("copy", MFD_CLOEXEC));
+  off_t offset = 0;
+  EXPECT_GE(sendfile(copy.get(), descriptor, &offset, 1 << 20), 0);
+  return read_text_file(fmt::format("/proc/self/fd/{}", copy.get()));
+}
+
+/// Two mounts take turns to append to a data file under the lock of an index file.
+void check_guarded_appends(const std::array<UniqueFd, 2>& indexes,
+                           const std::array<UniqueFd, 2>& files) {
+  for (int turn = 0; turn < 6; ++turn) {
+    const int index = indexes.at(turn % 2).get();
+    const int file = files.at(turn % 2).get();
+    ASSERT_EQ(flock(index, LOCK_EX), 0);
+    ASSERT_EQ(write(file, "0123456789", 10), 10);
+    EXPECT_EQ(lseek(file, 0, SEEK_CUR), 10 * (turn + 1));
+    ASSERT_EQ(flock(index, LOCK_UN), 0);
+  }
 }
 
 class FileSizeTest : public MountFixture {
@@ -49,6 +71,14 @@ class FileSizeTest : public MountFixture {
     ASSERT_EQ(flock(index.get(), LOCK_EX), 0);
     write_text_file(other_path_, contents);
     ASSERT_EQ(flock(index.get(), LOCK_UN), 0);
+  }
+
+  [[nodiscard]] static std::vector<UniqueFd> open_other_files(const std::string& path,
+                                                              size_t count) {
+    std::vector<UniqueFd> files;
+    while (files.size() < count)
+      files.push_back(open_path(fmt::format("{}.{}", path, files.size())));
+    return files;
   }
 
   std::string path_;
@@ -172,6 +202,102 @@ TEST_F(FileSizeTest, LockInOneFileExtendsAMappingWithoutADescriptor) {
   EXPECT_EQ(flock(index.get(), LOCK_UN), 0);
   EXPECT_EQ(read_text_file(other_path_), "headAAAA");
   munmap(address, kRecordSize);
+}
+
+TEST_F(FileSizeTest, LockInOneFileGuardsAppendsWithManyOpenFiles) {
+  const auto unrelated_files = open_other_files(path_, 20);
+  check_guarded_appends(
+      {open_path(path_), open_path(other_path_)},
+      {open_path(path_ + ".dat", O_APPEND), open_path(other_path_ + ".dat", O_APPEND)});
+}
+
+TEST_F(FileSizeTest, LockInOneFileGuardsAppendsToAFileThatWasLocked) {
+  const std::array files{open_path(path_ + ".dat", O_APPEND),
+                         open_path(other_path_ + ".dat", O_APPEND)};
+  ASSERT_EQ(flock(files[0].get(), LOCK_EX), 0);
+  ASSERT_EQ(flock(files[0].get(), LOCK_UN), 0);
+  check_guarded_appends({open_path(path_), open_path(other_path_)}, files);
+}
+
+TEST_F(FileSizeTest, LockInOneFileGuardsAppendsOnADetachedMount) {
+  const std::array indexes{open_path(path_), open_path(other_path_)};
+  const std::array files{open_path(path_ + ".dat", O_APPEND),
+                         open_path(other_path_ + ".dat", O_APPEND)};
+  ASSERT_EQ(umount2(std::filesystem::path(path_).parent_path().c_str(), MNT_DETACH), 0);
+  check_guarded_appends(indexes, files);
+}
+
+TEST_F(FileSizeTest, LockInOneGroupGuardsAppendsInAnother) {
+  const ClusterProcess cluster;
+  const std::string addresses = fmt::format("{}", fmt::join(cluster.get_addresses(), ","));
+  const MountProcess first(addresses, "rw");
+  const MountProcess second(addresses, "rw");
+  check_guarded_appends(
+      {open_path(first.get_path("volume0/index")), open_path(second.get_path("volume0/index"))},
+      {open_path(first.get_path("volume1/data"), O_APPEND),
+       open_path(second.get_path("volume1/data"), O_APPEND)});
+}
+
+TEST_F(FileSizeTest, LockInOneFileExtendsAnUnusedMappingWithManyOpenFiles) {
+  if (!has_kernel("6.16")) GTEST_SKIP() << "this test needs Linux 6.16";
+  const auto unrelated_files = open_other_files(path_, 20);
+  const UniqueFd index = open_path(path_ + ".idx");
+  Mapping mapping(path_, kRecordSize);
+  write_under_lock("head....");
+  ASSERT_EQ(flock(index.get(), LOCK_EX), 0);
+  mapping.store_text(4, "AAAA");
+  ASSERT_EQ(fsync(mapping.get_descriptor()), 0);
+  EXPECT_EQ(read_text_file(other_path_), "headAAAA");
+}
+
+TEST_F(FileSizeTest, LockAfterARestartShowsAnEarlierChangeOfAnotherFile) {
+  const UniqueFd file = open_ledger();
+  const UniqueFd index = open_path(path_ + ".idx");
+  write_under_lock("a longer record");
+  server_->restart();
+  ASSERT_EQ(flock(index.get(), LOCK_EX), 0);
+  EXPECT_EQ(copy_with_sendfile(file.get()), "a longer record");
+}
+
+TEST_F(FileSizeTest, OtherOpenFilesAddNoRequestToALock) {
+  TcpProxy proxy(server_->get_address());
+  const MountProcess mount(proxy.get_address(), "nodelegations");
+  const UniqueFd index = open_path(mount.get_path());
+  const auto written_files = open_other_files(other_path_, 10);
+  const auto count_sent_bytes = [&] {
+    const size_t start_count = proxy.get_forwarded_byte_count(Direction::kToServer);
+    for (int round = 0; round < 100; ++round) {
+      EXPECT_EQ(pwrite(written_files[round % 10].get(), "data", 4, 0), 4);
+      EXPECT_EQ(flock(index.get(), LOCK_EX), 0);
+      EXPECT_EQ(flock(index.get(), LOCK_UN), 0);
+    }
+    return proxy.get_forwarded_byte_count(Direction::kToServer) - start_count;
+  };
+  const size_t byte_count = count_sent_bytes();
+  const auto unrelated_files = open_other_files(mount.get_path(), 10);
+  EXPECT_LT(count_sent_bytes(), byte_count * 11 / 10);
+}
+
+TEST_F(FileSizeTest, SendfileWithoutALockCopiesTheLatestData) {
+  const UniqueFd file = open_ledger();
+  const UniqueFd other = open_path(other_path_);
+  for (int round = 1000; round < 1050; ++round) {
+    const std::string contents = std::to_string(round) + std::string(round % 1000 / 10, '.');
+    ASSERT_EQ(pwrite(other.get(), contents.data(), contents.size(), 0), contents.size());
+    ASSERT_EQ(copy_with_sendfile(file.get()), contents);
+  }
+}
+
+TEST_F(FileSizeTest, StoppedMountWithCachedPagesDoesNotBlockWrites) {
+  MountProcess& mount = start_mount(server_->get_address(), "nodelegations");
+  const UniqueFd file = open_path(mount.get_path());
+  ASSERT_EQ(copy_with_sendfile(file.get()), "head");
+  mount.get_process().pause();
+  const UniqueFd other = open_path(other_path_);
+  // If each write waited for the timeout, these would outlast the test's.
+  for (int round = 0; round < 1000; ++round) EXPECT_EQ(pwrite(other.get(), "tail", 4, 0), 4);
+  mount.get_process().resume();
+  EXPECT_TRUE(wait_until([&] { return copy_with_sendfile(file.get()) == "tail"; }));
 }
 
 TEST_F(FileSizeTest, AppendsWithoutALockLoseNoLine) {

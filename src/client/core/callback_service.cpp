@@ -64,6 +64,10 @@ class CallbackCompound {
       }
       return Status::kOk;
     }
+    if (op == CallbackOp::kFilesChanged && core_.options.wants_change_reports) {
+      core_.effects.report_changed_files(core_.options.group_index);
+      return Status::kOk;
+    }
     if (op == CallbackOp::kRevokeProcess && core_.options.may_revoke_processes) {
       nfs::CallbackRevokeProcessArgs args;
       if (!reader_(args)) return Status::kBadXdr;

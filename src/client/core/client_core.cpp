@@ -187,8 +187,9 @@ void ClientCore::write(const OpenReference& file, uint64_t offset, std::span<con
 
 void ClientCore::append(const OpenReference& file, std::span<const std::byte> data,
                         Stability stability, TimePoint now, Callback<uint64_t> callback) {
-  execute(now,
-          [&](CoreState& core) { append_file(core, file, data, stability, std::move(callback)); });
+  execute(now, [&](CoreState& core) {
+    append_file(core, file, data, stability, {}, std::move(callback));
+  });
 }
 
 void ClientCore::lock_and_read(RequestId id, const OpenReference& file, const LockRequest& request,

@@ -42,6 +42,7 @@ class ReopenRequest final : public Request {
     }
     file_->open_stateid = make_unversioned(result.stateid);
     file_->open_epoch = epoch_;
+    core_.session.note_unrecorded_changes();
     accept_delegation(core_, file_->handle, result.delegation, reply);
     if (file_->final_error) {
       close_at_server(core_, file_, nullptr);

@@ -5,6 +5,7 @@
 #include "client/data/transfer.h"
 #include "client/data/uncommitted_writes.h"
 #include "client/session/errors.h"
+#include "wire/change_types.h"
 
 namespace rangefs::client {
 namespace {
@@ -98,12 +99,13 @@ class WriteStream final : public TransferStream {
 class AppendRequest final : public Request {
  public:
   AppendRequest(CoreState& core, const OpenReference& open, std::span<const std::byte> data,
-                Stability stability, Callback<uint64_t> callback)
+                Stability stability, AppendOptions options, Callback<uint64_t> callback)
       : core_(core),
         file_(open->file),
         pin_(core, file_),
         data_(data),
         stability_(stability),
+        options_(options),
         callback_(std::move(callback)) {
     credentials = open->credentials;
     priority = Priority::kStorage;
@@ -128,9 +130,15 @@ class AppendRequest final : public Request {
     attempt_ = begin_write_attempt(
         core_, *file_, {},
         state.write_in_flight_count == 0 && file_->is_delegated ? stability_ : Stability::kStable);
-    builder.add_operations(
-        nfs::PutFhArgs{file_->handle},
-        nfs::AppendArgs{file_->open_stateid, convert_stability(*attempt_), view_data(data_)});
+    builder.add_operations(nfs::PutFhArgs{file_->handle});
+    const nfs::AppendArgs args{file_->open_stateid, convert_stability(*attempt_), view_data(data_)};
+    if ((options_.expected_size || options_.has_next_part) &&
+        core_.session.has_feature(nfs::kFeatureAppendParts)) {
+      builder.add_operations(
+          nfs::AppendPartArgs{options_.expected_size, options_.has_next_part, args});
+    } else {
+      builder.add_operations(args);
+    }
     encode_write_version(core_, *attempt_, builder);
     return true;
   }
@@ -141,6 +149,9 @@ class AppendRequest final : public Request {
     if (!reply.take_result(result)) {
       end_attempt();
       if (is_transient(reply.get_status())) return core_.session.retry_later(shared_from_this());
+      if (reply.get_status() == nfs::Status::kNotSame) {
+        return handle_failure(make_errno_error(ERANGE, "the file's size is not expected_size"));
+      }
       return handle_failure(handle_file_status(core_, *file_, reply.get_status()));
     }
     if (!file_->final_error) {
@@ -165,6 +176,10 @@ class AppendRequest final : public Request {
     if (file_->final_error) return tl::make_unexpected(*file_->final_error);
     if (!core_.session.has_feature(nfs::kFeatureCallRecords)) {
       return tl::make_unexpected(make_errno_error(EOPNOTSUPP, "the server has no atomic append"));
+    }
+    if (options_.expected_size && !core_.session.has_feature(nfs::kFeatureAppendParts)) {
+      return tl::make_unexpected(
+          make_errno_error(EOPNOTSUPP, "the server has no conditional append"));
     }
     if (data_.size() <= core_.session.get_max_io_size()) return {};
     return tl::make_unexpected(make_errno_error(
@@ -196,6 +211,7 @@ class AppendRequest final : public Request {
   FilePin pin_;
   std::span<const std::byte> data_;
   Stability stability_;
+  AppendOptions options_;
   Callback<uint64_t> callback_;
   std::optional<Stability> attempt_;  // Set while an APPEND is in flight.
 };
@@ -235,7 +251,7 @@ void write_file(CoreState& core, const OpenReference& open, uint64_t offset,
 }
 
 void append_file(CoreState& core, const OpenReference& open, std::span<const std::byte> data,
-                 Stability stability, Callback<uint64_t> callback) {
+                 Stability stability, AppendOptions options, Callback<uint64_t> callback) {
   if (const auto usable = check_open(core, *open, nfs::kShareWrite); !usable) {
     return callback(tl::make_unexpected(usable.error()));
   }
@@ -243,7 +259,7 @@ void append_file(CoreState& core, const OpenReference& open, std::span<const std
   callback = core.shared->pending_changes.track_change(core, *open->file, {LockRange::kLastOffset},
                                                        std::move(callback));
   core.session.submit(
-      std::make_shared<AppendRequest>(core, open, data, stability, std::move(callback)));
+      std::make_shared<AppendRequest>(core, open, data, stability, options, std::move(callback)));
 }
 
 void commit_file(CoreState& core, const OpenReference& open, Callback<void> callback) {

@@ -9,7 +9,7 @@ void write_file(CoreState& core, const OpenReference& open, uint64_t offset,
 
 /// The result is the offset that the server chose.
 void append_file(CoreState& core, const OpenReference& open, std::span<const std::byte> data,
-                 Stability stability, Callback<uint64_t> callback);
+                 Stability stability, AppendOptions options, Callback<uint64_t> callback);
 
 void commit_file(CoreState& core, const OpenReference& open, Callback<void> callback);
 

@@ -86,6 +86,7 @@ CoreOptions make_core_options(const ClientOptions& options, const InstanceFile* 
           .credentials = std::move(credentials),
           .use_delegations = options.use_delegations,
           .may_revoke_processes = options.on_process_revoked != nullptr,
+          .wants_change_reports = options.on_files_changed != nullptr,
           .serves_other_processes = options.serves_other_processes,
           .process_secret = process_secret,
 
@@ -161,6 +162,11 @@ struct Driver::Channel final : CoreEffects {
   void revoke_process(uint32_t process_id) override {
     driver.defer_action(
         [&options = driver.options_, process_id] { options.on_process_revoked(process_id); });
+  }
+  void report_changed_files(uint32_t group_index) override {
+    if (!driver.options_.on_files_changed) return;
+    driver.defer_action(
+        [&options = driver.options_, group_index] { options.on_files_changed(group_index); });
   }
   nfs::ProcessDescription describe_process(uint32_t process_id) override {
     return processes.describe_process(process_id);

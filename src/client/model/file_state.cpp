@@ -37,6 +37,7 @@ void update_fencing_deadline(CoreState& core) {
 FileState::FileState(CoreState& core)
     : cache(core.shared->block_pool),
       lease(core.session.get_lease()),
+      change_notices(core.session.get_change_notices()),
       foreign_deadline(core.foreign_deadline),
       pending_changes(core.shared->pending_changes) {}
 

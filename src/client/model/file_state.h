@@ -130,6 +130,7 @@ struct FileState : std::enable_shared_from_this<FileState> {
 
   /// Any thread may read these.
   const Lease& lease;
+  const ChangeNotices& change_notices;
   const std::atomic<TimePoint>& foreign_deadline;
   const PendingChanges& pending_changes;
   std::atomic<bool> is_delegated{false};

@@ -23,6 +23,8 @@ class CoreEffects {
   virtual void report_event(const Event& event) = 0;
   /// Only with `CoreOptions::may_revoke_processes`.
   virtual void revoke_process(uint32_t /*process_id*/) {}
+  /// Only with `CoreOptions::wants_change_reports`. See `ClientOptions::on_files_changed`.
+  virtual void report_changed_files(uint32_t /*group_index*/) {}
   /// The user and program of a process or thread of this host, if they are known.
   virtual nfs::ProcessDescription describe_process(uint32_t process_id) { return {process_id}; }
   /// A lock call without a timeout has waited for long, and may be part of a deadlock.
@@ -50,6 +52,7 @@ struct CoreOptions {
   uint32_t group_index = 0;  ///< Copied into every Handle.
   bool use_delegations = true;
   bool may_revoke_processes = false;
+  bool wants_change_reports = false;
   bool serves_other_processes = false;
   uint64_t process_secret = 0;  ///< For REGISTER_PROCESS. If 0, that is not sent.
   /// Succeeds if the client with this public name is proven dead. May add cores, and may be empty.

@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "client/session/errors.h"
+#include "wire/change_types.h"
 
 namespace rangefs::client {
 namespace {
@@ -283,6 +284,14 @@ void Session::handle_slot_reply(uint32_t slot_index, Status status, Reply& reply
     return start_setup();
   }
 
+  if (has_feature(nfs::kFeatureChangeReports)) {
+    // Before the reply is handled, so that no grant in it is used without the notice.
+    if ((sequence.status_flags & nfs::kSequenceFilesChanged) != 0) ++change_notices_.count;
+    if ((sequence.status_flags & nfs::kSequenceWatchTriggered) != 0) {
+      context_.effects.report_changed_files(context_.options.group_index);
+    }
+  }
+
   Slot& slot = slots_[slot_index];
   ++slot.sequence_id;
   reply.is_retransmitted = slot.is_retransmitted;
@@ -385,6 +394,13 @@ Status Session::check_callback_session(const nfs::SessionId& session_id) const {
   if (session_id == session_id_) return Status::kOk;
   // The callback can overtake the reply to CREATE_SESSION.
   return setup_handler_ == &Session::handle_create_reply ? Status::kDelay : Status::kBadSession;
+}
+
+void Session::note_unrecorded_changes() {
+  if (!has_feature(nfs::kFeatureChangeReports)) return;
+  ++change_notices_.gap_count;
+  ++change_notices_.count;
+  context_.effects.report_changed_files(context_.options.group_index);
 }
 
 bool Session::is_lease_valid() const { return context_.now < lease_.get_deadline(); }

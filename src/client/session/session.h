@@ -5,6 +5,7 @@
 #include <optional>
 #include <queue>
 
+#include "client/session/change_notices.h"
 #include "client/session/core_effects.h"
 #include "client/session/lease.h"
 #include "client/session/request.h"
@@ -111,6 +112,9 @@ class Session {
   [[nodiscard]] bool is_server_rangefs() const { return is_server_rangefs_; }
   /// Whether the server has this private extension. Known before reclaim starts.
   [[nodiscard]] bool has_feature(nfs::Features feature) const { return (features_ & feature) != 0; }
+  [[nodiscard]] ChangeNotices& get_change_notices() { return change_notices_; }
+  /// Call when a file has been open while the server had no state for it.
+  void note_unrecorded_changes();
   /// The most locks that the server takes from this client.
   [[nodiscard]] size_t get_max_lock_count() const { return max_lock_count_; }
   [[nodiscard]] nfs::ClientId get_client_id() const { return client_id_; }
@@ -212,6 +216,7 @@ class Session {
   nfs::ClientId client_id_ = 0;
   std::string server_scope_;
   bool is_server_rangefs_ = false;
+  ChangeNotices change_notices_;
   nfs::Features features_ = 0;
   size_t max_lock_count_ = 1'000'000;  // For a server that does not say.
   uint64_t epoch_ = 0;

@@ -32,7 +32,8 @@ class Session::Negotiation : public Request {
     const CoreOptions& options = session_.context_.options;
     builder.add_operations(nfs::ExtensionsArgs{
         nfs::kAllFeatures &
-        ~(session_.context_.options.may_revoke_processes ? 0 : nfs::kFeatureProcessRevocation)});
+        ~(session_.context_.options.may_revoke_processes ? 0 : nfs::kFeatureProcessRevocation) &
+        ~(options.wants_change_reports ? 0 : nfs::kFeatureChangeReports)});
     if (options.process_secret == 0) return true;
     builder.add_operations(
         nfs::RegisterProcessArgs{options.process_secret, options.serves_other_processes});
@@ -44,6 +45,8 @@ class Session::Negotiation : public Request {
   void handle_reply(Reply& reply) override {
     if (nfs::ExtensionsResult result; reply.take_result(result)) {
       session_.features_ = result.features;
+      session_.change_notices_.is_supported = session_.has_feature(nfs::kFeatureChangeReports);
+      if (session_.listener_.has_open_files()) session_.note_unrecorded_changes();
       session_.max_lock_count_ = result.max_lock_count;
     }
     if (lists_disconnected_ && reply.skip_results(1)) session_.release_dead_clients(reply);

@@ -195,6 +195,7 @@ AccessLevel get_required_level(Op op) {
     case Op::kLockT:
     case Op::kListBlockers:
     case Op::kSeek:
+    case Op::kWatchData:
     case Op::kRead:
       return kRead;
     default:

@@ -5,6 +5,7 @@
 #include "state/model/filehandles.h"
 #include "state/model/stateids.h"
 #include "state/recovery/grace.h"
+#include "state/session/change_reports.h"
 
 namespace rangefs {
 namespace {
@@ -44,6 +45,7 @@ Status wait_for_io_conflicts(Compound& compound, FileState& file, const FileMeta
   if (use == FileUse::kWrite && (holder == nullptr || holder->lock_states.empty())) {
     file.count_access(holder, LockKind::kExclusive);
   }
+  if (is_write) report_change(compound, file, /*may_resize=*/range.last >= metadata.size);
   return Status::kOk;
 }
 

@@ -8,6 +8,7 @@
 #include <memory>
 #include <mutex>
 
+#include "state/model/changed_files.h"
 #include "state/model/connection.h"
 #include "state/model/inspection.h"
 #include "state/model/timer_queue.h"
@@ -140,6 +141,7 @@ struct Client {
   std::unique_ptr<Recovery> recovery;
   std::shared_ptr<const ClientAccess> access;  ///< Of its newest connection.
   AccessReview pending_access_review = AccessReview::kNone;
+  ChangedFiles changed_files;
 
   Duration longest_recall{};
 

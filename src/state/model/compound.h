@@ -15,6 +15,12 @@ struct CurrentFile {
   std::optional<nfs::Stateid> stateid;
 };
 
+/// A change of a file that `client` watches. See state/session/change_reports.h.
+struct TriggeredWatch {
+  std::shared_ptr<Client> client;
+  uint64_t serial = 0;
+};
+
 /// One COMPOUND request. One thread at a time runs it, not always the same one. An operation that
 /// must wait returns kSuspended and runs again from its start, so a spurious wake-up is harmless.
 struct Compound : std::enable_shared_from_this<Compound> {
@@ -42,7 +48,8 @@ struct Compound : std::enable_shared_from_this<Compound> {
   size_t results_offset = 0;  ///< Of the COMPOUND4res in `reply`.
   size_t result_count_offset = 0;
   bool is_replay = false;
-  LogPosition required_position = 0;  ///< The reply waits until this is durable.
+  LogPosition required_position = 0;              ///< The reply waits until this is durable.
+  std::vector<TriggeredWatch> triggered_watches;  ///< And until these are acknowledged.
 
   /// Set by a successful SEQUENCE.
   std::shared_ptr<Session> session;

@@ -48,7 +48,9 @@ struct Holder {
   absl::btree_map<std::string, uint64_t> open_serials;
   absl::btree_map<std::string, OwnerId> lock_owner_ids;
   LogPosition record_position = 0;
-  uint64_t range_sequence = 0;  ///< The highest of the client's range operations on the file.
+  bool is_watching = false;       ///< From WATCH_DATA until another client changes the data.
+  uint64_t triggered_serial = 0;  ///< Of that change, while it may be unacknowledged.
+  uint64_t range_sequence = 0;    ///< The highest of the client's range operations on the file.
   /// The part of the file's counts that is the client's own, or has been reported to it.
   std::optional<AccessCounts> known_access_counts;
   uint32_t recorded_access = 0;  ///< The kShare* bits that the client may reclaim.
@@ -128,6 +130,9 @@ struct FileState {
   LogPosition release_position = 0;  ///< Of the last recovery record that a holder released.
   /// A write has had a deadline, so a lock on another server may have guarded it.
   bool has_remotely_guarded_write = false;
+  /// Until `append_deadline`, appends wait for the next part of this client's. 0 if there is none.
+  uint64_t appending_client_serial = 0;
+  LeaseTime append_deadline{};
   size_t writing_open_count = 0;
   size_t denying_open_count = 0;
   size_t grace_count = 0;  ///< Unresolved Recovery objects that name this file.

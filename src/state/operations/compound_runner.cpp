@@ -6,6 +6,7 @@
 #include "state/model/file_waits.h"
 #include "state/model/filehandles.h"
 #include "state/operations/operations.h"
+#include "state/session/change_reports.h"
 
 namespace rangefs {
 namespace {
@@ -174,6 +175,12 @@ void complete_compound(EventContext& context, Compound& compound) {
 
 void finish_compound(EventContext& context, const std::shared_ptr<Compound>& compound) {
   ServerState& server = context.server;
+  while (!compound->triggered_watches.empty()) {
+    const TriggeredWatch watch = std::move(compound->triggered_watches.back());
+    compound->triggered_watches.pop_back();
+    const auto resume = [compound](EventContext& later) { finish_compound(later, compound); };
+    if (defer_until_acknowledged(context, watch, resume)) return;
+  }
   compound->require_durable(server.barrier_position);
   // A request without a slot grants nothing, and nothing would bound how many of them wait.
   if (!compound->session || compound->required_position <= server.store.get_durable_position()) {

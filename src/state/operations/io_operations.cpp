@@ -1,8 +1,10 @@
-// READ, WRITE and COMMIT (RFC 8881 sections 18.22, 18.32 and 18.3), APPEND and BEGIN_RESEND.
+// READ, WRITE and COMMIT (RFC 8881 sections 18.22, 18.32 and 18.3), appends, and BEGIN_RESEND.
 
+#include "state/arbitration/conflicts.h"
 #include "state/arbitration/io_access.h"
 #include "state/delegation/delegations.h"
 #include "state/linux_compat/stale_page_guard.h"
+#include "state/model/file_waits.h"
 #include "state/model/filehandles.h"
 #include "state/model/stateids.h"
 #include "state/operations/operations.h"
@@ -11,6 +13,9 @@
 
 namespace rangefs {
 namespace {
+
+/// How long other clients' appends wait for the next part of one.
+constexpr Duration kAppendPartTimeout = std::chrono::seconds{5};
 
 /// Whether a READ must not return a write that a crash could still undo.
 bool needs_durable_data(const Compound& compound, const FileState& file) {
@@ -127,13 +132,37 @@ Status execute_operation(Compound& compound, const nfs::WriteArgs& args) {
 }
 
 Status execute_operation(Compound& compound, const nfs::AppendArgs& args) {
-  if (args.data.size() > kMaxIoSize) return Status::kInval;
+  return execute_operation(compound, nfs::AppendPartArgs{.append = args});
+}
+
+Status execute_operation(Compound& compound, const nfs::AppendPartArgs& args) {
+  const auto& [stateid, stability, data] = args.append;
+  if (data.size() > kMaxIoSize) return Status::kInval;
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
   RANGEFS_ASSIGN_OR_RETURN(metadata, compound.get_store().get_metadata(file->id));
+  const LockRange range = get_io_range(metadata.size, data.size());
+  const uint64_t client_serial = compound.get_client().serial;
+  const LeaseTime now = compound.get_server().get_lease_time();
+  if (file->appending_client_serial != client_serial && now < file->append_deadline &&
+      file->holders.contains(file->appending_client_serial)) {
+    return park_on_file(compound, *file, Status::kDelay, FileUse::kWrite, range);
+  }
+  if (args.expected_size.value_or(metadata.size) != metadata.size) {
+    // In the grace period, the size can lack writes that have yet to be resent.
+    RANGEFS_RETURN_IF_ERROR(wait_for_grace_and_recall(compound, *file, FileUse::kRead, range));
+    return Status::kNotSame;
+  }
   set_append_offset(compound, metadata.size);
   compound.reply(metadata.size);
-  return write_data(compound, *file, metadata,
-                    {args.stateid, metadata.size, args.stability, args.data});
+  RANGEFS_RETURN_IF_ERROR(
+      write_data(compound, *file, metadata, {stateid, metadata.size, stability, data}));
+  if (args.has_next_part) {
+    file->appending_client_serial = client_serial;
+    file->append_deadline = now + kAppendPartTimeout;
+  } else if (std::exchange(file->appending_client_serial, 0) != 0) {
+    wake_parked_compounds(*compound.context, *file);
+  }
+  return Status::kOk;
 }
 
 Status execute_operation(Compound& compound, const nfs::BeginResendArgs& args) {

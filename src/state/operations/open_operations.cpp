@@ -12,6 +12,7 @@
 #include "state/operations/directory_leases.h"
 #include "state/operations/operations.h"
 #include "state/recovery/grace.h"
+#include "state/session/change_reports.h"
 
 namespace rangefs {
 namespace {
@@ -200,6 +201,7 @@ Status open_file(Compound& compound, FileState& file, const FileMetadata& metada
   FileMetadata opened = metadata;
   if (target.must_truncate) {
     RANGEFS_RETURN_IF_ERROR(guard_truncation(compound, file, metadata.size, 0));
+    report_change(compound, file, /*may_resize=*/true);
     Store& store = compound.get_store();
     RANGEFS_ASSIGN_OR_RETURN(
         position,

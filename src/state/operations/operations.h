@@ -7,6 +7,7 @@
 #include "state/model/compound.h"
 #include "wire/admin_types.h"
 #include "wire/call_types.h"
+#include "wire/change_types.h"
 #include "wire/directory_lease_types.h"
 #include "wire/extensions.h"
 #include "wire/name_types.h"
@@ -35,6 +36,8 @@ namespace rangefs {
   X(TagCallArgs)                           \
   X(FindCallArgs)                          \
   X(SetNameFlagsArgs)                      \
+  X(ListChangedFilesArgs)                  \
+  X(AcknowledgeChangesArgs)                \
   X(ListReferralsArgs)                     \
   X(SequenceArgs)                          \
   X(BackchannelCtlArgs)                    \
@@ -82,6 +85,8 @@ namespace rangefs {
   X(DeallocateArgs)                   \
   X(SeekArgs)                         \
   X(ReadArgs)                         \
+  X(WatchDataArgs)                    \
+  X(AppendPartArgs)                   \
   X(AppendArgs)                       \
   X(BeginResendArgs)                  \
   X(WriteArgs)                        \

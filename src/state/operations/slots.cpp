@@ -3,6 +3,7 @@
 #include "state/arbitration/access_review.h"
 #include "state/operations/operations.h"
 #include "state/session/callbacks.h"
+#include "state/session/change_reports.h"
 #include "state/session/leases.h"
 #include "state/session/sessions.h"
 
@@ -27,16 +28,21 @@ Status check_channel_limits(const Compound& compound, const Session& session,
   return Status::kOk;
 }
 
-/// Replaces the reply with `cached_results`, with current status flags, and ends the compound.
-void copy_cached_reply(Compound& compound, std::string_view cached_results, uint32_t status_flags) {
-  XdrReader reader{cached_results};
+/// Replaces the flags in the result of the compound's SEQUENCE.
+void set_status_flags(Compound& compound, uint32_t status_flags) {
+  XdrReader reader{compound.reply.get_bytes().substr(compound.results_offset)};
   reader.read_value<nfs::CompoundReplyHeader>();
   reader.read_value<nfs::ResultHeader>();
   reader.read_value<nfs::SequenceResult>();
-  compound.reply.truncate(compound.results_offset);
-  compound.reply.append_bytes(cached_results);
   compound.reply.set_word(compound.reply.get_size() - reader.get_remaining().size() - 4,
                           status_flags);
+}
+
+/// Replaces the reply with `cached_results`, with current status flags, and ends the compound.
+void copy_cached_reply(Compound& compound, std::string_view cached_results, uint32_t status_flags) {
+  compound.reply.truncate(compound.results_offset);
+  compound.reply.append_bytes(cached_results);
+  set_status_flags(compound, status_flags);
   compound.operation_count = 0;
 }
 
@@ -71,7 +77,7 @@ Status execute_operation(Compound& compound, const nfs::SequenceArgs& args) {
     compound.is_replay = true;
     compound.add_statistic(&ServerStatistics::replays);
     if (!slot.cached_results.empty()) {
-      copy_cached_reply(compound, slot.cached_results, status_flags);
+      copy_cached_reply(compound, slot.cached_results, status_flags | get_change_flags(client));
     }
     return Status::kOk;
   }
@@ -94,6 +100,10 @@ void release_slot(Compound& compound) {
   Client& client = *session.client;
   const std::string_view results = compound.reply.get_bytes().substr(compound.results_offset);
   const std::scoped_lock lock{client.mutex};
+  // Only now, because a parked lock is granted after the changes of the previous holder.
+  if (const uint32_t change_flags = get_change_flags(client); change_flags != 0) {
+    set_status_flags(compound, get_backchannel_flags(session) | change_flags);
+  }
   Slot& slot = session.slots[compound.call.slot_id];
   slot.is_executing = false;
   if (slot.cached_results.capacity() > 2 * kAlwaysCachedSize) {

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <sys/mount.h>
+#include <sys/uio.h>
 
 #include <csignal>
 #include <future>
@@ -29,15 +30,31 @@ void append_records(const AgentFile& file, const std::string& name, int transact
   }
 }
 
+std::vector<std::string> add_namespace(std::vector<std::string> arguments,
+                                       PidNamespace pid_namespace) {
+  if (pid_namespace == PidNamespace::kPrivate) {
+    arguments.insert(arguments.begin(), {"unshare", "--pid", "--kill-child"});
+  }
+  return arguments;
+}
+
 }  // namespace
+
+ssize_t write_with_flags(int descriptor, std::string text, int flags, off_t offset) {
+  const iovec part{text.data(), text.size()};
+  return pwritev2(descriptor, &part, 1, offset, flags);
+}
 
 bool is_mounted(const std::string& path) {
   return read_text_file("/proc/self/mounts").find(" " + path + " fuse.rangefs ") !=
          std::string::npos;
 }
 
-MountProcess::MountProcess(const std::string& address, const std::string& options)
-    : process_({get_program_path(), "mount", address, get_mountpoint(), "-o", options}) {
+MountProcess::MountProcess(const std::string& address, const std::string& options,
+                           PidNamespace pid_namespace)
+    : pid_namespace_(pid_namespace),
+      process_(add_namespace(
+          {get_program_path(), "mount", address, get_mountpoint(), "-o", options}, pid_namespace)) {
   if (!wait_until([&] { return is_mounted(get_mountpoint()) || !process_.is_running(); }) ||
       !process_.is_running()) {
     throw std::runtime_error("rangefs mount failed: " + process_.get_output());
@@ -45,7 +62,8 @@ MountProcess::MountProcess(const std::string& address, const std::string& option
 }
 
 MountProcess::~MountProcess() {
-  if (process_.is_running()) {
+  // unshare forwards only its own death.
+  if (process_.is_running() && pid_namespace_ == PidNamespace::kShared) {
     process_.send_signal(SIGTERM);
     EXPECT_NO_THROW(EXPECT_EQ(process_.wait_for_exit(), 0) << process_.get_output());
   }
@@ -74,8 +92,9 @@ void MountFixture::start_server(ServerProcessOptions options) {
   server_.emplace(std::move(options));
 }
 
-MountProcess& MountFixture::start_mount(const std::string& address, const std::string& options) {
-  return mounts_.emplace_back(address, options);
+MountProcess& MountFixture::start_mount(const std::string& address, const std::string& options,
+                                        PidNamespace pid_namespace) {
+  return mounts_.emplace_back(address, options, pid_namespace);
 }
 
 AgentFile MountFixture::open_file(Agent& agent, const std::string& path, int flags) {

@@ -12,10 +12,17 @@ namespace rangefs {
 /// Whether `path` is the mountpoint of a rangefs mount. Sends the mount no request.
 bool is_mounted(const std::string& path);
 
+/// As pwritev2.
+ssize_t write_with_flags(int descriptor, std::string text, int flags, off_t offset = -1);
+
+/// A mount in a private namespace sees the test's processes neither in requests nor in /proc.
+enum class PidNamespace : bool { kShared, kPrivate };
+
 /// `rangefs mount` on a temporary directory. The constructor waits until it is mounted.
 class MountProcess {
  public:
-  MountProcess(const std::string& address, const std::string& options);
+  MountProcess(const std::string& address, const std::string& options,
+               PidNamespace pid_namespace = PidNamespace::kShared);
   /// Sends SIGTERM and expects exit code 0, unless the process has exited.
   ~MountProcess();
 
@@ -27,6 +34,7 @@ class MountProcess {
   [[nodiscard]] size_t get_thread_count() const;
 
  private:
+  PidNamespace pid_namespace_;
   TemporaryDirectory directory_;
   ChildProcess process_;
 };
@@ -55,7 +63,8 @@ class MountFixture : public ::testing::Test {
 
   /// Replaces the server. Precondition: no mount was started.
   void start_server(ServerProcessOptions options);
-  MountProcess& start_mount(const std::string& address, const std::string& options = "rw");
+  MountProcess& start_mount(const std::string& address, const std::string& options = "rw",
+                            PidNamespace pid_namespace = PidNamespace::kShared);
   MountProcess& start_mount() { return start_mount(server_->get_address()); }
   Agent& start_agent() { return *agents_.emplace_back(std::make_unique<Agent>()); }
   Agent& fork_agent(Agent& parent) { return *agents_.emplace_back(parent.fork_process()); }

@@ -1,0 +1,269 @@
+#include "mount/revalidator.h"
+
+#include "mount/thread_status.h"
+
+namespace rangefs::mount {
+namespace {
+
+/// A replica group that has not answered for this long no longer delays the locks of the others.
+constexpr client::Timeout kListTimeout = std::chrono::seconds{1};
+
+bool is_shared(const OpenHandle* handle) { return !handle->file.is_delegated(); }
+
+}  // namespace
+
+void Revalidator::add_handle(OpenHandle& handle, Inode& inode, uint64_t size, uint64_t open_token) {
+  const std::lock_guard lock(mutex_);
+  Group& group = groups_[inode.handle.group_index];
+  handle.open_time = BootClock::now();
+  handle.position = group.handles.insert(group.handles.end(), &handle);
+  ++group.handle_counts[handle.process_id];
+  OpenFile& file = group.files[inode.handle.bytes];
+  file.opener_id = handle.process_id;
+  if (file.handle_count++ > 0) return;
+  file.inode = inode.shared_from_this();
+  if (!inode.kernel_size.is_exactly(size) || open_token != unmatched_report_count_) {
+    group.stale_filehandles.insert(inode.handle.bytes);
+  }
+}
+
+void Revalidator::remove_handle(OpenHandle& handle, Inode& inode) {
+  const std::lock_guard lock(mutex_);
+  Group& group = groups_[inode.handle.group_index];
+  group.handles.erase(handle.position);
+  if (--group.handle_counts[handle.process_id] == 0) group.handle_counts.erase(handle.process_id);
+  const auto file = group.files.find(inode.handle.bytes);
+  if (--file->second.handle_count > 0) return;
+  group.stale_filehandles.erase(inode.handle.bytes);
+  group.files.erase(file);
+}
+
+void Revalidator::mark_size_stale(Inode& inode) {
+  const std::lock_guard lock(mutex_);
+  Group& group = groups_[inode.handle.group_index];
+  if (group.files.contains(inode.handle.bytes)) group.stale_filehandles.insert(inode.handle.bytes);
+}
+
+bool Revalidator::has_locked_file(pid_t process_id) {
+  std::vector<client::File> files;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [group_index, group] : groups_) {
+      for (const OpenHandle* handle : group.handles) {
+        if (handle->process_id == process_id) files.push_back(handle->file);
+      }
+    }
+  }
+  return std::ranges::any_of(files, &client::File::has_locks);
+}
+
+void Revalidator::await_round(Group& group, bool needs_list, const auto& make_waiter) {
+  if (needs_list || group.handles.front()->file.get_change_notice_count() != group.notice_count) {
+    group.needs_list = true;
+  } else if (group.stale_filehandles.empty()) {
+    // The server has stopped flagging the changes that the running round applies.
+    if (group.is_round_running) group.waiters.push_back(make_waiter());
+    return;
+  }
+  group.needs_round = true;
+  group.next_waiters.push_back(make_waiter());
+}
+
+void Revalidator::revalidate_files(const Grant& grant, StatusCallback callback) {
+  const auto completion = std::make_shared<CompletionGroup>(std::move(callback));
+  std::optional<TimePoint> start_time;
+  const auto may_be_inherited = [&](const OpenHandle& other) {
+    if (!start_time) start_time = read_start_time(grant.locker_id);
+    return other.open_time <= *start_time;
+  };
+  std::vector<uint32_t> group_indexes;
+  absl::flat_hash_map<const Inode*, OpenFile> compared_files;
+  std::unique_lock lock(mutex_);
+  for (auto& [group_index, group] : groups_) {
+    if (group.handles.empty()) continue;
+    const bool is_other_group = group_index != grant.inode->handle.group_index;
+    if (!group.handles.front()->file.get_change_notice_count()) {
+      for (const OpenHandle* other : group.handles) {
+        const OpenFile& file = group.files.at(other->file.get_node().handle.bytes);
+        if (file.inode->is_mapped || (!is_other_group && (other->process_id == grant.opener_id ||
+                                                          other->process_id == grant.locker_id ||
+                                                          may_be_inherited(*other)))) {
+          compared_files.emplace(file.inode.get(), file);
+        }
+      }
+      continue;
+    }
+    // A grant says nothing about another group, so that is asked, if the locker can use its files.
+    if (is_other_group &&
+        (group.is_unreachable || !(group.handle_counts.contains(grant.locker_id) ||
+                                   group.handle_counts.contains(grant.opener_id) ||
+                                   may_be_inherited(*group.handles.front())))) {
+      continue;
+    }
+    await_round(group,
+                is_other_group ? std::ranges::any_of(group.handles, is_shared)
+                               : grant.may_have_unreported_size,
+                [&] {
+                  return Waiter{completion, is_other_group};
+                });
+    if (group.needs_round) group_indexes.push_back(group_index);
+  }
+  lock.unlock();
+  for (const uint32_t group_index : group_indexes) start_round(group_index);
+  for (const auto& [compared_inode, file] : compared_files) compare_attributes(file, completion);
+}
+
+void Revalidator::handle_notification(uint32_t group_index) {
+  {
+    const std::lock_guard lock(mutex_);
+    Group& group = groups_[group_index];
+    group.needs_round = group.needs_list = true;
+  }
+  start_round(group_index);
+}
+
+void Revalidator::start_round(uint32_t group_index) {
+  std::unique_lock lock(mutex_);
+  Group& group = groups_[group_index];
+  if (group.is_round_running || !std::exchange(group.needs_round, false)) return;
+  group.is_round_running = true;
+  std::ranges::move(std::exchange(group.next_waiters, {}), std::back_inserter(group.waiters));
+  const bool needs_list = std::exchange(group.needs_list, false);
+  if (needs_list && !group.handles.empty()) {
+    group.notice_count = group.handles.front()->file.get_change_notice_count().value_or(0);
+  }
+  const client::Timeout timeout = group.is_unreachable ? client::kWaitForever : kListTimeout;
+  lock.unlock();
+  if (!needs_list) return apply_list(group_index, client::ChangedFiles{});
+  client_.list_changed_files_async(group_index, timeout,
+                                   [=, this](const client::Result<client::ChangedFiles>& changed) {
+                                     apply_list(group_index, changed);
+                                   });
+}
+
+void Revalidator::apply_list(uint32_t group_index,
+                             const client::Result<client::ChangedFiles>& changed) {
+  const bool is_timed_out = !changed && changed.error().code == client::ErrorCode::kTimedOut;
+  const bool is_complete = changed ? !changed->has_more : !is_timed_out;
+  const auto completion = std::make_shared<CompletionGroup>(
+      [=, this](int error_number) { finish_round(group_index, error_number, is_complete); });
+  std::vector<Update> updates;
+  std::unique_lock lock(mutex_);
+  Group& group = groups_[group_index];
+  group.is_unreachable = is_timed_out;
+  if (!changed) {
+    group.notice_count = UINT64_MAX;  // The next grant asks again.
+    return completion->record_error(is_timed_out ? 0 : client::get_errno(changed.error()));
+  }
+  for (const auto& [handle, size] : changed->files) {
+    const auto file = group.files.find(handle.bytes);
+    if (file == group.files.end()) {
+      ++unmatched_report_count_;
+      continue;
+    }
+    Inode& inode = *file->second.inode;
+    ++inode.watch_generation;
+    const bool was_stale = group.stale_filehandles.erase(handle.bytes) > 0;
+    updates.push_back(
+        {file->second, was_stale || !inode.kernel_size.is_exactly(size), inode.is_mapped});
+  }
+  for (const std::string& filehandle : std::exchange(group.stale_filehandles, {})) {
+    updates.push_back({.file = group.files.at(filehandle), .has_stale_size = true});
+  }
+  group.has_waiting_writer = changed->has_waiting_writer;
+  group.listed_serial = changed->serial;
+  lock.unlock();
+  release_writers_during_write_back();
+  for (const Update& update : updates) update_kernel(update, completion);
+}
+
+void Revalidator::finish_round(uint32_t group_index, int error_number, bool is_complete) {
+  std::vector<Waiter> finished_waiters;
+  bool has_waiting_writer = false;
+  uint64_t serial = 0;
+  {
+    const std::lock_guard lock(mutex_);
+    Group& group = groups_[group_index];
+    group.is_round_running = false;
+    has_waiting_writer = std::exchange(group.has_waiting_writer, false);
+    serial = group.listed_serial;
+    for (const Waiter& waiter : group.waiters) {
+      if (!waiter.is_in_other_group) waiter.completion->record_error(error_number);
+    }
+    if (is_complete) {
+      finished_waiters = std::exchange(group.waiters, {});
+    } else {
+      group.needs_round = group.needs_list = true;
+    }
+    if (group.is_unreachable) {
+      for (std::vector<Waiter>* waiters : {&group.waiters, &group.next_waiters}) {
+        std::ranges::copy_if(*waiters, std::back_inserter(finished_waiters),
+                             &Waiter::is_in_other_group);
+        std::erase_if(*waiters, std::mem_fn(&Waiter::is_in_other_group));
+      }
+    }
+  }
+  if (has_waiting_writer) client_.acknowledge_changes(group_index, serial);
+  finished_waiters.clear();
+  start_round(group_index);
+}
+
+std::shared_ptr<CompletionGroup> Revalidator::begin_write_back() {
+  {
+    const std::lock_guard lock(mutex_);
+    ++write_back_count_;
+  }
+  release_writers_during_write_back();
+  return std::make_shared<CompletionGroup>([this](int /*error_number*/) {
+    const std::lock_guard lock(mutex_);
+    --write_back_count_;
+  });
+}
+
+void Revalidator::release_writers_during_write_back() {
+  std::vector<std::pair<uint32_t, uint64_t>> serials;
+  {
+    const std::lock_guard lock(mutex_);
+    if (write_back_count_ == 0) return;
+    for (auto& [group_index, group] : groups_) {
+      if (std::exchange(group.has_waiting_writer, false)) {
+        serials.emplace_back(group_index, group.listed_serial);
+      }
+    }
+  }
+  for (const auto& [group_index, serial] : serials)
+    client_.acknowledge_changes(group_index, serial);
+}
+
+void Revalidator::update_kernel(const Update& update, const Completion& completion) {
+  if (!update.has_stale_size && !update.has_stale_pages) return;
+  invalidator_.run_task(
+      [this, update] {
+        Inode& inode = *update.file.inode;
+        const bool has_size =
+            !update.has_stale_size || refresher_.refresh_size(inode, update.file.opener_id);
+        if (!has_size) mark_size_stale(inode);
+        return (!update.has_stale_pages ||
+                invalidator_.invalidate_pages(inode.node_id, *inode.mapped_file)) &&
+               (has_size || inode.open_count == 0);
+      },
+      [completion](bool is_done) { completion->record_error(is_done ? 0 : EIO); });
+}
+
+void Revalidator::compare_attributes(const OpenFile& file, const Completion& completion) {
+  client_.get_attributes_async(
+      file.inode->handle, {}, [=, this](const client::Result<client::Attributes>& attributes) {
+        // The call fails only if the file or the mount is gone, which its next use reports.
+        if (!attributes) return;
+        const Inode& inode = *file.inode;
+        const auto record_change = [=, change = attributes->change](int error_number) {
+          if (error_number == 0) file.inode->page_cache_change = change;
+          completion->record_error(error_number);
+        };
+        update_kernel({file, !inode.kernel_size.is_exactly(attributes->size),
+                       inode.is_mapped && inode.page_cache_change != attributes->change},
+                      std::make_shared<CompletionGroup>(record_change));
+      });
+}
+
+}  // namespace rangefs::mount

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
+#include <mutex>
+
+#include "mount/completion_group.h"
+#include "mount/open_handle.h"
+#include "mount/page_invalidator.h"
+#include "mount/size_refresher.h"
+
+namespace rangefs::mount {
+
+/// Keeps the kernel's copies of the sizes and pages of all open files current. A lock in one file
+/// can guard any other, so each grant waits until the changes that the servers have reported are
+/// applied. A round asks one replica group for its changed files and applies them. Thread-safe.
+class Revalidator {
+ public:
+  Revalidator(client::Client& client, PageInvalidator& invalidator, SizeRefresher& refresher)
+      : client_(client), invalidator_(invalidator), refresher_(refresher) {}
+
+  /// Call before an open is sent, and pass the result to `add_handle`.
+  [[nodiscard]] uint64_t begin_open() const { return unmatched_report_count_; }
+  /// `size` is from the open's reply. `handle` must stay valid until it is removed.
+  void add_handle(OpenHandle& handle, Inode& inode, uint64_t size, uint64_t open_token);
+  void remove_handle(OpenHandle& handle, Inode& inode);
+  /// The kernel's size of the open file `inode` is wrong. The next round corrects it.
+  void mark_size_stale(Inode& inode);
+
+  struct Grant {
+    std::shared_ptr<Inode> inode;
+    pid_t locker_id = 0;
+    pid_t opener_id = 0;  ///< Of the descriptor through which the lock was requested.
+    bool may_have_unreported_size = false;  ///< The lock is local, and covers the end of the file.
+  };
+  /// Calls `callback` once the kernel has all that the lock's earlier holders can have changed.
+  void revalidate_files(const Grant& grant, StatusCallback callback);
+  /// For `ClientOptions::on_files_changed`.
+  void handle_notification(uint32_t group_index);
+
+  /// Keep the result while pages are written back. That can wait for another mount to drop its own
+  /// pages, and so for its write-back, which must therefore not wait for this mount.
+  [[nodiscard]] std::shared_ptr<CompletionGroup> begin_write_back();
+
+  /// Whether a file that the process has opened has a lock of this mount. Blocks.
+  [[nodiscard]] bool has_locked_file(pid_t process_id);
+
+ private:
+  using Completion = std::shared_ptr<CompletionGroup>;
+
+  struct Waiter {
+    Completion completion;
+    bool is_in_other_group = false;  ///< The lock's group is not the round's.
+  };
+  struct OpenFile {
+    std::shared_ptr<Inode> inode;
+    size_t handle_count = 0;
+    pid_t opener_id = 0;  ///< Of the latest open.
+  };
+  struct Update {
+    OpenFile file;
+    bool has_stale_size = false;
+    bool has_stale_pages = false;
+  };
+  /// The open files of one replica group, and its rounds, of which one runs at a time.
+  struct Group {
+    std::list<OpenHandle*> handles;                      ///< Oldest first.
+    absl::flat_hash_map<pid_t, size_t> handle_counts;    ///< By opener.
+    absl::flat_hash_map<std::string, OpenFile> files;    ///< By filehandle.
+    absl::flat_hash_set<std::string> stale_filehandles;  ///< From `mark_size_stale`.
+    uint64_t notice_count = 0;  ///< The library's, at the start of the latest round.
+    bool is_round_running = false;
+    bool needs_round = false;  ///< Another one, after the running round.
+    bool needs_list = false;   ///< The next round must ask the server.
+    bool is_unreachable = false;
+    bool has_waiting_writer = false;  ///< For the acknowledgement of the running round.
+    uint64_t listed_serial = 0;
+    std::vector<Waiter> waiters;  ///< For the running round.
+    std::vector<Waiter> next_waiters;
+  };
+
+  /// Makes `make_waiter()` wait for a round if one is needed. Requires `mutex_`.
+  static void await_round(Group& group, bool needs_list, const auto& make_waiter);
+  void start_round(uint32_t group_index);
+  void apply_list(uint32_t group_index, const client::Result<client::ChangedFiles>& changed);
+  void finish_round(uint32_t group_index, int error_number, bool is_complete);
+  void release_writers_during_write_back();
+  void update_kernel(const Update& update, const Completion& completion);
+  /// For a server that reports no changes.
+  void compare_attributes(const OpenFile& file, const Completion& completion);
+
+  client::Client& client_;
+  PageInvalidator& invalidator_;
+  SizeRefresher& refresher_;
+  /// Of files that were not open. An open of such a file may have been in flight.
+  std::atomic<uint64_t> unmatched_report_count_ = 0;
+  std::mutex mutex_;
+  std::map<uint32_t, Group> groups_;
+  size_t write_back_count_ = 0;
+};
+
+}  // namespace rangefs::mount

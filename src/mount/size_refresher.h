@@ -1,0 +1,54 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <atomic>
+#include <mutex>
+#include <string>
+
+#include "mount/inode_table.h"
+
+namespace rangefs::mount {
+
+/// Gives the kernel the current size of an open file. No notification sets a size: the kernel takes
+/// one only from the reply to its own request. So the mount looks the file up in itself, under a
+/// private directory with a random name. That needs neither a name of the file nor access to the
+/// processes that have it open. Thread-safe.
+class SizeRefresher {
+ public:
+  /// Construct before mounting at `mountpoint`.
+  SizeRefresher(client::Client& client, InodeTable& inodes, const std::string& mountpoint);
+
+  /// Waits for requests to this mount, so it must be a task of the PageInvalidator. If the mount
+  /// has been moved or detached, it uses the descriptors of the process `opener_id`. Returns false
+  /// if the kernel may still have an older size.
+  [[nodiscard]] bool refresh_size(Inode& inode, pid_t opener_id);
+
+  /// If `refresh_size` has caused the request, these answer it and return true.
+  [[nodiscard]] bool try_answer_lookup(fuse_req_t request, fuse_ino_t parent);
+  [[nodiscard]] bool try_answer_getattr(fuse_req_t request, fuse_ino_t node_id);
+
+ private:
+  /// The state of the running `refresh_size`.
+  struct Attempt {
+    client::Handle handle;
+    struct stat root_status {};  ///< The kernel's own copy.
+    uint64_t reported_size = 0;
+    bool is_file_gone = false;
+  };
+
+  bool look_up_file(const Inode& inode);
+  [[nodiscard]] bool is_own_request(fuse_req_t request) const;
+  [[nodiscard]] Attempt get_attempt();
+
+  client::Client& client_;
+  InodeTable& inodes_;
+  const std::string mountpoint_;
+  const std::string directory_path_;
+  const std::shared_ptr<Inode> directory_ = std::make_shared<Inode>();
+  std::atomic<pid_t> thread_id_ = 0;  // Not 0 while that thread is in `look_up_file`.
+  std::mutex mutex_;
+  Attempt attempt_;
+};
+
+}  // namespace rangefs::mount

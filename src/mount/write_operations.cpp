@@ -1,0 +1,141 @@
+// The FileSystem handler for direct writes.
+//
+// A WRITE request has the flags of the descriptor, but not those of the call. For an append, its
+// offset is the last size that the kernel saw. A call with more than 256 pages or buffers arrives
+// in parts, each after the reply to the previous one.
+
+#include "mount/file_system.h"
+#include "mount/thread_status.h"
+
+namespace rangefs::mount {
+namespace {
+
+/// A part that another follows has 256 pages, with at least one byte in each.
+constexpr size_t kMinSplitPartSize = 256;
+
+}  // namespace
+
+/// One WRITE request.
+struct FileSystem::Write {
+  fuse_req_t request;
+  Inode& inode;
+  client::File file;
+  pid_t opener_id = 0;
+  uint64_t offset = 0;  ///< As the kernel chose it.
+  std::vector<std::byte> data;
+  client::Stability stability{};
+  pid_t thread_id = fuse_req_ctx(request)->pid;
+};
+
+void FileSystem::finish_write(const WritePointer& write, const client::Result<uint64_t>& offset) {
+  if (!offset) return reply_error(write->request, offset.error());
+  Inode& inode = write->inode;
+  const size_t size = write->data.size();
+  const auto reply = [=, this, &inode, is_moved = *offset != write->offset] {
+    inode.kernel_size.record_write(write->offset + size);
+    if (is_moved) revalidator_.mark_size_stale(inode);
+    fuse_reply_write(write->request, size);
+  };
+  // The end of a write makes the kernel discard the size that it is requesting, so a stream of
+  // writes would starve a refresh.
+  if (!inode.is_mapped && inode.kernel_size.is_refreshing()) {
+    return invalidator_.run_task([] { return true; }, [reply](bool /*is_done*/) { reply(); });
+  }
+  drop_changed_pages(inode, {*offset, size}, reply);
+}
+
+void FileSystem::write_at_offset(const WritePointer& write, uint64_t offset) {
+  write->file.write_async(offset, write->data, write->stability,
+                          [=, this](const client::Result<void>& result) {
+                            finish_write(write, result.map([&] { return offset; }));
+                          });
+}
+
+void FileSystem::append_part(const WritePointer& write, uint64_t call_size) {
+  // The kernel serializes the appends of this mount.
+  const auto previous = write->inode.split_append.take_progress();
+  const bool is_continuation = previous && previous->thread_id == write->thread_id &&
+                               previous->call_size == call_size &&
+                               previous->kernel_end_offset == write->offset;
+  const size_t size = write->data.size();
+  const uint64_t written_size = (is_continuation ? previous->written_size : 0) + size;
+  client::AppendOptions options{.has_next_part = written_size < call_size};
+  if (is_continuation) options.expected_size = previous->end_offset;
+  const auto write_at_end = [=, this](const client::Result<client::Attributes>& attributes) {
+    reply_result(write->request, attributes,
+                 [&](const client::Attributes& values) { write_at_offset(write, values.size); });
+  };
+  const auto finish = [=, this](const client::Result<uint64_t>& offset) {
+    const int error_number = offset ? 0 : client::get_errno(offset.error());
+    // Another client's append has followed the previous part. The caller gets a short count.
+    if (error_number == ERANGE) return static_cast<void>(fuse_reply_err(write->request, EINTR));
+    if (error_number == EOPNOTSUPP) {
+      // An older server, or one of another kind.
+      if (is_continuation) return append_part(write, 0);
+      return client_.get_attributes_async(write->inode.handle, {}, write_at_end);
+    }
+    if (offset && options.has_next_part) {
+      write->inode.split_append.store_progress(
+          {write->thread_id, call_size, written_size, write->offset + size, *offset + size});
+    }
+    finish_write(write, offset);
+  };
+  write->file.append_async(write->data, write->stability, options, finish);
+}
+
+void FileSystem::write_with_unknown_flags(const WritePointer& write) {
+  const auto reject_unless_locked = [=, this] {
+    // Under a lock, the kernel has the size that the previous holder left.
+    if (revalidator_.has_locked_file(write->opener_id)) return true;
+    // The repeated call has the new size as its offset if it is an append, and otherwise the same.
+    if (size_refresher_.refresh_size(write->inode, write->opener_id)) {
+      write->inode.kernel_size.forget_replaced_sizes();
+    }
+    return false;
+  };
+  const auto finish = [=, this](const client::Result<uint64_t>& offset) {
+    const int error_number = offset ? 0 : client::get_errno(offset.error());
+    if (error_number == EOPNOTSUPP) return write_at_offset(write, write->offset);
+    if (error_number != ERANGE) return finish_write(write, offset);
+    invalidator_.run_task(reject_unless_locked, [=, this](bool is_accepted) {
+      if (is_accepted) return write_at_offset(write, write->offset);
+      fuse_reply_err(write->request, EINTR);
+    });
+  };
+  // While the offset is the file's size, an append and a positioned write are the same.
+  write->file.append_async(write->data, write->stability, {.expected_size = write->offset}, finish);
+}
+
+void FileSystem::write_file(fuse_req_t request, fuse_ino_t node_id, const char* data, size_t size,
+                            off_t offset, fuse_file_info* info) {
+  if (info->writepage) return write_pages(request, node_id, {data, size}, offset, info);
+  const OpenHandle& handle = files_.get_handle(info);
+  Inode& inode = inodes_.get_inode(node_id);
+  // The next request overwrites `data`.
+  const auto bytes = std::as_bytes(std::span{data, size});
+  const auto write = std::make_shared<const Write>(
+      Write{request,
+            inode,
+            handle.file,
+            handle.process_id,
+            static_cast<uint64_t>(offset),
+            {bytes.begin(), bytes.end()},
+            info->flags & O_DSYNC ? client::Stability::kStable : client::Stability::kUnstable});
+  const bool is_append_mode = (info->flags & O_APPEND) != 0;
+  const bool is_evident = is_append_mode
+                              ? inode.kernel_size.is_exactly(offset) && size < kMinSplitPartSize &&
+                                    !inode.split_append.has_progress()
+                              : !inode.kernel_size.may_be_append_offset(offset);
+  const std::optional<WriteCall> call =
+      is_evident ? WriteCall{is_append_mode}
+                 : read_write_call(write->thread_id, offset, is_append_mode);
+  inode.pending_attributes.call_when_stable(FUSE_SET_ATTR_MTIME, [=, this] {
+    if (call ? call->is_append : is_append_mode) return append_part(write, call ? call->size : 0);
+    if (!call && write->inode.kernel_size.may_have_been(offset)) {
+      return write_with_unknown_flags(write);
+    }
+    write_at_offset(write, offset);
+  });
+}
+
+}  // namespace rangefs::mount

@@ -1,0 +1,30 @@
+#pragma once
+
+// Tells a mount which of its open files other clients have changed. A new size only sets a flag in
+// the mount's replies, and so reaches it with its next grant. New data in a watched file also sends
+// a callback, and delays the writer's reply until the mount has dropped its cached pages.
+
+#include "state/model/compound.h"
+#include "wire/change_types.h"
+
+namespace rangefs {
+
+/// Call before the compound changes the data of `file`, whose mutex stays held until it has.
+void report_change(Compound& compound, FileState& file, bool may_resize);
+
+/// The kSequenceFilesChanged and kSequenceWatchTriggered bits. Requires `client.mutex`.
+uint32_t get_change_flags(const Client& client);
+
+// No mutex may be held for the functions below.
+
+/// Returns false if the watcher has acknowledged the change, or has failed to do so in time.
+/// Otherwise arranges for `action` to run then.
+bool defer_until_acknowledged(EventContext& context, const TriggeredWatch& watch,
+                              std::function<void(EventContext&)> action);
+
+Status acknowledge_changes(EventContext& context, Client& client, uint64_t serial);
+
+NfsResult<nfs::ListChangedFilesResult> list_changed_files(EventContext& context, Client& client,
+                                                          const nfs::ListChangedFilesArgs& args);
+
+}  // namespace rangefs
