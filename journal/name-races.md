@@ -28,6 +28,14 @@ directory can be removed or replaced.
 Two cases keep `ESTALE`. A stale root can mean another store behind the address, which must not look like an empty
 one. For a regular file it makes the kernel repeat the path, which `O_CREAT` needs.
 
+## The other limits of names and attributes
+
+| Limit | Outcome |
+|---|---|
+| Groups were up to 1 s old | Fixed. Reading `/proc` for every request would cost more than the request. The kernel has already checked the real groups, so old ones can only refuse too much: lookups and opens read them again after `EACCES`. Changes, which wait for a sync anyway, always read them. |
+| `fchmod` after another client's `chown`; `access` under a client rule | They remain. With `default_permissions` the kernel sends no request for either. Without it, nothing could refuse the open of a FIFO or a socket, which is worse. |
+| `..` after another client's move | Remains, and is now documented. The kernel never asks for it. |
+
 ## A change that waits for a stopped holder
 
 The kernel locks the directory during UNLINK, RENAME and LINK, and the whole mount's renames during one between

@@ -25,6 +25,13 @@ client::AttributeChanges make_changes(const struct stat& values, int mask) {
   return changes;
 }
 
+bool may_depend_on_groups(const client::AttributeChanges& changes, int mask,
+                          const fuse_file_info* info) {
+  if (changes.size) return info == nullptr;
+  return changes.gid || (changes.mode.value_or(0) & S_ISGID) != 0 ||
+         (mask & (FUSE_SET_ATTR_ATIME_NOW | FUSE_SET_ATTR_MTIME_NOW)) != 0;
+}
+
 bool is_applied(const client::AttributeChanges& changes, const client::Attributes& attributes) {
   const auto has_time = [](const std::optional<timespec>& expected, const timespec& time) {
     return !expected || (expected->tv_sec == time.tv_sec && expected->tv_nsec == time.tv_nsec);
@@ -42,7 +49,9 @@ void FileSystem::set_attributes(fuse_req_t request, fuse_ino_t node_id, struct s
                                 int mask, fuse_file_info* info) {
   Inode& inode = inodes_.get_inode(node_id);
   const client::AttributeChanges changes = make_changes(*values, mask);
-  const client::Caller caller = credentials_.get_credentials(request);
+  const client::Caller caller = may_depend_on_groups(changes, mask, info)
+                                    ? credentials_.read_credentials(request)
+                                    : credentials_.get_credentials(request);
   // A repeated change of the owner would clear the set-ID bits again.
   if ((mask & ~kRepeatableMask) == 0 && (changes.mode.value_or(0) & (S_ISUID | S_ISGID)) == 0 &&
       inode.writable_files.get_any_file().is_delegated() &&

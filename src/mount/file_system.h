@@ -20,6 +20,8 @@ namespace rangefs::mount {
 
 /// One open directory. The kernel serializes its requests.
 struct DirectoryStream {
+  client::Credentials opener;
+  std::array<ino_t, 2> dot_inode_numbers{};  ///< Of "." and "..".
   client::DirectoryPage page;
   size_t next_index = 0;   ///< In `page.entries`.
   off_t next_offset = -1;  ///< The offset at which a request continues from `next_index`.
@@ -58,7 +60,7 @@ class FileSystem {
     std::string name;
     client::Caller caller;
   };
-  void send_lookup(const std::shared_ptr<const Lookup>& lookup);
+  void send_lookup(const std::shared_ptr<Lookup>& lookup);
   /// `link_target` is empty unless `node` is a symbolic link whose target has just been read.
   void finish_lookup(const Lookup& lookup, DirectoryCache::Ticket lease,
                      const client::Result<client::Node>& node, std::string link_target = {});
@@ -92,10 +94,6 @@ class FileSystem {
   void remove_directory(fuse_req_t request, fuse_ino_t parent, const char* name);
   void rename_entry(fuse_req_t request, fuse_ino_t source_parent, const char* source_name,
                     fuse_ino_t target_parent, const char* target_name, unsigned flags);
-  void open_directory(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
-  void read_directory(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
-                      fuse_file_info* info);
-  void release_directory(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
 
   void create_node(fuse_req_t request, fuse_ino_t parent, const char* name,
                    const client::NodeSpecification& specification);
@@ -112,20 +110,32 @@ class FileSystem {
   /// caller's locks are released.
   void record_change(Inode& inode);
   void record_change(fuse_ino_t node_id) { record_change(inodes_.get_inode(node_id)); }
+
+  // listing_operations.cpp
+  void open_directory(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
+  void read_directory(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
+                      fuse_file_info* info);
+  void release_directory(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
+
   void reply_directory(fuse_req_t request, DirectoryStream& stream, size_t size, off_t offset);
 
-  // file_operations.cpp
+  // open_operations.cpp
   void open_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
   void create_file(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
                    fuse_file_info* info);
+
+  struct Open;
+  Open make_open(fuse_req_t request, fuse_ino_t node_id, int flags);
+  void send_open(const std::shared_ptr<Open>& open);
+  /// `open_token` is from `Revalidator::begin_open`.
+  void finish_open(const Open& open, client::File file, uint64_t open_token);
+
+  // file_operations.cpp
   void read_file(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
                  fuse_file_info* info);
   void sync_file(fuse_req_t request, fuse_ino_t node_id, int is_data_only, fuse_file_info* info);
   void release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
 
-  /// For a CREATE, `name` is not empty and `node_id` is the parent directory.
-  client::Callback<client::File> make_open_callback(InterruptMonitor::Ticket ticket, int flags,
-                                                    fuse_ino_t node_id, std::string name = {});
   static void record_truncation(Inode& inode, uint64_t size);
 
   // write_operations.cpp
@@ -215,8 +225,8 @@ class FileSystem {
 
   client::Client& client_;
   PageInvalidator& invalidator_;
-  // Request loop only.
   CredentialCache credentials_;
+  // Request loop only.
   WalIndexRegistry wal_indexes_;
   uint64_t flock_owner_count_ = 0;
 

@@ -100,7 +100,9 @@ void InodeTable::move_directory(Inode& directory, std::pair<fuse_ino_t, std::str
     directory_by_location_.erase(entry);
   }
   directory.location = std::move(location);
-  if (directory.location.first != 0) directory_by_location_[directory.location] = &directory;
+  if (directory.location.first == 0) return;
+  directory_by_location_[directory.location] = &directory;
+  directory.parent_inode_number = get_inode(directory.location.first).inode_number;
 }
 
 void InodeTable::set_location(Inode& directory, fuse_ino_t parent, std::string_view name) {

@@ -55,7 +55,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   client::Handle handle;
   fuse_ino_t node_id = 0;
   ino_t inode_number = 0;
-  std::unique_ptr<DirectoryState> directory;  ///< Null for other files.
+  std::atomic<ino_t> parent_inode_number = 0;  ///< Of a directory other than the root.
+  std::unique_ptr<DirectoryState> directory;   ///< Null for other files.
   /// The kernel has had two inodes for this directory, and would keep only one of them current.
   std::atomic<bool> has_alias = false;
   LastAttributes last_attributes;

@@ -188,7 +188,7 @@ void FileSystem::set_flock(fuse_req_t request, fuse_ino_t node_id, fuse_file_inf
   const bool lacks_access =
       handle.access == (is_exclusive ? client::Access::kRead : client::Access::kWrite);
   const client::Caller caller =
-      lacks_access ? credentials_.get_credentials(request) : client::Caller{};
+      lacks_access ? credentials_.read_credentials(request) : client::Caller{};
   const auto acquire = [=, this, &inode, &handle] {
     acquire_flock(request, inode, handle, lock, caller);
   };

@@ -41,12 +41,15 @@ void FileSystem::look_up_name(fuse_req_t request, fuse_ino_t parent, const char*
                 .name = name,
                 .caller = credentials_.get_credentials(request)};
   lookup.ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
-  send_lookup(std::make_shared<const Lookup>(std::move(lookup)));
+  send_lookup(std::make_shared<Lookup>(std::move(lookup)));
 }
 
-void FileSystem::send_lookup(const std::shared_ptr<const Lookup>& lookup) {
+void FileSystem::send_lookup(const std::shared_ptr<Lookup>& lookup) {
   const DirectoryCache::Ticket lease = directory_cache_.get_ticket(*lookup->directory);
   const auto handle_node = [=, this](const client::Result<client::Node>& node) {
+    if (!node && credentials_.should_retry(node.error(), *lookup->caller)) {
+      return send_lookup(lookup);
+    }
     if (!node || node->attributes.type != client::FileType::kSymlink ||
         !inodes_.get_link_target(node->handle).empty()) {
       return finish_lookup(*lookup, lease, node);

@@ -1,4 +1,4 @@
-// The FileSystem handlers that change names and that list directories.
+// The FileSystem handlers that change names, and that report free space.
 
 #include <sys/sysmacros.h>
 
@@ -10,35 +10,7 @@ namespace {
 using client::Caller;
 using client::NameOptions;
 
-constexpr uint32_t kDirectoryPageBytes = 256 * 1024;
 constexpr unsigned long kUsageBlockSize = 4096;
-/// The offset after "." and "..". The server's cookies are larger.
-constexpr off_t kFirstEntryOffset = 2;
-/// FUSE_UNKNOWN_INO. Zero would hide the entry from readdir(3).
-constexpr ino_t kUnknownInodeNumber = 0xffffffff;
-
-/// The reply to a READDIR request.
-class DirectoryBuffer {
- public:
-  DirectoryBuffer(fuse_req_t request, size_t capacity) : request_(request), bytes_(capacity) {}
-
-  /// Returns false if the entry does not fit.
-  bool add_entry(const char* name, ino_t inode_number, mode_t type_bits, off_t next_offset) {
-    const struct stat status { .st_ino = inode_number, .st_mode = type_bits };
-    const size_t free_size = bytes_.size() - size_;
-    const size_t entry_size =
-        fuse_add_direntry(request_, bytes_.data() + size_, free_size, name, &status, next_offset);
-    if (entry_size > free_size) return false;
-    size_ += entry_size;
-    return true;
-  }
-  void send_reply() const { fuse_reply_buf(request_, bytes_.data(), size_); }
-
- private:
-  fuse_req_t request_;
-  std::vector<char> bytes_;
-  size_t size_ = 0;
-};
 
 }  // namespace
 
@@ -85,7 +57,7 @@ void FileSystem::get_usage(fuse_req_t request, fuse_ino_t node_id) {
 
 void FileSystem::create_node(fuse_req_t request, fuse_ino_t parent, const char* name,
                              const client::NodeSpecification& specification) {
-  const Caller caller = credentials_.get_credentials(request);
+  const Caller caller = credentials_.read_credentials(request);
   const auto callback = make_creation_callback(request, parent, name);
   if (specification.type != client::FileType::kRegular) {
     return client_.create_node_async(get_handle(parent), name, specification, caller, callback);
@@ -142,8 +114,8 @@ void FileSystem::make_link(fuse_req_t request, fuse_ino_t node_id, fuse_ino_t pa
   change_name(
       request, parent, name, {},
       [this, file = get_handle(node_id), directory = get_handle(parent), name = std::string{name},
-       caller = credentials_.get_credentials(request)](NameOptions options,
-                                                       client::Callback<client::Node> callback) {
+       caller = credentials_.read_credentials(request)](NameOptions options,
+                                                        client::Callback<client::Node> callback) {
         client_.create_link_async(file, directory, name, caller, std::move(callback), options);
       },
       make_creation_callback(request, parent, name));
@@ -155,8 +127,8 @@ void FileSystem::remove_file(fuse_req_t request, fuse_ino_t parent, const char* 
   change_name<void>(
       request, parent, name, {.is_directory = false},
       [this, handle = directory.handle, name = std::string{name},
-       caller = credentials_.get_credentials(request)](NameOptions options,
-                                                       client::Callback<void> callback) {
+       caller = credentials_.read_credentials(request)](NameOptions options,
+                                                        client::Callback<void> callback) {
         client_.remove_async(handle, name, caller, std::move(callback), options);
       },
       [=, this, &directory, name = std::string{name}](const client::Result<void>& result) {
@@ -169,7 +141,7 @@ void FileSystem::remove_file(fuse_req_t request, fuse_ino_t parent, const char* 
 }
 
 void FileSystem::remove_directory(fuse_req_t request, fuse_ino_t parent, const char* name) {
-  client_.remove_async(get_handle(parent), name, credentials_.get_credentials(request),
+  client_.remove_async(get_handle(parent), name, credentials_.read_credentials(request),
                        [=, this](const client::Result<void>& result) {
                          directory_cache_.discard_all();
                          record_change(parent);
@@ -189,8 +161,8 @@ void FileSystem::rename_entry(fuse_req_t request, fuse_ino_t source_parent, cons
       request, source_parent, source_name, {.no_replace = flags != 0},
       [=, this, source_directory = get_handle(source_parent),
        target_directory = get_handle(target_parent),
-       caller = credentials_.get_credentials(request)](NameOptions options,
-                                                       client::Callback<void> callback) {
+       caller = credentials_.read_credentials(request)](NameOptions options,
+                                                        client::Callback<void> callback) {
         client_.rename_async(source_directory, source, target_directory, target, caller,
                              std::move(callback), options);
       },
@@ -203,58 +175,6 @@ void FileSystem::rename_entry(fuse_req_t request, fuse_ino_t source_parent, cons
         if (!result) return reply_entry_error(request, result.error());
         fuse_reply_err(request, 0);
       });
-}
-
-void FileSystem::open_directory(fuse_req_t request, fuse_ino_t /*node_id*/, fuse_file_info* info) {
-  directories_.create_handle(*info);
-  fuse_reply_open(request, info);
-}
-
-void FileSystem::reply_directory(fuse_req_t request, DirectoryStream& stream, size_t size,
-                                 off_t offset) {
-  DirectoryBuffer buffer(request, size);
-  if (offset < 1) buffer.add_entry(".", kUnknownInodeNumber, S_IFDIR, 1);
-  if (offset < 2) buffer.add_entry("..", kUnknownInodeNumber, S_IFDIR, kFirstEntryOffset);
-  stream.next_offset = std::max(offset, kFirstEntryOffset);
-  for (; stream.next_index < stream.page.entries.size(); ++stream.next_index) {
-    const auto& [name, cookie, node] = stream.page.entries[stream.next_index];
-    if (!buffer.add_entry(name.c_str(), inodes_.get_inode_number(node.attributes),
-                          get_type_bits(node.attributes.type), static_cast<off_t>(cookie))) {
-      break;
-    }
-    stream.next_offset = static_cast<off_t>(cookie);
-  }
-  buffer.send_reply();
-}
-
-void FileSystem::read_directory(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
-                                fuse_file_info* info) {
-  DirectoryStream& stream = directories_.get_handle(info);
-  // The kernel discards the entries that do not fit the caller's buffer, and asks for them again.
-  const auto& entries = stream.page.entries;
-  while (offset > kFirstEntryOffset && offset != stream.next_offset && stream.next_index > 1) {
-    stream.next_offset = static_cast<off_t>(entries[--stream.next_index - 1].cookie);
-  }
-  if (offset == stream.next_offset && (stream.next_index < entries.size() || stream.page.is_last)) {
-    return reply_directory(request, stream, size, offset);
-  }
-  const Caller caller = credentials_.get_credentials(request);
-  const client::Handle handle = get_handle(node_id);
-  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
-  client_.read_directory_async(handle, offset > kFirstEntryOffset ? offset : 0, kDirectoryPageBytes,
-                               caller,
-                               [=, this, &stream](client::Result<client::DirectoryPage> page) {
-                                 if (!interrupts_.finish_request(ticket)) return;
-                                 if (!page) return reply_entry_error(request, page.error());
-                                 stream = {std::move(*page)};
-                                 reply_directory(request, stream, size, offset);
-                               });
-}
-
-void FileSystem::release_directory(fuse_req_t request, fuse_ino_t /*node_id*/,
-                                   fuse_file_info* info) {
-  directories_.remove_handle(info);
-  fuse_reply_err(request, 0);
 }
 
 }  // namespace rangefs::mount

@@ -36,7 +36,8 @@ def serve_calls(connection, user_id, group_ids, reference_directory, mount_point
     os.umask(0)
     os.setgroups(group_ids)
     os.setgid(group_ids[0])
-    os.setuid(user_id)
+    # The saved user ID permits `set_groups`.
+    os.setresuid(user_id, user_id, 0 if mount_point else user_id)
     reference = PosixFileSystem(reference_directory)
     subject = PosixFileSystem(mount_point) if mount_point else LibraryFileSystem(addresses)
     while True:
@@ -65,6 +66,7 @@ class Agent:
         self.group_ids = group_ids
         self.is_library = not mount_point
         self.files = {}
+        self.has_directory = False
         self.connection, child_connection = multiprocessing.Pipe()
         mount_point = mount_point and pathlib.Path(mount_point)
         self.process = multiprocessing.get_context("fork").Process(

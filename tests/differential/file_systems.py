@@ -9,6 +9,7 @@ import errno
 import fcntl
 import mmap
 import os
+import pathlib
 import stat
 import struct
 
@@ -17,6 +18,8 @@ LOCK_FORMAT = "hhqqi4x"
 LOCK_TYPES = {"shared": fcntl.F_RDLCK, "exclusive": fcntl.F_WRLCK, "unlock": fcntl.F_UNLCK}
 MS_SYNC = 4
 FALLOCATE_PUNCH_HOLE = 3
+AT_FDCWD = -100
+RENAME_NOREPLACE = 1
 
 libc = ctypes.CDLL(None, use_errno=True)
 libc.mmap.restype = ctypes.c_long
@@ -31,7 +34,7 @@ def call_libc(name, *arguments):
 
 def summarize_status(status):
     is_directory = stat.S_ISDIR(status.st_mode)
-    sizes = () if is_directory else (status.st_size, status.st_nlink)
+    sizes = (status.st_nlink > 0,) if is_directory else (status.st_size, status.st_nlink)
     return oct(status.st_mode), status.st_uid, status.st_gid, *sizes
 
 
@@ -42,6 +45,7 @@ class PosixFileSystem:
         self.root = root
         self.descriptors = {}
         self.mappings = {}
+        self.directory = None
 
     def open_file(self, slot, path, flags, mode):
         descriptor = os.open(self.root / path, flags, mode)
@@ -156,6 +160,38 @@ class PosixFileSystem:
 
     def rename_path(self, source, target):
         os.rename(self.root / source, self.root / target)
+
+    def rename_without_replacement(self, source, target):
+        source, target = bytes(self.root / source), bytes(self.root / target)
+        if libc.renameat2(AT_FDCWD, source, AT_FDCWD, target, RENAME_NOREPLACE) != 0:
+            raise OSError(ctypes.get_errno(), "renameat2")
+
+    def open_directory(self, path):
+        """Replaces the directory of `call_in_directory`."""
+        descriptor = os.open(self.root / path, os.O_PATH | os.O_DIRECTORY)
+        if self.directory is not None:
+            os.close(self.directory)
+        self.directory = descriptor
+
+    def call_in_directory(self, name, *arguments):
+        """Makes a call whose paths are relative to the open directory."""
+        root, self.root = self.root, pathlib.Path(f"/proc/self/fd/{self.directory}")
+        try:
+            return getattr(self, name)(*arguments)
+        finally:
+            self.root = root
+
+    def get_directory_status(self):
+        return summarize_status(os.fstat(self.directory))
+
+    def create_empty_file(self, path):
+        os.close(os.open(self.root / path, os.O_RDONLY | os.O_CREAT, 0o666))
+
+    def set_groups(self, group_ids):
+        user_id = os.geteuid()
+        os.seteuid(0)
+        os.setgroups(group_ids)
+        os.seteuid(user_id)
 
     def is_same_file(self, first, second):
         return os.path.samefile(self.root / first, self.root / second)

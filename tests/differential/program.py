@@ -38,7 +38,9 @@ STEP_WEIGHTS = {
     "run_transactions": 2,
     "change_names": 5,
     "query_names": 4,
+    "use_directory": 4,
     "change_permissions": 2,
+    "change_groups": 1,
     "truncate_path": 1,
     "read_program": 0.3,
 }
@@ -262,6 +264,8 @@ class Program:
         ]
         if not agent.is_library:
             calls.append(("link_path", self.choose(NAMES), self.choose(NAMES)))
+            paths = self.generator.sample(self.choose([NAMES, DIRECTORIES]), 2)
+            calls.append(("rename_without_replacement", *paths))
         name, *arguments = self.choose(calls)
         # The kernel permits a rename that does nothing, while the server checks permissions first.
         if agent.is_library and name == "rename_path":
@@ -276,6 +280,27 @@ class Program:
             calls.append(("get_path_status", path))
             calls.append(("check_access", path, self.choose([os.R_OK, os.W_OK, os.X_OK])))
         self.run_call(agent, *self.choose(calls))
+
+    def use_directory(self, agent):
+        """A process keeps one directory open, which others can rename, replace or remove."""
+        if agent.is_library:
+            return
+        if not agent.has_directory or self.generator.random() < 0.15:
+            agent.has_directory |= self.try_call(agent, "open_directory", self.choose(DIRECTORIES))
+            return
+        calls = [
+            ("get_directory_status",),
+            ("list_directory", "."),
+            ("get_path_status", "entry"),
+            ("create_empty_file", "entry"),
+            ("remove_path", "entry"),
+        ]
+        self.run_call(agent, "call_in_directory", *self.choose(calls))
+
+    def change_groups(self, agent):
+        if not agent.is_library:
+            group_ids = self.generator.sample(GROUP_IDS, self.generator.randint(0, len(GROUP_IDS)))
+            self.run_call(agent, "set_groups", group_ids)
 
     def change_permissions(self, agent):
         if agent.is_library or self.generator.random() < 0.6:

@@ -358,6 +358,57 @@ TEST_F(FileSystemTest, EveryGroupOfAUserGrantsAccess) {
   EXPECT_EQ(member.make_call(SYS_unlinkat, {AT_FDCWD, path, 0}), 0);
 }
 
+TEST_F(FileSystemTest, NewGroupGrantsAccessAtOnce) {
+  for (const auto& [name, mode] : {std::pair{"private", 0770}, {"public", 0771}}) {
+    fs::create_directory(first_ / name);
+    write_text_file(first_ / name / "file", "data");
+    for (const fs::path& path : {first_ / name, first_ / name / "file"}) {
+      ASSERT_EQ(chown(path.c_str(), 0, 500), 0);
+      ASSERT_EQ(chmod(path.c_str(), mode), 0);
+    }
+  }
+  const auto get_path = [&](const char* name) { return (first_ / name).string(); };
+  const std::vector<std::pair<int64_t, std::vector<Agent::Argument>>> calls{
+      {SYS_faccessat, {AT_FDCWD, get_path("private/file"), F_OK}},
+      {SYS_openat, {AT_FDCWD, get_path("public/file"), O_RDWR}},
+      {SYS_openat, {AT_FDCWD, get_path("public/own"), O_RDWR | O_CREAT, 0600}},
+      {SYS_fchownat, {AT_FDCWD, get_path("public/own"), -1, 500, 0}},
+      {SYS_truncate, {get_path("public/file"), 1}},
+      {SYS_utimensat, {AT_FDCWD, get_path("public/file"), 0, 0}},
+      {SYS_mkdirat, {AT_FDCWD, get_path("public/directory"), 0700}},
+      {SYS_unlinkat, {AT_FDCWD, get_path("public/directory"), AT_REMOVEDIR}},
+      {SYS_linkat, {AT_FDCWD, get_path("public/own"), AT_FDCWD, get_path("public/link"), 0}},
+      {SYS_renameat2, {AT_FDCWD, get_path("public/link"), AT_FDCWD, get_path("public/new"), 0}},
+      {SYS_unlinkat, {AT_FDCWD, get_path("public/new"), 0}}};
+  const auto start_new_member = [&]() -> Agent& {
+    Agent& agent = start_agent();
+    agent.make_call(SYS_setfsgid, {1001});
+    agent.make_call(SYS_setfsuid, {1001});
+    EXPECT_EQ(agent.open_file(get_path("public/file"), O_RDWR), -EACCES);
+    gid_t group = 500;
+    EXPECT_EQ(agent.make_call(SYS_setgroups, {1, &group}), 0);
+    return agent;
+  };
+  for (const auto& [number, arguments] : calls) {
+    EXPECT_GE(start_new_member().make_call(number, arguments), 0) << "number=" << number;
+  }
+  // A listing needs only the permission of its open.
+  Agent& reader = start_new_member();
+  const int directory = reader.open_file(get_path("public"), O_RDONLY);
+  ASSERT_EQ(reader.make_call(SYS_setgroups, {0, 0}), 0);
+  std::array<char, 4096> entries{};
+  EXPECT_GT(reader.make_call(SYS_getdents64, {directory, &entries, entries.size()}), 0);
+}
+
+TEST_F(FileSystemTest, DotEntriesHaveTheirInodeNumbers) {
+  fs::create_directories(first_ / "a/b");
+  const std::unique_ptr<DIR, int (*)(DIR*)> directory(opendir((second_ / "a/b").c_str()), closedir);
+  ASSERT_TRUE(directory);
+  for (const char* name : {"a/b", "a"}) {
+    EXPECT_EQ(readdir(directory.get())->d_ino, get_status(second_ / name).st_ino);
+  }
+}
+
 TEST_F(FileSystemTest, DelegationGrantsOtherUsersNoAccess) {
   const auto owner = open_file(first_ / "private");
   ASSERT_EQ(owner.agent.make_call(SYS_fchmod, {owner.descriptor, 0600}), 0);

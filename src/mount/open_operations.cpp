@@ -1,0 +1,88 @@
+// The FileSystem handlers that open and create regular files.
+
+#include "mount/file_system.h"
+#include "mount/kernel_channel.h"
+
+namespace rangefs::mount {
+namespace {
+
+client::Access get_access(int flags) {
+  if ((flags & O_ACCMODE) == O_WRONLY) return client::Access::kWrite;
+  const bool is_read_only = (flags & (O_ACCMODE | O_TRUNC)) == O_RDONLY;
+  return is_read_only ? client::Access::kRead : client::Access::kReadWrite;
+}
+
+}  // namespace
+
+/// One OPEN or CREATE request.
+struct FileSystem::Open {
+  fuse_req_t request;
+  fuse_ino_t node_id = 0;  ///< For a CREATE, of the parent directory.
+  std::string name;        ///< Empty for an OPEN.
+  client::OpenOptions options;
+  pid_t process_id = 0;
+};
+
+FileSystem::Open FileSystem::make_open(fuse_req_t request, fuse_ino_t node_id, int flags) {
+  return {.request = request,
+          .node_id = node_id,
+          .options = {.access = get_access(flags),
+                      .truncate = (flags & O_TRUNC) != 0,
+                      .caller = credentials_.get_credentials(request)},
+          .process_id = credentials_.get_process_id(request)};
+}
+
+void FileSystem::open_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
+  send_open(std::make_shared<Open>(make_open(request, node_id, info->flags)));
+}
+
+void FileSystem::create_file(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
+                             fuse_file_info* info) {
+  directory_cache_.record_new_name(inodes_.get_inode(parent), name);
+  const auto open = std::make_shared<Open>(make_open(request, parent, info->flags));
+  open->name = name;
+  open->options.creation =
+      info->flags & O_EXCL ? client::Creation::kCreateNew : client::Creation::kCreateIfMissing;
+  open->options.mode = mode & ALLPERMS;
+  send_open(open);
+}
+
+void FileSystem::send_open(const std::shared_ptr<Open>& open) {
+  const client::Handle handle = get_handle(open->node_id);
+  const auto ticket = interrupts_.watch_request(open->request, InterruptPolicy::kCancelOnKill);
+  const uint64_t open_token = revalidator_.begin_open();
+  const bool is_create = !open->name.empty();
+  const auto callback = [=, this](client::Result<client::File> file) {
+    interrupts_.finish_request(ticket);
+    if (!file && credentials_.should_retry(file.error(), *open->options.caller)) {
+      return send_open(open);
+    }
+    if (is_create) record_change(open->node_id);
+    if (!file) return (is_create ? reply_entry_error : reply_error)(open->request, file.error());
+    finish_open(*open, std::move(*file), open_token);
+  };
+  interrupts_.set_request_id(
+      ticket, is_create ? client_.open_at_async(handle, open->name, open->options, callback)
+                        : client_.open_handle_async(handle, open->options, callback));
+}
+
+void FileSystem::finish_open(const Open& open, client::File file, uint64_t open_token) {
+  const bool is_create = !open.name.empty();
+  fuse_file_info info{};
+  OpenHandle& handle = files_.create_handle(info);
+  handle.file = std::move(file);
+  handle.access = open.options.access;
+  handle.process_id = open.process_id;
+  const auto entry = is_create ? make_entry(open.node_id, open.name, handle.file.get_node())
+                               : fuse_entry_param{.ino = open.node_id};
+  Inode& inode = inodes_.get_inode(entry.ino);
+  if (open.options.truncate) record_truncation(inode, 0);
+  if (inode.open_count++ == 0) inode.kernel_size.record_first_open();
+  inodes_.revoke_attribute_timeout(inode);
+  revalidator_.add_handle(handle, inode, handle.file.get_node().attributes.size, open_token);
+  if (handle.access != client::Access::kRead) inode.writable_files.add_file(handle.file);
+  if (handle.access == client::Access::kReadWrite) inode.read_write_files.add_file(handle.file);
+  KernelChannel::reply_open(open.request, info.fh, is_create ? &entry : nullptr);
+}
+
+}  // namespace rangefs::mount
