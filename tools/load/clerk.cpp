@@ -12,6 +12,9 @@
 namespace rangefs::load {
 namespace {
 
+/// A desktop takes back the ranges of a scan at its next operations on the file.
+constexpr Duration kScanRecoveryTime = std::chrono::seconds{1};
+
 struct Task {
   Duration time{};
   uint32_t arrival_index = 0;
@@ -152,12 +155,15 @@ class Clerk {
     if (task.kind == Task::Kind::kProbe) return worker_.probe_held_lock(file, task.record);
 
     const bool is_scan = task.kind == Task::Kind::kScan;
+    HandoffTimes& times = worker_.get_shared().get_handoffs()[task.arrival_index];
+    if (is_scan) times.scanned_until = started_at + kScanRecoveryTime;
     // The lock's wait includes the read only if one call does both.
     const auto hold = worker_.lock_and_read(file, {task.record, !is_scan});
     if (!hold) return;
     const Duration completed_at = is_scan ? worker_.get_time() : worker_.get_grant_time(*hold);
     if (task.kind == Task::Kind::kHandoff) {
-      worker_.get_shared().get_handoffs()[task.arrival_index] = {started_at, completed_at};
+      times.started_at = started_at;
+      times.locked_at = completed_at;
     }
     worker_.add_sample(get_metric(task), task.time, completed_at);
     worker_.complete_hold(file, *hold, is_scan ? Access::kNone : Access::kUpdate);

@@ -12,6 +12,7 @@ struct DesktopFile {
   /// When the first conflicting request is scheduled; Duration::max() if there is none.
   Duration contended_at{};
   uint32_t cold_read_count = 0;
+  const HandoffTimes* times = nullptr;  ///< Set if a batch job may scan the file.
 };
 
 class Desktop {
@@ -40,6 +41,7 @@ class Desktop {
       }
     }
     worker_.get_shared().add_count(Counter::kHeldLocks, held_locks_.size());
+    if (workload_.close.scan_records_per_second > 0) find_handoff_times();
     if (workload_.desktops.read_fraction == 0) return;
     for (DesktopFile& entry : files_) {
       for (uint32_t rank = 0; rank < working_set_size_; ++rank) {
@@ -85,6 +87,15 @@ class Desktop {
   }
 
  private:
+  void find_handoff_times() {
+    const std::vector<Arrival>& arrivals = plan_.get_arrivals();
+    for (DesktopFile& entry : files_) {
+      const auto arrival = std::ranges::find(arrivals, entry.file.number, &Arrival::file);
+      if (arrival == arrivals.end()) continue;
+      entry.times = &worker_.get_shared().get_handoffs()[arrival - arrivals.begin()];
+    }
+  }
+
   [[nodiscard]] Metric get_operation_metric() const {
     return is_responsive_ ? Metric::kDesktopOperation : Metric::kStoppedDesktop;
   }
@@ -150,6 +161,9 @@ class Desktop {
                          granted_at);
       if (!is_local) last_server_lock_ = granted_at;
       if (is_cold) worker_.add_sample(Metric::kColdRead, scheduled_at, completed_at);
+      if (entry.times != nullptr && scheduled_at < entry.times->scanned_until.load()) {
+        worker_.add_sample(Metric::kScannedFile, scheduled_at, completed_at);
+      }
     }
     if (!is_update && random_.draw_flag(desktops.keep_fraction)) {
       kept_lock_ = {&entry.file, *hold};

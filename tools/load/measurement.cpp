@@ -118,7 +118,7 @@ Measurement collect_measurement(const Plan& plan, const SharedState& shared, uin
   }
   const auto& close = plan.get_workload().close;
   for (size_t index = 0; index < plan.get_arrivals().size(); ++index) {
-    const auto [started_at, locked_at] = shared.get_handoffs()[index];
+    const auto& [started_at, locked_at, scanned_until] = shared.get_handoffs()[index];
     if (locked_at == Duration{}) continue;
     const Arrival& arrival = plan.get_arrivals()[index];
     measurement.handoffs.push_back(

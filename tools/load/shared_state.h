@@ -16,6 +16,7 @@ namespace rangefs::load {
 enum class Metric : uint8_t {
   kDesktopOperation,  ///< Until a desktop holds the lock and the record's data.
   kColdRead,          ///< Those of them outside the working set.
+  kScannedFile,       ///< Those on a file that a batch job is scanning, or was in the last second.
   kLocalLock,         ///< A desktop's lock alone, granted under a delegation.
   kServerLock,        ///< A desktop's lock alone, granted by the server.
   kDesktopWrite,      ///< A desktop's call that writes a record durably.
@@ -32,13 +33,24 @@ enum class Metric : uint8_t {
   kStoppedHandoff,    ///< As kHandoff.
   kStoppedFileLock,   ///< As kClerkLock and kBatchLock.
 };
-inline constexpr std::array kMetricNames = {
-    "desktop_operation",   "desktop_cold_read",  "desktop_local_lock",
-    "desktop_server_lock", "desktop_write",      "handoff",
-    "clerk_lock",          "batch_lock",         "batch_scan",
-    "durable_write",       "bystander_lock",     "bystander",
-    "operation",           "generator_wake_lag", "stopped_desktop",
-    "stopped_handoff",     "stopped_file_lock"};
+inline constexpr std::array kMetricNames = {"desktop_operation",
+                                            "desktop_cold_read",
+                                            "desktop_scanned_file",
+                                            "desktop_local_lock",
+                                            "desktop_server_lock",
+                                            "desktop_write",
+                                            "handoff",
+                                            "clerk_lock",
+                                            "batch_lock",
+                                            "batch_scan",
+                                            "durable_write",
+                                            "bystander_lock",
+                                            "bystander",
+                                            "operation",
+                                            "generator_wake_lag",
+                                            "stopped_desktop",
+                                            "stopped_handoff",
+                                            "stopped_file_lock"};
 
 /// What responsive desktops did, and the requests that their libraries sent.
 struct Traffic {
@@ -99,6 +111,7 @@ struct IntervalSamples {
 struct HandoffTimes {
   Duration started_at;
   Duration locked_at;
+  std::atomic<Duration> scanned_until;  ///< Desktop operations before it count as kScannedFile.
 };
 
 struct UpdatedRecord {

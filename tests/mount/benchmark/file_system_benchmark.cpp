@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
+#include <array>
 #include <vector>
 
 #include "base/check.h"
@@ -42,16 +43,18 @@ void lock_and_unlock(benchmark::State& state) {
   state.SetItemsProcessed(state.iterations());
 }
 
+void update_record(const UniqueFd& file) {
+  std::array<char, kRecordSize> record{};
+  set_lock(file, F_WRLCK);
+  RANGEFS_CHECK(pread(file.get(), record.data(), kRecordSize, 0) >= 0);
+  RANGEFS_CHECK(pwrite(file.get(), record.data(), kRecordSize, 0) == kRecordSize);
+  RANGEFS_CHECK(fdatasync(file.get()) == 0);
+  set_lock(file, F_UNLCK);
+}
+
 void update_record_durably(benchmark::State& state) {
   const UniqueFd file = open_file(get_file_name(state));
-  std::vector<char> record(kRecordSize);
-  for ([[maybe_unused]] auto iteration : state) {
-    set_lock(file, F_WRLCK);
-    RANGEFS_CHECK(pread(file.get(), record.data(), kRecordSize, 0) >= 0);
-    RANGEFS_CHECK(pwrite(file.get(), record.data(), kRecordSize, 0) == kRecordSize);
-    RANGEFS_CHECK(fdatasync(file.get()) == 0);
-    set_lock(file, F_UNLCK);
-  }
+  for ([[maybe_unused]] auto iteration : state) update_record(file);
   state.SetItemsProcessed(state.iterations());
 }
 
@@ -72,18 +75,42 @@ void transfer_blocks(benchmark::State& state) {
   state.SetBytesProcessed(state.iterations() * size);
 }
 
+void scan_records(const UniqueFd& file, short lock_type) {
+  const off_t size = lseek(file.get(), 0, SEEK_END);
+  std::array<char, kRecordSize> record{};
+  for (off_t offset = 0; offset + kRecordSize <= size; offset += kRecordSize) {
+    set_lock(file, lock_type, offset);
+    RANGEFS_CHECK(pread(file.get(), record.data(), kRecordSize, offset) == kRecordSize);
+    set_lock(file, F_UNLCK, offset);
+  }
+}
+
 /// Reads each record of the file "ledger" under a lock of type `state.range(0)`.
 void scan_ledger(benchmark::State& state) {
   const UniqueFd file = open_file("ledger");
-  const off_t size = lseek(file.get(), 0, SEEK_END);
-  std::vector<char> record(kRecordSize);
+  for ([[maybe_unused]] auto iteration : state)
+    scan_records(file, static_cast<short>(state.range(0)));
+}
+
+/// Opens the files small/0, small/1 and so on with `open_flags`, one at a time.
+void visit_small_ledgers(benchmark::State& state, int open_flags, void (*visit)(const UniqueFd&)) {
   for ([[maybe_unused]] auto iteration : state) {
-    for (off_t offset = 0; offset + kRecordSize <= size; offset += kRecordSize) {
-      set_lock(file, static_cast<short>(state.range(0)), offset);
-      RANGEFS_CHECK(pread(file.get(), record.data(), kRecordSize, offset) == kRecordSize);
-      set_lock(file, F_UNLCK, offset);
+    int64_t count = 0;
+    for (; const UniqueFd file{open(fmt::format("small/{}", count).c_str(), open_flags)}; ++count) {
+      visit(file);
     }
+    RANGEFS_CHECK(errno == ENOENT);
+    state.SetItemsProcessed(count);
   }
+}
+
+void scan_small_ledgers(benchmark::State& state) {
+  visit_small_ledgers(state, static_cast<int>(state.range(0)),
+                      [](const UniqueFd& file) { scan_records(file, F_RDLCK); });
+}
+
+void post_to_small_ledgers(benchmark::State& state) {
+  visit_small_ledgers(state, O_RDWR, update_record);
 }
 
 void get_status_by_name(benchmark::State& state) {
@@ -113,6 +140,8 @@ BENCHMARK(update_record_durably)->UseRealTime()->Threads(1)->Threads(64);
 BENCHMARK(transfer_blocks<pread>)->UseRealTime()->Arg(kRecordSize)->Arg(1 << 20);
 BENCHMARK(transfer_blocks<pwrite>)->UseRealTime()->Arg(kRecordSize)->Arg(1 << 20);
 BENCHMARK(scan_ledger)->UseRealTime()->Iterations(1)->Arg(F_RDLCK)->Arg(F_WRLCK);
+BENCHMARK(scan_small_ledgers)->UseRealTime()->Iterations(1)->Arg(O_RDONLY)->Arg(O_RDWR);
+BENCHMARK(post_to_small_ledgers)->UseRealTime()->Iterations(1);
 BENCHMARK(get_status_by_name)->UseRealTime()->Threads(1)->Threads(64);
 BENCHMARK(open_lock_and_close)->UseRealTime()->Threads(1)->Threads(64);
 BENCHMARK(create_and_remove)->UseRealTime();
