@@ -38,6 +38,12 @@ on private memory, since only a sibling can wake it. The first version tested `F
 `pthread_join` and `std::future` do not set it; the address is now looked up in the process's mappings. Python
 waits in 50 ms slices to handle signals, so the C API has a call that declares such a loop.
 
+**A false report.** The detector lists the calls first and reads `/proc` afterwards. A thread that wrote in a loop was
+between two calls during the first step and in the library's `epoll_wait` during the second, which counts as waiting and
+has no switch count. Each driver now counts the application's calls. Those in progress must all be lock waits, and the
+number started is part of the report, so two equal reports prove that no call began between them. The first test did not
+reproduce it: its waiter used the blocking call and so owned the epoll set, which left the writer in a futex.
+
 A process with a thread that sleeps on a timer, such as a JVM, is never reported. Neither is a cycle through a
 kernel NFS client, which does not say which process holds a lock.
 

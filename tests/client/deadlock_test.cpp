@@ -126,6 +126,24 @@ TEST_F(DeadlockTest, NoErrorWhileAThreadOfTheProcessCanRelease) {
   get_value(first.unlock(get_record(0)));
 }
 
+TEST_F(DeadlockTest, NoErrorWhileTheHolderWritesInALoop) {
+  const File file = open_file(connect_client());
+  get_value(file.lock({.owner = {1}}));
+  std::promise<int> wait_errno;
+  file.lock_async({.owner = {2}},
+                  [&](const auto& result) { wait_errno.set_value(get_result_errno(result)); });
+  const std::jthread waiter{
+      [future = wait_errno.get_future()]() mutable { EXPECT_EQ(future.get(), 0); }};
+  for (const TimePoint end = BootClock::now() + 4 * kObservationTime; BootClock::now() < end;) {
+    const TimePoint start_time = BootClock::now();
+    get_value(write_text(file, 0, "entry"));
+    // The detector must often find this thread outside the library, and then inside it.
+    const TimePoint resume_time = BootClock::now() + (BootClock::now() - start_time) / 8;
+    while (BootClock::now() < resume_time) continue;
+  }
+  get_value(file.unlock({}, {1}));
+}
+
 // ThreadSanitizer adds a thread that never waits for another.
 #ifndef __SANITIZE_THREAD__
 TEST_F(DeadlockTest, ThreadsOfOneProcessWhoseMainThreadJoinsThem) {

@@ -53,6 +53,8 @@ using ProcessKey = std::pair<const Driver*, uint32_t>;
 struct Snapshot {
   std::map<ProcessKey, WaitingProcess> processes;
   absl::btree_set<int> epoll_descriptors;
+  uint64_t started_call_count = 0;  ///< Of all drivers.
+  size_t wait_count = 0;
   bool has_unbounded_wait = false;
 };
 
@@ -79,20 +81,30 @@ void add_waits(Snapshot& snapshot, const std::shared_ptr<Driver>& driver, CoreSt
     process.latest_start_time =
         std::max(process.latest_start_time, start_time.value_or(TimePoint{}));
     process.waits.emplace_back(driver, std::move(wait));
+    ++snapshot.wait_count;
   }
 }
 
 Snapshot take_snapshot() {
   Snapshot snapshot;
+  uint64_t finished_call_count = 0;
   for (const std::shared_ptr<Driver>& driver : list_drivers()) {
     for (const int epoll : driver->list_epoll_descriptors())
       snapshot.epoll_descriptors.insert(epoll);
+    finished_call_count += driver->get_finished_call_count();
     driver->visit_cores([&](CoreState& core) { add_waits(snapshot, driver, core); });
+    snapshot.started_call_count += driver->get_started_call_count();
+  }
+  // A thread in any other call looks in /proc like one that waits for a lock.
+  if (snapshot.started_call_count - finished_call_count != snapshot.wait_count) {
+    snapshot.processes[{}].may_continue = true;
   }
   return snapshot;
 }
 
 /// If all threads of this process wait, returns a number that changes when one of them has run.
+/// A thread that has entered the library since `snapshot` counts as waiting, but its call changes
+/// the next result, and the server needs two equal reports.
 std::optional<uint64_t> examine_own_threads(const Snapshot& snapshot) {
   const std::vector<ThreadState> states = read_thread_states(getpid());
   Registry& registry = Registry::get_instance();
@@ -106,7 +118,7 @@ std::optional<uint64_t> examine_own_threads(const Snapshot& snapshot) {
     if (!state.awaits_sibling) return std::nullopt;
     switch_count += state.switch_count;
   }
-  return states.empty() ? std::nullopt : std::optional{switch_count};
+  return states.empty() ? std::nullopt : std::optional{switch_count + snapshot.started_call_count};
 }
 
 /// The same for another process, each of whose `wait_count` calls blocks one thread.
@@ -123,7 +135,7 @@ std::optional<uint64_t> examine_other_threads(uint32_t process_id, size_t wait_c
 /// Calls `start(core, callback)` on one core of `driver`, and waits for the callback.
 template <typename T>
 Result<T> call_core(Driver& driver, uint32_t group_index, const auto& start) {
-  return driver.call_blocking<T>([&](TimePoint now, Callback<T> done) {
+  return driver.call_uncounted<T>([&](TimePoint now, Callback<T> done) {
     driver.get_core(group_index).execute(now, [&](CoreState& core) {
       start(core, std::move(done));
     });

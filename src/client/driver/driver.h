@@ -42,6 +42,15 @@ class Driver final : private GroupSet {
   /// Calls `start(now, callback)` under the mutex, and blocks until `callback` is called.
   template <typename T, typename Start>
   Result<T> call_blocking(const Start& start) {
+    ++started_call_count_;
+    Result<T> result = call_uncounted<T>(start);
+    ++finished_call_count_;
+    return result;
+  }
+
+  /// As `call_blocking`, for a call that is not the application's.
+  template <typename T, typename Start>
+  Result<T> call_uncounted(const Start& start) {
     struct Call {
       Waiter waiter;
       std::optional<Result<T>> result;
@@ -83,11 +92,13 @@ class Driver final : private GroupSet {
   template <typename T, typename Start>
   void call_async(Callback<T> callback, const Start& start) {
     if (is_inherited()) return callback ? callback(make_inherited_error()) : void();
+    ++started_call_count_;
     Callback<T> done = [this, callback = std::move(callback)](Result<T> result) mutable {
-      defer_action(
-          [callback = std::exchange(callback, nullptr), result = std::move(result)]() mutable {
-            if (callback) callback(std::move(result));
-          });
+      defer_action([this, callback = std::exchange(callback, nullptr),
+                    result = std::move(result)]() mutable {
+        if (callback) callback(std::move(result));
+        ++finished_call_count_;
+      });
     };
     call_async([&](TimePoint now) { start(now, std::move(done)); });
   }
@@ -103,6 +114,10 @@ class Driver final : private GroupSet {
   [[nodiscard]] Statistics get_statistics();
   /// Executes `visit` in each core, under the mutex.
   void visit_cores(absl::FunctionRef<void(CoreState&)> visit);
+  /// The application's calls that have left the fast path. An asynchronous one is finished when its
+  /// callback has returned.
+  [[nodiscard]] uint64_t get_started_call_count() const { return started_call_count_; }
+  [[nodiscard]] uint64_t get_finished_call_count() const { return finished_call_count_; }
   /// A thread that waits in one of these runs no code of the application.
   [[nodiscard]] std::array<int, 2> list_epoll_descriptors() const {
     return {caller_epoll_.get(), background_epoll_.get()};
@@ -163,6 +178,8 @@ class Driver final : private GroupSet {
   CoreOptions core_options_;
   std::optional<TlsSettings> tls_;
   std::atomic<uint64_t> request_serial_{0};
+  std::atomic<uint64_t> started_call_count_{0};
+  std::atomic<uint64_t> finished_call_count_{0};
   std::atomic<std::thread::id> batching_thread_;
 
   UniqueFd caller_epoll_;
