@@ -178,8 +178,8 @@ class Client {
   RequestId open_handle_async(const Handle& file, const OpenOptions& options,
                               Callback<File> callback);
 
-  /// Completes a pending lock or open with kCancelled, without waiting for the server. Does
-  /// nothing if the request has completed; its callback then reports the real result.
+  /// Completes a pending lock or open with kCancelled, once the server has undone it or has been
+  /// silent for 0.5 s. A call that has completed, or cannot be undone, reports its real result.
   void cancel(RequestId request);
 
   /// Lets the asynchronous calls of this thread share one socket write: they and their callbacks

@@ -194,8 +194,8 @@ enum class Creation : uint8_t {
 struct OpenOptions {
   Access access = Access::kReadWrite;
   Creation creation = Creation::kOpenExisting;
-  bool truncate = false;
-  uint32_t mode = 0644;  ///< Of a created file. No umask is applied.
+  bool truncate = false;  ///< After `first_lock` is granted.
+  uint32_t mode = 0644;   ///< Of a created file. No umask is applied.
   /// False does not ask for a delegation, for a file that is known to be shared.
   bool want_delegation = true;
   /// Taken in the same round trip as the open. If it fails, the open fails with its error.

@@ -1,6 +1,7 @@
 #pragma once
 
-// The private operations of kFeatureCallRecords and kFeatureResends (docs/protocol.md).
+// The private operations of kFeatureCallRecords, kFeatureResends and kFeatureCancellation
+// (docs/protocol.md).
 
 #include "wire/file_types.h"
 
@@ -27,6 +28,14 @@ struct FindCallResult {
   bool is_found = false;
   uint64_t append_offset = 0;
   std::string_view created_filehandle;
+};
+
+/// Makes a compound of the same session stop waiting for other clients. Does nothing if that
+/// compound has finished.
+struct CancelCallArgs {
+  static constexpr Op kOp = Op::kCancelCall;
+  uint32_t slot_id = 0;
+  uint32_t sequence_id = 0;
 };
 
 /// Writes all of `data` at the end of the file.

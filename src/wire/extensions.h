@@ -36,6 +36,9 @@ inline constexpr Features kFeatureResends = 1 << 5;
 /// FENCE_DEAD (process_types.h).
 inline constexpr Features kFeatureDeathFence = 1 << 6;
 
+/// CANCEL_CALL (call_types.h). SET_DEADLINE also covers the creation of a file by OPEN.
+inline constexpr Features kFeatureCancellation = 1 << 28;
+
 /// REPORT_LOCAL_WAIT (admin_types.h).
 inline constexpr Features kFeatureLocalWaits = 1 << 14;
 /// CB_REVOKE_PROCESS (admin_types.h). Only a mount asks for it.
@@ -52,8 +55,8 @@ inline constexpr Features kFeatureAppendParts = 1 << 25;
 inline constexpr Features kAllFeatures =
     kFeatureLocalWaits | kFeatureProcessRevocation | kFeatureRanges | kFeatureCallRecords |
     kFeatureResends | kFeatureDeathFence | kFeatureManyGroups | kFeatureProcesses |
-    kFeatureReplacedFiles | kFeatureDirectoryLeases | kFeatureNameFlags | kFeatureReferralList |
-    kFeatureChangeReports | kFeatureAppendParts;
+    kFeatureReplacedFiles | kFeatureCancellation | kFeatureDirectoryLeases | kFeatureNameFlags |
+    kFeatureReferralList | kFeatureChangeReports | kFeatureAppendParts;
 
 /// Sent once for each client ID.
 struct ExtensionsArgs {

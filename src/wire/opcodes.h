@@ -94,6 +94,7 @@ enum class Op : uint32_t {
   kWatchData = 0x52460061,
   kAppendPart = 0x52460062,
   kAcknowledgeChanges = 0x52460063,
+  kCancelCall = 0x52460070,
 };
 
 /// nfs_cb_opnum4 (RFC 8881 section 19.2.1).

@@ -64,7 +64,7 @@ using Operations = boost::mp11::mp_push_back<
     Operation<SetDeadlineArgs, int64_t>, Operation<ListReferralsArgs, std::vector<FsLocations>>,
     Operation<SetGroupsArgs>, Operation<RegisterProcessArgs>,
     Operation<ListDisconnectedArgs, std::vector<std::string_view>>, Operation<ReleaseDeadArgs>,
-    Operation<FenceDeadArgs>, Operation<BeginResendArgs>,
+    Operation<FenceDeadArgs>, Operation<CancelCallArgs>, Operation<BeginResendArgs>,
     Operation<ListBlockersArgs, std::vector<Blocker>>,
     Operation<ReportWaitsArgs, std::optional<uint32_t>>, Operation<LeaseDirectoryArgs, uint32_t>,
     Operation<ListChangedFilesArgs, ListChangedFilesResult>, Operation<WatchDataArgs>,

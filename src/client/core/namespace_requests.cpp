@@ -75,7 +75,7 @@ void recover_node(CoreState& core, Node node, const EncodedCredentials& credenti
 /// `open` may be null; a size change then needs write permission instead of write access.
 void submit_setattr(CoreState& core, const std::string& handle, const OpenReference& open,
                     const AttributeChanges& changes, const EncodedCredentials& credentials,
-                    Callback<Attributes> callback) {
+                    Callback<Attributes> callback, Cancellation* cancellation = nullptr) {
   FileState* file = core.find_file(handle);
   FilePin pin = file != nullptr ? FilePin{core, file->shared_from_this()} : FilePin{};
   const Range changed_range = changes.size ? Range{*changes.size} : Range{0, 0};
@@ -88,7 +88,8 @@ void submit_setattr(CoreState& core, const std::string& handle, const OpenRefere
     };
   }
   auto submit = [&core, handle, open, credentials, pin, values = AttributeValues{changes},
-                 size = changes.size, changed_range, callback = std::move(callback)]() mutable {
+                 size = changes.size, changed_range, cancellation,
+                 callback = std::move(callback)]() mutable {
     const uint64_t write_serial = pin.get() != nullptr ? pin->uncommitted.last_serial : 0;
     const auto invalidate_cache = [&core, handle, changed_range] {
       FileState* changed_file = core.find_file(handle);
@@ -120,6 +121,7 @@ void submit_setattr(CoreState& core, const std::string& handle, const OpenRefere
       recover_node(core, {{handle}, {.size = size.value_or(0)}}, credentials,
                    [done](const Result<Node>& node) { done(node->attributes); });
     };
+    request.cancellation = cancellation;
     request.requires_open = open != nullptr;
     if (pin.get() != nullptr) request.bind_to_file(*pin);
     pin.release();
@@ -282,7 +284,7 @@ void set_attributes(CoreState& core, const Handle& handle, const AttributeChange
 }
 
 void set_attributes(CoreState& core, const OpenReference& open, const AttributeChanges& changes,
-                    Callback<Attributes> callback) {
+                    Callback<Attributes> callback, Cancellation* cancellation) {
   if (const auto usable = check_open(core, *open, changes.size ? nfs::kShareWrite : 0); !usable) {
     return callback(tl::make_unexpected(usable.error()));
   }
@@ -290,7 +292,8 @@ void set_attributes(CoreState& core, const OpenReference& open, const AttributeC
     callback = core.shared->pending_changes.track_change(core, *open->file, {*changes.size},
                                                          std::move(callback));
   }
-  submit_setattr(core, open->file->handle, open, changes, open->credentials, std::move(callback));
+  submit_setattr(core, open->file->handle, open, changes, open->credentials, std::move(callback),
+                 cancellation);
 }
 
 void check_access(CoreState& core, const Handle& handle, int mask, const Caller& caller,

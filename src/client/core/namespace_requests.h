@@ -8,6 +8,8 @@
 
 namespace rangefs::client {
 
+struct Cancellation;
+
 /// Where a prefix of a Location continues (RFC 8881 section 11.5.6).
 struct Referral {
   size_t component_count = 0;  ///< Of the prefix, which names the root of the absent file system.
@@ -35,7 +37,7 @@ void get_attributes(CoreState& core, const OpenReference& open, Callback<Attribu
 void set_attributes(CoreState& core, const Handle& handle, const AttributeChanges& changes,
                     const Caller& caller, Callback<Attributes> callback);
 void set_attributes(CoreState& core, const OpenReference& open, const AttributeChanges& changes,
-                    Callback<Attributes> callback);
+                    Callback<Attributes> callback, Cancellation* cancellation = nullptr);
 void check_access(CoreState& core, const Handle& handle, int mask, const Caller& caller,
                   Callback<void> callback);
 void read_directory(CoreState& core, const Handle& directory, uint64_t cookie, uint32_t max_bytes,

@@ -11,7 +11,10 @@
 #include "client/core/file_lifecycle.h"
 #include "client/core/namespace_requests.h"
 #include "client/locking/lock_limit.h"
+#include "client/locking/lock_operation.h"
 #include "client/locking/lock_requests.h"
+#include "client/locking/lock_undo.h"
+#include "client/model/undo_timer.h"
 #include "client/session/errors.h"
 
 namespace rangefs::client {
@@ -22,7 +25,8 @@ using nfs::Status;
 /// Private owners are this plus a serial number, far from the small IDs that applications choose.
 constexpr uint64_t kPrivateOwnerBase = 0xf11e'0000'0000'0000;
 
-/// Opens a file, then truncates and locks it as the options ask.
+/// Opens a file, then locks and truncates it as the options ask. The truncation is last, because it
+/// cannot be undone. A failure is reported once the other steps are undone.
 ///
 /// The file behind a name is unknown until the reply, and a CLOSE of it may be in flight. So OPEN
 /// uses a new open-owner, whose state no other call can change. If the file turns out to be open
@@ -35,8 +39,7 @@ class OpenRequest final : public Request {
         location_(std::move(location)),
         options_(options),
         callback_(std::move(callback)),
-        open_(std::make_shared<OpenInstance>()),
-        has_explicit_lock_owner_(options.first_lock && options.first_lock->owner.id != 0) {
+        open_(std::make_shared<OpenInstance>()) {
     credentials = core.session.encode_credentials(options.caller);
     open_->credentials = credentials;
     open_->share_access = static_cast<uint32_t>(options.access);
@@ -57,16 +60,19 @@ class OpenRequest final : public Request {
       options_.first_lock->timeout = kWaitForever - Timeout{1};
     }
     if (Interruption::is_needed(id, timeout)) {
+      cancellation = &cancellation_;
       interruption_.arm(core_, id, timeout,
-                        [self = share(this)](const Error& error) { self->fail_call(error); });
+                        [self = share(this)](const Error& error) { self->interrupt(error); });
     }
     core_.session.submit(shared_from_this());
   }
 
   bool encode(nfs::CompoundBuilder& builder) override {
-    if (core_.final_error) handle_failure(*core_.final_error);
     pin_.release();
-    if (!callback_) return false;
+    if (core_.final_error) {
+      handle_failure(*core_.final_error);
+      return false;
+    }
     select_file_state();
     namespace_version_ = core_.namespace_version;
     const size_t name_count = location_.components.empty() ? 0 : 1;
@@ -107,16 +113,24 @@ class OpenRequest final : public Request {
     // RFC 8881 section 18.16.4: the server may have stored the verifier in the file's times.
     needs_time_reset_ = needs_time_reset_ || (options_.creation == Creation::kCreateNew &&
                                               result.attributes_set.has(nfs::Attr::kTimeModify));
-    if (core_.final_error) fail_call(*core_.final_error);
+    // The call may have created the file, so it succeeds if it has not returned and needs no more.
+    if (callback_ && is_recorded && cancellation_.error && status == Status::kOk &&
+        !options_.first_lock && (!options_.truncate || attributes.size == 0) &&
+        core_.find_file(handle) == nullptr && core_.session.is_lease_valid()) {
+      resume_call();
+    }
+    if (core_.final_error) record_error(*core_.final_error);
     if (pin_.get() != nullptr) return handle_shared_open(reply, result, status);
 
     file_->handle = handle;
     file_->open_stateid = make_unversioned(result.stateid);
     file_->open_epoch = core_.session.get_epoch();
     file_->server_notifies_waiters = (result.flags & nfs::kOpenResultMayNotifyLock) != 0;
+    if (first_lock_) record_previous_locks(*file_);
     const bool is_locked = first_lock_ && lock_changes_.decode(*file_, reply) &&
                            file_->locks.take_contents().table.acquire_lock(*first_lock_);
-    const bool is_usable = callback_ && status == Status::kOk && core_.find_file(handle) == nullptr;
+    const bool is_usable =
+        !cancellation_.error && status == Status::kOk && core_.find_file(handle) == nullptr;
     if (is_usable) core_.files.emplace(file_->handle, file_);
     accept_delegation(core_, handle, result.delegation, reply);
     if (!is_usable) return handle_redundant_open(status);
@@ -126,6 +140,7 @@ class OpenRequest final : public Request {
     }
     if (is_locked) {
       options_.first_lock.reset();
+      is_locked_ = true;
       ++core_.statistics.server_lock_count;
     }
     attach_to_file(*file_);
@@ -147,12 +162,57 @@ class OpenRequest final : public Request {
   }
 
  private:
-  /// May be called while an attempt is in flight; its reply is then undone.
-  void fail_call(const Error& error) {
-    if (!callback_) return;
+  /// Ends the step in progress, whose completion then fails the call.
+  void interrupt(const Error& error) {
+    const auto self = share(this);
+    if (awaits_lease_) return fail_call(error);
+    record_error(error);
+    core_.session.cancel_calls(
+        [this](const Request& request) { return request.cancellation == cancellation; });
+    // An OPEN alone keeps nobody waiting.
+    if (!open_->file && !first_lock_ && !is_recorded) return report_failure();
+    start_undo_timer();
+    if (open_->file) cancel_lock_waits(core_, *open_->file, open_.get(), error);
+  }
+
+  void record_error(const Error& error) {
+    if (!cancellation_.error) cancellation_.error = error;
     interruption_.disarm(core_);
-    complete_once(callback_, tl::make_unexpected(error));
-    if (open_->file) close_open(core_, open_, [](const Result<void>&) {});
+  }
+
+  /// After a step that cannot be undone, the call ignores its timeout and its cancellation.
+  void resume_call() {
+    cancellation_.error.reset();
+    interruption_.disarm(core_);
+    undo_timer_.stop(core_);
+  }
+
+  void start_undo_timer() {
+    undo_timer_.start(
+        core_, [self = share(this)] { self->report_failure(); }, cancellation_.effect_deadline);
+  }
+
+  /// Undoes the completed steps, then reports the call's first error. No step may be in progress.
+  void fail_call(const Error& error) {
+    record_error(error);
+    if (!open_->file) return report_failure();
+    start_undo_timer();
+    const auto close = [self = share(this)] {
+      close_open(self->core_, self->open_, [self](const Result<void>&) { self->report_failure(); });
+    };
+    if (!is_locked_ || !lock_undo_) return close();
+    lock_undo_->restore_locks(core_, open_, close);
+  }
+
+  void report_failure() {
+    undo_timer_.stop(core_);
+    complete_once(callback_, tl::make_unexpected(*cancellation_.error));
+  }
+
+  /// Closing the open releases the locks of its private owner, but not those of an explicit one.
+  void record_previous_locks(FileState& file) {
+    if (options_.first_lock->owner.id == 0) return;
+    lock_undo_.emplace(file, *convert_lock_request(*open_, *options_.first_lock));
   }
 
   [[nodiscard]] Result<void> check_options() const {
@@ -194,9 +254,7 @@ class OpenRequest final : public Request {
 
   void encode_first_lock(nfs::CompoundBuilder& builder) {
     first_lock_.reset();
-    if (!options_.first_lock || options_.truncate || pin_.get() != nullptr ||
-        !core_.are_other_leases_valid())
-      return;
+    if (!options_.first_lock || pin_.get() != nullptr || !core_.are_other_leases_valid()) return;
     first_lock_ = *convert_lock_request(*open_, *options_.first_lock);
     if (const uint32_t process_id = options_.first_lock->owner.process_id; process_id != 0) {
       file_->locks.take_contents().process_ids[first_lock_->owner] = process_id;
@@ -210,6 +268,7 @@ class OpenRequest final : public Request {
 
   void retry_or_fail(Status status) {
     pin_.release();
+    if (cancellation_.error) return fail_call(*cancellation_.error);
     if (is_transient(status)) return core_.session.retry_later(shared_from_this());
     if (status != Status::kStale || !creation_) return handle_failure(convert_status(status));
     // The created file is gone, so the call counts as one that followed its removal.
@@ -222,7 +281,7 @@ class OpenRequest final : public Request {
   void handle_shared_open(const Reply& reply, const nfs::OpenResult& result, Status status) {
     accept_delegation(core_, file_->handle, result.delegation, reply);
     if (file_->final_error) return retry_or_fail(Status::kDelay);
-    if (!callback_ || status != Status::kOk) return retry_or_fail(status);
+    if (cancellation_.error || status != Status::kOk) return retry_or_fail(status);
     attach_to_file(*file_);
     pin_.release();
     finish_open();
@@ -232,9 +291,11 @@ class OpenRequest final : public Request {
     FileState* known_file = core_.find_file(file_->handle);
     location_ = {open_->node.handle};
     options_.creation = Creation::kOpenExisting;
-    if (!callback_ || status != Status::kOk) {
-      close_at_server(core_, file_, nullptr);
-      return retry_or_fail(status);
+    if (cancellation_.error || status != Status::kOk) {
+      if (cancellation_.error) start_undo_timer();
+      return close_at_server(core_, file_, [self = share(this), status](const Result<void>&) {
+        self->retry_or_fail(status);
+      });
     }
     if ((open_->share_access & ~known_file->share_access) != 0) {
       // Widen the open that stays.
@@ -268,28 +329,20 @@ class OpenRequest final : public Request {
 
   /// Performs the next step that follows OPEN.
   void finish_open() {
-    if (!callback_) return;
-    const auto continue_after = [self = share(this)](const auto& result) {
-      if (!result) return self->handle_failure(result.error());
-      if constexpr (std::is_same_v<decltype(*result), const Attributes&>) {
-        self->open_->node.attributes = *result;
-      }
-      self->finish_open();
-    };
+    if (cancellation_.error) return fail_call(*cancellation_.error);
     if (std::exchange(needs_time_reset_, false)) {
       const timespec now{.tv_nsec = UTIME_NOW};
-      return set_attributes(core_, open_, {.access_time = now, .modify_time = now}, continue_after);
+      return change_attributes({.access_time = now, .modify_time = now});
     }
+    if (options_.first_lock) return acquire_first_lock();
+    // The size is from before the lock, whose previous holder may have written since.
     if (std::exchange(options_.truncate, false) &&
-        (open_->node.attributes.size > 0 || !open_->file->uncommitted.is_clean())) {
-      return set_attributes(core_, open_, {.size = 0}, continue_after);
+        (is_locked_ || open_->node.attributes.size > 0 || !open_->file->uncommitted.is_clean())) {
+      return change_attributes({.size = 0});
     }
-    if (const auto request = std::exchange(options_.first_lock, std::nullopt)) {
-      return acquire_lock(core_, RequestId{}, open_, *request, continue_after);
-    }
-    // A failure closes the open, which would not release the lock of an explicit owner.
-    if (has_explicit_lock_owner_) interruption_.disarm(core_);
+    awaits_lease_ = true;
     core_.session.call_when_lease_valid([self = share(this)] {
+      if (self->cancellation_.error) return;
       self->interruption_.disarm(self->core_);
       const auto& error = self->open_->file->final_error;
       if (error) return self->handle_failure(*error);
@@ -297,13 +350,39 @@ class OpenRequest final : public Request {
     });
   }
 
+  void acquire_first_lock() {
+    record_previous_locks(*open_->file);
+    acquire_lock(core_, RequestId{}, open_, *std::exchange(options_.first_lock, std::nullopt),
+                 [self = share(this)](const Result<Grantor>& grantor) {
+                   if (!grantor) return self->fail_call(grantor.error());
+                   self->is_locked_ = true;
+                   if (self->callback_ && self->lock_undo_ && !self->lock_undo_->is_possible()) {
+                     self->resume_call();
+                   }
+                   self->finish_open();
+                 });
+  }
+
+  void change_attributes(const AttributeChanges& changes) {
+    auto on_changed = [self = share(this),
+                       is_truncation = changes.size.has_value()](const Result<Attributes>& result) {
+      if (!result) return self->fail_call(result.error());
+      self->open_->node.attributes = *result;
+      if (is_truncation && self->callback_) self->resume_call();
+      self->finish_open();
+    };
+    set_attributes(core_, open_, changes, std::move(on_changed), cancellation);
+  }
+
   CoreState& core_;
   Location location_;
   OpenOptions options_;               // The steps that are done are removed from it.
-  Callback<OpenReference> callback_;  // Empty once the call is complete or abandoned.
+  Callback<OpenReference> callback_;  // Empty once the call has returned.
   OpenReference open_;
-  bool has_explicit_lock_owner_;
   Interruption interruption_;
+  Cancellation cancellation_;  // Its error is also set by a step that fails.
+  UndoTimer undo_timer_;
+  std::optional<LockUndo> lock_undo_;
   FileReference file_;                  // Whose open-owner the latest attempt used.
   FilePin pin_;                         // Set if `file_` was open before that attempt.
   std::optional<HeldLock> first_lock_;  // Set if it is part of that attempt.
@@ -311,6 +390,8 @@ class OpenRequest final : public Request {
   std::optional<std::pair<Location, Creation>>
       creation_;  // Of a file that is now opened by handle.
   bool needs_time_reset_ = false;
+  bool is_locked_ = false;
+  bool awaits_lease_ = false;       // All steps are done.
   uint64_t namespace_version_ = 0;  // When the latest attempt was sent.
 };
 

@@ -6,6 +6,7 @@
 #include "client/locking/lock_limit.h"
 #include "client/locking/lock_operation.h"
 #include "client/locking/lock_requests.h"
+#include "client/model/undo_timer.h"
 #include "client/session/errors.h"
 #include "locks/yield_policy.h"
 
@@ -36,7 +37,7 @@ class AcquireOperation final : public LockOperation {
   }
 
   void run_locally() override {
-    if (!callback_) return set_state(State::kDone);
+    if (!callback_) return finish_abandoned_call();
     if (!core_.session.is_lease_valid() || waits_for_other_leases() || yields_to_earlier_waiter())
       return;
     if (get_table().acquire_lock(lock_)) {
@@ -51,7 +52,7 @@ class AcquireOperation final : public LockOperation {
 
   bool prepare_for_server() override {
     if (!callback_ && !is_queued_at_server_) {
-      set_state(State::kDone);
+      finish_abandoned_call();
       return false;
     }
     if (callback_ && waits_for_other_leases()) return false;
@@ -70,13 +71,18 @@ class AcquireOperation final : public LockOperation {
            request_ranges_for_lock(core_, file_, lock_.range, lock_.kind);
   }
 
-  void fail_call(const Error& error) override { complete_call(tl::make_unexpected(error)); }
+  void fail_call(const Error& error) override {
+    complete_call(tl::make_unexpected(error));
+    report_failure();
+  }
 
   void interrupt(const Error& error) override {
     if (phase_ == Phase::kDowngrade || get_state() == State::kDone) return;
-    const bool may_be_parked = callback_ && is_in_flight_ && changes_.is_blocking;
-    fail_call(error);
-    if (may_be_parked && !is_downgrade()) {
+    const bool may_be_parked = callback_ && is_in_flight_;
+    abandon_call(error);
+    if (may_be_parked &&
+        !core_.session.cancel_calls([this](const Request& request) { return &request == this; }) &&
+        changes_.is_blocking && !is_downgrade()) {
       is_withdrawal_pending_ = true;
       core_.session.submit(std::make_shared<Withdrawal>(share(this)));
     }
@@ -102,8 +108,8 @@ class AcquireOperation final : public LockOperation {
     kRestore,    ///< Undoes a grant that the caller will not get.
   };
 
-  /// The nonblocking form of an abandoned request. It makes the server answer the parked original
-  /// now, so that the owner's next call on the range need not wait for the parking timeout.
+  /// The nonblocking form of an abandoned request. It makes a server without CANCEL_CALL answer the
+  /// parked original now, instead of at the parking timeout.
   class Withdrawal final : public Request {
    public:
     explicit Withdrawal(std::shared_ptr<AcquireOperation> original)
@@ -133,6 +139,27 @@ class AcquireOperation final : public LockOperation {
     std::shared_ptr<AcquireOperation> original_;
     LockChangeList changes_;
   };
+
+  /// Fails the call with `error` once the server can no longer grant it, and holds none of it.
+  void abandon_call(const Error& error) {
+    if (!callback_) return;
+    if (get_state() != State::kSubmitted && !is_queued_at_server_) return fail_call(error);
+    interruption_.disarm(core_);
+    failure_report_ = [callback = std::exchange(callback_, nullptr), error] {
+      callback(tl::make_unexpected(error));
+    };
+    undo_timer_.start(core_, [self = share(this)] { self->report_failure(); });
+  }
+
+  void report_failure() {
+    undo_timer_.stop(core_);
+    if (failure_report_) std::exchange(failure_report_, nullptr)();
+  }
+
+  void finish_abandoned_call() {
+    set_state(State::kDone);
+    report_failure();
+  }
 
   void finish_withdrawal(bool is_granted) {
     is_withdrawal_pending_ = false;
@@ -260,7 +287,7 @@ class AcquireOperation final : public LockOperation {
     const bool keeps_waiting =
         status == Status::kDelay ||
         (is_blocking_ && (status == Status::kGrace || status == Status::kDenied));
-    if (!keeps_waiting) fail_call(convert_status(status));
+    if (!keeps_waiting) abandon_call(convert_status(status));
     if (status != Status::kDenied && !callback_) is_queued_at_server_ = false;
     is_notification_expected_ = status == Status::kDenied && file_.server_notifies_waiters;
     needs_restore_ = needs_restore_ || changes_.get_completed_count() > 0;
@@ -335,6 +362,7 @@ class AcquireOperation final : public LockOperation {
     phase_ = Phase::kAcquire;
     changes_.clear();
     if (read_) *read_ = {read_->buffer};
+    if (!is_queued_at_server_) report_failure();
 
     const Duration interval =
         (is_notification_expected_ ? kMinNotifiedPollInterval : kMinPollInterval) *
@@ -358,6 +386,8 @@ class AcquireOperation final : public LockOperation {
   Callback<Grantor> callback_;  // Empty once the call is complete or abandoned.
   std::shared_ptr<AttachedRead> read_;
   Interruption interruption_;
+  std::function<void()> failure_report_;  // Of an abandoned call, until it is undone.
+  UndoTimer undo_timer_;
   TimerQueue::Key poll_timer_;
   Phase phase_ = Phase::kAcquire;
   uint64_t epoch_ = 0;  // In which `changes_` was planned.

@@ -56,6 +56,17 @@ enum class Priority : uint8_t {
   kNormal,
 };
 
+/// Shared by the requests of a call that can time out or be cancelled while it changes a file.
+struct Cancellation {
+  /// Once set, the session fails the requests with it instead of sending them.
+  std::optional<Error> error;
+  /// The mutation in flight cannot take effect from then on. The maximum if the server cannot
+  /// enforce a deadline.
+  TimePoint effect_deadline;
+  /// From the transmission of a mutation to its `effect_deadline`. It grows on a slow connection.
+  Duration effect_window = std::chrono::milliseconds{500};
+};
+
 /// Work for the server. It is encoded when a slot is free, and again if the session is lost before
 /// the reply, so that it always carries current stateids.
 class Request : public std::enable_shared_from_this<Request> {
@@ -82,6 +93,7 @@ class Request : public std::enable_shared_from_this<Request> {
   /// one with it, and `may_have_executed` then stays false.
   bool is_recorded = false;
   uint64_t fixed_call_serial = 0;  ///< Identifies all attempts. If 0, each gets its own serial.
+  Cancellation* cancellation = nullptr;  ///< Must be valid while the session has the request.
   uint32_t minor_version = 1;
   uint32_t retry_count = 0;
   TimePoint send_time;  ///< Of the first transmission of the latest attempt.

@@ -9,8 +9,10 @@ namespace rangefs::client {
 /// Converts the client's times to the clock of one server instance, for SET_DEADLINE.
 class ServerClock {
  public:
-  /// The server read `server_time_ns` before `receive_time`.
+  /// The server read `server_time_ns` before `receive_time`. The reply to a parked request has an
+  /// old reading, so a sample is ignored if the current one gives a closer bound.
   void add_sample(int64_t server_time_ns, TimePoint receive_time) {
+    if (sample_ && server_time_ns < convert_deadline(receive_time)) return;
     sample_ = {Duration{server_time_ns}, receive_time};
   }
 

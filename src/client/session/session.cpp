@@ -146,6 +146,8 @@ void Session::dispatch_requests() {
     queue.pop_front();
     if (abort_error_) {
       request->handle_failure(*abort_error_);
+    } else if (request->cancellation != nullptr && request->cancellation->error) {
+      request->handle_failure(Error{*request->cancellation->error});
     } else {
       send_request(std::move(request));
     }
@@ -178,18 +180,19 @@ void Session::encode_call_context(Slot& slot, const Request& request) {
       (request.credentials ? request.credentials : default_credentials_)->all_groups;
   slot.has_groups = groups && has_feature(nfs::kFeatureManyGroups);
   if (slot.has_groups) slot.call.add_operations(*groups);
-  const TimePoint deadline = listener_.get_write_deadline();
+  const TimePoint deadline = std::min(listener_.get_write_deadline(), start_effect_window(request));
   slot.has_deadline = deadline != TimePoint::max() && has_feature(nfs::kFeatureProcesses);
   if (!slot.has_deadline) return;
-  slot.call.add_operations(
-      nfs::SetDeadlineArgs{context_.now < deadline ? server_clock_.convert_deadline(deadline) : 0});
+  slot.server_deadline_ns = context_.now < deadline ? server_clock_.convert_deadline(deadline) : 0;
+  slot.call.add_operations(nfs::SetDeadlineArgs{slot.server_deadline_ns});
 }
 
 void Session::decode_call_context(const Slot& slot, Reply& reply) {
   if (slot.has_groups) reply.skip_results(1);
-  if (int64_t server_time_ns = 0; slot.has_deadline && reply.take_result(server_time_ns)) {
-    server_clock_.add_sample(server_time_ns, context_.now);
-  }
+  int64_t server_time_ns = 0;
+  const bool has_sample = slot.has_deadline && reply.take_result(server_time_ns);
+  if (has_sample) server_clock_.add_sample(server_time_ns, context_.now);
+  end_effect_window(*slot.request, has_sample && server_time_ns >= slot.server_deadline_ns);
 }
 
 void Session::send_request(std::shared_ptr<Request> request) {

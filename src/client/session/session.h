@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <deque>
 #include <optional>
@@ -61,6 +63,7 @@ class Session {
   /// `reader` is positioned after the message prefix.
   void handle_reply(uint32_t xid, XdrReader& reader);
   void note_received_record() { last_receive_time_ = context_.now; }
+  [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
   void drop_connection();
   void handle_timer();
   [[nodiscard]] TimePoint get_next_deadline() const;
@@ -69,6 +72,9 @@ class Session {
   void submit(std::shared_ptr<Request> request);
   /// Submits `request` again after NFS4ERR_DELAY or NFS4ERR_GRACE, with backoff.
   void retry_later(std::shared_ptr<Request> request);
+  /// Makes the server answer the selected requests in flight without waiting for other clients.
+  /// Returns false, and does nothing, if the server cannot.
+  bool cancel_calls(absl::FunctionRef<bool(const Request&)> is_selected);
   /// Encodes and sends queued requests while slots are free.
   void dispatch_requests();
   void complete_reclaim();
@@ -129,6 +135,7 @@ class Session {
   static constexpr uint32_t kMaxCallbackOperationCount = 64;
 
  private:
+  class CallCancellation;
   class CallResolution;
   class DeathCheck;
   class Negotiation;
@@ -141,9 +148,10 @@ class Session {
     uint32_t sequence_id = 1;  // Of the call in flight, or of the next one.
     uint32_t xid = 0;
     bool is_retransmitted = false;
-    bool has_groups = false;    // The call has a SET_GROUPS.
-    bool has_deadline = false;  // The call has a SET_DEADLINE.
-    uint64_t call_serial = 0;   // Of the TAG_CALL in the call, or 0.
+    bool has_groups = false;         // The call has a SET_GROUPS.
+    bool has_deadline = false;       // The call has a SET_DEADLINE.
+    int64_t server_deadline_ns = 0;  // Its argument.
+    uint64_t call_serial = 0;        // Of the TAG_CALL in the call, or 0.
     std::shared_ptr<Request> request;
     nfs::CompoundBuilder call;
     TimerQueue::Key resend_timer;
@@ -165,6 +173,10 @@ class Session {
   void begin_call(nfs::CompoundBuilder& builder, uint32_t xid, const EncodedCredentials& caller,
                   uint32_t minor_version = 1);
   void encode_call_context(Slot& slot, const Request& request);
+  /// Sets and returns the `effect_deadline` of an attempt that is being sent, or the maximum.
+  TimePoint start_effect_window(const Request& request);
+  /// `was_late` means that the attempt reached the server after its deadline.
+  void end_effect_window(const Request& request, bool was_late);
   void decode_call_context(const Slot& slot, Reply& reply);
   [[nodiscard]] size_t get_busy_slot_count() const {
     return slots_.size() - free_slot_indexes_.size();

@@ -34,6 +34,7 @@ class Session::Negotiation : public Request {
         nfs::kAllFeatures &
         ~(session_.context_.options.may_revoke_processes ? 0 : nfs::kFeatureProcessRevocation) &
         ~(options.wants_change_reports ? 0 : nfs::kFeatureChangeReports)});
+    builder.add_operations(nfs::SetDeadlineArgs{});  // For its result, the server's time.
     if (options.process_secret == 0) return true;
     builder.add_operations(
         nfs::RegisterProcessArgs{options.process_secret, options.serves_other_processes});
@@ -48,6 +49,9 @@ class Session::Negotiation : public Request {
       session_.change_notices_.is_supported = session_.has_feature(nfs::kFeatureChangeReports);
       if (session_.listener_.has_open_files()) session_.note_unrecorded_changes();
       session_.max_lock_count_ = result.max_lock_count;
+    }
+    if (int64_t server_time_ns = 0; reply.take_result(server_time_ns)) {
+      session_.server_clock_.add_sample(server_time_ns, session_.context_.now);
     }
     if (lists_disconnected_ && reply.skip_results(1)) session_.release_dead_clients(reply);
     session_.start_recovery();

@@ -18,6 +18,7 @@
 namespace rangefs {
 
 struct Client;
+struct Compound;
 struct AttributeQuery;
 
 /// The request that granted a delegation (RFC 8881 section 2.10.6.3).
@@ -54,7 +55,9 @@ struct Slot {
   uint32_t uid = 0;
   bool is_used = false;
   bool is_executing = false;
-  std::string cached_results;  ///< The COMPOUND4res, or empty if it was not cached.
+  bool is_cancelled = false;                ///< CANCEL_CALL has named the executing compound.
+  std::weak_ptr<Compound> parked_compound;  ///< The executing compound, once it has been parked.
+  std::string cached_results;               ///< The COMPOUND4res, or empty if it was not cached.
 };
 
 struct Session {

@@ -31,7 +31,10 @@ bool try_park(Compound& compound) {
     Session& session = *compound.session;
     const std::scoped_lock lock{session.client->mutex};
     const size_t slot_count = session.fore_channel.max_requests;
+    Slot& slot = session.slots[compound.call.slot_id];
+    if (slot.is_cancelled) return false;
     if (session.parked_count + 1 + slot_count / 16 >= slot_count) return false;
+    slot.parked_compound = compound.weak_from_this();
     ++session.parked_count;
   }
   compound.add_statistic(&ServerStatistics::parked_requests);

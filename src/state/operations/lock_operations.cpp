@@ -81,8 +81,12 @@ Status arbitrate_lock(Compound& compound, FileState& file, const nfs::LockArgs& 
     reply_denied(compound, file, *conflict);
   } else if (earlier != nullptr) {
     reply_denied(compound, *earlier->client, earlier->owner, earlier->range, earlier->kind);
-  } else {
-    return Status::kDelay;  // The wait was cancelled, so the client no longer expects a grant.
+  } else {  // The wait was cancelled, so the client no longer expects a grant.
+    if (is_queued && position->parked_compound.get() == &compound) {
+      position->parked_compound = nullptr;
+      cancel_lock_waiter(context, file, position);
+    }
+    return Status::kDelay;
   }
   // RFC 8881 section 9.6: a denied non-blocking request ends the owner's wait.
   if (!is_blocking && is_queued) cancel_lock_waiter(context, file, position);

@@ -34,6 +34,7 @@ namespace rangefs {
   X(FenceDeadArgs)                         \
   X(ReportWaitsArgs)                       \
   X(TagCallArgs)                           \
+  X(CancelCallArgs)                        \
   X(FindCallArgs)                          \
   X(SetNameFlagsArgs)                      \
   X(ListChangedFilesArgs)                  \

@@ -95,6 +95,23 @@ Status execute_operation(Compound& compound, const nfs::SequenceArgs& args) {
   return Status::kOk;
 }
 
+Status execute_operation(Compound& compound, const nfs::CancelCallArgs& args) {
+  Session& session = *compound.session;
+  std::shared_ptr<Compound> parked;
+  {
+    const std::scoped_lock lock{session.client->mutex};
+    if (args.slot_id >= session.slots.size()) return Status::kOk;
+    Slot& slot = session.slots[args.slot_id];
+    if (!slot.is_executing || slot.sequence_id != args.sequence_id) return Status::kOk;
+    slot.is_cancelled = true;
+    parked = slot.parked_compound.lock();
+  }
+  if (!parked) return Status::kOk;
+  parked->is_wait_cancelled = true;
+  wake_compound(*compound.context, std::move(parked));
+  return Status::kOk;
+}
+
 void release_slot(Compound& compound) {
   Session& session = *compound.session;
   Client& client = *session.client;
@@ -105,13 +122,14 @@ void release_slot(Compound& compound) {
     set_status_flags(compound, get_backchannel_flags(session) | change_flags);
   }
   Slot& slot = session.slots[compound.call.slot_id];
-  slot.is_executing = false;
+  slot.is_executing = slot.is_cancelled = false;
   if (slot.cached_results.capacity() > 2 * kAlwaysCachedSize) {
     std::string{}.swap(slot.cached_results);
   }
   slot.cached_results = compound.cache_this || results.size() <= kAlwaysCachedSize ? results : "";
   if (compound.park_deadline != kNever) {
     --session.parked_count;
+    slot.parked_compound.reset();
     compound.add_statistic(&ServerStatistics::waiting_requests, -1);
   }
   if (compound.connection->is_access_outdated) {

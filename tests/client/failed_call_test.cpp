@@ -1,0 +1,136 @@
+// A call that has failed, timed out or been cancelled has no later effect.
+
+#include <thread>
+
+#include "client/client_fixture.h"
+#include "support/tcp_proxy.h"
+
+namespace rangefs::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// `remote_` reaches the server through a proxy, and `local_` directly.
+class FailedCallTest : public ClientFixture {
+ protected:
+  ~FailedCallTest() override {
+    proxy_.release_traffic();
+    clients_.clear();
+  }
+
+  /// Returns once the server has executed every request of `client`.
+  static void drain_requests(Client& client) { client.shut_down(); }
+
+  TcpProxy proxy_{server_.get_address()};
+  Client& remote_ = connect_client({.addresses = {proxy_.get_address()}});
+  Client& local_ = connect_client({.use_delegations = false});
+};
+
+TEST_F(FailedCallTest, TruncationThatTimesOutBehindARangeHolderNeverRuns) {
+  const File appender = open_undelegated();
+  get_value(write_text(appender, 0, "balance"));
+  const File holder = open_file(remote_);
+  ASSERT_TRUE(wait_until([&] {
+    const Grantor grantor = get_value(holder.lock({get_record(0)}));
+    get_value(holder.unlock(get_record(0)));
+    return grantor == Grantor::kLocal;
+  }));
+  proxy_.hold_traffic();
+  EXPECT_EQ(get_error_code(local_.open("ledger", {.truncate = true, .timeout = 200ms})),
+            ErrorCode::kTimedOut);
+  proxy_.release_traffic();
+  drain_requests(local_);
+  EXPECT_EQ(read_text(appender, 0, 7), "balance");
+}
+
+TEST_F(FailedCallTest, TruncationThatTheNetworkDelaysPastItsCancellationNeverRuns) {
+  const File appender = open_undelegated();
+  get_value(write_text(appender, 0, "balance"));
+  // The client learns the server's clock, so that the next truncation is valid when it is sent.
+  get_value(remote_.open("other", {.creation = Creation::kCreateNew, .timeout = kTestTimeout})
+                .and_then(&File::close));
+  proxy_.hold_traffic(Direction::kToClient);
+  PendingResult<File> open;
+  const RequestId id = remote_.open_async("ledger", {.truncate = true}, open.make_callback());
+  ASSERT_TRUE(wait_until([&] { return proxy_.get_buffered_byte_count(Direction::kToClient) > 0; }));
+  proxy_.hold_traffic(Direction::kToServer);
+  proxy_.release_traffic(Direction::kToClient);
+  ASSERT_TRUE(wait_until([&] { return proxy_.get_buffered_byte_count(Direction::kToServer) > 0; }));
+  remote_.cancel(id);
+  EXPECT_EQ(get_error_code(open.wait_for_result()), ErrorCode::kCancelled);
+  proxy_.release_traffic();
+  drain_requests(remote_);
+  EXPECT_EQ(read_text(appender, 0, 7), "balance");
+}
+
+TEST_F(FailedCallTest, CreationThatTheNetworkDelaysPastItsTimeoutNeverRuns) {
+  get_value(remote_.open("other", {.creation = Creation::kCreateNew, .timeout = kTestTimeout}));
+  proxy_.hold_traffic();
+  for (const Creation creation : {Creation::kCreateNew, Creation::kCreateIfMissing}) {
+    EXPECT_EQ(get_error_code(remote_.open("new", {.creation = creation, .timeout = 20ms})),
+              ErrorCode::kTimedOut);
+  }
+  proxy_.release_traffic();
+  drain_requests(remote_);
+  EXPECT_EQ(get_result_errno(local_.resolve_path("new")), ENOENT);
+}
+
+TEST_F(FailedCallTest, CreationWithATimeoutSucceedsOnALinkWithALongRoundTrip) {
+  proxy_.set_delay(Direction::kToServer, 700ms);
+  EXPECT_TRUE(remote_.open("new", {.creation = Creation::kCreateNew, .timeout = kTestTimeout}));
+  proxy_.set_delay(Direction::kToServer, {});
+}
+
+TEST_F(FailedCallTest, OpenWhoseFirstLockFailsDoesNotTruncate) {
+  const File holder = open_undelegated();
+  get_value(write_text(holder, 0, "balance"));
+  get_value(holder.lock({}));
+  for (const Timeout timeout : {kNoWait, Timeout{20ms}}) {
+    EXPECT_EQ(get_error_code(local_.open(
+                  "ledger", {.truncate = true, .first_lock = LockRequest{.timeout = timeout}})),
+              timeout == kNoWait ? ErrorCode::kWouldBlock : ErrorCode::kTimedOut);
+    EXPECT_EQ(read_text(holder, 0, 7), "balance");
+  }
+}
+
+TEST_F(FailedCallTest, OpenTruncatesWhatThePreviousHolderOfItsFirstLockWrote) {
+  const File holder = open_undelegated();
+  get_value(holder.lock({}));
+  PendingResult<File> open;
+  local_.open_async("ledger", {.truncate = true, .first_lock = LockRequest{}},
+                    open.make_callback());
+  get_value(local_.resolve_path("ledger"));
+  get_value(write_text(holder, 0, "balance"));
+  get_value(holder.unlock({}));
+  EXPECT_EQ(read_text(get_value(open.wait_for_result()), 0, 7), "");
+}
+
+TEST_F(FailedCallTest, CancelledWaitIsNeverGrantedAfterwards) {
+  const File holder = open_undelegated();
+  const File successor = open_file(local_);
+  Client& waiter = connect_client({.addresses = {proxy_.get_address()}, .use_delegations = false});
+  File waiting_file;
+  proxy_.set_delay(Direction::kToServer, 20ms);
+  // The first open has its lock in the same compound. The second finds the file open.
+  for (const std::string_view call : {"open", "lock", "open"}) {
+    SCOPED_TRACE(call);
+    get_value(holder.lock({}));
+    PendingResult<void> wait;
+    const auto callback = [done = wait.make_callback()](const auto& result) {
+      done(result.map([](const auto& /*value*/) {}));
+    };
+    if (call == "lock") waiting_file = open_file(waiter);
+    const RequestId id = call == "lock"
+                             ? waiting_file.lock_async({}, callback)
+                             : waiter.open_async("ledger", {.first_lock = LockRequest{}}, callback);
+    for (int index = 0; index < 4; ++index) get_value(waiter.resolve_path("ledger"));
+    waiter.cancel(id);
+    EXPECT_EQ(get_error_code(wait.wait_for_result()), ErrorCode::kCancelled);
+    get_value(holder.unlock({}));
+    EXPECT_TRUE(successor.lock(make_try_lock({})));
+    get_value(successor.unlock({}));
+  }
+}
+
+}  // namespace
+}  // namespace rangefs::client
