@@ -33,3 +33,8 @@ known outcome. What can be had is a known outcome while the server answers, and 
 had been refused, which cost each new client a round trip. The negotiation now fetches one. A sample loses a tenth of
 its age, so a creation after 5 s without one still costs that round trip. The reply to a parked request carries a reading
 that is up to 1 s old, so `ServerClock` keeps the better sample instead of the latest.
+
+**`lock_and_read`** ignored its timeout once the lock was granted, so a cache miss waited for a paused server. The read
+now goes to a buffer of the library's own, and an interruption restores the owner's previous locks. Unlocking the range,
+as after a failed read, would silently drop the shared lock of a caller whose upgrade timed out. The fast path does not
+know the previous locks, so it now reads the cache first and takes no lock on a miss, in one critical section instead of two.

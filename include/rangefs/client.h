@@ -57,8 +57,9 @@ class File {
   [[nodiscard]] Result<uint64_t> append(std::span<const std::byte> data,
                                         Stability stability = Stability::kStable) const;
 
-  /// `lock`, then `read` at `request.range.offset`, in at most one round trip. The timeout bounds
-  /// the wait for the lock. If the read fails, the owner holds nothing in the range afterwards.
+  /// `lock`, then `read` at `request.range.offset`, in at most one round trip. A timeout or a
+  /// cancellation ends either step and changes no lock; it is ignored after a downgrade. If the
+  /// read fails, the owner holds nothing in the range afterwards.
   [[nodiscard]] Result<LockedRead> lock_and_read(const LockRequest& request,
                                                  std::span<std::byte> buffer) const;
   /// `write` at `range.offset`, then `unlock`, in one round trip. If the write fails, the lock

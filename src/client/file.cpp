@@ -59,28 +59,11 @@ std::optional<size_t> try_cached_read(const FilePointer& file, uint64_t offset,
   return try_cached_read(*file->open, offset, buffer, BootClock::now());
 }
 
-/// The part of a lock-and-read that needs no mutex.
-struct LocalAttempt {
-  LocalAttempt(const FilePointer& file, const LockRequest& request, std::span<std::byte> buffer) {
-    if (!may_use_fast_path(file) || (file->open->share_access & nfs::kShareRead) == 0) return;
-    const TimePoint now = BootClock::now();
-    is_locked = ClientCore::try_local_lock(*file->open, request, now);
-    if (is_locked) size = try_cached_read(*file->open, request.range.offset, buffer, now);
-  }
-
-  /// Does the rest. Requires the mutex.
-  void continue_call(const OpenFile& file, RequestId id, const LockRequest& request,
-                     std::span<std::byte> buffer, TimePoint now, Callback<LockedRead> done) const {
-    if (!is_locked)
-      return file.get_core().lock_and_read(id, file.open, request, buffer, now, std::move(done));
-    file.get_core().execute(now, [&](CoreState& core) {
-      read_locked_range(core, file.open, request, Grantor::kLocal, buffer, std::move(done));
-    });
-  }
-
-  bool is_locked = false;
-  std::optional<size_t> size;
-};
+std::optional<size_t> try_local_lock_and_read(const FilePointer& file, const LockRequest& request,
+                                              std::span<std::byte> buffer) {
+  if (!may_use_fast_path(file)) return std::nullopt;
+  return ClientCore::try_local_lock_and_read(*file->open, request, buffer, BootClock::now());
+}
 
 /// A `start` for the two functions above that calls `function(state, open, arguments...,
 /// callback)`.
@@ -237,23 +220,23 @@ void File::append_async(std::span<const std::byte> data, Stability stability, Ap
 
 Result<LockedRead> File::lock_and_read(const LockRequest& request,
                                        std::span<std::byte> buffer) const {
-  const LocalAttempt attempt{open_file_, request, buffer};
-  if (attempt.size) return LockedRead{Grantor::kLocal, *attempt.size};
-  return call_blocking<LockedRead>(open_file_, [&](ClientCore& /*core*/, TimePoint now, auto done) {
-    attempt.continue_call(*open_file_, RequestId{}, request, buffer, now, std::move(done));
+  if (const auto size = try_local_lock_and_read(open_file_, request, buffer)) {
+    return LockedRead{Grantor::kLocal, *size};
+  }
+  return call_blocking<LockedRead>(open_file_, [&](ClientCore& core, TimePoint now, auto done) {
+    core.lock_and_read(RequestId{}, open_file_->open, request, buffer, now, std::move(done));
   });
 }
 
 RequestId File::lock_and_read_async(const LockRequest& request, std::span<std::byte> buffer,
                                     Callback<LockedRead> callback) const {
-  const LocalAttempt attempt{open_file_, request, buffer};
-  if (attempt.size) {
-    if (callback) callback(LockedRead{Grantor::kLocal, *attempt.size});
+  if (const auto size = try_local_lock_and_read(open_file_, request, buffer)) {
+    if (callback) callback(LockedRead{Grantor::kLocal, *size});
     return RequestId{};
   }
   const RequestId id = open_file_ ? open_file_->driver->allocate_request_id() : RequestId{};
-  call_async(open_file_, std::move(callback), [&](ClientCore& /*core*/, TimePoint now, auto done) {
-    attempt.continue_call(*open_file_, id, request, buffer, now, std::move(done));
+  call_async(open_file_, std::move(callback), [&](ClientCore& core, TimePoint now, auto done) {
+    core.lock_and_read(id, open_file_->open, request, buffer, now, std::move(done));
   });
   return id;
 }

@@ -132,5 +132,30 @@ TEST_F(FailedCallTest, CancelledWaitIsNeverGrantedAfterwards) {
   }
 }
 
+TEST_F(FailedCallTest, LockAndReadEndsWhileItsReadWaitsAndRestoresThePreviousLocks) {
+  get_value(write_text(open_file(local_), 0, std::string(2 * kRecordSize, 'x')));
+  drain_requests(local_);
+  const File file = open_file(remote_);
+  ASSERT_TRUE(file.is_delegated());
+  get_value(file.lock({get_record(0), LockType::kShared}));
+  proxy_.hold_traffic();
+  std::vector<std::byte> buffer(2 * kRecordSize);
+  for (const Timeout timeout : {Timeout{20ms}, kWaitForever}) {
+    PendingResult<LockedRead> read;
+    const RequestId id = file.lock_and_read_async({.range = {0, buffer.size()}, .timeout = timeout},
+                                                  buffer, read.make_callback());
+    if (timeout == kWaitForever) remote_.cancel(id);
+    ASSERT_TRUE(wait_until([&] { return read.is_ready(); }, 10s));
+    EXPECT_EQ(get_error_code(read.wait_for_result()),
+              timeout == kWaitForever ? ErrorCode::kCancelled : ErrorCode::kTimedOut);
+    EXPECT_EQ(get_value(file.test_lock({get_record(0), LockType::kExclusive, {2}})).value().type,
+              LockType::kShared);
+    EXPECT_FALSE(get_value(file.test_lock({get_record(1), LockType::kExclusive, {2}})));
+  }
+  proxy_.release_traffic();
+  drain_requests(remote_);
+  EXPECT_THAT(buffer, testing::Each(std::byte{}));
+}
+
 }  // namespace
 }  // namespace rangefs::client

@@ -46,6 +46,32 @@ bool may_guard_change(const FileState& file, const LocalLocks::Contents& content
          (contents.change_count > 0 && contents.changing_range.overlaps(range));
 }
 
+/// Grants `request` if that needs no mutex, and `is_permitted(contents)`.
+bool grant_in_fast_path(OpenInstance& file, const LockRequest& request, TimePoint now,
+                        const auto& is_permitted) {
+  const auto range = LockRange::from_length(request.range.offset, request.range.length);
+  if (!range || (file.share_access & get_required_access(request.type)) == 0) return false;
+  FileState& state = *file.file;
+  const HeldLock lock{file.resolve_owner(request.owner), *range,
+                      request.type == LockType::kShared ? LockKind::kShared : LockKind::kExclusive};
+  return state.locks.try_fast_path([&](LocalLocks::Contents& contents) {
+    if (now >= std::min(state.lease.get_deadline(), state.foreign_deadline.load()) ||
+        file.is_closed.load(std::memory_order_relaxed) ||
+        !contents.delegated.may_grant(lock.range, lock.kind) ||
+        (lock.kind == LockKind::kShared && may_guard_change(state, contents, lock.range)) ||
+        contents.table.get_lock_count() >= contents.lock_quota || !is_permitted(contents) ||
+        !contents.table.acquire_lock(lock)) {
+      return false;
+    }
+    if (request.owner.process_id != 0) {
+      contents.process_ids.try_emplace(lock.owner, request.owner.process_id);
+    }
+    contents.grant_times[static_cast<size_t>(lock.kind)] = now;
+    state.locks.count_local_grant();
+    return true;
+  });
+}
+
 }  // namespace
 
 ClientCore::ClientCore(CoreOptions options, CoreEffects& effects)
@@ -95,27 +121,19 @@ void ClientCore::open(RequestId id, Location location, const OpenOptions& option
 }
 
 bool ClientCore::try_local_lock(OpenInstance& file, const LockRequest& request, TimePoint now) {
-  const auto range = LockRange::from_length(request.range.offset, request.range.length);
-  if (!range || (file.share_access & get_required_access(request.type)) == 0) return false;
-  FileState& state = *file.file;
-  const HeldLock lock{file.resolve_owner(request.owner), *range,
-                      request.type == LockType::kShared ? LockKind::kShared : LockKind::kExclusive};
-  return state.locks.try_fast_path([&](LocalLocks::Contents& contents) {
-    if (now >= std::min(state.lease.get_deadline(), state.foreign_deadline.load()) ||
-        file.is_closed.load(std::memory_order_relaxed) ||
-        !contents.delegated.may_grant(lock.range, lock.kind) ||
-        (lock.kind == LockKind::kShared && may_guard_change(state, contents, lock.range)) ||
-        contents.table.get_lock_count() >= contents.lock_quota ||
-        !contents.table.acquire_lock(lock)) {
-      return false;
-    }
-    if (request.owner.process_id != 0) {
-      contents.process_ids.try_emplace(lock.owner, request.owner.process_id);
-    }
-    contents.grant_times[static_cast<size_t>(lock.kind)] = now;
-    state.locks.count_local_grant();
-    return true;
-  });
+  return grant_in_fast_path(file, request, now, [](const LocalLocks::Contents&) { return true; });
+}
+
+std::optional<size_t> ClientCore::try_local_lock_and_read(OpenInstance& file,
+                                                          const LockRequest& request,
+                                                          std::span<std::byte> buffer,
+                                                          TimePoint now) {
+  std::optional<size_t> size;
+  const auto read_cache = [&](const LocalLocks::Contents& contents) {
+    size = read_in_fast_path(file, contents, request.range.offset, buffer, now);
+    return size.has_value();
+  };
+  return grant_in_fast_path(file, request, now, read_cache) ? size : std::nullopt;
 }
 
 bool ClientCore::try_local_unlock(OpenInstance& file, Range range, LockOwner owner, TimePoint now) {

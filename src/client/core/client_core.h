@@ -93,6 +93,11 @@ class ClientCore {
                                            TimePoint now);
   [[nodiscard]] static bool try_local_unlock(OpenInstance& file, Range range, LockOwner owner,
                                              TimePoint now);
+  /// Takes the lock only if the cache also has the data, and returns the size of that.
+  [[nodiscard]] static std::optional<size_t> try_local_lock_and_read(OpenInstance& file,
+                                                                     const LockRequest& request,
+                                                                     std::span<std::byte> buffer,
+                                                                     TimePoint now);
   [[nodiscard]] static const Node& get_node(const OpenInstance& file);
   [[nodiscard]] static bool is_delegated(const OpenInstance& file);
   /// False if `try_local_lock` would fail. Cheaper than reading the clock for it.

@@ -10,10 +10,6 @@ void lock_and_read(CoreState& core, RequestId id, const OpenReference& open,
                    const LockRequest& request, std::span<std::byte> buffer,
                    Callback<LockedRead> callback);
 
-/// The second half of `lock_and_read`, once `request` is granted.
-void read_locked_range(CoreState& core, const OpenReference& open, const LockRequest& request,
-                       Grantor grantor, std::span<std::byte> buffer, Callback<LockedRead> callback);
-
 void write_and_unlock(CoreState& core, const OpenReference& open, Range range,
                       std::span<const std::byte> data, Stability stability, LockOwner owner,
                       Callback<void> callback);

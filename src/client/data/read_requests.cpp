@@ -123,8 +123,9 @@ void read_file(CoreState& core, const OpenReference& open, uint64_t offset,
                 is_sequential && size <= kMaxSmallReadSize);
 }
 
-std::optional<size_t> try_cached_read(OpenInstance& open, uint64_t offset,
-                                      std::span<std::byte> buffer, TimePoint now) {
+std::optional<size_t> read_in_fast_path(OpenInstance& open, const LocalLocks::Contents& contents,
+                                        uint64_t offset, std::span<std::byte> buffer,
+                                        TimePoint now) {
   FileState& file = *open.file;
   if (buffer.empty() || buffer.size() > kMaxSmallReadSize ||
       offset > kMaxFileOffset - buffer.size() || (open.share_access & nfs::kShareRead) == 0) {
@@ -136,18 +137,24 @@ std::optional<size_t> try_cached_read(OpenInstance& open, uint64_t offset,
   if (is_sequential && end > file.read_ahead.trigger_offset.load(std::memory_order_relaxed)) {
     return std::nullopt;
   }
+  if (now >= file.lease.get_deadline() || open.is_closed.load(std::memory_order_relaxed) ||
+      contents.delegated.get_authority({offset, end - 1}) == Authority::kNone) {
+    return std::nullopt;
+  }
+  const std::optional<size_t> size = file.cache.read_data(
+      offset, buffer, is_sequential ? AccessPattern::kScan : AccessPattern::kRandom);
+  if (!size) return std::nullopt;
+  detector.note_read(offset, buffer.size());
+  file.locks.count_cached_read();
+  return size;
+}
+
+std::optional<size_t> try_cached_read(OpenInstance& open, uint64_t offset,
+                                      std::span<std::byte> buffer, TimePoint now) {
   std::optional<size_t> size;
-  file.locks.try_fast_path([&](LocalLocks::Contents& contents) {
-    if (now >= file.lease.get_deadline() || open.is_closed.load(std::memory_order_relaxed) ||
-        contents.delegated.get_authority({offset, end - 1}) == Authority::kNone) {
-      return false;
-    }
-    size = file.cache.read_data(offset, buffer,
-                                is_sequential ? AccessPattern::kScan : AccessPattern::kRandom);
-    if (!size) return false;
-    detector.note_read(offset, buffer.size());
-    file.locks.count_cached_read();
-    return true;
+  open.file->locks.try_fast_path([&](LocalLocks::Contents& contents) {
+    size = read_in_fast_path(open, contents, offset, buffer, now);
+    return size.has_value();
   });
   return size;
 }

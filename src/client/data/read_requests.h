@@ -11,5 +11,10 @@ void read_file(CoreState& core, const OpenReference& open, uint64_t offset,
 /// cache; the caller then continues with `read_file`.
 [[nodiscard]] std::optional<size_t> try_cached_read(OpenInstance& open, uint64_t offset,
                                                     std::span<std::byte> buffer, TimePoint now);
+/// The same for a caller that is inside `LocalLocks::try_fast_path`.
+[[nodiscard]] std::optional<size_t> read_in_fast_path(OpenInstance& open,
+                                                      const LocalLocks::Contents& contents,
+                                                      uint64_t offset, std::span<std::byte> buffer,
+                                                      TimePoint now);
 
 }  // namespace rangefs::client
