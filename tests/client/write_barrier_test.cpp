@@ -22,7 +22,9 @@ class TwoGroupTest : public testing::Test {
  protected:
   explicit TwoGroupTest(int lease_seconds = 90) : cluster_(lease_seconds) {
     for (const std::string& address : cluster_.get_addresses()) {
-      proxy_addresses_.push_back(proxies_.emplace_back(address).get_address());
+      // A client of Unix sockets learns no member addresses, which would bypass the proxies.
+      proxy_addresses_.push_back("unix:" + directory_.get_path(address));
+      proxies_.emplace_back(address, proxy_addresses_.back());
     }
     old_record_.resize(kRecordSize);
   }
@@ -73,6 +75,7 @@ class TwoGroupTest : public testing::Test {
   }
 
   ClusterProcess cluster_;
+  TemporaryDirectory directory_;
   std::list<TcpProxy> proxies_;
   std::vector<std::string> proxy_addresses_;
   std::string old_record_ = "old";

@@ -31,9 +31,9 @@ size_t get_index(Direction direction) { return static_cast<size_t>(direction); }
 
 }  // namespace
 
-TcpProxy::TcpProxy(const std::string& server_address)
+TcpProxy::TcpProxy(const std::string& server_address, const std::string& listen_address)
     : server_(parse_endpoint(server_address).value()),
-      listener_(listen_on({.host = "127.0.0.1"}).value()),
+      listener_(listen_on(parse_endpoint(listen_address).value()).value()),
       thread_([this](const std::stop_token& stop_token) { run_loop(stop_token); }) {}
 
 TcpProxy::~TcpProxy() = default;

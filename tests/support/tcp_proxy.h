@@ -18,10 +18,11 @@ enum class Direction { kToServer, kToClient };
 /// Thread-safe. A change applies to every byte that is not yet forwarded when the call returns.
 class TcpProxy {
  public:
-  explicit TcpProxy(const std::string& server_address);
+  explicit TcpProxy(const std::string& server_address,
+                    const std::string& listen_address = "127.0.0.1:0");
   ~TcpProxy();
 
-  /// "127.0.0.1:PORT".
+  /// "127.0.0.1:PORT", or the `listen_address` of a Unix socket.
   [[nodiscard]] std::string get_address() const;
 
   /// Forwards each byte no earlier than `delay` after its arrival.
