@@ -19,7 +19,13 @@ class Session::CallCancellation : public Request {
     builder.add_operations(nfs::CancelCallArgs{slot_index_, slot.sequence_id});
     return true;
   }
-  void handle_reply(Reply& /*reply*/) override {}
+  /// It may have overtaken the call, for example when both were retransmitted.
+  void handle_reply(Reply& /*reply*/) override {
+    constexpr Duration kRepeatInterval = std::chrono::milliseconds{50};
+    CoreContext& context = session_.context_;
+    context.timers.add_timer(context.now + kRepeatInterval,
+                             [self = share(this)] { self->session_.submit(self); });
+  }
   void handle_failure(const Error& /*error*/) override {}
 
  private:
