@@ -28,6 +28,8 @@ with. The fast path pays one relaxed load and one comparison, and no request is 
 A fenced client no longer knows which lock guarded what. It releases nothing until its writes in flight are answered
 or past their deadline. That replaced a counter of CLOSEs, which covered only RECLAIM_COMPLETE in one group.
 
+Renames and removals pass the barrier too, because a program that saves by rename replaces the whole file.
+
 ## Proof of death
 
 | Option | Why not |

@@ -179,6 +179,15 @@ TEST_F(ShortLeaseTwoGroupTest, LocalUnlockOfALostLockAdmitsNoLaterWrite) {
   expect_fenced_write();
 }
 
+TEST_F(ShortLeaseTwoGroupTest, RenameUnderALostLockFails) {
+  const Handle directory = get_value(writer_->resolve_path("volume1")).handle;
+  get_value(open_file(*writer_, "volume1/saved").close());
+  supersede_writer();
+  writer_->rename_async(directory, "saved", directory, "direct", {}, old_write_.make_callback());
+  expect_fenced_write();
+  EXPECT_EQ(read_text(open_file(*successor_, kDirectPath), 0, 3), "new");
+}
+
 using OneGroupBarrierTest = ClientFixture;
 
 TEST_F(OneGroupBarrierTest, DowngradeAndUnlockFollowAnAsynchronousWriteThatIsParked) {

@@ -72,6 +72,19 @@ void recover_node(CoreState& core, Node node, const EncodedCredentials& credenti
                  });
 }
 
+/// Like `submit_request`. If `is_guarded`, a lock may guard the change, and no open file tracks it.
+template <typename T>
+SimpleRequest<T>& submit_change(CoreState& core, const EncodedCredentials& credentials,
+                                Effect effect, bool is_guarded, auto encoder, auto decoder,
+                                Callback<T> callback) {
+  const auto submit = [&](Callback<T> done) -> SimpleRequest<T>& {
+    return submit_request<T>(core, credentials, effect, std::move(encoder), std::move(decoder),
+                             std::move(done));
+  };
+  if (!is_guarded) return submit(std::move(callback));
+  return core.shared->pending_changes.track_request(core, std::move(callback), submit);
+}
+
 /// `open` may be null; a size change then needs write permission instead of write access.
 void submit_setattr(CoreState& core, const std::string& handle, const OpenReference& open,
                     const AttributeChanges& changes, const EncodedCredentials& credentials,
@@ -96,8 +109,8 @@ void submit_setattr(CoreState& core, const std::string& handle, const OpenRefere
       if (changed_file == nullptr) return;
       changed_file->cache.invalidate_range(changed_range.offset, changed_range.length);
     };
-    auto& request = submit_request<Attributes>(
-        core, credentials, Effect::kModifies,
+    auto& request = submit_change<Attributes>(
+        core, credentials, Effect::kModifies, size && !open,
         [handle, open, values](CompoundBuilder& builder) {
           const nfs::Stateid stateid = open ? open->file->open_stateid : nfs::kAnonymousStateid;
           builder.add_operations(PutFhArgs{handle}, nfs::SetAttrArgs{stateid, values.get_view()},
@@ -172,9 +185,9 @@ SimpleRequest<T>& submit_name_change(CoreState& core, const Caller& caller, Name
   const bool requires_flags = options.no_replace || options.dry_run;
   // Shared with the decoder, because a new session can have other features.
   const auto has_sent_flags = std::make_shared<bool>();
-  auto& request = submit_request<T>(
+  auto& request = submit_change<T>(
       core, core.session.encode_credentials(caller),
-      options.dry_run ? Effect::kReadOnly : Effect::kModifies,
+      options.dry_run ? Effect::kReadOnly : Effect::kModifies, !options.dry_run,
       [=, &core](CompoundBuilder& builder) {
         *has_sent_flags = flags != 0 && core.session.has_feature(nfs::kFeatureNameFlags);
         if (*has_sent_flags) builder.add_operations(nfs::SetNameFlagsArgs{flags});

@@ -31,6 +31,11 @@ uint64_t PendingChanges::begin_change(CoreState& core, FileState& file, LockRang
                                         lock.range.contains(range);
                                });
   });
+  return add_change({&core, file.shared_from_this(), range}, is_locked);
+}
+
+uint64_t PendingChanges::add_change(Change change, bool is_locked) {
+  const CoreState& core = *change.core;
   Guards guards = Guards::kAll;
   if (is_locked) {
     guards = Guards::kNone;
@@ -39,7 +44,7 @@ uint64_t PendingChanges::begin_change(CoreState& core, FileState& file, LockRang
   } else if (core.shared->is_caller_blocked) {
     guards = core.shared->cores.size() > 1 ? Guards::kOtherGroups : Guards::kExpired;
   }
-  set_guards(changes_[++last_serial_] = {&core, file.shared_from_this(), range}, guards);
+  set_guards(changes_[++last_serial_] = std::move(change), guards);
   return last_serial_;
 }
 
@@ -49,17 +54,18 @@ void PendingChanges::set_guards(Change& change, Guards guards) {
 }
 
 void PendingChanges::end_change(uint64_t serial) {
-  const Change& change = changes_.at(serial);
-  CoreState& core = *change.core;
-  if (!core.session.is_aborted() || !change.expiry) return erase_change(serial);
-  core.timers.add_timer(*change.expiry, [this, serial] { erase_change(serial); });
+  CoreState& core = *changes_.at(serial).core;
+  if (!core.session.is_aborted() || core.now >= core.latest_write_deadline)
+    return erase_change(serial);
+  core.timers.add_timer(core.latest_write_deadline, [this, serial] { erase_change(serial); });
 }
 
 void PendingChanges::erase_change(uint64_t serial) {
   Change change = std::move(changes_.extract(serial).mapped());
   set_guards(change, Guards::kNone);
-  change.file->locks.visit_contents(
-      [](LocalLocks::Contents& contents) { return --contents.change_count; });
+  if (change.file) {
+    change.file->locks.visit_contents([](auto& contents) { return --contents.change_count; });
+  }
   for (const auto& waiter : change.waiters) waiter(change.core->now);
   if (!change.expiry) return;
   --abandoned_count_;
@@ -105,6 +111,7 @@ void PendingChanges::abandon_changes(const FileState* file) {
     CoreState& core = *change.core;
     change.expiry = std::max(core.latest_write_deadline, core.now);
     ++abandoned_count_;
+    if (const auto request = change.request.lock()) request->cancellation = &fence_cancellation_;
     core.timers.add_timer(*change.expiry, [&core] { resume_releases(core); });
   }
 }

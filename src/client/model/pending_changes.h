@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/time.h"
+#include "client/session/request.h"
 #include "locks/lock_table.h"
 #include "rangefs/error.h"
 
@@ -22,8 +23,9 @@ struct EndingLocks {
   LockRange range;
 };
 
-/// A client's incomplete changes of file data, in all replica groups, and the barrier that keeps a
-/// lock from passing on before the changes that it may guard. Not thread-safe, unless noted.
+/// A client's incomplete changes of data and names, in all replica groups, and the barrier that
+/// keeps a lock from passing on before the changes that it may guard. Not thread-safe, unless
+/// noted.
 ///
 /// A change names no lock. So a lock is taken to guard the changes of its own bytes, and each
 /// change that no exclusive lock in its own file covers, unless that change is known to be
@@ -35,11 +37,16 @@ class PendingChanges {
   template <typename T>
   [[nodiscard]] Callback<T> track_change(CoreState& core, FileState& file, LockRange range,
                                          Callback<T> callback) {
-    return [this, serial = begin_change(core, file, range),
-            callback = std::move(callback)](Result<T> result) {
-      end_change(serial);
-      callback(std::move(result));
-    };
+    return wrap_callback(begin_change(core, file, range), std::move(callback));
+  }
+  /// The same for a change without an open file, such as a rename. `submit` gets the wrapper, and
+  /// returns the request, which fails instead of being sent again if the client is fenced.
+  template <typename T, typename Submit>
+  auto& track_request(CoreState& core, Callback<T> callback, const Submit& submit) {
+    const uint64_t serial = add_change({&core}, false);
+    auto& request = submit(wrap_callback(serial, std::move(callback)));
+    changes_.at(serial).request = request.weak_from_this();
+    return request;
   }
 
   [[nodiscard]] bool is_empty() const { return changes_.empty(); }
@@ -57,8 +64,8 @@ class PendingChanges {
   /// Lets any lock guard the present changes, because locks are about to end without their owner.
   void widen_guards();
 
-  /// The changes of `file`, or of all files if it is null, are not sent again, because the file is
-  /// retired. Those in flight may still land.
+  /// The changes of `file`, which is retired, or all changes if it is null, are not sent again.
+  /// Those in flight may still land.
   void abandon_changes(const FileState* file);
   /// While an abandoned change may land, `core` must release nothing: its guard is no longer known.
   /// A change in the group of `core` counts only if `includes_own_group`.
@@ -81,13 +88,22 @@ class PendingChanges {
     CoreState* core = nullptr;
     std::shared_ptr<FileState> file;
     LockRange range;
+    std::weak_ptr<Request> request;  ///< Only if `file` is null.
     Guards guards = Guards::kNone;
     /// Set if the change is abandoned: the server refuses it from then on.
     std::optional<TimePoint> expiry;
     std::vector<std::function<void(TimePoint now)>> waiters;
   };
 
+  template <typename T>
+  Callback<T> wrap_callback(uint64_t serial, Callback<T> callback) {
+    return [this, serial, callback = std::move(callback)](Result<T> result) {
+      end_change(serial);
+      callback(std::move(result));
+    };
+  }
   uint64_t begin_change(CoreState& core, FileState& file, LockRange range);
+  uint64_t add_change(Change change, bool is_locked);
   void end_change(uint64_t serial);
   void erase_change(uint64_t serial);
   void set_guards(Change& change, Guards guards);
@@ -98,6 +114,7 @@ class PendingChanges {
   std::map<uint64_t, Change> changes_;  // By serial.
   uint64_t last_serial_ = 0;
   size_t abandoned_count_ = 0;
+  Cancellation fence_cancellation_{Error{.code = ErrorCode::kLockLost}};
   std::atomic<size_t> indirectly_guarded_count_ = 0;  // With kOtherGroups or kAll.
 };
 

@@ -55,7 +55,7 @@ Status authorize_io(Compound& compound, FileState& file, const FileMetadata& met
                     const nfs::Stateid& stateid, uint32_t access, LockRange range) {
   RANGEFS_RETURN_IF_ERROR(check_regular_file(metadata.type));
   if (access == nfs::kShareWrite && compound.write_deadline != TimePoint::max()) {
-    if (compound.context->now >= compound.write_deadline) return Status::kDelay;
+    if (compound.is_past_write_deadline()) return Status::kDelay;
     file.has_remotely_guarded_write = true;
   }
   if (stateid == nfs::kAnonymousStateid || stateid == nfs::kBypassStateid) {

@@ -85,6 +85,7 @@ struct Compound : std::enable_shared_from_this<Compound> {
   [[nodiscard]] ServerState& get_server() const { return context->server; }
   [[nodiscard]] Store& get_store() const { return context->server.store; }
   [[nodiscard]] Client& get_client() const { return *session->client; }
+  [[nodiscard]] bool is_past_write_deadline() const { return context->now >= write_deadline; }
   /// For the store call of an operation that must take effect only once.
   [[nodiscard]] const CallRecord* get_call_record() const {
     return call_record ? &*call_record : nullptr;

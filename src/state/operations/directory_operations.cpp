@@ -140,6 +140,7 @@ Status execute_operation(Compound& compound, const nfs::LinkArgs& args) {
 }
 
 Status execute_operation(Compound& compound, const nfs::RemoveArgs& args) {
+  if (compound.is_past_write_deadline()) return Status::kDelay;
   Store& store = compound.get_store();
   const std::scoped_lock lock{compound.get_server().namespace_mutex};
   RANGEFS_ASSIGN_OR_RETURN(directory,
@@ -163,6 +164,7 @@ Status execute_operation(Compound& compound, const nfs::RemoveArgs& args) {
 }
 
 Status execute_operation(Compound& compound, const nfs::RenameArgs& args) {
+  if (compound.is_past_write_deadline()) return Status::kDelay;
   RANGEFS_RETURN_IF_ERROR(check_saved_file(compound));
   Store& store = compound.get_store();
   const std::scoped_lock lock{compound.get_server().namespace_mutex};

@@ -58,7 +58,7 @@ NfsResult<OpenTarget> create_or_find_file(Compound& compound, const FileMetadata
   if (existing.error() != Status::kNoEnt) return Failure{existing.error()};
   RANGEFS_RETURN_IF_ERROR(authorize_creation(compound.caller, directory, new_file));
   RANGEFS_RETURN_IF_ERROR(wait_for_directory_leases(compound, {directory.file_id}));
-  if (compound.context->now >= compound.write_deadline) return Failure{Status::kDelay};
+  if (compound.is_past_write_deadline()) return Failure{Status::kDelay};
   RANGEFS_ASSIGN_OR_RETURN(
       created, store.create_file(directory.file_id, name, new_file, compound.get_call_record()));
   compound.require_durable(created.position);
