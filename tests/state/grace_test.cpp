@@ -78,6 +78,22 @@ TEST_F(GraceTest, RevocationIsDurableBeforeTheConflictingGrant) {
   EXPECT_EQ(holder.get_reply(holder.send_reclaim(held)).status, Status::kNoGrace);
 }
 
+TEST_F(GraceTest, DestroyedClientIsNotAwaitedAfterACrash) {
+  TestClient& client = add_client("client");
+  const OpenFile file = client.open_file("ledger", kShareBoth | kWantNoDelegation);
+  is_disk_stalled = true;
+  EXPECT_EQ(
+      client.call_server(PutFhArgs{file.filehandle}, CloseArgs{.stateid = file.stateid}).status,
+      Status::kOk);
+  client.send_without_sequence(DestroySessionArgs{client.session_id});
+  const uint32_t xid = client.send_without_sequence(DestroyClientidArgs{client.client_id});
+  EXPECT_FALSE(client.has_reply(xid));
+  is_disk_stalled = false;
+  EXPECT_EQ(client.get_reply(xid).status, Status::kOk);
+  restart_server();
+  EXPECT_FALSE(server->get_grace_report().is_active);
+}
+
 TEST_F(GraceTest, ClientThatMissedAGracePeriodCannotReclaimInTheNext) {
   TestClient& holder = add_client("holder");
   const OpenFile held = holder.open_file("ledger");

@@ -181,9 +181,9 @@ void finish_compound(EventContext& context, const std::shared_ptr<Compound>& com
     const auto resume = [compound](EventContext& later) { finish_compound(later, compound); };
     if (defer_until_acknowledged(context, watch, resume)) return;
   }
-  compound->require_durable(server.barrier_position);
   // A request without a slot grants nothing, and nothing would bound how many of them wait.
-  if (!compound->session || compound->required_position <= server.store.get_durable_position()) {
+  if (compound->session) compound->require_durable(server.barrier_position);
+  if (compound->required_position <= server.store.get_durable_position()) {
     return complete_compound(context, *compound);
   }
   server.store.call_when_durable(compound->required_position,

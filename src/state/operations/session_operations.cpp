@@ -234,6 +234,10 @@ Status execute_operation(Compound& compound, const nfs::DestroyClientidArgs& arg
   if (has_state(*client)) return Status::kClientidBusy;
   erase_call_records(compound.get_server(), *client);
   revoke_client(*compound.context, client, RevocationReason::kClientRestarted);
+  // If a crash kept the client's record, its closed files would wait for it through the whole grace
+  // period.
+  const std::scoped_lock client_lock{client->mutex};
+  if (client->record_id != 0) compound.require_durable(compound.get_store().get_last_position());
   return Status::kOk;
 }
 
