@@ -31,7 +31,7 @@ sockets 17%, and copying cold records out of the cache 12%.
 
 ## The starting point
 
-Commit `dda69dc` is 2369f76 with this generator. Full size, 1 MiB of data in each file, 10 cores for the
+These runs used 2369f76 with this generator copied into it; that commit was not kept. Full size, 1 MiB of data in each file, 10 cores for the
 server, 4 for the mount and its batch jobs, 18 for the other clients, on an otherwise idle machine. Every
 history was clean. The first close ran directly after the files were populated.
 
@@ -60,8 +60,8 @@ from the cache. At a tenth of the size, where nobody falls behind, an operation 
 
 ## Where the round ended
 
-[Performance](../docs/performance.md) has the figures of `b091e91`. The column for 0.1.0 used commit
-`bf44fdc` on the branch `record-generator-on-0.1.0`: 2369f76 with the current generator, minus the calls that
+[Performance](../docs/performance.md) has the figures of `b091e91`. The column for 0.1.0 used a tree
+that was not kept either: 2369f76 with the current generator, minus the calls that
 its library lacks. The desktops' p99 fell from 7.8 s to 3 ms. The handoff p99 rose from 4.5 ms to 14 and
 107 ms, all of it in the mount, which no longer has a nearly idle server to itself.
 

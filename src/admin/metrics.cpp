@@ -4,7 +4,6 @@
 #include <prometheus/text_serializer.h>
 
 #include <algorithm>
-#include <cmath>
 #include <map>
 
 #include "admin/report_json.h"
@@ -36,13 +35,14 @@ prometheus::Histogram make_wait_histogram() {
       0.2,    0.5,    1,      2,     5,     10,    30,   60,   100,  200}};
 }
 
-/// The upper bound of the bucket that holds the quantile; null if there is no such finite bound.
-AdminJson find_quantile_bound(const prometheus::ClientMetric::Histogram& histogram,
-                              double quantile) {
+/// The upper bound of the bucket that holds the quantile, or `max_seconds` if that is lower. Null
+/// for an empty histogram.
+AdminJson find_quantile_bound(const prometheus::ClientMetric::Histogram& histogram, double quantile,
+                              double max_seconds) {
   for (const auto& bucket : histogram.bucket) {
-    if (bucket.cumulative_count > 0 && std::isfinite(bucket.upper_bound) &&
+    if (bucket.cumulative_count > 0 &&
         bucket.cumulative_count >= quantile * histogram.sample_count) {
-      return bucket.upper_bound;
+      return std::min(bucket.upper_bound, max_seconds);
     }
   }
   return nullptr;
@@ -64,14 +64,14 @@ AdminJson WaitHistograms::summarize_waits() const {
   for (size_t index = 0; index < kWaitDescriptions.size(); ++index) {
     const auto histogram = collect_histogram(index).histogram;
     const auto count = histogram.sample_count;
+    const double max_seconds = to_seconds(Duration{max_nanoseconds_[index]});
     rows.push_back(
         {{"kind", kWaitDescriptions[index].name},
          {"count", count},
          {"mean_seconds", count > 0 ? AdminJson(histogram.sample_sum / count) : AdminJson{}},
-         {"p50_at_most_seconds", find_quantile_bound(histogram, 0.5)},
-         {"p99_at_most_seconds", find_quantile_bound(histogram, 0.99)},
-         {"max_seconds",
-          count > 0 ? AdminJson(to_seconds(Duration{max_nanoseconds_[index]})) : AdminJson{}}});
+         {"p50_at_most_seconds", find_quantile_bound(histogram, 0.5, max_seconds)},
+         {"p99_at_most_seconds", find_quantile_bound(histogram, 0.99, max_seconds)},
+         {"max_seconds", count > 0 ? AdminJson(max_seconds) : AdminJson{}}});
   }
   return rows;
 }

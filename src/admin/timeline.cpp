@@ -7,6 +7,14 @@
 #include "admin/report_json.h"
 
 namespace rangefs {
+namespace {
+
+std::string format_unix_seconds(int64_t seconds) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixSeconds(seconds),
+                          absl::UTCTimeZone());
+}
+
+}  // namespace
 
 void Timeline::record_wait(WaitKind kind, Duration wait) {
   auto& totals = current_waits_.at(static_cast<size_t>(kind));
@@ -57,9 +65,7 @@ AdminJson Timeline::describe_window(CalendarTime now, std::chrono::seconds windo
     const auto& handoffs = sum.waits[static_cast<size_t>(WaitKind::kHandoff)];
     const auto& lock_waits = sum.waits[static_cast<size_t>(WaitKind::kLock)];
     const auto& range_waits = sum.waits[static_cast<size_t>(WaitKind::kRange)];
-    rows.push_back({{"time", absl::FormatTime("%Y-%m-%dT%H:%M:%SZ",
-                                              absl::FromUnixSeconds(index * interval_seconds),
-                                              absl::UTCTimeZone())},
+    rows.push_back({{"time", format_unix_seconds(index * interval_seconds)},
                     {"handoff_waits", handoffs.count},
                     {"max_handoff_wait_seconds", to_seconds(Duration{handoffs.max_nanoseconds})},
                     {"range_waits", range_waits.count},
@@ -71,7 +77,9 @@ AdminJson Timeline::describe_window(CalendarTime now, std::chrono::seconds windo
                     {"lock_requests", sum.lock_request_count},
                     {"delegations", sum.delegation_count}});
   }
-  return {{"interval_seconds", interval_seconds}, {"intervals", std::move(rows)}};
+  return {{"end_time", format_unix_seconds(now.time_since_epoch().count())},
+          {"interval_seconds", interval_seconds},
+          {"intervals", std::move(rows)}};
 }
 
 }  // namespace rangefs

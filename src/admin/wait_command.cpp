@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <utf8proc.h>
 
 #include "admin/party_names.h"
 #include "admin/report_json.h"
@@ -34,10 +35,7 @@ std::string get_advice(const CurrentWait& wait, const PartyName& holder) {
         "The holder{} is silent. Reconnect its host{}; otherwise its lease ends in {:.0f} s. "
         "Revoking it is no faster.",
         holder.is_behind_mount ? "'s mount" : "",
-        holder.client_process_id == 0
-            ? ""
-            : fmt::format(", or run `kill -CONT {}` there", holder.client_process_id),
-        remaining_seconds);
+        holder.client_process_id == 0 ? "" : ", or run this command there", remaining_seconds);
   }
   return holder.is_behind_mount && wait.cause == WaitCause::kLock
              ? "Let the program finish, or end its locks. Other programs on its mount continue."
@@ -57,6 +55,11 @@ AdminJson describe_wait(const CurrentWait& wait, const std::string& path, PartyN
     row["command"] = wait.cause == WaitCause::kGrace ? "rangefs admin grace" : "";
     return row;
   }
+  if (wait.is_holder_silent) {
+    const uint32_t process_id = holder_name.client_process_id;
+    row["command"] = process_id == 0 ? "" : fmt::format("kill -CONT {}", process_id);
+    return row;
+  }
   // Only a mount that is running can end the locks of one program.
   const bool has_process = holder_name.is_behind_mount && wait.cause == WaitCause::kLock;
   row["command"] =
@@ -65,14 +68,21 @@ AdminJson describe_wait(const CurrentWait& wait, const std::string& path, PartyN
   return row;
 }
 
+/// Removes differences of letter case and of Unicode composition.
+std::string fold_text(const std::string& text) {
+  const std::unique_ptr<utf8proc_uint8_t, decltype(&std::free)> folded{
+      utf8proc_NFKC_Casefold(reinterpret_cast<const utf8proc_uint8_t*>(text.c_str())), &std::free};
+  if (!folded) return absl::AsciiStrToLower(text);  // File names need not be UTF-8.
+  return reinterpret_cast<const char*>(folded.get());
+}
+
 bool contains_words(const AdminJson& row, const std::vector<std::string>& words) {
   std::string text;
   for (const auto& [name, value] : row.items()) {
     if (name == "advice" || name == "wait_seconds" || name == "command" || value.is_null())
       continue;
-    text += (value.is_string() ? value.get<std::string>() : value.dump()) + '\n';
+    text += fold_text(value.is_string() ? value.get<std::string>() : value.dump()) + '\n';
   }
-  absl::AsciiStrToLower(&text);
   return std::ranges::all_of(
       words, [&](const auto& word) { return text.find(word) != std::string::npos; });
 }
@@ -81,8 +91,8 @@ bool contains_words(const AdminJson& row, const std::vector<std::string>& words)
 
 AdminResult list_waits(AttachedServer& attached, const AdminJson& arguments) {
   const size_t limit = arguments.value("limit", size_t{50});
-  const std::vector<std::string> words = absl::StrSplit(
-      absl::AsciiStrToLower(arguments.value("search", "")), ' ', absl::SkipWhitespace());
+  const std::vector<std::string> words =
+      absl::StrSplit(fold_text(arguments.value("search", "")), ' ', absl::SkipWhitespace());
   auto waits = attached.server.list_waits(BootClock::now());
   std::ranges::stable_sort(waits, std::greater{}, &CurrentWait::duration);
 

@@ -12,6 +12,7 @@ namespace rangefs {
 namespace {
 
 constexpr Duration kRevocationResendInterval = std::chrono::seconds{1};
+constexpr Duration kProbeTimeout = std::chrono::seconds{2};
 
 void set_holder(CurrentWait& wait, Party party, Client& client, LeaseTime now,
                 Duration min_silence) {
@@ -21,8 +22,30 @@ void set_holder(CurrentWait& wait, Party party, Client& client, LeaseTime now,
   wait.remaining_time = std::max(client.lease_expiry.load() - now, Duration{});
 }
 
-CurrentWait describe_lock_wait(const ServerState& server, const FileState& file,
-                               const LockWaiter& waiter, TimePoint now) {
+/// Whether a client of this project fails to answer a callback. An idle client sends nothing for a
+/// third of a lease, so this sends it one that changes nothing, for a later call to judge.
+bool probe_for_silence(ServerState& server, Client& client) {
+  const LeaseTime now = server.get_lease_time();
+  {
+    const std::scoped_lock lock{client.mutex};
+    if (!client.is_write_through || client.executing_count > 0 ||
+        now - client.contact_time < kProbeTimeout) {
+      return false;
+    }
+    for (const auto& session : client.sessions) {
+      for (const CallbackSlot& slot : session->callback_slots) {
+        if (slot.callback) return now - slot.send_time >= kProbeTimeout;
+      }
+    }
+  }
+  auto callback = std::make_shared<Callback>();
+  callback->op = nfs::CallbackOp::kRecallSlot;
+  callback->arguments = encode_xdr(uint32_t{UINT32_MAX});  // rsa_target_highest_slotid
+  return !send_callback(server, client, std::move(callback));
+}
+
+CurrentWait describe_lock_wait(ServerState& server, const FileState& file, const LockWaiter& waiter,
+                               TimePoint now) {
   CurrentWait wait{.file_id = file.id,
                    .duration = now - waiter.start_time,
                    .range = waiter.range,
@@ -33,6 +56,7 @@ CurrentWait describe_lock_wait(const ServerState& server, const FileState& file,
     // An idle client renews its lease three times a lease.
     set_holder(wait, owner.get_party(), *owner.holder->client, server.get_lease_time(),
                Duration{server.options.lease} / 2);
+    wait.is_holder_silent |= probe_for_silence(server, *owner.holder->client);
   }
   return wait;
 }
@@ -58,9 +82,8 @@ std::optional<CurrentWait> describe_file_wait(const ServerState& server, const F
     if (!delegation->recall) continue;
     const LeaseTime lease_time = server.get_lease_time();
     const Duration recall_age = lease_time - delegation->recall->ranges.front().start_lease_time;
-    set_holder(wait,
-               {delegation->client->name, delegation->holder->uid, delegation->holder->process},
-               *delegation->client, lease_time, std::max<Duration>(recall_age, kMaxTickGap));
+    set_holder(wait, {delegation->client->name, delegation->holder->uid}, *delegation->client,
+               lease_time, std::max<Duration>(recall_age, kMaxTickGap));
     return wait;
   }
   return std::nullopt;

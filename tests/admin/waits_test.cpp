@@ -99,6 +99,19 @@ TEST_F(WaitsTest, NamesAStoppedHolderAndCountsEachWaitOnce) {
   EXPECT_TRUE(wait_until([&] { return call_command("health")["warnings"].empty(); }));
 }
 
+TEST_F(WaitsTest, SearchIgnoresLetterCaseAndComposition) {
+  const File held = desktop_->open("\u00c9tat", kCreate).value();
+  proxy_.hold_traffic();
+  auto opened = std::async(std::launch::async, [&] { return clerk_->open("\u00c9tat"); });
+  wait_for_waits(1, 0.3);
+  for (const char* word : {"\u00e9tat", "E\u0301TAT"}) {
+    EXPECT_EQ(call_command("waits", {{"search", word}})["matching"], 1) << word;
+  }
+  proxy_.release_traffic();
+  EXPECT_TRUE(opened.get());
+  EXPECT_EQ(get_totals("handoff")["p99_at_most_seconds"], get_totals("handoff")["max_seconds"]);
+}
+
 TEST_F(WaitsTest, CountsAnAbandonedWaitOnce) {
   const File held = desktop_->open("ledger", kCreate).value();
   proxy_.hold_traffic();
@@ -142,6 +155,53 @@ TEST_F(WaitsTest, ShowsAWaitInsideAClient) {
   EXPECT_TRUE(file.unlock_all({.id = 1}));
   EXPECT_EQ(granted.get(), client::Grantor::kLocal);
   EXPECT_TRUE(wait_until([&] { return call_command("waits")["total"] == 0; }));
+}
+
+TEST_F(WaitsTest, KeepsTheClockOfAWaitThatMovesToTheServer) {
+  const File file = desktop_->open("ledger", kCreate).value();
+  ASSERT_TRUE(file.lock({.owner = {.id = 1}}));
+  auto granted = std::async(std::launch::async, [&] { return file.lock({.owner = {.id = 2}}); });
+  wait_for_waits(1, 3);
+  const TimePoint recall_time = BootClock::now();
+  call_command("recall", {{"path", "ledger"}, {"hold_seconds", 600}, {"wait_seconds", 60}});
+  ASSERT_TRUE(wait_until([&] { return !call_command("locks")["waiters"].empty(); }));
+  const std::chrono::duration<double> min_wait = BootClock::now() - recall_time + 2s;
+  EXPECT_GE(wait_for_waits(1, 0)["wait_seconds"], min_wait.count());
+  EXPECT_TRUE(file.unlock_all({.id = 1}) && granted.get());
+}
+
+TEST_F(WaitsTest, KeepsTheClockOfAWaitWhoseRecallEnds) {
+  const File held = desktop_->open("ledger", kCreate).value();
+  ASSERT_TRUE(held.lock({}));
+  const File file = clerk_->open("ledger", {.access = client::Access::kRead}).value();
+  proxy_.hold_traffic();
+  auto granted = std::async(std::launch::async,
+                            [&] { return file.lock({.type = client::LockType::kShared}); });
+  wait_for_waits(1, 3);
+  proxy_.release_traffic();
+  const TimePoint return_time = BootClock::now();
+  ASSERT_TRUE(wait_until([&] { return wait_for_waits(1, 0)["waits_for"] == "lock"; }));
+  const std::chrono::duration<double> min_wait = BootClock::now() - return_time + 3s;
+  EXPECT_GE(wait_for_waits(1, 0)["wait_seconds"], min_wait.count());
+  EXPECT_TRUE(held.unlock_all({}) && granted.get());
+}
+
+TEST_F(WaitsTest, NoticesAStoppedLockHolderLongBeforeItsRenewalIsDue) {
+  const File file = clerk_->open("ledger", kCreate).value();
+  call_command("recall", {{"path", "ledger"}, {"hold_seconds", 600}, {"wait_seconds", 60}});
+  const File held = desktop_->open("ledger").value();
+  ASSERT_EQ(held.lock({}), client::Grantor::kServer);
+  auto granted = std::async(std::launch::async, [&] { return file.lock({}); });
+  EXPECT_THAT(wait_for_waits(1, 5)["command"].dump(), HasSubstr("revoke"));
+  proxy_.hold_traffic();
+  AdminJson wait;
+  EXPECT_TRUE(wait_until([&] {
+    wait = wait_for_waits(1, 0);
+    return wait["command"] == "kill -CONT " + std::to_string(getpid());
+  }));
+  EXPECT_LT(wait["wait_seconds"], 40);
+  proxy_.release_traffic();
+  EXPECT_TRUE(held.unlock_all({}) && granted.get());
 }
 
 TEST_F(WaitsShortLeaseTest, RevocationIsNotAnAnsweredRecall) {

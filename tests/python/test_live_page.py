@@ -76,12 +76,14 @@ def test_page_names_holders_and_waiters(browser, blocked_clerk):
     assert "rangefs admin waits" in get_text(browser, "#alerts")
     wait_until(lambda: count_rows(browser, "#current-waits") == 2)
     assert f"/{MARKUP_NAME}" in get_text(browser, "#current-waits")
+    assert re.search(r"rangefs admin revoke \w+", get_text(browser, "#current-waits"))
 
     browser.find_element("id", "search").send_keys("DESKTOP-7")
     wait_until(lambda: count_rows(browser, "#current-waits") == 1)
     row = get_text(browser, "#current-waits tr:has(td)")
     assert f"second pid {os.getpid()}" in row
-    assert re.search(rf"/{LONG_NAME}.*desktop-7 pid \d+ on .*rangefs admin revoke \w+", row, re.S)
+    assert re.search(rf"/{LONG_NAME}.*desktop-7 pid \d+ on .*kill -CONT \d+", row, re.S)
+    assert "rangefs admin revoke" not in row
     assert browser.execute_script("return document.querySelectorAll('img, form').length") == 0
     assert [entry for entry in browser.get_log("browser") if entry["level"] == "SEVERE"] == []
 
@@ -94,6 +96,18 @@ def test_refresh_keeps_a_selection(browser, blocked_clerk):
     )
     wait_until(lambda: browser.find_elements("css selector", "#current-waits.frozen"))
     assert browser.execute_script("return getSelection().toString()") == selected != ""
+    notice_style = "getComputedStyle(document.querySelector('.frozen'), '::after')"
+    assert browser.execute_script(f"return {notice_style}.position") == "fixed"
+
+
+def test_summary_finds_the_close_among_other_handoffs_and_ends_now(browser):
+    text = browser.execute_script(
+        "const intervals = arguments[0].map((count, index) => ({handoff_waits: count,"
+        "  time: new Date(2027, 0, 29, 9, index).toISOString(), max_handoff_wait_seconds: 2}));"
+        "return summarizeHandoffs({intervals, endTime: +new Date(2027, 0, 29, 9, 4, 10)}, 60)",
+        [3, 0, 2, 900, 400],
+    )
+    assert "1,305, with a peak of 1,300 from 09:03:00 to 09:04:10." in text
 
 
 def test_long_names_push_nothing_out_of_view(browser, blocked_clerk):
@@ -140,7 +154,8 @@ def test_figures_agree_with_the_load_generator_and_survive_a_reload(server, brow
     handoff_count = server.run_admin("status")["waits"][1]["count"]
     wait_until(lambda: f"waits: {handoff_count:,}," in get_text(browser, "#timeline-summary"))
     longest_seconds = re.fullmatch(
-        r"Handoff waits: [\d,]+, from [\d:]{8} to [\d:]{8}\. The longest took ([\d.]+) s\.",
+        r"Handoff waits: [\d,]+, with a peak of [\d,]+ from [\d:]{8} to [\d:]{8}\. "
+        r"The longest took ([\d.]+) s\.",
         get_text(browser, "#timeline-summary"),
     )[1]
     # The generator counts the first request on each file, and the server also those behind it.
@@ -148,6 +163,12 @@ def test_figures_agree_with_the_load_generator_and_survive_a_reload(server, brow
     # The generator's wait starts earlier and ends later.
     longest_ms = max(waits["max_ms"] for waits in summary["handoff"]["waits"].values())
     assert 1 < float(longest_seconds) <= longest_ms / 1000 + 0.05
+    # Each bound is at most 2.5 times its quantile. The audit's waits are half of the server's.
+    waits = server.run_admin("status")["waits"][1]
+    responsive_seconds = summary["handoff"]["waits"]["responsive"]["max_ms"] / 1000
+    assert waits["p50_at_most_seconds"] <= 2.5 * responsive_seconds
+    assert 1 < waits["p99_at_most_seconds"] <= waits["max_seconds"] <= longest_ms / 1000
+    assert f"{waits['p99_at_most_seconds']:.1f} s" in get_text(browser, "#waits")
     assert "have disconnected" in get_text(browser, "#slowest-holders")
 
 

@@ -186,23 +186,33 @@ function renderChart(id, {intervals, startTime, endTime}, format, minimum, serie
   setChildren(id, [...legends, svg]);
 }
 
-function summarizeHandoffs(intervals, intervalSeconds) {
-  const active = intervals.filter((row) => row.handoff_waits > 0);
-  if (active.length === 0) return "No handoff wait ended in this time.";
-  const count = active.reduce((sum, row) => sum + row.handoff_waits, 0);
-  const longest = Math.max(...active.map((row) => row.max_handoff_wait_seconds));
-  return `Handoff waits: ${formatCount(count)}, from ${
-      formatClockTime(Date.parse(active[0].time))} to ${
-      formatClockTime(Date.parse(active.at(-1).time) + 1000 * intervalSeconds)}. The longest took ${
+/** The intervals around the busiest one that have at least a tenth of its handoffs. */
+function findPeak(intervals) {
+  const counts = intervals.map((row) => row.handoff_waits);
+  const maxCount = Math.max(...counts);
+  let first = counts.lastIndexOf(maxCount);
+  let last = first;
+  while (counts[first - 1] >= maxCount / 10) --first;
+  while (counts[last + 1] >= maxCount / 10) ++last;
+  return intervals.slice(first, last + 1);
+}
+
+function summarizeHandoffs({intervals, endTime}, intervalSeconds) {
+  if (intervals.every((row) => row.handoff_waits === 0)) return "No handoff wait ended in this time.";
+  const countWaits = (rows) => formatCount(rows.reduce((sum, row) => sum + row.handoff_waits, 0));
+  const longest = Math.max(...intervals.map((row) => row.max_handoff_wait_seconds));
+  const peak = findPeak(intervals);
+  const peakEndTime = Math.min(Date.parse(peak.at(-1).time) + 1000 * intervalSeconds, endTime);
+  return `Handoff waits: ${countWaits(intervals)}, with a peak of ${countWaits(peak)} from ${
+      formatClockTime(Date.parse(peak[0].time))} to ${formatClockTime(peakEndTime)}. The longest took ${
       formatSeconds(longest)}.`;
 }
 
-function renderTimeline({intervals, interval_seconds: intervalSeconds}, windowSeconds) {
-  // The server's clock, which the browser's may not match.
-  const endTime = intervals.length > 0 ? Date.parse(intervals.at(-1).time) : Date.now();
+function renderTimeline({intervals, interval_seconds: intervalSeconds, end_time: end}, windowSeconds) {
+  const endTime = Date.parse(end);  // The server's clock, which the browser's may not match.
   const timeline = {intervals, startTime: endTime - 1000 * windowSeconds, endTime};
   const getRate = (member) => (row) => row[member] / intervalSeconds;
-  setChildren("timeline-summary", [summarizeHandoffs(intervals, intervalSeconds)]);
+  setChildren("timeline-summary", [summarizeHandoffs(timeline, intervalSeconds)]);
   renderChart("wait-chart", timeline, formatSeconds, 0.001, [
     ["handoff", (row) => row.max_handoff_wait_seconds],
     ["lock", (row) => row.max_lock_wait_seconds],

@@ -128,12 +128,14 @@ bool wait_for_lock(Compound& compound, FileState& file, WaiterPosition position,
       return false;
     }
     ++client.lock_waiter_count;
-    position = file.lock_waiters.insert(position, {.client = compound.session->client,
-                                                   .owner = std::string{request.owner},
-                                                   .range = request.lock.range,
-                                                   .kind = request.lock.kind,
-                                                   .start_time = compound.context->now,
-                                                   .start_lease_time = now});
+    position = file.lock_waiters.insert(
+        position,
+        {.client = compound.session->client,
+         .owner = std::string{request.owner},
+         .range = request.lock.range,
+         .kind = request.lock.kind,
+         .start_time = take_lock_wait_start(compound, file, request.owner, request.lock.range),
+         .start_lease_time = now});
     position->yield_policy.observe_blocker(file.locks, request.lock, {});
   }
   LockWaiter& waiter = *position;

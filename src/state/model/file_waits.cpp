@@ -109,12 +109,21 @@ void continue_retried_wait(Compound& compound, FileState& file, FileUse use, Loc
   file.waits.erase(wait);
 }
 
+TimePoint take_lock_wait_start(const Compound& compound, FileState& file, std::string_view owner,
+                               LockRange range) {
+  const auto report = std::ranges::find_if(file.waits, [&](const FileWait& wait) {
+    return wait.cause == WaitCause::kLock && wait.client == compound.session->client &&
+           wait.range == range && wait.process == owner;
+  });
+  if (report == file.waits.end()) return compound.arrival_time;
+  const TimePoint start_time = report->start_time;
+  file.waits.erase(report);
+  return start_time;
+}
+
 void record_local_wait(Compound& compound, FileState& file, const nfs::ReportLocalWaitArgs& args) {
   const LockRange range{args.first_offset, args.last_offset};
-  std::erase_if(file.waits, [&](const FileWait& wait) {
-    return wait.cause == WaitCause::kLock && wait.client == compound.session->client &&
-           wait.range == range && wait.process == args.waiting_owner;
-  });
+  take_lock_wait_start(compound, file, args.waiting_owner, range);
   if (file.waits.size() >= kMaxWaitCount) return;
   keep_wait(compound, file,
             {.client = compound.session->client,

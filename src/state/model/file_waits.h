@@ -22,6 +22,11 @@ void continue_retried_wait(Compound& compound, FileState& file, FileUse use, Loc
 
 void record_local_wait(Compound& compound, FileState& file, const nfs::ReportLocalWaitArgs& args);
 
+/// When the compound's lock request began to wait: for a recall, for the grace period, or inside
+/// its client. Removes the client's report of that wait.
+TimePoint take_lock_wait_start(const Compound& compound, FileState& file, std::string_view owner,
+                               LockRange range);
+
 /// The part of the compound's machine name that describes the calling process, or nothing.
 std::string_view get_process_name(const Compound& compound);
 
