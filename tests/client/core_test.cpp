@@ -26,11 +26,12 @@ class CoreTest : public ClientFixture, public CoreEffects {
     start_connection();
     while (!core_.is_ready()) deliver_record(receive_record());
   }
-  void start_connection() {
+  void start_connection() { start_connection(core_); }
+  void start_connection(ClientCore& core) {
     output_.clear();
     stream_.emplace(
         connect_to(parse_endpoint(server_.get_address()).value(), kTestTimeout).value());
-    core_.handle_connect(now_);
+    core.handle_connect(now_);
   }
   /// Sends the core's output, and returns the server's next record without delivering it.
   std::string receive_record() {
@@ -67,18 +68,25 @@ class CoreTest : public ClientFixture, public CoreEffects {
     return get_value(run_until_done(open));
   }
 
-  void lock_record(const OpenReference& file, uint64_t index) {
+  void lock_record(const OpenReference& file, uint64_t index,
+                   LockType type = LockType::kExclusive) {
     PendingResult<Grantor> lock;
-    core_.lock({}, file, {get_record(index)}, now_, lock.make_callback());
+    core_.lock({}, file, {get_record(index), type}, now_, lock.make_callback());
     get_value(run_until_done(lock));
+  }
+
+  void unlock_record(const OpenReference& file, uint64_t index) {
+    PendingResult<void> unlock;
+    core_.unlock(file, get_record(index), {}, now_, unlock.make_callback());
+    get_value(run_until_done(unlock));
   }
 
   TimePoint now_{1h};
   std::string output_;
   std::optional<Stream> stream_;
-  ClientCore core_{
-      {.client_owner = "core test", .machine_name = "test", .credentials = {geteuid(), getegid()}},
-      *this};
+  CoreOptions options_{
+      .client_owner = "core test", .machine_name = "test", .credentials = {geteuid(), getegid()}};
+  ClientCore core_{options_, *this};
 };
 
 TEST_F(CoreTest, ReturnsADelegationWhoseRecallOvertookTheGrant) {
@@ -290,6 +298,81 @@ TEST_F(CoreTest, AnUnlockThatAwaitsACommitNeverReleasesALaterLock) {
   PendingResult<Grantor> conflicting_lock;
   core_.lock({}, other, make_try_lock(get_record(0)), now_, conflicting_lock.make_callback());
   EXPECT_EQ(get_error_code(run_until_done(conflicting_lock)), ErrorCode::kWouldBlock);
+}
+
+TEST_F(CoreTest, ARangeReturnTransfersNoLockWhoseUnlockIsQueued) {
+  const File rival = open_undelegated();
+  const OpenReference file = open_ledger();
+  lock_record(file, 0);
+  // Shared ranges, which leave that exclusive lock at the server.
+  ASSERT_TRUE(wait_until([&] {
+    now_ += 2ms;
+    PendingResult<Grantor> lock;
+    core_.lock({}, file, {get_record(2), LockType::kShared}, now_, lock.make_callback());
+    const Grantor grantor = get_value(run_until_done(lock));
+    unlock_record(file, 2);
+    return grantor == Grantor::kLocal;
+  }));
+  lock_record(file, 2, LockType::kShared);
+  core_.handle_disconnect(now_);
+  PendingResult<void> unlock;
+  core_.unlock(file, Range{}, {}, now_, unlock.make_callback());
+  for (int idle_check_count = 0; idle_check_count < 2; ++idle_check_count)
+    core_.handle_timer(now_ += 2s);
+  connect_core();
+  while (core_.has_calls_in_flight()) deliver_record(receive_record());
+  EXPECT_TRUE(unlock.wait_for_result());
+  EXPECT_TRUE(rival.lock({.timeout = 2s}));
+}
+
+TEST_F(CoreTest, AGuardedWriteIsStableBeforeAReclaimOmitsItsLock) {
+  const OpenReference index = open_ledger({}, "index");
+  const OpenReference data = open_ledger({}, "data");
+  lock_record(index, 0);
+  PendingResult<void> write;
+  core_.write(data, 0, std::as_bytes(std::span{"100"}), Stability::kUnstable, now_,
+              write.make_callback());
+  get_value(run_until_done(write));
+  unlock_record(index, 0);
+  server_.restart();
+  core_.handle_disconnect(now_);
+  connect_core();
+
+  // The core sends nothing after RECLAIM_COMPLETE, and its next instance has no copy of the write.
+  server_.restart();
+  std::destroy_at(&core_);
+  std::construct_at(&core_, options_, *this);
+  connect_core();
+  EXPECT_EQ(read_text(open_undelegated("data"), 0, 3), "100");
+}
+
+TEST_F(CoreTest, RefusedReclaimOfAFileThatAwaitsItsReopenLosesNoLock) {
+  const OpenReference ledger = open_ledger();
+  const OpenReference notes = open_ledger({}, "notes");
+  // Another instance with the same owner makes the server forget both files.
+  ClientCore impostor{options_, *this};
+  const auto reconnect = [&](ClientCore& core) {
+    server_.restart();
+    core.handle_disconnect(now_);
+    start_connection(core);
+    while (!core.is_ready()) {
+      const std::string record = receive_record();
+      core.handle_record(std::as_bytes(std::span{record}), now_);
+    }
+  };
+  reconnect(impostor);
+  reconnect(core_);
+  // Only the first of the two OPEN requests arrives.
+  output_.resize(kRecordMarkerSize + (XdrReader{output_}.read_value<uint32_t>() & 0x7fffffff));
+  ASSERT_THAT(output_, testing::HasSubstr(ClientCore::get_node(*ledger).handle.bytes));
+  lock_record(ledger, 0);
+  lock_record(ledger, 2);
+
+  now_ += 100s;
+  core_.unlock(ledger, get_record(2), {}, now_, [](const Result<void>&) {});
+  reconnect(core_);
+  EXPECT_FALSE(ClientCore::is_lost(*ledger));
+  EXPECT_FALSE(ClientCore::is_lost(*notes));
 }
 
 TEST_F(CoreTest, FailsACallWhoseReplyIsTruncated) {

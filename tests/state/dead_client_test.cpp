@@ -68,6 +68,38 @@ TEST_F(DeadClientTest, WaitingRequestOfTheDeadClientTakesNoEffect) {
   EXPECT_TRUE(store->lookup_name(kRootFileId, "other ledger"));
 }
 
+TEST_F(DeadClientTest, FenceRefusesRequestsAndKeepsTheState) {
+  TestClient& successor = add_client("successor");
+  const OpenFile delegated = successor.open_file("other ledger");
+  EXPECT_EQ(add_client("other user", 2000).call_server(FenceDeadArgs{kToken, true}).status,
+            Status::kOk);
+  EXPECT_EQ(successor.call_server(FenceDeadArgs{"", true}).status, Status::kInval);
+  EXPECT_EQ(holder_.call_server().status, Status::kOk);
+
+  const uint32_t xid = holder_.send_request(PutRootFhArgs{}, RemoveArgs{"other ledger"});
+  EXPECT_EQ(successor.call_server(FenceDeadArgs{kToken}).status, Status::kDelay);
+  EXPECT_EQ(holder_.call_server().status, Status::kBadSession);
+  EXPECT_EQ(successor.return_delegation(delegated), Status::kOk);
+  EXPECT_TRUE(holder_.has_reply(xid));
+  EXPECT_EQ(successor.call_server(FenceDeadArgs{kToken}).status, Status::kOk);
+  EXPECT_EQ(server->get_statistics().revocations, 0);
+  EXPECT_EQ(successor.call_server(FenceDeadArgs{kToken, true}).status, Status::kOk);
+  EXPECT_EQ(server->get_statistics().revocations, 1);
+}
+
+TEST_F(DeadClientTest, ReleaseWithoutAFenceIsIgnoredInACluster) {
+  constexpr std::string_view kOtherToken = "00000000000000001111111111111111";
+  TestClient& referred = add_client("app " + std::string{kOtherToken} + ".1");
+  referred.open_file("other ledger");
+  referred.replace_connection();
+  holder_.replace_connection();
+  TestClient& successor = add_client("successor");
+  release_client(successor, kOtherToken);
+  server->set_remote_volumes({{.volume_id = 1, .path = {"east"}}});
+  release_client(successor);
+  EXPECT_EQ(list_names(successor).size(), 2);
+}
+
 TEST_F(DeadClientTest, ReleaseEndsTheGracePeriodOfAClientThatDiedDuringARestart) {
   restart_server();
   TestClient& successor = add_client("successor");

@@ -2,6 +2,8 @@
 
 #include <condition_variable>
 
+#include "wire/extensions.h"
+
 namespace rangefs::nfs {
 namespace {
 
@@ -86,8 +88,10 @@ void TestClient::replace_connection() {
 
 void TestClient::establish_session(uint32_t slot_count) {
   replace_connection();
-  const Reply exchange_reply =
-      get_reply(send_without_sequence(ExchangeIdArgs{.verifier = verifier, .owner = owner_}));
+  const Reply exchange_reply = get_reply(send_without_sequence(ExchangeIdArgs{
+      .verifier = verifier,
+      .owner = owner_,
+      .implementation = ImplementationId{.name = is_library ? kImplementationName : "test"}}));
   ASSERT_EQ(exchange_reply.status, Status::kOk);
   const auto exchange = exchange_reply.get_result<ExchangeIdResult>(Op::kExchangeId);
   client_id = exchange.client_id;

@@ -115,6 +115,7 @@ class TestClient {
   Verifier verifier{};
   uint32_t uid;
   std::string peer_identity;
+  bool is_library = false;  ///< Declares in EXCHANGE_ID that it writes through.
 
  private:
   struct RecordingConnection;
