@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Links the simulator without each safeguard of mutations.toml in turn, and checks that it then
-reports a violation. The source tree stays unchanged."""
+reports a violation, or that the test that the entry names fails. The source tree stays unchanged."""
 
 import argparse
 import concurrent.futures
@@ -32,15 +32,17 @@ def apply_mutation(mutation: dict[str, Any]) -> dict[pathlib.Path, str]:
     return sources
 
 
+def get_program(mutation: dict[str, Any]) -> str:
+    return str(mutation.get("program", SIMULATOR))
+
+
 class MutationChecker:
-    def __init__(self, build_directory: pathlib.Path, seed_count: int) -> None:
+    def __init__(self, build_directory: pathlib.Path, seed_count: int, programs: set[str]) -> None:
         self.build_directory = build_directory
         self.seed_count = seed_count
-        self.run_build_command(["ninja", SIMULATOR])
+        self.run_build_command(["ninja", *programs])
         entries = json.loads((build_directory / "compile_commands.json").read_text())
         self.compile_commands = {pathlib.Path(e["file"]): e["command"] for e in entries}
-        link_line = self.run_build_command(["ninja", "-t", "commands", "-s", SIMULATOR])
-        self.link_command = shlex.split(link_line.split("&&")[1])
 
     def run_build_command(self, command: list[str]) -> str:
         result = subprocess.run(command, cwd=self.build_directory, capture_output=True, text=True)
@@ -48,7 +50,7 @@ class MutationChecker:
             raise ValueError(result.stdout + result.stderr)
         return result.stdout
 
-    def link_simulator(self, mutation: dict[str, Any], directory: pathlib.Path) -> pathlib.Path:
+    def link_program(self, mutation: dict[str, Any], directory: pathlib.Path) -> pathlib.Path:
         """The linker takes no member of a library whose symbols an earlier object defines."""
         objects = []
         for path, source in apply_mutation(mutation).items():
@@ -59,19 +61,32 @@ class MutationChecker:
             self.run_build_command(
                 [*command[: command.index("-o")], "-o", objects[-1], "-c", str(copy)]
             )
-        command = list(self.link_command)
-        command[command.index("-o") + 1] = str(directory / SIMULATOR)
+        program = get_program(mutation)
+        link_line = self.run_build_command(["ninja", "-t", "commands", "-s", program])
+        command = shlex.split(link_line.split("&&")[1])
+        command[command.index("-o") + 1] = str(directory / program)
         self.run_build_command([command[0], *objects, *command[1:]])
-        return directory / SIMULATOR
+        return directory / program
+
+    def check_test(self, program: pathlib.Path, test_name: str) -> tuple[bool, str]:
+        def run_test(path: pathlib.Path) -> int:
+            command = [str(path), f"--gtest_filter={test_name}"]
+            return subprocess.run(command, capture_output=True).returncode
+
+        if run_test(self.build_directory / program.name) != 0:
+            return False, f"THE UNMODIFIED CODE FAILS TOO: {test_name}"
+        return (True, f"{test_name} fails") if run_test(program) != 0 else (False, "NOT DETECTED")
 
     def check_mutation(self, mutation: dict[str, Any]) -> tuple[bool, str]:
         """Returns whether the mutation was detected, and the report for the lowest failing seed."""
         mode = ["--group"] if mutation.get("group") else []
         with tempfile.TemporaryDirectory() as directory:
             try:
-                program = self.link_simulator(mutation, pathlib.Path(directory))
+                program = self.link_program(mutation, pathlib.Path(directory))
             except ValueError as error:
                 return False, f"CANNOT BE BUILT: {error}"
+            if "test" in mutation:
+                return self.check_test(program, mutation["test"])
             command = [str(program), f"--count={self.seed_count}", "--max-failures=1", *mode]
             output = subprocess.run(command, capture_output=True, text=True).stdout
         report = re.search(r"^seed (\d+):.*", output, re.MULTILINE)
@@ -115,7 +130,8 @@ def main() -> int:
     ]
     mutations = {name: mutations[name] for name in selected_names}
 
-    checker = MutationChecker(arguments.build_directory.resolve(), arguments.seeds)
+    programs = {get_program(mutation) for mutation in mutations.values()}
+    checker = MutationChecker(arguments.build_directory.resolve(), arguments.seeds, programs)
     detected_count = 0
     with concurrent.futures.ThreadPoolExecutor(arguments.jobs) as executor:
         names = {executor.submit(checker.check_mutation, m): name for name, m in mutations.items()}

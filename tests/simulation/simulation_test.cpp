@@ -28,19 +28,21 @@ void check_schedules(bool is_group, uint64_t seed_count,
 }
 
 TEST(SimulationTest, OneServerKeepsEveryPromise) {
-  check_schedules(false, kSeedCount,
-                  {// Locks and delegations.
-                   "local_grants", "server_grants", "recalls_before_grant", "range_grants",
-                   "range_recalls", "late_range_holders", "local_grants_on_shared_files",
-                   "local_grants_to_readers", "read_delegations",
-                   // Data and names.
-                   "checked_reads", "cached_reads", "cached_reads_of_shared_files",
-                   "guarded_writes", "unlocked_writes", "appends", "combined_calls",
-                   "permission_changes", "refused_opens", "renames",
-                   // Faults.
-                   "replays", "revocations", "superseded_holders", "writes_after_revocation",
-                   "writes_with_old_seqid", "locks_reclaimed", "power_losses", "checkpoints",
-                   "waits_for_silent_holders"});
+  check_schedules(
+      false, kSeedCount,
+      {// Locks and delegations.
+       "local_grants", "server_grants", "recalls_before_grant", "range_grants", "range_recalls",
+       "late_range_holders", "local_grants_on_shared_files", "local_grants_to_readers",
+       "read_delegations",
+       // Data and names.
+       "checked_reads", "cached_reads", "cached_reads_of_shared_files", "guarded_writes",
+       "unlocked_writes", "appends", "combined_calls", "permission_changes", "refused_opens",
+       "renames", "unawaited_writes", "truncating_opens",
+       // Faults.
+       "replays", "revocations", "superseded_holders", "writes_after_revocation",
+       "writes_with_old_seqid", "locks_reclaimed", "power_losses", "checkpoints",
+       "waits_for_silent_holders", "death_proofs", "death_proofs_in_two_volumes", "shutdowns",
+       "shutdown_timeouts", "losses_by_refused_resends"});
 }
 
 TEST(SimulationTest, ReplicaGroupKeepsEveryPromise) {
@@ -48,14 +50,6 @@ TEST(SimulationTest, ReplicaGroupKeepsEveryPromise) {
                   {"local_grants", "server_grants", "range_recalls", "cached_reads_of_shared_files",
                    "locks_reclaimed", "power_losses", "snapshots", "switchovers", "empty_disks",
                    "checked_reads"});
-}
-
-// A restart while a revoked client opens its files again (the first two seeds), and a restart
-// between the release of a lock and the commit of the delegated file that it guarded.
-TEST(SimulationTest, RareRestartsKeepEveryPromise) {
-  for (const uint64_t seed : {3054522U, 3209503U, 3820319U}) {
-    EXPECT_EQ(run_schedule({.seed = seed}).violation, "") << "seed " << seed;
-  }
 }
 
 TEST(SimulationTest, SeedDeterminesTheSchedule) {

@@ -32,10 +32,8 @@ std::string Administrator::describe_pending_work() const {
 
 void Administrator::schedule_step() {
   const bool has_all_files = files_.back().handle.has_value();
-  process_.host.schedule(scheduler_.draw_skewed_duration(has_all_files ? 4s : 10ms), [this] {
-    run_step();
-    process_.finish_core_call();
-  });
+  process_.schedule_step(scheduler_.draw_skewed_duration(has_all_files ? 4s : 10ms),
+                         [this] { run_step(); });
 }
 
 void Administrator::run_step() {
@@ -71,6 +69,7 @@ client::Callback<T> Administrator::begin_call(std::string description,
   return [this, handler](const Result<T>& result) {
     const std::string outcome = result ? "success" : client::format_error(result.error());
     scheduler_.trace("the administrator returns from {}: {}", pending_call_, outcome);
+    if (process_.is_shutting_down) return;
     const auto status = result ? nfs::Status::kOk : nfs::Status{result.error().nfs_status};
     if (result) {
       if constexpr (std::is_void_v<T>) {
@@ -81,7 +80,7 @@ client::Callback<T> Administrator::begin_call(std::string description,
     } else if (has_predecessor_ &&
                (status == nfs::Status::kNoEnt || status == nfs::Status::kExist)) {
       handler(nullptr);
-    } else if (status != nfs::Status::kIo && result.error().code != client::ErrorCode::kLockLost) {
+    } else if (!process_.is_expected_error(result.error())) {
       scheduler_.report_violation("error: the administrator failed in {}: {}", pending_call_,
                                   outcome);
     }
@@ -103,9 +102,8 @@ void Administrator::find_or_create_file(size_t file_index) {
   const auto handle_open = [this, file_index, &core](const client::OpenReference* open) {
     if (open == nullptr) return;
     files_[file_index].handle = client::ClientCore::get_node(**open).handle;
-    process_.host.schedule({}, [this, &core, open = *open] {
+    process_.schedule_step({}, [this, &core, open = *open] {
       core.close(open, process_.host.read_clock(), [](const Result<void>&) {});
-      process_.finish_core_call();
     });
   };
   core.open(

@@ -1,7 +1,5 @@
 #include "simulation/model/appender.h"
 
-#include "wire/status.h"
-
 namespace rangefs::simulation {
 namespace {
 
@@ -31,10 +29,7 @@ std::string Appender::describe_pending_work() const {
 void Appender::schedule_step() {
   const Duration delay =
       file_ ? scheduler_.draw_skewed_duration(1s) : scheduler_.draw_duration({}, max_closed_time_);
-  process_.host.schedule(delay, [this] {
-    run_step();
-    process_.finish_core_call();
-  });
+  process_.schedule_step(delay, [this] { run_step(); });
 }
 
 void Appender::run_step() {
@@ -56,9 +51,9 @@ client::Callback<T> Appender::begin_call(const char* name,
   return [this, name, handler](const Result<T>& result) {
     const std::string outcome = result ? "success" : client::format_error(result.error());
     scheduler_.trace("{} returns from {}: {}", holder_.name, name, outcome);
+    if (process_.is_shutting_down) return;
     // Without an open file, the administrator's changes can cause any error.
-    if (!result && result.error().code != client::ErrorCode::kLockLost &&
-        nfs::Status{result.error().nfs_status} != nfs::Status::kIo &&
+    if (!result && !process_.is_expected_error(result.error()) &&
         (file_ || !process_.world.parameters.has_administrator())) {
       scheduler_.report_violation("error: {} failed in {}: {}", holder_.name, name, outcome);
     }

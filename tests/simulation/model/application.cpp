@@ -37,12 +37,28 @@ Application::~Application() {
 }
 
 std::string Application::describe_pending_work() const {
-  if (is_finished_ && pending_unlock_count_ == 0) return {};
+  if (is_finished_ && unawaited_call_count_ == 0) return {};
   return fmt::format("{} in file {}: {}", holder_.name, holder_.file_index,
                      pending_call_.empty() ? "still running" : pending_call_);
 }
 
+void Application::begin_shutdown() {
+  for (const OpenFile* file : {&lock_file_, &data_file_}) oracle_.record_close(file->holder);
+}
+
+void Application::finish_shutdown(bool is_complete) {
+  if (!pending_call_.empty() || unawaited_call_count_ > 0) {
+    scheduler_.report_violation("liveness: the shutdown left a call of {} pending", holder_.name);
+  }
+  for (const OpenFile* file : {&lock_file_, &data_file_}) {
+    if (is_complete && file->reference && !ClientCore::is_lost(*file->reference)) {
+      oracle_.record_commit(file->holder, oracle_.advance_step());
+    }
+  }
+}
+
 void Application::observe_files() {
+  if (process_.is_shutting_down) return;
   observe_file(lock_file_);
   observe_file(data_file_);
 }
@@ -71,10 +87,8 @@ void Application::schedule_step() {
   } else if (role_ == Role::kVisitor && !has_locks()) {
     delay = scheduler_.draw_duration({}, kMaxVisitorPause);
   }
-  process_.host.schedule(delay, [this] {
-    role_ == Role::kAuditor ? run_audit_step() : run_step();
-    process_.finish_core_call();
-  });
+  process_.schedule_step(delay,
+                         [this] { role_ == Role::kAuditor ? run_audit_step() : run_step(); });
 }
 
 void Application::run_step() {
@@ -156,10 +170,7 @@ void Application::run_audit_step() {
     read_record(unread_records_.back());
     unread_records_.pop_back();
   } else if (last_grantor_ == client::Grantor::kServer) {
-    process_.host.schedule(200ms, [this] {
-      unlock_all();
-      process_.finish_core_call();
-    });
+    process_.schedule_step(200ms, [this] { unlock_all(); });
   } else {
     ++audited_file_count_;
     close_file(lock_file_);
@@ -200,6 +211,8 @@ void Application::check_error(const client::Error& error) {
     scheduler_.count_event("refused_opens");
   } else if (status == nfs::Status::kIo) {
     scheduler_.count_event("overdue_recall_errors");
+  } else if (process_.is_expected_error(error)) {
+    if (status == nfs::Status::kRoFs) scheduler_.count_event("read_only_errors");
   } else if (error.code == ErrorCode::kFileSystem || error.code == ErrorCode::kBadFile ||
              error.code == ErrorCode::kShutDown) {
     scheduler_.report_violation("error: {} failed in {}: {} (status {})", holder_.name,
@@ -209,7 +222,7 @@ void Application::check_error(const client::Error& error) {
 
 void Application::check_wait(Time start_time) {
   const Duration wait =
-      scheduler_.get_time() - std::max({start_time, process_.fault_end, world_.server_fault_end});
+      scheduler_.get_time() - std::max(start_time, world_.get_fault_end(holder_.client_index));
   if (wait > parameters_.lease / 2) scheduler_.count_event("waits_for_silent_holders");
   if (wait > parameters_.lease + kWaitTolerance) {
     scheduler_.report_violation("wait: {} waited {} in {}, with a lease of {}", holder_.name, wait,
@@ -232,11 +245,16 @@ void Application::open_ledger(size_t file_index) {
     caller_ = {.uid = kFirstUserId + user_index, .gid = kFirstGroupId + user_index % kGroupCount};
   }
   options.want_delegation = scheduler_.draw_percent(role_ == Role::kBusy ? 100 : 90);
-  if (may_write() && scheduler_.draw_percent(25)) {
-    first_lock = draw_range();
+  options.truncate = parameters_.features[kTruncatingOpens] && may_write() &&
+                     parameters_.files[file_index].data_file_index == file_index &&
+                     records_.last - records_.first + 1 == kRecordCount &&
+                     scheduler_.draw_percent(20);
+  const bool must_lock = options.truncate && !parameters_.features[kUnlockedAccess];
+  if (must_lock || (may_write() && scheduler_.draw_percent(25))) {
+    first_lock = options.truncate ? RecordRange{} : draw_range();
     options.first_lock = make_request(*first_lock, Mode::kExclusive, draw_timeout());
   }
-  if (scheduler_.draw_percent(15)) options.timeout = 1ms + draw_timeout();
+  if (scheduler_.draw_percent(options.truncate ? 50 : 15)) options.timeout = 1ms + draw_timeout();
   open_file(lock_file_, file_index, options, first_lock);
 }
 
@@ -252,8 +270,11 @@ void Application::open_file(OpenFile& file, size_t file_index, client::OpenOptio
   options.access = access_;
   options.caller = caller_;
   if (!parameters_.has_administrator()) options.creation = client::Creation::kCreateIfMissing;
-  const auto handle_result = [this, &file,
-                              first_lock](const Result<client::OpenReference>& result) {
+  const auto end_truncation = begin_truncation(options.truncate ? 0 : kRecordCount);
+  process_.status.lock_call_count += first_lock.has_value();
+  const auto handle_result = [=, this, &file](const Result<client::OpenReference>& result) {
+    process_.status.lock_call_count -= first_lock.has_value();
+    end_truncation(get_outcome(result, true));
     if (!result) return;
     file.reference = *result;
     observe_file(file);
@@ -261,6 +282,10 @@ void Application::open_file(OpenFile& file, size_t file_index, client::OpenOptio
   };
   std::string description = fmt::format("open file {}, access {}, user {}", file_index,
                                         fmt::underlying(access_), caller_ ? caller_->uid : 0);
+  if (options.truncate) {
+    scheduler_.count_event("truncating_opens");
+    description += ", truncate";
+  }
   if (first_lock) description += fmt::format(", lock {}-{}", first_lock->first, first_lock->last);
   const client::RequestId id = make_request_id(file);
   get_core(file).open(

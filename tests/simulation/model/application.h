@@ -38,6 +38,9 @@ class Application {
   /// Reports the current deadline or the loss of each open file to the oracle.
   void observe_files();
   [[nodiscard]] std::string describe_pending_work() const;
+  void begin_shutdown();
+  /// The cores have been aborted. `is_complete`: their shutdown had finished.
+  void finish_shutdown(bool is_complete);
 
  private:
   template <typename T>
@@ -93,16 +96,19 @@ class Application {
 
   // application_data.cpp
   void access_unlocked_record();
-  /// `buffer_` has the result of a read that began at `start_step`.
-  void check_read(size_t record_index, Step start_step, size_t byte_count);
   void read_record(size_t record_index);
   void write_record(size_t record_index);
-  /// Precondition for these two: the ledger has no data file.
+  /// Lets the next call start first, as a program does whose wait for the write has timed out.
+  void write_without_waiting(size_t record_index);
+  /// Requires a ledger without a data file, as does `write_and_unlock`.
   void lock_and_read(RecordRange range, Mode mode, client::Timeout timeout);
   void write_and_unlock(size_t record_index);
+  /// `buffer_` has the result of a read that began at `start_step`.
   void record_read(size_t record_index, Step start_step, size_t byte_count);
   /// Fills `buffer_`.
   Write& begin_write(size_t record_index);
+  /// Records a truncation to `record_count` records, and returns the function for its outcome.
+  std::function<void(WriteOutcome)> begin_truncation(size_t record_count);
   void truncate_file();
   void check_size();
   void commit_writes();
@@ -137,7 +143,7 @@ class Application {
   bool is_data_file_fenced_ = false;
   bool is_finished_ = false;
   std::string pending_call_;
-  size_t pending_unlock_count_ = 0;
+  size_t unawaited_call_count_ = 0;
   /// Of the latest grant.
   std::vector<size_t> unread_records_;
   /// Implied by the latest call, if that was a read or write.
@@ -148,6 +154,14 @@ class Application {
 };
 
 template <typename T>
+WriteOutcome get_outcome(const client::Result<T>& result, bool is_stable) {
+  if (result) return is_stable ? WriteOutcome::kStable : WriteOutcome::kUnstable;
+  if (result.error().code == client::ErrorCode::kWouldBlock) return WriteOutcome::kNotApplied;
+  return result.error().code == client::ErrorCode::kLockLost ? WriteOutcome::kAbandoned
+                                                             : WriteOutcome::kRefused;
+}
+
+template <typename T>
 client::Callback<T> Application::begin_call(OpenFile& file, std::string description,
                                             bool has_bounded_wait, ResultHandler<T> handler) {
   scheduler_.trace("{} calls {}", file.holder.name, description);
@@ -155,6 +169,7 @@ client::Callback<T> Application::begin_call(OpenFile& file, std::string descript
   minimum_size_ = 0;
   return [=, this, &file, is_fenced = must_fail(file),
           start_time = scheduler_.get_time()](const client::Result<T>& result) {
+    if (process_.is_shutting_down) return pending_call_.clear();
     if (has_bounded_wait) check_wait(start_time);
     check_result(file, result ? nullptr : &result.error(), is_fenced);
     handler(result);

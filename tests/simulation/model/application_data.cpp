@@ -7,18 +7,8 @@
 #include "simulation/model/application.h"
 
 namespace rangefs::simulation {
-namespace {
 
 using client::Result;
-
-template <typename T>
-WriteOutcome get_outcome(const Result<T>& result, bool is_stable) {
-  if (result) return is_stable ? WriteOutcome::kStable : WriteOutcome::kUnstable;
-  return result.error().code == client::ErrorCode::kLockLost ? WriteOutcome::kAbandoned
-                                                             : WriteOutcome::kRefused;
-}
-
-}  // namespace
 
 RecordAccess Application::make_access(size_t record_index) {
   return {get_record_file().holder, holder_, record_index};
@@ -29,14 +19,6 @@ void Application::access_unlocked_record() {
   if (may_read() && (!may_write() || scheduler_.draw_percent(60))) return read_record(record_index);
   scheduler_.count_event("unlocked_writes");
   write_record(record_index);
-}
-
-void Application::check_read(size_t record_index, Step start_step, size_t byte_count) {
-  uint64_t value = 0;
-  std::memcpy(&value, buffer_.data(), std::min(byte_count, sizeof value));
-  scheduler_.trace("{} reads value {}", holder_.name, value);
-  oracle_.record_read(make_access(record_index), start_step, value);
-  if (value != 0) minimum_size_ = record_index * parameters_.record_size + sizeof value;
 }
 
 void Application::read_record(size_t record_index) {
@@ -74,6 +56,7 @@ void Application::lock_and_read(RecordRange range, Mode mode, client::Timeout ti
         const bool is_exact = !parameters_.features[kUnlockedAccess] && oracle_.is_valid(holder_);
         record_read(range.first, is_exact ? oracle_.advance_step() : call_step, result->byte_count);
       };
+  ++process_.status.lock_call_count;
   const client::RequestId id = make_request_id(lock_file_);
   get_core(lock_file_)
       .lock_and_read(id, lock_file_.reference, make_request(range, mode, timeout), buffer_,
@@ -88,6 +71,10 @@ void Application::lock_and_read(RecordRange range, Mode mode, client::Timeout ti
 Write& Application::begin_write(size_t record_index) {
   Write& write = oracle_.begin_write(make_access(record_index));
   write.must_fail = write.must_fail || must_fail(get_record_file());
+  if (has_data_file() && write.guard_open_id != 0) {
+    world_.on_guarded_write(holder_.client_index,
+                            parameters_.files[data_file_.holder.file_index].volume_index);
+  }
   buffer_.assign(parameters_.record_size, std::byte{});
   std::memcpy(buffer_.data(), &write.value, sizeof write.value);
   return write;
@@ -112,7 +99,38 @@ void Application::write_and_unlock(size_t record_index) {
                         owner_, read_clock(), callback);
 }
 
+void Application::write_without_waiting(size_t record_index) {
+  OpenFile& file = get_record_file();
+  Write& write = begin_write(record_index);
+  const bool is_stable = scheduler_.draw_percent(parameters_.stable_write_percent);
+  scheduler_.trace("{} calls write {}, value {}, stable {}, without waiting", file.holder.name,
+                   record_index, write.value, is_stable);
+  scheduler_.count_event("unawaited_writes");
+  minimum_size_ = 0;
+  ++unawaited_call_count_;
+  const auto data = std::make_shared<std::vector<std::byte>>(buffer_);
+  // The holders are copied, because they may have other files by then.
+  const auto handle_result = [this, &write, record_index, is_stable, data,
+                              file_holder = file.holder,
+                              guard = holder_](const Result<void>& result) {
+    --unawaited_call_count_;
+    scheduler_.trace("{} ends the write of value {}: success {}", file_holder.name, write.value,
+                     result.has_value());
+    if (process_.is_shutting_down) return;
+    if (!result) check_error(result.error());
+    oracle_.end_write({file_holder, guard, record_index}, write, get_outcome(result, is_stable));
+  };
+  process_.shared_state->is_caller_blocked = false;
+  get_core(file).write(file.reference, record_index * data->size(), *data,
+                       is_stable ? client::Stability::kStable : client::Stability::kUnstable,
+                       read_clock(), handle_result);
+  schedule_step();
+}
+
 void Application::write_record(size_t record_index) {
+  if (scheduler_.draw_percent(parameters_.unawaited_write_percent)) {
+    return write_without_waiting(record_index);
+  }
   OpenFile& file = get_record_file();
   const RecordAccess access = make_access(record_index);
   Write& write = begin_write(record_index);
@@ -147,18 +165,22 @@ void Application::write_record(size_t record_index) {
                        }));
 }
 
+std::function<void(WriteOutcome)> Application::begin_truncation(size_t record_count) {
+  std::vector<std::pair<RecordAccess, Write*>> writes;
+  for (size_t index = record_count; index < kRecordCount; ++index) {
+    writes.emplace_back(make_access(index), &oracle_.begin_write(make_access(index), true));
+  }
+  return [this, writes](WriteOutcome outcome) {
+    for (const auto& [access, write] : writes) oracle_.end_write(access, *write, outcome);
+  };
+}
+
 void Application::truncate_file() {
   OpenFile& file = get_record_file();
-  std::vector<std::pair<RecordAccess, Write*>> writes;
   size_t record_count = kRecordCount;
-  while (record_count > 0 && holder_.modes[record_count - 1] == Mode::kExclusive) {
-    const RecordAccess access = make_access(--record_count);
-    writes.emplace_back(access, &oracle_.begin_write(access, true));
-  }
-  const auto handle_result = [this, writes](const Result<client::Attributes>& result) {
-    for (const auto& [access, write] : writes) {
-      oracle_.end_write(access, *write, get_outcome(result, true));
-    }
+  while (record_count > 0 && holder_.modes[record_count - 1] == Mode::kExclusive) --record_count;
+  const auto handle_result = [end_truncation = begin_truncation(record_count)](const auto& result) {
+    end_truncation(get_outcome(result, true));
   };
   get_core(file).execute(read_clock(), [&](client::CoreState& core) {
     client::set_attributes(

@@ -27,6 +27,7 @@ void Application::lock_range(RecordRange range, Mode mode, client::Timeout timeo
     finish_lock(range, mode, result ? &*result : nullptr, previous_modes);
   };
   oracle_.record_release(holder_, range, mode);
+  ++process_.status.lock_call_count;
   const client::RequestId id = make_request_id(lock_file_);
   get_core(lock_file_)
       .lock(id, lock_file_.reference, make_request(range, mode, timeout), read_clock(),
@@ -37,6 +38,7 @@ void Application::lock_range(RecordRange range, Mode mode, client::Timeout timeo
 
 void Application::finish_lock(RecordRange range, Mode mode, const Grantor* grantor,
                               const RecordModes& previous_modes) {
+  --process_.status.lock_call_count;
   if (lock_file_.is_lost) return;
   if (grantor == nullptr) {
     for (size_t index = range.first; index <= range.last; ++index) {
@@ -76,11 +78,11 @@ client::Callback<void> Application::begin_unlock(std::string description) {
   }
   scheduler_.trace("{} calls {}, without waiting", holder_.name, description);
   minimum_size_ = 0;
-  ++pending_unlock_count_;
+  ++unawaited_call_count_;
   schedule_step();
   return [this](const Result<void>& result) {
-    --pending_unlock_count_;
-    if (!result) check_error(result.error());
+    --unawaited_call_count_;
+    if (!result && !process_.is_shutting_down) check_error(result.error());
   };
 }
 
@@ -154,11 +156,8 @@ client::LockRequest Application::make_request(RecordRange range, Mode mode,
 client::RequestId Application::make_request_id(const OpenFile& file) {
   if (role_ == Role::kAuditor || !scheduler_.draw_percent(10)) return {};
   const client::RequestId id{scheduler_.draw_bits() | 1};
-  process_.host.schedule(scheduler_.draw_skewed_duration(500ms),
-                         [this, id, &core = get_core(file)] {
-                           core.cancel(id, read_clock());
-                           process_.finish_core_call();
-                         });
+  process_.schedule_step(scheduler_.draw_skewed_duration(500ms),
+                         [this, id, &core = get_core(file)] { core.cancel(id, read_clock()); });
   return id;
 }
 

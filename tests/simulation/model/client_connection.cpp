@@ -11,6 +11,10 @@ ClientConnection::ClientConnection(World& world, Host& host, size_t client_index
       client_index_(client_index),
       late_call_percent_(world.parameters.late_call_percent),
       handlers_(std::move(handlers)) {
+  if (client_index == 0 && world.parameters.features[kLateCallbackReplies]) {
+    const Duration lease = world.parameters.lease;
+    callback_latency_ = scheduler_.draw_duration(lease * 35 / 100, lease * 60 / 100);
+  }
   for (const ServerAddress& server : world.servers) {
     if (server.volume_index == volume_index) servers_.push_back(&server);
   }
@@ -43,18 +47,20 @@ void ClientConnection::connect_to_server() {
     handlers_.handle_disconnect();
   });
   send_to_server_ = server.frontend->accept_connection(
-      link_, host_, client_index_, [this](std::string_view record) { receive_record(record); });
+      link_, host_, client_index_,
+      [this](std::string_view record) { receive_record(record, callback_latency_); });
   handlers_.handle_connect();
 }
 
 // Callbacks and replies can pass each other, as they do on separate connections.
-void ClientConnection::receive_record(std::string_view record) {
+void ClientConnection::receive_record(std::string_view record, Duration callback_latency) {
   const bool is_callback = summarize_message(record, true).is_call;
   const Duration delay =
-      (is_callback ? callback_delay_end_ : reply_delay_end_) - scheduler_.get_time();
+      is_callback ? std::max(callback_latency, callback_delay_end_ - scheduler_.get_time())
+                  : reply_delay_end_ - scheduler_.get_time();
   if (delay > Duration{}) {
     host_.schedule(delay, [this, link = link_, bytes = std::string{record}] {
-      if (link == link_) receive_record(bytes);
+      if (link == link_) receive_record(bytes, {});
     });
     return;
   }
@@ -94,29 +100,39 @@ void ClientConnection::transmit_record(std::string_view record) {
   }
   if (!send_to_server_) return;
   // Later messages can overtake this one, as they do on a server with several threads.
-  if (!scheduler_.draw_percent(summarize_message(record, false).is_call ? late_call_percent_
-                                                                        : 10)) {
-    return send_to_server_(record);
+  const bool is_call = summarize_message(record, false).is_call;
+  Duration delay =
+      is_call ? Duration{} : std::max(answer_delay_end_ - scheduler_.get_time(), Duration{});
+  // An overtaken reply costs a second callback, for which a slow client has no time in one lease.
+  const size_t late_reply_percent = callback_latency_ == Duration{} ? 10 : 0;
+  if (scheduler_.draw_percent(is_call ? late_call_percent_ : late_reply_percent)) {
+    delay += scheduler_.draw_skewed_duration(300ms);
   }
-  host_.schedule(scheduler_.draw_skewed_duration(300ms),
-                 [this, link = link_, bytes = std::string{record}] {
-                   if (link == link_) send_to_server_(bytes);
-                 });
+  if (delay == Duration{}) return send_to_server_(record);
+  host_.schedule(delay, [this, link = link_, bytes = std::string{record}] {
+    if (link == link_) send_to_server_(bytes);
+  });
 }
 
 void ClientConnection::delay_callbacks(Duration duration) {
   callback_delay_end_ = std::max(callback_delay_end_, scheduler_.get_time() + duration);
 }
 
+void ClientConnection::delay_callback_replies(Duration duration) {
+  answer_delay_end_ = std::max(answer_delay_end_, scheduler_.get_time() + duration);
+}
+
 void ClientConnection::delay_replies(Duration duration) {
   reply_delay_end_ = std::max(reply_delay_end_, scheduler_.get_time() + duration);
 }
 
+void ClientConnection::block_output(Duration duration) {
+  for (const ServerAddress* server : servers_) host_.block_output(server->host, duration);
+}
+
 void ClientConnection::block_servers(Duration duration) {
-  for (const ServerAddress* server : servers_) {
-    host_.block_output(server->host, duration);
-    server->host->block_output(&host_, duration);
-  }
+  block_output(duration);
+  for (const ServerAddress* server : servers_) server->host->block_output(&host_, duration);
 }
 
 void ClientConnection::reset_link(std::optional<Duration> output_delay) {

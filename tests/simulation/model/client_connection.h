@@ -27,7 +27,10 @@ class ClientConnection {
   void forget_link();
 
   void delay_callbacks(Duration duration);
+  void delay_callback_replies(Duration duration);
   void delay_replies(Duration duration);
+  /// Delays what this client sends to the volume's servers.
+  void block_output(Duration duration);
   /// Blocks both directions between this client and the volume's servers.
   void block_servers(Duration duration);
   /// What the client has sent is lost, or arrives after `output_delay`.
@@ -35,19 +38,21 @@ class ClientConnection {
 
  private:
   void connect_to_server();
-  void receive_record(std::string_view record);
+  void receive_record(std::string_view record, Duration callback_latency);
   void check_received_record(std::string_view record);
 
   Scheduler& scheduler_;
   Host& host_;
   size_t client_index_;
   size_t late_call_percent_;
+  Duration callback_latency_{};  // From the arrival of each callback until the client handles it.
   Handlers handlers_;
   std::vector<const ServerAddress*> servers_;
   size_t server_index_ = 0;
   std::shared_ptr<Link> link_;
   RecordHandler send_to_server_;
   Time callback_delay_end_{};
+  Time answer_delay_end_{};  // For the replies to callbacks.
   Time reply_delay_end_{};
   /// All replies to this process: a stateid is known to it if the bytes occur here.
   std::string received_replies_;

@@ -23,7 +23,7 @@ void ClientHost::start_process() {
 
 void ClientHost::kill_process(Duration duration) {
   const Time now = scheduler_.get_time();
-  fault_end_ = std::max(fault_end_, now + duration + 1s);
+  extend_fault(duration);
   scheduler_.trace("fault: {} is killed for {}", host_.get_name(), duration);
   handle_kill();
   host_.end_process();
@@ -34,13 +34,28 @@ void ClientHost::kill_process(Duration duration) {
   host_.schedule(duration, [this] { start_process(); });
 }
 
+void ClientHost::extend_fault(Duration duration) {
+  status_.fault_end = std::max(status_.fault_end, scheduler_.get_time() + duration + 1s);
+}
+
+void ClientHost::delay_output(size_t volume_index, Duration duration) {
+  extend_fault(duration);
+  scheduler_.trace("fault: the output of {} to volume {} is blocked for {}", host_.get_name(),
+                   volume_index, duration);
+  connections_[volume_index].block_output(duration);
+  if (scheduler_.draw_percent(40)) return;
+  host_.schedule(scheduler_.draw_skewed_duration(duration), [this] {
+    const Duration downtime = scheduler_.draw_skewed_duration(500ms);
+    scheduler_.draw_percent(50) ? kill_process(downtime) : shut_down_process(downtime);
+  });
+}
+
 void ClientHost::inject_fault(Duration duration) {
-  const Time now = scheduler_.get_time();
-  fault_end_ = std::max(fault_end_, now + duration + 1s);
+  extend_fault(duration);
   const std::string& name = host_.get_name();
   const size_t volume_index = scheduler_.draw_index(connections_.size());
   ClientConnection& connection = connections_[volume_index];
-  switch (scheduler_.draw_index(9 + connections_.size())) {
+  switch (scheduler_.draw_index(10 + connections_.size())) {
     case 0:
       scheduler_.trace("fault: {} is paused for {}", name, duration);
       host_.pause_process(duration);
@@ -59,7 +74,7 @@ void ClientHost::inject_fault(Duration duration) {
       host_.block_input(duration);
       break;
     case 4:
-      kill_process(duration);
+      scheduler_.draw_percent(60) ? kill_process(duration) : shut_down_process(duration);
       break;
     case 5:
       scheduler_.trace("fault: callbacks to {} are delayed for {}", name, duration);
@@ -69,7 +84,11 @@ void ClientHost::inject_fault(Duration duration) {
       scheduler_.trace("fault: replies to {} are delayed for {}", name, duration);
       connection.delay_replies(duration);
       break;
-    case 10:
+    case 7:
+      scheduler_.trace("fault: the callback replies of {} are delayed for {}", name, duration);
+      connection.delay_callback_replies(duration);
+      break;
+    case 11:
       scheduler_.trace("fault: {} is cut off from volume {} for {}", name, volume_index, duration);
       connection.block_servers(duration);
       break;

@@ -1,10 +1,20 @@
 #include "simulation/model/frontend.h"
 
 #include <algorithm>
+#include <set>
 
 #include "simulation/model/messages.h"
 
 namespace rangefs::simulation {
+
+namespace {
+
+/// Covers a fast server clock, and the ticks for which the server may count time too coarsely.
+Duration get_full_silence(const Parameters& parameters) {
+  return Duration{parameters.lease} * 99 / 100 - 2 * NfsServer::kMaxTickGap;
+}
+
+}  // namespace
 
 class Frontend::SimulatedConnection final
     : public Connection,
@@ -18,6 +28,12 @@ class Frontend::SimulatedConnection final
         client_index_(client_index),
         deliver_to_client_(std::move(deliver_to_client)) {
     peer_address = std::to_string(client_index);
+    access.subtrees[""] = get_access_level();
+  }
+
+  /// As in the real transport, a change of the client's rule ends its connection.
+  void check_access_level() {
+    if (access.subtrees[""] != get_access_level()) close_connection();
   }
 
   void send_record(std::string_view record) override {
@@ -39,11 +55,11 @@ class Frontend::SimulatedConnection final
     trace_record(record, false);
     ClientActivity& activity = frontend_.activities_[client_index_];
     activity.arrival_time = frontend_.get_serving_time();
-    const bool is_call = summarize_message(record, false).is_call;
-    activity.unanswered_call_count += is_call;
-    if (is_call && !activity.is_reclaim_complete) {
-      activity.is_reclaim_complete =
-          summarize_compound(record).count_operations(nfs::Op::kReclaimComplete) > 0;
+    if (const MessageSummary message = summarize_message(record, false); message.is_call) {
+      ++activity.unanswered_call_count;
+      const CompoundSummary compound = summarize_compound(record);
+      activity.is_reclaim_complete |= compound.count_operations(nfs::Op::kReclaimComplete) > 0;
+      if (compound.asks_for_new_lock) lock_xids_.insert(message.xid);
     }
     frontend_.server_->handle_record(shared_from_this(), record, frontend_.host_.read_clock());
     frontend_.on_activity_();
@@ -64,7 +80,26 @@ class Frontend::SimulatedConnection final
   void close_link() { link_->close(frontend_.host_); }
 
  private:
+  [[nodiscard]] AccessLevel get_access_level() const {
+    const World& world = frontend_.world_;
+    return world.scheduler.get_time() < world.clients[client_index_].read_only_end
+               ? AccessLevel::kRead
+               : AccessLevel::kWrite;
+  }
+
+  /// A lock call that has failed must keep nobody waiting, unless a fault prevents its undoing.
+  void check_grant() const {
+    const World& world = frontend_.world_;
+    if (client_index_ < world.parameters.library_client_count &&
+        world.clients[client_index_].lock_call_count == 0 &&
+        world.get_fault_end(client_index_) < world.scheduler.get_time()) {
+      world.scheduler.report_violation(
+          "cancellation: c{} is granted a lock after its call has returned", client_index_);
+    }
+  }
+
   void record_reply(const MessageSummary& reply) {
+    if (lock_xids_.erase(reply.xid) > 0 && reply.status == nfs::Status::kOk) check_grant();
     ClientActivity& activity = frontend_.activities_[client_index_];
     --activity.unanswered_call_count;
     // A late request of an earlier process renews nothing for its successor.
@@ -86,6 +121,7 @@ class Frontend::SimulatedConnection final
   size_t client_index_;
   RecordHandler deliver_to_client_;
   bool is_disconnected_ = false;
+  std::set<uint32_t> lock_xids_;  // Of the unanswered calls that ask for a new lock.
 };
 
 Frontend::Frontend(World& world, ServerAddress& address, Store& store,
@@ -106,7 +142,7 @@ Frontend::Frontend(World& world, ServerAddress& address, Store& store,
                            .observer = this};
   options.grant_range_delegations = parameters.has_range_delegations;
   options.has_server_wide_grace = parameters.has_server_wide_grace;
-  options.read_clock = [this] { return host_.read_clock(); };
+
   options.read_clock = [&host = host_] { return host.read_clock(); };
   options.fill_random = [&scheduler = world.scheduler](std::span<uint8_t> bytes) {
     for (uint8_t& byte : bytes) byte = scheduler.draw_bits();
@@ -151,15 +187,21 @@ void Frontend::record_revocation(const Revocation& revocation) {
   world_.invite_fault(300);
 }
 
-// Waiters fail from here on, which is wrong if the holder has sent nothing since the recall began.
+// Waiters fail from here on, which is wrong if the holder could have answered, or has sent nothing
+// since the recall began.
 void Frontend::record_overdue_recall(const DelegationReport& delegation) {
   if (delegation.client.address.empty()) return;
   const size_t client_index = std::stoul(delegation.client.address);
   const ClientActivity& activity = activities_[client_index];
+  const Duration recall_age = delegation.recall_age.value_or(Duration{});
+  if (client_index < world_.parameters.library_client_count &&
+      world_.get_fault_end(client_index) < world_.scheduler.get_time() - recall_age) {
+    world_.scheduler.report_violation("wait: a recall of age {} is overdue, but c{} had no fault",
+                                      recall_age, client_index);
+  }
   // A call that waits for a stalled disk keeps its client from expiring.
   if (activity.unanswered_call_count > 0) return;
   const Duration silence = get_serving_time() - activity.arrival_time;
-  const Duration recall_age = delegation.recall_age.value_or(Duration{});
   if (silence > recall_age * 101 / 100 + 2 * NfsServer::kMaxTickGap) {
     world_.scheduler.report_violation(
         "wait: a recall of age {} is overdue, but c{} is silent for {}", recall_age, client_index,
@@ -167,24 +209,34 @@ void Frontend::record_overdue_recall(const DelegationReport& delegation) {
   }
 }
 
+// Others cannot wait for ever for a client that does not finish reclaiming.
+bool Frontend::check_reclaim_progress(size_t client_index) const {
+  if (activities_[client_index].is_reclaim_complete) return false;
+  const Duration undisturbed_time =
+      world_.scheduler.get_time() - std::max({true_start_time_, world_.server_outage_end,
+                                              world_.clients[client_index].fault_end});
+  if (client_index < world_.parameters.library_client_count &&
+      undisturbed_time > world_.parameters.lease) {
+    world_.scheduler.report_violation(
+        "liveness: c{} has not ended its reclaim after {} without a fault", client_index,
+        undisturbed_time);
+  }
+  return get_serving_time() - start_time_ >= 2 * get_full_silence(world_.parameters);
+}
+
 void Frontend::run_tick() {
   Scheduler& scheduler = world_.scheduler;
-  // Covers a fast server clock, and the ticks for which the server may count time too coarsely.
-  const Duration full_silence =
-      Duration{world_.parameters.lease} * 99 / 100 - 2 * NfsServer::kMaxTickGap;
   const Duration tick_gap = get_running_time() - tick_time_;
   tick_time_ += tick_gap;
   if (may_reply_ && !may_reply_()) refusal_duration_ += tick_gap;
   for (size_t index = 0; index < activities_.size(); ++index) {
     const Duration silence = get_serving_time() - activities_[index].renewal_time;
-    // Others cannot wait for ever for a client that does not finish reclaiming.
-    const bool has_missed_grace = !activities_[index].is_reclaim_complete &&
-                                  get_serving_time() - start_time_ >= 2 * full_silence;
-    if (silence >= full_silence || has_missed_grace) {
+    if (check_reclaim_progress(index) || silence >= get_full_silence(world_.parameters)) {
       world_.oracle.permit_revocation(index, address_.volume_index,
                                       scheduler.get_time() + NfsServer::kMaxTickGap);
     }
   }
+  for (const auto& connection : connections_) connection->check_access_level();
   server_->advance_time(host_.read_clock());
   on_activity_();
   host_.schedule(scheduler.draw_duration(NfsServer::kTickInterval, NfsServer::kMaxTickGap * 9 / 10),
@@ -202,6 +254,8 @@ void Frontend::revoke_random_client() {
   const ClientName& name = clients[world_.scheduler.draw_index(clients.size())].name;
   if (name.address.empty() || !server_->revoke_client(name.client_id)) return;
   world_.scheduler.trace("an administrator revokes c{}", name.address);
+  Time& fault_end = world_.clients[std::stoul(name.address)].fault_end;
+  fault_end = std::max(fault_end, world_.scheduler.get_time() + world_.parameters.lease);
   world_.oracle.permit_revocation(std::stoul(name.address), address_.volume_index,
                                   world_.scheduler.get_time() + world_.parameters.lease);
   on_activity_();

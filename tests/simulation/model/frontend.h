@@ -36,6 +36,8 @@ class Frontend final : private ServerObserver {
   void record_revocation(const Revocation& revocation) override;
   void record_overdue_recall(const DelegationReport& delegation) override;
   void run_tick();
+  /// Whether faults have kept the client from ending its reclaim for two grace periods.
+  [[nodiscard]] bool check_reclaim_progress(size_t client_index) const;
   /// True time, without the pauses of this process.
   [[nodiscard]] Time get_running_time() const;
   /// Also without the time in which the server would not answer, and clients are not silent.
@@ -53,6 +55,7 @@ class Frontend final : private ServerObserver {
   Time tick_time_ = get_running_time();
   Duration refusal_duration_{};
   Time start_time_ = get_serving_time();
+  Time true_start_time_ = world_.scheduler.get_time();
 };
 
 }  // namespace rangefs::simulation

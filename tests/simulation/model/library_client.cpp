@@ -1,37 +1,17 @@
 #include <list>
 
-#include "client/model/shared_state.h"
+#include "client/model/file_state.h"
 #include "simulation/model/administrator.h"
 #include "simulation/model/appender.h"
 #include "simulation/model/application.h"
 #include "simulation/model/clients.h"
+#include "simulation/model/messages.h"
 
 namespace rangefs::simulation {
 namespace {
 
-class SimulatedEffects final : public client::CoreEffects {
- public:
-  SimulatedEffects(Scheduler& scheduler, const Host& host, ClientConnection& connection)
-      : scheduler_(scheduler), host_(host), connection_(connection) {}
-
-  void send_record(std::span<const std::byte> record) override {
-    connection_.transmit_record({reinterpret_cast<const char*>(record.data()), record.size()});
-  }
-
-  void drop_connection() override {
-    scheduler_.trace("{} drops its connection", host_.get_name());
-    connection_.reconnect();
-  }
-
-  void report_event(const client::Event& event) override {
-    scheduler_.trace("{} reports event {}", host_.get_name(), fmt::underlying(event.type));
-  }
-
- private:
-  Scheduler& scheduler_;
-  const Host& host_;
-  ClientConnection& connection_;
-};
+/// As in the driver.
+constexpr Duration kShutdownTimeout = 2s;
 
 Role select_role(const Parameters& parameters, size_t client_index) {
   switch (parameters.sharing) {
@@ -57,13 +37,14 @@ class LibraryClient final : public ClientHost {
                           world.oracle.add_holder(name + "/data", client_index)});
     }
     while (effects_.size() < world.parameters.get_volume_count()) {
-      effects_.emplace_back(scheduler_, host_, get_connection(effects_.size()));
+      effects_.emplace_back(*this, effects_.size());
     }
     if (client_index == 0 && world.parameters.has_administrator()) administrator_.emplace(context_);
   }
 
   [[nodiscard]] std::string describe_pending_work() const override {
-    if (context_.cores.empty()) return host_.get_name() + " is not running";
+    if (context_.cores.empty() || context_.is_shutting_down)
+      return host_.get_name() + " is not running";
     std::string description = administrator_ ? administrator_->describe_pending_work() : "";
     if (appender_) description += appender_->describe_pending_work();
     for (const Application& application : applications_) {
@@ -74,6 +55,78 @@ class LibraryClient final : public ClientHost {
   }
 
  private:
+  class Effects final : public client::CoreEffects {
+   public:
+    Effects(LibraryClient& client, uint32_t volume_index)
+        : client_(client), volume_index_(volume_index) {}
+
+    void send_record(std::span<const std::byte> record) override {
+      client_.get_connection(volume_index_)
+          .transmit_record({reinterpret_cast<const char*>(record.data()), record.size()});
+    }
+
+    void drop_connection() override {
+      client_.scheduler_.trace("{} drops its connection", client_.host_.get_name());
+      client_.get_connection(volume_index_).reconnect();
+    }
+
+    void report_event(const client::Event& event) override {
+      client_.scheduler_.trace("{} reports event {}", client_.host_.get_name(),
+                               fmt::underlying(event.type));
+      if (event.type == client::EventType::kLocksLost) client_.record_fence(volume_index_);
+    }
+
+    void record_group_use(const std::string& /*server_scope*/) override {
+      client_.used_volumes_[client_.token_].push_back(volume_index_);
+    }
+
+   private:
+    LibraryClient& client_;
+    uint32_t volume_index_;
+  };
+
+  void record_fence(size_t volume_index) {
+    const TimePoint deadline =
+        context_.shared_state->cores[volume_index]->session.get_lease().get_deadline();
+    if (is_resend_refused_) scheduler_.count_event("losses_by_refused_resends");
+    world_.oracle.record_fence(client_index_, volume_index, host_.convert_to_true_time(deadline),
+                               is_resend_refused_);
+  }
+
+  std::optional<client::DeathProof> prove_death(std::string_view name) {
+    const auto entry = used_volumes_.lower_bound(std::string{name});
+    if (entry == used_volumes_.end() || !entry->first.starts_with(name) || entry->first == token_) {
+      return std::nullopt;
+    }
+    const auto& [token, volume_indexes] = *entry;
+    scheduler_.count_event(volume_indexes.size() > 1 ? "death_proofs_in_two_volumes"
+                                                     : "death_proofs");
+    return client::DeathProof{token,
+                              volume_indexes.size() > 1 ? volume_indexes : std::vector<uint32_t>{}};
+  }
+
+  void shut_down_process(Duration duration) override {
+    if (context_.cores.empty() || std::exchange(context_.is_shutting_down, true)) return;
+    scheduler_.trace("fault: {} shuts down", host_.get_name());
+    extend_fault(kShutdownTimeout + duration);
+    for (Application& application : applications_) application.begin_shutdown();
+    const auto pending_count = std::make_shared<size_t>(context_.cores.size());
+    const Action exit_process = [this, pending_count, duration] {
+      const bool is_complete = *pending_count == 0;
+      scheduler_.count_event(is_complete ? "shutdowns" : "shutdown_timeouts");
+      for (const auto& core : context_.cores) core->abort({.code = client::ErrorCode::kShutDown});
+      for (Application& application : applications_) application.finish_shutdown(is_complete);
+      kill_process(duration);
+    };
+    host_.schedule(kShutdownTimeout, exit_process);
+    for (const auto& core : context_.cores) {
+      core->shut_down(host_.read_clock(), [=, this](const client::Result<void>&) {
+        if (--*pending_count == 0) host_.schedule({}, exit_process);
+      });
+    }
+    finish_core_call();
+  }
+
   void handle_start() override {
     start_cores();
     timer_time_ = Time::max();
@@ -96,22 +149,31 @@ class LibraryClient final : public ClientHost {
   }
 
   void start_cores() {
-    // A restarted process may or may not be recognizable as the same client.
-    if (scheduler_.draw_percent(50)) ++owner_number_;
+    // A restarted process may be recognizable as the same client, as in standard NFS. Each server
+    // then releases its locks by itself, so the library, which has several, never does that.
+    if (token_.empty() || effects_.size() > 1 || scheduler_.draw_percent(50)) {
+      token_ = fmt::format("{0:016x}{0:016x}", scheduler_.draw_bits());
+    }
+    used_volumes_[token_].clear();
     client::CoreOptions options{
-        .client_owner = fmt::format("{}/{}", host_.get_name(), owner_number_),
         .verifier = scheduler_.draw_bits(),
         .machine_name = host_.get_name(),
         .use_delegations =
             role_ == Role::kAuditor || scheduler_.draw_percent(role_ == Role::kRandom ? 90 : 97)};
-    options.shared_state = std::make_shared<client::SharedState>(
+    if (world_.parameters.features[kDeathProofs]) {
+      options.process_secret = scheduler_.draw_bits() | 1;
+      options.prove_death = [this](std::string_view name) { return prove_death(name); };
+    }
+    context_.shared_state = options.shared_state = std::make_shared<client::SharedState>(
         scheduler_.draw_choice<size_t>({12 << 10, 1 << 20, 1 << 20}));
     // The process of a mount has no access of its own to its users' files.
     if (world_.parameters.features[kUsers] && role_ != Role::kAuditor) {
       options.credentials = {.uid = kFirstUserId + kUserCount, .gid = kFirstGroupId + kGroupCount};
     }
-    for (SimulatedEffects& effects : effects_) {
+    for (Effects& effects : effects_) {
       options.group_index = context_.cores.size();
+      options.client_owner =
+          fmt::format("{} {}{}", host_.get_name(), token_, options.group_index == 0 ? "" : ".1");
       options.failover_timeout =
           world_.parameters.is_group && options.group_index == 0 ? 1400ms : 0ms;
       context_.cores.push_back(std::make_unique<client::ClientCore>(options, effects));
@@ -122,6 +184,9 @@ class LibraryClient final : public ClientHost {
     context_.cores.clear();
     applications_.clear();
     appender_.reset();
+    context_.shared_state.reset();
+    context_.is_shutting_down = false;
+    status_.lock_call_count = 0;
   }
 
   void handle_connect(size_t volume_index) override {
@@ -135,8 +200,11 @@ class LibraryClient final : public ClientHost {
   }
 
   void handle_record(size_t volume_index, std::string_view record) override {
-    context_.cores[volume_index]->handle_record(std::as_bytes(std::span{record}),
-                                                host_.read_clock());
+    client::ClientCore& core = *context_.cores[volume_index];
+    is_resend_refused_ =
+        !core.is_ready() && summarize_message(record, true).status == nfs::Status::kRoFs;
+    core.handle_record(std::as_bytes(std::span{record}), host_.read_clock());
+    is_resend_refused_ = false;
     finish_core_call();
   }
 
@@ -159,14 +227,17 @@ class LibraryClient final : public ClientHost {
   }
 
   Role role_;
-  size_t owner_number_ = 0;
+  std::string token_;  // The instance token of the latest process.
+  /// By instance token: what the instance file of that process would list.
+  std::map<std::string, std::vector<uint32_t>> used_volumes_;
+  bool is_resend_refused_ = false;  // By the reply that a core is handling.
   std::vector<ApplicationHolders> holders_;
-  std::deque<SimulatedEffects> effects_;
+  std::deque<Effects> effects_;
   std::list<Application> applications_;
   std::optional<Administrator> administrator_;
   Holder& journal_holder_ = world_.oracle.add_holder(host_.get_name() + "/journal", client_index_);
   std::optional<Appender> appender_;
-  ProcessContext context_{world_, host_, fault_end_, {}, [this] { finish_core_call(); }};
+  ProcessContext context_{world_, host_, status_, {}, [this] { finish_core_call(); }};
   Time timer_time_ = Time::max();
 };
 

@@ -56,6 +56,11 @@ std::optional<std::string> describe_operation(Op operation, XdrReader& reader) {
       // clang-format off
     case Op::kBindConnToSession: return skip(BindConnToSessionArgs{}, "BIND_CONN_TO_SESSION");
     case Op::kAppend: return skip(AppendArgs{}, "APPEND");
+    case Op::kBeginResend: return skip(BeginResendArgs{}, "BEGIN_RESEND");
+    case Op::kFenceDead: return skip(FenceDeadArgs{}, "FENCE_DEAD");
+    case Op::kListDisconnected: return "LIST_DISCONNECTED";
+    case Op::kRegisterProcess: return skip(RegisterProcessArgs{}, "REGISTER_PROCESS");
+    case Op::kSetAttr: return skip(SetAttrArgs{}, "SETATTR");
     case Op::kClose: return skip(CloseArgs{}, "CLOSE");
     case Op::kCommit: return skip(CommitArgs{}, "COMMIT");
     case Op::kCreateSession: return skip(CreateSessionArgs{}, "CREATE_SESSION");
@@ -136,6 +141,8 @@ CompoundSummary summarize_compound(std::string_view record) {
   while (summary.operations.size() < operation_count) {
     const auto op = reader.read_value<Op>();
     if (op == Op::kSequence) XdrReader{reader}(summary.sequence);
+    if (op == Op::kLock)
+      summary.asks_for_new_lock |= !XdrReader{reader}.read_value<LockArgs>().is_reclaim;
     const auto description = describe_operation(op, reader);
     summary.operations.push_back({op, description.value_or(fmt::to_string(fmt::underlying(op)))});
     if (!description) break;

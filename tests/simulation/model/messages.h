@@ -30,6 +30,7 @@ struct OperationSummary {
 struct CompoundSummary {
   size_t operation_count_offset = 0;
   nfs::SequenceArgs sequence;
+  bool asks_for_new_lock = false;
   /// Ends early after a namespace operation, whose arguments are not decoded.
   std::vector<OperationSummary> operations;
 

@@ -17,7 +17,8 @@ Oracle::Oracle(Scheduler& scheduler, const Parameters& parameters)
       parameters_(parameters),
       files_(parameters.files.size()),
       volumes_(parameters.get_volume_count(),
-               {.revocation_times = std::vector(parameters.get_client_count(), Time::min())}) {}
+               {.revocation_times = std::vector(parameters.get_client_count(), Time::min())}),
+      fence_times_(parameters.get_client_count(), Time::min()) {}
 
 Holder& Oracle::add_holder(std::string name, size_t client_index) {
   return holders_.emplace_back(Holder{.name = std::move(name), .client_index = client_index});
@@ -118,7 +119,8 @@ const Holder* Oracle::find_conflict(const Holder& holder, RecordRange range, Mod
 
 void Oracle::record_loss(Holder& holder) {
   scheduler_.count_event("state_losses");
-  if (!may_be_revoked(holder.client_index, get_volume(holder), holder.deadline)) {
+  if (get_volume(holder).revocation_times[holder.client_index] < holder.deadline &&
+      fence_times_[holder.client_index] != scheduler_.get_time()) {
     scheduler_.report_violation("retention: {} lost file {} without a full lease of silence",
                                 holder.name, holder.file_index);
   }
@@ -143,7 +145,8 @@ Write& Oracle::begin_write(RecordAccess access, bool is_truncation) {
 void Oracle::end_write(RecordAccess access, Write& write, WriteOutcome outcome) {
   if (outcome == WriteOutcome::kAbandoned) return;
   write.end_step = std::min(write.end_step, advance_step());
-  if (outcome == WriteOutcome::kRefused) return;
+  write.must_fail = write.must_fail || outcome == WriteOutcome::kNotApplied;
+  if (outcome == WriteOutcome::kRefused || outcome == WriteOutcome::kNotApplied) return;
   write.acknowledgement_step = step_;
   if (outcome == WriteOutcome::kStable) write.mark_stable(step_);
   if (write.must_fail || (write.is_stable() && write.is_missed)) {
@@ -241,22 +244,23 @@ const Oracle::Volume& Oracle::get_volume(const Holder& holder) const {
   return volumes_[parameters_.files[holder.file_index].volume_index];
 }
 
-// A client that learns of a lost lock, which may be much later, is fenced on all volumes.
-bool Oracle::may_be_revoked(size_t client_index, const Volume& volume, Time time) const {
-  return std::ranges::any_of(volumes_, [&](const Volume& other) {
-    return other.revocation_times[client_index] >= (&other == &volume ? time : Time{});
-  });
-}
-
 bool Oracle::may_be_lost(const Write& write, const Volume& volume, Step step) const {
   return write.stable_step > step && volume.start_time >= write.start_time &&
          (write.acknowledgement_step > step ||
-          may_be_revoked(write.client_index, volume, write.start_time));
+          std::max(volume.revocation_times[write.client_index], fence_times_[write.client_index]) >=
+              write.start_time);
 }
 
 void Oracle::permit_revocation(size_t client_index, size_t volume_index, Time time) {
   Time& revocation_time = volumes_[volume_index].revocation_times[client_index];
   revocation_time = std::max(revocation_time, time);
+}
+
+void Oracle::record_fence(size_t client_index, size_t volume_index, Time deadline,
+                          bool is_resend_refused) {
+  if (is_resend_refused || volumes_[volume_index].revocation_times[client_index] >= deadline) {
+    fence_times_[client_index] = scheduler_.get_time();
+  }
 }
 
 void Oracle::record_server_start(size_t volume_index) {

@@ -50,8 +50,9 @@ struct RecordAccess {
 enum class WriteOutcome : uint8_t {
   kStable,
   kUnstable,
-  kRefused,    ///< It may have been applied, but cannot be any more.
-  kAbandoned,  ///< The client gave up, possibly with the request in flight.
+  kRefused,     ///< It may have been applied, but cannot be any more.
+  kNotApplied,  ///< It has had no effect, and will have none.
+  kAbandoned,   ///< The client gave up, possibly with the request in flight.
 };
 
 /// Checks the promises against what applications observe. It keeps a mode for each record of each
@@ -96,6 +97,10 @@ class Oracle {
   /// The client's state on a volume may be revoked until `time`: it was silent for a full lease,
   /// its process ended, or an administrator revoked it.
   void permit_revocation(size_t client_index, size_t volume_index, Time time);
+  /// The client has lost a file on a volume whose lease ran until `deadline`. If that loss is
+  /// permitted, or `is_resend_refused`, it may lose all its other files at this same instant.
+  void record_fence(size_t client_index, size_t volume_index, Time deadline,
+                    bool is_resend_refused);
   void record_server_start(size_t volume_index);
 
   /// Called when a lock passes on while the oracle knows of no commit of a write under it.
@@ -111,7 +116,7 @@ class Oracle {
   void check_exclusion(Holder& holder);
   void fence_previous_writes(const Holder& holder);
   [[nodiscard]] const Volume& get_volume(const Holder& holder) const;
-  [[nodiscard]] bool may_be_revoked(size_t client_index, const Volume& volume, Time time) const;
+
   /// Judged by what had been acknowledged before `step`.
   [[nodiscard]] bool may_be_lost(const Write& write, const Volume& volume, Step step) const;
 
@@ -122,6 +127,7 @@ class Oracle {
   /// The value of each is its index plus 1.
   std::deque<Write> appends_;
   std::vector<Volume> volumes_;
+  std::vector<Time> fence_times_;  // By client index: of its latest permitted fence.
   Step step_ = 0;
   uint64_t last_value_ = 0;
   uint64_t last_open_id_ = 0;

@@ -17,6 +17,12 @@ void draw_files(Scheduler& scheduler, Parameters& parameters) {
   if (parameters.features[kAppends]) add_file();
 }
 
+/// `parameters` has the features that precede `feature`.
+size_t get_feature_percent(const Parameters& parameters, size_t feature) {
+  if (feature == kSecondVolume && parameters.features[kGuardedData]) return 65;
+  return feature == kLateCallbackReplies ? 10 : 35;
+}
+
 void trace_parameters(const Scheduler& scheduler, const Parameters& parameters) {
   scheduler.trace("lease {}, record size {}, sharing {}", parameters.lease, parameters.record_size,
                   fmt::underlying(parameters.sharing));
@@ -47,6 +53,7 @@ Parameters draw_parameters(Scheduler& scheduler, bool is_group, FeatureSet allow
       .close_percent = scheduler.draw_choice<size_t>({1, 4, 15}),
       .request_fault_permille = scheduler.draw_choice<size_t>({0, 5, 30}),
       .late_call_percent = scheduler.draw_choice<size_t>({0, 0, 15}),
+      .unawaited_write_percent = scheduler.draw_choice<size_t>({0, 10, 50}),
       .sharing = scheduler.draw_choice({Sharing::kUniform, Sharing::kUniform, Sharing::kVisitors,
                                         Sharing::kVisitors, Sharing::kReaders}),
       .opens_data_files_briefly = scheduler.draw_percent(40),
@@ -59,7 +66,9 @@ Parameters draw_parameters(Scheduler& scheduler, bool is_group, FeatureSet allow
     parameters.record_size = scheduler.draw_choice<uint64_t>({600, 3000, 4096, 4096, 4096, 6000});
   }
   for (size_t feature = 0; feature < kFeatureCount; ++feature) {
-    parameters.features[feature] = scheduler.draw_percent(35) && allowed_features[feature];
+    parameters.features[feature] =
+        scheduler.draw_percent(get_feature_percent(parameters, feature)) &&
+        allowed_features[feature];
   }
   draw_files(scheduler, parameters);
   trace_parameters(scheduler, parameters);

@@ -9,16 +9,23 @@ namespace rangefs::simulation {
 
 /// A part of the workload that each seed turns on or off.
 enum Feature : uint8_t {
-  kGuardedData,     ///< Locks in one file guard the records of another.
-  kSecondVolume,    ///< Some files are on a second, independent server.
-  kUnlockedAccess,  ///< Reads and writes without a lock.
-  kUsers,           ///< Several users, while an administrator changes modes and owners.
-  kRenames,         ///< An administrator renames and links files that are in use.
-  kAppends,         ///< Appends to one more file, the journal, without a lock.
+  kGuardedData,          ///< Locks in one file guard the records of another.
+  kSecondVolume,         ///< Some files are on a second, independent server.
+  kUnlockedAccess,       ///< Reads and writes without a lock.
+  kUsers,                ///< Several users, while an administrator changes modes and owners.
+  kRenames,              ///< An administrator renames and links files that are in use.
+  kAppends,              ///< Appends to one more file, the journal, without a lock.
+  kDeathProofs,          ///< A process proves the death of its predecessors.
+  kRefusals,             ///< A server restarts with a rule that makes it read-only for one client.
+  kLateCallbackReplies,  ///< Client 0 takes about half a lease to answer each callback.
+  kTruncatingOpens,      ///< Opens that truncate, which can time out or be cancelled.
   kFeatureCount
 };
 inline constexpr std::array<std::string_view, kFeatureCount> kFeatureNames = {
-    "guarded_data", "second_volume", "unlocked_access", "users", "renames", "appends"};
+    "guarded_data",    "second_volume", "unlocked_access",
+    "users",           "renames",       "appends",
+    "death_proofs",    "refusals",      "late_callback_replies",
+    "truncating_opens"};
 using FeatureSet = std::bitset<kFeatureCount>;
 
 /// How the library clients share the files.
@@ -51,6 +58,7 @@ struct Parameters {
   size_t close_percent = 0;
   size_t request_fault_permille = 0;
   size_t late_call_percent = 0;
+  size_t unawaited_write_percent = 0;
   Sharing sharing = Sharing::kUniform;
   bool opens_data_files_briefly = false;
   bool has_range_delegations = true;

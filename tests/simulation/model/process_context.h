@@ -1,7 +1,9 @@
 #pragma once
 
 #include "client/core/client_core.h"
+#include "client/model/shared_state.h"
 #include "simulation/model/world.h"
+#include "wire/status.h"
 
 namespace rangefs::simulation {
 
@@ -9,10 +11,31 @@ namespace rangefs::simulation {
 struct ProcessContext {
   World& world;
   Host& host;
-  const Time& fault_end;
+  ClientStatus& status;
   std::vector<std::unique_ptr<client::ClientCore>> cores;  ///< By volume index.
   /// Must run after each call of a core.
   Action finish_core_call;
+  std::shared_ptr<client::SharedState> shared_state;
+  /// The threads then start no call, and ignore the results of their pending ones.
+  bool is_shutting_down = false;
+
+  /// Runs `step` of a thread, which waits for the calls that it starts.
+  void schedule_step(Duration delay, Action step) {
+    host.schedule(delay, [this, step = std::move(step)] {
+      if (is_shutting_down) return;
+      shared_state->is_caller_blocked = true;
+      step();
+      shared_state->is_caller_blocked = false;
+      finish_core_call();
+    });
+  }
+
+  /// Whether any call may fail with `error`: after a loss, an overdue recall or a change of rules.
+  [[nodiscard]] bool is_expected_error(const client::Error& error) const {
+    const nfs::Status nfs_status{error.nfs_status};
+    return error.code == client::ErrorCode::kLockLost || nfs_status == nfs::Status::kIo ||
+           (nfs_status == nfs::Status::kRoFs && status.read_only_end > Time{});
+  }
 
   [[nodiscard]] client::ClientCore& get_core(size_t file_index) const {
     return *cores[world.parameters.files[file_index].volume_index];

@@ -27,6 +27,12 @@ class Schedule {
       if (scheduler_.draw_index(1000) >= 3 * world_.parameters.request_fault_permille) return;
       scheduler_.schedule({}, [=, this] { lose_unstable_writes(client_index, volume_index); });
     };
+    world_.on_guarded_write = [this](size_t client_index, size_t volume_index) {
+      if (!are_faults_enabled_ || !scheduler_.draw_percent(4)) return;
+      const Duration duration = scheduler_.draw_duration({}, 2 * lease_);
+      fault_end_ = std::max(fault_end_, scheduler_.get_time() + duration);
+      clients_[client_index]->delay_output(volume_index, duration);
+    };
     services_.push_back(parameters.is_group ? make_group(world_) : make_single_server(world_, 0));
     if (parameters.features[kSecondVolume]) services_.push_back(make_single_server(world_, 1));
     while (clients_.size() < parameters.library_client_count) {
@@ -34,7 +40,7 @@ class Schedule {
     }
     if (scheduler.draw_percent(50))
       clients_.push_back(make_minimal_client(world_, clients_.size()));
-    world_.server_fault_end = parameters.is_group ? 5s : 0s;
+    world_.server_fault_end = world_.server_outage_end = parameters.is_group ? 5s : 0s;
     for (const auto& client : clients_) client->start_process();
   }
 
@@ -48,7 +54,7 @@ class Schedule {
     world_.is_stopping = true;
     wait_for_clients();
 
-    world_.server_fault_end = scheduler_.get_time() + get_recovery_time();
+    record_server_fault({});
     for (const auto& service : services_) service->cut_all_power(10ms);
     clients_.push_back(make_library_client(world_, world_.parameters.get_client_count() - 1, true));
     clients_.back()->start_process();
@@ -60,9 +66,13 @@ class Schedule {
     scheduler_.run_until(scheduler_.get_time() + duration, [] { return false; });
   }
 
-  /// An upper bound for an election, a grace period and the reclaims.
-  [[nodiscard]] Duration get_recovery_time() const {
-    return lease_ + (world_.parameters.is_group ? 8s : 2s);
+  /// Adds upper bounds for an election, and for a grace period and the reclaims, to `duration`.
+  void record_server_fault(Duration duration) {
+    const Time end = scheduler_.get_time() + duration;
+    fault_end_ = std::max(fault_end_, end);
+    world_.server_outage_end =
+        std::max(world_.server_outage_end, end + (world_.parameters.is_group ? 6s : 0s));
+    world_.server_fault_end = world_.server_outage_end + lease_ + 2s;
   }
 
   void wait_for_clients() {
@@ -93,10 +103,18 @@ class Schedule {
   void lose_unstable_writes(size_t client_index, size_t volume_index) {
     if (!are_faults_enabled_) return;
     const Duration duration = scheduler_.draw_skewed_duration(1s);
-    fault_end_ = std::max(fault_end_, scheduler_.get_time() + duration);
-    world_.server_fault_end = std::max(world_.server_fault_end, fault_end_ + get_recovery_time());
+    record_server_fault(duration);
     services_[volume_index]->cut_all_power(duration);
     clients_[client_index]->kill_process(duration);
+  }
+
+  /// Restarts the servers of one volume, with a rule that refuses one client's resends.
+  void refuse_resends(Service& service, Duration duration) {
+    const size_t client_index = scheduler_.draw_index(world_.parameters.library_client_count);
+    scheduler_.trace("fault: c{} has read-only access for {}", client_index, duration);
+    Time& read_only_end = world_.clients[client_index].read_only_end;
+    read_only_end = std::max(read_only_end, scheduler_.get_time() + duration);
+    service.cut_all_power(duration / 4);
   }
 
   void inject_fault() {
@@ -108,8 +126,11 @@ class Schedule {
     const Time end = scheduler_.get_time() + duration;
     fault_end_ = std::max(fault_end_, end);
     if (is_server_fault) {
-      world_.server_fault_end = std::max(world_.server_fault_end, end + get_recovery_time());
-      services_[scheduler_.draw_index(services_.size())]->inject_fault(duration);
+      record_server_fault(duration);
+      Service& service = *services_[scheduler_.draw_index(services_.size())];
+      const bool refuses =
+          world_.parameters.features[kRefusals] && duration > 200ms && scheduler_.draw_percent(50);
+      refuses ? refuse_resends(service, duration) : service.inject_fault(duration);
     } else if (scheduler_.draw_percent(90)) {
       clients_[scheduler_.draw_index(clients_.size())]->inject_fault(duration);
     } else {
