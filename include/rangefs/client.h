@@ -262,6 +262,8 @@ class Client {
   [[nodiscard]] Statistics get_statistics() const;
 
  private:
+  friend class EventLoop;
+
   explicit Client(std::shared_ptr<Driver> driver) : driver_(std::move(driver)) {}
 
   std::shared_ptr<Driver> driver_;

@@ -28,6 +28,8 @@ class KernelChannel {
   KernelChannel(fuse_session* session, RequestFilter& filter);
   ~KernelChannel();
 
+  ReplyWriter& get_reply_writer() { return writer_; }
+
   /// Replies to OPEN, or to CREATE if `entry` is not null. The file bypasses the page cache, which
   /// locking would neither flush nor invalidate. Writes within its size do not exclude each other.
   static void reply_open(fuse_req_t request, uint64_t file_handle, const fuse_entry_param* entry);

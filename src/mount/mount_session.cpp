@@ -114,7 +114,6 @@ tl::expected<void, std::string> run_mount(MountOptions options,
 
   // The library's threads already block all signals.
   const UniqueFd signal_descriptor = block_termination_signals();
-  RequestLoop loop(client);
   Session session(nullptr, fuse_session_destroy);  // Outlives the file system's replies.
   {
     std::optional<KernelChannel> channel;
@@ -129,7 +128,7 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     invalidator.start_thread(session.get());
     fence = &file_system.get_fence();
     revalidator = &file_system.get_revalidator();
-    loop.start_thread(session.get());
+    RequestLoop loop(client, session.get(), channel->get_reply_writer());
     spdlog::info("mounted {} at {}", options.source, options.mountpoint);
     const ExitWatchdog watchdog(fuse_session_fd(session.get()));
     on_mounted();

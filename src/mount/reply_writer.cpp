@@ -4,19 +4,18 @@
 
 #include <algorithm>
 
-#include "base/time.h"
-
 namespace rangefs::mount {
 namespace {
 
 constexpr size_t kMaximumHelperCount = 4;
-/// Another helper starts when the queue exceeds this length for each active one.
+/// Waking a helper costs as much as writing a reply, so it must get at least this many.
 constexpr size_t kRepliesPerHelper = 4;
 /// Copying a larger reply costs more than the wakeup.
 constexpr size_t kMaximumQueuedSize = 16 << 10;
-/// A thread has a backlog once this many of its replies have each followed the last so closely.
-constexpr int kBacklogReplyCount = 4;
-constexpr std::chrono::microseconds kBacklogInterval{10};
+/// An iteration of the request loop with more replies than this shows a backlog.
+constexpr size_t kDirectReplyCount = 4;
+
+thread_local bool is_in_batch = false;
 
 }  // namespace
 
@@ -34,37 +33,67 @@ ReplyWriter::~ReplyWriter() {
   reply_queued_.notify_all();
 }
 
-ssize_t ReplyWriter::write_reply(std::span<const iovec> parts) {
-  thread_local TimePoint last_reply_time;
-  thread_local int burst_length = 0;
-  const bool is_in_burst = BootClock::now() - last_reply_time < kBacklogInterval;
-  burst_length = is_in_burst ? std::min(burst_length + 1, kBacklogReplyCount) : 0;
-  ssize_t size = 0;
-  for (const iovec& part : parts) size += static_cast<ssize_t>(part.iov_len);
-  if (burst_length < kBacklogReplyCount || helpers_.empty() || size > ssize_t{kMaximumQueuedSize}) {
-    size = writev(descriptor_, parts.data(), static_cast<int>(parts.size()));
-  } else {
-    std::string reply;
-    reply.reserve(size);
-    for (const iovec& part : parts) reply.append(static_cast<char*>(part.iov_base), part.iov_len);
-    enqueue_reply(std::move(reply));
-  }
-  last_reply_time = BootClock::now();
-  return size;
+void ReplyWriter::begin_batch() {
+  is_in_batch = !helpers_.empty();
+  batch_reply_count_ = 0;
 }
 
-void ReplyWriter::enqueue_reply(std::string reply) {
-  {
-    const std::lock_guard lock(mutex_);
-    replies_.push_back(std::move(reply));
-    if (replies_.size() <= active_helper_count_ * kRepliesPerHelper ||
-        active_helper_count_ == helpers_.size()) {
-      return;
-    }
-    ++active_helper_count_;
-    ++wakeup_count_;
+void ReplyWriter::end_batch() {
+  is_in_batch = false;
+  if (batch_.empty() || submit_batch()) return;
+  for (const std::string& reply : batch_) write_queued_reply(reply);
+  batch_.clear();
+}
+
+ssize_t ReplyWriter::write_reply(std::span<const iovec> parts) {
+  size_t size = 0;
+  for (const iovec& part : parts) size += part.iov_len;
+  if (!is_in_batch || size > kMaximumQueuedSize ||
+      (++batch_reply_count_ <= kDirectReplyCount && active_helper_count_ == 0)) {
+    return writev(descriptor_, parts.data(), static_cast<int>(parts.size()));
   }
+  std::string& reply = batch_.emplace_back();
+  reply.reserve(size);
+  for (const iovec& part : parts) reply.append(static_cast<char*>(part.iov_base), part.iov_len);
+  if (batch_.size() >= kRepliesPerHelper) submit_batch();
+  return static_cast<ssize_t>(size);
+}
+
+bool ReplyWriter::submit_batch() {
+  std::unique_lock lock(mutex_);
+  if (active_helper_count_ == 0 && batch_.size() < kRepliesPerHelper) return false;
+  std::ranges::move(batch_, std::back_inserter(replies_));
+  batch_.clear();
+  if (replies_.size() < (2 * active_helper_count_ + 1) * kRepliesPerHelper ||
+      active_helper_count_ == helpers_.size()) {
+    return true;
+  }
+  ++active_helper_count_;
+  ++wakeup_count_;
+  lock.unlock();
   reply_queued_.notify_one();
+  return true;
+}
+
+void ReplyWriter::write_queued_reply(const std::string& reply) const {
+  // It fails only if the kernel has already ended the request.
+  [[maybe_unused]] const ssize_t size = write(descriptor_, reply.data(), reply.size());
+}
+
+bool ReplyWriter::write_next_reply() {
+  if (active_helper_count_ == 0) return false;
+  std::unique_lock lock(mutex_);
+  return write_next_reply(lock);
+}
+
+bool ReplyWriter::write_next_reply(std::unique_lock<std::mutex>& lock) {
+  if (replies_.empty()) return false;
+  const std::string reply = std::move(replies_.front());
+  replies_.pop_front();
+  lock.unlock();
+  write_queued_reply(reply);
+  lock.lock();
+  return true;
 }
 
 void ReplyWriter::run_helper() {
@@ -74,14 +103,7 @@ void ReplyWriter::run_helper() {
     reply_queued_.wait(lock, [this] { return wakeup_count_ > 0 || is_stopping_; });
     if (wakeup_count_ == 0) return;
     --wakeup_count_;
-    while (!replies_.empty()) {
-      const std::string reply = std::move(replies_.front());
-      replies_.pop_front();
-      lock.unlock();
-      // It fails only if the kernel has already ended the request.
-      [[maybe_unused]] const ssize_t size = write(descriptor_, reply.data(), reply.size());
-      lock.lock();
-    }
+    while (write_next_reply(lock)) continue;
     --active_helper_count_;
   }
 }

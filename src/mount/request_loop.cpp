@@ -1,10 +1,8 @@
 #include "mount/request_loop.h"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <sys/eventfd.h>
 
-#include <array>
 #include <cerrno>
 #include <cstdlib>
 
@@ -14,8 +12,7 @@
 namespace rangefs::mount {
 namespace {
 
-/// A busy loop polls for the next request, which saves its caller a wakeup. See
-/// journal/mount-dispatch.md.
+/// A busy loop polls for the next request, which saves its caller a wakeup.
 constexpr std::chrono::microseconds kPollDuration{200};
 /// It polls for the server's reply too, for about as long as a log sync takes.
 constexpr std::chrono::microseconds kReplyPollDuration{1000};
@@ -27,71 +24,67 @@ constexpr size_t kMaximumBatchSize = 32;
 
 }  // namespace
 
-RequestLoop::RequestLoop(client::Client& client)
-    : client_(client), stop_event_(eventfd(0, EFD_CLOEXEC)) {
+RequestLoop::RequestLoop(client::Client& client, fuse_session* session, ReplyWriter& replies)
+    : client_loop_(client, fuse_session_fd(session)),
+      session_(session),
+      replies_(replies),
+      stop_event_(eventfd(0, EFD_CLOEXEC)) {
   RANGEFS_CHECK(stop_event_);
-}
-
-void RequestLoop::start_thread(fuse_session* session) {
-  session_ = session;
   RANGEFS_CHECK(fcntl(fuse_session_fd(session), F_SETFL, O_NONBLOCK) == 0);
   thread_ = std::thread(&RequestLoop::run_thread, this);
 }
 
-void RequestLoop::request_stop() {
-  is_stopping_ = true;
-  eventfd_write(stop_event_.get(), 1);
-}
-
 void RequestLoop::join_thread() {
-  request_stop();
+  is_stopping_ = true;
+  client_loop_.wake_thread();
   if (thread_.joinable()) thread_.join();
 }
 
-bool RequestLoop::receive_request(fuse_buf& buffer) {
-  const TimePoint start_time = BootClock::now();
-  TimePoint poll_deadline = is_busy_ ? start_time + kPollDuration : start_time;
-  while (!is_stopping_) {
-    const int result = fuse_session_receive_buf(session_, &buffer);
-    if (result > 0) {
-      is_busy_ = BootClock::now() < start_time + kReplyPollDuration;
-      return true;
-    }
-    end_batch();
-    if (result != -EAGAIN && result != -EINTR) break;
-    if (const TimePoint now = BootClock::now(); now < poll_deadline && now >= poll_not_before_) {
-      if (client_.poll_replies()) {
-        poll_deadline = std::min(now, start_time + kReplyPollDuration) + kPollDuration;
-      }
-      const TimePoint yield_time = BootClock::now();
-      std::this_thread::yield();
-      if (const TimePoint end_time = BootClock::now(); end_time > yield_time + kMaxYieldDuration) {
-        poll_not_before_ = end_time + kPollHoldoff;
-      }
-      continue;
-    }
-    std::array descriptors{pollfd{fuse_session_fd(session_), POLLIN, 0},
-                           pollfd{stop_event_.get(), POLLIN, 0}};
-    poll(descriptors.data(), descriptors.size(), -1);
+bool RequestLoop::handle_requests(fuse_buf& buffer) {
+  is_busy_ = BootClock::now() < last_request_time_ + kReplyPollDuration;
+  int result = 0;
+  for (size_t count = 0; count < kMaximumBatchSize; ++count) {
+    result = fuse_session_receive_buf(session_, &buffer);
+    if (result <= 0) break;
+    fuse_session_process_buf(session_, &buffer);
   }
-  return false;
+  client_loop_.flush_calls();
+  return result > 0 || result == -EAGAIN || result == -EINTR;
 }
 
-void RequestLoop::end_batch() {
-  if (std::exchange(batch_size_, 0) > 0) client_.end_batch();
+bool RequestLoop::continue_polling() {
+  const TimePoint now = BootClock::now();
+  const bool expects_event =
+      now < last_activity_time_ + kPollDuration ||
+      (client_loop_.has_calls_in_flight() && now < last_request_time_ + kReplyPollDuration);
+  if (!is_busy_ || !expects_event || now < poll_not_before_) return false;
+  std::this_thread::yield();
+  if (const TimePoint end_time = BootClock::now(); end_time > now + kMaxYieldDuration) {
+    poll_not_before_ = end_time + kPollHoldoff;
+  }
+  return true;
 }
 
 void RequestLoop::run_thread() {
   pthread_setname_np(pthread_self(), "rangefs-fuse");
+  client_loop_.attach_thread();
   fuse_buf buffer{};
-  while (receive_request(buffer)) {
-    if (batch_size_++ == 0) client_.begin_batch();
-    fuse_session_process_buf(session_, &buffer);
-    if (batch_size_ >= kMaximumBatchSize) end_batch();
+  for (bool is_mounted = true, may_block = true; is_mounted && !is_stopping_;) {
+    replies_.begin_batch();
+    const auto [has_request, has_client_event] = client_loop_.handle_events(may_block);
+    if (has_request) is_mounted = handle_requests(buffer);
+    replies_.end_batch();
+    if (has_request || has_client_event) {
+      last_activity_time_ = BootClock::now();
+      if (has_request) last_request_time_ = last_activity_time_;
+      may_block = !is_busy_ && !replies_.has_active_helper();
+    } else {
+      may_block = !replies_.write_next_reply() && !continue_polling();
+    }
   }
-  end_batch();
+  client_loop_.detach_thread();
   std::free(buffer.mem);
-  request_stop();
+  eventfd_write(stop_event_.get(), 1);
 }
 
 }  // namespace rangefs::mount

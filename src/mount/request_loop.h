@@ -7,20 +7,20 @@
 
 #include "base/time.h"
 #include "base/unique_fd.h"
-#include "rangefs/client.h"
+#include "client/driver/event_loop.h"
+#include "mount/reply_writer.h"
 
 namespace rangefs::mount {
 
-/// The one thread that reads FUSE requests and starts their handlers, which never block. It keeps
-/// the kernel's order, so the RELEASE of a closed file precedes every later lock request.
+/// The one thread that reads FUSE requests and the servers' replies, and runs the handlers and the
+/// client's callbacks, which never block. It keeps the kernel's order, so the RELEASE of a closed
+/// file precedes every later lock request.
 class RequestLoop {
  public:
-  /// The client calls of requests that arrive together are sent together.
-  explicit RequestLoop(client::Client& client);
+  /// Starts the thread. `session` must be mounted. The arguments must outlive `join_thread`.
+  RequestLoop(client::Client& client, fuse_session* session, ReplyWriter& replies);
   ~RequestLoop() { join_thread(); }
 
-  /// `session` must be mounted, and must outlive `join_thread`.
-  void start_thread(fuse_session* session);
   /// Becomes readable when the thread ends, as it does when the file system is unmounted.
   [[nodiscard]] int get_stop_descriptor() const { return stop_event_.get(); }
   /// Ends dispatching.
@@ -28,16 +28,19 @@ class RequestLoop {
 
  private:
   void run_thread();
-  void request_stop();
-  bool receive_request(fuse_buf& buffer);
-  void end_batch();
+  /// Handles a batch of requests. Returns false if the file system is unmounted.
+  bool handle_requests(fuse_buf& buffer);
+  /// Called when there is nothing to do. Returns false if the thread should sleep.
+  bool continue_polling();
 
-  client::Client& client_;
-  fuse_session* session_ = nullptr;
+  client::EventLoop client_loop_;
+  fuse_session* session_;
+  ReplyWriter& replies_;
   UniqueFd stop_event_;
   std::atomic<bool> is_stopping_ = false;
-  size_t batch_size_ = 0;
   bool is_busy_ = false;  // The latest request came soon after the one before.
+  TimePoint last_request_time_;
+  TimePoint last_activity_time_;
   TimePoint poll_not_before_;
   std::thread thread_;
 };

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
 
@@ -12,6 +11,7 @@
 
 #include "base/check.h"
 #include "client/driver/addresses.h"
+#include "client/driver/epoll_events.h"
 #include "client/driver/process_cache.h"
 #include "client/model/file_state.h"
 #include "client/session/errors.h"
@@ -32,19 +32,6 @@ constexpr size_t kMaxReceiveSize = kReceiveBufferSize / 2;
 constexpr size_t kMaxNameSize = 256;
 /// Keeps a steady stream of callbacks from capturing an application's thread.
 constexpr int kMaxCallerBatchCount = 4;
-
-/// An epoll event's data is a group index, or one of these.
-constexpr uint32_t kTimerEvent = 0xffffffff;
-constexpr uint32_t kWakeupEvent = 0xfffffffe;
-
-bool watch_descriptor(const UniqueFd& epoll, int descriptor, uint32_t events, uint32_t data) {
-  epoll_event event{.events = events, .data = {.u32 = data}};
-  return epoll_ctl(epoll.get(), EPOLL_CTL_ADD, descriptor, &event) == 0;
-}
-
-void unwatch_descriptor(const UniqueFd& epoll, int descriptor) {
-  epoll_ctl(epoll.get(), EPOLL_CTL_DEL, descriptor, nullptr);
-}
 
 /// Returns the size of the complete fragments at the start of `input`. An oversized one counts as
 /// complete, so that the assembler rejects it.
@@ -226,8 +213,9 @@ Result<void> Driver::start() {
   timer_.reset(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK));
   // Both are edge-triggered, so neither needs to be read.
   if (!caller_epoll_ || !background_epoll_ || !caller_wakeup_ || !timer_ ||
-      !watch_descriptor(caller_epoll_, caller_wakeup_.get(), EPOLLIN | EPOLLET, kWakeupEvent) ||
-      !watch_descriptor(background_epoll_, timer_.get(), EPOLLIN | EPOLLET, kTimerEvent)) {
+      !watch_descriptor(caller_epoll_.get(), caller_wakeup_.get(), EPOLLIN | EPOLLET,
+                        kWakeupEvent) ||
+      !watch_descriptor(background_epoll_.get(), timer_.get(), EPOLLIN | EPOLLET, kTimerEvent)) {
     return tl::make_unexpected(make_errno_error(errno, "creating the client's descriptors"));
   }
 
@@ -402,21 +390,48 @@ void Driver::attach_connection(Channel& channel, Stream stream) {
   channel.connection = std::make_shared<Connection>(std::move(stream));
   const int socket = channel.connection->stream.get_descriptor();
   // The kernel offers an exclusive event to the sets in this order.
-  for (const UniqueFd* epoll : {&caller_epoll_, &background_epoll_}) {
-    if (!watch_descriptor(*epoll, socket, EPOLLIN | EPOLLEXCLUSIVE, channel.index)) {
-      return detach_connection(channel);
-    }
+  if (!watch_descriptor(caller_epoll_.get(), socket, EPOLLIN | EPOLLEXCLUSIVE, channel.index) ||
+      !watch_for_receiver(channel)) {
+    return detach_connection(channel);
   }
   channel.core.handle_connect(BootClock::now());
+}
+
+bool Driver::watch_for_receiver(const Channel& channel) const {
+  return watch_descriptor(get_receiver_epoll(), channel.connection->stream.get_descriptor(),
+                          EPOLLIN | EPOLLEXCLUSIVE, channel.index);
+}
+
+void Driver::set_event_loop(std::optional<LoopLink> loop) {
+  Lock lock{mutex_};
+  const int previous_epoll = get_receiver_epoll();
+  apply_effects(lock);
+  loop_ = loop;
+  for (const auto& channel : channels_) {
+    if (!channel->connection) continue;
+    unwatch_descriptor(previous_epoll, channel->connection->stream.get_descriptor());
+    if (watch_for_receiver(*channel)) continue;
+    detach_connection(*channel);
+    channel->core.handle_disconnect(BootClock::now());
+  }
+  while (dispatching_thread_ != std::thread::id{}) progress_.wait_for(lock, 1ms);
+  apply_effects(lock);
+}
+
+bool Driver::run_loop_iteration(std::span<const epoll_event> events) {
+  Lock lock{mutex_};
+  handle_events(lock, events);
+  return std::ranges::any_of(
+      channels_, [](const auto& channel) { return channel->core.has_calls_in_flight(); });
 }
 
 void Driver::detach_connection(Channel& channel) {
   const std::shared_ptr<Connection> connection = std::move(channel.connection);
   if (!connection) return;
-  unwatch_descriptor(caller_epoll_, connection->stream.get_descriptor());
-  unwatch_descriptor(background_epoll_, connection->stream.get_descriptor());
+  unwatch_descriptor(caller_epoll_.get(), connection->stream.get_descriptor());
+  unwatch_descriptor(get_receiver_epoll(), connection->stream.get_descriptor());
   if (connection->blocked_socket) {
-    unwatch_descriptor(background_epoll_, connection->blocked_socket.get());
+    unwatch_descriptor(background_epoll_.get(), connection->blocked_socket.get());
   }
   connection->stream.shut_down();
 }
@@ -485,19 +500,23 @@ void Driver::run_background_thread() {
 }
 
 void Driver::poll_events(Lock& lock, int epoll) {
-  std::array<epoll_event, 32> events;
+  EventBuffer buffer;
   lock.unlock();
-  const int event_count = epoll_wait(epoll, events.data(), events.size(), -1);
+  const std::span<const epoll_event> events = wait_for_epoll(epoll, buffer, /*may_block=*/true);
   lock.lock();
+  handle_events(lock, events);
+}
+
+void Driver::handle_events(Lock& lock, std::span<const epoll_event> events) {
   bool is_timer_due = false;
-  for (const epoll_event& event : std::span{events}.first(std::max(event_count, 0))) {
+  for (const epoll_event& event : events) {
     const uint32_t index = event.data.u32;
     is_timer_due = is_timer_due || index == kTimerEvent;
     if (index >= channels_.size()) continue;
     Channel& channel = *channels_[index];
     if ((event.events & EPOLLOUT) != 0 && channel.connection &&
         channel.connection->blocked_socket) {
-      unwatch_descriptor(background_epoll_, channel.connection->blocked_socket.get());
+      unwatch_descriptor(background_epoll_.get(), channel.connection->blocked_socket.get());
       channel.connection->blocked_socket.reset();
     }
     if (event.events != EPOLLOUT) receive_records(lock, channel);
@@ -506,6 +525,8 @@ void Driver::poll_events(Lock& lock, int epoll) {
   if (is_timer_due) {
     timer_deadline_ = TimePoint::max();
     for (size_t index = 0; index < channels_.size(); ++index) {
+      // The event loop may be blocked, or not have run since the process was paused.
+      if (loop_) receive_records(lock, *channels_[index]);
       channels_[index]->handle_timer(BootClock::now());
     }
   }
@@ -585,8 +606,8 @@ void Driver::send_output(Lock& lock, Channel& channel) {
     if (is_usable && (*size < bytes.size() || connection.stream.has_buffered_output())) {
       connection.blocked_socket.reset(
           fcntl(connection.stream.get_descriptor(), F_DUPFD_CLOEXEC, 0));
-      is_usable = watch_descriptor(background_epoll_, connection.blocked_socket.get(), EPOLLOUT,
-                                   channel.index);
+      is_usable = watch_descriptor(background_epoll_.get(), connection.blocked_socket.get(),
+                                   EPOLLOUT, channel.index);
     }
     if (!is_usable) {
       detach_connection(channel);
@@ -601,7 +622,11 @@ void Driver::apply_effects(Lock& lock) {
   for (int batch_count = 0;; ++batch_count) {
     for (size_t index = 0; index < channels_.size(); ++index) send_output(lock, *channels_[index]);
     if (deferred_actions_.empty() || dispatching_thread_ != std::thread::id{}) break;
-    if (batch_count >= kMaxCallerBatchCount && !is_stopping_ &&
+    if (loop_ && !is_loop_thread()) {
+      eventfd_write(loop_->wakeup, 1);
+      break;
+    }
+    if (batch_count >= kMaxCallerBatchCount && !is_stopping_ && !loop_ &&
         std::this_thread::get_id() != background_thread_.get_id()) {
       arm_timer(TimePoint{});  // The background thread takes over.
       break;

@@ -12,6 +12,8 @@
 #include "client/driver/referral_table.h"
 #include "client/model/shared_state.h"
 
+struct epoll_event;
+
 namespace rangefs::client {
 
 /// Starts a thread on which none of the application's signals is delivered.
@@ -73,7 +75,7 @@ class Driver final : private GroupSet {
     if (is_inherited()) return;
     Lock lock{mutex_};
     start(BootClock::now());
-    if (batching_thread_ != std::this_thread::get_id()) apply_effects(lock);
+    if (batching_thread_ != std::this_thread::get_id() && !is_loop_thread()) apply_effects(lock);
   }
 
   /// See `Client::begin_batch`.
@@ -83,6 +85,18 @@ class Driver final : private GroupSet {
     batching_thread_.compare_exchange_strong(thread_id, {});
     call_async([](TimePoint /*now*/) {});
   }
+
+  /// The descriptors and the thread of an EventLoop.
+  struct LoopLink {
+    int epoll = -1;
+    int wakeup = -1;
+    std::thread::id thread_id;
+  };
+  /// Moves the sockets to the epoll set of `loop`, or back to the background thread's.
+  void set_event_loop(std::optional<LoopLink> loop);
+  /// Handles `events`, sends the output and runs the callbacks. Returns true if a call is in
+  /// flight.
+  bool run_loop_iteration(std::span<const epoll_event> events);
 
   /// See `Client::poll_replies`.
   bool poll_replies();
@@ -160,6 +174,15 @@ class Driver final : private GroupSet {
   void run_background_thread();
   /// Waits for the events of `epoll` without the mutex, and handles them.
   void poll_events(Lock& lock, int epoll);
+  void handle_events(Lock& lock, std::span<const epoll_event> events);
+  [[nodiscard]] bool is_loop_thread() const {
+    return loop_ && loop_->thread_id == std::this_thread::get_id();
+  }
+  /// Of the thread that receives while no blocking call does.
+  [[nodiscard]] int get_receiver_epoll() const {
+    return loop_ ? loop_->epoll : background_epoll_.get();
+  }
+  [[nodiscard]] bool watch_for_receiver(const Channel& channel) const;
   void receive_records(Lock& lock, Channel& channel);
   void send_output(Lock& lock, Channel& channel);
   /// Sends output, runs deferred actions and arms the timer. May release the mutex meanwhile.
@@ -194,6 +217,7 @@ class Driver final : private GroupSet {
   std::vector<std::function<void()>> deferred_actions_;
   std::thread::id
       dispatching_thread_;  // Runs `deferred_actions_`; one at a time keeps their order.
+  std::optional<LoopLink> loop_;
   Waiter* polling_waiter_ = nullptr;
   std::thread::id polling_thread_;
   TimePoint timer_deadline_ = TimePoint::max();
