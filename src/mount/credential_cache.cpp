@@ -2,13 +2,16 @@
 
 namespace rangefs::mount {
 
-const ThreadIdentity& CredentialCache::get_identity(const Key& key, bool must_read) {
+const ProcessStatus& CredentialCache::get_identity(const Key& key, bool must_read) {
   if (const TimePoint now = BootClock::now(); now >= expiry_time_) {
     identities_.clear();
     expiry_time_ = now + std::chrono::seconds{1};
   }
   const auto [entry, is_new] = identities_.try_emplace(key);
-  if (is_new || must_read) entry->second = read_identity(std::get<0>(key));
+  // fuse_req_getgroups of libfuse 3.14 reads past its buffer.
+  if (is_new || must_read) {
+    entry->second = read_process_status(std::get<0>(key)).value_or(ProcessStatus{});
+  }
   return entry->second;
 }
 

@@ -5,8 +5,8 @@
 
 #include <mutex>
 
+#include "base/process_status.h"
 #include "base/time.h"
-#include "mount/thread_status.h"
 #include "rangefs/error.h"
 #include "rangefs/types.h"
 
@@ -29,11 +29,11 @@ class CredentialCache {
   using Key = std::tuple<pid_t, uid_t, gid_t>;
 
   /// Requires `mutex_`.
-  const ThreadIdentity& get_identity(const Key& key, bool must_read);
+  const ProcessStatus& get_identity(const Key& key, bool must_read);
   client::Credentials make_credentials(fuse_req_t request, bool must_read);
 
   std::mutex mutex_;
-  absl::flat_hash_map<Key, ThreadIdentity> identities_;
+  absl::flat_hash_map<Key, ProcessStatus> identities_;
   TimePoint expiry_time_;
 };
 

@@ -12,29 +12,14 @@
 #include <csignal>
 #include <filesystem>
 #include <fstream>
-#include <iterator>
 #include <sstream>
 #include <thread>
 
+#include "base/process_status.h"
 #include "base/unique_fd.h"
 
 namespace rangefs::mount {
 namespace {
-
-std::string read_status(pid_t thread_id) {
-  std::ostringstream text;
-  text << std::ifstream(fmt::format("/proc/{}/status", thread_id)).rdbuf();
-  return std::move(text).str();
-}
-
-/// Empty if there is no such field. The kernel escapes line breaks in the thread's name.
-std::string get_field(const std::string& status, std::string_view name) {
-  const std::string label = fmt::format("\n{}:", name);
-  const size_t position = status.find(label);
-  if (position == std::string::npos) return {};
-  const size_t start = position + label.size();
-  return status.substr(start, status.find('\n', start) - start);
-}
 
 struct SystemCall {
   int number = -1;
@@ -160,19 +145,10 @@ bool refresh_size_at(const std::string& path, ino_t inode_number) {
 
 }  // namespace
 
-ThreadIdentity read_identity(pid_t thread_id) {
-  const std::string status = read_status(thread_id);
-  ThreadIdentity identity;
-  std::istringstream(get_field(status, "Tgid")) >> identity.process_id;
-  std::istringstream groups(get_field(status, "Groups"));
-  identity.groups.assign(std::istream_iterator<uint32_t>(groups), {});
-  return identity;
-}
-
 bool has_fatal_signal(pid_t thread_id) {
-  const std::string status = read_status(thread_id);
+  const StatusFile status{thread_id};
   const auto get_mask = [&](std::string_view name) {
-    return std::strtoull(get_field(status, name).c_str(), nullptr, 16);
+    return std::strtoull(status.get_field(name).c_str(), nullptr, 16);
   };
   uint64_t harmless_mask = get_mask("SigBlk") | get_mask("SigIgn") | get_mask("SigCgt");
   for (const int number :
@@ -183,9 +159,9 @@ bool has_fatal_signal(pid_t thread_id) {
 }
 
 bool has_mapped_program(pid_t thread_id) {
-  const std::string status = read_status(thread_id);
+  const StatusFile status{thread_id};
   const auto get_size = [&](std::string_view name) {
-    return std::strtoull(get_field(status, name).c_str(), nullptr, 10);
+    return std::strtoull(status.get_field(name).c_str(), nullptr, 10);
   };
   return get_size("VmExe") + get_size("VmLib") > 0;
 }

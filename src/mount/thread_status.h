@@ -13,14 +13,6 @@
 
 namespace rangefs::mount {
 
-struct ThreadIdentity {
-  pid_t process_id = 0;
-  std::vector<uint32_t> groups;  ///< The supplementary groups.
-};
-
-/// fuse_req_getgroups of libfuse 3.14 reads past its buffer.
-[[nodiscard]] ThreadIdentity read_identity(pid_t thread_id);
-
 /// Whether a signal is pending for the thread that will terminate its process on delivery.
 [[nodiscard]] bool has_fatal_signal(pid_t thread_id);
 

@@ -10,9 +10,9 @@
 #include <random>
 
 #include "base/check.h"
+#include "base/process_status.h"
 #include "client/driver/addresses.h"
 #include "client/driver/epoll_events.h"
-#include "client/driver/process_cache.h"
 #include "client/model/file_state.h"
 #include "client/session/errors.h"
 #include "net/socket.h"
@@ -156,11 +156,13 @@ struct Driver::Channel final : CoreEffects {
         [&options = driver.options_, group_index] { options.on_files_changed(group_index); });
   }
   nfs::ProcessDescription describe_process(uint32_t process_id) override {
-    return processes.describe_process(process_id);
+    const auto status = get_recent_process_status(static_cast<pid_t>(process_id));
+    if (!status) return {process_id};
+    return {static_cast<uint32_t>(status->process_id), status->uid,
+            get_recent_process_name(status->process_id)};
   }
 
   Driver& driver;
-  ProcessCache processes;
   uint32_t index;
   Connector connector;
   std::thread connector_thread;
