@@ -3,7 +3,7 @@ pkg_check_modules(storage_xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
 rangefs_add_library(
   storage_base rangefs_base rangefs_wire PkgConfig::storage_xxhash spdlog::spdlog absl::btree absl::cleanup
   absl::flat_hash_map absl::flat_hash_set absl::inlined_vector absl::node_hash_map absl::strings)
-foreach(directory log directory blocks apply migration checkpoint integrity snapshot engine)
+foreach(directory log directory blocks apply retention migration checkpoint integrity snapshot engine)
   add_subdirectory(${directory})
 endforeach()
 add_library(rangefs_storage ALIAS rangefs_storage_engine)

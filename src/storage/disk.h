@@ -14,6 +14,10 @@ inline constexpr size_t kBlockSize = 4096;
 constexpr uint64_t count_blocks(uint64_t size) { return (size + kBlockSize - 1) / kBlockSize; }
 constexpr uint64_t round_up_to_block(uint64_t size) { return count_blocks(size) * kBlockSize; }
 
+/// The block calls of Disk address the pool below this offset, and from it on the history files,
+/// which hold the old versions of rows and block maps.
+inline constexpr uint64_t kHistoryOffset = uint64_t{1} << 48;
+
 enum class ReadMode : uint8_t {
   kBlocking,
   kCachedOnly,  ///< Fails with kWouldBlock instead of waiting for the device.

@@ -29,6 +29,9 @@ enum class StoreRole : uint8_t {
 
 /// File data that does not match its checksums, or that cannot be read.
 struct DataDamage {
+  /// As `snapshot_position`: the file's history, which each of its snapshots may need.
+  static constexpr LogPosition kHistoryPosition = UINT64_MAX - 1;
+
   FileId file_id = 0;
   LogPosition snapshot_position = 0;  ///< Of a named snapshot; 0 for the current contents.
   DataExtent range;                   ///< From the first damaged byte to the last.
@@ -52,6 +55,8 @@ struct StoreOptions {
   int64_t max_scrub_interval_seconds = int64_t{7} * 24 * 3600;
   /// The pace at which a store with threads moves data of format version 1 into the block pool.
   uint64_t migration_bytes_per_second = uint64_t{100} << 20;
+  /// After this many new old versions, those that snapshots need move to the history files.
+  uint64_t archive_threshold = 4096;
   /// For salvage: recovery stops at a corrupt frame instead of failing. Only for a standby without
   /// threads whose tasks never run, so that the disk stays as it is.
   bool ignores_log_corruption = false;

@@ -73,10 +73,18 @@ class LiveRestore {
 
   static bool is_directory(const Entry& entry) { return entry.source.type == FileType::kDirectory; }
 
-  Entry& add_entry(Entry* parent, const std::string& name, FileId source_id) {
-    return entries_.emplace_back(Entry{parent, name,
-                                       parent != nullptr ? parent->path + "/" + name : "",
-                                       source_.get_metadata(source_id).value()});
+  static tl::unexpected<IoError> make_source_error(std::string_view path) {
+    return make_io_error(IoErrorKind::kCorrupt,
+                         "the snapshot or backup is damaged at {}; nothing was restored",
+                         path.empty() ? "/" : path);
+  }
+
+  IoResult<> add_entry(Entry* parent, const std::string& name, FileId source_id) {
+    const std::string path = parent != nullptr ? parent->path + "/" + name : "";
+    const auto source = source_.get_metadata(source_id);
+    if (!source) return make_source_error(path);
+    entries_.push_back({parent, name, path, *source});
+    return {};
   }
 
   /// Adds the entries from the server's root down to the restored path.
@@ -92,14 +100,16 @@ class LiveRestore {
     };
     const auto root = convert_result(client_.resolve_path("/"));
     RANGEFS_RETURN_IF_ERROR(root);
-    Entry* entry = &add_entry(nullptr, "", get_source_id(0));
+    RANGEFS_RETURN_IF_ERROR(add_entry(nullptr, "", get_source_id(0)));
+    Entry* entry = &entries_.back();
     RANGEFS_RETURN_IF_ERROR(set_node(*entry, *root));
     for (size_t depth = 1; depth <= names->size(); ++depth) {
       if (!entry->node && !is_in_place) {
         return make_io_error(IoErrorKind::kInvalid, "the server has no directory {}", entry->path);
       }
       entry->is_ancestor = true;
-      entry = &add_entry(entry, (*names)[depth - 1], get_source_id(depth));
+      RANGEFS_RETURN_IF_ERROR(add_entry(entry, (*names)[depth - 1], get_source_id(depth)));
+      entry = &entries_.back();
       if (!entry->parent->node) continue;
       auto node = client_.lookup(entry->parent->node->handle, entry->name);
       if (!node && get_errno(node.error()) == ENOENT) continue;
@@ -137,9 +147,11 @@ class LiveRestore {
       if (page->is_last) break;
       cookie = page->entries.back().cookie;
     }
-    const auto children = source_.list_directory(directory.source.file_id, 0, SIZE_MAX).value();
-    for (const StoredEntry& child : children) {
-      Entry& entry = add_entry(&directory, child.name, child.file_id);
+    const auto children = source_.list_directory(directory.source.file_id, 0, SIZE_MAX);
+    if (!children) return make_source_error(directory.path);
+    for (const StoredEntry& child : *children) {
+      RANGEFS_RETURN_IF_ERROR(add_entry(&directory, child.name, child.file_id));
+      Entry& entry = entries_.back();
       if (is_remote_volume(entry.source)) {
         report_.add_omitted_volume(entry.path);
         entries_.pop_back();

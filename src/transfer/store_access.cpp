@@ -62,8 +62,12 @@ IoResult<std::vector<StoredEntry>> resolve_view_path(const StoreView& view, std:
   RANGEFS_RETURN_IF_ERROR(names);
   std::vector<StoredEntry> components = {{.file_id = kRootFileId}};
   for (const std::string& name : *names) {
-    const auto entries = view.list_directory(components.back().file_id, 0, SIZE_MAX)
-                             .value_or(std::vector<StoredEntry>{});
+    auto listing = view.list_directory(components.back().file_id, 0, SIZE_MAX);
+    if (!listing && listing.error() == StoreError::kIo) {
+      return make_io_error(IoErrorKind::kCorrupt, "the snapshot or backup is damaged above {}",
+                           path);
+    }
+    const auto entries = std::move(listing).value_or(std::vector<StoredEntry>{});
     const auto entry = std::ranges::find(entries, name, &StoredEntry::name);
     if (entry == entries.end()) {
       return make_io_error(IoErrorKind::kInvalid, "the snapshot or backup has no file {}", path);

@@ -43,7 +43,7 @@ TEST_F(Version2Test, ItsBackupChainRestoresAndCanBeContinued) {
 }
 
 TEST_F(Version2Test, ItsSnapshotsSurviveLaterChangesAndFreeExactlyTheirBlocks) {
-  const StoreOptions options{.has_threads = false};
+  const StoreOptions options{.has_threads = false, .archive_threshold = 1};
   {
     const auto store = unwrap(LogStore::open(data_, options));
     for (const char* name : {"ledger", "sparse"}) {

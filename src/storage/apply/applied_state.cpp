@@ -9,20 +9,6 @@ namespace {
 constexpr uint64_t kMaxRecordAmplification = 2;
 constexpr uint64_t kMinCompactionBytes = 1 << 20;
 constexpr size_t kMaxStoredDamageCount = 4096;
-constexpr size_t kVersionsPerStep = 1024;
-
-/// Visits a few old versions from `next_key` on, and advances that.
-template <typename Table, typename Eraser>
-void erase_unpinned(const Table& table, const PinnedPositions& pins,
-                    std::optional<VersionKey>& next_key, const Eraser& erase) {
-  for (size_t count = 0; next_key && count < kVersionsPerStep; ++count) {
-    const auto found = table.get_old_keys().upper_bound(*next_key);
-    if (found == table.get_old_keys().end()) return next_key.reset();
-    const VersionKey key = *found;
-    next_key = key;
-    if (!pins.needs_version(key, table.get_versions().at(key).start_position)) erase(key);
-  }
-}
 
 }  // namespace
 
@@ -30,8 +16,9 @@ AppliedState::AppliedState(Disk& disk, uint64_t min_slack_bytes)
     : disk(disk),
       allocator(min_slack_bytes / kBlockSize),
       writer(disk, allocator),
+      archive(disk),
       files(
-          writer, pins,
+          writer, archive, pins,
           [this](FileId file_id, BlockRange range) { damage.add_damage({file_id}, range, false); },
           std::bind_front(&AppliedState::find_file_size, this)) {}
 
@@ -50,6 +37,8 @@ IoResult<> AppliedState::load_checkpoint() {
     rows.decode_checkpoint(reader, [&] { return reader.read_value<std::string>(); });
     files.decode_checkpoint(reader);
     allocator.decode_checkpoint(reader);
+    // A record of format version 2 ends here.
+    if (!reader.get_remaining().empty()) archive.decode_checkpoint(reader);
     if (!reader.is_valid() || !reader.get_remaining().empty() || !header.anchor.is_valid()) {
       return make_io_error(IoErrorKind::kCorrupt, "a checkpoint record is malformed");
     }
@@ -59,12 +48,11 @@ IoResult<> AppliedState::load_checkpoint() {
   }));
   files.publish_decoded_maps();
   allocator.list_decoded_regions();
+  archive.allocator.list_decoded_regions();
   for (const auto& entry : damage_entries) {
     damage.add_damage(entry.key, entry.range, entry.is_confirmed);
   }
   for (const LogPosition position : list_snapshot_positions()) pins.snapshots.insert(position);
-  if (!rows.get_old_keys().empty()) next_row_key_.emplace();
-  if (!files.get_maps().get_old_keys().empty()) next_map_key_.emplace();
   update_counters();
   return {};
 }
@@ -92,7 +80,8 @@ void AppliedState::erase_rows(const MetadataKey& key, LogPosition position) {
   if (key == make_file_key(key.id)) files.erase_file(key.id, position);
   if (key.table == MetadataTable::kSnapshots && !keys.empty()) {
     pins.snapshots.erase(pins.snapshots.find(key.id));
-    next_row_key_ = next_map_key_ = VersionKey{};
+    ++unpin_count;
+    archive.sweep.is_due = true;
   }
 }
 
@@ -122,38 +111,44 @@ void AppliedState::apply_mutations(std::string_view bytes, LogPosition max_posit
 }
 
 void AppliedState::update_counters() {
-  counters.used_bytes = allocator.get_used_count() * kBlockSize;
+  counters.used_bytes =
+      (allocator.get_used_count() + archive.allocator.get_used_count()) * kBlockSize;
   counters.free_bytes = allocator.get_free_count() * kBlockSize;
-  counters.released_bytes = allocator.get_released_count() * kBlockSize;
+  counters.released_bytes =
+      (allocator.get_released_count() + archive.allocator.get_released_count()) * kBlockSize;
   counters.unused_bytes = allocator.get_unused_count() * kBlockSize;
 }
 
 IoResult<> AppliedState::publish_changes() {
   allocator.set_may_grow(counters.may_grow_pool);
+  archive.allocator.set_may_grow(counters.may_grow_pool);
   files.finish_edits();
   // The replaced blocks must count as unused before the file system counts the new ones.
   update_counters();
-  return files.publish_edits();
+  return files.publish_edits().and_then([&] { return archive.writer.flush_blocks(); });
 }
 
-bool AppliedState::erase_unpinned_versions() {
-  if (files.erase_queued_version()) {
-    // After a failure, the next checkpoint or mutation writes the new nodes, or reports the error.
-    static_cast<void>(publish_changes());
-    return true;
+FileId AppliedState::find_next_file(FileId file_id) const {
+  return std::min(files.get_maps().find_next_file(file_id),
+                  archive.get_heads().find_next_file(file_id));
+}
+
+void AppliedState::restore_versions(const FileHistory& versions) {
+  for (const RowVersion& row : versions.rows) {
+    if (!pins.needs_version(row.key, row.start_position)) continue;
+    rows.put_version(row.key, {row.start_position, row.value});
   }
-  if (!next_row_key_ && !next_map_key_) return false;
-  erase_unpinned(rows, pins, next_row_key_,
-                 [&](const VersionKey& key) { rows.erase_version(key); });
-  erase_unpinned(files.get_maps(), pins, next_map_key_,
-                 [&](const VersionKey& key) { files.queue_erasure(key); });
-  return true;
+  for (const MapVersion& map : versions.maps) files.restore_version(map);
 }
 
 bool AppliedState::discard_excess_region(bool is_space_low) {
-  const auto region = allocator.take_excess_region(is_space_low);
-  if (!region) return false;
-  disk.discard_blocks(*region);
+  if (const auto region = allocator.take_excess_region(is_space_low)) {
+    disk.discard_blocks(*region);
+  } else if (const auto history_region = archive.allocator.take_excess_region(is_space_low)) {
+    disk.discard_blocks({kHistoryOffset + history_region->offset, history_region->length});
+  } else {
+    return false;
+  }
   update_counters();
   return true;
 }
@@ -162,7 +157,7 @@ void AppliedState::unpin_position(LogPosition position, bool is_snapshot) {
   const std::lock_guard lock{mutex};
   auto& positions = is_snapshot ? pins.snapshots : pins.views;
   positions.erase(positions.find(position));
-  next_row_key_ = next_map_key_ = VersionKey{};
+  ++unpin_count;
 }
 
 IoResult<AppliedState::Checkpoint> AppliedState::encode_checkpoint(
@@ -187,6 +182,7 @@ IoResult<AppliedState::Checkpoint> AppliedState::encode_checkpoint(
   rows.encode_checkpoint(record, checkpoint.is_full, std::ref(record));
   files.encode_checkpoint(record, checkpoint.is_full);
   allocator.encode_checkpoint(record, checkpoint.is_full);
+  archive.encode_checkpoint(record, checkpoint.is_full);
   if (!checkpoint.is_full) last_record_bytes_ = record.get_size();
   ++counters.encoded_checkpoint_count;
   update_counters();
@@ -206,6 +202,7 @@ IoResult<> AppliedState::commit_checkpoint(const Checkpoint& checkpoint) {
   // Before any block is reused: see `read_version`.
   ++counters.committed_checkpoint_count;
   allocator.complete_checkpoint();
+  archive.allocator.complete_checkpoint();
   update_counters();
   return {};
 }
@@ -217,12 +214,49 @@ IoResult<> AppliedState::write_checkpoint() {
   return commit_checkpoint(*checkpoint);
 }
 
+IoResult<MapVersion> AppliedState::find_map_version(std::unique_lock<std::mutex>& lock,
+                                                    FileId file_id, LogPosition position) {
+  const auto find_entry = [&] {
+    return files.get_maps().find_version(make_file_key(file_id), position);
+  };
+  if (find_entry() == nullptr) {
+    const auto history = archive.load_history(file_id, &lock, position);
+    RANGEFS_RETURN_IF_ERROR(history);
+    const std::vector<MapVersion>& maps = (*history)->maps;
+    const auto map = std::ranges::upper_bound(maps, VersionKey{make_file_key(file_id), position},
+                                              {}, &MapVersion::key);
+    if (map != maps.end() && map->is_visible(position)) return *map;
+  }
+  if (files.has_unpublished_edits(file_id)) RANGEFS_RETURN_IF_ERROR(publish_changes());
+  const auto* entry = find_entry();
+  return entry != nullptr ? FileData::Maps::copy_entry(*entry) : MapVersion{};
+}
+
+IoResult<std::vector<MapVersion>> AppliedState::list_map_versions(
+    std::unique_lock<std::mutex>& lock, FileId file_id) {
+  const auto history = archive.load_history(file_id, &lock);
+  RANGEFS_RETURN_IF_ERROR(history);
+  std::vector<MapVersion> versions = (*history)->maps;
+  files.get_maps().visit_versions(make_file_key(file_id), [&](const auto& entry) {
+    versions.push_back(FileData::Maps::copy_entry(entry));
+  });
+  const auto resident = versions.begin() + std::ssize((*history)->maps);
+  std::reverse(resident, versions.end());
+  std::ranges::inplace_merge(versions, resident, {}, &MapVersion::key);
+  return versions;
+}
+
 IoResult<SharedBlockMap> AppliedState::find_map(FileId file_id, LogPosition position) {
   if (position == kCurrentPosition) return files.find_published_map(file_id);
-  const std::lock_guard lock{mutex};
-  if (files.has_unpublished_edits(file_id)) RANGEFS_RETURN_IF_ERROR(publish_changes());
-  const auto* entry = files.get_maps().find_version(make_file_key(file_id), position);
-  return entry != nullptr ? entry->second.value : std::make_shared<BlockMap>();
+  std::unique_lock lock{mutex};
+  if (position == DataDamage::kHistoryPosition) {
+    RANGEFS_RETURN_IF_ERROR(archive.writer.flush_blocks());
+    const SharedHistoryHead head = archive.find_head(file_id);
+    return head ? SharedBlockMap{head, &head->blocks} : std::make_shared<BlockMap>();
+  }
+  const auto version = find_map_version(lock, file_id, position);
+  RANGEFS_RETURN_IF_ERROR(version);
+  return version->value ? version->value : std::make_shared<BlockMap>();
 }
 
 // Readers hold no lock on blocks. A block that a reader's map refers to is overwritten only after a

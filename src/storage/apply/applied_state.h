@@ -65,12 +65,24 @@ class AppliedState {
   [[nodiscard]] std::optional<uint64_t> find_file_size(FileId file_id) const;
   /// Of the named snapshots, ascending.
   [[nodiscard]] std::vector<LogPosition> list_snapshot_positions() const;
-  /// Erases a few versions that nothing is pinned at any more. Returns whether there is more to do.
-  bool erase_unpinned_versions();
+  /// The least ID from `file_id` on of a file with a block map or a history, or UINT64_MAX.
+  [[nodiscard]] FileId find_next_file(FileId file_id) const;
+  /// Returns archived versions to memory. The caller removes them from the file's history.
+  void restore_versions(const FileHistory& versions);
   /// See `BlockAllocator::take_excess_region`. Returns false if there is none.
   bool discard_excess_region(bool is_space_low);
   /// Call without `mutex`.
   void unpin_position(LogPosition position, bool is_snapshot);
+
+  // Versions in memory and in the archive. These release `lock`, which holds `mutex`, while they
+  // read. Their results hold as of their return.
+
+  /// Its `value` is null if the file has no data at `position`.
+  IoResult<MapVersion> find_map_version(std::unique_lock<std::mutex>& lock, FileId file_id,
+                                        LogPosition position);
+  /// Oldest first.
+  IoResult<std::vector<MapVersion>> list_map_versions(std::unique_lock<std::mutex>& lock,
+                                                      FileId file_id);
 
   // Checkpoints. Call these without `mutex`, on one thread at a time.
 
@@ -86,7 +98,8 @@ class AppliedState {
   /// Runs `read` on the version of a file at `position`, and again if it fails because the blocks
   /// were reused meanwhile. Call without `mutex`; with kCurrentPosition it does not take it.
   IoResult<> read_version(FileId file_id, LogPosition position, ReadMode mode, FileRead read);
-  /// Never null. Call without `mutex`.
+  /// Never null. `DataDamage::kHistoryPosition` selects the blocks of the history. Call without
+  /// `mutex`.
   IoResult<SharedBlockMap> find_map(FileId file_id, LogPosition position);
 
   /// Thread-safe.
@@ -105,9 +118,11 @@ class AppliedState {
   std::mutex mutex;
   StateHeader header;
   PinnedPositions pins;
+  uint64_t unpin_count = 0;
   Rows rows;
   BlockAllocator allocator;
   BlockWriter writer;
+  VersionArchive archive;
   FileData files;
   DamageList damage;  ///< Thread-safe.
   Counters counters;
@@ -119,9 +134,6 @@ class AppliedState {
   /// Of the records on the disk. 0 forces a full record.
   uint64_t stored_record_bytes_ = 0;
   uint64_t last_record_bytes_ = 0;  ///< Of the latest record that was not full.
-  /// Where `erase_unpinned_versions` continues, in the rows and in the block maps.
-  std::optional<VersionKey> next_row_key_;
-  std::optional<VersionKey> next_map_key_;
 };
 
 }  // namespace rangefs

@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "storage/blocks/block_release.h"
+#include "storage/apply/other_versions.h"
 #include "storage/blocks/file_reader.h"
 
 namespace rangefs {
@@ -25,16 +25,14 @@ std::vector<VersionKey> FileData::list_versions(FileId file_id) const {
   return keys;
 }
 
-std::vector<const BlockMap*> FileData::list_other_maps(const VersionKey& key) const {
-  std::vector<const BlockMap*> maps;
-  maps_.visit_versions(key.key, [&](const Maps::Entry& entry) {
-    if (entry.first != key) maps.push_back(entry.second.value.get());
-  });
-  return maps;
-}
-
 TreeEditor FileData::make_editor(const VersionKey& key, BlockMap& map) {
-  return {writer_, map, list_other_maps(key), [this, key](BlockRange range) {
+  // Most edits replace no block.
+  auto is_shared = [this, key,
+                    others = std::shared_ptr<OtherVersions>{}](const LocatedBlock& block) mutable {
+    if (!others) others = std::make_shared<OtherVersions>(writer_, maps_, archive_, key);
+    return others->may_contain(block);
+  };
+  return {writer_, map, std::move(is_shared), [this, key](BlockRange range) {
             if (key.is_current()) on_lost_(key.key.id, range);
           }};
 }
@@ -202,16 +200,27 @@ void FileData::erase_file(FileId file_id, LogPosition position) {
   }
 }
 
-void FileData::erase_version(VersionKey key) {
-  release_unshared_blocks(writer_, *maps_.get_versions().at(key).value, list_other_maps(key));
+void FileData::erase_version(VersionKey key, const std::vector<BlockPointer>* unshared_blocks) {
+  const auto release_block = [&](const BlockPointer& pointer) { writer_.release_block(pointer); };
+  if (unshared_blocks != nullptr) {
+    std::ranges::for_each(*unshared_blocks, release_block);
+  } else {
+    OtherVersions others{writer_, maps_, archive_, key};
+    visit_unshared_blocks(
+        writer_, *maps_.get_versions().at(key).value,
+        [&](const LocatedBlock& block) { return others.may_contain(block); }, release_block);
+  }
   maps_.erase_version(key);
   queued_erasures_.erase(key);
   unpublished_file_ids_.insert(key.key.id);
 }
 
-bool FileData::erase_queued_version() {
-  if (queued_erasures_.empty()) return false;
-  const VersionKey key = *queued_erasures_.begin();
+void FileData::restore_version(const MapVersion& version) {
+  maps_.put_version(version.key, {version.start_position, version.value});
+  if (!pins_.needs_version(version.key, version.start_position)) queue_erasure(version.key);
+}
+
+void FileData::shrink_version(const VersionKey& key) {
   const BlockMap& map = *maps_.get_versions().at(key).value;
   const BlockMap tree{map.root_level, map.root};
   std::optional<uint64_t> first_index;
@@ -221,16 +230,12 @@ bool FileData::erase_queued_version() {
       return !first_index;
     });
   }
-  if (!first_index) {
-    erase_version(key);
-    return true;
-  }
+  if (!first_index) return erase_version(key);
   constexpr uint64_t kSpan = get_level_span(kErasureStepLevel);
   const uint64_t first = *first_index / kSpan * kSpan;
   rewrite_version(key, [&](BlockMap&, TreeEditor& editor) {
     editor.fill_range({first, first + kSpan}, {.change = key.end_position}, FillScope::kNonHoles);
   });
-  return true;
 }
 
 void FileData::rewrite_version(const VersionKey& key,

@@ -6,13 +6,13 @@
 #include <atomic>
 #include <mutex>
 
-#include "storage/apply/version_table.h"
+#include "storage/apply/version_archive.h"
 #include "storage/blocks/tree_editor.h"
 
 namespace rangefs {
 
-/// The block maps of all files, in every version that is still needed. Applies operations on data.
-/// Not thread-safe, except where noted.
+/// The block maps of all files, in every version that is needed and not archived. Applies
+/// operations on data. Not thread-safe, except where noted.
 class FileData {
  public:
   using Maps = VersionTable<SharedBlockMap>;
@@ -21,9 +21,10 @@ class FileData {
   /// The size of a file before the operation that is being applied; nothing if it is unknown.
   using SizeSource = std::function<std::optional<uint64_t>(FileId)>;
 
-  FileData(BlockWriter& writer, const PinnedPositions& pins, LossHandler on_lost,
-           SizeSource get_file_size)
+  FileData(BlockWriter& writer, VersionArchive& archive, const PinnedPositions& pins,
+           LossHandler on_lost, SizeSource get_file_size)
       : writer_(writer),
+        archive_(archive),
         pins_(pins),
         on_lost_(std::move(on_lost)),
         get_file_size_(std::move(get_file_size)) {}
@@ -58,12 +59,17 @@ class FileData {
   /// that nothing is known of the changes up to there, or up to a later `tracked_position`.
   void reset_history(FileId file_id, LogPosition position, uint64_t legacy_size,
                      LogPosition tracked_position = 0);
-  void erase_version(VersionKey key);
-  /// Leaves an old version that nothing is pinned at to `erase_queued_version`.
+  /// Releases its blocks too: `unshared_blocks`, if the caller has listed them.
+  void erase_version(VersionKey key, const std::vector<BlockPointer>* unshared_blocks = nullptr);
+  /// Releases part of a large old version, or erases it. The work is bounded.
+  void shrink_version(const VersionKey& key);
+  /// Takes back a version that has left the archive.
+  void restore_version(const MapVersion& version);
+  /// Marks an old version that nothing is pinned at.
   void queue_erasure(const VersionKey& key) { queued_erasures_.insert(key); }
-  /// Releases the blocks of one such version, or part of a large one. Returns false if there is
-  /// none.
-  bool erase_queued_version();
+  [[nodiscard]] const absl::btree_set<VersionKey>& get_queued_erasures() const {
+    return queued_erasures_;
+  }
 
   void encode_checkpoint(XdrWriter& writer, bool is_full);
   void decode_checkpoint(XdrReader& reader);
@@ -92,13 +98,11 @@ class FileData {
     absl::flat_hash_map<FileId, SharedBlockMap> maps;
   };
 
-  /// If the current version is large, keeps a copy of it for `erase_queued_version`, so that the
+  /// If the current version is large, queues the erasure of a copy of it, so that the
   /// mutation at `position` does not wait for its nodes to be read.
   void defer_release(FileId file_id, LogPosition position);
   Edit& open_edit(FileId file_id, LogPosition position);
   void finish_edit(FileId file_id, Edit& edit);
-  /// The other versions of the file, newest first.
-  [[nodiscard]] std::vector<const BlockMap*> list_other_maps(const VersionKey& key) const;
   TreeEditor make_editor(const VersionKey& key, BlockMap& map);
   /// Returns false if the block is damaged. Waits while the process has no free descriptor.
   bool load_block(FileId file_id, const BlockMap& map, uint64_t index, std::span<char> output);
@@ -108,6 +112,7 @@ class FileData {
   void zero_range(FileId file_id, Edit& edit, uint64_t offset, uint64_t end_offset);
 
   BlockWriter& writer_;
+  VersionArchive& archive_;
   const PinnedPositions& pins_;
   const LossHandler on_lost_;
   const SizeSource get_file_size_;

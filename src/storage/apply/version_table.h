@@ -19,6 +19,23 @@ struct VersionKey {
 
   auto operator<=>(const VersionKey&) const = default;
   [[nodiscard]] bool is_current() const { return end_position == kCurrentPosition; }
+  /// Whether the version, which began at `start_position`, is the value at `position`.
+  [[nodiscard]] bool is_visible(LogPosition start_position, LogPosition position) const {
+    return start_position <= position && (position < end_position || is_current());
+  }
+};
+
+/// A version outside its VersionTable.
+template <typename Value>
+struct KeyedVersion {
+  VersionKey key;
+  LogPosition start_position = 0;
+  Value value;
+
+  bool operator==(const KeyedVersion&) const = default;
+  [[nodiscard]] bool is_visible(LogPosition position) const {
+    return key.is_visible(start_position, position);
+  }
 };
 
 /// The positions at which snapshots and views read the store. Not thread-safe.
@@ -56,18 +73,25 @@ class VersionTable {
   /// The versions of one key are consecutive, oldest first.
   [[nodiscard]] const Versions& get_versions() const { return versions_; }
   [[nodiscard]] const absl::btree_set<VersionKey>& get_old_keys() const { return old_keys_; }
+  /// How many old versions were ever added.
+  [[nodiscard]] uint64_t get_preserved_count() const { return preserved_count_; }
 
-  static bool is_visible(const Entry& entry, LogPosition position) {
-    return entry.second.start_position <= position &&
-           (position < entry.first.end_position || entry.first.is_current());
+  static KeyedVersion<Value> copy_entry(const Entry& entry) {
+    return {entry.first, entry.second.start_position, entry.second.value};
+  }
+
+  /// The least ID from `file_id` on of a file that has a version; UINT64_MAX if there is none.
+  [[nodiscard]] FileId find_next_file(FileId file_id) const {
+    const auto entry = versions_.lower_bound({make_file_key(file_id), 0});
+    return entry != versions_.end() ? entry->first.key.id : UINT64_MAX;
   }
 
   /// Null if the key has no value at `position`. Valid until that version is erased.
   [[nodiscard]] const Entry* find_version(const MetadataKey& key, LogPosition position) const {
     const auto entry =
         position == kCurrentPosition ? find_entry({key}) : versions_.upper_bound({key, position});
-    const bool is_found =
-        entry != versions_.end() && entry->first.key == key && is_visible(*entry, position);
+    const bool is_found = entry != versions_.end() && entry->first.key == key &&
+                          entry->first.is_visible(entry->second.start_position, position);
     return is_found ? &*entry : nullptr;
   }
 
@@ -166,7 +190,7 @@ class VersionTable {
   /// The version, which is empty if it is new.
   Version& insert_entry(const VersionKey& key) {
     if (!key.is_current()) {
-      old_keys_.insert(key);
+      preserved_count_ += old_keys_.insert(key).second;
       // The newest old version precedes the current one.
       return versions_.try_emplace(find_entry({key.key}), key)->second;
     }
@@ -179,6 +203,7 @@ class VersionTable {
   absl::flat_hash_map<HashKey, typename Versions::iterator> current_entries_;
   absl::btree_set<VersionKey> old_keys_;  ///< Of the versions that are not current.
   std::vector<VersionKey> changed_keys_;
+  uint64_t preserved_count_ = 0;
 };
 
 }  // namespace rangefs

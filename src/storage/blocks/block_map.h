@@ -88,6 +88,8 @@ static_assert(get_level_span(kMaxTreeLevel) >= kAllBlocks.end);
 struct BlockEntry {
   uint32_t index = 0;
   BlockPointer pointer;
+
+  bool operator==(const BlockEntry&) const = default;
 };
 static_assert(kAllBlocks.end <= UINT32_MAX);
 

@@ -4,7 +4,7 @@ namespace rangefs {
 
 BlockPointer BlockWriter::store_block(std::span<const char> block, LogPosition change) {
   const std::string_view bytes{block.data(), block.size()};
-  const uint64_t address = allocator_.allocate_block() + 1;
+  const uint64_t address = allocator_.allocate_block() + first_address_;
   addresses_.push_back(address);
   offsets_by_address_.emplace(address, blocks_.size());
   blocks_.append(bytes);

@@ -11,13 +11,18 @@ namespace rangefs {
 /// also reads the blocks that it has not written yet. Not thread-safe.
 class BlockWriter final : public BlockSource {
  public:
-  BlockWriter(Disk& disk, BlockAllocator& allocator)
-      : BlockSource(disk, ReadMode::kBlocking), allocator_(allocator) {}
+  /// `start_offset` is that of the allocator's first block on `disk`.
+  BlockWriter(Disk& disk, BlockAllocator& allocator, uint64_t start_offset = 0)
+      : BlockSource(disk, ReadMode::kBlocking),
+        allocator_(allocator),
+        first_address_(start_offset / kBlockSize + 1) {}
 
   /// `block` has `kBlockSize` bytes.
   BlockPointer store_block(std::span<const char> block, LogPosition change);
   /// See `BlockAllocator::release_block`.
-  void release_block(const BlockPointer& pointer) { allocator_.release_block(pointer.address - 1); }
+  void release_block(const BlockPointer& pointer) {
+    allocator_.release_block(pointer.address - first_address_);
+  }
   /// Writes the stored blocks without syncing them. After a failure it can be called again.
   IoResult<> flush_blocks();
 
@@ -25,6 +30,7 @@ class BlockWriter final : public BlockSource {
 
  private:
   BlockAllocator& allocator_;
+  const uint64_t first_address_;
   std::vector<uint64_t> addresses_;
   std::string blocks_;  ///< In the order of `addresses_`.
   absl::flat_hash_map<uint64_t, size_t> offsets_by_address_;

@@ -111,7 +111,7 @@ FileReader::Verification FileReader::verify_blocks(BlockRange range, const Block
   if (skipped_map != nullptr) skipped_walker.emplace(source_, *skipped_map);
   uint64_t run_count = 0;
   const auto count_nodes = [&] { return run_count / IndexNode::kChildCount; };
-  walker_.visit_runs(range, std::nullopt, [&](BlockRun run) {
+  const auto add_run = [&](BlockRun run) {
     if (std::max(stored_runs.size() + result.damaged_runs.size(), count_nodes()) >=
         max_block_count) {
       result.next_index = run.range.first;
@@ -127,7 +127,16 @@ FileReader::Verification FileReader::verify_blocks(BlockRange range, const Block
       (run.kind == kStored ? stored_runs : result.damaged_runs).push_back(run);
     }
     return true;
-  });
+  };
+  if (skipped_map != nullptr && map_.legacy_size == 0 && skipped_map->root == map_.root) {
+    // Two versions with one tree differ only in the recent entries of the later one.
+    for (auto entry = map_.find_recent_entry(range.first);
+         entry != map_.recent_entries.end() && entry->index < result.next_index; ++entry) {
+      add_run(walker_.find_run(entry->index));
+    }
+  } else {
+    walker_.visit_runs(range, std::nullopt, add_run);
+  }
   result.block_count = stored_runs.size() + count_nodes();
   const auto buffer = std::make_unique_for_overwrite<char[]>(stored_runs.size() * kBlockSize);
   const auto get_output = [&](const BlockRun& run) {

@@ -1,14 +1,11 @@
 #include "storage/blocks/tree_editor.h"
 
-#include "storage/blocks/block_release.h"
-
 namespace rangefs {
 
-TreeEditor::TreeEditor(BlockWriter& writer, BlockMap& map, std::vector<const BlockMap*> other_maps,
+TreeEditor::TreeEditor(BlockWriter& writer, BlockMap& map,
+                       std::function<bool(const LocatedBlock&)> is_shared,
                        std::function<void(BlockRange)> on_lost)
-    : writer_(writer), map_(map), kept_maps_(std::move(other_maps)), on_lost_(std::move(on_lost)) {
-  kept_maps_.insert(kept_maps_.begin(), &map_);
-}
+    : writer_(writer), map_(map), is_shared_(std::move(is_shared)), on_lost_(std::move(on_lost)) {}
 
 bool TreeEditor::Fill::replaces(const BlockPointer& pointer) const {
   if (scope == FillScope::kUnwritten) return pointer.is_unwritten();
@@ -23,8 +20,8 @@ void TreeEditor::load_node(const BlockPointer& pointer, uint32_t level, uint64_t
   on_lost_({first, std::min(first + get_level_span(level), kAllBlocks.end)});
 }
 
-BlockPointer TreeEditor::store_node(IndexNode& node) {
-  LogPosition change = 0;
+BlockPointer TreeEditor::store_node(IndexNode& node, LogPosition min_change) {
+  LogPosition change = min_change;
   for (size_t index = 0; index < IndexNode::kChildCount; ++index) {
     change = std::max(change, node.get_child(index).change);
   }
@@ -41,37 +38,45 @@ void TreeEditor::grow_tree(uint64_t end_index) {
   }
 }
 
+bool TreeEditor::release_if_unshared(const LocatedBlock& block) {
+  if (!block.pointer.is_stored()) return false;
+  if (is_shared_(block)) return true;
+  writer_.release_block(block.pointer);
+  return false;
+}
+
 void TreeEditor::put_entries(std::span<const BlockEntry> entries) {
-  std::vector<BlockEntry> merged_entries;
-  merged_entries.reserve(entries.size() + map_.recent_entries.size());
-  const auto has_lower_index = [](const BlockEntry& left, const BlockEntry& right) {
-    return left.index < right.index;
-  };
-  std::set_union(entries.begin(), entries.end(), map_.recent_entries.begin(),
-                 map_.recent_entries.end(), std::back_inserter(merged_entries), has_lower_index);
-  BlockMap old_map{map_.root_level, map_.root};
-  std::set_intersection(map_.recent_entries.begin(), map_.recent_entries.end(), entries.begin(),
-                        entries.end(), std::back_inserter(old_map.recent_entries), has_lower_index);
-  map_.recent_entries = std::move(merged_entries);
-  if (!old_map.recent_entries.empty()) release_unshared_blocks(writer_, old_map, kept_maps_);
-  if (map_.recent_entries.size() > BlockMap::kMaxRecentCount) merge_recent_entries();
+  std::vector<BlockEntry>& recent_entries = map_.recent_entries;
+  recent_entries.reserve(recent_entries.size() + entries.size());
+  for (const BlockEntry& entry : entries) {
+    const auto old = std::ranges::lower_bound(recent_entries, entry.index, {}, &BlockEntry::index);
+    if (old == recent_entries.end() || old->index != entry.index) {
+      recent_entries.insert(old, entry);
+    } else {
+      release_if_unshared({std::exchange(old->pointer, entry.pointer), 0, entry.index});
+    }
+  }
+  if (recent_entries.size() > BlockMap::kMaxRecentCount) merge_recent_entries();
 }
 
 void TreeEditor::merge_recent_entries() {
   const std::vector<BlockEntry> entries = std::exchange(map_.recent_entries, {});
   if (entries.empty()) return;
   grow_tree(entries.back().index + uint64_t{1});
-  // Without the entries: they all stay in use.
-  const BlockMap old_map = map_;
-  map_.root = merge_subtree(map_.root, map_.root_level, 0, entries);
-  release_unshared_blocks(writer_, old_map, kept_maps_);
+  // Every new node gets the latest position, which shows that no earlier version shares it.
+  LogPosition change = 0;
+  for (const BlockEntry& entry : entries) change = std::max(change, entry.pointer.change);
+  map_.root = merge_subtree({map_.root, map_.root_level}, false, entries, change);
 }
 
-BlockPointer TreeEditor::merge_subtree(const BlockPointer& pointer, uint32_t level, uint64_t first,
-                                       std::span<const BlockEntry> entries) {
+BlockPointer TreeEditor::merge_subtree(const LocatedBlock& old, bool is_shared,
+                                       std::span<const BlockEntry> entries, LogPosition change) {
+  is_shared = is_shared || release_if_unshared(old);
+  const uint32_t level = old.level;
+  const uint64_t first = old.first_index;
   if (level == 0) return entries.front().pointer;
   IndexNode node;
-  load_node(pointer, level, first, node);
+  load_node(old.pointer, level, first, node);
   const uint64_t span = get_level_span(level - 1);
   const auto visit_children = [&](const auto& visitor) {
     for (auto entry = entries.begin(); entry != entries.end();) {
@@ -90,8 +95,8 @@ BlockPointer TreeEditor::merge_subtree(const BlockPointer& pointer, uint32_t lev
     });
   }
   visit_children([&](size_t index, std::span<const BlockEntry> child_entries) {
-    node.set_child(index, merge_subtree(node.get_child(index), level - 1, first + index * span,
-                                        child_entries));
+    node.set_child(index, merge_subtree({node.get_child(index), level - 1, first + index * span},
+                                        is_shared, child_entries, change));
   });
   return store_node(node);
 }
@@ -105,7 +110,11 @@ void TreeEditor::fill_range(BlockRange range, const BlockPointer& value, FillSco
     entry.pointer = fill_subtree(entry.pointer, 0, entry.index, fill);
   }
   map_.root = fill_subtree(map_.root, map_.root_level, 0, fill);
-  release_unshared_blocks(writer_, old_map, kept_maps_);
+  BlockReferences kept{writer_, {&map_}};
+  visit_unshared_blocks(
+      writer_, old_map,
+      [&](const LocatedBlock& block) { return kept.may_contain(block) || is_shared_(block); },
+      [&](const BlockPointer& pointer) { writer_.release_block(pointer); });
 }
 
 BlockPointer TreeEditor::fill_subtree(const BlockPointer& pointer, uint32_t level, uint64_t first,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/blocks/block_release.h"
 #include "storage/blocks/block_writer.h"
 
 namespace rangefs {
@@ -11,9 +12,9 @@ class TreeEditor {
   /// The blocks that `fill_range` replaces.
   enum class FillScope : uint8_t { kAll, kNonHoles, kUnwritten };
 
-  /// `other_maps` are the file's other versions, newest first. The children of a node that cannot
-  /// be read become lost, and `on_lost` gets their range.
-  TreeEditor(BlockWriter& writer, BlockMap& map, std::vector<const BlockMap*> other_maps,
+  /// `is_shared` tells whether another version of the file may refer to a block. The children of a
+  /// node that cannot be read become lost, and `on_lost` gets their range.
+  TreeEditor(BlockWriter& writer, BlockMap& map, std::function<bool(const LocatedBlock&)> is_shared,
              std::function<void(BlockRange)> on_lost);
 
   /// `entries` must be ascending.
@@ -33,16 +34,19 @@ class TreeEditor {
   };
 
   void load_node(const BlockPointer& pointer, uint32_t level, uint64_t first, IndexNode& node);
-  BlockPointer store_node(IndexNode& node);
+  BlockPointer store_node(IndexNode& node, LogPosition min_change = 0);
+  /// For a block that has left the map. Returns whether another version keeps it.
+  bool release_if_unshared(const LocatedBlock& block);
   void grow_tree(uint64_t end_index);
-  BlockPointer merge_subtree(const BlockPointer& pointer, uint32_t level, uint64_t first,
-                             std::span<const BlockEntry> entries);
+  /// `is_shared` is whether another version has a node above `old`.
+  BlockPointer merge_subtree(const LocatedBlock& old, bool is_shared,
+                             std::span<const BlockEntry> entries, LogPosition change);
   BlockPointer fill_subtree(const BlockPointer& pointer, uint32_t level, uint64_t first,
                             const Fill& fill);
 
   BlockWriter& writer_;
   BlockMap& map_;
-  std::vector<const BlockMap*> kept_maps_;
+  const std::function<bool(const LocatedBlock&)> is_shared_;
   const std::function<void(BlockRange)> on_lost_;
 };
 

@@ -18,15 +18,18 @@ constexpr uint64_t kPreparationStepSize = 512 << 10;
 
 }  // namespace
 
-IoResult<std::unique_ptr<BlockFiles>> BlockFiles::open(const std::filesystem::path& path) {
+IoResult<std::unique_ptr<BlockFiles>> BlockFiles::open(const std::filesystem::path& path,
+                                                       const std::string& prefix) {
   auto files = std::make_unique<BlockFiles>();
   files->path_ = path;
+  files->prefix_ = prefix;
   std::error_code error;
   for (std::filesystem::directory_iterator entry{path, error}, end; !error && entry != end;
        entry.increment(error)) {
     const std::string name = entry->path().filename();
     uint64_t index = 0;
-    if (absl::SimpleAtoi(name, &index) && std::to_string(index) == name && index < kMaxFileCount) {
+    if (name.starts_with(prefix) && absl::SimpleAtoi(name.substr(prefix.size()), &index) &&
+        prefix + std::to_string(index) == name && index < kMaxFileCount) {
       RANGEFS_RETURN_IF_ERROR(files->open_file(index));
     }
   }
@@ -46,7 +49,7 @@ BlockFiles::File* BlockFiles::find_file(uint64_t offset) const {
 IoResult<BlockFiles::File*> BlockFiles::open_file(uint64_t index) {
   if (index >= kMaxFileCount) return make_system_error(ENOSPC, "extend", path_.native());
   if (File* file = files_[index]) return file;
-  const std::filesystem::path path = path_ / std::to_string(index);
+  const std::filesystem::path path = path_ / (prefix_ + std::to_string(index));
   const std::lock_guard lock{mutex_};
   if (File* file = files_[index]) return file;
   auto descriptor = open_path(path, O_RDWR | O_CREAT | O_NOFOLLOW);
@@ -64,7 +67,7 @@ IoResult<BlockFiles::File*> BlockFiles::open_file(uint64_t index) {
 IoResult<> BlockFiles::read_file_part(uint64_t offset, std::span<char> output, ReadMode mode) {
   const File* file = find_file(offset);
   if (file == nullptr) {
-    return make_io_error(IoErrorKind::kCorrupt, "{}/{} is missing", path_.native(),
+    return make_io_error(IoErrorKind::kCorrupt, "{}/{}{} is missing", path_.native(), prefix_,
                          offset / kFileSize);
   }
   if (mode == ReadMode::kDirect) {

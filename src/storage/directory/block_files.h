@@ -12,8 +12,9 @@ namespace rangefs {
 /// Thread-safe.
 class BlockFiles {
  public:
-  /// Opens every file, so that no read has to.
-  static IoResult<std::unique_ptr<BlockFiles>> open(const std::filesystem::path& path);
+  /// Opens every file, so that no read has to. A name is `prefix` and a number.
+  static IoResult<std::unique_ptr<BlockFiles>> open(const std::filesystem::path& path,
+                                                    const std::string& prefix = "");
   ~BlockFiles();
 
   IoResult<> read_blocks(uint64_t offset, std::span<char> output, ReadMode mode);
@@ -50,6 +51,7 @@ class BlockFiles {
   bool prepare_growth();
 
   std::filesystem::path path_;
+  std::string prefix_;
   std::array<std::atomic<File*>, kMaxFileCount> files_{};  ///< Owned.
   ResidencyReader residency_reader_;
   std::mutex mutex_;

@@ -8,7 +8,9 @@ namespace rangefs {
 namespace {
 
 constexpr uint32_t kMagic = 0x52464d44;  // "RFMD"
-constexpr uint32_t kVersion = 2;
+constexpr uint32_t kVersion = 3;
+/// Its records lack only their last section, so newer ones can follow them in one file.
+constexpr uint32_t kMinVersion = 2;
 constexpr size_t kRecordHeaderSize = 16;
 /// A log sync waits behind one such part of a record.
 constexpr size_t kWriteSize = 512 << 10;
@@ -77,7 +79,7 @@ IoResult<> CheckpointFile::read_records(Disk::RecordVisitor visitor) {
   if (header.magic != kMagic || bytes != encode_header(header)) {
     return make_io_error(IoErrorKind::kCorrupt, "the header of {} is damaged", path_.native());
   }
-  if (header.version != kVersion) {
+  if (header.version < kMinVersion || header.version > kVersion) {
     return make_io_error(IoErrorKind::kInvalid,
                          "the store has format version {}, but this program supports versions 1 "
                          "to {}",

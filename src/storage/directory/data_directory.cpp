@@ -22,6 +22,7 @@ constexpr const char* kLogMarkName = "log.mark";
 constexpr const char* kLogMarkCopyName = "log.mark.copy";
 constexpr const char* kMetadataName = "metadata";
 constexpr const char* kBlocksName = "blocks";
+constexpr const char* kHistoryPrefix = "history.";
 constexpr const char* kReserveName = "reserve";
 constexpr size_t kMaxLogMarkSize = 512;
 
@@ -54,7 +55,7 @@ class DataDirectory final : public Disk {
  public:
   DataDirectory(fs::path path, UniqueFd directory, UniqueFd log, UniqueFd log_mark,
                 UniqueFd log_mark_copy, std::unique_ptr<BlockFiles> block_files,
-                std::unique_ptr<LegacyDirectory> legacy)
+                std::unique_ptr<BlockFiles> history_files, std::unique_ptr<LegacyDirectory> legacy)
       : path_(std::move(path)),
         log_path_(path_ / kLogName),
         directory_(std::move(directory)),
@@ -62,6 +63,7 @@ class DataDirectory final : public Disk {
         log_mark_(std::move(log_mark)),
         log_mark_copy_(std::move(log_mark_copy)),
         block_files_(std::move(block_files)),
+        history_files_(std::move(history_files)),
         checkpoints_(path_ / kMetadataName),
         legacy_(std::move(legacy)) {}
 
@@ -161,17 +163,24 @@ class DataDirectory final : public Disk {
   }
 
   IoResult<> read_blocks(uint64_t offset, std::span<char> output, ReadMode mode) override {
-    return block_files_->read_blocks(offset, output, mode);
+    return select_files(offset).read_blocks(offset % kHistoryOffset, output, mode);
   }
-  void read_ahead(DataExtent extent) override { block_files_->read_ahead(extent); }
+  void read_ahead(DataExtent extent) override {
+    select_files(extent.offset).read_ahead({extent.offset % kHistoryOffset, extent.length});
+  }
   IoResult<> write_blocks(uint64_t offset, std::string_view data) override {
-    return block_files_->write_blocks(offset, data);
+    return select_files(offset).write_blocks(offset % kHistoryOffset, data);
   }
-  void discard_blocks(DataExtent extent) override { block_files_->discard_blocks(extent); }
+  void discard_blocks(DataExtent extent) override {
+    select_files(extent.offset).discard_blocks({extent.offset % kHistoryOffset, extent.length});
+  }
   void write_back_blocks(ProgressCallback on_progress) override {
     block_files_->write_back_blocks(on_progress);
+    history_files_->write_back_blocks([](double) {});
   }
-  IoResult<> sync_blocks() override { return block_files_->sync_blocks(); }
+  IoResult<> sync_blocks() override {
+    return history_files_->sync_blocks().and_then([&] { return block_files_->sync_blocks(); });
+  }
 
   IoResult<> read_checkpoints(RecordVisitor visitor) override {
     return legacy_ && legacy_->has_table() ? IoResult<>{} : checkpoints_.read_records(visitor);
@@ -186,6 +195,10 @@ class DataDirectory final : public Disk {
   LegacyFiles* get_legacy_files() override { return legacy_.get(); }
 
  private:
+  BlockFiles& select_files(uint64_t offset) {
+    return offset < kHistoryOffset ? *block_files_ : *history_files_;
+  }
+
   const fs::path path_;
   const fs::path log_path_;
   const UniqueFd directory_;  ///< Holds the lock.
@@ -193,6 +206,7 @@ class DataDirectory final : public Disk {
   const UniqueFd log_mark_;
   const UniqueFd log_mark_copy_;  ///< Invalid if the disk was too full to create it.
   const std::unique_ptr<BlockFiles> block_files_;
+  const std::unique_ptr<BlockFiles> history_files_;
   CheckpointFile checkpoints_;
   const std::unique_ptr<LegacyDirectory> legacy_;
 };
@@ -262,11 +276,13 @@ IoResult<std::shared_ptr<Disk>> open_data_directory(const fs::path& path,
   for (const char* name : {kMetadataName, kBlocksName}) inherit_owner(directory->get(), name);
   auto block_files = BlockFiles::open(path / kBlocksName);
   RANGEFS_RETURN_IF_ERROR(block_files);
+  auto history_files = BlockFiles::open(path, kHistoryPrefix);
+  RANGEFS_RETURN_IF_ERROR(history_files);
   if (!has_legacy_table && !fs::exists(path / LegacyDirectory::kDataName, error)) legacy.reset();
   return std::make_shared<DataDirectory>(
       path, std::move(*directory), std::move(*log), std::move(*log_mark),
       open_path(path / kLogMarkCopyName, O_RDWR | O_CREAT | O_NOFOLLOW).value_or(UniqueFd{}),
-      std::move(*block_files), std::move(legacy));
+      std::move(*block_files), std::move(*history_files), std::move(legacy));
 }
 
 }  // namespace rangefs

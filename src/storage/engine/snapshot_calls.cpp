@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "storage/engine/log_store_impl.h"
+#include "storage/integrity/allocation_check.h"
 #include "storage/snapshot/snapshot_reader.h"
 
 namespace rangefs {
@@ -74,6 +75,8 @@ std::string LogStoreImpl::describe_damage(const DataDamage& damage) const {
   const std::vector<std::string> paths = list_paths(damage.file_id);
   std::string text =
       fmt::format("file {} ({})", damage.file_id, paths.empty() ? "no name" : paths[0]);
+  if (damage.snapshot_position == DataDamage::kHistoryPosition)
+    return text + " in the history of its snapshots";
   uint64_t end_offset = damage.range.offset + damage.range.length;
   if (damage.snapshot_position != 0) {
     const Lock lock{*log_};

@@ -19,6 +19,8 @@ constexpr Worker::Schedule kMaintenanceSchedule{0ms, 500ms};
 constexpr Worker::Schedule kScrubSchedule{0ms, 500ms};
 constexpr auto kMaxCheckpointInterval = 30s;
 constexpr auto kMaintenanceSlice = 1ms;
+/// Archiving frees no space, so it takes a tenth of a core unless it falls behind.
+constexpr int kArchivePauseFactor = 9;
 constexpr auto kPollInterval = 1ms;
 /// What a step of the scrub or of the migration counts for at least.
 constexpr uint64_t kMinStepBytes = 2 * kBlockSize;
@@ -51,6 +53,8 @@ StorePipeline::StorePipeline(AppliedState& applied, StoreState& state, const Sto
       space_(applied, log_, options.write_buffer_bytes),
       applier_(applied, log_, space_, std::bind_front(&FileIndex::retire_operation, &state.files)),
       log_growth_(applied.disk, log_, options.max_log_bytes),
+      eraser_(applied),
+      archiver_(applied, options.archive_threshold),
       migrator_(applied, [this] { request_checkpoint(); }),
       repairer_(applied, {hooks_.on_damage, [this] { request_checkpoint(); }}),
       scrub_schedule_(applied, repairer_, options),
@@ -153,9 +157,26 @@ bool StorePipeline::reclaim_or_grow() {
   if (log_growth_.grow_log(state_.files.get_file_count(), space_.get_unallocated_bytes())) {
     return true;
   }
+  if (eraser_.erase_versions() || sweep_history()) return true;
   const std::lock_guard lock{applied_.mutex};
-  return applied_.erase_unpinned_versions() ||
-         applied_.discard_excess_region(space_.is_file_system_full());
+  return applied_.discard_excess_region(space_.is_file_system_full());
+}
+
+bool StorePipeline::sweep_history() {
+  // A history is rewritten before a checkpoint frees its old blocks.
+  if (space_.is_file_system_full()) {
+    const std::lock_guard lock{applied_.mutex};
+    if (applied_.archive.allocator.get_released_count() * kBlockSize >
+        options_.write_buffer_bytes / 16) {
+      request_checkpoint();
+      return false;
+    }
+  }
+  return archiver_.sweep_history();
+}
+
+bool StorePipeline::archive_versions() {
+  return !space_.is_file_system_full() && archiver_.archive_versions();
 }
 
 bool StorePipeline::run_checkpoint_step() {
@@ -185,10 +206,16 @@ bool StorePipeline::run_maintenance_step() {
   while ((!has_worked || BootClock::now() < start_time + kMaintenanceSlice) && reclaim_or_grow()) {
     has_worked = true;
   }
-  if (has_worked) {
+  const TimePoint archive_time = BootClock::now();
+  const bool has_archived = archive_versions();
+  if (has_worked || has_archived) {
+    space_.refresh_space();
     if (checkpointer_->has_work()) checkpoint_worker_.wake();
     // The apply thread needs the state's mutex too.
-    maintenance_worker_.sleep_for(BootClock::now() - start_time);
+    const int pause_factor = archiver_.is_behind() || has_worked ? 0 : kArchivePauseFactor;
+    maintenance_worker_.sleep_for(
+        archive_time - start_time +
+        pause_factor * std::min<Duration>(BootClock::now() - archive_time, kMaintenanceSlice));
     return true;
   }
   const auto byte_count = migrator_.migrate_data(space_.get_spare_bytes());
@@ -242,7 +269,7 @@ bool StorePipeline::run_task(StoreTask task) {
       return applier_.apply_frames();
     case StoreTask::kCheckpoint:
       space_.refresh_space();
-      return checkpointer_->run_checkpoint() || reclaim_or_grow() ||
+      return checkpointer_->run_checkpoint() || reclaim_or_grow() || archive_versions() ||
              migrator_.migrate_data(space_.get_spare_bytes()) ||
              scrub_schedule_.check_suspected_damage();
   }

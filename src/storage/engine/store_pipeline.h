@@ -6,6 +6,8 @@
 #include "storage/engine/store_state.h"
 #include "storage/integrity/scrub_schedule.h"
 #include "storage/migration/data_migrator.h"
+#include "storage/retention/version_archiver.h"
+#include "storage/retention/version_eraser.h"
 #include "storage/worker.h"
 
 namespace rangefs {
@@ -48,6 +50,8 @@ class StorePipeline {
   void write_log_mark();
   /// Log growth, the deletion of old versions, and the return of free space.
   bool reclaim_or_grow();
+  bool sweep_history();
+  bool archive_versions();
   bool run_checkpoint_step();
   bool run_maintenance_step();
   bool run_scrub_step();
@@ -61,6 +65,8 @@ class StorePipeline {
   LogApplier applier_;
   std::optional<Checkpointer> checkpointer_;  ///< Present once the log is replayed.
   LogGrowth log_growth_;
+  VersionEraser eraser_;
+  VersionArchiver archiver_;
   DataMigrator migrator_;
   Repairer repairer_;
   ScrubSchedule scrub_schedule_;

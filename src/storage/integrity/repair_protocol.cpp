@@ -25,13 +25,14 @@ struct RepairResponse {
 IoResult<std::string> encode_repair_response(AppliedState& state, const RepairRequest& request) {
   std::unique_lock lock{state.mutex};
   RANGEFS_RETURN_IF_ERROR(state.publish_changes());
-  const auto* entry = state.files.get_maps().find_version(
-      make_file_key(request.file_id),
+  const auto version = state.find_map_version(
+      lock, request.file_id,
       state.pins.snapshots.contains(request.position) ? request.position : kCurrentPosition);
-  if (entry == nullptr) {
+  RANGEFS_RETURN_IF_ERROR(version);
+  if (!version->value) {
     return make_io_error(IoErrorKind::kInvalid, "file {} has no data", request.file_id);
   }
-  const SharedBlockMap map = entry->second.value;
+  const SharedBlockMap map = version->value;
   RepairResponse response{
       .has_seen_change =
           request.change <= map->tracked_position ||
@@ -71,7 +72,14 @@ IoResult<uint64_t> apply_repair_response(AppliedState& state, const RepairReques
   if (!decode_value(bytes, response) || response.next_index <= request.range.first) {
     return make_io_error(IoErrorKind::kInvalid, "the repair response is malformed");
   }
-  const std::lock_guard lock{state.mutex};
+  std::unique_lock lock{state.mutex};
+  // Only a version in memory can be rewritten.
+  const auto history = state.archive.load_history(request.file_id, &lock, request.position);
+  RANGEFS_RETURN_IF_ERROR(history);
+  if ((*history)->get_version_count() > 0) {
+    state.restore_versions(**history);
+    state.archive.erase_history(request.file_id);
+  }
   const auto* entry =
       state.files.get_maps().find_version(make_file_key(request.file_id), request.position);
   if (entry == nullptr) return request.range.end;

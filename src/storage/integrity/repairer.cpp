@@ -38,13 +38,13 @@ IoResult<std::string> Repairer::read_repair_data(std::string_view bytes) {
 }
 
 std::optional<DamageList::Key> Repairer::find_damage_key(FileId file_id, LogPosition position) {
-  if (position == kCurrentPosition) return DamageList::Key{file_id};
-  const std::lock_guard lock{state_.mutex};
-  const auto* entry = state_.files.get_maps().find_version(make_file_key(file_id), position);
-  if (entry == nullptr) return std::nullopt;
-  if (entry->first.is_current()) return DamageList::Key{file_id};
-  const auto snapshot = state_.pins.snapshots.lower_bound(entry->second.start_position);
-  if (snapshot == state_.pins.snapshots.end() || *snapshot >= entry->first.end_position) {
+  if (position >= DataDamage::kHistoryPosition) return DamageList::Key{file_id, position};
+  std::unique_lock lock{state_.mutex};
+  const auto version = state_.find_map_version(lock, file_id, position);
+  if (!version || !version->value) return std::nullopt;
+  if (version->key.is_current()) return DamageList::Key{file_id};
+  const auto snapshot = state_.pins.snapshots.lower_bound(version->start_position);
+  if (snapshot == state_.pins.snapshots.end() || *snapshot >= version->key.end_position) {
     return std::nullopt;
   }
   return DamageList::Key{file_id, *snapshot};
@@ -64,7 +64,8 @@ void Repairer::repair_from_replica(FileId file_id, LogPosition position, BlockRa
                                    LogPosition change) {
   const auto map = state_.find_map(file_id, position);
   const std::shared_lock lock{source_mutex_};
-  if (!map || !source_) return;
+  // A history holds block addresses, which differ between replicas.
+  if (!map || !source_ || position == DataDamage::kHistoryPosition) return;
   RepairRequest request{.file_id = file_id,
                         .position = position,
                         .range = range,

@@ -2,38 +2,42 @@
 
 #include <thread>
 
-#include "storage/blocks/block_release.h"
-
 namespace rangefs {
 
-void Scrubber::find_next_version(VersionKey previous_key) {
-  const std::optional<Version> previous = std::exchange(version_, std::nullopt);
-  const std::lock_guard lock{state_.mutex};
-  const auto& versions = state_.files.get_maps().get_versions();
-  const auto entry = versions.upper_bound(previous_key);
-  if (entry == versions.end()) return;
-  version_key_ = entry->first;
-  version_ = {version_key_.key.id, entry->second.start_position, entry->second.value};
-  // The current version is read whole, so that its damage is listed under its own name.
-  if (version_key_.is_current()) {
-    version_->position = kCurrentPosition;
-  } else if (previous && previous->file_id == version_->file_id) {
-    version_->previous_map = previous->map;
-  }
-}
-
 void Scrubber::begin_scrub(FileId file_id) {
-  version_.reset();
-  find_next_version({make_file_key(file_id), 0});
+  positions_.clear();
+  next_index_ = 0;
+  previous_map_.reset();
+  std::unique_lock lock{state_.mutex};
+  file_id_ = state_.find_next_file(file_id);
+  if (file_id_ == UINT64_MAX) return;
+  if (state_.archive.find_head(file_id_)) positions_.push_back(DataDamage::kHistoryPosition);
+  // If the history is damaged, the first step reports that.
+  for (const MapVersion& map :
+       state_.list_map_versions(lock, file_id_).value_or(std::vector<MapVersion>{})) {
+    if (!map.key.is_current()) positions_.push_back(map.start_position);
+  }
+  positions_.push_back(kCurrentPosition);
 }
 
 std::optional<uint64_t> Scrubber::scrub_blocks() {
-  if (!version_) return std::nullopt;
-  const auto check = repairer_.check_blocks(version_->file_id, version_->position,
-                                            {version_->next_index, kAllBlocks.end},
-                                            version_->previous_map.get(), ReadMode::kDirect);
-  version_->next_index = check.next_index;
-  if (check.next_index == kAllBlocks.end) find_next_version(version_key_);
+  if (positions_.empty()) return std::nullopt;
+  const LogPosition position = positions_.front();
+  // The current version is read whole, so that its damage is listed under its own name.
+  if (position == kCurrentPosition) previous_map_.reset();
+  const auto check = repairer_.check_blocks(file_id_, position, {next_index_, kAllBlocks.end},
+                                            previous_map_.get(), ReadMode::kDirect);
+  next_index_ = check.next_index;
+  has_damage_ |= check.damaged_range.get_count() > 0;
+  if (next_index_ == kAllBlocks.end) {
+    next_index_ = 0;
+    // Not earlier, because a repair may have rewritten it.
+    if (!std::exchange(has_damage_, false) && position < DataDamage::kHistoryPosition) {
+      previous_map_ = state_.find_map(file_id_, position).value_or(nullptr);
+    }
+    positions_.pop_front();
+    if (positions_.empty()) begin_scrub(file_id_ + 1);
+  }
   return check.block_count * kBlockSize;
 }
 
@@ -92,48 +96,6 @@ void scrub_all_files(AppliedState& state, Repairer& repairer,
   scrubber.begin_recheck(true);
   while (scrubber.recheck_damage()) {
   }
-}
-
-IoResult<std::vector<std::string>> check_allocation(AppliedState& state) {
-  const std::lock_guard lock{state.mutex};
-  RANGEFS_RETURN_IF_ERROR(state.publish_changes());
-  std::vector<std::string> problems;
-  std::vector<bool> is_referenced(state.allocator.get_end_index());
-  bool has_read_all_nodes = true;
-  const auto& versions = state.files.get_maps().get_versions();
-  for (auto entry = versions.begin(); entry != versions.end();) {
-    const FileId file_id = entry->first.key.id;
-    std::vector<uint64_t> indexes;
-    for (; entry != versions.end() && entry->first.key.id == file_id; ++entry) {
-      const size_t old_count = indexes.size();
-      has_read_all_nodes &=
-          visit_block_addresses(state.writer, *entry->second.value,
-                                [&](uint64_t address) { indexes.push_back(address - 1); });
-      std::sort(indexes.begin() + old_count, indexes.end());
-      std::inplace_merge(indexes.begin(), indexes.begin() + old_count, indexes.end());
-      indexes.erase(std::unique(indexes.begin(), indexes.end()), indexes.end());
-    }
-    uint64_t wrong_count = 0;
-    for (const uint64_t index : indexes) {
-      if (!state.allocator.is_used(index) || is_referenced[index]) ++wrong_count;
-      if (index < is_referenced.size()) is_referenced[index] = true;
-    }
-    if (wrong_count == 0) continue;
-    problems.push_back(fmt::format("file {} has {} blocks that are free or belong to another file",
-                                   file_id, wrong_count));
-  }
-  if (!has_read_all_nodes || !problems.empty()) return problems;
-  // Blocks below an index node that was lost to damage.
-  uint64_t leaked_count = 0;
-  for (uint64_t index = 0; index < is_referenced.size(); ++index) {
-    if (is_referenced[index] || !state.allocator.is_used(index)) continue;
-    state.allocator.release_block(index);
-    ++leaked_count;
-  }
-  if (leaked_count > 0) {
-    problems.push_back(fmt::format("{} blocks belonged to no file, and are freed", leaked_count));
-  }
-  return problems;
 }
 
 }  // namespace rangefs

@@ -15,7 +15,7 @@ class Scrubber {
   void begin_scrub(FileId file_id);
   std::optional<uint64_t> scrub_blocks();
   /// The file that `scrub_blocks` has reached, or 0.
-  [[nodiscard]] FileId get_file_id() const { return version_ ? version_->file_id : 0; }
+  [[nodiscard]] FileId get_file_id() const { return positions_.empty() ? 0 : file_id_; }
 
   /// Starts a pass over the DamageList: all of it, or the entries that are not confirmed.
   void begin_recheck(bool includes_confirmed);
@@ -23,20 +23,13 @@ class Scrubber {
   std::optional<uint64_t> recheck_damage();
 
  private:
-  struct Version {
-    FileId file_id = 0;
-    LogPosition position = 0;
-    SharedBlockMap map;
-    SharedBlockMap previous_map;  ///< Its blocks have been verified.
-    uint64_t next_index = 0;
-  };
-
-  void find_next_version(VersionKey previous_key);
-
   AppliedState& state_;
   Repairer& repairer_;
-  std::optional<Version> version_;
-  VersionKey version_key_;
+  FileId file_id_ = 0;
+  std::deque<LogPosition> positions_;               ///< Of the file's versions that remain.
+  uint64_t next_index_ = 0;                         ///< In the first of them.
+  bool has_damage_ = false;                         ///< Likewise.
+  SharedBlockMap previous_map_;                     ///< The last one without damage.
   std::vector<DamageList::Entry> recheck_entries_;  ///< The last one is in progress.
   std::optional<uint64_t> recheck_index_;
   BlockRange remaining_range_;
@@ -46,8 +39,5 @@ class Scrubber {
 /// time.
 void scrub_all_files(AppliedState& state, Repairer& repairer,
                      absl::FunctionRef<void(uint64_t byte_count)> on_progress);
-
-/// See `LogStore::check_allocation`. Locks the state.
-IoResult<std::vector<std::string>> check_allocation(AppliedState& state);
 
 }  // namespace rangefs

@@ -38,21 +38,21 @@ std::vector<FileId> CopyPlan::list_files() const {
   absl::btree_set<FileId> file_ids;
   for (const auto& [file_id, entry] : receiver_files_) file_ids.insert(file_ids.end(), file_id);
   const std::lock_guard lock{state_.mutex};
-  for (const auto& [key, version] : state_.files.get_maps().get_versions()) {
-    file_ids.insert(key.key.id);
+  for (FileId file_id = 0; (file_id = state_.find_next_file(file_id)) != UINT64_MAX; ++file_id) {
+    file_ids.insert(file_id);
   }
   return {file_ids.begin(), file_ids.end()};
 }
 
-std::vector<CopyPlan::OwnVersion> CopyPlan::list_own_versions(FileId file_id) const {
+IoResult<std::vector<CopyPlan::OwnVersion>> CopyPlan::list_own_versions(FileId file_id) const {
+  std::unique_lock lock{state_.mutex};
+  const auto maps = state_.list_map_versions(lock, file_id);
+  lock.unlock();
+  RANGEFS_RETURN_IF_ERROR(maps);
   std::vector<OwnVersion> versions;
-  const std::lock_guard lock{state_.mutex};
-  for (const VersionKey& key : state_.files.list_versions(file_id)) {
-    const auto& version = state_.files.get_maps().get_versions().at(key);
-    if (has_version(key, version.start_position)) {
-      versions.push_back(
-          {version.start_position, key.end_position, version.value->tracked_position});
-    }
+  for (const MapVersion& map : *maps) {
+    if (!has_version(map.key, map.start_position)) continue;
+    versions.push_back({map.start_position, map.key.end_position, map.value->tracked_position});
   }
   return versions;
 }
@@ -87,8 +87,10 @@ std::optional<std::vector<CopyPlan::Version>> CopyPlan::plan_changes(
   return changes;
 }
 
-CopyPlan::File CopyPlan::plan_file(FileId file_id) const {
-  const std::vector<OwnVersion> versions = list_own_versions(file_id);
+IoResult<CopyPlan::File> CopyPlan::plan_file(FileId file_id) const {
+  const auto own_versions = list_own_versions(file_id);
+  RANGEFS_RETURN_IF_ERROR(own_versions);
+  const std::vector<OwnVersion>& versions = *own_versions;
   File file;
   if (!versions.empty() && versions.back().end_position <= get_view().get_cursor().position) {
     file.erase_position = versions.back().end_position;

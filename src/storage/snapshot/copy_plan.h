@@ -39,7 +39,7 @@ class CopyPlan {
   /// Ascending: the files that have data here or on the receiver. Locks the state.
   [[nodiscard]] std::vector<FileId> list_files() const;
   /// Locks the state.
-  [[nodiscard]] File plan_file(FileId file_id) const;
+  [[nodiscard]] IoResult<File> plan_file(FileId file_id) const;
 
  private:
   struct OwnVersion {
@@ -48,7 +48,7 @@ class CopyPlan {
     LogPosition tracked_position = 0;
   };
 
-  [[nodiscard]] std::vector<OwnVersion> list_own_versions(FileId file_id) const;
+  [[nodiscard]] IoResult<std::vector<OwnVersion>> list_own_versions(FileId file_id) const;
   /// Nothing if the receiver's data is of no use.
   [[nodiscard]] std::optional<std::vector<Version>> plan_changes(
       const ManifestEntry& entry, std::span<const OwnVersion> versions) const;

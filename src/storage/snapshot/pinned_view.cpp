@@ -25,42 +25,83 @@ PinnedView::PinnedView(AppliedState& state, Repairer& repairer,
 
 PinnedView::~PinnedView() { state_.unpin_position(cursor_.position, is_snapshot_); }
 
-bool PinnedView::visit_row_versions(MetadataKey& key, RowVersionVisitor visitor) const {
-  const std::lock_guard lock{state_.mutex};
+std::optional<MetadataKey> PinnedView::find_next_owner(const MetadataKey& key) const {
+  std::optional<MetadataKey> owner;
   const Rows::Versions& versions = state_.rows.get_versions();
-  size_t count = 0;
-  for (auto row = versions.upper_bound({key});
-       row != versions.end() && (count < kRowsPerLock || row->first.key == key); ++row, ++count) {
-    key = row->first.key;
-    visitor(*row);
+  if (const auto row = versions.upper_bound({key}); row != versions.end()) {
+    owner = MetadataKey{row->first.key.table, row->first.key.id};
   }
-  return count > 0;
+  const auto& heads = state_.archive.get_heads().get_versions();
+  const auto head =
+      heads.lower_bound({key.child_id == UINT64_MAX ? key : MetadataKey{key.table, key.id}, 0});
+  if (head != heads.end() && (!owner || head->first.key < *owner)) owner = head->first.key;
+  return owner;
+}
+
+IoResult<std::vector<RowVersion>> PinnedView::list_row_versions(MetadataKey& key,
+                                                                LogPosition min_position,
+                                                                bool is_one_id) const {
+  std::vector<RowVersion> rows;
+  std::unique_lock lock{state_.mutex};
+  const Rows::Versions& versions = state_.rows.get_versions();
+  while (rows.size() < kRowsPerLock) {
+    const auto owner = find_next_owner(key);
+    if (!owner || (is_one_id && !owner->covers(key))) break;
+    // No file has ID 0.
+    const auto history = state_.archive.load_history(
+        owner->table == MetadataTable::kFiles ? owner->id : 0, &lock, min_position);
+    RANGEFS_RETURN_IF_ERROR(history);
+    auto archived =
+        std::ranges::upper_bound((*history)->rows, VersionKey{key}, {}, &RowVersion::key);
+    for (auto resident = versions.upper_bound({key});;) {
+      const bool has_resident = resident != versions.end() && (resident->first.key < *owner ||
+                                                               owner->covers(resident->first.key));
+      const bool has_archived = archived != (*history)->rows.end();
+      if (!has_resident && !has_archived) break;
+      const bool is_archived = has_archived && (!has_resident || archived->key < resident->first);
+      RowVersion row = is_archived ? *archived++ : Rows::copy_entry(*resident++);
+      if (rows.size() >= kRowsPerLock && row.key.key != key) return rows;
+      key = rows.emplace_back(std::move(row)).key.key;
+    }
+    key = {owner->table, owner->id, UINT64_MAX};
+  }
+  return rows;
 }
 
 IoResult<> PinnedView::visit_rows(RowVisitor visitor) const {
-  std::vector<std::pair<MetadataKey, std::string>> rows;
-  const auto copy_row = [&](const Rows::Entry& row) {
-    if (Rows::is_visible(row, cursor_.position) &&
-        (!is_snapshot_ || PinnedPositions::is_in_snapshots(row.first.key))) {
-      rows.emplace_back(row.first.key, row.second.value);
+  for (MetadataKey key;;) {
+    const auto rows = list_row_versions(key, cursor_.position);
+    RANGEFS_RETURN_IF_ERROR(rows);
+    if (rows->empty()) return {};
+    for (const RowVersion& row : *rows) {
+      if (row.is_visible(cursor_.position) &&
+          (!is_snapshot_ || PinnedPositions::is_in_snapshots(row.key.key))) {
+        RANGEFS_RETURN_IF_ERROR(visitor(row.key.key, row.value));
+      }
     }
-  };
-  for (MetadataKey key; visit_row_versions(key, copy_row); rows.clear()) {
-    for (const auto& [row_key, value] : rows) RANGEFS_RETURN_IF_ERROR(visitor(row_key, value));
   }
-  return {};
 }
 
-std::optional<std::string> PinnedView::find_row(const MetadataKey& key) const {
-  const std::lock_guard lock{state_.mutex};
+IoResult<std::optional<std::string>> PinnedView::find_row(const MetadataKey& key) const {
+  std::unique_lock lock{state_.mutex};
+  if (state_.rows.find_version(key, cursor_.position) == nullptr) {
+    const auto history = state_.archive.load_history(key.id, &lock, cursor_.position);
+    RANGEFS_RETURN_IF_ERROR(history);
+    const std::vector<RowVersion>& rows = (*history)->rows;
+    const auto row =
+        std::ranges::upper_bound(rows, VersionKey{key, cursor_.position}, {}, &RowVersion::key);
+    if (row != rows.end() && row->key.key == key && row->is_visible(cursor_.position))
+      return row->value;
+  }
   const auto* row = state_.rows.find_version(key, cursor_.position);
   return row != nullptr ? std::optional{row->second.value} : std::nullopt;
 }
 
 StoreResult<FileMetadata> PinnedView::get_metadata(FileId file_id) const {
   const auto row = find_row(make_file_key(file_id));
+  if (!row) return tl::make_unexpected(StoreError::kIo);
   FileMetadata file;
-  if (!row || !decode_value(*row, file)) return tl::make_unexpected(StoreError::kStale);
+  if (!*row || !decode_value(**row, file)) return tl::make_unexpected(StoreError::kStale);
   return file;
 }
 
@@ -73,15 +114,15 @@ StoreResult<std::vector<StoredEntry>> PinnedView::list_directory(FileId director
     return tl::make_unexpected(StoreError::kNotDirectory);
   }
   std::vector<StoredEntry> entries;
-  const std::lock_guard lock{state_.mutex};
-  const Rows::Versions& versions = state_.rows.get_versions();
-  for (auto row = versions.upper_bound({make_file_key(directory_id, cookie)});
-       row != versions.end() && make_file_key(directory_id).covers(row->first.key) &&
-       entries.size() < max_count;
-       ++row) {
-    if (EntryRow entry;
-        Rows::is_visible(*row, cursor_.position) && decode_value(row->second.value, entry)) {
-      entries.push_back({row->first.key.child_id, std::string{entry.name}, entry.file_id});
+  for (MetadataKey key = make_file_key(directory_id, cookie); entries.size() < max_count;) {
+    const auto rows = list_row_versions(key, cursor_.position, true);
+    if (!rows) return tl::make_unexpected(StoreError::kIo);
+    if (rows->empty()) break;
+    for (const RowVersion& row : *rows) {
+      if (EntryRow entry; entries.size() < max_count && row.is_visible(cursor_.position) &&
+                          decode_value(row.value, entry)) {
+        entries.push_back({row.key.key.child_id, std::string{entry.name}, entry.file_id});
+      }
     }
   }
   return entries;
@@ -90,13 +131,17 @@ StoreResult<std::vector<StoredEntry>> PinnedView::list_directory(FileId director
 StoreResult<std::string> PinnedView::read_symlink(FileId file_id) const {
   RANGEFS_RETURN_IF_ERROR(get_metadata(file_id));
   auto target = find_row(make_file_key(file_id, kSymlinkChildId));
-  if (!target) return tl::make_unexpected(StoreError::kInvalid);
-  return std::move(*target);
+  if (!target) return tl::make_unexpected(StoreError::kIo);
+  if (!*target) return tl::make_unexpected(StoreError::kInvalid);
+  return std::move(**target);
 }
 
 IoResult<uint64_t> PinnedView::get_file_size(FileId file_id) const {
-  const auto file = get_metadata(file_id);
-  if (file) return file->type == FileType::kRegular ? file->size : 0;
+  const auto row = find_row(make_file_key(file_id));
+  RANGEFS_RETURN_IF_ERROR(row);
+  if (FileMetadata file; *row && decode_value(**row, file)) {
+    return file.type == FileType::kRegular ? file.size : 0;
+  }
   return make_io_error(IoErrorKind::kInvalid, "file {} does not exist at position {}", file_id,
                        cursor_.position);
 }

@@ -7,8 +7,6 @@ namespace rangefs {
 /// The implementation of StoreView: reads the AppliedState at a position that it keeps pinned.
 class PinnedView final : public StoreView {
  public:
-  using RowVersionVisitor = absl::FunctionRef<void(const AppliedState::Rows::Entry&)>;
-
   /// At a named snapshot or, without one, at the applied position. Hold the state's mutex. The
   /// references must outlive the view.
   PinnedView(AppliedState& state, Repairer& repairer, std::optional<LogPosition> snapshot_position);
@@ -32,12 +30,16 @@ class PinnedView final : public StoreView {
       FileId file_id, LogPosition since_position) const override;
 
   [[nodiscard]] const EpochHistory& get_epochs() const { return epochs_; }
-  /// Visits, under the state's mutex, all versions of the next few rows after `key`, pinned here or
-  /// not, and advances `key`. Returns false if there were none.
-  bool visit_row_versions(MetadataKey& key, RowVersionVisitor visitor) const;
+  /// All versions of the next few rows after `key`, pinned here or not, in key order. May leave out
+  /// those that end by `min_position`. Empty if there are none. Advances `key`; with `is_one_id`,
+  /// not beyond its ID.
+  IoResult<std::vector<RowVersion>> list_row_versions(MetadataKey& key, LogPosition min_position,
+                                                      bool is_one_id = false) const;
 
  private:
-  [[nodiscard]] std::optional<std::string> find_row(const MetadataKey& key) const;
+  [[nodiscard]] IoResult<std::optional<std::string>> find_row(const MetadataKey& key) const;
+  /// The owner of the first rows after `key`, in memory or in a history. Hold the state's mutex.
+  [[nodiscard]] std::optional<MetadataKey> find_next_owner(const MetadataKey& key) const;
   [[nodiscard]] IoResult<uint64_t> get_file_size(FileId file_id) const;
 
   AppliedState& state_;

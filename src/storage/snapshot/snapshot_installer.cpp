@@ -1,5 +1,6 @@
 #include "storage/checkpoint/recovery.h"
 #include "storage/log/log_file.h"
+#include "storage/retention/version_archiver.h"
 #include "storage/snapshot/replica_format.h"
 
 namespace rangefs {
@@ -25,14 +26,18 @@ std::string encode_manifest(const AppliedState& state) {
   if (state.header.phase == Phase::kComplete) header.position = state.header.anchor.cursor.position;
   XdrWriter writer;
   writer(header);
-  const auto& versions = state.files.get_maps().get_versions();
-  for (auto entry = versions.begin(); entry != versions.end(); ++entry) {
-    const auto& [key, version] = *entry;
-    if (const auto next = std::next(entry); next != versions.end() && next->first.key == key.key) {
+  for (FileId file_id = 0; (file_id = state.find_next_file(file_id)) != UINT64_MAX; ++file_id) {
+    const FileData::Maps& maps = state.files.get_maps();
+    if (const auto* current = maps.find_version(make_file_key(file_id), kCurrentPosition)) {
+      writer(ManifestEntry{file_id, current->second.start_position});
       continue;
     }
-    writer(ManifestEntry{key.key.id, key.is_current() ? version.start_position : key.end_position,
-                         !key.is_current()});
+    const SharedHistoryHead head = state.archive.find_head(file_id);
+    LogPosition end_position = head ? head->map_end_position : 0;
+    for (const VersionKey& key : state.files.list_versions(file_id)) {
+      end_position = std::max(end_position, key.end_position);
+    }
+    if (end_position != 0) writer(ManifestEntry{file_id, end_position, true});
   }
   return std::string{writer.get_bytes()};
 }
@@ -83,6 +88,8 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
     RANGEFS_RETURN_IF_ERROR(is_for_replica ? apply_replica_operations(chunk->operations)
                                            : apply_operations(chunk->operations));
     RANGEFS_RETURN_IF_ERROR(state_->publish_changes());
+    while (archiver_->archive_versions()) {
+    }
     disk_->write_back_blocks([](double) {});
     if (chunk->is_last) {
       RANGEFS_RETURN_IF_ERROR(complete_installation(chunk->cursor));
@@ -118,7 +125,10 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
     // The file system's free space is not known here.
     state_->counters.may_grow_pool = false;
     RANGEFS_RETURN_IF_ERROR(state_->write_checkpoint());
-    if (is_new) disk_->discard_blocks({0, UINT64_MAX});
+    for (const uint64_t offset : {uint64_t{0}, kHistoryOffset}) {
+      if (is_new) disk_->discard_blocks({offset, kHistoryOffset});
+    }
+    archiver_.emplace(*state_, options_.archive_threshold);
     return disk_->create_log(anchor->log_bytes);
   }
 
@@ -159,7 +169,21 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
     while (!state_->rows.get_versions().empty()) {
       state_->rows.erase_version(state_->rows.get_versions().begin()->first);
     }
+    state_->archive.discard_rows();
     state_->pins = {};
+  }
+
+  /// Also discards the file's archived rows, as `reset_rows` is about to.
+  void discard_file(FileId file_id) {
+    if (const auto history = state_->archive.load_history(file_id, nullptr)) {
+      state_->restore_versions({.maps = (*history)->maps});
+    }
+    state_->archive.erase_history(file_id);
+    FileData& files = state_->files;
+    // Newest first: a block is compared only with the versions that are recent enough to have it.
+    for (auto keys = files.list_versions(file_id); !keys.empty(); keys.pop_back())
+      files.erase_version(keys.back());
+    forget_partial_copy(file_id);
   }
 
   void forget_partial_copy(FileId file_id) {
@@ -189,8 +213,7 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
     switch (kind) {
       case Kind::kDiscardFile:
         reader(file_id);
-        for (const VersionKey& key : files.list_versions(file_id)) files.erase_version(key);
-        forget_partial_copy(file_id);
+        discard_file(file_id);
         return true;
       case Kind::kResetRows:
         reset_rows();
@@ -261,6 +284,7 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
   const SnapshotUse use_;
   std::function<uint64_t()> random_source_;
   std::unique_ptr<AppliedState> state_;
+  std::optional<VersionArchiver> archiver_;
   std::string manifest_;
   std::vector<std::pair<FileId, BlockRange>> lost_ranges_;
   uint64_t chunk_count_ = 0;

@@ -54,20 +54,21 @@ class CurrentStateReader final : public ChunkedReader {
       : ChunkedReader(SnapshotChunk::kMagic, view->get_cursor()), view_(std::move(view)) {}
 
  private:
-  void copy_row(const AppliedState::Rows::Entry& row) {
-    const MetadataKey& key = row.first.key;
-    if (!AppliedState::Rows::is_visible(row, view_->get_cursor().position) ||
-        key.table == MetadataTable::kSnapshots) {
+  void copy_row(const RowVersion& row) {
+    const MetadataKey& key = row.key.key;
+    if (!row.is_visible(view_->get_cursor().position) || key.table == MetadataTable::kSnapshots) {
       return;
     }
-    output_(Operation{OperationKind::kPutRow, key, 0, row.second.value});
+    output_(Operation{OperationKind::kPutRow, key, 0, row.value});
     if (key == make_file_key(key.id)) file_ids_.push_back(key.id);
   }
 
   IoResult<bool> copy_part() override {
     if (!has_copied_rows_) {
-      has_copied_rows_ =
-          !view_->visit_row_versions(row_key_, [&](const auto& row) { copy_row(row); });
+      const auto rows = view_->list_row_versions(row_key_, view_->get_cursor().position);
+      RANGEFS_RETURN_IF_ERROR(rows);
+      for (const RowVersion& row : *rows) copy_row(row);
+      has_copied_rows_ = rows->empty();
       progress_.total_file_count = file_ids_.size();
       return true;
     }
@@ -116,12 +117,12 @@ class ReplicaReader final : public ChunkedReader {
 
   IoResult<bool> copy_part() override {
     if (phase_ == Phase::kDiscardFiles) {
-      discard_next_file();
+      RANGEFS_RETURN_IF_ERROR(discard_next_file());
     } else if (phase_ == Phase::kRows) {
-      if (!plan_->get_view().visit_row_versions(row_key_,
-                                                [&](const auto& row) { copy_row(row); })) {
-        phase_ = Phase::kData;
-      }
+      const auto rows = plan_->get_view().list_row_versions(row_key_, 0);
+      RANGEFS_RETURN_IF_ERROR(rows);
+      for (const RowVersion& row : *rows) copy_row(row);
+      if (rows->empty()) phase_ = Phase::kData;
     } else if (progress_.copied_file_count < file_ids_.size()) {
       RANGEFS_RETURN_IF_ERROR(copy_file_part(file_ids_[progress_.copied_file_count]));
     } else {
@@ -130,33 +131,40 @@ class ReplicaReader final : public ChunkedReader {
     return true;
   }
 
-  void discard_next_file() {
+  IoResult<> discard_next_file() {
     if (discard_index_ < file_ids_.size()) {
       const FileId file_id = file_ids_[discard_index_++];
-      if (plan_->plan_file(file_id).is_discarded) output_(Kind::kDiscardFile, file_id);
-      return;
+      return plan_->plan_file(file_id).map([&](const CopyPlan::File& file) {
+        if (file.is_discarded) output_(Kind::kDiscardFile, file_id);
+      });
     }
     // The receiver's manifest relies on these rows, so no checkpoint may lack them.
     output_(Kind::kResetRows, plan_->get_view().get_epochs());
     const std::lock_guard lock{state_.mutex};
     const LogPosition position = plan_->get_view().get_cursor().position;
-    copy_row(*state_.rows.find_version(kStoreIdKey, position));
+    const auto copy_key = [&](const MetadataKey& key) {
+      copy_row(AppliedState::Rows::copy_entry(*state_.rows.find_version(key, position)));
+    };
+    copy_key(kStoreIdKey);
     for (const LogPosition snapshot_position : plan_->get_snapshot_positions()) {
-      copy_row(*state_.rows.find_version(make_snapshot_key(snapshot_position), position));
+      copy_key(make_snapshot_key(snapshot_position));
     }
     phase_ = Phase::kRows;
+    return {};
   }
 
-  void copy_row(const AppliedState::Rows::Entry& row) {
-    VersionKey key = row.first;
-    if (!plan_->has_version(key, row.second.start_position)) return;
+  void copy_row(const RowVersion& row) {
+    VersionKey key = row.key;
+    if (!plan_->has_version(key, row.start_position)) return;
     if (key.end_position > plan_->get_view().get_cursor().position) key = {key.key};
-    output_(Kind::kPutRow, key, row.second.start_position, row.second.value);
+    output_(Kind::kPutRow, key, row.start_position, row.value);
   }
 
   IoResult<> copy_file_part(FileId file_id) {
     if (!file_) {
-      file_ = plan_->plan_file(file_id);
+      auto file = plan_->plan_file(file_id);
+      RANGEFS_RETURN_IF_ERROR(file);
+      file_ = std::move(*file);
       version_index_ = 0;
     }
     if (version_index_ == file_->versions.size()) {

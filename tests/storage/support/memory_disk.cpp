@@ -117,11 +117,12 @@ void MemoryDisk::replace_block(uint64_t offset, std::string_view block) {
   pool_.sync();
 }
 
-std::vector<uint64_t> MemoryDisk::find_blocks(std::string_view pattern) {
+std::vector<uint64_t> MemoryDisk::find_blocks(std::string_view pattern, bool is_in_history) {
   const std::lock_guard lock{mutex_};
   std::vector<uint64_t> offsets;
   for (const auto& [offset, block] : pool_.get_blocks()) {
-    if (std::string_view{block->data(), kBlockSize}.find(pattern) != std::string_view::npos) {
+    if ((offset >= kHistoryOffset) == is_in_history &&
+        std::string_view{block->data(), kBlockSize}.find(pattern) != std::string_view::npos) {
       offsets.push_back(offset);
     }
   }
@@ -131,6 +132,18 @@ std::vector<uint64_t> MemoryDisk::find_blocks(std::string_view pattern) {
 void MemoryDisk::set_ignores_block_writes(bool ignores_block_writes) {
   const std::lock_guard lock{mutex_};
   ignores_block_writes_ = ignores_block_writes;
+}
+
+uint64_t MemoryDisk::get_read_count() {
+  const std::lock_guard lock{mutex_};
+  return read_count_;
+}
+
+uint64_t MemoryDisk::get_checkpoint_bytes() {
+  const std::lock_guard lock{mutex_};
+  uint64_t size = 0;
+  for (const std::string& record : checkpoints_) size += record.size();
+  return size;
 }
 
 uint64_t MemoryDisk::get_pool_bytes() {
@@ -238,6 +251,7 @@ IoResult<> MemoryDisk::read_blocks(uint64_t offset, std::span<char> output, Read
     return make_io_error(IoErrorKind::kCorrupt, "byte {} of the pool was never written", offset);
   }
   if (mode == ReadMode::kBlocking) uncached_offsets_.erase(first, end);
+  ++read_count_;
   pool_.read(offset, output);
   return {};
 }
@@ -295,6 +309,7 @@ StoreOptions make_stepped_options(uint64_t seed) {
   return {.has_threads = false,
           .log_bytes = uint64_t{1} << 20,
           .write_buffer_bytes = uint64_t{256} << 10,
+          .archive_threshold = 1 + seed % 3 * 3,
           .random_seed = seed,
           .wall_clock = [microseconds = std::make_shared<std::atomic<int64_t>>(0)] {
             const int64_t now = ++*microseconds;

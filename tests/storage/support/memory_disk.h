@@ -43,8 +43,11 @@ class MemoryDisk final : public Disk {
   void corrupt_log(uint64_t offset);
   /// Durably replaces the block of the pool at `offset`, as a faulty device would.
   void replace_block(uint64_t offset, std::string_view block);
-  /// The offsets of the pool's blocks that contain `pattern`.
-  std::vector<uint64_t> find_blocks(std::string_view pattern);
+  /// The offsets of the blocks that contain `pattern`, in the pool or in the history files.
+  std::vector<uint64_t> find_blocks(std::string_view pattern, bool is_in_history = false);
+  /// The number of `read_blocks` calls so far, and the size of the checkpoint records.
+  uint64_t get_read_count();
+  uint64_t get_checkpoint_bytes();
   /// While set, `write_blocks` reports success and does nothing.
   void set_ignores_block_writes(bool ignores_block_writes);
   /// The space that the block pool takes.
@@ -118,6 +121,7 @@ class MemoryDisk final : public Disk {
   std::vector<std::string> checkpoints_;
   uint64_t capacity_bytes_ = uint64_t{1} << 42;
   uint64_t reserve_bytes_ = 0;
+  uint64_t read_count_ = 0;
   std::map<DiskOperation, InjectedFailure> failures_;
   std::optional<uint64_t> remaining_operation_count_;
   bool ignores_log_sync_ = false;

@@ -1,0 +1,90 @@
+#include "storage/integrity/allocation_check.h"
+
+#include <absl/container/flat_hash_set.h>
+
+namespace rangefs {
+namespace {
+
+/// Marks the blocks of one allocator that files refer to.
+class BlockMarker {
+ public:
+  BlockMarker(const BlockSource& source, BlockAllocator& allocator,
+              std::vector<std::string>& problems)
+      : source_(source),
+        allocator_(allocator),
+        problems_(problems),
+        is_referenced_(allocator.get_end_index()) {}
+
+  /// `maps` are all versions of the file. Returns false if a node is unreadable.
+  bool mark_file(FileId file_id, std::span<const BlockMap* const> maps) {
+    absl::flat_hash_set<uint64_t> addresses;
+    uint64_t wrong_count = 0;
+    bool has_read_all_nodes = true;
+    for (const BlockMap* map : maps) {
+      has_read_all_nodes &= visit_unshared_blocks(
+          source_, *map,
+          [&](const LocatedBlock& block) { return addresses.contains(block.pointer.address); },
+          [&](const BlockPointer& pointer) {
+            addresses.insert(pointer.address);
+            const uint64_t index = get_pool_offset(pointer.address) % kHistoryOffset / kBlockSize;
+            if (!allocator_.is_used(index) || is_referenced_[index]) ++wrong_count;
+            if (index < is_referenced_.size()) is_referenced_[index] = true;
+          });
+    }
+    if (wrong_count > 0) {
+      problems_.push_back(fmt::format(
+          "file {} has {} blocks that are free or belong to another file", file_id, wrong_count));
+    }
+    return has_read_all_nodes;
+  }
+
+  /// Returns their number.
+  uint64_t release_unmarked_blocks() {
+    uint64_t count = 0;
+    for (uint64_t index = 0; index < is_referenced_.size(); ++index) {
+      if (is_referenced_[index] || !allocator_.is_used(index)) continue;
+      allocator_.release_block(index);
+      ++count;
+    }
+    return count;
+  }
+
+ private:
+  const BlockSource& source_;
+  BlockAllocator& allocator_;
+  std::vector<std::string>& problems_;
+  std::vector<bool> is_referenced_;
+};
+
+}  // namespace
+
+IoResult<std::vector<std::string>> check_allocation(AppliedState& state) {
+  const std::lock_guard lock{state.mutex};
+  RANGEFS_RETURN_IF_ERROR(state.publish_changes());
+  std::vector<std::string> problems;
+  BlockMarker pool{state.writer, state.allocator, problems};
+  BlockMarker histories{state.writer, state.archive.allocator, problems};
+  bool has_read_all_nodes = true;
+  for (FileId file_id = 0; (file_id = state.find_next_file(file_id)) != UINT64_MAX; ++file_id) {
+    std::vector<const BlockMap*> maps;
+    state.files.get_maps().visit_versions(make_file_key(file_id), [&](const auto& entry) {
+      maps.push_back(entry.second.value.get());
+    });
+    const auto history = state.archive.load_history(file_id, nullptr);
+    if (history) {
+      for (const MapVersion& version : (*history)->maps) maps.push_back(version.value.get());
+    }
+    has_read_all_nodes &= pool.mark_file(file_id, maps) && history;
+    if (const SharedHistoryHead head = state.archive.find_head(file_id)) {
+      has_read_all_nodes &= histories.mark_file(file_id, std::array{&head->blocks});
+    }
+  }
+  if (!has_read_all_nodes || !problems.empty()) return problems;
+  // Blocks below an index node, or in a history, that was lost to damage.
+  if (const uint64_t count = pool.release_unmarked_blocks() + histories.release_unmarked_blocks()) {
+    problems.push_back(fmt::format("{} blocks belonged to no file, and are freed", count));
+  }
+  return problems;
+}
+
+}  // namespace rangefs

@@ -1,0 +1,1 @@
+rangefs_add_library(storage_retention rangefs_storage_apply)

@@ -1,0 +1,150 @@
+#include "storage/retention/version_archiver.h"
+
+namespace rangefs {
+namespace {
+
+/// The queue depth of the reads.
+constexpr size_t kFilesPerStep = 32;
+
+template <typename Table>
+FileId find_next_old_file(const Table& table, FileId file_id) {
+  const auto key = table.get_old_keys().lower_bound({make_file_key(file_id), 0});
+  const bool is_found =
+      key != table.get_old_keys().end() && key->key.table == MetadataTable::kFiles;
+  return is_found ? key->key.id : UINT64_MAX;
+}
+
+template <typename Value>
+std::vector<KeyedVersion<Value>> list_pinned_versions(const VersionTable<Value>& table,
+                                                      FileId file_id, const PinnedPositions& pins) {
+  std::vector<KeyedVersion<Value>> versions;
+  for (auto key = table.get_old_keys().lower_bound({make_file_key(file_id), 0});
+       key != table.get_old_keys().end() && make_file_key(file_id).covers(key->key); ++key) {
+    const auto& entry = *table.get_versions().find(*key);
+    if (pins.needs_version(*key, entry.second.start_position))
+      versions.push_back(table.copy_entry(entry));
+  }
+  return versions;
+}
+
+}  // namespace
+
+PinnedPositions VersionArchiver::get_named_pins() const {
+  const std::vector<LogPosition> positions = state_.list_snapshot_positions();
+  return {.snapshots = {positions.begin(), positions.end()}};
+}
+
+FileHistory VersionArchiver::list_archivable_versions(FileId file_id,
+                                                      const PinnedPositions& pins) const {
+  FileHistory versions{list_pinned_versions(state_.rows, file_id, pins),
+                       list_pinned_versions(state_.files.get_maps(), file_id, pins)};
+  // The migration from format version 1 rewrites all versions of a file. The oldest needs it most.
+  if (!versions.maps.empty() && versions.maps.front().value->legacy_size > 0) versions.maps.clear();
+  return versions;
+}
+
+std::vector<VersionArchiver::Move> VersionArchiver::plan_moves(const PinnedPositions& pins) {
+  std::vector<Move> moves;
+  size_t version_count = 0;
+  for (size_t count = 0; count < kFilesPerStep && version_count < LogStore::kMaxSnapshotCount;
+       ++count) {
+    next_file_id_ = std::min(find_next_old_file(state_.rows, next_file_id_),
+                             find_next_old_file(state_.files.get_maps(), next_file_id_));
+    if (next_file_id_ == UINT64_MAX) break;
+    const FileId file_id = next_file_id_++;
+    FileHistory versions = list_archivable_versions(file_id, pins);
+    if (versions.get_version_count() == 0) continue;
+    version_count += versions.get_version_count();
+    moves.push_back({file_id, state_.archive.find_head(file_id), std::move(versions)});
+  }
+  return moves;
+}
+
+bool VersionArchiver::archive_versions() {
+  std::unique_lock lock{state_.mutex};
+  if (next_file_id_ == UINT64_MAX) {
+    const uint64_t count =
+        state_.rows.get_preserved_count() + state_.files.get_maps().get_preserved_count();
+    if (count - preserved_count_ < threshold_) return false;
+    preserved_count_ = count;
+    next_file_id_ = 0;
+  }
+  is_behind_ = 2 * state_.rows.get_old_keys().size() > state_.rows.get_versions().size();
+  const PinnedPositions pins = get_named_pins();
+  std::vector<Move> moves = plan_moves(pins);
+  lock.unlock();
+
+  VersionArchive& archive = state_.archive;
+  for (const Move& move : moves) {
+    if (move.head) archive.prefetch_tail(*move.head);
+  }
+  for (Move& move : moves)
+    move.append = archive.encode_append(move.file_id, move.head, move.versions);
+
+  lock.lock();
+  const std::vector<BlockPointer> no_blocks;
+  for (Move& move : moves) {
+    // The versions stay in memory if the history is damaged, or a repair has changed one of them.
+    if (!move.append || archive.find_head(move.file_id) != move.head ||
+        state_.files.has_unpublished_edits(move.file_id) ||
+        list_archivable_versions(move.file_id, pins) != move.versions) {
+      continue;
+    }
+    archive.commit_append(move.file_id, std::move(*move.append));
+    for (const RowVersion& row : move.versions.rows) state_.rows.erase_version(row.key);
+    for (const MapVersion& map : move.versions.maps)
+      state_.files.erase_version(map.key, &no_blocks);
+  }
+  // After a failure, the next checkpoint or mutation writes the new blocks, or reports the error.
+  static_cast<void>(state_.publish_changes());
+  lock.unlock();
+  return true;
+}
+
+bool VersionArchiver::sweep_history() {
+  std::unique_lock lock{state_.mutex};
+  VersionArchive& archive = state_.archive;
+  if (archive.sweep.next_file_id == 0) {
+    if (!archive.sweep.is_due) return false;
+    archive.sweep = {.next_file_id = kRootFileId};
+  }
+  const FileId file_id = archive.get_heads().find_next_file(archive.sweep.next_file_id);
+  if (file_id == UINT64_MAX) {
+    archive.sweep.next_file_id = 0;
+    return true;
+  }
+  const auto history = archive.load_history(file_id, &lock);
+  const SharedHistoryHead head = archive.find_head(file_id);
+  if (!history) {
+    // A damaged history ends with the last snapshot that needs it. `check` frees its data blocks.
+    if (history.error().kind == IoErrorKind::kCorrupt &&
+        !state_.pins.needs_version({make_file_key(file_id), head->end_position}, 0)) {
+      archive.erase_history(file_id);
+    }
+  } else {
+    const PinnedPositions pins = get_named_pins();
+    lock.unlock();
+    FileHistory kept;
+    FileHistory unneeded;
+    const auto is_needed = [&](const auto& version) {
+      return pins.needs_version(version.key, version.start_position);
+    };
+    for (const RowVersion& row : (*history)->rows)
+      (is_needed(row) ? kept : unneeded).rows.push_back(row);
+    for (const MapVersion& map : (*history)->maps)
+      (is_needed(map) ? kept : unneeded).maps.push_back(map);
+    const bool has_garbage = unneeded.get_version_count() > 0 || (head && head->row_offset > 0);
+    auto append =
+        has_garbage ? *archive.encode_append(file_id, nullptr, kept) : VersionArchive::Append{};
+    kept = {};
+    lock.lock();
+    if (archive.find_head(file_id) != head) return true;
+    archive.commit_append(file_id, std::move(append));
+    state_.restore_versions(unneeded);
+  }
+  archive.sweep.next_file_id = file_id + 1;
+  static_cast<void>(state_.publish_changes());
+  return true;
+}
+
+}  // namespace rangefs

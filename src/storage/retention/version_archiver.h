@@ -1,0 +1,43 @@
+#pragma once
+
+#include "storage/apply/applied_state.h"
+
+namespace rangefs {
+
+/// Moves the old versions that named snapshots need from memory to the VersionArchive, and back
+/// once those snapshots are deleted. Each move is atomic in a checkpoint. Reads without the state's
+/// mutex. Each step returns whether there was anything to do. Not thread-safe.
+class VersionArchiver {
+ public:
+  /// `state` must outlive the archiver. See `StoreOptions::archive_threshold`.
+  VersionArchiver(AppliedState& state, uint64_t threshold) : state_(state), threshold_(threshold) {}
+
+  /// Archives the versions of a few files.
+  bool archive_versions();
+  /// Takes the versions that no named snapshot needs out of one file's history.
+  bool sweep_history();
+  /// Whether memory held more old versions than current ones at the last `archive_versions`.
+  [[nodiscard]] bool is_behind() const { return is_behind_; }
+
+ private:
+  struct Move {
+    FileId file_id = 0;
+    SharedHistoryHead head;
+    FileHistory versions;
+    IoResult<VersionArchive::Append> append;
+  };
+
+  // Hold the state's mutex.
+  [[nodiscard]] PinnedPositions get_named_pins() const;
+  [[nodiscard]] FileHistory list_archivable_versions(FileId file_id,
+                                                     const PinnedPositions& pins) const;
+  std::vector<Move> plan_moves(const PinnedPositions& pins);
+
+  AppliedState& state_;
+  const uint64_t threshold_;
+  FileId next_file_id_ = UINT64_MAX;  ///< UINT64_MAX between passes.
+  uint64_t preserved_count_ = 0;      ///< At the start of the latest pass.
+  bool is_behind_ = false;
+};
+
+}  // namespace rangefs

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "storage/apply/applied_state.h"
+
+namespace rangefs {
+
+/// Erases the old versions in memory that nothing is pinned at any more, and releases their blocks.
+/// Not thread-safe.
+class VersionEraser {
+ public:
+  /// `state` must outlive the eraser.
+  explicit VersionEraser(AppliedState& state) : state_(state) {}
+
+  /// Erases a few, and returns whether there was anything to do. Locks the state.
+  bool erase_versions();
+
+ private:
+  void erase_map(std::unique_lock<std::mutex>& lock, VersionKey key);
+
+  AppliedState& state_;
+  std::optional<uint64_t> unpin_count_;  ///< At the start of the latest pass.
+  /// Where that pass continues, in the rows and in the block maps.
+  std::optional<VersionKey> next_row_key_;
+  std::optional<VersionKey> next_map_key_;
+};
+
+}  // namespace rangefs
