@@ -199,5 +199,28 @@ TEST_F(BlockStoreTest, OverwritesReuseSpaceAndDeletionsReturnIt) {
   EXPECT_THAT(unwrap(store_->check_allocation()), IsEmpty());
 }
 
+TEST_F(BlockStoreTest, ColdBlocksAndNodesAreRequestedBeforeTheirWritesAreApplied) {
+  write_blocks(0, 1000, 'a');
+  std::string expected(1000 * kBlockSize, 'a');
+  std::mt19937_64 random{1};
+  const auto write_cold_records = [&](size_t size) {
+    disk_->evict_cache();
+    for (int count = 0; count < 10; ++count) {
+      const uint64_t offset = random() % 1000 * size;
+      store_->write_file(file_id_, offset, std::string(size, 'b')).value();
+      expected.replace(offset, size, size, 'b');
+    }
+    store_->run_pending_tasks();
+  };
+  // The first cold read turns the prefetch on.
+  write_cold_records(4000);
+  const uint64_t cold_read_count = disk_->get_cold_read_count();
+  for (int round = 0; round < 20; ++round) write_cold_records(round < 10 ? 4000 : kBlockSize);
+  EXPECT_EQ(disk_->get_cold_read_count(), cold_read_count);
+  std::string data(expected.size(), '?');
+  unwrap(store_->read_file_blocking(file_id_, 0, data));
+  EXPECT_TRUE(data == expected);
+}
+
 }  // namespace
 }  // namespace rangefs

@@ -30,7 +30,9 @@ IoResult<> BlockWriter::read_unverified(uint64_t address, std::span<char> output
     if (const auto staged = offsets_by_address_.find(address);
         staged != offsets_by_address_.end()) {
       blocks_.copy(block.data(), kBlockSize, staged->second);
-    } else if (!BlockSource::read_unverified(address, block)) {
+    } else if (!get_disk().read_blocks(get_pool_offset(address), block, ReadMode::kCachedOnly)) {
+      ++cold_read_count_;
+      if (BlockSource::read_unverified(address, block)) continue;
       // A failure here marks data as lost, so a transient one gets a second attempt.
       RANGEFS_RETURN_IF_ERROR(BlockSource::read_unverified(address, block));
     }

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
+
 #include "storage/blocks/block_allocator.h"
 #include "storage/blocks/block_source.h"
 
@@ -27,6 +29,8 @@ class BlockWriter final : public BlockSource {
   IoResult<> flush_blocks();
 
   IoResult<> read_unverified(uint64_t address, std::span<char> output) const override;
+  /// How many reads had to wait for the device. Thread-safe.
+  [[nodiscard]] uint64_t get_cold_read_count() const { return cold_read_count_; }
 
  private:
   BlockAllocator& allocator_;
@@ -34,6 +38,7 @@ class BlockWriter final : public BlockSource {
   std::vector<uint64_t> addresses_;
   std::string blocks_;  ///< In the order of `addresses_`.
   absl::flat_hash_map<uint64_t, size_t> offsets_by_address_;
+  mutable std::atomic<uint64_t> cold_read_count_ = 0;
 };
 
 }  // namespace rangefs

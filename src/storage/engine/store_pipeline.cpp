@@ -51,6 +51,7 @@ StorePipeline::StorePipeline(AppliedState& applied, StoreState& state, const Sto
                 },
             .is_pool_overcommitted = [this] { return space_.must_writes_wait(); }}),
       space_(applied, log_, options.write_buffer_bytes),
+      apply_prefetcher_(applied, log_, options.has_threads),
       applier_(applied, log_, space_, std::bind_front(&FileIndex::retire_operation, &state.files)),
       log_growth_(applied.disk, log_, options.max_log_bytes),
       eraser_(applied),
@@ -93,6 +94,7 @@ void StorePipeline::start_threads() {
     return false;
   });
   apply_worker_.start("store-apply", kApplySchedule, [this] {
+    apply_prefetcher_.prefetch_frames();
     const bool has_applied = applier_.apply_frames();
     if (has_applied && checkpointer_->has_work()) checkpoint_worker_.wake();
     // Small batches would rewrite a block, or a file's block map, for each change.
@@ -266,6 +268,7 @@ bool StorePipeline::run_task(StoreTask task) {
       return prefetch_queue_.run_task();
     case StoreTask::kApply:
       write_log_mark();
+      apply_prefetcher_.prefetch_frames();
       return applier_.apply_frames();
     case StoreTask::kCheckpoint:
       space_.refresh_space();

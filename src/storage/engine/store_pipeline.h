@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/apply/apply_prefetcher.h"
 #include "storage/apply/log_applier.h"
 #include "storage/checkpoint/checkpointer.h"
 #include "storage/checkpoint/log_growth.h"
@@ -62,6 +63,7 @@ class StorePipeline {
   const Hooks hooks_;
   LogWriter log_;
   SpaceMonitor space_;
+  ApplyPrefetcher apply_prefetcher_;
   LogApplier applier_;
   std::optional<Checkpointer> checkpointer_;  ///< Present once the log is replayed.
   LogGrowth log_growth_;

@@ -139,6 +139,11 @@ uint64_t MemoryDisk::get_read_count() {
   return read_count_;
 }
 
+uint64_t MemoryDisk::get_cold_read_count() {
+  const std::lock_guard lock{mutex_};
+  return cold_read_count_;
+}
+
 uint64_t MemoryDisk::get_checkpoint_bytes() {
   const std::lock_guard lock{mutex_};
   uint64_t size = 0;
@@ -250,10 +255,17 @@ IoResult<> MemoryDisk::read_blocks(uint64_t offset, std::span<char> output, Read
   if (!pool_.get_blocks().contains(offset)) {
     return make_io_error(IoErrorKind::kCorrupt, "byte {} of the pool was never written", offset);
   }
+  if (first != end) ++cold_read_count_;
   if (mode == ReadMode::kBlocking) uncached_offsets_.erase(first, end);
   ++read_count_;
   pool_.read(offset, output);
   return {};
+}
+
+void MemoryDisk::read_ahead(DataExtent extent) {
+  const std::lock_guard lock{mutex_};
+  uncached_offsets_.erase(uncached_offsets_.lower_bound(extent.offset),
+                          uncached_offsets_.lower_bound(extent.offset + extent.length));
 }
 
 IoResult<> MemoryDisk::write_blocks(uint64_t offset, std::string_view data) {

@@ -48,6 +48,8 @@ class MemoryDisk final : public Disk {
   /// The number of `read_blocks` calls so far, and the size of the checkpoint records.
   uint64_t get_read_count();
   uint64_t get_checkpoint_bytes();
+  /// The number of blocking reads of blocks that were neither cached nor read ahead.
+  uint64_t get_cold_read_count();
   /// While set, `write_blocks` reports success and does nothing.
   void set_ignores_block_writes(bool ignores_block_writes);
   /// The space that the block pool takes.
@@ -68,6 +70,7 @@ class MemoryDisk final : public Disk {
   IoResult<> write_log_mark(std::string_view mark) override;
   IoResult<std::string> read_log_mark() override;
   IoResult<> read_blocks(uint64_t offset, std::span<char> output, ReadMode mode) override;
+  void read_ahead(DataExtent extent) override;
   IoResult<> write_blocks(uint64_t offset, std::string_view data) override;
   void discard_blocks(DataExtent extent) override;
   void write_back_blocks(ProgressCallback on_progress) override {
@@ -122,6 +125,7 @@ class MemoryDisk final : public Disk {
   uint64_t capacity_bytes_ = uint64_t{1} << 42;
   uint64_t reserve_bytes_ = 0;
   uint64_t read_count_ = 0;
+  uint64_t cold_read_count_ = 0;
   std::map<DiskOperation, InjectedFailure> failures_;
   std::optional<uint64_t> remaining_operation_count_;
   bool ignores_log_sync_ = false;
