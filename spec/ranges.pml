@@ -13,7 +13,8 @@
  * The visitor locks, gets and returns extents, and writes record 0 with or without a lock. Its
  * messages take no time: the races of a client with itself are those of the holder.
  *
- * To keep the search small, a run has either two records, or one record with reads and writes.
+ * To keep the search small, a run has two records, or one record with reads and writes, or two
+ * records with handoffs and upgrades but only exclusive locks and extents.
  * delegation.pml covers leases and durable records in detail. Here they are atomic.
  *
  * Defining a WITHOUT_ macro removes one safeguard; spec/check expects each removal to fail.
@@ -37,6 +38,7 @@ typedef Modes { unsigned any : 2; unsigned exclusive : 2 };
 #define are_conflicting(a, b) ((a.any & b.exclusive | a.exclusive & b.any) != 0)
 
 bool has_data;
+bool has_handoffs;
 
 /* The holder. */
 Modes table;                    /* The application's locks. */
@@ -184,12 +186,12 @@ inline send_lock(operation, records) {
 #define LOCK_CALLS(records) \
   :: d_step { is_local(records, authority.exclusive) && may_use_state -> \
               set_modes(table, records, true) } \
-  :: d_step { is_local(records, authority.any) && may_use_state -> \
+  :: d_step { !has_handoffs && is_local(records, authority.any) && may_use_state -> \
               set_modes(table, records, false) } \
   :: d_step { is_local(records, authority.any) -> remove_modes(table, records) } \
   :: d_step { may_send_lock && !contains(authority.exclusive, records) -> \
               send_lock(EXCLUSIVE, records) } \
-  :: d_step { may_send_lock && !contains(authority.any, records) && \
+  :: d_step { !has_handoffs && may_send_lock && !contains(authority.any, records) && \
               (table.exclusive & records) == 0 -> send_lock(SHARED, records) } \
   :: d_step { may_send_lock && !contains(authority.any, records) && (table.any & records) != 0 -> \
               send_lock(UNLOCK, records) }
@@ -199,9 +201,9 @@ proctype run_application() {
   LOCK_CALLS(1)
   LOCK_CALLS((has_data -> 1 : 2))
   LOCK_CALLS(ALL)
-  :: d_step { may_send_get -> range_request = SHARED; range_status = SENT }
+  :: d_step { !has_handoffs && may_send_get -> range_request = SHARED; range_status = SENT }
   :: d_step { may_send_get -> range_request = EXCLUSIVE; range_status = SENT }
-  :: d_step { may_send_get -> range_request = UPGRADE; range_status = SENT }
+  :: d_step { has_handoffs && may_send_get -> range_request = UPGRADE; range_status = SENT }
   /* A HAND_OVER alone. Every other numbered request starts with one while it is unconfirmed. */
   :: d_step { may_send_get && is_handoff_unconfirmed -> range_request = RETURN; range_status = SENT }
   :: d_step { has_data && (authority.any & CACHED) != 0 && may_use_state ->
@@ -502,8 +504,8 @@ proctype run_server() {
               skip }
   :: d_step { is_handoff_in_reply -> is_handoff_in_reply = false; clear_unused_handoff(); skip }
   /* An OPEN grants the file. It is not numbered, and the holder drops its cache. */
-  :: d_step { has_session && may_send_get && !is_handoff_unconfirmed && extents.any == 0 &&
-              locks.any == 0 && is_file_unused_by_visitor && !is_write_unsynced ->
+  :: d_step { has_handoffs && has_session && may_send_get && !is_handoff_unconfirmed &&
+              (extents.any | locks.any) == 0 && is_file_unused_by_visitor && !is_write_unsynced ->
               delegate_file();
               has_file = true;
               set_modes(authority, ALL, true);
@@ -549,12 +551,13 @@ proctype run_server() {
 
 proctype run_visitor() {
   do
-  :: d_step { is_free_for_visitor(false) || visitor_extents.any != 0 ->
+  :: d_step { !has_handoffs && (is_free_for_visitor(false) || visitor_extents.any != 0) ->
               set_modes(visitor_table, CACHED, false) }
   :: d_step { is_free_for_visitor(true) || visitor_extents.exclusive != 0 ->
               set_modes(visitor_table, CACHED, true) }
   :: d_step { visitor_table.any != 0 -> remove_modes(visitor_table, ALL) }
-  :: d_step { is_free_for_visitor(false) -> set_modes(visitor_extents, CACHED, false) }
+  :: d_step { !has_handoffs && is_free_for_visitor(false) ->
+              set_modes(visitor_extents, CACHED, false) }
   :: d_step { is_free_for_visitor(true) -> set_modes(visitor_extents, CACHED, true) }
   :: d_step { visitor_extents.any != 0 || may_visitor_reclaim ->
               remove_modes(visitor_extents, ALL);
@@ -604,7 +607,7 @@ proctype run_environment() {
 
 init {
   atomic {
-    if :: has_data = false :: has_data = true fi;
+    if :: has_handoffs = true :: has_data = true :: skip fi;
     run run_application(); run run_library(); run run_server(); run run_visitor();
     run run_environment()
   }

@@ -24,6 +24,8 @@ inline constexpr Features kFeatureReplacedFiles = 1 << 10;
 
 /// The operations of range_types.h.
 inline constexpr Features kFeatureRanges = 1;
+/// The operations of handoff_types.h.
+inline constexpr Features kFeatureHandOver = 1 << 1;
 /// LEASE_DIRECTORY (directory_lease_types.h).
 inline constexpr Features kFeatureDirectoryLeases = 1 << 12;
 /// SET_NAME_FLAGS (name_types.h).
@@ -53,10 +55,10 @@ inline constexpr Features kFeatureAppendParts = 1 << 25;
 
 /// All that this build implements.
 inline constexpr Features kAllFeatures =
-    kFeatureLocalWaits | kFeatureProcessRevocation | kFeatureRanges | kFeatureCallRecords |
-    kFeatureResends | kFeatureDeathFence | kFeatureManyGroups | kFeatureProcesses |
-    kFeatureReplacedFiles | kFeatureCancellation | kFeatureDirectoryLeases | kFeatureNameFlags |
-    kFeatureReferralList | kFeatureChangeReports | kFeatureAppendParts;
+    kFeatureHandOver | kFeatureLocalWaits | kFeatureProcessRevocation | kFeatureRanges |
+    kFeatureCallRecords | kFeatureResends | kFeatureDeathFence | kFeatureManyGroups |
+    kFeatureProcesses | kFeatureReplacedFiles | kFeatureCancellation | kFeatureDirectoryLeases |
+    kFeatureNameFlags | kFeatureReferralList | kFeatureChangeReports | kFeatureAppendParts;
 
 /// Sent once for each client ID.
 struct ExtensionsArgs {

@@ -74,6 +74,9 @@ enum class Op : uint32_t {
   kLockTransfer = 0x52460002,
   kRangeReturn = 0x52460003,
   kListChanges = 0x52460004,
+  kHandOver = 0x52460005,
+  kFileGet = 0x52460006,
+  kRangeRead = 0x52460007,
   kTagCall = 0x52460010,
   kFindCall = 0x52460011,
   kAppend = 0x52460012,
@@ -108,6 +111,8 @@ enum class CallbackOp : uint32_t {
   kLastOfMinorVersion2 = 15,
   kIllegal = 10044,
   kRecallRange = 0x52460000,  ///< Private.
+  kHandOver = 0x52460005,
+  kOfferFile = 0x52460006,
   kRevokeProcess = 0x52460040,
   kFilesChanged = 0x52460060,
 };

@@ -18,6 +18,7 @@ using client::File;
 using testing::HasSubstr;
 
 const client::OpenOptions kCreate{.creation = client::Creation::kCreateIfMissing, .mode = 0666};
+const client::OpenOptions kLock{.first_lock = client::LockRequest{}};
 
 class WaitsTest : public testing::Test {
  protected:
@@ -67,9 +68,9 @@ TEST_F(WaitsTest, NamesAStoppedHolderAndCountsEachWaitOnce) {
   const File first = desktop_->open("first", kCreate).value();
   const File second = desktop_->open("second", kCreate).value();
   proxy_.hold_traffic();
-  auto first_open = std::async(std::launch::async, [&] { return clerk_->open("first"); });
+  auto first_open = std::async(std::launch::async, [&] { return clerk_->open("first", kLock); });
   wait_for_waits(1, 0.3);
-  auto second_open = std::async(std::launch::async, [&] { return clerk_->open("second"); });
+  auto second_open = std::async(std::launch::async, [&] { return clerk_->open("second", kLock); });
   const AdminJson wait = wait_for_waits(2, 2);
   EXPECT_EQ(wait["path"], "/first");
   EXPECT_EQ(wait["waits_for"], "recall");
@@ -102,7 +103,7 @@ TEST_F(WaitsTest, NamesAStoppedHolderAndCountsEachWaitOnce) {
 TEST_F(WaitsTest, SearchIgnoresLetterCaseAndComposition) {
   const File held = desktop_->open("\u00c9tat", kCreate).value();
   proxy_.hold_traffic();
-  auto opened = std::async(std::launch::async, [&] { return clerk_->open("\u00c9tat"); });
+  auto opened = std::async(std::launch::async, [&] { return clerk_->open("\u00c9tat", kLock); });
   wait_for_waits(1, 0.3);
   for (const char* word : {"\u00e9tat", "E\u0301TAT"}) {
     EXPECT_EQ(call_command("waits", {{"search", word}})["matching"], 1) << word;
@@ -115,7 +116,7 @@ TEST_F(WaitsTest, SearchIgnoresLetterCaseAndComposition) {
 TEST_F(WaitsTest, CountsAnAbandonedWaitOnce) {
   const File held = desktop_->open("ledger", kCreate).value();
   proxy_.hold_traffic();
-  EXPECT_FALSE(clerk_->open("ledger", {.timeout = 1s}));
+  EXPECT_FALSE(clerk_->open("ledger", {.first_lock = kLock.first_lock, .timeout = 1s}));
   EXPECT_TRUE(wait_until([&] { return call_command("waits")["total"] == 0; }));
   EXPECT_EQ(get_totals("handoff")["count"], 1);
   proxy_.release_traffic();
@@ -124,6 +125,7 @@ TEST_F(WaitsTest, CountsAnAbandonedWaitOnce) {
 TEST_F(WaitsTest, ShowsAWaitForARange) {
   const File held = desktop_->open("ledger", kCreate).value();
   const File file = clerk_->open("ledger").value();
+  ASSERT_TRUE(file.test_lock({}));
   const client::Range record{8192, 4096};
   ASSERT_TRUE(wait_until([&] {
     const auto grantor = held.lock({.range = record});
@@ -207,7 +209,7 @@ TEST_F(WaitsTest, NoticesAStoppedLockHolderLongBeforeItsRenewalIsDue) {
 TEST_F(WaitsShortLeaseTest, RevocationIsNotAnAnsweredRecall) {
   const File held = desktop_->open("ledger", kCreate).value();
   proxy_.hold_traffic();
-  ASSERT_TRUE(clerk_->open("ledger"));
+  ASSERT_TRUE(clerk_->open("ledger", kLock));
   EXPECT_EQ(call_command("status")["totals"]["recalls_revoked"], 1);
   EXPECT_EQ(get_totals("handoff")["count"], 1);
   proxy_.release_traffic();

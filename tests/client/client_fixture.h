@@ -113,6 +113,12 @@ class ClientFixture : public testing::Test {
   File open_undelegated(std::string_view path = "ledger") {
     return open_file(connect_client({.use_delegations = false}), path);
   }
+  /// The same, and makes the file's holder return all of it.
+  File open_and_recall(std::string_view path = "ledger") {
+    File file = open_undelegated(path);
+    get_value(file.test_lock({}));
+    return file;
+  }
 
   ServerProcess server_;
   EventLog events_;

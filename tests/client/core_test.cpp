@@ -212,9 +212,12 @@ TEST_F(CoreTest, KeepsLocksWhenTheServerRestartsDuringAHandoff) {
     const OpenReference file = get_value(run_until_done(open));
     ASSERT_TRUE(ClientCore::try_local_lock(*file, {get_record(0)}, now_));
     PendingResult<File> rival_open;
-    rival.open_async(name, {}, rival_open.make_callback());
+    rival.open_async(name, {.first_lock = LockRequest{get_record(1)}}, rival_open.make_callback());
     deliver_record(receive_record());
-    if (is_handoff_executed) receive_record();
+    if (is_handoff_executed) {
+      flush_output();
+      ASSERT_TRUE(wait_until([&] { return rival_open.is_ready(); }));
+    }
     server_.restart();
     core_.handle_disconnect(now_);
     connect_core();
@@ -224,6 +227,24 @@ TEST_F(CoreTest, KeepsLocksWhenTheServerRestartsDuringAHandoff) {
   }
 }
 
+TEST_F(CoreTest, AnUnlockOvertakesALostHandoffReply) {
+  const OpenReference file = open_ledger();
+  for (uint64_t index = 0; index < 8; ++index) lock_record(file, 2 * index);
+  PendingResult<File> rival;
+  connect_client().open_async("ledger", {.first_lock = LockRequest{get_record(1)}},
+                              rival.make_callback());
+  deliver_record(receive_record());
+  output_.clear();
+
+  PendingResult<void> unlock;
+  core_.unlock(file, get_record(0), {}, now_, unlock.make_callback());
+  get_value(run_until_done(unlock));
+  const File rival_file = get_value(rival.wait_for_result());
+  EXPECT_TRUE(rival_file.lock(make_try_lock(get_record(0))));
+  EXPECT_FALSE(rival_file.lock(make_try_lock(get_record(2))));
+  EXPECT_TRUE(ClientCore::try_local_lock(*file, {get_record(3)}, now_));
+}
+
 TEST_F(CoreTest, ResumesARecallOnlyAfterTheDelegationIsReclaimed) {
   const OpenReference file = open_ledger({.want_delegation = false});
   lock_record(file, 0);
@@ -231,7 +252,8 @@ TEST_F(CoreTest, ResumesARecallOnlyAfterTheDelegationIsReclaimed) {
   ASSERT_TRUE(ClientCore::is_delegated(*file));
   receive_record();  // The reply to the release of the server's locks is lost.
   PendingResult<File> rival;
-  connect_client().open_async("ledger", {}, rival.make_callback());
+  connect_client().open_async("ledger", {.first_lock = LockRequest{get_record(9)}},
+                              rival.make_callback());
 
   deliver_record(receive_record());
   server_.restart();

@@ -27,7 +27,7 @@ TEST_F(DelegationTest, HandsOverEveryOwnersLocks) {
   for (uint64_t index = 0; index < kLockCount; ++index) {
     get_value(file_.lock({get_record(2 * index), LockType::kExclusive, {1 + index % 7}}));
   }
-  const File other = open_undelegated();
+  const File other = open_and_recall();
   EXPECT_FALSE(file_.is_delegated());
   for (uint64_t index = 0; index < 2 * kLockCount; index += 37) {
     EXPECT_EQ(other.lock(make_try_lock(get_record(index))).has_value(), index % 2 == 1);
@@ -37,9 +37,9 @@ TEST_F(DelegationTest, HandsOverEveryOwnersLocks) {
   EXPECT_EQ(holder_.get_statistics().transferred_lock_count, kLockCount);
 }
 
-TEST_F(DelegationTest, HandsOverInOneCompound) {
-  for (uint64_t index = 0; index < 10; ++index) get_value(file_.lock({get_record(2 * index)}));
-  open_undelegated();
+TEST_F(DelegationTest, HandsOverInOneCompoundIfTheLocksDoNotFitTheReply) {
+  for (uint64_t index = 0; index < 1000; ++index) get_value(file_.lock({get_record(2 * index)}));
+  open_and_recall();
   ASSERT_TRUE(wait_until([&] { return holder_.get_statistics().handoff_count == 1; }));
   EXPECT_EQ(holder_.get_statistics().lock_message_count, 1);
 }
@@ -47,7 +47,7 @@ TEST_F(DelegationTest, HandsOverInOneCompound) {
 TEST_F(DelegationTest, ReleasesServerLocksThatWereUnlockedLocally) {
   get_value(file_.lock({get_record(0)}));
   get_value(file_.lock({get_record(2)}));
-  get_value(open_undelegated().close());
+  get_value(open_and_recall().close());
   lock_until_delegated();
   get_value(file_.unlock(get_record(0)));
   const File other = open_undelegated();

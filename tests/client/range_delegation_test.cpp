@@ -27,7 +27,7 @@ class RangeDelegationTest : public ClientFixture {
   explicit RangeDelegationTest(ServerProcessOptions options = {})
       : ClientFixture(std::move(options)) {
     get_value(write_text(ledger_, 0, std::string(kRecordCount * kRecordSize, '.')));
-    visited_ = open_undelegated();
+    visited_ = open_and_recall();
   }
 
   static std::string read_record(const File& file, uint64_t index) {

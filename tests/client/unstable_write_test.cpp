@@ -130,7 +130,8 @@ TEST_F(UnstableWriteTest, CommitsOtherFilesBeforeEachKindOfRelease) {
        [](const File& index, auto) { get_value(index.lock({.type = LockType::kShared})); }},
       {"close", false, [](const File& index, auto) { get_value(index.close()); }},
       {"delegated close", true, [](const File& index, auto) { get_value(index.close()); }},
-      {"handoff", true, [&](const File&, const char* name) { open_file(other_, name); }},
+      {"handoff", true,
+       [&](const File&, const char* name) { get_value(open_file(other_, name).test_lock({})); }},
   };
   for (const auto& test_case : test_cases) {
     SCOPED_TRACE(test_case.name);

@@ -5,6 +5,7 @@
 #include "failures/failure_fixture.h"
 #include "failures/record_proxy.h"
 #include "simulation/model/messages.h"
+#include "wire/handoff_types.h"
 
 namespace rangefs {
 namespace {
@@ -13,7 +14,8 @@ using client::Grantor;
 using nfs::Status;
 using Verdict = RecordProxy::Verdict;
 
-constexpr size_t kLockCount = 10;
+/// Too many for a callback reply.
+constexpr size_t kLockCount = nfs::kMaxHandOverLockCount + 1;
 
 /// The operations of a handoff: SEQUENCE, PUTFH, LOCK_TRANSFER, LIST_CHANGES and DELEGRETURN. A
 /// request for ranges may follow.

@@ -6,6 +6,7 @@
 #include "wire/directory_lease_types.h"
 #include "wire/extensions.h"
 #include "wire/file_types.h"
+#include "wire/handoff_types.h"
 #include "wire/name_types.h"
 #include "wire/process_types.h"
 #include "wire/range_types.h"
@@ -42,7 +43,8 @@ using StateOperations = boost::mp11::mp_list<
     Operation<FreeStateidArgs>, Operation<RangeGetArgs, RangeGetResult>,
     Operation<LockTransferArgs, std::vector<Stateid>>, Operation<RangeReturnArgs>,
     Operation<ListChangesArgs, ListChangesResult>, Operation<ReadArgs, ReadResult>,
-    Operation<WriteArgs, WriteResult>>;
+    Operation<WriteArgs, WriteResult>, Operation<HandOverArgs, std::vector<std::optional<Stateid>>>,
+    Operation<FileGetArgs, std::optional<Stateid>>, Operation<RangeReadArgs, ReadResult>>;
 
 /// Every operation that the server implements.
 using Operations = boost::mp11::mp_push_back<

@@ -234,8 +234,9 @@ void ProtocolTest::restart_server() {
   server = std::make_unique<NfsServer>(*store, options, now);
 }
 
-TestClient& ProtocolTest::add_client(const std::string& owner, uint32_t uid) {
+TestClient& ProtocolTest::add_client(const std::string& owner, uint32_t uid, bool is_library) {
   TestClient& client = clients_.emplace_back(*this, owner, uid);
+  client.is_library = is_library;
   client.establish_session();
   client.complete_reclaims();
   return client;

@@ -147,7 +147,7 @@ class ProtocolTest : public testing::Test {
   /// Cuts the power, and starts a new server with `options`.
   void restart_server();
   /// Returns a client that has sent RECLAIM_COMPLETE.
-  TestClient& add_client(const std::string& owner, uint32_t uid = 1000);
+  TestClient& add_client(const std::string& owner, uint32_t uid = 1000, bool is_library = false);
   /// Ticks for `duration`. The clients in `renewing` send a SEQUENCE every second.
   void advance_time(Duration duration, std::initializer_list<TestClient*> renewing = {});
 

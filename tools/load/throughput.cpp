@@ -91,10 +91,11 @@ class ThroughputProcess {
   /// Opens the next file with a request for a delegation, takes a lock, and closes it.
   void reopen_file(Duration scheduled_at) {
     WorkFile& file = files_[operation_count_++ % files_.size()];
-    if (!worker_.open_file(file, true)) return;
-    const auto hold = worker_.acquire_lock(file, {.record = 0});
-    if (!hold) return;
     const bool is_race = load_.operation == Operation::kRace;
+    // An open alone recalls nothing, so in a race the lock goes with it.
+    if (!is_race && !worker_.open_file(file, true)) return;
+    const auto hold = worker_.acquire_lock(file, {.record = 0}, true);
+    if (!hold) return;
     worker_.complete_hold(file, *hold, is_race ? Access::kUpdate : Access::kNone);
     worker_.close_file(file);
     worker_.add_sample(Metric::kOperation, scheduled_at, worker_.get_time());

@@ -139,9 +139,12 @@ void Worker::close_file(WorkFile& file) {
   file.handle.reset();
 }
 
-std::optional<history::Hold> Worker::acquire_lock(WorkFile& file, const RecordLock& lock) {
+std::optional<history::Hold> Worker::acquire_lock(WorkFile& file, const RecordLock& lock,
+                                                  bool want_delegation) {
   const auto open_and_lock = [&] {
-    return ledger_->open_file(get_plan().get_path(file.number), {.first_lock = lock})
+    return ledger_
+        ->open_file(get_plan().get_path(file.number),
+                    {.want_delegation = want_delegation, .first_lock = lock})
         .map([&](OpenedFile&& opened) {
           file.handle = std::move(opened.file);
           return opened.grantor;

@@ -87,7 +87,8 @@ class Worker {
   void close_file(WorkFile& file);
 
   /// Opens a closed `file`, without a delegation. Empty if the lock was denied or the call failed.
-  std::optional<history::Hold> acquire_lock(WorkFile& file, const RecordLock& lock);
+  std::optional<history::Hold> acquire_lock(WorkFile& file, const RecordLock& lock,
+                                            bool want_delegation = false);
   /// Also reads the record, in the same call if the interface has one. Empty, with the record
   /// unlocked, if a call failed.
   std::optional<history::Hold> lock_and_read(WorkFile& file, const RecordLock& lock);

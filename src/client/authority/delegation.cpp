@@ -16,7 +16,6 @@ using nfs::Status;
 
 constexpr Duration kDelegationRequestInterval = 500ms;
 constexpr size_t kMaxUnknownDelegationCount = 256;
-constexpr size_t kMaxEarlyRequestLockCount = 256;
 /// About 25 s of retries while this client's own closing state denies a transferred lock.
 constexpr uint32_t kMaxTransferRetryCount = 200;
 
@@ -99,7 +98,7 @@ class HandoffRequest final : public DelegationRequest {
     is_extended_ = core_.session.has_feature(nfs::kFeatureRanges);
     if (!is_extended_) return changes_.add_locks(file_->locks.take_contents().table);
     transfer_.select_locks(*file_, std::array{LockRange{}});
-    range_kind_ = select_range_kind();
+    range_kind_ = select_kept_kind(core_, *file_);
   }
 
   void encode_operations(nfs::CompoundBuilder& builder) override {
@@ -116,22 +115,6 @@ class HandoffRequest final : public DelegationRequest {
     builder.add_operations(nfs::ListChangesArgs{});
   }
 
-  /// A client that is working in the file asks for ranges at once, which saves its next lock a
-  /// round trip. Not with many locks: they would leave the server again while the opener waits.
-  [[nodiscard]] std::optional<LockKind> select_range_kind() const {
-    const LocalLocks::Contents& contents = file_->locks.take_contents();
-    if (!file_->ranges.is_wanted || core_.shared->is_suspended || file_->open_count == 0 ||
-        contents.table.get_lock_count() > kMaxEarlyRequestLockCount ||
-        file_->ranges.credit.get_balance(get_use_count(*file_)) < 0) {
-      return std::nullopt;
-    }
-    for (const LockKind kind : {LockKind::kExclusive, LockKind::kShared}) {
-      if (core_.now - contents.grant_times.at(static_cast<size_t>(kind)) < kRangeIdleTime)
-        return kind;
-    }
-    return std::nullopt;
-  }
-
   void handle_results(Reply& reply) override {
     if (!(is_extended_ ? transfer_.decode(*file_, reply) : changes_.decode(*file_, reply))) {
       if (is_denied_by_this_client(reply)) return core_.session.retry_later(shared_from_this());
@@ -144,12 +127,7 @@ class HandoffRequest final : public DelegationRequest {
     if (!reply.take_result() && !(may_have_executed && reply.get_status() == Status::kBadStateid)) {
       return retry_or_lose_file(reply.get_status());
     }
-    file_->ranges.last_use_time = core_.now;
-    file_->delegation.end_delegation();
-    file_->delegation.defer_request(core_.now + kDelegationRequestInterval);
-    ++core_.statistics.handoff_count;
-    core_.statistics.transferred_lock_count +=
-        transfer_.get_lock_count() + changes_.get_completed_count();
+    finish_handoff(core_, *file_, transfer_.get_lock_count() + changes_.get_completed_count());
     finish();
     if (range_kind_) apply_range_grant(core_, *file_, reply, may_have_executed);
   }
@@ -188,6 +166,7 @@ FileState* install_delegation(CoreState& core, std::string_view handle,
   }
   // RFC 8881 section 10.4.2: a read delegation does not allow local locks.
   if (file == nullptr || has_delegation || file->delegation.is_busy() ||
+      file->delegation.get_unconfirmed_handoff() != nullptr ||
       delegation.type == nfs::DelegationType::kRead || !core.options.use_delegations ||
       core.shared->is_suspended) {
     return_delegation(core, std::string{handle}, stateid);
@@ -236,8 +215,10 @@ void recall_delegation(CoreState& core, std::string_view handle, const nfs::Stat
                        const std::vector<nfs::ReferringCallList>& referring_calls) {
   const nfs::Stateid recalled = make_unversioned(stateid);
   FileState* file = core.find_file(handle);
-  if (file != nullptr && file->delegation.is_held() && file->delegation.get_stateid() == recalled) {
-    return mark_recalled(core, *file);
+  if (file != nullptr && file->delegation.has_stateid(recalled)) return mark_recalled(core, *file);
+  if (file != nullptr && file->delegation.defer_recall(recalled)) {
+    ++core.statistics.recall_race_count;
+    return;
   }
   // The recall overtook the reply with the grant (RFC 8881 section 2.10.6.3).
   const auto recall_again = [&core, name = std::string{handle}, recalled] {
@@ -283,6 +264,14 @@ void advance_delegation(CoreState& core, FileState& file) {
     absl::erase_if(file.owners, [](const auto& entry) { return !entry.second.stateid; });
     if (!file.owners.empty()) core.session.submit(std::make_shared<CleanupRequest>(core, file));
   }
+}
+
+void finish_handoff(CoreState& core, FileState& file, size_t transferred_lock_count) {
+  file.ranges.last_use_time = core.now;
+  file.delegation.end_delegation();
+  file.delegation.defer_request(core.now + kDelegationRequestInterval);
+  ++core.statistics.handoff_count;
+  core.statistics.transferred_lock_count += transferred_lock_count;
 }
 
 void mark_recalled(CoreState& core, FileState& file) {

@@ -23,6 +23,9 @@ void recall_delegation(CoreState& core, std::string_view handle, const nfs::Stat
 /// Stops using the file's delegation, if it has one, and starts the handoff.
 void mark_recalled(CoreState& core, FileState& file);
 
+/// Ends the delegation, whose locks are on their way to the server or have arrived.
+void finish_handoff(CoreState& core, FileState& file, size_t transferred_lock_count);
+
 /// True if `stateid` was recalled and returned before the reply with its grant arrived.
 [[nodiscard]] bool was_returned_early(const CoreState& core, const nfs::Stateid& stateid);
 

@@ -4,6 +4,34 @@
 
 namespace rangefs::client {
 
+bool DelegationRequest::encode(nfs::CompoundBuilder& builder) {
+  if (file_->final_error || epoch_ != core_.session.get_epoch()) return false;
+  builder.add_operations(nfs::PutFhArgs{file_->handle});
+  if (const Handoff* handoff = file_->delegation.get_unconfirmed_handoff()) {
+    builder.add_operations(handoff->args);
+  }
+  encode_operations(builder);
+  return true;
+}
+
+void DelegationRequest::handle_reply(Reply& reply) {
+  reply.skip_results(1);
+  if (file_->final_error) return;
+  if (const Handoff* handoff = file_->delegation.get_unconfirmed_handoff()) {
+    std::vector<std::optional<nfs::Stateid>> stateids;
+    if (!reply.take_result(stateids) || stateids.size() != handoff->owners.size()) {
+      return retry_or_lose_file(reply.get_status());
+    }
+    for (size_t index = 0; index < stateids.size(); ++index) {
+      if (const std::optional<nfs::Stateid>& stateid = stateids[index]) {
+        file_->owners.at(handoff->owners[index]).stateid = make_unversioned(*stateid);
+      }
+    }
+    file_->delegation.mark_confirmed();
+  }
+  handle_results(reply);
+}
+
 void DelegationRequest::submit_when_writes_stable() {
   call_when_writes_stable(core_, [self = share(this)] {
     if (self->file_->final_error || self->epoch_ != self->core_.session.get_epoch()) return;

@@ -6,6 +6,7 @@
 namespace rangefs::client {
 
 /// A request on behalf of a file's delegation. One is pending at a time, and a restart cancels it.
+/// It starts with the HAND_OVER of an unconfirmed handoff.
 class DelegationRequest : public Request {
  public:
   DelegationRequest(CoreState& core, FileState& file)
@@ -14,16 +15,8 @@ class DelegationRequest : public Request {
     priority = Priority::kUrgent;
     file.delegation.set_busy(true);
   }
-  bool encode(nfs::CompoundBuilder& builder) final {
-    if (file_->final_error || epoch_ != core_.session.get_epoch()) return false;
-    builder.add_operations(nfs::PutFhArgs{file_->handle});
-    encode_operations(builder);
-    return true;
-  }
-  void handle_reply(Reply& reply) final {
-    reply.skip_results(1);
-    if (!file_->final_error) handle_results(reply);
-  }
+  bool encode(nfs::CompoundBuilder& builder) final;
+  void handle_reply(Reply& reply) final;
   void handle_failure(const Error& error) final {
     core_.lose_file(*file_, static_cast<nfs::Status>(error.nfs_status));
   }

@@ -21,7 +21,7 @@ void LockTransfer::select_locks(FileState& file, std::span<const LockRange> rang
   std::ranges::stable_sort(locks_, {}, &HeldLock::owner);
 }
 
-bool LockTransfer::encode(CoreState& core, FileState& file, nfs::CompoundBuilder& builder) {
+nfs::LockTransferArgs LockTransfer::take_next_locks(CoreState& core, FileState& file) {
   encoded_owners_.clear();
   nfs::LockTransferArgs args{file.open_stateid, core.next_serial++};
   const size_t max_end_index = std::min(locks_.size(), next_index_ + nfs::kMaxTransferLockCount);
@@ -35,7 +35,11 @@ bool LockTransfer::encode(CoreState& core, FileState& file, nfs::CompoundBuilder
     args.owners.back().locks.push_back(
         {{lock.range.first, lock.range.last}, lock.kind == LockKind::kExclusive});
   }
-  if (!args.owners.empty()) {
+  return args;
+}
+
+bool LockTransfer::encode(CoreState& core, FileState& file, nfs::CompoundBuilder& builder) {
+  if (const nfs::LockTransferArgs args = take_next_locks(core, file); !args.owners.empty()) {
     builder.add_operations(args);
     ++core.statistics.lock_message_count;
   }

@@ -13,6 +13,10 @@ class LockTransfer {
   /// Selects the parts of the file's locks that are in `ranges`.
   void select_locks(FileState& file, std::span<const LockRange> ranges);
 
+  /// The next locks, as many as fit one compound.
+  nfs::LockTransferArgs take_next_locks(CoreState& core, FileState& file);
+  [[nodiscard]] const std::vector<OwnerId>& get_encoded_owners() const { return encoded_owners_; }
+
   /// Appends the next locks, if any. The current filehandle must be the file's. Returns true if
   /// none is left for a later compound.
   bool encode(CoreState& core, FileState& file, nfs::CompoundBuilder& builder);

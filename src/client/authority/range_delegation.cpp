@@ -4,6 +4,8 @@
 #include "client/authority/delegation_request.h"
 #include "client/authority/lock_transfer.h"
 #include "client/authority/revalidation.h"
+#include "client/data/read_ahead.h"
+#include "client/data/transfer.h"
 #include "client/data/uncommitted_writes.h"
 
 namespace rangefs::client {
@@ -13,6 +15,8 @@ using namespace std::chrono_literals;
 
 /// After a grant without the range that it was requested for, which another client is using.
 constexpr Duration kMissRetryTime = 20ms;
+/// The reply to a RANGE_GET is cached, so it must fit the session's limit of 32 KiB.
+constexpr uint64_t kMaxPrefetchSize = 16 << 10;
 
 /// False during a handoff, whose last compound may ask for ranges.
 bool has_file_delegation(const FileState& file) {
@@ -25,11 +29,15 @@ std::vector<nfs::ByteRange> encode_ranges(std::span<const LockRange> ranges) {
   return encoded;
 }
 
-/// RANGE_GET, after a WANT_DELEGATION if one is due.
+/// RANGE_GET, after a WANT_DELEGATION if one is due. With `prefetches`, it also fills the cache
+/// with the data of `range`.
 class GrantRequest final : public DelegationRequest {
  public:
-  GrantRequest(CoreState& core, FileState& file, LockRange range, LockKind kind)
-      : DelegationRequest(core, file), needed_range_(range), needed_kind_(kind) {
+  GrantRequest(CoreState& core, FileState& file, LockRange range, LockKind kind, bool prefetches)
+      : DelegationRequest(core, file),
+        needed_range_(range),
+        needed_kind_(kind),
+        prefetches_(prefetches) {
     priority = Priority::kNormal;
   }
 
@@ -39,20 +47,38 @@ class GrantRequest final : public DelegationRequest {
     if (is_file_requested_) request_delegation(core_, *file_, builder);
     encode_range_request(core_, *file_, needed_kind_, builder);
     request_changes(core_, *file_, builder);
+    if (!prefetches_) return;
+    cache_version_ = file_->cache.get_version();
+    builder.add_operations(nfs::RangeReadArgs{{file_->open_stateid, needed_range_.first,
+                                               static_cast<uint32_t>(needed_range_.get_length())}});
   }
 
   void handle_results(Reply& reply) override {
     finish();
+    // This client's own write may have overtaken the read.
+    const bool may_store_data = prefetches_ && cache_version_ == file_->cache.get_version();
     if (is_file_requested_) handle_delegation_result(core_, *file_, reply);
-    if (apply_range_grant(core_, *file_, reply, may_have_executed) &&
-        !file_->locks.get_delegated_bytes().may_grant(needed_range_, needed_kind_)) {
+    if (!apply_range_grant(core_, *file_, reply, may_have_executed)) return;
+    if (!file_->locks.get_delegated_bytes().may_grant(needed_range_, needed_kind_)) {
       file_->ranges.next_request_time = core_.now + kMissRetryTime;
+    } else if (may_store_data) {
+      store_data(reply);
     }
+  }
+
+  void store_data(Reply& reply) {
+    nfs::ReadResult result;
+    if (!reply.take_result(result) || result.data.size() > needed_range_.get_length()) return;
+    PendingIo io;
+    file_->cache.track_io(io, needed_range_.first, result.data.size());
+    store_read_result(core_, *file_, io, needed_range_.first, result, AccessPattern::kRandom);
   }
 
   LockRange needed_range_;
   LockKind needed_kind_;
+  bool prefetches_;
   bool is_file_requested_ = false;
+  uint64_t cache_version_ = 0;
 };
 
 /// Transfers the locks in the recalled ranges, then returns those.
@@ -100,7 +126,18 @@ class RangeReturnRequest final : public DelegationRequest {
   bool lists_changes_ = false;
 };
 
-bool request_ranges(CoreState& core, FileState& file, LockRange range, LockKind kind) {
+/// Whether the data of `range` is worth fetching with the grant: it will be read, or has been.
+bool should_prefetch(const CoreState& core, const FileState& file, LockRange range,
+                     bool will_read) {
+  return core.session.has_feature(nfs::kFeatureHandOver) && range.last < kMaxFileOffset &&
+         range.get_length() <=
+             std::min<uint64_t>(kMaxPrefetchSize, core.shared->block_pool.get_capacity_bytes()) &&
+         (file.share_access & nfs::kShareRead) != 0 && !file.uncommitted.resend_offset &&
+         (will_read || file.cache.find_missing_offset(range.first, range.last + 1) > range.first);
+}
+
+bool request_ranges(CoreState& core, FileState& file, LockRange range, LockKind kind,
+                    bool prefetches = false) {
   RangeState& state = file.ranges;
   const bool is_busy = core.now - std::exchange(state.last_use_time, core.now) < kRangeIdleTime ||
                        file.locks.get_delegated_bytes().has_ranges();
@@ -111,14 +148,17 @@ bool request_ranges(CoreState& core, FileState& file, LockRange range, LockKind 
       file.open_count == 0 || file.open_epoch != core.session.get_epoch()) {
     return false;
   }
-  core.session.submit(std::make_shared<GrantRequest>(core, file, range, kind));
+  core.session.submit(std::make_shared<GrantRequest>(core, file, range, kind, prefetches));
   return true;
 }
 
 }  // namespace
 
-bool request_ranges_for_lock(CoreState& core, FileState& file, LockRange range, LockKind kind) {
-  if (request_ranges(core, file, range, kind)) return true;
+bool request_ranges_for_lock(CoreState& core, FileState& file, LockRange range, LockKind kind,
+                             bool will_read) {
+  if (request_ranges(core, file, range, kind, should_prefetch(core, file, range, will_read))) {
+    return true;
+  }
   ++file.ranges.server_lock_count;
   return false;
 }
@@ -177,7 +217,7 @@ void forget_ranges(FileState& file) {
     file.locks.take_contents().delegated.remove_range({});
   file.ranges.recalled.clear();
   file.ranges.returned_bytes = {};
-  file.ranges.is_file_available = false;
+  file.ranges.is_file_available = file.ranges.is_upgrade_offered = false;
 }
 
 }  // namespace rangefs::client

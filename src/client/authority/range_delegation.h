@@ -16,8 +16,10 @@ namespace rangefs::client {
 }
 
 /// Call for a lock that the client has no authority to grant. Returns true if it has asked for
-/// ranges, and the lock should wait for the answer.
-bool request_ranges_for_lock(CoreState& core, FileState& file, LockRange range, LockKind kind);
+/// ranges, and the lock should wait for the answer. `will_read` says that the caller reads `range`
+/// next.
+bool request_ranges_for_lock(CoreState& core, FileState& file, LockRange range, LockKind kind,
+                             bool will_read);
 
 /// Handles CB_RECALL_RANGE. Idempotent.
 nfs::CallbackRecallRangeResult recall_ranges(CoreState& core,

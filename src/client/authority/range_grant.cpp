@@ -8,8 +8,11 @@ namespace rangefs::client {
 namespace {
 
 constexpr Duration kErrorRetryTime = std::chrono::seconds{5};
+/// More locks would leave the server again while the request that caused the handoff waits.
+constexpr size_t kMaxEarlyRequestLockCount = 256;
 
-/// The files of a client share their deadlines, so that it wakes once for all of them.
+}  // namespace
+
 void schedule_idle_check(CoreState& core, FileState& file) {
   RangeState& state = file.ranges;
   if (state.idle_timer != TimerQueue::Key{} || !file.locks.take_contents().delegated.has_ranges())
@@ -30,7 +33,18 @@ void schedule_idle_check(CoreState& core, FileState& file) {
       });
 }
 
-}  // namespace
+std::optional<LockKind> select_kept_kind(const CoreState& core, FileState& file) {
+  const LocalLocks::Contents& contents = file.locks.take_contents();
+  if (!file.ranges.is_wanted || core.shared->is_suspended || file.open_count == 0 ||
+      contents.table.get_lock_count() > kMaxEarlyRequestLockCount ||
+      file.ranges.credit.get_balance(get_use_count(file)) < 0) {
+    return std::nullopt;
+  }
+  for (const LockKind kind : {LockKind::kExclusive, LockKind::kShared}) {
+    if (core.now - contents.grant_times.at(static_cast<size_t>(kind)) < kRangeIdleTime) return kind;
+  }
+  return std::nullopt;
+}
 
 uint64_t get_use_count(const FileState& file) {
   return std::max({file.locks.get_local_grant_count() + file.ranges.server_lock_count,

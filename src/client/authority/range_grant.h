@@ -13,6 +13,13 @@ inline constexpr Duration kRangeIdleTime = std::chrono::seconds{2};
 /// The running count for RangeCredit. A record operation is a lock and a read, and counts once.
 [[nodiscard]] uint64_t get_use_count(const FileState& file);
 
+/// The kind of ranges to have after a handoff, if the client is working in the file.
+[[nodiscard]] std::optional<LockKind> select_kept_kind(const CoreState& core, FileState& file);
+
+/// Arranges the return of idle ranges. The files of a client share their deadlines, so that it
+/// wakes once for all of them.
+void schedule_idle_check(CoreState& core, FileState& file);
+
 /// Appends RANGE_GET. LIST_CHANGES must follow it.
 void encode_range_request(CoreState& core, FileState& file, LockKind kind,
                           nfs::CompoundBuilder& builder);

@@ -1,7 +1,9 @@
 #include "client/core/callback_service.h"
 
 #include "client/authority/delegation.h"
+#include "client/authority/handoff.h"
 #include "client/authority/range_delegation.h"
+#include "client/authority/upgrade.h"
 #include "client/locking/lock_operation.h"
 #include "wire/admin_types.h"
 
@@ -48,6 +50,18 @@ class CallbackCompound {
       nfs::CallbackRecallArgs args;
       if (!reader_(args)) return Status::kBadXdr;
       recall_delegation(core_, args.filehandle, args.stateid, sequence_.referring_calls);
+      return Status::kOk;
+    }
+    if (op == CallbackOp::kHandOver) {
+      nfs::CallbackHandOverArgs args;
+      if (!reader_(args)) return Status::kBadXdr;
+      hand_over_file(core_, args, sequence_.referring_calls, writer_);
+      return Status::kOk;
+    }
+    if (op == CallbackOp::kOfferFile) {
+      nfs::CallbackOfferFileArgs args;
+      if (!reader_(args)) return Status::kBadXdr;
+      handle_file_offer(core_, args.filehandle);
       return Status::kOk;
     }
     if (op == CallbackOp::kRecallRange) {

@@ -3,6 +3,7 @@
 #include "client/authority/delegation.h"
 #include "client/authority/lock_changes.h"
 #include "client/authority/range_delegation.h"
+#include "client/authority/upgrade.h"
 #include "client/data/uncommitted_writes.h"
 #include "client/locking/lock_operation.h"
 #include "client/locking/lock_requests.h"
@@ -154,6 +155,7 @@ void advance_file(CoreState& core, FileState& file) {
   advance_delegation(core, file);
   if (!is_unused(file)) advance_ranges(core, file);
   advance_lock_operations(core, file);
+  advance_upgrade(core, file);
   if (file.final_error) return;
   publish_delegation(file);
   if (is_unused(file)) return close_unused_file(core, file);

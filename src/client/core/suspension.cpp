@@ -1,6 +1,7 @@
 #include "client/core/suspension.h"
 
 #include "client/authority/delegation.h"
+#include "client/authority/handoff.h"
 #include "client/authority/range_delegation.h"
 #include "client/data/uncommitted_writes.h"
 
@@ -15,6 +16,7 @@ bool return_authority(CoreState& core) {
   for (const auto& [handle, file] : core.files) {
     mark_recalled(core, *file);
     return_all_ranges(core, *file);
+    confirm_handoff(core, *file);
     start_commit(core, *file);
     is_done = is_done && !file->delegation.is_held() && !is_range_change_pending(*file);
   }

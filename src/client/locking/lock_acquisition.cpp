@@ -68,7 +68,8 @@ class AcquireOperation final : public LockOperation {
 
   bool request_ranges() override {
     return callback_ && !std::exchange(has_requested_ranges_, true) &&
-           request_ranges_for_lock(core_, file_, lock_.range, lock_.kind);
+           request_ranges_for_lock(core_, file_, lock_.range, lock_.kind,
+                                   read_ && !read_->buffer.empty());
   }
 
   void fail_call(const Error& error) override {

@@ -3,6 +3,7 @@
 #include "client/locking/lock_operation.h"
 
 #include "client/authority/delegation.h"
+#include "client/authority/handoff.h"
 #include "client/authority/range_delegation.h"
 #include "client/data/uncommitted_writes.h"
 
@@ -64,7 +65,7 @@ bool overlaps_submitted_unlock(const FileState& file, LockRange range) {
 }
 
 /// Runs the operations that are within delegated ranges, and submits the others.
-void advance_shared_file_operations(FileState& file) {
+void advance_shared_file_operations(CoreState& core, FileState& file) {
   const DelegatedBytes& delegated = file.locks.get_delegated_bytes();
   if (is_range_change_pending(file) && !delegated.has_ranges()) return;
   std::vector<HeldLock> delayed_unlocks;
@@ -89,7 +90,7 @@ void advance_shared_file_operations(FileState& file) {
     if (is_next && is_covered) {
       if (!is_owner_busy(file, lock)) operation.run_locally();
     } else if (is_next && operation.prepare_for_server() && !is_owner_busy(file, lock) &&
-               !operation.request_ranges()) {
+               !operation.request_ranges() && !confirm_handoff(core, file)) {
       operation.submit_to_session(position);
       continue;
     }
@@ -231,7 +232,7 @@ void enqueue_operation(CoreState& core, FileState& file, std::shared_ptr<LockOpe
 void advance_lock_operations(CoreState& core, FileState& file) {
   if (file.lock_operations.empty()) return;
   if (!file.delegation.is_held() || file.delegation.is_pending()) {
-    advance_shared_file_operations(file);
+    advance_shared_file_operations(core, file);
   } else if (file.delegation.is_usable()) {
     advance_local_operations(file);
   }

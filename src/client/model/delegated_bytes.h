@@ -29,6 +29,7 @@ class DelegatedBytes {
   [[nodiscard]] std::vector<LockRange> list_gaps(LockRange range) const {
     return is_whole_file_ ? std::vector<LockRange>{} : extents_.list_gaps(kOwner, range);
   }
+  [[nodiscard]] std::vector<HeldLock> list_ranges() const { return extents_.list_locks(kOwner); }
   [[nodiscard]] bool has_ranges() const { return extents_.get_lock_count() > 0; }
   [[nodiscard]] bool has_exclusive_range() const {
     return extents_.find_conflict({kOtherOwner, {}, LockKind::kShared}).has_value();

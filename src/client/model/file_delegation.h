@@ -1,11 +1,18 @@
 #pragma once
 
+#include <memory>
 #include <utility>
 
 #include "base/time.h"
-#include "wire/state_types.h"
+#include "locks/lock_types.h"
+#include "wire/handoff_types.h"
 
 namespace rangefs::client {
+
+struct Handoff {
+  nfs::HandOverArgs args;
+  std::vector<OwnerId> owners;  ///< Of `args.transfer`.
+};
 
 /// The state of one file's write delegation. Only client/authority changes it.
 class FileDelegation {
@@ -26,6 +33,14 @@ class FileDelegation {
     return is_wanted_ && !is_held() && now >= next_request_time_;
   }
   [[nodiscard]] const nfs::Stateid& get_stateid() const { return stateid_; }
+  /// Whether the client answers for `stateid`, so that a bare DELEGRETURN would lose locks.
+  [[nodiscard]] bool has_stateid(const nfs::Stateid& stateid) const {
+    return (is_held() || unconfirmed_handoff_) && stateid_ == stateid;
+  }
+  /// See authority/handoff.h. May be null.
+  [[nodiscard]] const Handoff* get_unconfirmed_handoff() const {
+    return unconfirmed_handoff_.get();
+  }
 
   void mark_wanted() { is_wanted_ = true; }
   void defer_request(TimePoint time) { next_request_time_ = time; }
@@ -43,6 +58,25 @@ class FileDelegation {
   void end_delegation() {
     state_ = State::kNone;
     is_recalled_ = false;
+    unconfirmed_handoff_.reset();
+    end_upgrade();
+  }
+
+  void await_confirmation(Handoff handoff) {
+    unconfirmed_handoff_ = std::make_unique<Handoff>(std::move(handoff));
+  }
+  void mark_confirmed() { unconfirmed_handoff_.reset(); }
+
+  void begin_upgrade() { is_upgrading_ = true; }
+  /// During an upgrade an unknown stateid may be its result, with this client's locks under it.
+  /// Returns true if the recall of `stateid` must wait for `end_upgrade`, which returns it.
+  bool defer_recall(const nfs::Stateid& stateid) {
+    if (is_upgrading_) deferred_recall_ = stateid;
+    return is_upgrading_;
+  }
+  std::optional<nfs::Stateid> end_upgrade() {
+    is_upgrading_ = false;
+    return std::exchange(deferred_recall_, std::nullopt);
   }
 
  private:
@@ -52,7 +86,10 @@ class FileDelegation {
   bool is_recalled_ = false;
   bool is_busy_ = false;
   bool is_wanted_ = false;
+  bool is_upgrading_ = false;
   nfs::Stateid stateid_;
+  std::optional<nfs::Stateid> deferred_recall_;
+  std::unique_ptr<Handoff> unconfirmed_handoff_;
   TimePoint next_request_time_;
 };
 

@@ -173,6 +173,7 @@ AccessLevel get_required_level(Op op) {
     case Op::kClose:
     case Op::kDelegReturn:
     case Op::kLockTransfer:
+    case Op::kHandOver:
     case Op::kRangeReturn:
     case Op::kListChanges:
     case Op::kReportLocalWait:
@@ -197,6 +198,7 @@ AccessLevel get_required_level(Op op) {
     case Op::kSeek:
     case Op::kWatchData:
     case Op::kRead:
+    case Op::kRangeRead:
       return kRead;
     default:
       return kWrite;

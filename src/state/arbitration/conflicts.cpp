@@ -1,7 +1,7 @@
 #include "state/arbitration/conflicts.h"
 
 #include "state/arbitration/holders.h"
-#include "state/delegation/range_grants.h"
+#include "state/delegation/handoffs.h"
 #include "state/delegation/recalls.h"
 #include "state/locking/lock_queue.h"
 #include "state/model/file_waits.h"

@@ -1,7 +1,7 @@
 #include "state/arbitration/holders.h"
 
 #include "state/delegation/delegations.h"
-#include "state/delegation/range_grants.h"
+#include "state/delegation/handoffs.h"
 #include "state/delegation/recalls.h"
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/locking/lock_queue.h"
@@ -43,7 +43,8 @@ bool release_lock_owner(ServerState& server, FileState& file, Holder& holder, Ow
   return true;
 }
 
-/// Destroys the lock stateids of `open`. Returns whether that released locks.
+}  // namespace
+
 bool drop_lock_states(ServerState& server, FileState& file, Holder& holder, OpenState& open) {
   bool has_released_locks = false;
   for (const auto& [owner_id, serial] : std::exchange(open.lock_serials, {})) {
@@ -52,8 +53,6 @@ bool drop_lock_states(ServerState& server, FileState& file, Holder& holder, Open
   }
   return has_released_locks;
 }
-
-}  // namespace
 
 NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file, const FileMetadata& metadata,
                                   uint32_t access) {

@@ -23,6 +23,9 @@ bool drop_holder_if_expired(EventContext& context, FileState& file, Holder& hold
 /// Destroys an open stateid and its lock stateids.
 void drop_open_state(EventContext& context, FileState& file, Holder& holder, uint64_t serial);
 
+/// Destroys the lock stateids of `open`. Returns whether that released locks.
+bool drop_lock_states(ServerState& server, FileState& file, Holder& holder, OpenState& open);
+
 /// Destroys a lock stateid, and the owner's locks if it was the owner's last one.
 void drop_lock_state(EventContext& context, FileState& file, Holder& holder, uint64_t serial);
 

@@ -40,32 +40,10 @@ bool is_passive(const ServerState& server, const FileState& file, const Holder& 
 
 std::optional<NoDelegationReason> find_refusal(Compound& compound, const FileState& file,
                                                uint32_t want) {
-  const ServerState& server = compound.get_server();
-  Client& client = compound.get_client();
-  if (want == nfs::kWantNoDelegation) return NoDelegationReason::kNotWanted;
-  if (want == nfs::kWantCancel) return NoDelegationReason::kCancelled;
-  const bool is_read = want == nfs::kWantReadDelegation;
-  if (!server.options.grant_delegations ||
-      !(client.is_write_through || server.options.delegates_to_all_clients)) {
-    return is_read ? NoDelegationReason::kNotSupportedForType
-                   : NoDelegationReason::kWriteNotSupportedForType;
-  }
-  // A guard needs the lock requests of Linux to tell deliberate writes from stale pages. Linux
-  // would also change its server locks locally, and could then fail to transfer them.
-  const bool is_guarded =
-      file.stale_pages &&
-      (client.is_linux || file.stale_pages->client_record_id != client.record_id);
-  if (file.delegations.find_delegation(client) != nullptr || is_guarded ||
-      (client.is_linux && file.locks.get_lock_count() > 0) || is_contended(server, file, client) ||
-      (is_read ? has_writer(file) : has_other_user(server, file, client))) {
-    return NoDelegationReason::kContention;
-  }
-  if (!may_receive_delegations(server, client) ||
-      check_client_limit(client.stateid_count, server.options.limits.max_stateids_per_client,
-                         false) != Status::kOk) {
-    return NoDelegationReason::kResource;
-  }
-  return std::nullopt;
+  const auto reason = find_policy_refusal(compound, file, want);
+  return !reason && file.delegations.has_delegation(compound.get_client())
+             ? NoDelegationReason::kContention
+             : reason;
 }
 
 /// The zero space limit makes the holder flush on close, and the empty ACE makes it ask the server
@@ -122,10 +100,49 @@ void preserve_holdoff(ServerState& server, FileState& file) {
   schedule_file_check(server, file, end);
 }
 
+std::optional<NoDelegationReason> find_policy_refusal(Compound& compound, const FileState& file,
+                                                      uint32_t want) {
+  const ServerState& server = compound.get_server();
+  Client& client = compound.get_client();
+  if (want == nfs::kWantNoDelegation) return NoDelegationReason::kNotWanted;
+  if (want == nfs::kWantCancel) return NoDelegationReason::kCancelled;
+  const bool is_read = want == nfs::kWantReadDelegation;
+  if (!server.options.grant_delegations ||
+      !(client.is_write_through || server.options.delegates_to_all_clients)) {
+    return is_read ? NoDelegationReason::kNotSupportedForType
+                   : NoDelegationReason::kWriteNotSupportedForType;
+  }
+  // A guard needs the lock requests of Linux to tell deliberate writes from stale pages. Linux
+  // would also change its server locks locally, and could then fail to transfer them.
+  const bool is_guarded =
+      file.stale_pages &&
+      (client.is_linux || file.stale_pages->client_record_id != client.record_id);
+  if (is_guarded || (client.is_linux && file.locks.get_lock_count() > 0) ||
+      is_contended(server, file, client) ||
+      (is_read ? has_writer(file) : has_other_user(server, file, client))) {
+    return NoDelegationReason::kContention;
+  }
+  if (!may_receive_delegations(server, client) ||
+      check_client_limit(client.stateid_count, server.options.limits.max_stateids_per_client,
+                         false) != Status::kOk) {
+    return NoDelegationReason::kResource;
+  }
+  return std::nullopt;
+}
+
 std::optional<nfs::OpenDelegation> find_delegation_refusal(Compound& compound,
                                                            const FileState& file, uint32_t want) {
   const auto reason = find_refusal(compound, file, want);
   return reason ? std::optional{encode_refusal(*reason)} : std::nullopt;
+}
+
+void require_durable_grant(Compound& compound, const FileState& file,
+                           const FileMetadata& metadata) {
+  // After a restart, no earlier user of the file may be able to reclaim beside this delegation.
+  compound.require_durable(file.release_position);
+  // Nor may a restart undo a change that the holder has cached: it keeps its cache when it
+  // reclaims.
+  compound.require_durable(std::min(metadata.change, compound.get_store().get_last_position()));
 }
 
 nfs::OpenDelegation grant_delegation(Compound& compound, FileState& file, Holder& holder,
@@ -145,11 +162,7 @@ nfs::OpenDelegation grant_delegation(Compound& compound, FileState& file, Holder
                  .granted_change = metadata.change});
   ++holder.client->delegation_count;
   if (is_write) remove_lock_waiters(*compound.context, file, *holder.client);
-  // After a restart, no earlier user of the file may be able to reclaim beside this delegation.
-  compound.require_durable(file.release_position);
-  // Nor may a restart undo a change that the holder has cached: it keeps its cache when it
-  // reclaims.
-  compound.require_durable(std::min(metadata.change, compound.get_store().get_last_position()));
+  require_durable_grant(compound, file, metadata);
   compound.add_statistic(&ServerStatistics::delegations_granted);
   compound.add_statistic(&ServerStatistics::delegations);
   return encode_delegation(file, delegation);

@@ -18,6 +18,12 @@ LeaseTime get_holdoff_end(const ServerState& server, const FileState& file);
 /// Keeps the state of a file without holders until its hold-off ends.
 void preserve_holdoff(ServerState& server, FileState& file);
 
+/// Why the client may not have the file, apart from a delegation that it has already.
+std::optional<nfs::NoDelegationReason> find_policy_refusal(Compound& compound,
+                                                           const FileState& file, uint32_t want);
+/// Makes the reply with a file delegation wait for what a restart must not undo.
+void require_durable_grant(Compound& compound, const FileState& file, const FileMetadata& metadata);
+
 /// The answer to a WANT_DELEGATION that policy refuses. `want` is the kWant* value of the request.
 std::optional<nfs::OpenDelegation> find_delegation_refusal(Compound& compound,
                                                            const FileState& file, uint32_t want);

@@ -16,10 +16,6 @@ constexpr Duration kShortRetryTime = 1ms;
 constexpr Duration kLongRetryTime = 500ms;
 /// A grant visits every lock of the file while it holds the file's mutex.
 constexpr size_t kMaxExaminedLockCount = 16384;
-/// When the close ends, all its files lose their second user at once. Their holders keep locking
-/// locally meanwhile, so the upgrades beyond this rate are spread over kMaxUpgradeDelayTicks.
-constexpr size_t kMaxUpgradesPerTick = 80;
-constexpr uint64_t kMaxUpgradeDelayTicks = 199;
 
 bool has_other_exclusive_holder(const FileState& file, const Client& client) {
   return std::ranges::any_of(file.delegations.list_delegations(), [&](const Delegation* other) {
@@ -33,9 +29,7 @@ std::optional<Duration> find_refusal(const ServerState& server, const FileState&
   const LeaseTime now = server.get_lease_time();
   const Delegation* own = file.delegations.find_delegation(client);
   if (const LeaseTime end = client.range_holdoff_end; now < end) return end - now;
-  // In the grace period an absent client may still be granting locks.
-  if (!server.options.grant_range_delegations || !may_receive_delegations(server, client) ||
-      file.grace_count > 0 || server.is_in_server_wide_grace || file.stale_pages ||
+  if (!are_ranges_allowed(server, file) || !may_receive_delegations(server, client) ||
       file.delegations.get_writer() != nullptr ||
       file.locks.get_lock_count() > kMaxExaminedLockCount ||
       (own != nullptr && own->kind != DelegationKind::kRanges) ||
@@ -97,15 +91,7 @@ std::optional<Duration> delegate_free_bytes(Compound& compound, FileState& file,
   if (extents.empty()) return kShortRetryTime;
   if (extents.size() > nfs::kMaxExtentCount / 2) return kLongRetryTime;
   const Delegation* delegation = file.delegations.find_delegation(client);
-  if (delegation == nullptr) {
-    delegation =
-        &file.delegations.add_delegation(kEditKey, {.kind = DelegationKind::kRanges,
-                                                    .holder = &holder,
-                                                    .client = &client,
-                                                    .grant_time = server.get_lease_time()});
-    ++client.delegation_count;
-    compound.add_statistic(&ServerStatistics::range_delegations);
-  }
+  if (delegation == nullptr) delegation = &add_range_delegation(server, file, holder);
   for (const HeldLock& extent : extents) {
     file.delegations.add_extent(kEditKey, edit_delegation(file, *delegation), extent.range, kind);
     change_locks(server, file, client, [&](LockTable& locks) {
@@ -119,12 +105,46 @@ std::optional<Duration> delegate_free_bytes(Compound& compound, FileState& file,
 
 }  // namespace
 
+bool are_ranges_allowed(const ServerState& server, const FileState& file) {
+  // In the grace period an absent client may still be granting locks.
+  return server.options.grant_range_delegations &&
+         !(file.grace_count > 0 || server.is_in_server_wide_grace || file.stale_pages);
+}
+
+Status advance_sequence(Holder& holder, uint64_t sequence) {
+  if (sequence <= holder.range_sequence) return Status::kOldStateid;
+  holder.range_sequence = sequence;
+  return Status::kOk;
+}
+
+NfsResult<NamedState> find_sequenced_open(Compound& compound, FileState& file,
+                                          const nfs::Stateid& stateid, uint64_t sequence) {
+  RANGEFS_ASSIGN_OR_RETURN(state, find_open_state(compound.get_client(), file, stateid));
+  RANGEFS_RETURN_IF_ERROR(advance_sequence(*state.holder, sequence));
+  return state;
+}
+
+Delegation& add_range_delegation(ServerState& server, FileState& file, Holder& holder) {
+  ++holder.client->delegation_count;
+  server.statistics.add(&ServerStatistics::range_delegations);
+  return file.delegations.add_delegation(kEditKey, {.kind = DelegationKind::kRanges,
+                                                    .holder = &holder,
+                                                    .client = holder.client.get(),
+                                                    .grant_time = server.get_lease_time()});
+}
+
 nfs::RangeGetResult grant_ranges(Compound& compound, FileState& file, Holder& holder,
                                  const OpenState& open, const nfs::RangeGetArgs& args) {
   Client& client = compound.get_client();
   const LockKind kind = args.is_exclusive ? LockKind::kExclusive : LockKind::kShared;
   nfs::RangeGetResult result{.foreign_access_count = file.take_foreign_access_count(holder, kind)};
   std::optional<Duration> retry_time = find_refusal(compound.get_server(), file, client);
+  // The open has recalled nothing. If it only reads, nothing else would let it use its cache.
+  if (const Delegation* writer = file.delegations.get_writer();
+      writer != nullptr && writer->client != &client && (open.access & nfs::kShareWrite) != 0 &&
+      are_ranges_allowed(compound.get_server(), file)) {
+    begin_recall(*compound.context, file, *writer);
+  }
   if (!retry_time && result.foreign_access_count > args.max_foreign_access_count) {
     retry_time = kLongRetryTime;
   }
@@ -143,27 +163,7 @@ nfs::RangeGetResult grant_ranges(Compound& compound, FileState& file, Holder& ho
     result.extents.push_back(
         {{extent.range.first, extent.range.last}, extent.kind == LockKind::kExclusive});
   }
-  check_range_upgrade(*compound.context, file);
   return result;
-}
-
-void check_range_upgrade(EventContext& context, FileState& file) {
-  if (file.delegations.get_count() != 1) return;
-  ServerState& server = context.server;
-  const Delegation& delegation = *file.delegations.list_delegations().front();
-  if (!delegation.wants_file || delegation.recall ||
-      has_other_user(server, file, *delegation.client)) {
-    return;
-  }
-  const LeaseTime start_time = std::max(
-      get_holdoff_end(server, file), delegation.grant_time + server.options.min_delegation_holdoff);
-  if (server.get_lease_time() < start_time) return schedule_file_check(server, file, start_time);
-  if (is_contended(server, file, *delegation.client)) return;
-  if (++server.upgrade_count > kMaxUpgradesPerTick) {
-    const auto tick_count = static_cast<int>(1 + file.id % kMaxUpgradeDelayTicks);
-    return schedule_file_check(server, file, server.get_lease_time() + tick_count * kTickInterval);
-  }
-  recall_ranges_for_file(context, file, delegation);
 }
 
 }  // namespace rangefs

@@ -1,6 +1,8 @@
 #include "state/delegation/recalls.h"
 
 #include "state/delegation/delegation_edit.h"
+#include "state/delegation/handoffs.h"
+#include "state/delegation/range_grants.h"
 #include "state/model/file_waits.h"
 #include "state/model/filehandles.h"
 #include "state/model/stateids.h"
@@ -44,6 +46,18 @@ bool is_call_executing(Client& client, const GrantingCall& granting_call) {
   });
 }
 
+bool hands_over_in_reply(const Delegation& delegation) {
+  return delegation.kind == DelegationKind::kWrite &&
+         (delegation.client->features & nfs::kFeatureHandOver) != 0;
+}
+
+bool may_keep_ranges(const ServerState& server, const FileState& file,
+                     const Delegation& delegation) {
+  return delegation.kind == DelegationKind::kRanges ||
+         (hands_over_in_reply(delegation) && are_ranges_allowed(server, file) &&
+          server.get_lease_time() >= delegation.client->range_holdoff_end.load());
+}
+
 bool has_renewed_since(Client& client, LeaseTime time) {
   const std::scoped_lock lock{client.mutex};
   return client.contact_time > time || client.executing_count > 0;
@@ -52,32 +66,62 @@ bool has_renewed_since(Client& client, LeaseTime time) {
 void handle_recall_reply(EventContext& context, const Client& client, const Callback& callback,
                          XdrReader* reader);
 
-void send_recall(ServerState& server, FileState& file, const Delegation& delegation) {
+/// With `is_added_range`, the holder has been sent a recall. If that was of the file, it has ranges
+/// by the time that this one arrives.
+void send_recall(ServerState& server, FileState& file, const Delegation& delegation,
+                 bool is_added_range = false) {
   Recall& recall = *edit_delegation(file, delegation).recall;
   recall.send_time = server.get_lease_time() + get_resend_interval(server);
-  if (!recall.callback.expired()) return;
+  if (!is_added_range && !recall.callback.expired()) return;
   auto callback = std::make_shared<Callback>();
   callback->file_id = file.id;
   callback->handle_reply = handle_recall_reply;
-  const std::string filehandle = encode_filehandle(server, file.id, file.generation);
-  if (delegation.kind == DelegationKind::kRanges) {
-    nfs::CallbackRecallRangeArgs args{.filehandle = filehandle,
-                                      .foreign_access_count = file.take_foreign_access_count(
-                                          *delegation.holder, delegation.extent_kind),
-                                      .is_file_available = recall.is_file_available};
-    for (const RecalledRange& recalled : recall.ranges) {
-      args.ranges.push_back({recalled.range.first, recalled.range.last});
-    }
-    callback->op = nfs::CallbackOp::kRecallRange;
+  const auto set_arguments = [&]<typename Args>(const Args& args) {
+    callback->op = Args::kOp;
     callback->arguments = encode_xdr(args);
+  };
+  const std::string filehandle = encode_filehandle(server, file.id, file.generation);
+  const nfs::Stateid stateid = encode_stateid(file.id, {delegation.version.serial, 0});
+  std::vector<nfs::ByteRange> ranges;
+  for (const RecalledRange& recalled : recall.ranges) {
+    ranges.push_back({recalled.range.first, recalled.range.last});
+  }
+  if (delegation.kind == DelegationKind::kRanges || is_added_range) {
+    set_arguments(nfs::CallbackRecallRangeArgs{
+        filehandle, file.take_foreign_access_count(*delegation.holder, delegation.extent_kind),
+        recall.is_file_available, std::move(ranges)});
+  } else if (hands_over_in_reply(delegation)) {
+    const auto metadata = server.store.get_metadata(file.id);
+    set_arguments(nfs::CallbackHandOverArgs{filehandle, stateid, metadata ? metadata->change : 0,
+                                            std::move(ranges)});
   } else {
+    set_arguments(nfs::CallbackRecallArgs{.stateid = stateid, .filehandle = filehandle});
+  }
+  if (callback->op != nfs::CallbackOp::kRecallRange) {
     callback->granting_call = delegation.granting_call;
-    callback->arguments = encode_xdr(
-        nfs::CallbackRecallArgs{.stateid = encode_stateid(file.id, {delegation.version.serial, 0}),
-                                .filehandle = filehandle});
   }
   recall.callback = callback;
   send_callback(server, *delegation.client, std::move(callback));
+}
+
+/// Returns false if the recall must be sent again.
+bool apply_recall_result(EventContext& context, FileState& file, const Delegation& delegation,
+                         nfs::CallbackOp op, XdrReader& reader) {
+  if (op == nfs::CallbackOp::kHandOver) {
+    std::optional<nfs::HandOverArgs> args;
+    return reader(args) &&
+           (!args || apply_handoff(context, file, *delegation.client, *args) == Status::kOk);
+  }
+  nfs::CallbackRecallRangeResult result;
+  if (!reader(result) || result.returned.size() > nfs::kMaxExtentCount) return false;
+  if (result.returned.empty()) return true;
+  // A RANGE_GET that overtook the reply has given its bytes to the client again.
+  if (delegation.kind != DelegationKind::kRanges ||
+      result.sequence < delegation.holder->range_sequence) {
+    return false;
+  }
+  release_ranges(context, file, delegation, result.returned);
+  return true;
 }
 
 /// An error never ends a delegation: it schedules a resend.
@@ -87,19 +131,23 @@ void handle_recall_reply(EventContext& context, const Client& client, const Call
   ServerState& server = context.server;
   const LockedFile file = server.files.lock_file_if_present(callback.file_id);
   const Delegation* delegation = file ? file->delegations.find_delegation(client) : nullptr;
-  if (delegation == nullptr || callback.is_cancelled || !delegation->recall) return;
-  if (reader != nullptr && delegation->kind != DelegationKind::kRanges) return;
-  Recall& recall = *edit_delegation(*file, *delegation).recall;
-  if (recall.callback.lock().get() == &callback) recall.callback.reset();
-  nfs::CallbackRecallRangeResult result;
-  // A RANGE_GET that overtook the reply has given its bytes to the client again.
-  if (reader == nullptr || !(*reader)(result) || result.returned.size() > nfs::kMaxExtentCount ||
-      (!result.returned.empty() && result.sequence < delegation->holder->range_sequence)) {
-    recall.send_time = server.get_lease_time() + recall.retry_interval;
-    recall.retry_interval = std::min(2 * recall.retry_interval, get_resend_interval(server));
-    return schedule_file_check(server, *file, recall.send_time);
+  if (delegation == nullptr || callback.is_cancelled || !delegation->recall ||
+      (reader != nullptr &&
+       apply_recall_result(context, *file, *delegation, callback.op, *reader))) {
+    return;
   }
-  if (!result.returned.empty()) release_ranges(context, *file, *delegation, result.returned);
+  Recall& recall = *edit_delegation(*file, *delegation).recall;
+  recall.callback.reset();
+  recall.send_time = server.get_lease_time() + recall.retry_interval;
+  recall.retry_interval = std::min(2 * recall.retry_interval, get_resend_interval(server));
+  schedule_file_check(server, *file, recall.send_time);
+}
+
+void send_new_recall(ServerState& server, FileState& file, const Delegation& delegation,
+                     bool is_added_range) {
+  send_recall(server, file, delegation, is_added_range);
+  schedule_file_check(
+      server, file, std::min(delegation.recall->send_time, delegation.client->lease_expiry.load()));
 }
 
 void count_new_recall(ServerState& server, FileState& file, const Delegation& delegation) {
@@ -134,10 +182,7 @@ void add_recalled_range(EventContext& context, FileState& file, const Delegation
   }
   recall.ranges.push_back({range, server.get_lease_time(), context.now});
   recall.is_file_available = is_file_available;
-  recall.callback.reset();  // The new range does not wait for the reply to an earlier callback.
-  send_recall(server, file, delegation);
-  schedule_file_check(server, file,
-                      std::min(recall.send_time, delegation.client->lease_expiry.load()));
+  send_new_recall(server, file, delegation, recall.ranges.size() > 1);
 }
 
 void recall_all_ranges(EventContext& context, const std::shared_ptr<Client>& client) {
@@ -156,7 +201,10 @@ void recall_all_ranges(EventContext& context, const std::shared_ptr<Client>& cli
 /// A holder that has stopped once may stop again, and then blocks every range that it has.
 void penalize_late_return(ServerState& server, const Delegation& delegation) {
   const LeaseTime now = server.get_lease_time();
-  if (now - delegation.recall->ranges.front().start_lease_time < kLateReturnTime) return;
+  if (delegation.recall->began_before_handoff ||
+      now - delegation.recall->ranges.front().start_lease_time < kLateReturnTime) {
+    return;
+  }
   if (delegation.client->range_holdoff_end.exchange(now + kLateHolderHoldoff) > now) return;
   server.statistics.add(&ServerStatistics::late_range_holders);
   server.timers.add_timer({}, delegation.holder->client, recall_all_ranges);
@@ -189,7 +237,7 @@ void finish_recall(EventContext& context, FileState& file, const Delegation& del
 void begin_recall(EventContext& context, FileState& file, const Delegation& delegation,
                   LockRange range) {
   constexpr uint64_t kMask = kRecallAlignment - 1;
-  if (delegation.kind != DelegationKind::kRanges) range = {};
+  if (!may_keep_ranges(context.server, file, delegation)) range = {};
   add_recalled_range(context, file, delegation, {range.first & ~kMask, range.last | kMask}, false);
 }
 
@@ -202,6 +250,24 @@ void recall_for_administrator(EventContext& context, FileState& file) {
 
 void recall_ranges_for_file(EventContext& context, FileState& file, const Delegation& delegation) {
   add_recalled_range(context, file, delegation, {}, true);
+}
+
+void continue_recall(EventContext& context, FileState& file, const Delegation& kept,
+                     Recall recall) {
+  const auto is_returned = [&](const RecalledRange& entry) {
+    return !file.delegations.has_extent(kept, entry.range);
+  };
+  auto& ranges = recall.ranges;
+  ranges.erase(std::remove_if(ranges.begin(), ranges.end(), is_returned), ranges.end());
+  if (ranges.empty()) return;
+  count_new_recall(context.server, file, kept);
+  edit_delegation(file, kept)
+      .recall.emplace(Recall{.ranges = std::move(ranges),
+                             .retry_interval = kFirstRecallRetryInterval,
+                             .last_expired_time = recall.last_expired_time,
+                             .is_administrative = recall.is_administrative,
+                             .began_before_handoff = true});
+  send_new_recall(context.server, file, kept, false);
 }
 
 void check_recall(EventContext& context, FileState& file, const Delegation& delegation) {

@@ -10,8 +10,8 @@
 
 namespace rangefs {
 
-/// Asks the holder to give up `range`, which for a file delegation means all of it. Does nothing if
-/// it has been asked.
+/// Asks the holder to give up `range`, which means the whole file unless it may keep ranges. Does
+/// nothing if it has been asked.
 void begin_recall(EventContext& context, FileState& file, const Delegation& delegation,
                   LockRange range = {});
 
@@ -20,6 +20,10 @@ void recall_for_administrator(EventContext& context, FileState& file);
 
 /// Recalls all of a range delegation, and tells its holder to ask for the file.
 void recall_ranges_for_file(EventContext& context, FileState& file, const Delegation& delegation);
+
+/// Recalls what the ranges that were `kept` in a handoff still have of its `recall`, with the
+/// original deadlines.
+void continue_recall(EventContext& context, FileState& file, const Delegation& kept, Recall recall);
 
 /// Resends the recall, marks it overdue, or wakes the requests that may now revoke its holder, as
 /// time requires. Precondition: a recall has begun.

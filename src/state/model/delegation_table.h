@@ -48,6 +48,7 @@ struct Recall {
   bool is_file_available = false;  ///< Ranges are recalled so that the whole file can be delegated.
   bool is_overdue = false;
   bool is_administrative = false;
+  bool began_before_handoff = false;
 };
 
 /// One client's right to grant locks on a file, or on ranges of it, and to cache their data.
@@ -63,11 +64,14 @@ struct Delegation {
   GrantingCall granting_call;
   uint64_t granted_change = 0;
   bool is_reclaimed = false;
+  bool is_upgrade = false;                ///< Of the ranges of `open_serial`.
   std::optional<uint64_t> reported_size;  ///< From CB_GETATTR, if the holder has unsent changes.
 
   // For ranges.
   uint64_t open_serial = 0;  ///< The delegation ends with this open.
   bool wants_file = false;
+  std::weak_ptr<Callback> offer;  ///< Of the whole file. Alive while queued or unanswered.
+  LeaseTime next_offer_time{};
   bool has_unstable_writes = false;  ///< Their resend would undo a change of the mode or times.
   LockKind extent_kind = LockKind::kShared;  ///< Exclusive once any extent has been.
 };

@@ -129,6 +129,8 @@ struct GraceReport {
   X(recalls_revoked, "Recalls ended by a revocation")                                 \
   X(recalls_racing_grant, "Recalls started before the granting request was answered") \
   X(range_grants, "Requests for range delegations that were granted")                 \
+  X(handoffs_keeping_ranges, "Handoffs after which the holder kept ranges")           \
+  X(range_upgrades, "Range delegations that became write delegations")                \
   X(range_refusals, "Requests for range delegations that were refused")               \
   X(range_recalls, "Ranges recalled")                                                 \
   X(late_range_holders, "Times that a client lost its ranges for a late return")      \

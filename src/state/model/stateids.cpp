@@ -39,13 +39,14 @@ nfs::Stateid resolve_current_stateid(const Compound& compound, const nfs::Statei
   return {keep_seqid ? compound.current.stateid->seqid : 0, compound.current.stateid->other};
 }
 
-NfsResult<NamedState> find_state(Compound& compound, FileState& file, const nfs::Stateid& stateid) {
-  // The client may have been revoked while this compound was executing.
-  if (compound.get_client().is_revoked) return Failure{Status::kExpired};
-  Holder* holder = file.find_holder(compound.get_client());
+NfsResult<NamedState> find_state(const Client& client, FileState& file,
+                                 const nfs::Stateid& stateid) {
+  // The client may have been revoked while its compound was executing.
+  if (client.is_revoked) return Failure{Status::kExpired};
+  Holder* holder = file.find_holder(client);
   if (holder == nullptr || get_file_id(stateid) != file.id) return Failure{Status::kBadStateid};
   const uint64_t serial = boost::endian::load_big_u48(stateid.other.data() + 6);
-  const Delegation* delegation = file.delegations.find_delegation(compound.get_client());
+  const Delegation* delegation = file.delegations.find_delegation(client);
 
   if (const auto lock = holder->lock_states.find(serial); lock != holder->lock_states.end()) {
     RANGEFS_RETURN_IF_ERROR(check_seqid(stateid.seqid, lock->second.version));
@@ -61,6 +62,13 @@ NfsResult<NamedState> find_state(Compound& compound, FileState& file, const nfs:
     return NamedState{holder};
   }
   return Failure{Status::kBadStateid};
+}
+
+NfsResult<NamedState> find_open_state(const Client& client, FileState& file,
+                                      const nfs::Stateid& stateid) {
+  RANGEFS_ASSIGN_OR_RETURN(state, find_state(client, file, stateid));
+  if (state.open == nullptr || state.lock != nullptr) return Failure{Status::kBadStateid};
+  return state;
 }
 
 void reply_stateid(Compound& compound, StateVersion version) {

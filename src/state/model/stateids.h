@@ -27,8 +27,16 @@ Status check_client_limit(int64_t count, size_t limit, bool is_transfer);
 nfs::Stateid resolve_current_stateid(const Compound& compound, const nfs::Stateid& stateid,
                                      bool keep_seqid = false);
 
-/// Finds the state that `stateid` names on `file` for the compound's client.
-NfsResult<NamedState> find_state(Compound& compound, FileState& file, const nfs::Stateid& stateid);
+/// Finds the state that `stateid` names on `file` for `client`.
+NfsResult<NamedState> find_state(const Client& client, FileState& file,
+                                 const nfs::Stateid& stateid);
+inline NfsResult<NamedState> find_state(Compound& compound, FileState& file,
+                                        const nfs::Stateid& stateid) {
+  return find_state(compound.get_client(), file, stateid);
+}
+/// The same for a stateid that must be an open's.
+NfsResult<NamedState> find_open_state(const Client& client, FileState& file,
+                                      const nfs::Stateid& stateid);
 
 /// Appends the stateid to the reply and makes it the current stateid.
 void reply_stateid(Compound& compound, StateVersion version);

@@ -142,6 +142,11 @@ Status admit_claim(Compound& compound, FileState& file, const FileMetadata& meta
   if (!target.is_created) {
     RANGEFS_RETURN_IF_ERROR(check_open_permissions(compound.caller, metadata, access));
   }
+  // Each lock and write of this open recalls a holder that writes through, and names its range.
+  if (use == FileUse::kOpen && args.share_deny == 0 && file.delegations.get_writer() != nullptr &&
+      (client.features & nfs::kFeatureHandOver) != 0) {
+    use = FileUse::kRead;
+  }
   const Status status = wait_for_grace_and_recall(compound, file, use);
   if (status == kSuspended && compound.has_waited_for_recall) {
     // The recovery record becomes durable while the recall is in flight.
@@ -244,10 +249,8 @@ Status open_file(Compound& compound, FileState& file, const FileMetadata& metada
 
 NfsResult<NamedState> find_open_state(Compound& compound, FileState& file,
                                       const nfs::Stateid& stateid) {
-  RANGEFS_ASSIGN_OR_RETURN(
-      state, find_state(compound, file, resolve_current_stateid(compound, stateid, true)));
-  if (state.open == nullptr || state.lock != nullptr) return Failure{Status::kBadStateid};
-  return state;
+  return find_open_state(compound.get_client(), file,
+                         resolve_current_stateid(compound, stateid, true));
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include "wire/change_types.h"
 #include "wire/directory_lease_types.h"
 #include "wire/extensions.h"
+#include "wire/handoff_types.h"
 #include "wire/name_types.h"
 #include "wire/process_types.h"
 #include "wire/range_types.h"
@@ -75,6 +76,9 @@ namespace rangefs {
   X(RangeGetArgs)                     \
   X(LockTransferArgs)                 \
   X(RangeReturnArgs)                  \
+  X(HandOverArgs)                     \
+  X(FileGetArgs)                      \
+  X(RangeReadArgs)                    \
   X(ListChangesArgs)                  \
   X(DelegReturnArgs)                  \
   X(LockArgs)                         \

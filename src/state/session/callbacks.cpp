@@ -14,6 +14,11 @@ constexpr Duration kMaxCallbackTimeout = 5s;
 /// After NFS4ERR_DELAY from CB_SEQUENCE.
 constexpr Duration kRetransmissionDelay = 20ms;
 
+/// Whether the reply to `op` can be a return.
+bool has_return_in_reply(nfs::CallbackOp op) {
+  return op == nfs::CallbackOp::kRecallRange || op == nfs::CallbackOp::kHandOver;
+}
+
 bool is_backchannel_usable(const Session& session) {
   return session.backchannel && !session.has_backchannel_fault &&
          session.back_channel.max_requests > 0 && session.back_channel.max_operations >= 2;
@@ -54,7 +59,7 @@ void start_callback_timer(ServerState& server, const std::shared_ptr<Session>& s
 
 /// Queues the unanswered callbacks of `session` for the client's other sessions. Each slot keeps a
 /// copy, because it is usable again only after a retransmission (RFC 8881 section 2.10.6.2). A late
-/// reply to the copy of a range recall still returns its ranges.
+/// reply to the copy still counts as a return.
 void reassign_callbacks(Session& session) {
   for (CallbackSlot& slot : session.callback_slots) {
     if (!slot.callback || std::exchange(slot.is_reassigned, true)) continue;
@@ -63,7 +68,7 @@ void reassign_callbacks(Session& session) {
     copy->arguments = slot.callback->arguments;
     copy->granting_call = slot.callback->granting_call;
     copy->file_id = slot.callback->file_id;
-    if (copy->op == nfs::CallbackOp::kRecallRange) copy->handle_reply = slot.callback->handle_reply;
+    if (has_return_in_reply(copy->op)) copy->handle_reply = slot.callback->handle_reply;
     session.client->callback_queue.push_front(std::exchange(slot.callback, std::move(copy)));
   }
 }
@@ -208,7 +213,7 @@ std::shared_ptr<Callback> release_callback_slot(ServerState& server,
 bool send_callback(ServerState& server, Client& client, std::shared_ptr<Callback> callback) {
   const std::scoped_lock lock{client.mutex};
   if (client.is_revoked) return false;
-  if (callback->op != nfs::CallbackOp::kRecall && callback->op != nfs::CallbackOp::kRecallRange &&
+  if (callback->op != nfs::CallbackOp::kRecall && !has_return_in_reply(callback->op) &&
       (client.callback_queue.size() >= kMaxBacklog || !has_usable_backchannel(client))) {
     return false;
   }

@@ -4,8 +4,8 @@
 
 #include "wire/call_types.h"
 #include "wire/extensions.h"
+#include "wire/handoff_types.h"
 #include "wire/process_types.h"
-#include "wire/range_types.h"
 
 namespace rangefs::simulation {
 namespace {
@@ -71,6 +71,9 @@ std::optional<std::string> describe_operation(Op operation, XdrReader& reader) {
     case Op::kFreeStateid: return skip(FreeStateidArgs{}, "FREE_STATEID");
     case Op::kGetAttr: return skip(GetAttrArgs{}, "GETATTR");
     case Op::kGetFh: return "GETFH";
+    case Op::kHandOver: return skip(HandOverArgs{}, "HAND_OVER");
+    case Op::kFileGet: return skip(FileGetArgs{}, "FILE_GET");
+    case Op::kRangeRead: return skip(RangeReadArgs{}, "RANGE_READ");
     case Op::kListChanges: return skip(ListChangesArgs{}, "LIST_CHANGES");
     case Op::kLockTransfer: return skip(LockTransferArgs{}, "LOCK_TRANSFER");
     case Op::kLockT: return skip(LockTArgs{}, "LOCKT");
@@ -104,7 +107,9 @@ MessageSummary summarize_message(std::string_view record, bool is_from_server) {
     reader.read_value<CallbackHeader>();
     reader.read_value<CallbackOp>();
     summary.referring_calls = reader.read_value<CallbackSequenceArgs>().referring_calls;
-    if (reader.read_value<CallbackOp>() == CallbackOp::kRecall) {
+    const auto op = reader.read_value<CallbackOp>();
+    if (op == CallbackOp::kHandOver) reader.read_value<std::string_view>();
+    if (op == CallbackOp::kRecall || op == CallbackOp::kHandOver) {
       summary.recalled_state = view_bytes(reader.read_value<Stateid>().other);
     }
   }

@@ -1,0 +1,118 @@
+// Counts the requests of a handoff, of later visits and of the return to the whole file.
+
+#include "client/client_fixture.h"
+
+namespace rangefs::client {
+namespace {
+
+constexpr uint64_t kRecordCount = 16;
+constexpr uint64_t kHeldRecordIndex = 100;
+
+/// `desktop_` is working in the delegated `ledger_`, and holds one lock.
+class HandoffTest : public ClientFixture {
+ protected:
+  HandoffTest()
+      : ClientFixture({.extra_arguments = {"--min-delegation-holdoff-ms", "50",
+                                           "--max-delegation-holdoff-ms", "50"}}) {
+    get_value(write_text(ledger_, 0, std::string(kRecordCount * kRecordSize, '.')));
+    get_value(ledger_.lock({get_record(kHeldRecordIndex)}));
+    for (int index = 0; index < 64; ++index) read_record(ledger_, 0);
+  }
+
+  /// Locks, reads and unlocks. Returns the record's first bytes.
+  static std::string read_record(const File& file, uint64_t index) {
+    std::string record(kRecordSize, '?');
+    get_value(file.lock_and_read({get_record(index)}, std::as_writable_bytes(std::span{record})));
+    get_value(file.unlock(get_record(index)));
+    return record.substr(0, 4);
+  }
+  static void write_and_unlock(const File& file, uint64_t index, std::string_view text) {
+    get_value(file.write_and_unlock(get_record(index), std::as_bytes(std::span{text})));
+  }
+  /// The requests that `client` sends during `action`, which starts with a fresh lease.
+  static uint64_t count_requests(Client& client, const std::function<void()>& action) {
+    get_value(client.resolve_path("/"));
+    const uint64_t previous_count = client.get_statistics().message_count;
+    action();
+    return client.get_statistics().message_count - previous_count;
+  }
+  uint64_t count_callbacks() {
+    const Statistics statistics = desktop_.get_statistics();
+    return statistics.recall_count + statistics.range_recall_count;
+  }
+
+  Client& desktop_ = connect_client();
+  Client& clerk_ = connect_client();
+  File ledger_ = open_file(desktop_);
+};
+
+TEST_F(HandoffTest, AnOpenAndALockCostTheHolderOneCallbackAndNoRequest) {
+  const File visited = open_file(clerk_);
+  EXPECT_TRUE(ledger_.is_delegated());
+  const auto visit = [&] {
+    read_record(ledger_, 0);
+    get_value(visited.lock({get_record(1)}));
+    EXPECT_FALSE(ledger_.is_delegated());
+    EXPECT_FALSE(visited.lock(make_try_lock(get_record(kHeldRecordIndex))));
+    EXPECT_EQ(read_record(ledger_, 2), "....");
+  };
+  EXPECT_EQ(count_requests(desktop_, visit), 0);
+  EXPECT_EQ(count_callbacks(), 1);
+  EXPECT_FALSE(ledger_.lock(make_try_lock(get_record(1))));
+}
+
+TEST_F(HandoffTest, AVisitedRecordComesBackWithItsDataInOneRequest) {
+  const File visited = open_file(clerk_);
+  for (const uint64_t index : {3, 7}) {
+    read_record(ledger_, 0);
+    get_value(visited.lock({get_record(index)}));
+    write_and_unlock(visited, index, "new!");
+    EXPECT_EQ(count_requests(desktop_, [&] { EXPECT_EQ(read_record(ledger_, index), "new!"); }), 1);
+  }
+  EXPECT_EQ(count_callbacks(), 2);
+}
+
+TEST_F(HandoffTest, TheFormerHolderSeesAnAppend) {
+  EXPECT_EQ(get_value(ledger_.get_attributes()).size, kRecordCount * kRecordSize);
+  get_value(write_text(open_file(clerk_), (kRecordCount + 1) * kRecordSize, "end"));
+  EXPECT_EQ(get_value(ledger_.get_attributes()).size, (kRecordCount + 1) * kRecordSize + 3);
+  EXPECT_EQ(read_record(ledger_, kRecordCount), std::string(4, '\0'));
+}
+
+TEST_F(HandoffTest, ManyLocksAreTransferredOnlyOnce) {
+  constexpr uint64_t kLockCount = 1000;
+  for (uint64_t index = 0; index < kLockCount; ++index) {
+    get_value(ledger_.lock({get_record(kHeldRecordIndex + 2 * index)}));
+  }
+  const File visited = get_value(clerk_.open("ledger", {.first_lock = LockRequest{get_record(1)}}));
+  read_record(ledger_, 0);
+  EXPECT_EQ(desktop_.get_statistics().range_grant_count, 1);
+  get_value(visited.close());
+  ASSERT_TRUE(wait_until([&] {
+    read_record(ledger_, 0);
+    return ledger_.is_delegated();
+  }));
+  EXPECT_EQ(desktop_.get_statistics().transferred_lock_count, kLockCount);
+  EXPECT_FALSE(open_file(clerk_).lock(make_try_lock(get_record(kHeldRecordIndex))));
+}
+
+TEST_F(HandoffTest, AnUpgradeTakesThePushedLocksBack) {
+  get_value(get_value(clerk_.open("ledger", {.first_lock = LockRequest{get_record(1)}})).close());
+  ASSERT_TRUE(wait_until([&] {
+    read_record(ledger_, 0);
+    return ledger_.is_delegated();
+  }));
+  get_value(ledger_.unlock(get_record(kHeldRecordIndex)));
+  EXPECT_TRUE(open_file(clerk_).lock(make_try_lock(get_record(kHeldRecordIndex))));
+}
+
+TEST_F(HandoffTest, AWritableOpenThatOnlyReadsGetsToUseItsCache) {
+  const File visited = open_file(clerk_);
+  EXPECT_TRUE(wait_until([&] {
+    read_text(visited, 0, 4);
+    return clerk_.get_statistics().cached_read_count > 0;
+  }));
+}
+
+}  // namespace
+}  // namespace rangefs::client
