@@ -34,7 +34,7 @@ class BlockFiles {
   struct File {
     std::filesystem::path path;
     UniqueFd descriptor;
-    uint64_t initial_size = 0;
+    uint64_t initial_size = 0;      ///< Without the hole that `prepare_burst` has left at its end.
     std::shared_ptr<char> mapping;  ///< See `ResidencyReader::map_file`.
     std::atomic<bool> has_unsynced_writes = false;
   };
@@ -49,6 +49,9 @@ class BlockFiles {
   /// Allocates a part of the file and of the page cache ahead of a growing pool. Returns whether it
   /// did. A virtual machine's first use of a page can cost the writer more than all its other work.
   bool prepare_growth();
+  /// While few blocks are written, allocates the page cache for a whole burst of growth. That takes
+  /// no space on the device.
+  bool prepare_burst();
 
   std::filesystem::path path_;
   std::string prefix_;
@@ -63,6 +66,9 @@ class BlockFiles {
   std::atomic<uint64_t> growth_end_offset_ = 0;  ///< Of the writes that have extended a file.
   uint64_t growth_size_ = 0;
   std::atomic<uint64_t> prepared_end_offset_ = 0;
+  uint64_t cached_end_offset_ = 0;  ///< Of the pages that `prepare_burst` has allocated.
+  /// When the pool last grew by one step.
+  std::atomic<TimePoint> growth_time_;
   Worker growth_worker_;
 };
 
