@@ -2,6 +2,9 @@
 
 #include <sys/random.h>
 #include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // Makes XXH3 use the widest vector instructions of the processor.
+#endif
 
 #include <random>
 
