@@ -96,26 +96,6 @@ void AppliedState::apply_operation(const Operation& operation, LogPosition posit
   }
 }
 
-void AppliedState::prefetch_versions(std::span<const Frame> frames) const {
-  std::vector<MetadataKey> row_keys;
-  std::vector<MetadataKey> file_keys;
-  for (const Frame& frame : frames) {
-    static_cast<void>(
-        visit_mutations(frame.get_payload(), [&](const Operation& operation, LogPosition) {
-          (operation.changes_data() ? file_keys : row_keys).push_back(operation.key);
-          return IoResult<>{};
-        }));
-  }
-  std::vector<const BlockMap*> maps;
-  files.get_maps().prefetch_versions(file_keys, [&](const SharedBlockMap& map) {
-    prefetch_memory(maps.emplace_back(map.get()), sizeof(BlockMap));
-  });
-  rows.prefetch_versions(row_keys, [](const std::string& row) { __builtin_prefetch(row.data()); });
-  for (const BlockMap* map : maps) {
-    prefetch_memory(map->recent_entries.data(), map->recent_entries.size() * sizeof(BlockEntry));
-  }
-}
-
 void AppliedState::apply_mutations(std::string_view bytes, LogPosition max_position) {
   while (const auto mutation = take_mutation(bytes)) {
     const LogPosition position = mutation->cursor.position;

@@ -4,7 +4,6 @@
 #include "storage/apply/file_data.h"
 #include "storage/blocks/file_reader.h"
 #include "storage/epoch_history.h"
-#include "storage/log/log_file.h"
 
 namespace rangefs {
 
@@ -57,8 +56,6 @@ class AppliedState {
   /// Loads the disk's checkpoint. The phase stays kEmpty if there is none.
   IoResult<> load_checkpoint();
 
-  /// Loads the rows and block maps that `frames` change into the processor's cache.
-  void prefetch_versions(std::span<const Frame> frames) const;
   /// Applies verified mutations, whose bytes must stay valid until `publish_changes`.
   void apply_mutations(std::string_view bytes, LogPosition max_position = kCurrentPosition);
   void apply_operation(const Operation& operation, LogPosition position);

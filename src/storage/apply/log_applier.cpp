@@ -8,7 +8,6 @@ bool LogApplier::apply_frames() {
     unpublished_frames_ = log_.list_unapplied_frames(log_.get_file().get_max_frame_size());
     if (unpublished_frames_.empty()) return false;
     lock.lock();
-    state_.prefetch_versions(unpublished_frames_);
     for (const Frame& frame : unpublished_frames_) state_.apply_mutations(frame.get_payload());
     state_.header.anchor.log_offset = unpublished_frames_.back().get_end_offset();
   } else {

@@ -25,13 +25,6 @@ struct VersionKey {
   }
 };
 
-inline void prefetch_memory(const void* address, size_t size) {
-  constexpr size_t kCacheLineSize = 64;
-  for (size_t offset = 0; offset < size + kCacheLineSize; offset += kCacheLineSize) {
-    __builtin_prefetch(static_cast<const char*>(address) + std::min(offset, size));
-  }
-}
-
 /// A version outside its VersionTable.
 template <typename Value>
 struct KeyedVersion {
@@ -100,23 +93,6 @@ class VersionTable {
     const bool is_found = entry != versions_.end() && entry->first.key == key &&
                           entry->first.is_visible(entry->second.start_position, position);
     return is_found ? &*entry : nullptr;
-  }
-
-  /// Loads the current versions of `keys` into the processor's cache, and passes each value to
-  /// `prefetch_value`. Their cache misses overlap, unlike those of one update after another.
-  template <typename Prefetcher>
-  void prefetch_versions(std::span<const MetadataKey> keys,
-                         const Prefetcher& prefetch_value) const {
-    for (const MetadataKey& key : keys) current_entries_.prefetch(get_hash_key(key));
-    std::vector<const Version*> versions;
-    versions.reserve(keys.size());
-    for (const MetadataKey& key : keys) {
-      const auto entry = find_entry({key});
-      if (entry == versions_.end()) continue;
-      prefetch_memory(&*entry, sizeof(*entry));
-      versions.push_back(&entry->second);
-    }
-    for (const Version* version : versions) prefetch_value(version->value);
   }
 
   /// Visits the versions of `key`, newest first.
