@@ -26,14 +26,16 @@ void write_blocking(LogStore& store, RecordAddress record, std::string_view data
 }
 
 /// Adds snapshots, each after `updates_per_snapshot` updates, until there are `snapshot_count`.
+/// Without snapshots, makes those updates once.
 void create_snapshots(LogStore& store, const BenchmarkSettings& settings) {
   const std::string data(settings.record_size, 's');
-  for (size_t index = store.list_named_snapshots().size(); index < settings.snapshot_count;
-       ++index) {
+  for (size_t index = store.list_named_snapshots().size();
+       index < std::max<size_t>(settings.snapshot_count, 1); ++index) {
     for (uint64_t count = 0; count < settings.updates_per_snapshot; ++count) {
       write_blocking(store, draw_record(settings), data);
     }
-    RANGEFS_CHECK(store.create_named_snapshot(std::to_string(index)));
+    if (settings.snapshot_count > 0)
+      RANGEFS_CHECK(store.create_named_snapshot(std::to_string(index)));
   }
 }
 
@@ -74,7 +76,12 @@ void populate_store(const BenchmarkSettings& settings) {
 
 void measure_updates(const BenchmarkSettings& settings) {
   populate_store(settings);
-  RecordLoad{*open_store(settings), settings}.run_load();
+  const TimePoint start_time = BootClock::now();
+  const auto store = open_store(settings);
+  fmt::print("{} MiB of metadata and no log: open in {:.1f} ms\n",
+             std::filesystem::file_size(settings.directory / "metadata") >> 20,
+             1000 * get_seconds_since(start_time));
+  RecordLoad{*store, settings}.run_load();
 }
 
 void measure_cold_reads(BenchmarkSettings settings) {
