@@ -69,7 +69,10 @@ bool VersionArchiver::archive_versions() {
     preserved_count_ = count;
     next_file_id_ = 0;
   }
-  is_behind_ = 2 * state_.rows.get_old_keys().size() > state_.rows.get_versions().size();
+  const auto is_mostly_old = [](const auto& table) {
+    return 2 * table.get_old_keys().size() > table.get_versions().size();
+  };
+  is_behind_ = is_mostly_old(state_.rows) || is_mostly_old(state_.files.get_maps());
   const PinnedPositions pins = get_named_pins();
   std::vector<Move> moves = plan_moves(pins);
   lock.unlock();
