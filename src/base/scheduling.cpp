@@ -30,6 +30,21 @@ std::optional<double> read_cgroup_quota(const std::filesystem::path& directory) 
   return quota / period;
 }
 
+void set_policy_with_short_slice(uint32_t policy) {
+  // The first version of struct sched_attr, which glibc 2.36 does not declare.
+  struct {
+    uint32_t size = sizeof(*this);
+    uint32_t policy = 0;
+    uint64_t flags = 0;
+    int32_t nice = getpriority(PRIO_PROCESS, 0);
+    uint32_t priority = 0;
+    uint64_t runtime_nanoseconds = 100'000;
+    uint64_t deadline = 0;
+    uint64_t period = 0;
+  } attributes{.policy = policy};
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
 }  // namespace
 
 std::vector<int> list_available_cpus() {
@@ -75,19 +90,8 @@ void restrict_to_cpu_share(size_t index, size_t count) {
   sched_setaffinity(0, sizeof(set), set);
 }
 
-void request_short_time_slice() {
-  // The first version of struct sched_attr, which glibc 2.36 does not declare.
-  struct {
-    uint32_t size = sizeof(*this);
-    uint32_t policy = SCHED_OTHER;
-    uint64_t flags = 0;
-    int32_t nice = getpriority(PRIO_PROCESS, 0);
-    uint32_t priority = 0;
-    uint64_t runtime_nanoseconds = 100'000;
-    uint64_t deadline = 0;
-    uint64_t period = 0;
-  } attributes;
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
-}
+void request_short_time_slice() { set_policy_with_short_slice(SCHED_OTHER); }
+
+void request_background_scheduling() { set_policy_with_short_slice(SCHED_BATCH); }
 
 }  // namespace rangefs

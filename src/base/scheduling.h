@@ -26,4 +26,8 @@ void restrict_to_cpu_share(size_t index, size_t count);
 /// of the CPU does not change. Kernels before Linux 6.12 ignore the request.
 void request_short_time_slice();
 
+/// Keeps the calling thread from preempting another on waking, and shortens its turns on a CPU that
+/// it shares. Its share of the CPU does not change.
+void request_background_scheduling();
+
 }  // namespace rangefs

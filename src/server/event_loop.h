@@ -21,6 +21,10 @@ class EventLoop {
   void stop();
 
   [[nodiscard]] ConnectionSet& get_connections() const { return *connections_; }
+  /// Also true for a loop that has been waiting for input.
+  [[nodiscard]] bool is_stalled(TimePoint now) const;
+  /// Wakes this loop to serve `loops[stalled_index]`.
+  void request_takeover(size_t stalled_index);
 
  private:
   void run_loop(Group loops, size_t index);
@@ -29,6 +33,7 @@ class EventLoop {
 
   const std::unique_ptr<ConnectionSet> connections_;
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<size_t> other_index_ = 0;  ///< Of the loop to examine next, modulo their count.
   std::thread thread_;
   /// When this loop last made progress, or another loop found nothing to do for it.
   alignas(64) std::atomic<TimePoint> progress_time_;

@@ -16,6 +16,8 @@ namespace {
 /// Bounds the delay that a burst of connections adds to a tick.
 constexpr int kMaxAcceptBatchSize = 256;
 constexpr size_t kReservedLoopConnectionCount = 2;
+/// Each set's timeouts are checked once in this many ticks.
+constexpr size_t kTimeoutCheckTickCount = 25;
 
 /// Frees the connections of vanished hosts after about five minutes. Accepted sockets inherit it.
 void enable_keepalive(int listener) {
@@ -38,10 +40,14 @@ NetResult<std::unique_ptr<Transport>> Transport::start(TransportOptions options,
       return tl::make_unexpected(added.error());
     }
   }
-  // The last loop is the one that `select_set` reserves.
   while (transport->loops_.size() <= transport->context_.options.thread_count) {
     auto connections = ConnectionSet::create(transport->context_);
     if (!connections) return tl::make_unexpected(connections.error());
+    if (transport->loops_.size() < transport->context_.options.thread_count) {
+      transport->context_.shared_sets.push_back(connections->get());
+    } else {
+      transport->context_.reserved_set = connections->get();
+    }
     transport->loops_.push_back(std::make_unique<EventLoop>(std::move(*connections)));
   }
   for (size_t index = 0; index < transport->loops_.size(); ++index) {
@@ -89,17 +95,32 @@ void Transport::run_acceptor(const std::stop_token& stop_token) {
   entries.reserve(listeners_.size());
   for (const UniqueFd& listener : listeners_) entries.push_back({listener.get(), POLLIN, 0});
   TimePoint next_tick_time;
+  size_t tick_count = 0;
   while (!stop_token.stop_requested()) {
     const TimePoint now = BootClock::now();
     if (now >= next_tick_time) {
       context_.handler.advance_time(now);
       next_tick_time = now + kTickInterval;
+      check_loops(++tick_count, now);
     }
     const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(next_tick_time - now);
     if (poll(entries.data(), entries.size(), timeout.count()) <= 0) continue;
     for (const pollfd& entry : entries) {
       if (entry.revents == 0 || stop_token.stop_requested()) continue;
       if (!accept_connections(entry.fd)) std::this_thread::sleep_for(timeout);
+    }
+  }
+}
+
+void Transport::check_loops(size_t tick_count, TimePoint now) {
+  for (size_t index = 0; index < loops_.size(); ++index) {
+    if ((index + tick_count) % kTimeoutCheckTickCount == 0) {
+      loops_[index]->get_connections().check_timeouts(now);
+    }
+    // Only a loop that is awake notices a stall by itself.
+    if (!loops_[index]->get_connections().is_waiting() && loops_[index]->is_stalled(now)) {
+      loops_[(index + 1 + tick_count % (loops_.size() - 1)) % loops_.size()]->request_takeover(
+          index);
     }
   }
 }

@@ -14,7 +14,7 @@ class ConnectionSet;
 class EventLoop;
 
 /// ONC RPC over TCP and Unix sockets: the listeners, the event loops, and one more thread that
-/// accepts connections and calls `advance_time` every `kTickInterval`.
+/// accepts connections, and calls `advance_time` and checks the loops every `kTickInterval`.
 class Transport {
  public:
   /// `handler` must stay valid until `stop` returns.
@@ -36,6 +36,7 @@ class Transport {
 
   NetResult<void> add_listener(const Endpoint& endpoint);
   void run_acceptor(const std::stop_token& stop_token);
+  void check_loops(size_t tick_count, TimePoint now);
   ConnectionSet& select_set(const AcceptedSocket& accepted);
   bool accept_connections(int listener);
 

@@ -10,6 +10,8 @@
 
 namespace rangefs {
 
+class ConnectionSet;
+
 /// What the threads and connections of one transport share. Thread-safe.
 class TransportContext {
  public:
@@ -25,6 +27,9 @@ class TransportContext {
   RecordHandler& handler;
   TransportStatistics statistics;
   ThrottledLog drop_log;
+  // Constant once there is a connection.
+  std::vector<ConnectionSet*> shared_sets;
+  ConnectionSet* reserved_set = nullptr;  ///< For the server host's mount.
 
  private:
   bool refuse_peer(const SocketAddress& peer, std::string_view reason);

@@ -34,6 +34,22 @@ TEST_F(WorkSharingTest, ABusyLoopServesTheConnectionsOfAStalledOne) {
   EXPECT_EQ(read_record(blocker).value(), "after");
 }
 
+TEST_F(WorkSharingTest, AnIdleLoopServesTheConnectionsOfAStalledOne) {
+  options_.thread_count = 4;
+  start_transport();
+  // The first and the last are in one set, and the other loops get no input.
+  std::vector<Stream> clients;
+  while (clients.size() < 5) {
+    ASSERT_EQ(exchange_record(clients.emplace_back(connect_client()), "first"), "first");
+  }
+  ASSERT_TRUE(clients.front().write_all(make_record("block"), get_deadline()));
+  const absl::Cleanup unblock = [this] { unblocked_.release(); };
+  ASSERT_TRUE(wait_until([&] { return record_count_ == 6; }));
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_EQ(exchange_record(clients.back(), "request"), "request");
+  }
+}
+
 TEST_F(WorkSharingTest, AnswersAHalfClosedConnectionWhoseWriteTokenIsQueued) {
   options_.thread_count = 1;
   start_transport();

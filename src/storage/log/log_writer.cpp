@@ -11,8 +11,9 @@
 namespace rangefs {
 namespace {
 
-/// The mutex is held for about a microsecond, and a sleep with its wake-up costs ten or more.
-constexpr std::chrono::microseconds kMaxSpinDuration{10};
+/// The mutex is held for a few microseconds. A thread that sleeps costs its waker ten or more, and
+/// can lose its CPU for milliseconds.
+constexpr std::chrono::microseconds kMaxSpinDuration{50};
 /// A frame that nobody waits for is written after this time, or at this size.
 constexpr std::chrono::milliseconds kMaxSyncDelay{5};
 constexpr size_t kMaxDelayedSize = 256 << 10;
@@ -24,16 +25,20 @@ constexpr size_t kWriterBatchSize = 16;
 constexpr uint64_t kFirstIndexCount = uint64_t{1} << (kEpochShift - 2);
 constexpr uint64_t kMinStandaloneIndex = 2 * kFirstIndexCount;
 
-}  // namespace
-
-LogWriter::Lock::Lock(LogWriter& log) : log_(log), guard_(log.mutex_, std::try_to_lock) {
-  if (guard_) return;
+void lock_with_spinning(std::unique_lock<std::mutex>& guard) {
+  if (guard.try_lock()) return;
   const TimePoint deadline = BootClock::now() + kMaxSpinDuration;
   while (BootClock::now() < deadline) {
     for (int count = 0; count < 8; ++count) boost::detail::sp_thread_pause();
-    if (guard_.try_lock()) return;
+    if (guard.try_lock()) return;
   }
-  guard_.lock();
+  guard.lock();
+}
+
+}  // namespace
+
+LogWriter::Lock::Lock(LogWriter& log) : log_(log), guard_(log.mutex_, std::defer_lock) {
+  lock_with_spinning(guard_);
 }
 
 LogWriter::Lock::~Lock() {
@@ -396,7 +401,7 @@ bool LogWriter::write_frame(Guard& guard) {
     if (batch_listener_) batch_listener_(make_batch(frame));
   }
   const auto written = file_.write_frame(frame);
-  guard.lock();
+  lock_with_spinning(guard);
   if (!written) report_failure(guard, written.error());
   return true;
 }
@@ -405,7 +410,7 @@ bool LogWriter::sync_frame(Guard& guard) {
   if (failure_ || !unsynced_frame_) return false;
   guard.unlock();
   const auto synced = disk_.sync_log();
-  guard.lock();
+  lock_with_spinning(guard);
   if (!synced) {
     report_failure(guard, synced.error());
     return true;
@@ -448,7 +453,7 @@ bool LogWriter::run_callbacks(Guard& guard) {
   if (wakes_other_thread) commit_condition_.notify_one();
   for (const Callback& callback : callbacks) callback();
   callbacks.clear();
-  guard.lock();
+  lock_with_spinning(guard);
   is_running_callbacks_ = false;
   return true;
 }

@@ -171,7 +171,7 @@ class LogWriter {
   std::atomic<LogPosition> synced_position_ = 0;
 
   alignas(64) std::mutex mutex_;
-  bool is_primary_ = false;
+  alignas(64) bool is_primary_ = false;  // Threads that spin take the mutex's cache line.
   bool is_stopping_ = false;
   bool is_stopped_ = false;
   std::optional<IoError> failure_;
