@@ -1,7 +1,7 @@
 #include "base/check.h"
 #include "fuzz/targets.h"
 #include "fuzz/value_generator.h"
-#include "storage/format.h"
+#include "storage/apply/history_format.h"
 #include "storage/support/memory_disk.h"
 
 namespace rangefs {
@@ -33,9 +33,10 @@ void damage_log(Disk& disk, ValueGenerator& generator) {
   RANGEFS_CHECK(disk.write_log(offset, block));
 }
 
-/// Replaces a block of the pool with zeros, with a copy of another one, or changes one byte of it.
+/// Replaces a block of the pool or of a history with zeros, with a copy of another one, or changes
+/// one byte of it.
 void damage_pool(MemoryDisk& disk, ValueGenerator& generator) {
-  const std::vector<uint64_t> offsets = disk.find_blocks("");
+  const std::vector<uint64_t> offsets = disk.find_blocks("", generator.take_rare_flag(4));
   if (offsets.empty()) return;
   const auto take_offset = [&] { return offsets[generator.take_index(offsets.size())]; };
   const uint64_t offset = take_offset();
@@ -56,6 +57,8 @@ void recover_damaged_log(ValueGenerator& generator) {
   const size_t record_count = generator.take_index(12);
   for (size_t index = 0; index < record_count; ++index) {
     RANGEFS_CHECK(store->write_file(file_id, index * kRecordSize, make_record(index)));
+    if (generator.take_rare_flag(4))
+      RANGEFS_CHECK(store->create_named_snapshot(std::to_string(index)));
     if (!generator.take_rare_flag(4)) store->run_pending_tasks();
     if (generator.take_rare_flag(8)) RANGEFS_CHECK(store->write_checkpoint());
   }
@@ -81,6 +84,14 @@ void recover_damaged_log(ValueGenerator& generator) {
     const auto read = (*recovered)->read_file_blocking(file_id, index * kRecordSize, content);
     RANGEFS_CHECK(read ? content == make_record(index) : damages_pool);
   }
+  for (const NamedSnapshot& snapshot : (*recovered)->list_named_snapshots()) {
+    const size_t index = std::stoul(snapshot.name);
+    const auto view = (*recovered)->open_view(snapshot.name).value();
+    const auto read = view->read_file_blocking(file_id, index * kRecordSize, content);
+    RANGEFS_CHECK(read ? content == make_record(index) &&
+                             view->get_metadata(file_id).value().size == (index + 1) * kRecordSize
+                       : damages_pool);
+  }
 }
 
 /// Gives `operations` a valid checksum, so that they reach the decoders behind it.
@@ -101,6 +112,8 @@ void decode_checksummed_operations(std::string_view operations) {
 void fuzz_log(std::string_view input) {
   static_cast<void>(verify_mutations(input, {}));
   decode_checksummed_operations(input.substr(0, input.size() / 4 * 4));
+  FileHistory history;
+  static_cast<void>(HistoryCodec{}.decode_versions(kRootFileId, input, history));
   ValueGenerator generator(input);
   recover_damaged_log(generator);
 }
