@@ -247,10 +247,10 @@ class Client {
   void get_usage_async(const Handle& handle, const Caller& caller,
                        Callback<FileSystemUsage> callback);
 
-  /// For a cache of names. The lease lasts some milliseconds, and other clients' changes wait for
-  /// it.
-  void lease_directory_async(const Handle& directory, const Caller& caller,
-                             Callback<DirectoryLease> callback);
+  /// A lookup for a cache of names, which must itself track this client's changes. `name` may be
+  /// ".".
+  void lookup_and_lease_async(const Handle& directory, std::string_view name, RecallCursor cursor,
+                              const Caller& caller, Callback<LeasedNode> callback);
 
   /// Lists the open files of a replica group that other clients may have resized, or changed after
   /// `File::watch_data_async`, and acknowledges the previous result. One call at a time.

@@ -166,11 +166,35 @@ struct DirectoryPage {
   bool is_last = false;
 };
 
-/// Until the CLOCK_BOOTTIME value `deadline`, no other client changes a directory's entries or
-/// `attributes`. The deadline is in the past if the server has promised nothing.
+/// One of the two things that a cache of names can hold about a directory.
+struct DirectoryPart {
+  uint32_t group_index = 0;
+  uint64_t file_id = 0;
+  /// True for its name in its parent, and its owner and group. False for its contents: its
+  /// attributes, and the absence of names in it.
+  bool is_location = false;
+};
+
+/// How far a cache of names has applied the recalls of one replica group.
+struct RecallCursor {
+  uint64_t epoch = 0;
+  uint64_t serial = 0;
+};
+
+/// Until the CLOCK_BOOTTIME value `deadline`, no other client changes a part that the group has
+/// granted in `epoch`, unless it is in `recalls` or `ClientOptions::on_directory_recall` gets it.
+/// Either kind of recall can overtake the result that grants its part.
 struct DirectoryLease {
-  Attributes attributes;
   std::chrono::nanoseconds deadline{};
+  uint64_t epoch = 0;
+  std::vector<std::pair<uint64_t, DirectoryPart>> recalls;  ///< By ascending serial.
+  bool has_contents = false;    ///< The contents of the directory that was found are granted.
+  uint64_t parent_file_id = 0;  ///< Not 0 if its location, under the requested name, is granted.
+};
+
+struct LeasedNode {
+  Node node;
+  std::optional<DirectoryLease> lease;  ///< Only for a directory, from rangefs 0.3.0 or later.
 };
 
 struct FileSystemUsage {
@@ -283,6 +307,9 @@ struct ClientOptions {
   /// `Client::list_changed_files_async`, and asks for that call when copies of data from this
   /// replica group may be stale. Called under the rules of Callback.
   std::function<void(uint32_t group_index)> on_files_changed;
+  /// For `Client::lookup_and_lease_async`: stop using `part`, and return the time until its last
+  /// copy expires. Runs under the library's mutex, so it must not block or call the library.
+  std::function<Timeout(const DirectoryPart& part)> on_directory_recall;
   /// For a client that holds locks on behalf of other processes, as the mount does. Its death then
   /// releases nothing before the lease ends, and deadlock detection examines the process that
   /// `LockOwner::process_id` names, one of whose threads each waiting lock call must block.

@@ -369,10 +369,19 @@ void Client::get_usage_async(const Handle& handle, const Caller& caller,
   });
 }
 
-void Client::lease_directory_async(const Handle& directory, const Caller& caller,
-                                   Callback<DirectoryLease> callback) {
-  start_on_handle(*driver_, directory, std::move(callback), [&](CoreState& core, auto done) {
-    lease_directory(core, directory, caller, std::move(done));
+void Client::lookup_and_lease_async(const Handle& directory, std::string_view name,
+                                    RecallCursor cursor, const Caller& caller,
+                                    Callback<LeasedNode> callback) {
+  const auto attempt = [=](CoreState& core, const Location& location, Timeout /*timeout*/,
+                           Callback<LeasedNode> done) {
+    lookup_and_lease(core, location, cursor, caller, std::move(done));
+  };
+  driver_->call_async(std::move(callback), [&](TimePoint now, Callback<LeasedNode> done) {
+    RoutedCall<LeasedNode>::start(*driver_, now,
+                                  {.location = *make_entry_target(directory, name).location,
+                                   .caller = caller,
+                                   .attempt = attempt,
+                                   .callback = std::move(done)});
   });
 }
 

@@ -115,8 +115,10 @@ void VolumeService::advance_volume(VolumeEntry& volume) {
       return;
     }
     creation_positions_[stored_id] = store_->get_last_position();
+    visibility_time_ = std::max(visibility_time_, server_->expire_directory_caches());
   }
-  if (store_->get_durable_position() >= creation_positions_[stored_id]) {
+  if (store_->get_durable_position() >= creation_positions_[stored_id] &&
+      BootClock::now() >= visibility_time_) {
     volume.state = is_root_group ? VolumeState::kActive : VolumeState::kLinking;
   }
 }

@@ -43,6 +43,7 @@ class VolumeService {
   std::mutex mutex_;
   NfsServer* server_ = nullptr;
   Store* store_ = nullptr;
+  TimePoint visibility_time_;  // From then on, every client sees the directories created so far.
   VolumeMap map_;
   /// By stored volume ID: the position that must be durable before the volume's state advances.
   std::map<uint32_t, LogPosition> creation_positions_;

@@ -1,162 +1,224 @@
 #include "mount/directory_cache.h"
 
-#include <climits>
-
 #include "mount/kernel_channel.h"
 
 namespace rangefs::mount {
 namespace {
 
-constexpr size_t kMaxSubdirectoryCount = 1024;
-constexpr size_t kMaxPossibleNameCount = 65'536;
-
-/// The kernel rounds a timeout up to whole ticks, and keeps the entry through the last one.
-Duration get_kernel_rounding() {
-  timespec tick{};
-  clock_getres(CLOCK_MONOTONIC_COARSE, &tick);
-  return 2 * Duration{tick.tv_nsec};
+void invalidate_kernel_attributes(fuse_ino_t node_id) {
+  if (node_id != 0) KernelChannel::invalidate_attributes(node_id);
 }
 
 }  // namespace
 
-double DirectoryCache::get_kernel_timeout(TimePoint expiry) {
-  static const Duration kRounding = get_kernel_rounding();
-  const Duration timeout = std::max(expiry - BootClock::now() - kRounding, Duration{}) / 2;
-  return std::chrono::duration<double>(timeout).count();
+std::vector<uint64_t> DirectoryCache::list_versions() const {
+  std::vector<uint64_t> versions(groups_.empty() ? 0 : groups_.rbegin()->first + 1);
+  for (const auto& [index, group] : groups_) versions[index] = group.directories.get_version();
+  return versions;
 }
 
-void DirectoryCache::request_lease(Inode& directory, const client::Caller& caller,
-                                   client::Callback<CachedAttributes> callback) {
-  const auto inode = directory.shared_from_this();
-  std::unique_lock lock(mutex_);
-  const uint64_t version = inode->directory->version;
-  lock.unlock();
-  client_.lease_directory_async(
-      inode->handle, caller,
-      [=, this, generation = generation_.load(),
-       callback = std::move(callback)](const client::Result<client::DirectoryLease>& lease) {
-        if (!lease) return callback(tl::make_unexpected(lease.error()));
-        const TimePoint now = BootClock::now();
-        const TimePoint expiry = inode->has_alias ? TimePoint{} : TimePoint{lease->deadline};
-        std::unique_lock state_lock(mutex_);
-        DirectoryState& state = *inode->directory;
-        const bool may_have_foreign_change =
-            now >= state.expiry &&
-            (!state.attributes || state.attributes->change != lease->attributes.change);
-        if (may_have_foreign_change) state.possible_names.reset();
-        if (may_have_foreign_change || generation != state.generation) {
-          state.subdirectories.clear();
-          state.removed_name.clear();
-          state.attributes.reset();
-        }
-        state.generation = generation;
-        if (expiry > std::max(now, state.expiry)) {
-          state.expiry = expiry;
-          state.renewal_time = now + (expiry - now) / 3;
-        }
-        const bool is_current =
-            expiry > now && version == state.version && generation == generation_;
-        if (is_current) state.attributes = lease->attributes;
-        state_lock.unlock();
-        callback(CachedAttributes{lease->attributes, is_current ? expiry : TimePoint{}});
-      });
-}
-
-TimePoint DirectoryCache::renew_lease_if_due(Inode& directory) {
-  const TimePoint now = BootClock::now();
-  std::unique_lock lock(mutex_);
-  DirectoryState& state = *directory.directory;
-  const TimePoint expiry = state.expiry;
-  if (now >= expiry || now < state.renewal_time) return expiry;
-  state.renewal_time = TimePoint::max();
-  lock.unlock();
-  request_lease(directory, {}, [](const client::Result<CachedAttributes>& /*result*/) {});
-  return expiry;
-}
-
-std::optional<DirectoryCache::CachedAttributes> DirectoryCache::find_attributes(Inode& directory) {
-  renew_lease_if_due(directory);
-  const std::lock_guard lock(mutex_);
-  const DirectoryState& state = *directory.directory;
-  if (!state.attributes || state.generation != generation_ || BootClock::now() >= state.expiry) {
-    return std::nullopt;
+void DirectoryCache::store_result(const client::LeasedNode& found,
+                                  std::span<const uint64_t> start_versions, const Inode* parent,
+                                  std::string_view name) {
+  if (!found.lease) return;
+  const auto& [handle, attributes] = found.node;
+  LeasedDirectories& directories = groups_[handle.group_index].directories;
+  const bool is_overtaken = directories.has_changed_since(
+      attributes.file_id,
+      handle.group_index < start_versions.size() ? start_versions[handle.group_index] : 0);
+  directories.renew_lease(*found.lease, BootClock::now());
+  if (is_overtaken) return;
+  if (found.lease->has_contents) directories.store_contents(attributes);
+  if (parent == nullptr || found.lease->parent_file_id == 0) return;
+  // No client can move or remove a referral.
+  if (handle.group_index != parent->handle.group_index ||
+      found.lease->parent_file_id == parent->directory_id) {
+    const uint64_t serial = directories.store_location(
+        attributes.file_id, found.lease->parent_file_id, name, BootClock::now());
+    get_group(*parent).directories.store_subdirectory(*parent->directory_id, name,
+                                                      {handle, attributes.file_id, serial});
   }
-  return CachedAttributes{*state.attributes, state.expiry};
+}
+
+std::optional<DirectoryCache::CachedAttributes> DirectoryCache::find_attributes(
+    const Inode& directory) {
+  const TimePoint now = BootClock::now();
+  LeasedDirectories& directories = get_group(directory).directories;
+  const client::Attributes* attributes = directories.find_attributes(*directory.directory_id);
+  if (attributes == nullptr || !directories.is_lease_valid(now)) return std::nullopt;
+  if (directory.has_alias) return CachedAttributes{*attributes};
+  return CachedAttributes{*attributes, directories.grant_attribute_timeout(*directory.directory_id,
+                                                                           directory.node_id, now)};
+}
+
+void DirectoryCache::request_attributes(std::unique_lock<std::mutex>& lock, Inode& directory,
+                                        const client::Caller& caller,
+                                        client::Callback<CachedAttributes> callback) {
+  Group& group = get_group(directory);
+  const bool is_renewal = !std::exchange(group.is_renewing, true);
+  const client::RecallCursor cursor = group.directories.get_cursor();
+  auto handle_result =
+      [=, this, &group, inode = directory.shared_from_this(), versions = list_versions(),
+       callback = std::move(callback)](const client::Result<client::LeasedNode>& found) {
+        std::unique_lock result_lock(mutex_);
+        if (found) store_result(*found, versions);
+        const auto cached = found ? find_attributes(*inode) : std::nullopt;
+        std::vector<std::function<void()>> waiters;
+        if (is_renewal) {
+          group.is_renewing = false;
+          waiters.swap(group.renewal_waiters);
+        }
+        result_lock.unlock();
+        if (callback) {
+          callback(found.map([&](const client::LeasedNode& value) {
+            return cached.value_or(CachedAttributes{value.node.attributes});
+          }));
+        }
+        for (const auto& waiter : waiters) waiter();
+      };
+  lock.unlock();
+  client_.lookup_and_lease_async(directory.handle, ".", cursor, caller, std::move(handle_result));
+}
+
+void DirectoryCache::renew_lease_if_due(std::unique_lock<std::mutex>& lock, Inode& directory) {
+  const Group& group = get_group(directory);
+  if (!group.is_renewing && group.directories.is_renewal_due(BootClock::now())) {
+    request_attributes(lock, directory, {}, nullptr);
+  }
 }
 
 void DirectoryCache::get_attributes(Inode& directory, const client::Caller& caller,
                                     client::Callback<CachedAttributes> callback) {
-  if (const auto cached = find_attributes(directory)) return callback(*cached);
-  request_lease(directory, caller, std::move(callback));
+  auto answer = [=, this, inode = directory.shared_from_this(), callback = std::move(callback)] {
+    std::unique_lock lock(mutex_);
+    const auto cached = find_attributes(*inode);
+    if (!cached) return request_attributes(lock, *inode, caller, callback);
+    renew_lease_if_due(lock, *inode);
+    if (lock) lock.unlock();
+    callback(*cached);
+  };
+  {
+    // However many paths meet an expired lease, they share one renewal.
+    const std::lock_guard lock(mutex_);
+    Group& group = get_group(directory);
+    if (group.is_renewing && group.directories.has_contents(*directory.directory_id) &&
+        !find_attributes(directory)) {
+      return static_cast<void>(group.renewal_waiters.emplace_back(std::move(answer)));
+    }
+  }
+  answer();
 }
 
-DirectoryCache::Ticket DirectoryCache::get_ticket(Inode& directory) {
-  return {renew_lease_if_due(directory), generation_};
+std::optional<DirectoryCache::Entry> DirectoryCache::find_cached_entry(const Inode& directory,
+                                                                       std::string_view name) {
+  const TimePoint now = BootClock::now();
+  const uint64_t directory_id = *directory.directory_id;
+  LeasedDirectories& directories = get_group(directory).directories;
+  if (!directories.is_lease_valid(now)) return std::nullopt;
+  if (directories.is_absent(directory_id, name)) {
+    if (directory.has_alias) return Entry{};
+    return Entry{.timeout = directories.grant_absence_timeout(directory_id, now)};
+  }
+  const auto* child = directories.find_subdirectory(directory_id, name);
+  if (child == nullptr) return std::nullopt;
+  LeasedDirectories& child_directories = groups_[child->handle.group_index].directories;
+  const client::Attributes* attributes = child_directories.find_attributes(child->file_id);
+  if (attributes == nullptr) return std::nullopt;
+  const auto timeout = child_directories.grant_entry_timeout(*child, now);
+  if (!timeout) return std::nullopt;
+  return Entry{{child->handle, *attributes}, directory.has_alias ? Duration{} : *timeout};
 }
 
-void DirectoryCache::add_subdirectory(Inode& directory, std::string_view name, Inode& child,
-                                      Ticket ticket) {
-  const std::lock_guard lock(mutex_);
-  DirectoryState& state = *directory.directory;
-  if (BootClock::now() >= ticket.expiry || ticket.generation != state.generation) return;
-  if (state.subdirectories.size() >= kMaxSubdirectoryCount) state.subdirectories.clear();
-  state.subdirectories[std::string{name}] = child.weak_from_this();
-}
-
-void DirectoryCache::record_removal(Inode& directory, std::string_view name, Ticket ticket) {
-  const std::lock_guard lock(mutex_);
-  if (BootClock::now() < ticket.expiry) directory.directory->removed_name = name;
-}
-
-std::optional<client::Node> DirectoryCache::find_entry(Inode& directory, std::string_view name) {
+std::optional<DirectoryCache::Entry> DirectoryCache::find_entry(Inode& directory,
+                                                                std::string_view name) {
   std::unique_lock lock(mutex_);
-  const DirectoryState& state = *directory.directory;
-  if (state.generation != generation_ || BootClock::now() >= state.expiry) return std::nullopt;
-  if (name.size() > NAME_MAX) return std::nullopt;
-  if (name == state.removed_name) return client::Node{};
-  if (state.possible_names && !state.possible_names->contains(absl::HashOf(name)))
-    return client::Node{};
-  const auto entry = state.subdirectories.find(absl::string_view{name.data(), name.size()});
-  const auto child = entry == state.subdirectories.end() ? nullptr : entry->second.lock();
-  lock.unlock();
-  const auto cached = child ? find_attributes(*child) : std::nullopt;
-  if (!cached) return std::nullopt;
-  return client::Node{child->handle, cached->attributes};
+  auto entry = find_cached_entry(directory, name);
+  renew_lease_if_due(lock, directory);
+  return entry;
 }
 
-void DirectoryCache::record_creation(Inode& directory, const client::Attributes& attributes) {
+void DirectoryCache::look_up_entry(Inode& directory, const std::string& name,
+                                   const client::Caller& caller, client::Callback<Entry> callback) {
+  std::unique_lock lock(mutex_);
+  LeasedDirectories& directories = get_group(directory).directories;
+  const uint64_t directory_id = *directory.directory_id;
+  const client::RecallCursor cursor = directories.get_cursor();
+  auto make_entry = [=, this, &directories, parent = directory.shared_from_this(),
+                     ticket = directories.get_ticket(directory_id), versions = list_versions()](
+                        const client::Result<client::LeasedNode>& found) -> client::Result<Entry> {
+    const std::lock_guard result_lock(mutex_);
+    if (!found) {
+      if (client::get_errno(found.error()) != ENOENT) return tl::make_unexpected(found.error());
+      directories.store_absence(directory_id, name, ticket);
+      const bool is_cached = directories.is_absent(directory_id, name);
+      return is_cached ? find_cached_entry(*parent, name).value_or(Entry{}) : Entry{};
+    }
+    store_result(*found, versions, parent.get(), name);
+    const auto* child = found->lease ? directories.find_subdirectory(directory_id, name) : nullptr;
+    if (child == nullptr || child->handle != found->node.handle || parent->has_alias) {
+      return Entry{found->node};
+    }
+    return Entry{found->node, groups_[child->handle.group_index]
+                                  .directories.grant_entry_timeout(*child, BootClock::now())
+                                  .value_or(Duration{})};
+  };
+  lock.unlock();
+  client_.lookup_and_lease_async(
+      directory.handle, name, cursor, caller,
+      [make_entry = std::move(make_entry), callback = std::move(callback)](
+          const client::Result<client::LeasedNode>& found) { callback(make_entry(found)); });
+}
+
+Duration DirectoryCache::recall_part(const client::DirectoryPart& part) {
   const std::lock_guard lock(mutex_);
-  DirectoryState& state = *directory.directory;
+  const auto copies =
+      groups_[part.group_index].directories.drop_part(part.file_id, part.is_location);
+  invalidate_kernel_attributes(copies.node_id);
+  return std::max(copies.expiry - BootClock::now(), Duration{});
+}
+
+void DirectoryCache::record_creation(const Inode& directory, const client::Attributes& attributes) {
   // The times differ if another client has added a name before the attributes were read.
-  if (state.expiry != TimePoint{} || state.version != 0 ||
-      attributes.access_time.tv_sec != attributes.change_time.tv_sec ||
+  if (attributes.access_time.tv_sec != attributes.change_time.tv_sec ||
       attributes.access_time.tv_nsec != attributes.change_time.tv_nsec) {
     return;
   }
-  state = {.generation = generation_, .attributes = attributes};
-  state.possible_names.emplace();
+  const std::lock_guard lock(mutex_);
+  get_group(directory).directories.record_empty_directory(attributes);
 }
 
-void DirectoryCache::record_new_name(Inode& directory, std::string_view name) {
+void DirectoryCache::record_new_name(const Inode& directory, std::string_view name) {
   const std::lock_guard lock(mutex_);
-  auto& names = directory.directory->possible_names;
-  if (names) names->insert(absl::HashOf(name));
-  if (names && names->size() > kMaxPossibleNameCount) names.reset();
+  get_group(directory).directories.record_new_name(*directory.directory_id, name);
+}
+
+LeasedDirectories::Ticket DirectoryCache::get_ticket(const Inode& directory) {
+  const std::lock_guard lock(mutex_);
+  return get_group(directory).directories.get_ticket(*directory.directory_id);
+}
+
+void DirectoryCache::record_removal(const Inode& directory, std::string_view name,
+                                    LeasedDirectories::Ticket ticket) {
+  const std::lock_guard lock(mutex_);
+  get_group(directory).directories.store_absence(*directory.directory_id, name, ticket);
 }
 
 void DirectoryCache::record_change(Inode& directory) {
-  {
-    const std::lock_guard lock(mutex_);
-    DirectoryState& state = *directory.directory;
-    ++state.version;
-    state.removed_name.clear();
-    state.attributes.reset();
-    state.renewal_time = {};
-  }
+  std::unique_lock lock(mutex_);
+  Group& group = get_group(directory);
+  group.directories.record_change(*directory.directory_id);
   // The kernel discards the attributes by itself, but not a reply with them that is on its way.
   KernelChannel::invalidate_attributes(directory.node_id);
   // The next path through the directory needs them again.
-  renew_lease_if_due(directory);
+  if (!group.is_renewing && group.directories.has_contents(*directory.directory_id)) {
+    request_attributes(lock, directory, {}, nullptr);
+  }
+}
+
+void DirectoryCache::record_relocation(const Inode& directory) {
+  for (const bool is_location : {false, true}) {
+    recall_part({directory.handle.group_index, *directory.directory_id, is_location});
+  }
 }
 
 }  // namespace rangefs::mount

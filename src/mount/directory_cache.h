@@ -1,63 +1,81 @@
 #pragma once
 
+#include <map>
+#include <span>
+
 #include "mount/inode_table.h"
+#include "mount/leased_directories.h"
 
 namespace rangefs::mount {
 
-/// The directories' leases, and what they let the mount and the kernel cache: a directory's
-/// attributes and entries. The kernel needs both for each component of each path. It is given half
-/// of the remaining time, so that a lease in use is renewed before any caller has to wait for that.
-/// See journal/directory-leases.md. Thread-safe.
+/// Resolves names and reads directories' attributes, from its LeasedDirectories if it can. The
+/// kernel needs both for each component of each path. A lease that is in use is renewed before any
+/// caller has to wait for that. Thread-safe.
 class DirectoryCache {
  public:
   explicit DirectoryCache(client::Client& client) : client_(client) {}
 
+  /// The kernel may cache each of these for `timeout`.
   struct CachedAttributes {
     client::Attributes attributes;
-    TimePoint expiry;  ///< Possibly in the past.
+    Duration timeout{};
   };
-  /// What an entry may be cached under, if it is read from the server after this was taken.
-  struct Ticket {
-    TimePoint expiry;
-    uint64_t generation = 0;
+  struct Entry {
+    client::Node node;  ///< Its handle is empty if the name does not exist.
+    Duration timeout{};
   };
 
-  /// Answers from the cache if it can.
   void get_attributes(Inode& directory, const client::Caller& caller,
                       client::Callback<CachedAttributes> callback);
-  /// Each of these two renews a lease that is half over.
-  [[nodiscard]] std::optional<CachedAttributes> find_attributes(Inode& directory);
-  [[nodiscard]] Ticket get_ticket(Inode& directory);
+  /// Sends no request. Finds only subdirectories and absent names: the kernel checks the owner of
+  /// any other file with the attributes of its LOOKUP.
+  [[nodiscard]] std::optional<Entry> find_entry(Inode& directory, std::string_view name);
+  /// Always sends a request.
+  void look_up_entry(Inode& directory, const std::string& name, const client::Caller& caller,
+                     client::Callback<Entry> callback);
 
-  void add_subdirectory(Inode& directory, std::string_view name, Inode& child, Ticket ticket);
-  /// Call after `record_change`. `ticket` is from before the removal.
-  void record_removal(Inode& directory, std::string_view name, Ticket ticket);
-  /// Returns a subdirectory, an empty handle if the name does not exist, or no value if it is
-  /// unknown. Other files are not cached: the kernel checks their owners with the attributes of a
-  /// LOOKUP.
-  [[nodiscard]] std::optional<client::Node> find_entry(Inode& directory, std::string_view name);
+  /// For `ClientOptions::on_directory_recall`.
+  Duration recall_part(const client::DirectoryPart& part);
 
   /// Call when this mount has created `directory`.
-  void record_creation(Inode& directory, const client::Attributes& attributes);
-  /// Call before this mount adds `name`.
-  void record_new_name(Inode& directory, std::string_view name);
-  /// Call after this mount has changed `directory`, before the reply.
+  void record_creation(const Inode& directory, const client::Attributes& attributes);
+  /// Call when this mount may have added `name`, before `record_change`.
+  void record_new_name(const Inode& directory, std::string_view name);
+  /// Call before this mount removes a name, and pass the result to `record_removal`.
+  [[nodiscard]] LeasedDirectories::Ticket get_ticket(const Inode& directory);
+  /// Call before `record_change`.
+  void record_removal(const Inode& directory, std::string_view name,
+                      LeasedDirectories::Ticket ticket);
+  /// Call after this mount has changed the entries or attributes of `directory`, before the reply.
   void record_change(Inode& directory);
-  /// The same for a change that can also affect a subdirectory.
-  void discard_all() { ++generation_; }
-
-  /// The timeout, in seconds, for a reply that is valid until `expiry`.
-  [[nodiscard]] static double get_kernel_timeout(TimePoint expiry);
+  /// The same after it has moved, replaced or removed `directory`.
+  void record_relocation(const Inode& directory);
 
  private:
-  void request_lease(Inode& directory, const client::Caller& caller,
-                     client::Callback<CachedAttributes> callback);
-  /// Returns the expiry.
-  TimePoint renew_lease_if_due(Inode& directory);
+  struct Group {
+    LeasedDirectories directories;
+    bool is_renewing = false;
+    std::vector<std::function<void()>> renewal_waiters;
+  };
+
+  /// These require `mutex_`.
+  Group& get_group(const Inode& inode) { return groups_[inode.handle.group_index]; }
+  std::optional<CachedAttributes> find_attributes(const Inode& directory);
+  std::optional<Entry> find_cached_entry(const Inode& directory, std::string_view name);
+  void store_result(const client::LeasedNode& found, std::span<const uint64_t> start_versions,
+                    const Inode* parent = nullptr, std::string_view name = {});
+  [[nodiscard]] std::vector<uint64_t> list_versions() const;
+
+  /// Releases `lock`.
+  void request_attributes(std::unique_lock<std::mutex>& lock, Inode& directory,
+                          const client::Caller& caller,
+                          client::Callback<CachedAttributes> callback);
+  /// May release `lock`.
+  void renew_lease_if_due(std::unique_lock<std::mutex>& lock, Inode& directory);
 
   client::Client& client_;
-  std::atomic<uint64_t> generation_ = 0;
-  std::mutex mutex_;  // Guards each Inode's `directory`.
+  std::mutex mutex_;  // The library calls `recall_part` under its own, so this one comes last.
+  std::map<uint32_t, Group> groups_;
 };
 
 }  // namespace rangefs::mount

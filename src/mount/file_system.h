@@ -45,6 +45,7 @@ class FileSystem {
   /// The session's user data must be a FileSystem.
   static fuse_lowlevel_ops get_operations();
   ProcessFence& get_fence() { return fence_; }
+  DirectoryCache& get_directory_cache() { return directory_cache_; }
   Revalidator& get_revalidator() { return revalidator_; }
 
  private:
@@ -61,14 +62,15 @@ class FileSystem {
     client::Caller caller;
   };
   void send_lookup(const std::shared_ptr<Lookup>& lookup);
-  /// `link_target` is empty unless `node` is a symbolic link whose target has just been read.
-  void finish_lookup(const Lookup& lookup, DirectoryCache::Ticket lease,
-                     const client::Result<client::Node>& node, std::string link_target = {});
-  /// Adds a kernel reference to `node`. The kernel may cache the entry until `expiry`.
-  fuse_entry_param make_entry(fuse_ino_t parent, std::string_view name, const client::Node& node,
-                              TimePoint expiry = {});
+  /// `link_target` is empty unless `found` is a symbolic link whose target has just been read.
+  void finish_lookup(const Lookup& lookup, const client::Result<DirectoryCache::Entry>& found,
+                     std::string link_target = {});
+  void reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_view name,
+                   const DirectoryCache::Entry& found, std::string link_target = {});
+  /// Adds a kernel reference to `node`.
+  fuse_entry_param make_entry(fuse_ino_t parent, std::string_view name, const client::Node& node);
   static void reply_attributes(fuse_req_t request, Inode& inode,
-                               const client::Attributes& attributes, TimePoint expiry = {});
+                               const client::Attributes& attributes, Duration timeout = {});
   void get_directory_attributes(fuse_req_t request, const std::shared_ptr<Inode>& inode);
   /// For a request that names an entry. A directory that the server no longer has is empty.
   static void reply_entry_error(fuse_req_t request, const client::Error& error) {
@@ -110,6 +112,8 @@ class FileSystem {
   /// caller's locks are released.
   void record_change(Inode& inode);
   void record_change(fuse_ino_t node_id) { record_change(inodes_.get_inode(node_id)); }
+  /// The same for a change that can add `name` to `parent`.
+  void record_new_name(fuse_ino_t parent, std::string_view name);
 
   // listing_operations.cpp
   void open_directory(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);

@@ -73,7 +73,7 @@ Inode& InodeTable::add_reference(const client::Node& node) {
     inode->node_id = reinterpret_cast<fuse_ino_t>(inode.get());
     inode->inode_number = make_inode_number(node.attributes);
     if (node.attributes.type == client::FileType::kDirectory) {
-      inode->directory = std::make_unique<DirectoryState>();
+      inode->directory_id = node.attributes.file_id;
       inode->has_alias = std::ranges::any_of(
           detached_directories_, [&](const auto& other) { return other->handle == node.handle; });
     }
@@ -88,7 +88,7 @@ void InodeTable::remove_references(fuse_ino_t node_id, uint64_t reference_count)
   Inode& inode = get_inode(node_id);
   inode.lookup_count -= reference_count;
   if (inode.lookup_count > 0) return;
-  if (inode.directory) move_directory(inode, {});
+  if (inode.directory_id) move_directory(inode, {});
   if (detached_directories_.erase(inode.shared_from_this()) == 0) {
     inodes_.erase(std::pair{inode.handle.group_index, inode.handle.bytes});
   }
@@ -110,13 +110,10 @@ void InodeTable::set_location(Inode& directory, fuse_ino_t parent, std::string_v
   move_directory(directory, {parent, std::string{name}});
 }
 
-bool InodeTable::record_rename(fuse_ino_t source_parent, const std::string& source_name,
-                               fuse_ino_t target_parent, const std::string& target_name) {
+std::shared_ptr<Inode> InodeTable::find_directory(fuse_ino_t parent, const std::string& name) {
   const std::lock_guard lock(mutex_);
-  const auto entry = directory_by_location_.find(std::pair{source_parent, source_name});
-  if (entry == directory_by_location_.end()) return false;
-  move_directory(*entry->second, {target_parent, target_name});
-  return true;
+  const auto entry = directory_by_location_.find(std::pair{parent, name});
+  return entry == directory_by_location_.end() ? nullptr : entry->second->shared_from_this();
 }
 
 bool InodeTable::has_other_parent(const client::Handle& directory, fuse_ino_t parent) {
@@ -131,6 +128,7 @@ void InodeTable::detach_directory(const client::Handle& directory) {
   const auto entry = inodes_.extract(std::pair{directory.group_index, directory.bytes});
   if (!entry) return;
   entry.mapped()->has_alias = true;
+  KernelChannel::invalidate_attributes(entry.mapped()->node_id);
   detached_directories_.insert(entry.mapped());
 }
 

@@ -20,19 +20,6 @@ namespace rangefs::mount {
 struct Inode;
 struct OpenHandle;
 
-/// What DirectoryCache knows about one directory.
-struct DirectoryState {
-  TimePoint expiry;  ///< Of the lease.
-  TimePoint renewal_time;
-  uint64_t version = 0;     ///< Counts this mount's changes of the directory.
-  uint64_t generation = 0;  ///< The DirectoryCache's, when the members below were read.
-  std::optional<client::Attributes> attributes;
-  absl::flat_hash_map<std::string, std::weak_ptr<Inode>> subdirectories;
-  std::string removed_name;  ///< By the latest change. SQLite looks for its journal again at once.
-  /// For a directory that this mount has created: the hashes of all names that it can have.
-  std::optional<absl::flat_hash_set<size_t>> possible_names;
-};
-
 /// Some of the opens of one file. Thread-safe.
 class OpenFileList {
  public:
@@ -56,7 +43,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   fuse_ino_t node_id = 0;
   ino_t inode_number = 0;
   std::atomic<ino_t> parent_inode_number = 0;  ///< Of a directory other than the root.
-  std::unique_ptr<DirectoryState> directory;   ///< Null for other files.
+  std::optional<uint64_t> directory_id;        ///< The file ID, if it is a directory.
   /// The kernel has had two inodes for this directory, and would keep only one of them current.
   std::atomic<bool> has_alias = false;
   LastAttributes last_attributes;
@@ -103,9 +90,8 @@ class InodeTable {
 
   /// These track where the kernel has each directory, of which it allows only one entry.
   void set_location(Inode& directory, fuse_ino_t parent, std::string_view name);
-  /// Returns whether it has moved a directory.
-  bool record_rename(fuse_ino_t source_parent, const std::string& source_name,
-                     fuse_ino_t target_parent, const std::string& target_name);
+  /// Null if the kernel has no directory there.
+  [[nodiscard]] std::shared_ptr<Inode> find_directory(fuse_ino_t parent, const std::string& name);
   [[nodiscard]] bool has_other_parent(const client::Handle& directory, fuse_ino_t parent);
   /// Makes the next `add_reference` of `directory` use a new node ID.
   void detach_directory(const client::Handle& directory);

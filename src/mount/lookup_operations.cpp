@@ -6,36 +6,30 @@
 namespace rangefs::mount {
 namespace {
 
-void reply_absent_entry(fuse_req_t request, TimePoint expiry) {
-  const fuse_entry_param entry{.entry_timeout = DirectoryCache::get_kernel_timeout(expiry)};
-  fuse_reply_entry(request, &entry);
+double convert_to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
 }
 
 }  // namespace
 
 fuse_entry_param FileSystem::make_entry(fuse_ino_t parent, std::string_view name,
-                                        const client::Node& node, TimePoint expiry) {
+                                        const client::Node& node) {
   Inode& inode = inodes_.add_reference(node);
   WalIndexRegistry::record_name(inode, parent, name);
-  if (inode.directory) inodes_.set_location(inode, parent, name);
-  const double timeout = DirectoryCache::get_kernel_timeout(expiry);
-  return {
-      .ino = inode.node_id, .attr = make_stat(inode, node.attributes), .entry_timeout = timeout};
+  if (inode.directory_id) inodes_.set_location(inode, parent, name);
+  return {.ino = inode.node_id, .attr = make_stat(inode, node.attributes)};
 }
 
 void FileSystem::reply_attributes(fuse_req_t request, Inode& inode,
-                                  const client::Attributes& attributes, TimePoint expiry) {
+                                  const client::Attributes& attributes, Duration timeout) {
   const struct stat status = make_stat(inode, attributes);
-  fuse_reply_attr(request, &status, DirectoryCache::get_kernel_timeout(expiry));
+  fuse_reply_attr(request, &status, convert_to_seconds(timeout));
 }
 
 void FileSystem::look_up_name(fuse_req_t request, fuse_ino_t parent, const char* name) {
   Inode& directory = inodes_.get_inode(parent);
-  const DirectoryCache::Ticket lease = directory_cache_.get_ticket(directory);
-  if (const auto node = directory_cache_.find_entry(directory, name)) {
-    if (node->handle.bytes.empty()) return reply_absent_entry(request, lease.expiry);
-    const fuse_entry_param entry = make_entry(parent, name, *node, lease.expiry);
-    return static_cast<void>(fuse_reply_entry(request, &entry));
+  if (const auto cached = directory_cache_.find_entry(directory, name)) {
+    return reply_entry(request, parent, name, *cached);
   }
   Lookup lookup{.directory = directory.shared_from_this(),
                 .name = name,
@@ -45,50 +39,51 @@ void FileSystem::look_up_name(fuse_req_t request, fuse_ino_t parent, const char*
 }
 
 void FileSystem::send_lookup(const std::shared_ptr<Lookup>& lookup) {
-  const DirectoryCache::Ticket lease = directory_cache_.get_ticket(*lookup->directory);
-  const auto handle_node = [=, this](const client::Result<client::Node>& node) {
-    if (!node && credentials_.should_retry(node.error(), *lookup->caller)) {
+  const auto handle_entry = [=, this](const client::Result<DirectoryCache::Entry>& found) {
+    if (!found && credentials_.should_retry(found.error(), *lookup->caller)) {
       return send_lookup(lookup);
     }
-    if (!node || node->attributes.type != client::FileType::kSymlink ||
-        !inodes_.get_link_target(node->handle).empty()) {
-      return finish_lookup(*lookup, lease, node);
+    if (!found || found->node.attributes.type != client::FileType::kSymlink ||
+        !inodes_.get_link_target(found->node.handle).empty()) {
+      return finish_lookup(*lookup, found);
     }
     // By the time of a READLINK, the link may have been replaced.
-    client_.read_link_async(node->handle, lookup->caller,
+    client_.read_link_async(found->node.handle, lookup->caller,
                             [=, this](client::Result<std::string> target) {
-                              if (!target && client::get_errno(target.error()) == ESTALE)
-                                return send_lookup(lookup);
-                              finish_lookup(*lookup, lease, node, std::move(target).value_or(""));
+                              if (!target && is_stale(target.error())) return send_lookup(lookup);
+                              finish_lookup(*lookup, found, std::move(target).value_or(""));
                             });
   };
-  client_.lookup_async(lookup->directory->handle, lookup->name, lookup->caller, handle_node);
+  directory_cache_.look_up_entry(*lookup->directory, lookup->name, lookup->caller, handle_entry);
 }
 
-void FileSystem::finish_lookup(const Lookup& lookup, DirectoryCache::Ticket lease,
-                               const client::Result<client::Node>& node, std::string link_target) {
+void FileSystem::finish_lookup(const Lookup& lookup,
+                               const client::Result<DirectoryCache::Entry>& found,
+                               std::string link_target) {
   if (!interrupts_.finish_request(lookup.ticket)) return;
-  fuse_req_t request = lookup.ticket.request;
-  if (!node) {
-    if (client::get_errno(node.error()) != ENOENT) return reply_entry_error(request, node.error());
-    return reply_absent_entry(request, lease.expiry);
-  }
+  if (!found) return reply_entry_error(lookup.ticket.request, found.error());
+  reply_entry(lookup.ticket.request, lookup.directory->node_id, lookup.name, *found,
+              std::move(link_target));
+}
+
+void FileSystem::reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_view name,
+                             const DirectoryCache::Entry& found, std::string link_target) {
+  const client::Node& node = found.node;
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
   // Another client has moved the directory. During a rename the kernel cannot move its own entry
   // for it, and would fail with ESTALE.
-  if (node->attributes.type == client::FileType::kDirectory &&
-      inodes_.has_other_parent(node->handle, lookup.directory->node_id) &&
-      is_renaming(fuse_req_ctx(request)->pid)) {
-    inodes_.detach_directory(node->handle);
+  if (node.attributes.type == client::FileType::kDirectory &&
+      inodes_.has_other_parent(node.handle, parent) && is_renaming(thread_id)) {
+    inodes_.detach_directory(node.handle);
   }
-  fuse_entry_param entry = make_entry(lookup.directory->node_id, lookup.name, *node);
-  Inode& inode = inodes_.get_inode(entry.ino);
-  if (!link_target.empty()) inodes_.set_link_target(inode, std::move(link_target));
-  if (inode.directory) {
-    directory_cache_.add_subdirectory(*lookup.directory, lookup.name, inode, lease);
-    entry.entry_timeout = DirectoryCache::get_kernel_timeout(lease.expiry);
-  } else {
-    entry.attr_timeout = inodes_.grant_attribute_timeout(inode, fuse_req_ctx(request)->pid);
+  fuse_entry_param entry{};
+  if (!node.handle.bytes.empty()) {
+    entry = make_entry(parent, name, node);
+    Inode& inode = inodes_.get_inode(entry.ino);
+    if (!link_target.empty()) inodes_.set_link_target(inode, std::move(link_target));
+    if (!inode.directory_id) entry.attr_timeout = inodes_.grant_attribute_timeout(inode, thread_id);
   }
+  entry.entry_timeout = convert_to_seconds(found.timeout);
   fuse_reply_entry(request, &entry);
 }
 
@@ -99,7 +94,7 @@ void FileSystem::forget_inode(fuse_req_t request, fuse_ino_t node_id, uint64_t r
 
 void FileSystem::get_attributes(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* /*info*/) {
   const std::shared_ptr<Inode> inode = inodes_.get_inode(node_id).shared_from_this();
-  if (inode->directory) return get_directory_attributes(request, inode);
+  if (inode->directory_id) return get_directory_attributes(request, inode);
   const client::Caller caller = credentials_.get_credentials(request);
   const auto reply = make_query_callback<client::Attributes>(
       request,
@@ -118,7 +113,7 @@ void FileSystem::get_directory_attributes(fuse_req_t request, const std::shared_
       make_query_callback<CachedAttributes>(request, [=, this](const CachedAttributes& cached) {
         const bool may_cache = !restarted_calls_.is_awaiting_getattr(inode->node_id);
         reply_attributes(request, *inode, cached.attributes,
-                         may_cache ? cached.expiry : TimePoint{});
+                         may_cache ? cached.timeout : Duration{});
       });
   const auto query = [=, this] {
     directory_cache_.get_attributes(

@@ -103,6 +103,11 @@ tl::expected<void, std::string> run_mount(MountOptions options,
   options.client.on_files_changed = [&revalidator](uint32_t group_index) {
     if (Revalidator* current = revalidator) current->handle_notification(group_index);
   };
+  std::atomic<DirectoryCache*> directory_cache = nullptr;
+  options.client.on_directory_recall = [&directory_cache](const client::DirectoryPart& part) {
+    DirectoryCache* current = directory_cache;
+    return current != nullptr ? current->recall_part(part) : Duration{};
+  };
   const auto connection = client::Client::connect(options.client);
   if (!connection) return tl::make_unexpected(client::format_error(connection.error()));
   client::Client& client = **connection;
@@ -127,6 +132,7 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     channel.emplace(session.get(), file_system.get_fence());
     invalidator.start_thread(session.get());
     fence = &file_system.get_fence();
+    directory_cache = &file_system.get_directory_cache();
     revalidator = &file_system.get_revalidator();
     RequestLoop loop(client, session.get(), channel->get_reply_writer());
     spdlog::info("mounted {} at {}", options.source, options.mountpoint);

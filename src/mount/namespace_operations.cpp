@@ -15,18 +15,22 @@ constexpr unsigned long kUsageBlockSize = 4096;
 }  // namespace
 
 void FileSystem::record_change(Inode& inode) {
-  if (inode.directory) directory_cache_.record_change(inode);
+  if (inode.directory_id) directory_cache_.record_change(inode);
+}
+
+void FileSystem::record_new_name(fuse_ino_t parent, std::string_view name) {
+  directory_cache_.record_new_name(inodes_.get_inode(parent), name);
+  record_change(parent);
 }
 
 client::Callback<client::Node> FileSystem::make_creation_callback(fuse_req_t request,
                                                                   fuse_ino_t parent,
                                                                   const char* name) {
-  directory_cache_.record_new_name(inodes_.get_inode(parent), name);
   return [=, this, name = std::string{name}](const client::Result<client::Node>& node) {
-    record_change(parent);
+    record_new_name(parent, name);
     if (!node) return reply_entry_error(request, node.error());
     const fuse_entry_param entry = make_entry(parent, name, *node);
-    if (Inode& inode = inodes_.get_inode(entry.ino); inode.directory) {
+    if (Inode& inode = inodes_.get_inode(entry.ino); inode.directory_id) {
       directory_cache_.record_creation(inode, node->attributes);
     }
     fuse_reply_entry(request, &entry);
@@ -123,7 +127,7 @@ void FileSystem::make_link(fuse_req_t request, fuse_ino_t node_id, fuse_ino_t pa
 
 void FileSystem::remove_file(fuse_req_t request, fuse_ino_t parent, const char* name) {
   Inode& directory = inodes_.get_inode(parent);
-  const DirectoryCache::Ticket lease = directory_cache_.get_ticket(directory);
+  const auto ticket = directory_cache_.get_ticket(directory);
   change_name<void>(
       request, parent, name, {.is_directory = false},
       [this, handle = directory.handle, name = std::string{name},
@@ -132,18 +136,18 @@ void FileSystem::remove_file(fuse_req_t request, fuse_ino_t parent, const char* 
         client_.remove_async(handle, name, caller, std::move(callback), options);
       },
       [=, this, &directory, name = std::string{name}](const client::Result<void>& result) {
+        if (result) directory_cache_.record_removal(directory, name, ticket);
         record_change(directory);
         if (!result) return reply_entry_error(request, result.error());
-        // The kernel allows no other change of the directory until the reply.
-        directory_cache_.record_removal(directory, name, lease);
         fuse_reply_err(request, 0);
       });
 }
 
 void FileSystem::remove_directory(fuse_req_t request, fuse_ino_t parent, const char* name) {
   client_.remove_async(get_handle(parent), name, credentials_.read_credentials(request),
-                       [=, this](const client::Result<void>& result) {
-                         directory_cache_.discard_all();
+                       [=, this, removed = inodes_.find_directory(parent, name)](
+                           const client::Result<void>& result) {
+                         if (removed) directory_cache_.record_relocation(*removed);
                          record_change(parent);
                          if (!result) return reply_entry_error(request, result.error());
                          fuse_reply_err(request, 0);
@@ -154,7 +158,6 @@ void FileSystem::remove_directory(fuse_req_t request, fuse_ino_t parent, const c
 void FileSystem::rename_entry(fuse_req_t request, fuse_ino_t source_parent, const char* source_name,
                               fuse_ino_t target_parent, const char* target_name, unsigned flags) {
   if ((flags & ~RENAME_NOREPLACE) != 0) return static_cast<void>(fuse_reply_err(request, EINVAL));
-  directory_cache_.record_new_name(inodes_.get_inode(target_parent), target_name);
   const std::string source = source_name;
   const std::string target = target_name;
   change_name<void>(
@@ -166,12 +169,14 @@ void FileSystem::rename_entry(fuse_req_t request, fuse_ino_t source_parent, cons
         client_.rename_async(source_directory, source, target_directory, target, caller,
                              std::move(callback), options);
       },
-      [=, this](const client::Result<void>& result) {
-        if (result && inodes_.record_rename(source_parent, source, target_parent, target)) {
-          directory_cache_.discard_all();
-        }
-        record_change(source_parent);
-        if (target_parent != source_parent) record_change(target_parent);
+      [=, this, moved = inodes_.find_directory(source_parent, source),
+       replaced =
+           inodes_.find_directory(target_parent, target)](const client::Result<void>& result) {
+        if (moved) directory_cache_.record_relocation(*moved);
+        if (replaced) directory_cache_.record_relocation(*replaced);
+        if (moved && result) inodes_.set_location(*moved, target_parent, target);
+        record_new_name(target_parent, target);
+        if (source_parent != target_parent) record_change(source_parent);
         if (!result) return reply_entry_error(request, result.error());
         fuse_reply_err(request, 0);
       });

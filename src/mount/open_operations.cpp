@@ -38,7 +38,6 @@ void FileSystem::open_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_inf
 
 void FileSystem::create_file(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
                              fuse_file_info* info) {
-  directory_cache_.record_new_name(inodes_.get_inode(parent), name);
   const auto open = std::make_shared<Open>(make_open(request, parent, info->flags));
   open->name = name;
   open->options.creation =
@@ -57,7 +56,7 @@ void FileSystem::send_open(const std::shared_ptr<Open>& open) {
     if (!file && credentials_.should_retry(file.error(), *open->options.caller)) {
       return send_open(open);
     }
-    if (is_create) record_change(open->node_id);
+    if (is_create) record_new_name(open->node_id, open->name);
     if (!file) return (is_create ? reply_entry_error : reply_error)(open->request, file.error());
     finish_open(*open, std::move(*file), open_token);
   };

@@ -39,7 +39,7 @@ SizeRefresher::SizeRefresher(client::Client& client, InodeTable& inodes,
       mountpoint_(std::filesystem::weakly_canonical(mountpoint)),
       directory_path_(mountpoint_ + "/" + make_random_name()) {
   directory_->node_id = reinterpret_cast<fuse_ino_t>(directory_.get());
-  directory_->directory = std::make_unique<DirectoryState>();
+  directory_->directory_id = 0;
   directory_->lookup_count = UINT64_MAX;  // No FORGET removes it.
 }
 

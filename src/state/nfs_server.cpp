@@ -96,6 +96,11 @@ void NfsServer::set_remote_volumes(std::vector<RemoteVolume> volumes) {
   }
 }
 
+TimePoint NfsServer::expire_directory_caches() {
+  const std::scoped_lock lock{state_->namespace_mutex};
+  return state_->directory_caches.end_epochs();
+}
+
 bool NfsServer::recall_file(FileId file_id, Duration holdoff, TimePoint now) {
   EventContext context{*state_, now};
   const LockedFile file = state_->files.lock_file(file_id);

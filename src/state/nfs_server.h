@@ -44,6 +44,9 @@ class NfsServer {
 
   /// Replaces the locations of the referrals. The directories on their paths cannot be renamed.
   void set_remote_volumes(std::vector<RemoteVolume> volumes);
+  /// Call after changing a directory directly in the store. Returns the time from which every
+  /// client sees the change.
+  [[nodiscard]] TimePoint expire_directory_caches();
 
   /// Starts a recall if the file is delegated, and delegates it to nobody for `holdoff`.
   /// Returns whether it was delegated.

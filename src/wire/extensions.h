@@ -28,6 +28,8 @@ inline constexpr Features kFeatureRanges = 1;
 inline constexpr Features kFeatureHandOver = 1 << 1;
 /// LEASE_DIRECTORY (directory_lease_types.h).
 inline constexpr Features kFeatureDirectoryLeases = 1 << 12;
+/// CACHE_DIRECTORY and CB_RECALL_DIRECTORY (directory_lease_types.h).
+inline constexpr Features kFeatureDirectoryCaches = 1 << 20;
 /// SET_NAME_FLAGS (name_types.h).
 inline constexpr Features kFeatureNameFlags = 1 << 13;
 
@@ -58,7 +60,8 @@ inline constexpr Features kAllFeatures =
     kFeatureHandOver | kFeatureLocalWaits | kFeatureProcessRevocation | kFeatureRanges |
     kFeatureCallRecords | kFeatureResends | kFeatureDeathFence | kFeatureManyGroups |
     kFeatureProcesses | kFeatureReplacedFiles | kFeatureCancellation | kFeatureDirectoryLeases |
-    kFeatureNameFlags | kFeatureReferralList | kFeatureChangeReports | kFeatureAppendParts;
+    kFeatureDirectoryCaches | kFeatureNameFlags | kFeatureReferralList | kFeatureChangeReports |
+    kFeatureAppendParts;
 
 /// Sent once for each client ID.
 struct ExtensionsArgs {

@@ -91,6 +91,7 @@ enum class Op : uint32_t {
   kFenceDead = 0x52460027,
   kLeaseDirectory = 0x52460030,
   kSetNameFlags = 0x52460031,
+  kCacheDirectory = 0x52460032,
   kReportLocalWait = 0x52460040,
   kListReferrals = 0x52460050,
   kListChangedFiles = 0x52460060,
@@ -113,6 +114,7 @@ enum class CallbackOp : uint32_t {
   kRecallRange = 0x52460000,  ///< Private.
   kHandOver = 0x52460005,
   kOfferFile = 0x52460006,
+  kRecallDirectory = 0x52460032,
   kRevokeProcess = 0x52460040,
   kFilesChanged = 0x52460060,
 };

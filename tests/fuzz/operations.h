@@ -69,6 +69,7 @@ using Operations = boost::mp11::mp_push_back<
     Operation<FenceDeadArgs>, Operation<CancelCallArgs>, Operation<BeginResendArgs>,
     Operation<ListBlockersArgs, std::vector<Blocker>>,
     Operation<ReportWaitsArgs, std::optional<uint32_t>>, Operation<LeaseDirectoryArgs, uint32_t>,
+    Operation<CacheDirectoryArgs, std::optional<CacheDirectoryResult>>,
     Operation<ListChangedFilesArgs, ListChangedFilesResult>, Operation<WatchDataArgs>,
     Operation<AcknowledgeChangesArgs>, Operation<AppendPartArgs, AppendResult>,
     Operation<DestroySessionArgs>, Operation<DestroyClientidArgs>, Operation<BackchannelCtlArgs>,

@@ -1,5 +1,6 @@
 #include "support/tcp_proxy.h"
 
+#include <arpa/inet.h>
 #include <poll.h>
 
 #include <deque>
@@ -21,8 +22,28 @@ struct TcpProxy::Link {
     [[nodiscard]] bool has_ended() const { return !chunks.empty() && chunks.back().data.empty(); }
   };
 
+  /// Returns the number of calls whose headers end in `bytes`, the client's next ones.
+  size_t count_calls(std::string_view bytes) {
+    size_t call_count = 0;
+    while (true) {
+      const size_t skipped_size = std::min(bytes.size(), unread_record_size);
+      unread_record_size -= skipped_size;
+      bytes.remove_prefix(skipped_size);
+      const std::string_view part = bytes.substr(0, kHeaderSize - header.size());
+      bytes.remove_prefix(part.size());
+      if (header.append(part).size() < kHeaderSize) return call_count;
+      std::array<uint32_t, 3> words{};
+      std::exchange(header, {}).copy(reinterpret_cast<char*>(words.data()), kHeaderSize);
+      unread_record_size = (ntohl(words[0]) & 0x7fffffff) + sizeof words[0] - kHeaderSize;
+      call_count += words[2] == 0 ? 1 : 0;
+    }
+  }
+
+  static constexpr size_t kHeaderSize = 12;  ///< The record mark, XID and message type.
   std::array<Stream, 2> sources;
   std::array<Queue, 2> queues;
+  std::string header;
+  size_t unread_record_size = 0;
 };
 
 namespace {
@@ -98,6 +119,11 @@ size_t TcpProxy::get_forwarded_byte_count(Direction direction) const {
   return directions_[get_index(direction)].forwarded_byte_count;
 }
 
+size_t TcpProxy::get_call_count() const {
+  const std::lock_guard lock(mutex_);
+  return call_count_;
+}
+
 size_t TcpProxy::get_accepted_connection_count() const {
   const std::lock_guard lock(mutex_);
   return accepted_connection_count_;
@@ -143,6 +169,9 @@ bool TcpProxy::forward_data(Link& link, size_t direction_index) {
     const auto byte_count = link.sources[direction_index].read_some(buffer);
     if (!byte_count || *byte_count > 0) {
       queue.chunks.push_back({now, std::string(buffer.data(), byte_count.value_or(0))});
+      if (direction_index == get_index(Direction::kToServer)) {
+        call_count_ += link.count_calls(queue.chunks.back().data);
+      }
     }
   }
   while (!state.is_held && state.next_send_time <= now && !queue.chunks.empty() &&

@@ -42,6 +42,8 @@ class TcpProxy {
 
   [[nodiscard]] size_t get_buffered_byte_count(Direction direction) const;
   [[nodiscard]] size_t get_forwarded_byte_count(Direction direction) const;
+  /// The RPC calls that clients have sent. Precondition: they do not use TLS.
+  [[nodiscard]] size_t get_call_count() const;
   [[nodiscard]] size_t get_accepted_connection_count() const;
 
  private:
@@ -65,6 +67,7 @@ class TcpProxy {
   size_t bytes_per_second_ = 0;
   bool is_refusing_ = false;
   size_t accepted_connection_count_ = 0;
+  size_t call_count_ = 0;
   std::jthread thread_;
 };
 

@@ -4,6 +4,7 @@
 #include "client/authority/handoff.h"
 #include "client/authority/range_delegation.h"
 #include "client/authority/upgrade.h"
+#include "client/core/directory_lease_request.h"
 #include "client/locking/lock_operation.h"
 #include "wire/admin_types.h"
 
@@ -78,6 +79,7 @@ class CallbackCompound {
       }
       return Status::kOk;
     }
+    if (op == CallbackOp::kRecallDirectory) return recall_directory(core_, reader_, writer_);
     if (op == CallbackOp::kFilesChanged && core_.options.wants_change_reports) {
       core_.effects.report_changed_files(core_.options.group_index);
       return Status::kOk;

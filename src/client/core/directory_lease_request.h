@@ -4,8 +4,11 @@
 
 namespace rangefs::client {
 
-/// See `Client::lease_directory_async`.
-void lease_directory(CoreState& core, const Handle& directory, const Caller& caller,
-                     Callback<DirectoryLease> callback);
+/// See `Client::lookup_and_lease_async`.
+void lookup_and_lease(CoreState& core, Location location, RecallCursor cursor, const Caller& caller,
+                      Callback<LeasedNode> callback);
+
+/// Executes CB_RECALL_DIRECTORY.
+nfs::Status recall_directory(CoreState& core, XdrReader& arguments, XdrWriter& result);
 
 }  // namespace rangefs::client

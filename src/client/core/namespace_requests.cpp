@@ -25,14 +25,6 @@ Attributes take_attributes(Reply& reply) {
   return convert_attributes(attributes);
 }
 
-/// Reads the results of GETFH and GETATTR.
-Node take_node(const CoreState& core, Reply& reply) {
-  Node node{.handle = {.group_index = core.options.group_index}};
-  reply.take_result(node.handle.bytes);
-  node.attributes = take_attributes(reply);
-  return node;
-}
-
 void submit_getattr(CoreState& core, const std::string& handle,
                     const EncodedCredentials& credentials, bool requires_open,
                     Callback<Attributes> callback) {
@@ -205,6 +197,13 @@ SimpleRequest<T>& submit_name_change(CoreState& core, const Caller& caller, Name
 }
 
 }  // namespace
+
+Node take_node(const CoreState& core, Reply& reply) {
+  Node node{.handle = {.group_index = core.options.group_index}};
+  reply.take_result(node.handle.bytes);
+  node.attributes = take_attributes(reply);
+  return node;
+}
 
 void encode_location(CompoundBuilder& builder, const Location& location, size_t component_count) {
   if (location.base.bytes.empty()) {

@@ -21,6 +21,9 @@ struct Referral {
   return error.nfs_status == static_cast<uint32_t>(nfs::Status::kMoved);
 }
 
+/// Reads the results of GETFH and GETATTR.
+Node take_node(const CoreState& core, Reply& reply);
+
 /// Appends the operations that make the node of the first `component_count` components of
 /// `location` current. They have `component_count + 1` results without a body.
 void encode_location(nfs::CompoundBuilder& builder, const Location& location,

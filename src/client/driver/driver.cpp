@@ -150,6 +150,10 @@ struct Driver::Channel final : CoreEffects {
     driver.defer_action(
         [&options = driver.options_, process_id] { options.on_process_revoked(process_id); });
   }
+  Duration recall_directory(const DirectoryPart& part) override {
+    const auto& on_recall = driver.options_.on_directory_recall;
+    return on_recall ? on_recall(part) : Duration{};
+  }
   void report_changed_files(uint32_t group_index) override {
     if (!driver.options_.on_files_changed) return;
     driver.defer_action(

@@ -25,6 +25,8 @@ class CoreEffects {
   virtual void revoke_process(uint32_t /*process_id*/) {}
   /// Only with `CoreOptions::wants_change_reports`. See `ClientOptions::on_files_changed`.
   virtual void report_changed_files(uint32_t /*group_index*/) {}
+  /// See `ClientOptions::on_directory_recall`.
+  virtual Duration recall_directory(const DirectoryPart& /*part*/) { return {}; }
   /// The user and program of a process or thread of this host, if they are known.
   virtual nfs::ProcessDescription describe_process(uint32_t process_id) { return {process_id}; }
   /// A lock call without a timeout has waited for long, and may be part of a deadlock.

@@ -191,6 +191,7 @@ AccessLevel get_required_level(Op op) {
     case Op::kNVerify:
     case Op::kReadDir:
     case Op::kLeaseDirectory:
+    case Op::kCacheDirectory:
       return kTraverse;
     case Op::kReadLink:
     case Op::kLockT:

@@ -32,6 +32,10 @@ void review_client(EventContext& context, const std::shared_ptr<Client>& client)
   const auto access = client->access;
   const std::vector<FileId> file_ids = list_file_ids(client->files);
   lock.unlock();
+  {
+    const std::scoped_lock namespace_lock{server.namespace_mutex};
+    server.directory_caches.end_epoch(client->serial);
+  }
   for (const FileId file_id : file_ids) {
     const LockedFile file = server.files.lock_file(file_id);
     recall_above_level(context, *file, *client,

@@ -30,9 +30,8 @@ DirectoryLeaseTable::DirectoryLeaseTable(Duration duration, TimePoint start_time
 
 Duration DirectoryLeaseTable::grant_lease(FileId directory_id, uint64_t client_serial,
                                           TimePoint now) {
-  Slot& slot = get_slot(directory_id);
-  if (now < slot.holdoffs.get_deadline_of_others(client_serial)) return {};
-  slot.leases.extend_deadline(client_serial, now + duration_);
+  if (is_contended(directory_id, client_serial, now)) return {};
+  get_slot(directory_id).leases.extend_deadline(client_serial, now + duration_);
   return duration_;
 }
 

@@ -7,18 +7,22 @@
 
 namespace rangefs {
 
-/// Short promises that no other client changes a directory. There is no recall: a change waits for
-/// the expiry, so a stopped holder delays nobody for longer. Directories share a fixed number of
-/// slots, which can only add a wait or refuse a lease. See journal/directory-leases.md.
-/// Not thread-safe. Performs no I/O.
+/// For clients of version 0.2.0: short promises that no other client changes a directory. There is
+/// no recall: a change waits for the expiry, so a stopped holder delays nobody for longer.
+/// Directories share a fixed number of slots, which can only add a wait or refuse a lease. See
+/// journal/directory-leases.md. Not thread-safe. Performs no I/O.
 class DirectoryLeaseTable {
  public:
   /// A `duration` of 0 grants nothing. The previous server instance may have granted leases until
   /// `start_time`.
   DirectoryLeaseTable(Duration duration, TimePoint start_time);
 
-  /// Returns the lease's duration, or 0 if another client has recently changed the directory.
+  /// Returns the lease's duration, or 0 if the directory is contended.
   [[nodiscard]] Duration grant_lease(FileId directory_id, uint64_t client_serial, TimePoint now);
+  /// Whether another client has recently changed the directory.
+  [[nodiscard]] bool is_contended(FileId directory_id, uint64_t client_serial, TimePoint now) {
+    return now < get_slot(directory_id).holdoffs.get_deadline_of_others(client_serial);
+  }
   /// Returns how long the client must wait before it changes the directory. Other clients get no
   /// lease on it meanwhile, and for some time afterwards.
   [[nodiscard]] Duration request_change(FileId directory_id, uint64_t client_serial, TimePoint now);

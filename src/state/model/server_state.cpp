@@ -1,5 +1,7 @@
 #include "state/model/server_state.h"
 
+#include <bit>
+
 namespace rangefs {
 
 ServerState::ServerState(Store& store, NfsServerOptions options, EventHandlers handlers,
@@ -13,7 +15,9 @@ ServerState::ServerState(Store& store, NfsServerOptions options, EventHandlers h
       lifetime(std::make_shared<ServerLifetime>()),
       last_tick_time(now),
       files(store),
-      directory_leases(this->options.directory_lease, now) {
+      directory_leases(this->options.directory_lease, now),
+      directory_caches(this->options.directory_cache_lease,
+                       std::bit_cast<uint64_t>(write_verifier)) {
   lifetime->server = this;
 }
 

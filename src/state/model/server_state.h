@@ -8,6 +8,7 @@
 #include <shared_mutex>
 
 #include "locks/wait_graph.h"
+#include "state/model/directory_cache_table.h"
 #include "state/model/directory_lease_table.h"
 #include "state/model/file_table.h"
 #include "state/model/server_options.h"
@@ -83,7 +84,10 @@ struct ServerState {
   FileTable files;
   /// Keeps a name bound to one file from its lookup to its removal or creation.
   std::mutex namespace_mutex;
-  DirectoryLeaseTable directory_leases;  ///< Guarded by `namespace_mutex`.
+  // Guarded by `namespace_mutex`.
+  DirectoryLeaseTable directory_leases;
+  DirectoryCacheTable directory_caches;
+  std::vector<std::weak_ptr<Compound>> directory_waiters;  ///< For the answer to a recall.
 
   std::shared_mutex volume_mutex;
   std::map<uint32_t, RemoteVolume> remote_volumes;

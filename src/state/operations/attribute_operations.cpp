@@ -84,7 +84,8 @@ Status execute_operation(Compound& compound, const nfs::SetAttrArgs& args) {
   const FileId owner_parent_id =
       update.uid && get_directory_id(metadata) != 0 ? metadata.parent_id : 0;
   RANGEFS_RETURN_IF_ERROR(
-      wait_for_directory_leases(compound, {get_directory_id(metadata), owner_parent_id}));
+      wait_for_directory_leases(compound, {get_directory_id(metadata), owner_parent_id},
+                                {update.uid || update.gid ? get_directory_id(metadata) : 0}));
   RANGEFS_ASSIGN_OR_RETURN(position,
                            store.update_metadata(file->id, update, compound.get_call_record()));
   record_update(compound, metadata, update);

@@ -152,8 +152,8 @@ Status execute_operation(Compound& compound, const nfs::RemoveArgs& args) {
   RANGEFS_ASSIGN_OR_RETURN(file, lock_for_unlink(compound, directory, metadata));
   if (has_flag(compound, nfs::kNameDryRun)) return finish_dry_run(compound, nfs::ChangeInfo{});
   if (has_share_conflict(compound, *file, nfs::kShareWrite, 0)) return Status::kFileOpen;
-  RANGEFS_RETURN_IF_ERROR(
-      wait_for_directory_leases(compound, {directory.file_id, get_directory_id(metadata)}));
+  RANGEFS_RETURN_IF_ERROR(wait_for_directory_leases(
+      compound, {directory.file_id, get_directory_id(metadata)}, {get_directory_id(metadata)}));
   RANGEFS_ASSIGN_OR_RETURN(
       position, store.remove_entry(directory.file_id, args.name, compound.get_call_record()));
   record_removal(compound, directory.file_id, args.name);
@@ -193,9 +193,11 @@ Status execute_operation(Compound& compound, const nfs::RenameArgs& args) {
         return Status::kFileOpen;
       }
     }
+    const FileId replaced_id = target ? get_directory_id(*target) : 0;
     RANGEFS_RETURN_IF_ERROR(wait_for_directory_leases(
-        compound, {source_directory.file_id, target_directory.file_id, get_directory_id(source),
-                   target ? get_directory_id(*target) : 0}));
+        compound,
+        {source_directory.file_id, target_directory.file_id, get_directory_id(source), replaced_id},
+        {get_directory_id(source), replaced_id}));
     compound.get_server().directory_leases.copy_lease(
         source_directory.file_id, target_directory.file_id, compound.get_client().serial);
     RANGEFS_ASSIGN_OR_RETURN(

@@ -53,6 +53,7 @@ namespace rangefs {
 
 #define RANGEFS_OPERATIONS_ON_FILE(X) \
   X(GetFhArgs)                        \
+  X(CacheDirectoryArgs)               \
   X(LeaseDirectoryArgs)               \
   X(SaveFhArgs)                       \
   X(LookupArgs)                       \

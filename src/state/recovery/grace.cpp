@@ -101,6 +101,8 @@ void release_completed_clients(EventContext& context) {
 
 void start_grace(ServerState& server) {
   RecoveryRecords records = server.store.get_recovery_records();
+  // Every instance stores its lease period before its first reply.
+  if (records.lease_seconds != 0) server.directory_caches.inherit_leases(server.last_tick_time);
   std::ranges::sort(records.clients, {}, &ClientRecord::record_id);
   for (const ClientRecord& record : records.clients) {
     server.next_record_id = std::max(server.next_record_id.load(), record.record_id + 1);

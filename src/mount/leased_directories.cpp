@@ -1,0 +1,213 @@
+#include "mount/leased_directories.h"
+
+#include <climits>
+#include <utility>
+
+namespace rangefs::mount {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMaxNameCount = 131'072;
+constexpr size_t kMaxRememberedChangeCount = 4096;
+/// Another client's change waits for up to twice the timeout of the kernel's entries. That of an
+/// existing directory grows with the time for which it has kept its name.
+constexpr Duration kMinEntryTimeout = 10ms;
+constexpr Duration kMaxEntryTimeout = 150ms;
+constexpr int kAgeToTimeoutRatio = 4;
+
+/// The kernel rounds a timeout up to whole ticks, and keeps the entry through the last one.
+Duration get_kernel_rounding() {
+  static const Duration kRounding = [] {
+    timespec tick{};
+    clock_getres(CLOCK_MONOTONIC_COARSE, &tick);
+    return 2 * Duration{tick.tv_nsec};
+  }();
+  return kRounding;
+}
+
+Duration record_kernel_copy(TimePoint& expiry, Duration timeout, TimePoint now) {
+  if (timeout > Duration{}) expiry = std::max(expiry, now + 2 * timeout + get_kernel_rounding());
+  return timeout;
+}
+
+absl::string_view make_key(std::string_view name) { return {name.data(), name.size()}; }
+
+}  // namespace
+
+void LeasedDirectories::renew_lease(const client::DirectoryLease& lease, TimePoint now) {
+  if (lease.epoch != cursor_.epoch) {
+    previous_epoch_expiry_ = std::max(previous_epoch_expiry_, std::exchange(expiry_, {}));
+    directories_.clear();
+    cursor_ = {lease.epoch};
+  }
+  // The server waits for the previous lease, within which the kernel's copies of these expire.
+  for (const auto& [serial, part] : lease.recalls) {
+    if (serial <= cursor_.serial) continue;
+    drop_part(part.file_id, part.is_location);
+    cursor_.serial = serial;
+  }
+  if (TimePoint{lease.deadline} <= expiry_) return;
+  expiry_ = TimePoint{lease.deadline};
+  renewal_time_ = now + (expiry_ - now) / 3;
+}
+
+void LeasedDirectories::count_change(uint64_t directory_id) {
+  ++version_;
+  changed_ids_.push_front(directory_id);
+  if (changed_ids_.size() > kMaxRememberedChangeCount) changed_ids_.pop_back();
+}
+
+bool LeasedDirectories::has_changed_since(uint64_t directory_id, uint64_t version) const {
+  if (version_ - version > changed_ids_.size()) return true;
+  const auto end = changed_ids_.begin() + static_cast<ptrdiff_t>(version_ - version);
+  return std::find(changed_ids_.begin(), end, directory_id) != end;
+}
+
+void LeasedDirectories::count_name() {
+  if (++added_name_count_ < kMaxNameCount) return;
+  added_name_count_ = 0;
+  for (auto& [directory_id, directory] : directories_) {
+    directory.subdirectories = {};
+    if (!directory.contents) continue;
+    directory.contents->absent_names = {};
+    directory.contents->possible_names.reset();
+  }
+}
+
+const LeasedDirectories::Contents* LeasedDirectories::find_contents(uint64_t directory_id) const {
+  const auto entry = directories_.find(directory_id);
+  return entry == directories_.end() || !entry->second.contents ? nullptr
+                                                                : &*entry->second.contents;
+}
+
+LeasedDirectories::Contents* LeasedDirectories::find_contents(uint64_t directory_id) {
+  return const_cast<Contents*>(std::as_const(*this).find_contents(directory_id));
+}
+
+void LeasedDirectories::store_contents(const client::Attributes& attributes) {
+  std::optional<Contents>& contents = directories_[attributes.file_id].contents;
+  if (!contents) {
+    contents = Contents{++last_serial_};
+    if (empty_directory_ == std::pair{attributes.file_id, attributes.change}) {
+      contents->possible_names.emplace();
+    }
+  }
+  contents->attributes = attributes;
+}
+
+bool LeasedDirectories::has_contents(uint64_t directory_id) const {
+  return find_contents(directory_id) != nullptr;
+}
+
+const client::Attributes* LeasedDirectories::find_attributes(uint64_t directory_id) const {
+  const Contents* contents = find_contents(directory_id);
+  return contents != nullptr && contents->attributes ? &*contents->attributes : nullptr;
+}
+
+LeasedDirectories::Ticket LeasedDirectories::get_ticket(uint64_t directory_id) const {
+  const Contents* contents = find_contents(directory_id);
+  return {version_, contents != nullptr ? contents->serial : 0};
+}
+
+void LeasedDirectories::store_absence(uint64_t directory_id, std::string_view name, Ticket ticket) {
+  Contents* contents = find_contents(directory_id);
+  if (contents == nullptr || contents->serial != ticket.contents_serial ||
+      has_changed_since(directory_id, ticket.version)) {
+    return;
+  }
+  contents->absent_names.emplace(name);
+  count_name();
+}
+
+bool LeasedDirectories::is_absent(uint64_t directory_id, std::string_view name) const {
+  const Contents* contents = find_contents(directory_id);
+  if (contents == nullptr || name.size() > NAME_MAX) return false;
+  return contents->absent_names.contains(make_key(name)) ||
+         (contents->possible_names && !contents->possible_names->contains(absl::HashOf(name)));
+}
+
+uint64_t LeasedDirectories::store_location(uint64_t directory_id, uint64_t parent_id,
+                                           std::string_view name, TimePoint now) {
+  std::optional<Location>& location = directories_[directory_id].location;
+  if (!location || location->parent_id != parent_id || location->name != name) {
+    location = Location{++last_serial_, parent_id, std::string{name}, now};
+  }
+  return location->serial;
+}
+
+void LeasedDirectories::store_subdirectory(uint64_t parent_id, std::string_view name,
+                                           Subdirectory child) {
+  directories_[parent_id].subdirectories.insert_or_assign(std::string{name}, std::move(child));
+  count_name();
+}
+
+const LeasedDirectories::Subdirectory* LeasedDirectories::find_subdirectory(
+    uint64_t parent_id, std::string_view name) const {
+  const auto parent = directories_.find(parent_id);
+  if (parent == directories_.end()) return nullptr;
+  const auto entry = parent->second.subdirectories.find(make_key(name));
+  return entry == parent->second.subdirectories.end() ? nullptr : &entry->second;
+}
+
+Duration LeasedDirectories::limit_timeout(Duration timeout, TimePoint now) const {
+  return std::clamp((expiry_ - now - get_kernel_rounding()) / 2, Duration{}, timeout);
+}
+
+Duration LeasedDirectories::grant_attribute_timeout(uint64_t directory_id, uint64_t node_id,
+                                                    TimePoint now) {
+  directories_.at(directory_id).node_id = node_id;
+  return limit_timeout(Duration::max(), now);
+}
+
+Duration LeasedDirectories::grant_absence_timeout(uint64_t directory_id, TimePoint now) {
+  return record_kernel_copy(directories_.at(directory_id).kernel_absence_expiry,
+                            limit_timeout(kMinEntryTimeout, now), now);
+}
+
+std::optional<Duration> LeasedDirectories::grant_entry_timeout(const Subdirectory& child,
+                                                               TimePoint now) {
+  const auto entry = directories_.find(child.file_id);
+  if (entry == directories_.end() || !is_lease_valid(now)) return std::nullopt;
+  const std::optional<Location>& location = entry->second.location;
+  if (!location || location->serial != child.location_serial) return std::nullopt;
+  const Duration timeout = std::clamp((now - location->grant_time) / kAgeToTimeoutRatio,
+                                      kMinEntryTimeout, kMaxEntryTimeout);
+  return record_kernel_copy(entry->second.kernel_entry_expiry, limit_timeout(timeout, now), now);
+}
+
+LeasedDirectories::KernelCopies LeasedDirectories::drop_part(uint64_t directory_id,
+                                                             bool is_location) {
+  count_change(directory_id);
+  const auto entry = directories_.find(directory_id);
+  if (entry == directories_.end()) return {.expiry = previous_epoch_expiry_};
+  Directory& directory = entry->second;
+  if (is_location) {
+    directory.location.reset();
+    return {.expiry = std::max(directory.kernel_entry_expiry, previous_epoch_expiry_)};
+  }
+  directory.contents.reset();
+  return {std::exchange(directory.node_id, 0),
+          std::max(directory.kernel_absence_expiry, previous_epoch_expiry_)};
+}
+
+void LeasedDirectories::record_empty_directory(const client::Attributes& attributes) {
+  empty_directory_ = {attributes.file_id, attributes.change};
+}
+
+void LeasedDirectories::record_new_name(uint64_t directory_id, std::string_view name) {
+  count_change(directory_id);
+  Contents* contents = find_contents(directory_id);
+  if (contents == nullptr) return;
+  contents->absent_names.erase(make_key(name));
+  if (contents->possible_names && contents->possible_names->insert(absl::HashOf(name)).second) {
+    count_name();
+  }
+}
+
+void LeasedDirectories::record_change(uint64_t directory_id) {
+  count_change(directory_id);
+  if (Contents* contents = find_contents(directory_id)) contents->attributes.reset();
+}
+
+}  // namespace rangefs::mount

@@ -1,0 +1,122 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
+
+#include <deque>
+
+#include "base/time.h"
+#include "rangefs/types.h"
+
+namespace rangefs::mount {
+
+/// The parts of directories that one replica group has granted, its lease on all of them, and the
+/// copies that the kernel may have. Directories are named by their file IDs.
+///
+/// The kernel counts a timeout from when its thread runs again, so each is half of the time for
+/// which the copy counts as in use. See journal/directory-leases.md. Not thread-safe. Performs no
+/// I/O.
+class LeasedDirectories {
+ public:
+  [[nodiscard]] client::RecallCursor get_cursor() const { return cursor_; }
+  [[nodiscard]] bool is_lease_valid(TimePoint now) const { return now < expiry_; }
+  [[nodiscard]] bool is_renewal_due(TimePoint now) const {
+    return now >= renewal_time_ && is_lease_valid(now);
+  }
+  /// Also applies the lease's recalls, but not its grants.
+  void renew_lease(const client::DirectoryLease& lease, TimePoint now);
+
+  /// Take it before a request, whose grants are void if their directory `has_changed_since`.
+  [[nodiscard]] uint64_t get_version() const { return version_; }
+  [[nodiscard]] bool has_changed_since(uint64_t directory_id, uint64_t version) const;
+
+  void store_contents(const client::Attributes& attributes);
+  [[nodiscard]] bool has_contents(uint64_t directory_id) const;
+  /// Null if they are unknown. Usable only while the lease is valid, as is `is_absent`.
+  [[nodiscard]] const client::Attributes* find_attributes(uint64_t directory_id) const;
+
+  /// From before a request that can show that a name is absent.
+  struct Ticket {
+    uint64_t version = 0;
+    uint64_t contents_serial = 0;
+  };
+  [[nodiscard]] Ticket get_ticket(uint64_t directory_id) const;
+  void store_absence(uint64_t directory_id, std::string_view name, Ticket ticket);
+  [[nodiscard]] bool is_absent(uint64_t directory_id, std::string_view name) const;
+
+  /// Current while its own group has the location with this serial.
+  struct Subdirectory {
+    client::Handle handle;
+    uint64_t file_id = 0;
+    uint64_t location_serial = 0;
+  };
+  /// Returns the location's serial.
+  uint64_t store_location(uint64_t directory_id, uint64_t parent_id, std::string_view name,
+                          TimePoint now);
+  void store_subdirectory(uint64_t parent_id, std::string_view name, Subdirectory child);
+  [[nodiscard]] const Subdirectory* find_subdirectory(uint64_t parent_id,
+                                                      std::string_view name) const;
+
+  /// These return a timeout for the kernel, and record its copy. Precondition: the part is known.
+  [[nodiscard]] Duration grant_attribute_timeout(uint64_t directory_id, uint64_t node_id,
+                                                 TimePoint now);
+  [[nodiscard]] Duration grant_absence_timeout(uint64_t directory_id, TimePoint now);
+  /// No value unless `child`, a directory of this group, is current.
+  [[nodiscard]] std::optional<Duration> grant_entry_timeout(const Subdirectory& child,
+                                                            TimePoint now);
+
+  struct KernelCopies {
+    uint64_t node_id = 0;  ///< If not 0, the caller must invalidate this inode's attributes.
+    TimePoint expiry;      ///< Of the other copies, which cannot be invalidated without waiting.
+  };
+  KernelCopies drop_part(uint64_t directory_id, bool is_location);
+
+  /// For this mount's own changes, which recall nothing. Call them when the change has returned.
+  void record_empty_directory(const client::Attributes& attributes);
+  void record_new_name(uint64_t directory_id, std::string_view name);
+  void record_change(uint64_t directory_id);
+
+ private:
+  struct Contents {
+    uint64_t serial = 0;
+    std::optional<client::Attributes> attributes;  ///< Unknown after a change by this mount.
+    absl::flat_hash_set<std::string> absent_names;
+    /// For a directory that this mount has created: the hashes of all names that it can have.
+    std::optional<absl::flat_hash_set<size_t>> possible_names;
+  };
+  struct Location {
+    uint64_t serial = 0;
+    uint64_t parent_id = 0;
+    std::string name;
+    TimePoint grant_time;
+  };
+  struct Directory {
+    std::optional<Contents> contents;
+    std::optional<Location> location;
+    absl::flat_hash_map<std::string, Subdirectory> subdirectories;
+    uint64_t node_id = 0;
+    TimePoint kernel_absence_expiry;
+    TimePoint kernel_entry_expiry;
+  };
+
+  [[nodiscard]] const Contents* find_contents(uint64_t directory_id) const;
+  [[nodiscard]] Contents* find_contents(uint64_t directory_id);
+  [[nodiscard]] Duration limit_timeout(Duration timeout, TimePoint now) const;
+  void count_name();
+  void count_change(uint64_t directory_id);
+
+  client::RecallCursor cursor_;
+  TimePoint expiry_;
+  TimePoint renewal_time_;
+  TimePoint previous_epoch_expiry_;  // The kernel's copies from earlier epochs are not tracked.
+  absl::node_hash_map<uint64_t, Directory> directories_;
+  uint64_t last_serial_ = 0;
+  size_t added_name_count_ = 0;  // Since all names were last dropped.
+  uint64_t version_ = 0;
+  std::deque<uint64_t> changed_ids_;  // The directory of each of the latest versions.
+  /// The file ID and change attribute of the latest directory that this mount has created.
+  std::pair<uint64_t, uint64_t> empty_directory_;
+};
+
+}  // namespace rangefs::mount

@@ -1,0 +1,154 @@
+// What a path costs, and that the cache which makes it cheap hides no change.
+
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include "mount/support/mount_fixture.h"
+#include "support/tcp_proxy.h"
+
+namespace rangefs {
+namespace {
+
+using namespace std::chrono_literals;
+namespace fs = std::filesystem;
+
+constexpr const char* kDeepDirectory = "1/2/3/4/5/6/7/8";
+constexpr Duration kLongerThanLease = 600ms;
+
+class DirectoryCacheTest : public MountFixture {
+ protected:
+  void SetUp() override {
+    MountFixture::SetUp();
+    if (IsSkipped()) return;
+    proxy_.emplace(server_->get_address());
+    MountProcess& holder = start_mount(proxy_->get_address());
+    holder_process_ = &holder.get_process();
+    holder_ = holder.get_mountpoint();
+    changer_ = start_mount().get_mountpoint();
+    fs::create_directories(changer_ / kDeepDirectory);
+  }
+
+  std::optional<TcpProxy> proxy_;
+  ChildProcess* holder_process_ = nullptr;
+  fs::path holder_;  ///< Behind the proxy.
+  fs::path changer_;
+};
+
+TEST_F(DirectoryCacheTest, UpdateTakesFewRequestsAtAnyDepthAndLatency) {
+  constexpr int kFileCount = 6;
+  const auto get_name = [](int index) { return fmt::format("{}/{}", kDeepDirectory, index); };
+  Agent& desktop = start_agent();
+  for (int index = 0; index < kFileCount; ++index) {
+    const AgentFile file =
+        open_file(desktop, changer_ / get_name(index), O_RDWR | O_CREAT | O_DSYNC);
+    ASSERT_EQ(desktop.write_text(file.descriptor, 0, std::string(4 * kRecordSize, 'a')),
+              4 * kRecordSize);
+    ASSERT_EQ(file.try_lock(0), 0);
+  }
+  proxy_->set_delay(Direction::kToServer, 20ms);
+  proxy_->set_delay(Direction::kToClient, 20ms);
+  Agent& job = start_agent();
+  // A slow machine can add a renewal in the background, so the least of several counts.
+  size_t open_count = SIZE_MAX;
+  size_t update_count = SIZE_MAX;
+  for (int index = 0; index < kFileCount; ++index) {
+    std::this_thread::sleep_for(kLongerThanLease);
+    const size_t start_count = proxy_->get_call_count();
+    const AgentFile file = open_file(job, holder_ / get_name(index), O_RDWR | O_DSYNC);
+    open_count = std::min(open_count, proxy_->get_call_count() - start_count);
+    ASSERT_EQ(file.wait_for_lock(1), 0);
+    ASSERT_EQ(job.read_text(file.descriptor, kRecordSize), std::string(kRecordSize, 'a'));
+    ASSERT_EQ(job.write_text(file.descriptor, kRecordSize, "b"), 1);
+    ASSERT_EQ(file.unlock_record(1), 0);
+    ASSERT_EQ(job.close_file(file.descriptor), 0);
+    std::this_thread::sleep_for(100ms);  // For the CLOSE, which no call waits for.
+    update_count = std::min(update_count, proxy_->get_call_count() - start_count);
+  }
+  // Both include the renewal of the expired lease.
+  EXPECT_LE(open_count, 3);
+  EXPECT_LE(update_count, 9);
+}
+
+TEST_F(DirectoryCacheTest, ConcurrentPathsShareOneRenewal) {
+  constexpr int kAgentCount = 20;
+  const std::string path = holder_ / kDeepDirectory;
+  std::vector<Agent*> agents;
+  while (agents.size() < kAgentCount) agents.push_back(&start_agent());
+  std::this_thread::sleep_for(kLongerThanLease);
+  ASSERT_TRUE(fs::exists(path));
+  std::this_thread::sleep_for(kLongerThanLease);
+  const size_t start_count = proxy_->get_call_count();
+  proxy_->hold_traffic(Direction::kToClient);
+  for (Agent* agent : agents) agent->start_call(SYS_faccessat, {AT_FDCWD, path, F_OK});
+  EXPECT_TRUE(agents.back()->is_call_pending());
+  EXPECT_LE(proxy_->get_call_count() - start_count, 1);
+  proxy_->release_traffic();
+  for (Agent* agent : agents) EXPECT_EQ(agent->finish_call(), 0);
+}
+
+TEST_F(DirectoryCacheTest, HolderSeesEachChangeWhateverBecomesOfItsRecall) {
+  const std::vector<std::pair<const char*, std::function<void()>>> faults{
+      {"answered", [] {}},
+      {"idle", [] { std::this_thread::sleep_for(kLongerThanLease); }},
+      {"stopped", [&] { holder_process_->pause(); }},
+      {"partitioned", [&] { proxy_->hold_traffic(); }},
+      {"restarted", [&] {
+         proxy_->hold_traffic();
+         server_->restart();
+       }}};
+  Agent& agent = start_agent();
+  agent.set_credentials(1001, 1001);
+  const std::vector<std::tuple<const char*, std::function<void(const fs::path&)>, int>> changes{
+      {"new", [](const fs::path& path) { write_text_file(path / "new", ""); }, 0},
+      {"child", [](const fs::path& path) { fs::rename(path / "child", path / "moved"); }, -ENOENT},
+      {"child", [](const fs::path& path) { fs::remove(path / "child"); }, -ENOENT},
+      {"child", [](const fs::path& path) { fs::permissions(path, fs::perms::owner_all); },
+       -EACCES}};
+  int directory_count = 0;
+  for (const auto& [fault_name, start_fault] : faults) {
+    for (const auto& [name, make_change, expected_result] : changes) {
+      const std::string directory = fmt::format("{}-{}", fault_name, ++directory_count);
+      SCOPED_TRACE(directory);
+      fs::create_directories(changer_ / directory / "child");
+      const std::string path = holder_ / directory / name;
+      // Long enough for the server to grant the directories, and for the kernel to cache them.
+      for (const TimePoint end = BootClock::now() + 300ms; BootClock::now() < end;) {
+        ASSERT_NE(agent.make_call(SYS_faccessat, {AT_FDCWD, path, F_OK}), expected_result);
+      }
+      start_fault();
+      make_change(changer_ / directory);
+      agent.start_call(SYS_faccessat, {AT_FDCWD, path, F_OK});
+      static_cast<void>(agent.is_call_pending(50ms));  // An answer from the cache would come now.
+      holder_process_->resume();
+      proxy_->release_traffic();
+      EXPECT_EQ(agent.finish_call(), expected_result);
+    }
+  }
+}
+
+TEST_F(DirectoryCacheTest, BusyReadersSeeEveryChangeThatHasReturned) {
+  constexpr int kRoundCount = 12;
+  std::atomic<int> completed_round = 0;
+  fs::create_directories(changer_ / "parent/0");
+  const auto check_names = [&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      const int round = completed_round;
+      ASSERT_FALSE(fs::exists(holder_ / fmt::format("parent/{}", round - 1)));
+      ASSERT_TRUE(round == 0 || fs::exists(holder_ / fmt::format("parent/file-{}", round)));
+      // These fill the cache with what the next round changes.
+      static_cast<void>(fs::exists(holder_ / fmt::format("parent/{}", round)));
+      static_cast<void>(fs::exists(holder_ / fmt::format("parent/file-{}", round + 1)));
+    }
+  };
+  const std::array readers{std::jthread{check_names}, std::jthread{check_names}};
+  for (int round = 1; round <= kRoundCount; ++round) {
+    std::this_thread::sleep_for(round * 25ms);
+    const fs::path parent = (round % 3 == 0 ? holder_ : changer_) / "parent";
+    fs::rename(parent / std::to_string(round - 1), parent / std::to_string(round));
+    write_text_file(parent / fmt::format("file-{}", round), "");
+    completed_round = round;
+  }
+}
+
+}  // namespace
+}  // namespace rangefs
