@@ -259,6 +259,9 @@ class Client {
   /// Acknowledges the result with this `ChangedFiles::serial` now, in the background.
   void acknowledge_changes(uint32_t group_index, uint64_t serial);
 
+  /// Runs `action` after `delay`, under the rules of Callback, unless the client shuts down first.
+  void call_after(Timeout delay, std::function<void()> action);
+
   [[nodiscard]] Statistics get_statistics() const;
 
  private:

@@ -228,6 +228,9 @@ struct OpenOptions {
   Timeout timeout = kWaitForever;
   /// Used for the open and for every later call on the File.
   Caller caller;
+  /// For an open that may not be needed: fails with EAGAIN instead of recalling or waiting for
+  /// another client, and on a server that cannot promise that.
+  bool is_speculative = false;
 };
 
 enum class Stability : uint8_t {

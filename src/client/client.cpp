@@ -409,6 +409,16 @@ void Client::resume() {
   driver_->visit_cores([](CoreState& core) { core.shared->is_suspended = false; });
 }
 
+void Client::call_after(Timeout delay, std::function<void()> action) {
+  driver_->call_async([&](TimePoint now) {
+    driver_->get_core(0).execute(now, [&](CoreState& core) {
+      core.timers.add_timer(now + delay, [&driver = *driver_, action = std::move(action)] {
+        driver.defer_action(action);
+      });
+    });
+  });
+}
+
 Statistics Client::get_statistics() const { return driver_->get_statistics(); }
 
 }  // namespace rangefs::client

@@ -9,6 +9,7 @@
 #include "mount/inode_table.h"
 #include "mount/interrupt_monitor.h"
 #include "mount/open_handle.h"
+#include "mount/open_predictor.h"
 #include "mount/page_invalidator.h"
 #include "mount/process_fence.h"
 #include "mount/restarted_call_table.h"
@@ -60,7 +61,10 @@ class FileSystem {
     std::shared_ptr<Inode> directory;
     std::string name;
     client::Caller caller;
+    OpenPredictor::Thread thread;
   };
+  /// Falls back to `send_lookup`.
+  void send_lookup_as_open(const std::shared_ptr<Lookup>& lookup, client::Access access);
   void send_lookup(const std::shared_ptr<Lookup>& lookup);
   /// `link_target` is empty unless `found` is a symbolic link whose target has just been read.
   void finish_lookup(const Lookup& lookup, const client::Result<DirectoryCache::Entry>& found,
@@ -193,6 +197,9 @@ class FileSystem {
   void call_when_written_back(fuse_req_t request, Inode& inode, std::function<void()> next);
   void release_description_locks(Inode& inode, const OpenHandle& handle);
 
+  OpenPredictor::Thread get_thread(fuse_req_t request) {
+    return {credentials_.get_process_id(request), fuse_req_ctx(request)->pid};
+  }
   const client::Handle& get_handle(fuse_ino_t node_id) { return inodes_.get_inode(node_id).handle; }
 
   static void reply_error(fuse_req_t request, const client::Error& error) {
@@ -231,6 +238,7 @@ class FileSystem {
   PageInvalidator& invalidator_;
   CredentialCache credentials_;
   // Request loop only.
+  OpenPredictor open_predictor_{client_};
   WalIndexRegistry wal_indexes_;
   uint64_t flock_owner_count_ = 0;
 

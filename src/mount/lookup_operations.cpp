@@ -33,15 +33,39 @@ void FileSystem::look_up_name(fuse_req_t request, fuse_ino_t parent, const char*
   }
   Lookup lookup{.directory = directory.shared_from_this(),
                 .name = name,
-                .caller = credentials_.get_credentials(request)};
+                .caller = credentials_.get_credentials(request),
+                .thread = get_thread(request)};
   lookup.ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
-  send_lookup(std::make_shared<Lookup>(std::move(lookup)));
+  const auto access = open_predictor_.predict_open(lookup.thread);
+  const auto shared = std::make_shared<Lookup>(std::move(lookup));
+  if (!access || inodes_.find_directory(parent, shared->name)) return send_lookup(shared);
+  send_lookup_as_open(shared, *access);
+}
+
+void FileSystem::send_lookup_as_open(const std::shared_ptr<Lookup>& lookup, client::Access access) {
+  client_.open_at_async(
+      lookup->directory->handle, lookup->name,
+      {.access = access, .caller = lookup->caller, .is_speculative = true},
+      [=, this, open_token = revalidator_.begin_open()](const client::Result<client::File>& file) {
+        if (file) {
+          open_predictor_.record_lookup(lookup->thread,
+                                        {{*file, access, lookup->caller, open_token}});
+          return finish_lookup(*lookup, DirectoryCache::Entry{file->get_node()});
+        }
+        open_predictor_.record_miss(lookup->thread);
+        if (client::get_errno(file.error()) != ENOENT) return send_lookup(lookup);
+        finish_lookup(*lookup, DirectoryCache::Entry{});
+      });
 }
 
 void FileSystem::send_lookup(const std::shared_ptr<Lookup>& lookup) {
   const auto handle_entry = [=, this](const client::Result<DirectoryCache::Entry>& found) {
     if (!found && credentials_.should_retry(found.error(), *lookup->caller)) {
       return send_lookup(lookup);
+    }
+    if (found && !found->node.handle.bytes.empty() &&
+        found->node.attributes.type == client::FileType::kRegular) {
+      open_predictor_.record_lookup(lookup->thread, std::nullopt);
     }
     if (!found || found->node.attributes.type != client::FileType::kSymlink ||
         !inodes_.get_link_target(found->node.handle).empty()) {
@@ -95,12 +119,14 @@ void FileSystem::forget_inode(fuse_req_t request, fuse_ino_t node_id, uint64_t r
 void FileSystem::get_attributes(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* /*info*/) {
   const std::shared_ptr<Inode> inode = inodes_.get_inode(node_id).shared_from_this();
   if (inode->directory_id) return get_directory_attributes(request, inode);
+  const OpenPredictor::Thread thread = get_thread(request);
   const client::Caller caller = credentials_.get_credentials(request);
   const auto reply = make_query_callback<client::Attributes>(
       request,
       [=](const client::Attributes& attributes) { reply_attributes(request, *inode, attributes); });
   client_.get_attributes_async(
-      inode->handle, caller, [=](client::Result<client::Attributes> result) {
+      inode->handle, caller, [=, this](client::Result<client::Attributes> result) {
+        if (!result && is_stale(result.error())) open_predictor_.expect_retry(thread);
         reply(inode->last_attributes.substitute_if_removed(std::move(result)));
       });
 }

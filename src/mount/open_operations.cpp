@@ -20,7 +20,9 @@ struct FileSystem::Open {
   fuse_ino_t node_id = 0;  ///< For a CREATE, of the parent directory.
   std::string name;        ///< Empty for an OPEN.
   client::OpenOptions options;
-  pid_t process_id = 0;
+  OpenPredictor::Thread thread;
+  /// Even if it does not match, it keeps the file from being deleted before the real open.
+  std::optional<OpenPredictor::PreparedOpen> prepared;
 };
 
 FileSystem::Open FileSystem::make_open(fuse_req_t request, fuse_ino_t node_id, int flags) {
@@ -29,11 +31,19 @@ FileSystem::Open FileSystem::make_open(fuse_req_t request, fuse_ino_t node_id, i
           .options = {.access = get_access(flags),
                       .truncate = (flags & O_TRUNC) != 0,
                       .caller = credentials_.get_credentials(request)},
-          .process_id = credentials_.get_process_id(request)};
+          .thread = get_thread(request)};
 }
 
 void FileSystem::open_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
-  send_open(std::make_shared<Open>(make_open(request, node_id, info->flags)));
+  Open open = make_open(request, node_id, info->flags);
+  open.prepared = open_predictor_.take_open(open.thread, open.options.access);
+  if (auto& prepared = open.prepared;
+      prepared && prepared->access == open.options.access && !open.options.truncate &&
+      prepared->caller == open.options.caller && !prepared->file.is_lost() &&
+      prepared->file.get_node().handle == get_handle(node_id)) {
+    return finish_open(open, std::move(prepared->file), prepared->open_token);
+  }
+  send_open(std::make_shared<Open>(std::move(open)));
 }
 
 void FileSystem::create_file(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
@@ -56,6 +66,7 @@ void FileSystem::send_open(const std::shared_ptr<Open>& open) {
     if (!file && credentials_.should_retry(file.error(), *open->options.caller)) {
       return send_open(open);
     }
+    if (!file && is_stale(file.error())) open_predictor_.expect_retry(open->thread);
     if (is_create) record_new_name(open->node_id, open->name);
     if (!file) return (is_create ? reply_entry_error : reply_error)(open->request, file.error());
     finish_open(*open, std::move(*file), open_token);
@@ -71,7 +82,7 @@ void FileSystem::finish_open(const Open& open, client::File file, uint64_t open_
   OpenHandle& handle = files_.create_handle(info);
   handle.file = std::move(file);
   handle.access = open.options.access;
-  handle.process_id = open.process_id;
+  handle.process_id = open.thread.process_id;
   const auto entry = is_create ? make_entry(open.node_id, open.name, handle.file.get_node())
                                : fuse_entry_param{.ino = open.node_id};
   Inode& inode = inodes_.get_inode(entry.ino);

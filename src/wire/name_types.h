@@ -15,7 +15,10 @@ inline constexpr uint32_t kNameRejectDirectory = 4;
 inline constexpr uint32_t kNameNoFileWait = 8;
 /// LINK, REMOVE and RENAME succeed once their files need no wait, but change nothing.
 inline constexpr uint32_t kNameDryRun = 16;
-inline constexpr uint32_t kAllNameFlags = 31;
+/// OPEN may turn out to be unneeded. It fails with NFS4ERR_DELAY instead of
+/// recalling, revoking or waiting for anyone, and its refusal is not audited.
+inline constexpr uint32_t kNameSpeculativeOpen = 32;
+inline constexpr uint32_t kAllNameFlags = 63;
 
 /// Sets kName* bits for the rest of the compound. It has no result.
 struct SetNameFlagsArgs {

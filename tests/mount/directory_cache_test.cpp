@@ -28,6 +28,14 @@ class DirectoryCacheTest : public MountFixture {
     fs::create_directories(changer_ / kDeepDirectory);
   }
 
+  int64_t read_metric(const std::string& name) {
+    const std::string label = fmt::format("\nrangefs_{} ", name);
+    const std::string metrics = run_command({get_program_path(), "admin", "--data-dir",
+                                             server_->get_data_directory(), "metrics"})
+                                    .output;
+    return std::stoll(metrics.substr(metrics.find(label)).substr(label.size()));
+  }
+
   std::optional<TcpProxy> proxy_;
   ChildProcess* holder_process_ = nullptr;
   fs::path holder_;  ///< Behind the proxy.
@@ -65,8 +73,24 @@ TEST_F(DirectoryCacheTest, UpdateTakesFewRequestsAtAnyDepthAndLatency) {
     update_count = std::min(update_count, proxy_->get_call_count() - start_count);
   }
   // Both include the renewal of the expired lease.
-  EXPECT_LE(open_count, 3);
-  EXPECT_LE(update_count, 9);
+  EXPECT_LE(open_count, 2);
+  EXPECT_LE(update_count, 8);
+}
+
+TEST_F(DirectoryCacheTest, StatAfterManyOpensRecallsNothingAndKeepsNothingOpen) {
+  ASSERT_EQ(open_file(holder_ / "delegated").try_lock(0), 0);
+  for (const char* name : {"opened", "unused"}) write_text_file(changer_ / name, "");
+  Agent& job = start_agent();
+  proxy_->hold_traffic();
+  for (const char* name : {"delegated", "unused"}) {
+    for (int count = 0; count < 10; ++count) {
+      ASSERT_EQ(job.close_file(open_file(job, changer_ / "opened").descriptor), 0);
+    }
+    EXPECT_EQ(job.make_call(SYS_faccessat, {AT_FDCWD, (changer_ / name).string(), F_OK}), 0);
+  }
+  EXPECT_TRUE(wait_until([&] { return read_metric("open_states") == 1; }));
+  EXPECT_EQ(read_metric("recalls_total"), 0);
+  proxy_->release_traffic();
 }
 
 TEST_F(DirectoryCacheTest, ConcurrentPathsShareOneRenewal) {

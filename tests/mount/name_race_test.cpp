@@ -93,6 +93,24 @@ TEST_F(NameRaceTest, RemovalSparesAReplacementOfAnotherType) {
   TearDown();
 }
 
+TEST_F(NameRaceTest, NameThatIsRemovedWithoutAPauseCanAlwaysBeCreated) {
+  TcpProxy proxy(server_->get_address());
+  const std::string path = start_mount(proxy.get_address()).get_path("lock");
+  // Longer than the life of each file.
+  proxy.set_delay(Direction::kToClient, std::chrono::milliseconds{20});
+  {
+    const std::jthread remover([&](const std::stop_token& stop_token) {
+      while (!stop_token.stop_requested()) {
+        write_text_file(first_ / "lock", "");
+        std::this_thread::sleep_for(std::chrono::milliseconds{5});
+        fs::remove(first_ / "lock");
+      }
+    });
+    for (int count = 0; count < 25; ++count) EXPECT_GE(start_agent().open_file(path), 0);
+  }
+  TearDown();
+}
+
 TEST_F(NameRaceTest, RemovedDirectoryIsEmptyForItsUsers) {
   const std::vector<std::function<void()>> removers{
       [&] { fs::remove(first_ / "directory"); }, [&] { fs::remove(second_ / "directory"); },

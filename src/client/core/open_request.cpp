@@ -16,6 +16,7 @@
 #include "client/locking/lock_undo.h"
 #include "client/model/undo_timer.h"
 #include "client/session/errors.h"
+#include "wire/name_types.h"
 
 namespace rangefs::client {
 namespace {
@@ -73,6 +74,13 @@ class OpenRequest final : public Request {
       handle_failure(*core_.final_error);
       return false;
     }
+    if (options_.is_speculative) {
+      if (!core_.session.has_feature(nfs::kFeatureNameFlags)) {
+        handle_failure(make_errno_error(EAGAIN));
+        return false;
+      }
+      builder.add_operations(nfs::SetNameFlagsArgs{nfs::kNameSpeculativeOpen});
+    }
     select_file_state();
     namespace_version_ = core_.namespace_version;
     const size_t name_count = location_.components.empty() ? 0 : 1;
@@ -101,6 +109,7 @@ class OpenRequest final : public Request {
   void handle_reply(Reply& reply) override {
     nfs::OpenResult result;
     std::string_view handle;
+    if (options_.is_speculative) reply.skip_results(1);
     reply.skip_results(std::max<size_t>(location_.components.size(), 1));
     if (!reply.take_result(result) || !reply.take_result(handle)) {
       return retry_or_fail(reply.get_status());
@@ -269,6 +278,7 @@ class OpenRequest final : public Request {
   void retry_or_fail(Status status) {
     pin_.release();
     if (cancellation_.error) return fail_call(*cancellation_.error);
+    if (is_transient(status) && options_.is_speculative) return fail_call(make_errno_error(EAGAIN));
     if (is_transient(status)) return core_.session.retry_later(shared_from_this());
     if (status != Status::kStale || !creation_) return handle_failure(convert_status(status));
     // The created file is gone, so the call counts as one that followed its removal.

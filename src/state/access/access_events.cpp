@@ -64,6 +64,8 @@ void record_refused_request(const Compound& compound) {
 void record_if_refused(Compound& compound, Op op, Status status, std::string_view name) {
   const char* reason = std::exchange(compound.refusal_reason, nullptr);
   if (status != Status::kAccess && status != Status::kPerm && status != Status::kRoFs) return;
+  // No user has asked for it yet, and the client repeats it if one does.
+  if (op == Op::kOpen && compound.is_speculative()) return;
   // The client asks for delegations by itself, and continues without.
   if (op == Op::kWantDelegation || compound.current.file_id == 0) return;
   compound.get_server().observer.record_refusal(

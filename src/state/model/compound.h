@@ -3,6 +3,7 @@
 #include "state/model/permissions.h"
 #include "state/model/server_state.h"
 #include "wire/file_types.h"
+#include "wire/name_types.h"
 
 namespace rangefs {
 
@@ -86,6 +87,9 @@ struct Compound : std::enable_shared_from_this<Compound> {
   [[nodiscard]] Store& get_store() const { return context->server.store; }
   [[nodiscard]] Client& get_client() const { return *session->client; }
   [[nodiscard]] bool is_past_write_deadline() const { return context->now >= write_deadline; }
+  [[nodiscard]] bool is_speculative() const {
+    return (name_flags & nfs::kNameSpeculativeOpen) != 0;
+  }
   /// For the store call of an operation that must take effect only once.
   [[nodiscard]] const CallRecord* get_call_record() const {
     return call_record ? &*call_record : nullptr;

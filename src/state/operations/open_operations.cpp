@@ -147,6 +147,10 @@ Status admit_claim(Compound& compound, FileState& file, const FileMetadata& meta
       (client.features & nfs::kFeatureHandOver) != 0) {
     use = FileUse::kRead;
   }
+  if (compound.is_speculative() && (file.grace_count > 0 || file.denying_open_count > 0 ||
+                                    !file.delegations.find_conflicts(client, use, {}).empty())) {
+    return Status::kDelay;
+  }
   const Status status = wait_for_grace_and_recall(compound, file, use);
   if (status == kSuspended && compound.has_waited_for_recall) {
     // The recovery record becomes durable while the recall is in flight.

@@ -1,0 +1,69 @@
+#include "mount/open_predictor.h"
+
+namespace rangefs::mount {
+namespace {
+
+/// An open adds 1. The penalty is larger, so that `stat` before each `open` predicts nothing.
+constexpr int kMissPenalty = 2;
+constexpr int kMaxConfidence = 4;
+constexpr size_t kMaxEntryCount = 65'536;
+/// A prepared file that no OPEN takes is closed after one or two of these.
+constexpr std::chrono::milliseconds kCleanupInterval{500};
+
+}  // namespace
+
+OpenPredictor::History& OpenPredictor::get_history(Thread thread) {
+  if (history_by_process_id_.size() >= kMaxEntryCount) history_by_process_id_.clear();
+  return history_by_process_id_[thread.process_id];
+}
+
+std::optional<client::Access> OpenPredictor::predict_open(Thread thread) {
+  if (lookup_by_thread_id_.erase(thread.thread_id) > 0) record_miss(thread);
+  const auto history = history_by_process_id_.find(thread.process_id);
+  // All threads outside the mount's PID namespace have the ID 0.
+  if (thread.thread_id == 0 || history == history_by_process_id_.end() ||
+      history->second.confidence <= 0) {
+    return std::nullopt;
+  }
+  return history->second.access;
+}
+
+void OpenPredictor::record_lookup(Thread thread, std::optional<PreparedOpen> prepared) {
+  lookup_by_thread_id_[thread.thread_id] = {thread.process_id, std::move(prepared)};
+  schedule_cleanup();
+}
+
+void OpenPredictor::record_miss(Thread thread) {
+  int& confidence = get_history(thread).confidence;
+  confidence = std::max(confidence - kMissPenalty, -kMaxConfidence);
+}
+
+std::optional<OpenPredictor::PreparedOpen> OpenPredictor::take_open(Thread thread,
+                                                                    client::Access access) {
+  auto lookup = lookup_by_thread_id_.extract(thread.thread_id);
+  if (!lookup) return std::nullopt;
+  History& history = get_history(thread);
+  if (std::exchange(history.access, access) != access && history.confidence != 0) {
+    record_miss(thread);
+  } else {
+    history.confidence = std::min(history.confidence + 1, kMaxConfidence);
+  }
+  return std::move(lookup.mapped().prepared);
+}
+
+void OpenPredictor::expect_retry(Thread thread) { get_history(thread).confidence = kMaxConfidence; }
+
+void OpenPredictor::schedule_cleanup() {
+  if (lookup_by_thread_id_.empty() || std::exchange(is_cleanup_scheduled_, true)) return;
+  client_.call_after(kCleanupInterval, [this] {
+    is_cleanup_scheduled_ = false;
+    absl::erase_if(lookup_by_thread_id_, [this](auto& entry) {
+      if (!std::exchange(entry.second.is_old, true)) return false;
+      record_miss({entry.second.process_id, entry.first});
+      return true;
+    });
+    schedule_cleanup();
+  });
+}
+
+}  // namespace rangefs::mount

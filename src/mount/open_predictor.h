@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <sys/types.h>
+
+#include "base/time.h"
+#include "rangefs/client.h"
+
+namespace rangefs::mount {
+
+/// A LOOKUP does not say whether an OPEN will follow. For a process whose recent lookups of regular
+/// files led to opens, the mount opens the name instead of looking it up, and keeps the file here
+/// for the OPEN. See journal/open-with-lookup.md. Request loop only.
+class OpenPredictor {
+ public:
+  explicit OpenPredictor(client::Client& client) : client_(client) {}
+
+  struct Thread {
+    pid_t process_id = 0;
+    pid_t thread_id = 0;
+  };
+  struct PreparedOpen {
+    client::File file;
+    client::Access access{};
+    client::Caller caller;
+    uint64_t open_token = 0;  ///< From `Revalidator::begin_open`.
+  };
+
+  /// Call for a LOOKUP that needs the server. Returns the access of the expected open, if any.
+  [[nodiscard]] std::optional<client::Access> predict_open(Thread thread);
+  /// Call when a LOOKUP has found a regular file.
+  void record_lookup(Thread thread, std::optional<PreparedOpen> prepared);
+  /// Call when the predicted open has failed.
+  void record_miss(Thread thread);
+  /// Call for an OPEN. Returns what the thread's latest LOOKUP has prepared, which need not match.
+  [[nodiscard]] std::optional<PreparedOpen> take_open(Thread thread, client::Access access);
+  /// Call when an OPEN has found its file removed. The kernel repeats the path only once, so the
+  /// next file must be opened with its lookup.
+  void expect_retry(Thread thread);
+
+ private:
+  struct History {
+    int confidence = 0;
+    client::Access access = client::Access::kRead;
+  };
+  /// A LOOKUP that no OPEN has followed yet.
+  struct PendingLookup {
+    pid_t process_id = 0;
+    std::optional<PreparedOpen> prepared;
+    bool is_old = false;
+  };
+
+  History& get_history(Thread thread);
+  void schedule_cleanup();
+
+  client::Client& client_;
+  absl::flat_hash_map<pid_t, History> history_by_process_id_;
+  absl::flat_hash_map<pid_t, PendingLookup> lookup_by_thread_id_;
+  bool is_cleanup_scheduled_ = false;
+};
+
+}  // namespace rangefs::mount
