@@ -13,17 +13,6 @@ namespace rangefs::client {
 class Driver;
 class OpenFile;
 
-struct FileVersion {
-  uint64_t size = 0;
-  uint64_t change = 0;  ///< As in Attributes.
-};
-
-/// The result of `File::lock_and_get_version_async`.
-struct VersionedGrant {
-  Grantor grantor = Grantor::kLocal;
-  std::optional<FileVersion> version;  ///< From after the grant; absent if it would cost a request.
-};
-
 /// An open file. Copies share one open; destroying the last copy closes it in the background.
 /// Thread-safe. It may outlive its Client, after which its calls fail with kShutDown.
 ///
@@ -103,9 +92,6 @@ class File {
                     Callback<uint64_t> callback) const;
   RequestId lock_and_read_async(const LockRequest& request, std::span<std::byte> buffer,
                                 Callback<LockedRead> callback) const;
-  /// For a caller that keeps its own copies of file data, and must check them after a grant.
-  RequestId lock_and_get_version_async(const LockRequest& request,
-                                       Callback<VersionedGrant> callback) const;
   void write_and_unlock_async(Range range, std::span<const std::byte> data, Stability stability,
                               LockOwner owner, Callback<void> callback) const;
   void commit_async(Callback<void> callback) const;

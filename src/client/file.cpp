@@ -101,29 +101,6 @@ RequestId File::lock_async(const LockRequest& request, Callback<Grantor> callbac
   return id;
 }
 
-RequestId File::lock_and_get_version_async(const LockRequest& request,
-                                           Callback<VersionedGrant> callback) const {
-  if (try_local_lock(open_file_, request)) {
-    if (callback) callback(VersionedGrant{Grantor::kLocal});
-    return RequestId{};
-  }
-  const RequestId id = open_file_ ? open_file_->driver->allocate_request_id() : RequestId{};
-  call_async(open_file_, std::move(callback), [&](ClientCore& core, TimePoint now, auto done) {
-    const auto read = std::make_shared<AttachedRead>();
-    auto on_locked = [read, done = std::move(done)](const Result<Grantor>& result) {
-      done(result.map([&](Grantor grantor) {
-        if (grantor == Grantor::kLocal || !read->attributes) return VersionedGrant{grantor};
-        return VersionedGrant{grantor,
-                              FileVersion{read->attributes->size, read->attributes->change}};
-      }));
-    };
-    core.execute(now, [&](CoreState& state) {
-      acquire_lock(state, id, open_file_->open, request, std::move(on_locked), read);
-    });
-  });
-  return id;
-}
-
 Result<void> File::unlock(Range range, LockOwner owner) const {
   if (try_local_unlock(open_file_, range, owner)) return {};
   return call_blocking<void>(open_file_, [&](ClientCore& core, TimePoint now, auto done) {

@@ -54,6 +54,8 @@ inline constexpr Features kFeatureReferralList = 1 << 16;
 inline constexpr Features kFeatureChangeReports = 1 << 24;
 /// APPEND_PART (change_types.h).
 inline constexpr Features kFeatureAppendParts = 1 << 25;
+/// The operations of prefetch_types.h.
+inline constexpr Features kFeaturePrefetch = 1 << 26;
 
 /// All that this build implements.
 inline constexpr Features kAllFeatures =
@@ -61,7 +63,7 @@ inline constexpr Features kAllFeatures =
     kFeatureCallRecords | kFeatureResends | kFeatureDeathFence | kFeatureManyGroups |
     kFeatureProcesses | kFeatureReplacedFiles | kFeatureCancellation | kFeatureDirectoryLeases |
     kFeatureDirectoryCaches | kFeatureNameFlags | kFeatureReferralList | kFeatureChangeReports |
-    kFeatureAppendParts;
+    kFeatureAppendParts | kFeaturePrefetch;
 
 /// Sent once for each client ID.
 struct ExtensionsArgs {

@@ -98,6 +98,8 @@ enum class Op : uint32_t {
   kWatchData = 0x52460061,
   kAppendPart = 0x52460062,
   kAcknowledgeChanges = 0x52460063,
+  kWindowGet = 0x52460064,
+  kLeaseRecord = 0x52460065,
   kCancelCall = 0x52460070,
 };
 

@@ -3,11 +3,13 @@
 #include <boost/mp11.hpp>
 
 #include "wire/call_types.h"
+#include "wire/change_types.h"
 #include "wire/directory_lease_types.h"
 #include "wire/extensions.h"
 #include "wire/file_types.h"
 #include "wire/handoff_types.h"
 #include "wire/name_types.h"
+#include "wire/prefetch_types.h"
 #include "wire/process_types.h"
 #include "wire/range_types.h"
 #include "wire/sparse_types.h"
@@ -71,6 +73,7 @@ using Operations = boost::mp11::mp_push_back<
     Operation<ReportWaitsArgs, std::optional<uint32_t>>, Operation<LeaseDirectoryArgs, uint32_t>,
     Operation<CacheDirectoryArgs, std::optional<CacheDirectoryResult>>,
     Operation<ListChangedFilesArgs, ListChangedFilesResult>, Operation<WatchDataArgs>,
+    Operation<WindowGetArgs, WindowGetResult>, Operation<LeaseRecordArgs, std::string_view>,
     Operation<AcknowledgeChangesArgs>, Operation<AppendPartArgs, AppendResult>,
     Operation<DestroySessionArgs>, Operation<DestroyClientidArgs>, Operation<BackchannelCtlArgs>,
     Operation<BindConnToSessionArgs, BindConnToSessionResult>>;

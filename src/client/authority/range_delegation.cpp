@@ -141,18 +141,24 @@ bool request_ranges(CoreState& core, FileState& file, LockRange range, LockKind 
   RangeState& state = file.ranges;
   const bool is_busy = core.now - std::exchange(state.last_use_time, core.now) < kRangeIdleTime ||
                        file.locks.get_delegated_bytes().has_ranges();
-  if (!is_busy || !state.is_wanted || core.shared->is_suspended ||
-      !core.session.has_feature(nfs::kFeatureRanges) || core.now < state.next_request_time ||
-      state.credit.get_balance(get_use_count(file)) < 0 || file.delegation.is_held() ||
-      is_range_change_pending(file) || !file.submitted_lock_operations.empty() ||
-      file.open_count == 0 || file.open_epoch != core.session.get_epoch()) {
-    return false;
-  }
+  if (!is_busy || !may_request_all_ranges(core, file)) return false;
   core.session.submit(std::make_shared<GrantRequest>(core, file, range, kind, prefetches));
   return true;
 }
 
 }  // namespace
+
+bool may_request_ranges(const CoreState& core, const FileState& file) {
+  return file.ranges.is_wanted && !core.shared->is_suspended &&
+         core.session.has_feature(nfs::kFeatureRanges) && !file.delegation.is_held() &&
+         !is_range_change_pending(file) && file.submitted_lock_operations.empty() &&
+         file.open_count > 0 && file.open_epoch == core.session.get_epoch();
+}
+
+bool may_request_all_ranges(const CoreState& core, const FileState& file) {
+  return may_request_ranges(core, file) && core.now >= file.ranges.next_request_time &&
+         file.ranges.credit.get_balance(get_use_count(file)) >= 0 && !file.scans.is_confined();
+}
 
 bool request_ranges_for_lock(CoreState& core, FileState& file, LockRange range, LockKind kind,
                              bool will_read) {

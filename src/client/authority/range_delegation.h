@@ -15,6 +15,11 @@ namespace rangefs::client {
   return file.delegation.is_busy() || !file.ranges.recalled.empty();
 }
 
+/// Whether a request for ranges is safe now.
+[[nodiscard]] bool may_request_ranges(const CoreState& core, const FileState& file);
+/// Whether RANGE_GET is also worth its cost.
+[[nodiscard]] bool may_request_all_ranges(const CoreState& core, const FileState& file);
+
 /// Call for a lock that the client has no authority to grant. Returns true if it has asked for
 /// ranges, and the lock should wait for the answer. `will_read` says that the caller reads `range`
 /// next.

@@ -63,28 +63,39 @@ void encode_range_request(CoreState& core, FileState& file, LockKind kind,
       .max_foreign_access_count = file.ranges.credit.get_affordable_count(get_use_count(file))});
 }
 
-bool apply_range_grant(CoreState& core, FileState& file, Reply& reply, bool may_have_executed) {
-  RangeState& state = file.ranges;
-  nfs::RangeGetResult result;
-  if (!reply.take_result(result)) {
-    // An attempt whose reply was lost may have moved locks out of the server.
-    if (may_have_executed) {
-      give_up_range(file, {});
-    } else if (is_state_lost(reply.get_status())) {
-      core.lose_file(file, reply.get_status());
-    }
-    state.next_request_time = core.now + kErrorRetryTime;
-    return false;
+void handle_failed_grant(CoreState& core, FileState& file, nfs::Status status,
+                         bool may_have_executed) {
+  // An attempt whose reply was lost may have moved locks out of the server.
+  if (may_have_executed) {
+    give_up_range(file, {});
+  } else if (is_state_lost(status)) {
+    core.lose_file(file, status);
   }
+  file.ranges.next_request_time = core.now + kErrorRetryTime;
+}
+
+void apply_extents(CoreState& core, FileState& file, Reply& reply,
+                   std::span<const nfs::Extent> extents) {
   DelegatedBytes& delegated = file.locks.take_contents().delegated;
   apply_changes(core, file, reply, delegated);
   delegated.remove_range({});
-  for (const auto& [range, is_exclusive] : result.extents) {
+  for (const auto& [range, is_exclusive] : extents) {
     delegated.add_range({range.first, range.last},
                         is_exclusive ? LockKind::kExclusive : LockKind::kShared);
   }
   // These recalls overtook the reply.
-  for (const LockRange range : state.recalled) delegated.remove_range(range);
+  for (const LockRange range : file.ranges.recalled) delegated.remove_range(range);
+}
+
+bool apply_range_grant(CoreState& core, FileState& file, Reply& reply, bool may_have_executed) {
+  RangeState& state = file.ranges;
+  nfs::RangeGetResult result;
+  if (!reply.take_result(result)) {
+    handle_failed_grant(core, file, reply.get_status(), may_have_executed);
+    return false;
+  }
+  apply_extents(core, file, reply, result.extents);
+  const DelegatedBytes& delegated = file.locks.get_delegated_bytes();
 
   // A request that brings nothing is a wasted round trip too.
   state.credit.settle(get_use_count(file),
@@ -96,6 +107,7 @@ bool apply_range_grant(CoreState& core, FileState& file, Reply& reply, bool may_
     state.next_request_time = core.now + std::chrono::milliseconds{result.retry_milliseconds};
     return false;
   }
+  file.scans.scans.clear();  // Their windows are part of these ranges now.
   ++core.statistics.range_grant_count;
   return true;
 }

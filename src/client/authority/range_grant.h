@@ -3,6 +3,7 @@
 // How ranges enter and leave the client's authority. range_delegation.h has the requests.
 
 #include "client/model/file_state.h"
+#include "wire/range_types.h"
 
 namespace rangefs::client {
 
@@ -19,6 +20,14 @@ inline constexpr Duration kRangeIdleTime = std::chrono::seconds{2};
 /// Arranges the return of idle ranges. The files of a client share their deadlines, so that it
 /// wakes once for all of them.
 void schedule_idle_check(CoreState& core, FileState& file);
+
+void handle_failed_grant(CoreState& core, FileState& file, nfs::Status status,
+                         bool may_have_executed);
+
+/// Replaces the client's ranges with the `extents` of a grant. The result of LIST_CHANGES is next
+/// in `reply`.
+void apply_extents(CoreState& core, FileState& file, Reply& reply,
+                   std::span<const nfs::Extent> extents);
 
 /// Appends RANGE_GET. LIST_CHANGES must follow it.
 void encode_range_request(CoreState& core, FileState& file, LockKind kind,

@@ -45,6 +45,7 @@ class FileCache {
   /// file and the attributes are not served: another client may already have seen the change.
   void begin_change(Range range);
   void end_change(Range range);
+  [[nodiscard]] bool is_changing() const { return !changing_ranges_.empty(); }
 
   /// Call it when a request for `size` bytes at `offset` is sent.
   void track_io(PendingIo& io, uint64_t offset, uint64_t size);

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "client/data/read_ahead.h"
+#include "client/data/record_lease.h"
 #include "client/data/transfer.h"
 
 namespace rangefs::client {
@@ -10,6 +11,7 @@ namespace {
 
 /// A larger read counts as a scan by itself, and is efficient without read-ahead.
 constexpr size_t kMaxSmallReadSize = 128 << 10;
+constexpr size_t kMaxSmallFileSize = 32 << 10;
 
 struct ReadCall : Transfer {
   std::byte* destination = nullptr;
@@ -112,8 +114,13 @@ void read_file(CoreState& core, const OpenReference& open, uint64_t offset,
   if (buffer.empty() || offset >= kMaxFileOffset) return callback(0);
   const size_t size = std::min<uint64_t>(buffer.size(), kMaxFileOffset - offset);
   ScanDetector& detector = open->file->read_ahead.detector;
-  const bool is_sequential = detector.is_scan(offset);
+  // Nothing would be left of a small file once its scan was certain.
+  const bool is_sequential =
+      detector.is_scan(offset) ||
+      (offset == 0 && detector.get_run_size() == 0 && size < open->node.attributes.size &&
+       open->node.attributes.size <= kMaxSmallFileSize);
   detector.note_read(offset, size);
+  if (try_read_leased_record(core, *open->file, offset, buffer)) return callback(size);
   continue_read(core,
                 {{.open = open, .offset = offset, .size = size},
                  buffer.data(),

@@ -2,6 +2,8 @@
 
 #include "client/authority/delegation.h"
 #include "client/authority/range_delegation.h"
+#include "client/authority/scan_window.h"
+#include "client/data/record_lease.h"
 #include "client/locking/local_wait_report.h"
 #include "client/locking/lock_limit.h"
 #include "client/locking/lock_operation.h"
@@ -67,9 +69,11 @@ class AcquireOperation final : public LockOperation {
   }
 
   bool request_ranges() override {
-    return callback_ && !std::exchange(has_requested_ranges_, true) &&
-           request_ranges_for_lock(core_, file_, lock_.range, lock_.kind,
-                                   read_ && !read_->buffer.empty());
+    if (!callback_ || std::exchange(has_requested_ranges_, true)) return false;
+    if (const ScanAction action = advance_scan(core_, *open_, lock_); action != ScanAction::kNone) {
+      return action == ScanAction::kWait;
+    }
+    return request_ranges_for_lock(core_, file_, lock_.range, lock_.kind, read_ != nullptr);
   }
 
   void fail_call(const Error& error) override {
@@ -296,24 +300,18 @@ class AcquireOperation final : public LockOperation {
   }
 
   void encode_read(nfs::CompoundBuilder& builder) {
-    is_read_encoded_ = read_ && callback_ && phase_ == Phase::kAcquire && !is_downgrade();
+    const bool may_read = callback_ && phase_ == Phase::kAcquire && !is_downgrade();
+    is_read_encoded_ = may_read && read_;
+    record_ =
+        may_read && !read_ ? request_record(core_, *open_, lock_.range, builder) : std::nullopt;
     if (!is_read_encoded_) return;
-    if (read_->buffer.empty()) {
-      builder.add_operations(nfs::GetAttrArgs{{nfs::Attr::kSize, nfs::Attr::kChange}});
-      return;
-    }
     builder.add_operations(nfs::ReadArgs{file_.open_stateid, lock_.range.first,
                                          static_cast<uint32_t>(read_->buffer.size())});
   }
 
   /// A failed or short read is left to the caller, which repeats it under the lock.
   void decode_read(Reply& reply) {
-    if (is_read_encoded_ && read_->buffer.empty()) {
-      if (nfs::Attributes attributes; reply.take_result(attributes)) {
-        read_->attributes = std::move(attributes);
-      }
-      return;
-    }
+    if (record_ && !reply.take_result(record_->data)) record_.reset();
     nfs::ReadResult result;
     if (!is_read_encoded_ || !callback_ || !reply.take_result(result) ||
         result.data.size() > read_->buffer.size() ||
@@ -342,6 +340,7 @@ class AcquireOperation final : public LockOperation {
       if (!get_table().acquire_lock(lock_)) return core_.lose_file(file_, Status::kServerFault);
       if (needs_downgrade) return submit_phase(Phase::kDowngrade);
     }
+    file_.leased_record = std::exchange(record_, std::nullopt);
     ++core_.statistics.server_lock_count;
     if (core_.session.is_lease_valid()) return finish(Grantor::kServer);
     // A downgrade cannot be undone, so this wait is not interruptible.
@@ -386,6 +385,7 @@ class AcquireOperation final : public LockOperation {
 
   Callback<Grantor> callback_;  // Empty once the call is complete or abandoned.
   std::shared_ptr<AttachedRead> read_;
+  std::optional<LeasedRecord> record_;  // Of the latest attempt.
   Interruption interruption_;
   std::function<void()> failure_report_;  // Of an abandoned call, until it is undone.
   UndoTimer undo_timer_;
@@ -422,6 +422,7 @@ void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,
     core.schedule_advance(*open->file);
     return callback(tl::make_unexpected(convert_status(Status::kNoSpc)));
   }
+  free_finished_owners(core, open, request.owner);
   if (request.owner.process_id != 0) {
     open->file->locks.take_contents().process_ids.try_emplace(lock->owner,
                                                               request.owner.process_id);

@@ -11,6 +11,8 @@ namespace {
 
 using nfs::Status;
 
+constexpr size_t kMaxFinishedOwnerCount = 16;
+
 /// An unlock. If it only has to free the owner's stateid, the call completes first; it must then
 /// not release a lock that the owner is granted afterwards.
 class ReleaseOperation final : public LockOperation {
@@ -19,7 +21,8 @@ class ReleaseOperation final : public LockOperation {
                    std::optional<LockRange> range, Callback<void> callback)
       : LockOperation(core, open, {owner, range.value_or(LockRange{})}),
         callback_(std::move(callback)),
-        frees_owner_(!range) {
+        frees_owner_(!range),
+        forgets_process_(frees_owner_ && callback_) {
     priority = Priority::kUrgent;
   }
 
@@ -70,6 +73,7 @@ class ReleaseOperation final : public LockOperation {
       }
       if (callback_) changes_.add_change({lock_.owner, lock_.range, LockAction::kUnlock});
       if (frees_owner_) changes_.add_change({lock_.owner, {}, LockAction::kFreeStateid});
+      file_.leased_record.reset();
       get_table().release_lock(lock_.owner, lock_.range);
     }
     if (encode_changes(builder)) return true;
@@ -89,13 +93,14 @@ class ReleaseOperation final : public LockOperation {
   }
 
   void finish() {
-    if (frees_owner_) file_.locks.take_contents().process_ids.erase(lock_.owner);
+    if (forgets_process_) file_.locks.take_contents().process_ids.erase(lock_.owner);
     set_state(State::kDone);
     complete_once(callback_, {});
   }
 
   Callback<void> callback_;
   bool frees_owner_;
+  bool forgets_process_;
   bool is_planned_ = false;
 };
 
@@ -175,12 +180,35 @@ Result<HeldLock> convert_lock_request(const OpenInstance& open, const LockReques
   });
 }
 
+void free_finished_owners(CoreState& core, const OpenReference& open,
+                          std::optional<LockOwner> returning_owner) {
+  FileState& file = *open->file;
+  for (const OwnerId owner : std::exchange(file.finished_owners, {})) {
+    auto& process_ids = file.locks.take_contents().process_ids;
+    const auto entry = process_ids.find(owner);
+    // The name at the server includes the process ID.
+    if (returning_owner && owner == open->resolve_owner(*returning_owner) &&
+        returning_owner->process_id == (entry == process_ids.end() ? 0 : entry->second)) {
+      continue;
+    }
+    process_ids.erase(owner);
+    enqueue_operation(core, file,
+                      std::make_shared<ReleaseOperation>(core, open, owner, std::nullopt, nullptr));
+  }
+}
+
 void release_locks(CoreState& core, const OpenReference& open, OwnerId owner,
                    std::optional<LockRange> range, Callback<void> callback) {
   if (open->file->final_error) return callback(tl::make_unexpected(*open->file->final_error));
   FileState& file = *open->file;
   const auto held =
       file.locks.take_contents().table.find_first_lock(owner, range.value_or(LockRange{}));
+  if (!range && !held && !file.has_lock_operations() && file.owners.contains(owner)) {
+    if (std::ranges::count(file.finished_owners, owner) == 0) file.finished_owners.push_back(owner);
+    if (file.finished_owners.size() > kMaxFinishedOwnerCount) free_finished_owners(core, open);
+    core.schedule_advance(file);
+    return callback({});
+  }
   if (held) core.last_release_time = core.now;
   if (range && held && held->range.first < range->first && held->range.last > range->last &&
       !reserve_lock(core, file, true)) {

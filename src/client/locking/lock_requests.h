@@ -16,10 +16,8 @@ namespace rangefs::client {
 
 /// A read of the start of a lock's range, for the compound that acquires the lock at the server.
 struct AttachedRead {
-  std::span<std::byte> buffer;  ///< If empty, the file's version is read instead.
-  /// One of these is set if the read was complete when the lock was granted.
-  std::optional<size_t> byte_count;
-  std::optional<nfs::Attributes> attributes;  ///< Only the size and the change attribute.
+  std::span<std::byte> buffer;
+  std::optional<size_t> byte_count;  ///< Set if the read was complete when the lock was granted.
 };
 
 void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,
@@ -29,6 +27,10 @@ void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,
 /// Without a `range`, releases all locks of `owner` and its state at the server.
 void release_locks(CoreState& core, const OpenReference& open, OwnerId owner,
                    std::optional<LockRange> range, Callback<void> callback);
+
+/// Frees the stateids of `FileState::finished_owners`, except that of an owner which locks again.
+void free_finished_owners(CoreState& core, const OpenReference& open,
+                          std::optional<LockOwner> returning_owner = std::nullopt);
 
 void test_lock(CoreState& core, const OpenReference& open, const LockRequest& request,
                Callback<std::optional<ConflictingLock>> callback);

@@ -66,6 +66,7 @@ class WriteUnlockOperation final : public LockOperation {
       finish(false);
       return false;
     }
+    file_.leased_record.reset();
     get_table().release_lock(lock_.owner, lock_.range);
     builder.add_operations(nfs::WriteArgs{file_.open_stateid, lock_.range.first,
                                           nfs::Stability::kFileSync, view_data(data_)});

@@ -10,6 +10,7 @@
 #include "client/model/file_delegation.h"
 #include "client/model/local_locks.h"
 #include "client/model/location.h"
+#include "client/model/prefetch_state.h"
 #include "client/model/range_state.h"
 #include "client/model/shared_state.h"
 #include "client/session/session.h"
@@ -108,10 +109,14 @@ struct FileState : std::enable_shared_from_this<FileState> {
 
   FileDelegation delegation;
   RangeState ranges;
+  ScanState scans;
   uint64_t validated_change = 0;  ///< See authority/revalidation.h. 0 if unknown.
 
   LocalLocks locks;
   absl::btree_map<OwnerId, OwnerState> owners;
+  /// Owners that are done with the file. Its next lock call frees their stateids, unless the CLOSE
+  /// does so first.
+  std::vector<OwnerId> finished_owners;
   /// Operations that are not with the session, in order of arrival.
   LockOperationList lock_operations;
   /// The others. They are kept apart so that scheduling does not visit them.
@@ -124,6 +129,7 @@ struct FileState : std::enable_shared_from_this<FileState> {
   /// From the reply that granted the delegation, with the cache's version then, until it is active.
   std::optional<std::pair<FileCache::VersionedAttributes, uint64_t>> granted_attributes;
   ReadAhead read_ahead;
+  std::optional<LeasedRecord> leased_record;
 
   /// Set once the file has left `CoreState::files`: the result of every later call.
   std::optional<Error> final_error;
@@ -235,8 +241,9 @@ struct CoreState : CoreContext, SessionListener {
   std::vector<std::shared_ptr<Request>> blocked_requests;
   /// Counts this client's links, removals and renames, which change attributes without a recall.
   uint64_t namespace_version = 0;
-  size_t reserved_lock_count = 0;  ///< At least the sum of the files' lock quotas.
-  TimePoint range_check_time;      ///< The latest deadline of an idle check.
+  size_t reserved_lock_count = 0;    ///< At least the sum of the files' lock quotas.
+  TimePoint range_check_time;        ///< The latest deadline of an idle check.
+  uint64_t unread_record_count = 0;  ///< Server locks since a leased record was last read.
   bool server_supports_want_delegation = true;
   /// Of the latest unlock or close that dropped a lock, apart from those of the fast path, which
   /// all precede the lease deadline. A lock that was held past the deadline may have been lost.

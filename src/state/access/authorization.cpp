@@ -198,6 +198,8 @@ AccessLevel get_required_level(Op op) {
     case Op::kListBlockers:
     case Op::kSeek:
     case Op::kWatchData:
+    case Op::kWindowGet:
+    case Op::kLeaseRecord:
     case Op::kRead:
     case Op::kRangeRead:
       return kRead;

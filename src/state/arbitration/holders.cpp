@@ -8,6 +8,7 @@
 #include "state/locking/lock_states.h"
 #include "state/model/file_waits.h"
 #include "state/recovery/grace.h"
+#include "state/session/advance_records.h"
 #include "state/session/client_record.h"
 #include "state/session/leases.h"
 #include "state/session/sessions.h"
@@ -59,12 +60,15 @@ NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file, const Fil
   Client& client = compound.get_client();
   Holder* holder = file.find_holder(client);
   if (holder == nullptr || (access & ~holder->recorded_access) != 0) {
+    erase_other_advance_record(compound, file, access);
     const std::scoped_lock lock{client.mutex};
     if (client.is_revoked) return Failure{Status::kExpired};
     if (holder == nullptr) {
       file.generation = metadata.generation;
       holder = (file.holders[client.serial] = std::make_unique<Holder>()).get();
       holder->client = compound.session->client;
+      holder->record_position = take_advance_record(client, file);
+      schedule_advance_records(compound, file, access);
     }
     holder->recorded_access |= access;
     holder->record_position =

@@ -2,6 +2,7 @@
 
 #include "state/arbitration/conflicts.h"
 #include "state/arbitration/holders.h"
+#include "state/arbitration/record_leases.h"
 #include "state/model/filehandles.h"
 #include "state/model/stateids.h"
 #include "state/recovery/grace.h"
@@ -42,6 +43,7 @@ Status wait_for_io_conflicts(Compound& compound, FileState& file, const FileMeta
                                               is_write ? LockKind::kExclusive : LockKind::kShared));
   RANGEFS_RETURN_IF_ERROR(ignores_grace ? wait_for_recall(compound, file, use, range)
                                         : wait_for_grace_and_recall(compound, file, use, range));
+  if (is_write) RANGEFS_RETURN_IF_ERROR(wait_for_record_leases(compound, file, range));
   if (use == FileUse::kWrite && (holder == nullptr || holder->lock_states.empty())) {
     file.count_access(holder, LockKind::kExclusive);
   }

@@ -29,11 +29,8 @@ std::optional<Duration> find_refusal(const ServerState& server, const FileState&
   const LeaseTime now = server.get_lease_time();
   const Delegation* own = file.delegations.find_delegation(client);
   if (const LeaseTime end = client.range_holdoff_end; now < end) return end - now;
-  if (!are_ranges_allowed(server, file) || !may_receive_delegations(server, client) ||
-      file.delegations.get_writer() != nullptr ||
-      file.locks.get_lock_count() > kMaxExaminedLockCount ||
-      (own != nullptr && own->kind != DelegationKind::kRanges) ||
-      has_other_exclusive_holder(file, client) || is_reserved_for_others(server, file, client)) {
+  if (!may_receive_ranges(server, file, client) || file.delegations.get_writer() != nullptr ||
+      has_other_exclusive_holder(file, client)) {
     return kLongRetryTime;
   }
   if ((own != nullptr && own->recall) || !file.parked_compounds.empty() ||
@@ -45,10 +42,10 @@ std::optional<Duration> find_refusal(const ServerState& server, const FileState&
 
 /// The bytes that can be delegated as `kind`, as the locks of one owner.
 LockTable find_free_bytes(const FileState& file, const Holder& holder, const OpenState& open,
-                          LockKind kind) {
+                          LockKind kind, LockRange range) {
   constexpr OwnerId kOwner{};
   LockTable free_bytes;
-  static_cast<void>(free_bytes.acquire_lock({kOwner, {}, kind}));
+  static_cast<void>(free_bytes.acquire_lock({kOwner, range, kind}));
   const auto exclude_conflict = [&](const HeldLock& other) {
     if (kind == LockKind::kExclusive || other.kind == LockKind::kExclusive) {
       free_bytes.release_lock(kOwner, other.range);
@@ -81,28 +78,6 @@ LockTable find_free_bytes(const FileState& file, const Holder& holder, const Ope
   return free_bytes;
 }
 
-/// Returns the time until a retry if no byte is free, or the free bytes are too fragmented.
-std::optional<Duration> delegate_free_bytes(Compound& compound, FileState& file, Holder& holder,
-                                            const OpenState& open, LockKind kind) {
-  ServerState& server = compound.get_server();
-  Client& client = compound.get_client();
-  const std::vector<HeldLock> extents = find_free_bytes(file, holder, open, kind).list_locks();
-  // Idle readers give up all their ranges after the first few recalls.
-  if (extents.empty()) return kShortRetryTime;
-  if (extents.size() > nfs::kMaxExtentCount / 2) return kLongRetryTime;
-  const Delegation* delegation = file.delegations.find_delegation(client);
-  if (delegation == nullptr) delegation = &add_range_delegation(server, file, holder);
-  for (const HeldLock& extent : extents) {
-    file.delegations.add_extent(kEditKey, edit_delegation(file, *delegation), extent.range, kind);
-    change_locks(server, file, client, [&](LockTable& locks) {
-      for (const HeldLock& lock : locks.list_overlapping_locks(extent.range)) {
-        if (open.lock_serials.contains(lock.owner)) locks.release_lock(lock.owner, extent.range);
-      }
-    });
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 bool are_ranges_allowed(const ServerState& server, const FileState& file) {
@@ -133,6 +108,50 @@ Delegation& add_range_delegation(ServerState& server, FileState& file, Holder& h
                                                     .grant_time = server.get_lease_time()});
 }
 
+bool may_receive_ranges(const ServerState& server, const FileState& file, Client& client) {
+  return server.get_lease_time() >= client.range_holdoff_end.load() &&
+         are_ranges_allowed(server, file) && may_receive_delegations(server, client) &&
+         file.locks.get_lock_count() <= kMaxExaminedLockCount &&
+         file.delegations.find_kind(client).value_or(DelegationKind::kRanges) ==
+             DelegationKind::kRanges &&
+         !is_reserved_for_others(server, file, client);
+}
+
+std::optional<Duration> delegate_free_bytes(Compound& compound, FileState& file, Holder& holder,
+                                            const OpenState& open, LockKind kind, LockRange range) {
+  ServerState& server = compound.get_server();
+  Client& client = compound.get_client();
+  const std::vector<HeldLock> extents =
+      find_free_bytes(file, holder, open, kind, range).list_locks();
+  // Idle readers give up all their ranges after the first few recalls.
+  if (extents.empty()) return kShortRetryTime;
+  if (extents.size() > nfs::kMaxExtentCount / 2) return kLongRetryTime;
+  const Delegation* delegation = file.delegations.find_delegation(client);
+  if (delegation == nullptr) delegation = &add_range_delegation(server, file, holder);
+  for (const HeldLock& extent : extents) {
+    file.delegations.add_extent(kEditKey, edit_delegation(file, *delegation), extent.range, kind);
+    change_locks(server, file, client, [&](LockTable& locks) {
+      for (const HeldLock& lock : locks.list_overlapping_locks(extent.range)) {
+        if (open.lock_serials.contains(lock.owner)) locks.release_lock(lock.owner, extent.range);
+      }
+    });
+  }
+  return std::nullopt;
+}
+
+std::vector<nfs::Extent> report_extents(FileState& file, const Holder& holder,
+                                        const OpenState& open) {
+  const Delegation* delegation = file.delegations.find_delegation(*holder.client);
+  if (delegation == nullptr || delegation->kind != DelegationKind::kRanges) return {};
+  edit_delegation(file, *delegation).open_serial = open.version.serial;
+  std::vector<nfs::Extent> extents;
+  for (const HeldLock& extent : file.delegations.list_extents(*delegation)) {
+    extents.push_back(
+        {{extent.range.first, extent.range.last}, extent.kind == LockKind::kExclusive});
+  }
+  return extents;
+}
+
 nfs::RangeGetResult grant_ranges(Compound& compound, FileState& file, Holder& holder,
                                  const OpenState& open, const nfs::RangeGetArgs& args) {
   Client& client = compound.get_client();
@@ -154,14 +173,9 @@ nfs::RangeGetResult grant_ranges(Compound& compound, FileState& file, Holder& ho
   if (retry_time) {
     result.retry_milliseconds = std::chrono::ceil<std::chrono::milliseconds>(*retry_time).count();
   }
-  const Delegation* delegation = file.delegations.find_delegation(client);
-  if (delegation == nullptr || delegation->kind != DelegationKind::kRanges) return result;
-  Delegation& edited = edit_delegation(file, *delegation);
-  edited.open_serial = open.version.serial;
-  edited.wants_file = args.wants_file;
-  for (const HeldLock& extent : file.delegations.list_extents(*delegation)) {
-    result.extents.push_back(
-        {{extent.range.first, extent.range.last}, extent.kind == LockKind::kExclusive});
+  result.extents = report_extents(file, holder, open);
+  if (!result.extents.empty()) {
+    edit_delegation(file, *file.delegations.find_delegation(client)).wants_file = args.wants_file;
   }
   return result;
 }

@@ -19,6 +19,19 @@ NfsResult<NamedState> find_sequenced_open(Compound& compound, FileState& file,
 /// The caller must add an extent. Precondition: the client has no delegation.
 Delegation& add_range_delegation(ServerState& server, FileState& file, Holder& holder);
 
+/// The conditions of every grant, whatever the other clients hold.
+bool may_receive_ranges(const ServerState& server, const FileState& file, Client& client);
+
+/// Delegates the bytes of `range` that no other client uses. Returns the time until a retry if
+/// there are none, or they are too fragmented. Precondition: the file has no write delegation.
+std::optional<Duration> delegate_free_bytes(Compound& compound, FileState& file, Holder& holder,
+                                            const OpenState& open, LockKind kind,
+                                            LockRange range = {});
+
+/// All extents of the holder's range delegation, which from now on ends with `open`.
+std::vector<nfs::Extent> report_extents(FileState& file, const Holder& holder,
+                                        const OpenState& open);
+
 /// Delegates to `holder` every byte that no other client uses, unless policy refuses. The locks
 /// that it took through `open` in those bytes leave the server's table: the client keeps them.
 nfs::RangeGetResult grant_ranges(Compound& compound, FileState& file, Holder& holder,

@@ -104,6 +104,15 @@ struct Recovery {
 /// Which delegations are recalled after a client's rights may have changed.
 enum class AccessReview : uint8_t { kNone, kForbiddenPaths, kAllPaths };
 
+/// First opens of files with ascending IDs. See state/session/advance_records.h.
+struct OpenRun {
+  FileId last_id = 0;
+  LeaseTime last_time{};
+  uint64_t length = 0;
+  FileId recorded_end_id = 0;
+  uint32_t stray_count = 0;  ///< Other first opens since that of `last_id`.
+};
+
 /// One client ID and its lease.
 struct Client {
   ClientName name;
@@ -145,6 +154,7 @@ struct Client {
   std::shared_ptr<const ClientAccess> access;  ///< Of its newest connection.
   AccessReview pending_access_review = AccessReview::kNone;
   ChangedFiles changed_files;
+  OpenRun open_run;
 
   Duration longest_recall{};
 

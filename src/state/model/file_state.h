@@ -115,6 +115,20 @@ struct LastPath {
   uint64_t record_id = 0;  ///< 0 if it is not stored.
 };
 
+/// See state/session/advance_records.h.
+struct AdvanceRecord {
+  std::shared_ptr<Client> client;
+  uint32_t access = 0;
+  LogPosition position = 0;
+};
+
+/// See state/arbitration/record_leases.h.
+struct RecordLease {
+  OwnerId owner{};
+  LockRange range;
+  TimePoint expiry;
+};
+
 /// The locking state of one file. Exists only while it is needed. All fields are guarded by
 /// `mutex`.
 struct FileState {
@@ -127,6 +141,7 @@ struct FileState {
 
   /// By client serial. The inline entries save a cache miss on each request.
   boost::container::small_flat_map<uint64_t, std::unique_ptr<Holder>, 2> holders;
+  std::optional<AdvanceRecord> advance_record;  ///< Only while there is no holder.
   LogPosition release_position = 0;  ///< Of the last recovery record that a holder released.
   /// A write has had a deadline, so a lock on another server may have guarded it.
   bool has_remotely_guarded_write = false;
@@ -141,6 +156,7 @@ struct FileState {
   std::map<OwnerId, LockOwner> lock_owners;
   uint64_t last_owner_id = 0;
   std::list<LockWaiter> lock_waiters;
+  std::vector<RecordLease> record_leases;
   uint64_t lock_request_count = 0;
   uint64_t lock_conflict_count = 0;
 
@@ -186,7 +202,7 @@ struct FileState {
            (kind == LockKind::kExclusive ? access_counts.shared - known.shared : 0);
   }
   [[nodiscard]] bool is_idle() const {
-    return holders.empty() && grace_count == 0 && parked_compounds.empty() &&
+    return holders.empty() && !advance_record && grace_count == 0 && parked_compounds.empty() &&
            lock_waiters.empty() && reservations.empty() && waits.empty();
   }
 };

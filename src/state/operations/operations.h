@@ -12,6 +12,7 @@
 #include "wire/extensions.h"
 #include "wire/handoff_types.h"
 #include "wire/name_types.h"
+#include "wire/prefetch_types.h"
 #include "wire/process_types.h"
 #include "wire/range_types.h"
 #include "wire/sparse_types.h"
@@ -91,6 +92,8 @@ namespace rangefs {
   X(DeallocateArgs)                   \
   X(SeekArgs)                         \
   X(ReadArgs)                         \
+  X(WindowGetArgs)                    \
+  X(LeaseRecordArgs)                  \
   X(WatchDataArgs)                    \
   X(AppendPartArgs)                   \
   X(AppendArgs)                       \

@@ -46,7 +46,7 @@ LogPosition record_client_file(ServerState& server, Client& client, FileId file_
   if (recovered_access != nullptr) *recovered_access = recorded_access;
   create_client_record(server, client);
   const LogPosition position =
-      server.store.add_client_file(client.record_id, encode_entry(file_id, recorded_access));
+      add_recorded_file(server, client.record_id, file_id, recorded_access);
   // Second, so that a crash between the two leaves the file in the record.
   if (previous_access != 0) erase_recorded_file(server, client.record_id, file_id, previous_access);
   return position;
@@ -58,6 +58,11 @@ LogPosition erase_client_file(ServerState& server, Client& client, FileId file_i
   return erase_recorded_file(server, client.record_id, file_id, access);
 }
 
+LogPosition add_recorded_file(ServerState& server, uint64_t record_id, FileId file_id,
+                              uint32_t access) {
+  return server.store.add_client_file(record_id, encode_entry(file_id, access));
+}
+
 LogPosition erase_recorded_file(ServerState& server, uint64_t record_id, FileId file_id,
                                 uint32_t access) {
   return server.store.remove_client_file(record_id, encode_entry(file_id, access));
@@ -66,7 +71,7 @@ LogPosition erase_recorded_file(ServerState& server, uint64_t record_id, FileId 
 LogPosition restore_client_record(ServerState& server, Client& client) {
   LogPosition position = put_identity(server, client);
   for (const auto& [file_id, access] : client.files) {
-    position = server.store.add_client_file(client.record_id, encode_entry(file_id, access));
+    position = add_recorded_file(server, client.record_id, file_id, access);
   }
   return position;
 }

@@ -30,6 +30,9 @@ LogPosition record_client_file(ServerState& server, Client& client, FileId file_
 /// Removes the file from `client.files`, and from the record unless it may still be reclaimed.
 LogPosition erase_client_file(ServerState& server, Client& client, FileId file_id);
 
+LogPosition add_recorded_file(ServerState& server, uint64_t record_id, FileId file_id,
+                              uint32_t access);
+
 LogPosition erase_recorded_file(ServerState& server, uint64_t record_id, FileId file_id,
                                 uint32_t access);
 

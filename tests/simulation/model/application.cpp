@@ -82,6 +82,8 @@ void Application::schedule_step() {
                                                              : kMaxTransactionThinkTime);
   if (world_.is_stopping) {
     // Only the short delay.
+  } else if (scan_index_) {
+    delay = scheduler_.draw_skewed_duration(kMaxTransactionThinkTime);
   } else if (scheduler_.draw_index(is_random ? 100 : 500) == 0) {
     delay = scheduler_.draw_duration({}, parameters_.lease);
   } else if (role_ == Role::kVisitor && !has_locks()) {
@@ -111,11 +113,16 @@ void Application::run_step() {
     return has_locks() && owner_.id != 0 ? unlock_all() : close_file(lock_file_);
   }
   // A data file that is open only around a transaction is usually delegated to the lock's holder.
-  if (has_data_file() && parameters_.opens_data_files_briefly && !has_locks()) {
+  if (has_data_file() && parameters_.opens_data_files_briefly && !has_locks() && !scan_index_) {
     return record_file.reference ? close_file(record_file) : lock_random_range(draw_range(), 90);
   }
   if (!record_file.reference) return open_data_file();
   if (record_file.is_lost) return close_file(record_file);
+  if (parameters_.features[kScans] && !scan_index_ && may_read() && !has_locks() &&
+      scheduler_.draw_percent(role_ == Role::kBusy ? 1 : 40)) {
+    scan_index_ = records_.first;
+  }
+  if (scan_index_) return run_scan_step();
   if (parameters_.features[kUnlockedAccess]) {
     if (scheduler_.draw_percent(role_ == Role::kBusy ? 5 : 20)) return access_unlocked_record();
   } else if (minimum_size_ != 0 && !has_data_file() && scheduler_.draw_percent(20)) {
@@ -155,6 +162,21 @@ void Application::run_transaction_step() {
                                                           : write_and_unlock(*index);
   }
   unlock_range({*index, *index});
+}
+
+void Application::run_scan_step() {
+  const auto index = draw_locked_record(Mode::kShared);
+  if (const auto unread = std::exchange(unread_records_, {}); index && !unread.empty()) {
+    if (last_grantor_ == client::Grantor::kLocal && oracle_.is_shared(holder_)) {
+      scheduler_.count_event("local_grants_to_scans");
+    }
+    return read_record(unread.front());
+  }
+  // Some locks stay held while the scan goes on.
+  if (index && scheduler_.draw_percent(75)) return unlock_range({*index, *index});
+  const size_t next_index = (*scan_index_)++;
+  if (next_index == records_.last) scan_index_.reset();
+  lock_random_range({next_index, next_index}, 0);
 }
 
 void Application::run_audit_step() {
@@ -232,6 +254,7 @@ void Application::check_wait(Time start_time) {
 
 void Application::open_ledger(size_t file_index) {
   using client::Access;
+  scan_index_.reset();
   access_ = role_ == Role::kReader ? Access::kRead : Access::kReadWrite;
   client::OpenOptions options;
   std::optional<RecordRange> first_lock;

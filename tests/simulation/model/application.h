@@ -58,6 +58,7 @@ class Application {
   void run_step();
   void run_random_step();
   void run_transaction_step();
+  void run_scan_step();
   void run_audit_step();
   /// `has_bounded_wait`: only a recall can delay the call. `handler` gets every result.
   template <typename T>
@@ -145,6 +146,7 @@ class Application {
   std::string pending_call_;
   size_t unawaited_call_count_ = 0;
   /// Of the latest grant.
+  std::optional<size_t> scan_index_;  // Of the next record, during a scan.
   std::vector<size_t> unread_records_;
   /// Implied by the latest call, if that was a read or write.
   uint64_t minimum_size_ = 0;

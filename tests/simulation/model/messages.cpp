@@ -5,6 +5,7 @@
 #include "wire/call_types.h"
 #include "wire/extensions.h"
 #include "wire/handoff_types.h"
+#include "wire/prefetch_types.h"
 #include "wire/process_types.h"
 
 namespace rangefs::simulation {
@@ -74,6 +75,7 @@ std::optional<std::string> describe_operation(Op operation, XdrReader& reader) {
     case Op::kHandOver: return skip(HandOverArgs{}, "HAND_OVER");
     case Op::kFileGet: return skip(FileGetArgs{}, "FILE_GET");
     case Op::kRangeRead: return skip(RangeReadArgs{}, "RANGE_READ");
+    case Op::kLeaseRecord: return skip(LeaseRecordArgs{}, "LEASE_RECORD");
     case Op::kListChanges: return skip(ListChangesArgs{}, "LIST_CHANGES");
     case Op::kLockTransfer: return skip(LockTransferArgs{}, "LOCK_TRANSFER");
     case Op::kLockT: return skip(LockTArgs{}, "LOCKT");
@@ -85,6 +87,7 @@ std::optional<std::string> describe_operation(Op operation, XdrReader& reader) {
     case Op::kTagCall: return skip(TagCallArgs{}, "TAG_CALL");
     case Op::kTestStateid: return skip(TestStateidArgs{}, "TEST_STATEID");
     case Op::kWantDelegation: return skip(WantDelegationArgs{}, "WANT_DELEGATION");
+    case Op::kWindowGet: return skip(WindowGetArgs{}, "WINDOW_GET");
     default: return std::nullopt;
       // clang-format on
   }

@@ -19,13 +19,21 @@ enum Feature : uint8_t {
   kRefusals,             ///< A server restarts with a rule that makes it read-only for one client.
   kLateCallbackReplies,  ///< Client 0 takes about half a lease to answer each callback.
   kTruncatingOpens,      ///< Opens that truncate, which can time out or be cancelled.
+  kScans,                ///< Shared locks and reads of one record after another.
   kFeatureCount
 };
 inline constexpr std::array<std::string_view, kFeatureCount> kFeatureNames = {
-    "guarded_data",    "second_volume", "unlocked_access",
-    "users",           "renames",       "appends",
-    "death_proofs",    "refusals",      "late_callback_replies",
-    "truncating_opens"};
+    "guarded_data",
+    "second_volume",
+    "unlocked_access",
+    "users",
+    "renames",
+    "appends",
+    "death_proofs",
+    "refusals",
+    "late_callback_replies",
+    "truncating_opens",
+    "scans"};
 using FeatureSet = std::bitset<kFeatureCount>;
 
 /// How the library clients share the files.

@@ -1,0 +1,160 @@
+// The windows of a scan, and the record that comes with a lock.
+
+#include <fmt/core.h>
+
+#include "client/client_fixture.h"
+#include "support/tcp_proxy.h"
+
+namespace rangefs::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kRecordCount = 1024;
+
+std::string make_label(uint64_t index) { return fmt::format("{:04}", index); }
+
+/// `ledger_` is a desktop's, and `scanned_` is the same file in another client.
+class PrefetchTest : public ClientFixture {
+ protected:
+  explicit PrefetchTest(ServerProcessOptions options = {}) : ClientFixture(std::move(options)) {
+    write_records(ledger_, kRecordCount);
+    lock_and_unlock(ledger_, 0);
+    scanned_ = open_file(scanner_);
+  }
+
+  static void write_records(const File& file, uint64_t count) {
+    std::string contents;
+    for (uint64_t index = 0; index < count; ++index) {
+      contents += fmt::format("{:{}}", make_label(index), kRecordSize);
+    }
+    get_value(write_text(file, 0, contents));
+  }
+  static void lock_and_unlock(const File& file, uint64_t index) {
+    get_value(file.lock(make_try_lock(get_record(index))));
+    get_value(file.unlock(get_record(index)));
+  }
+  static std::string scan_record(const File& file, uint64_t index, LockOwner owner = {}) {
+    get_value(file.lock({get_record(index), LockType::kShared, owner}));
+    const std::string label = read_text(file, index * kRecordSize, kRecordSize).substr(0, 4);
+    get_value(file.unlock(get_record(index), owner));
+    return label;
+  }
+  void scan_records(uint64_t first_index, uint64_t end_index) {
+    for (uint64_t index = first_index; index < end_index; ++index) {
+      ASSERT_EQ(scan_record(scanned_, index), make_label(index));
+    }
+  }
+  [[nodiscard]] uint64_t get_message_count() const {
+    return scanner_.get_statistics().message_count;
+  }
+
+  Client& desktop_ = connect_client();
+  Client& scanner_ = connect_client();
+  File ledger_ = open_file(desktop_);
+  File scanned_;
+};
+
+TEST_F(PrefetchTest, ScanOfADesktopsFileTakesFewRoundTrips) {
+  const uint64_t message_count = get_message_count();
+  for (uint64_t index = 0; index < kRecordCount; index += 16) {
+    scan_records(index, index + 16);
+    lock_and_unlock(ledger_, index * 37 % kRecordCount);
+  }
+  EXPECT_LT(get_message_count() - message_count, kRecordCount / 4);
+}
+
+TEST_F(PrefetchTest, TwoOwnersScanWithAWindowEach) {
+  constexpr uint64_t kHalfCount = kRecordCount / 2;
+  const uint64_t message_count = get_message_count();
+  for (uint64_t index = 0; index < kHalfCount; ++index) {
+    ASSERT_EQ(scan_record(scanned_, index, {1}), make_label(index));
+    ASSERT_EQ(scan_record(scanned_, kHalfCount + index, {2}), make_label(kHalfCount + index));
+  }
+  EXPECT_LT(get_message_count() - message_count, kRecordCount / 4);
+}
+
+TEST_F(PrefetchTest, RecordsBehindAndFarAheadOfAScanNeedNoRecall) {
+  scan_records(0, 400);
+  for (uint64_t index = 0; index < 200; index += 7) {
+    lock_and_unlock(ledger_, index);
+    lock_and_unlock(ledger_, 600 + index);
+  }
+  EXPECT_EQ(scanner_.get_statistics().range_recall_count, 0);
+}
+
+TEST_F(PrefetchTest, ScanReadsWhatWasWrittenIntoItsWindow) {
+  scan_records(0, 4);
+  get_value(ledger_.lock(make_try_lock(get_record(5))));
+  get_value(write_text(ledger_, 5 * kRecordSize, "lock"));
+  get_value(ledger_.unlock(get_record(5)));
+  get_value(write_text(ledger_, 4 * kRecordSize, "none"));
+  EXPECT_EQ(scan_record(scanned_, 4), "none");
+  EXPECT_EQ(scan_record(scanned_, 5), "lock");
+}
+
+TEST_F(PrefetchTest, LockInTheWindowDelaysOnlyItsOwnRecord) {
+  get_value(ledger_.lock({get_record(8)}));
+  scan_records(0, 8);
+  EXPECT_EQ(get_error_code(scanned_.lock(make_try_lock(get_record(8), LockType::kShared))),
+            ErrorCode::kWouldBlock);
+  get_value(write_text(ledger_, 8 * kRecordSize, "late"));
+  get_value(ledger_.unlock(get_record(8)));
+  EXPECT_EQ(scan_record(scanned_, 8), "late");
+}
+
+TEST_F(PrefetchTest, LockThatAScanKeepsBehindItselfStaysHeld) {
+  scan_records(0, 4);
+  get_value(scanned_.lock({get_record(4), LockType::kShared}));
+  scan_records(5, 300);
+  EXPECT_EQ(get_error_code(ledger_.lock(make_try_lock(get_record(4)))), ErrorCode::kWouldBlock);
+}
+
+TEST_F(PrefetchTest, FirstLockOfASmallFileTakesAWindow) {
+  const File written = open_undelegated("small");
+  write_records(written, 8);
+  const File file = get_value(scanner_.open("small", {.access = Access::kRead}));
+  EXPECT_EQ(get_value(file.lock({get_record(0), LockType::kShared})), Grantor::kLocal);
+}
+
+TEST_F(PrefetchTest, ServerLockBringsItsRecord) {
+  Client& client = connect_client({.use_delegations = false});
+  const File file = open_file(client);
+  const uint64_t message_count = client.get_statistics().message_count;
+  for (uint64_t index = 0; index < 100; ++index)
+    ASSERT_EQ(scan_record(file, index), make_label(index));
+  EXPECT_LT(client.get_statistics().message_count - message_count, 250);
+}
+
+TEST_F(PrefetchTest, RecordOfALockShowsEveryLaterWrite) {
+  const File file = open_undelegated();
+  for (const File* writer : {&file, &std::as_const(ledger_)}) {
+    const uint64_t index = writer == &file ? 3 : 7;
+    get_value(file.lock({get_record(index)}));
+    get_value(write_text(*writer, index * kRecordSize, "held"));
+    EXPECT_EQ(read_text(file, index * kRecordSize, 4), "held");
+  }
+  lock_and_unlock(file, 9);
+  get_value(write_text(ledger_, 9 * kRecordSize, "free"));
+  EXPECT_EQ(read_text(file, 9 * kRecordSize, 4), "free");
+}
+
+class ShortLeasePrefetchTest : public PrefetchTest {
+ protected:
+  ShortLeasePrefetchTest() : PrefetchTest({.lease_seconds = 2}) {}
+};
+
+TEST_F(ShortLeasePrefetchTest, WindowRevokesNoSilentClient) {
+  TcpProxy proxy(server_.get_address());
+  const File silent =
+      open_file(connect_client({.addresses = {proxy.get_address()}, .use_delegations = false}));
+  get_value(silent.lock({get_record(8)}));
+  proxy.hold_traffic();
+  std::this_thread::sleep_for(3s);
+  scan_records(0, 8);
+  proxy.release_traffic();
+  EXPECT_EQ(get_result_errno(write_text(silent, 8 * kRecordSize, "kept")), 0);
+}
+
+}  // namespace
+}  // namespace rangefs::client
