@@ -41,12 +41,12 @@ void log_event(spdlog::logger& logger, const client::Event& event) {
 /// Also detaches the remains of a killed mount process, which would otherwise block every restart.
 tl::expected<void, std::string> prepare_mountpoint(const std::string& path) {
   std::error_code error;
-  bool is_directory = std::filesystem::is_directory(path, error);
-  const bool is_dead = error == std::errc::not_connected || error == std::errc::connection_aborted;
-  if (is_dead && umount2(path.c_str(), MNT_DETACH) == 0) {
-    is_directory = std::filesystem::is_directory(path, error);
+  // Unlike stat, statfs is never answered from the kernel's cache.
+  std::ignore = std::filesystem::space(path, error);
+  if (error == std::errc::not_connected || error == std::errc::connection_aborted) {
+    umount2(path.c_str(), MNT_DETACH);
   }
-  if (is_directory) return {};
+  if (std::filesystem::is_directory(path, error)) return {};
   if (!error) error = std::make_error_code(std::errc::not_a_directory);
   return tl::make_unexpected(fmt::format("mountpoint {}: {}", path, error.message()));
 }
