@@ -29,6 +29,16 @@ TEST_P(LockFairnessTest, StaggeredReadersDoNotStarveAWriter) {
   get_value(file.unlock_all());
 }
 
+TEST_P(LockFairnessTest, FreeRecordIsGrantedWhileAnOldLockBlocksAWholeFileWaiter) {
+  const File file = open_file(connect_client({.use_delegations = GetParam()}));
+  get_value(file.lock({get_record(5), LockType::kExclusive, {1}}));
+  const std::jthread waiter{[&] { EXPECT_TRUE(file.lock({.owner = {2}})); }};
+  // A request that yielded now would do so until the waiter's age is 16 s.
+  std::this_thread::sleep_for(8500ms);
+  EXPECT_TRUE(file.lock({.range = get_record(1), .owner = {3}, .timeout = 6s}));
+  for (const uint64_t owner_id : {1, 3}) get_value(file.unlock_all({owner_id}));
+}
+
 INSTANTIATE_TEST_SUITE_P(Arbiters, LockFairnessTest, testing::Bool(),
                          [](const auto& info) { return info.param ? "Local" : "Server"; });
 

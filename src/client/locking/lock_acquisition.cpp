@@ -10,7 +10,6 @@
 #include "client/locking/lock_requests.h"
 #include "client/model/undo_timer.h"
 #include "client/session/errors.h"
-#include "locks/yield_policy.h"
 
 namespace rangefs::client {
 namespace {
@@ -47,8 +46,11 @@ class AcquireOperation final : public LockOperation {
       finish(Grantor::kLocal);
     } else if (!is_blocking_) {
       finish(tl::make_unexpected(Error{.code = ErrorCode::kWouldBlock}));
-    } else if (!std::exchange(has_waited_locally_, true)) {
-      report_local_wait(core_, open_->file, share(this));
+    } else {
+      get_yield_policy().observe_blocker(get_table(), lock_, core_.now - get_start_time());
+      if (!std::exchange(has_waited_locally_, true)) {
+        report_local_wait(core_, open_->file, share(this));
+      }
     }
   }
 
@@ -205,12 +207,15 @@ class AcquireOperation final : public LockOperation {
         (waiter_age < kStarvationThreshold || is_blocking_a_waiter())) {
       return false;
     }
-    if (!yield_deadline_) {
-      yield_deadline_ = core_.now + get_yield_duration(waiter_age);
-      core_.timers.add_timer(*yield_deadline_,
+    const Duration remaining = (*first)->get_yield_policy().get_remaining_yield(
+        get_table(), (*first)->get_lock(), waiter_age, lock_, core_.now - get_start_time());
+    if (remaining == Duration{}) return false;
+    if (const TimePoint deadline = core_.now + remaining;
+        std::exchange(yield_deadline_, deadline) != deadline) {
+      core_.timers.add_timer(deadline,
                              [&core = core_, file = open_->file] { core.schedule_advance(*file); });
     }
-    return core_.now < *yield_deadline_;
+    return true;
   }
 
   /// Only then can this owner's yielding close a cycle on this file.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/authority/lock_changes.h"
+#include "locks/yield_policy.h"
 
 namespace rangefs::client {
 
@@ -62,6 +63,7 @@ class LockOperation : public Request {
   [[nodiscard]] State get_state() const { return state_; }
   [[nodiscard]] uint64_t get_serial() const { return serial_; }
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
+  [[nodiscard]] YieldPolicy& get_yield_policy() { return yield_policy_; }
   [[nodiscard]] const HeldLock& get_lock() const { return lock_; }
   [[nodiscard]] const OpenInstance* get_open() const { return open_.get(); }
 
@@ -93,6 +95,7 @@ class LockOperation : public Request {
  private:
   uint64_t serial_ = core_.next_serial++;
   TimePoint start_time_ = core_.now;
+  YieldPolicy yield_policy_;
   State state_ = State::kQueued;
   LockOperationList::iterator position_;  // Valid in kSubmitted.
   bool is_held_back_ = false;
