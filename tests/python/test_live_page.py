@@ -60,7 +60,7 @@ def blocked_clerk(client, other_client, paused_holder):
     """`other_client` waits for the stopped holder, and for a lock of `client`."""
     held = client.open(MARKUP_NAME, "x+").lock()
     with ThreadPoolExecutor(2) as executor:
-        executor.submit(other_client.open, LONG_NAME)
+        executor.submit(other_client.open(LONG_NAME).lock)
         executor.submit(other_client.open(MARKUP_NAME).lock)
         yield
         paused_holder.send_signal(signal.SIGCONT)
