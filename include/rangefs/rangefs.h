@@ -209,6 +209,12 @@ rangefs_status rangefs_unlock_all(rangefs_file* file, uint64_t owner);
 rangefs_status rangefs_lock_and_read(rangefs_file* file, uint64_t owner, uint64_t offset,
                                      uint64_t length, rangefs_lock_type type, int64_t timeout_ns,
                                      void* buffer, size_t size, size_t* read_size);
+/* rangefs_open, then rangefs_lock_and_read, in one round trip. If a step fails, `*file` is NULL. */
+rangefs_status rangefs_open_and_lock(rangefs_client* client, const char* path, uint32_t flags,
+                                     uint32_t mode, uint64_t owner, uint64_t offset,
+                                     uint64_t length, rangefs_lock_type type, int64_t timeout_ns,
+                                     void* buffer, size_t size, size_t* read_size,
+                                     rangefs_file** file);
 /* rangefs_write at `offset`, then rangefs_unlock, in one round trip. If the write fails, the lock
  * stays held. */
 rangefs_status rangefs_write_and_unlock(rangefs_file* file, uint64_t owner, uint64_t offset,
@@ -245,6 +251,12 @@ rangefs_status rangefs_begin_lock_and_read(rangefs_file* file, uint64_t owner, u
                                            uint64_t length, rangefs_lock_type type,
                                            int64_t timeout_ns, void* buffer, size_t size,
                                            size_t* read_size, rangefs_request** request);
+rangefs_status rangefs_begin_open_and_lock(rangefs_client* client, const char* path, uint32_t flags,
+                                           uint32_t mode, uint64_t owner, uint64_t offset,
+                                           uint64_t length, rangefs_lock_type type,
+                                           int64_t timeout_ns, void* buffer, size_t size,
+                                           size_t* read_size, rangefs_file** file,
+                                           rangefs_request** request);
 /* Returns RANGEFS_OK once the request has completed, with whatever result, or RANGEFS_PENDING
  * after `timeout_ns`. The request keeps its position in the queue of waiters. */
 rangefs_status rangefs_wait_for_request(rangefs_request* request, int64_t timeout_ns);

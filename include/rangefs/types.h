@@ -6,6 +6,7 @@
 #include <functional>
 #include <limits>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -215,6 +216,12 @@ enum class Creation : uint8_t {
   kCreateNew,        ///< O_CREAT | O_EXCL
 };
 
+/// Both outputs must stay valid until the open has completed.
+struct FirstRead {
+  std::span<std::byte> buffer;
+  size_t* byte_count = nullptr;  ///< Less than the buffer's size only at the end of the file.
+};
+
 struct OpenOptions {
   Access access = Access::kReadWrite;
   Creation creation = Creation::kOpenExisting;
@@ -224,6 +231,8 @@ struct OpenOptions {
   bool want_delegation = true;
   /// Taken in the same round trip as the open. If it fails, the open fails with its error.
   std::optional<LockRequest> first_lock;
+  /// A read at the start of `first_lock`, in that round trip too. If it fails, the open fails.
+  std::optional<FirstRead> first_read;
   /// Bounds the wait for a recall, a grace period or an unreachable server.
   Timeout timeout = kWaitForever;
   /// Used for the open and for every later call on the File.

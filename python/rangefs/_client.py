@@ -6,11 +6,11 @@ import dataclasses
 import itertools
 import os
 import weakref
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Literal, Self
 
 from rangefs import _native
-from rangefs._file import File
+from rangefs._file import File, Lock, convert_range
 from rangefs._native import check_status, check_unsigned, encode_text, library
 
 PathLike = str | os.PathLike[str]
@@ -121,17 +121,61 @@ class Client:
         and "w+" creates or truncates. `timeout` bounds the wait for a recall, a grace period or an
         unreachable server; signals interrupt that wait.
         """
+        timeout_ns = _native.convert_timeout(timeout)
+        file = File(self)
+        self._open_file(
+            file, library.rangefs_begin_open, path, mode, permissions, delegation, timeout_ns
+        )
+        return file
+
+    def open_and_lock(
+        self,
+        path: PathLike,
+        offset: int,
+        length: int,
+        mode: OpenMode = "r+",
+        *,
+        shared: bool = False,
+        permissions: int = 0o644,
+        delegation: bool = True,
+        timeout: float | None = None,
+    ) -> tuple[File, Lock, bytes]:
+        """`open` and then `File.lock_and_read`, in one round trip. `mode` cannot be "w+"."""
+        byte_range = convert_range(offset, length)
+        buffer = ctypes.create_string_buffer(length)
+        read_size = ctypes.c_size_t()
+        file = File(self)
+        owner = file._take_owner()
+        lock_type = _native.SHARED if shared else _native.EXCLUSIVE
+        self._open_file(
+            file,
+            library.rangefs_begin_open_and_lock,
+            *(path, mode, permissions, delegation),
+            *(owner, *byte_range, lock_type, _native.convert_timeout(timeout)),
+            *(buffer, length, read_size),
+        )
+        return file, Lock(file, owner, byte_range), bytes(memoryview(buffer)[: read_size.value])
+
+    def _open_file(
+        self,
+        file: File,
+        begin_call: Callable[..., int],
+        path: PathLike,
+        mode: OpenMode,
+        permissions: int,
+        delegation: bool,
+        *arguments: object,
+    ) -> None:
         if mode not in _OPEN_FLAGS:
             raise ValueError(f"mode={mode!r} must be one of {', '.join(_OPEN_FLAGS)}")
-        file = File(self)
         request = ctypes.c_void_p()
         try:
-            status = library.rangefs_begin_open(
+            status = begin_call(
                 self._handle,
                 encode_text(path),
                 _OPEN_FLAGS[mode] | (0 if delegation else _native.OPEN_NO_DELEGATION),
                 check_unsigned("permissions", permissions, _MAX_PERMISSIONS),
-                _native.convert_timeout(timeout),
+                *arguments,
                 file._handle,
                 request,
             )
@@ -142,7 +186,6 @@ class Client:
             file.close()
             raise
         check_status(status)
-        return file
 
     def get_attributes(self, path: PathLike) -> Attributes:
         attributes = _native.Attributes()

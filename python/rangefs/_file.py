@@ -20,7 +20,7 @@ Data = bytes | bytearray | memoryview
 _owner_ids = itertools.count(1)
 
 
-def _convert_range(offset: int, length: int | None) -> tuple[int, int]:
+def convert_range(offset: int, length: int | None) -> tuple[int, int]:
     check_unsigned("offset", offset)
     if length is None:
         return offset, _native.TO_END
@@ -119,14 +119,14 @@ class File:
         raises WaitTimeoutError. Without one, a wait that can never end raises DeadlockError.
         Signals, such as Ctrl-C, interrupt the wait.
         """
-        byte_range = _convert_range(offset, length)
+        byte_range = convert_range(offset, length)
         return self._acquire_lock(byte_range, shared, timeout, library.rangefs_begin_lock)
 
     def lock_and_read(
         self, offset: int, length: int, *, shared: bool = False, timeout: float | None = None
     ) -> tuple[Lock, bytes]:
         """`lock` and then `read` of the same bytes, in one round trip."""
-        byte_range = _convert_range(offset, length)
+        byte_range = convert_range(offset, length)
         buffer = ctypes.create_string_buffer(length)
         read_size = ctypes.c_size_t()
         begin_call = library.rangefs_begin_lock_and_read
@@ -134,6 +134,14 @@ class File:
             byte_range, shared, timeout, begin_call, buffer, length, read_size
         )
         return lock, bytes(memoryview(buffer)[: read_size.value])
+
+    def _take_owner(self) -> int:
+        try:
+            owner = self._idle_owners.pop()
+        except IndexError:
+            owner = next(_owner_ids)
+            self._owners.append(owner)
+        return owner
 
     def _acquire_lock(
         self,
@@ -145,11 +153,7 @@ class File:
     ) -> Lock:
         timeout_ns = _native.convert_timeout(timeout)
         lock_type = _native.SHARED if shared else _native.EXCLUSIVE
-        try:
-            owner = self._idle_owners.pop()
-        except IndexError:
-            owner = next(_owner_ids)
-            self._owners.append(owner)
+        owner = self._take_owner()
         request = ctypes.c_void_p()
         thread_id = threading.get_ident()
         self._locking_threads.append(thread_id)
@@ -178,7 +182,7 @@ class File:
         """Returns a lock that would make the same `lock` call wait, if there is one."""
         conflict = _native.Conflict()
         lock_type = _native.SHARED if shared else _native.EXCLUSIVE
-        byte_range = _convert_range(offset, length)
+        byte_range = convert_range(offset, length)
         check_status(library.rangefs_test_lock(self._handle, 0, *byte_range, lock_type, conflict))
         if conflict.type == 0:
             return None
@@ -227,11 +231,11 @@ class File:
 
     def allocate(self, offset: int, length: int) -> None:
         """Extends the file to include the range. Raises OSError if its holes do not fit now."""
-        check_status(library.rangefs_allocate(self._handle, *_convert_range(offset, length)))
+        check_status(library.rangefs_allocate(self._handle, *convert_range(offset, length)))
 
     def deallocate(self, offset: int, length: int | None = None) -> None:
         """Makes the range a hole, which reads as zeros. The file's size does not change."""
-        check_status(library.rangefs_deallocate(self._handle, *_convert_range(offset, length)))
+        check_status(library.rangefs_deallocate(self._handle, *convert_range(offset, length)))
 
     def find_data(self, offset: int = 0) -> int | None:
         """Returns the first offset from `offset` on that is not in a hole, if there is one."""

@@ -143,6 +143,11 @@ def _load_library() -> ctypes.CDLL:
         "get_lease_deadline": (c_int64, [handle]),
         "begin_lock": (c_int, [*owner_range, c_int, c_int64, output]),
         "begin_lock_and_read": (c_int, [*owner_range, c_int, c_int64, *buffer, output]),
+        "begin_open_and_lock": (
+            c_int,
+            [handle, c_char_p, c_uint32, c_uint32, *owner_range[1:], c_int, c_int64]
+            + [*buffer, output, output],
+        ),
         "write_and_unlock": (c_int, [*owner_range, *data]),
         "unlock": (c_int, owner_range),
         "unlock_all": (c_int, [handle, c_uint64]),

@@ -35,6 +35,14 @@ OpenOptions convert_open_options(uint32_t flags, uint32_t mode, int64_t timeout_
   return options;
 }
 
+OpenOptions convert_open_options(uint32_t flags, uint32_t mode, const LockRequest& lock,
+                                 const FirstRead& read) {
+  OpenOptions options = convert_open_options(flags, mode, RANGEFS_WAIT_FOREVER);
+  options.first_lock = lock;
+  if (!read.buffer.empty()) options.first_read = read;
+  return options;
+}
+
 LockRequest convert_lock_request(uint64_t owner, uint64_t offset, uint64_t length,
                                  rangefs_lock_type type, int64_t timeout_ns) {
   require_argument(type == RANGEFS_SHARED || type == RANGEFS_EXCLUSIVE,
@@ -89,16 +97,33 @@ rangefs_status find_offset(rangefs_file* file, Result<uint64_t> (File::*find)(ui
   });
 }
 
+void prepare_open(const char* path, rangefs_file** file) {
+  require_argument(path != nullptr && file != nullptr, "path or file is NULL");
+  *file = nullptr;
+}
+
+rangefs_status open_file(const rangefs_client& client, const char* path, const OpenOptions& options,
+                         rangefs_file** file) {
+  const auto opened = client.client->open(path, options);
+  if (opened) *file = new rangefs_file{{}, client.client, *opened};
+  return report_result(opened);
+}
+
+rangefs_status begin_open(const rangefs_client& client, const char* path,
+                          const OpenOptions& options, rangefs_file** file,
+                          rangefs_request** request) {
+  return begin_request(client.client, file, request, [&](const auto& complete) {
+    return client.client->open_async(path, options, complete);
+  });
+}
+
 }  // namespace
 
 rangefs_status rangefs_open(rangefs_client* client, const char* path, uint32_t flags, uint32_t mode,
                             int64_t timeout_ns, rangefs_file** file) {
   return run_call(client, [&] {
-    require_argument(path != nullptr && file != nullptr, "path or file is NULL");
-    *file = nullptr;
-    const auto opened = client->client->open(path, convert_open_options(flags, mode, timeout_ns));
-    if (opened) *file = new rangefs_file{{}, client->client, *opened};
-    return report_result(opened);
+    prepare_open(path, file);
+    return open_file(*client, path, convert_open_options(flags, mode, timeout_ns), file);
   });
 }
 
@@ -242,12 +267,8 @@ rangefs_status rangefs_begin_open(rangefs_client* client, const char* path, uint
                                   uint32_t mode, int64_t timeout_ns, rangefs_file** file,
                                   rangefs_request** request) {
   return run_call(client, [&] {
-    require_argument(path != nullptr && file != nullptr, "path or file is NULL");
-    *file = nullptr;
-    const OpenOptions options = convert_open_options(flags, mode, timeout_ns);
-    return begin_request(client->client, file, request, [&](const auto& complete) {
-      return client->client->open_async(path, options, complete);
-    });
+    prepare_open(path, file);
+    return begin_open(*client, path, convert_open_options(flags, mode, timeout_ns), file, request);
   });
 }
 
@@ -278,6 +299,35 @@ rangefs_status rangefs_begin_lock_and_read(rangefs_file* file, uint64_t owner, u
             complete(result.map([](const LockedRead&) { return File{}; }));
           });
     });
+  });
+}
+
+rangefs_status rangefs_begin_open_and_lock(rangefs_client* client, const char* path, uint32_t flags,
+                                           uint32_t mode, uint64_t owner, uint64_t offset,
+                                           uint64_t length, rangefs_lock_type type,
+                                           int64_t timeout_ns, void* buffer, size_t size,
+                                           size_t* read_size, rangefs_file** file,
+                                           rangefs_request** request) {
+  return run_call(client, [&] {
+    prepare_open(path, file);
+    const OpenOptions options = convert_open_options(
+        flags, mode, convert_lock_request(owner, offset, length, type, timeout_ns),
+        {convert_buffer(buffer, size, read_size), read_size});
+    return begin_open(*client, path, options, file, request);
+  });
+}
+
+rangefs_status rangefs_open_and_lock(rangefs_client* client, const char* path, uint32_t flags,
+                                     uint32_t mode, uint64_t owner, uint64_t offset,
+                                     uint64_t length, rangefs_lock_type type, int64_t timeout_ns,
+                                     void* buffer, size_t size, size_t* read_size,
+                                     rangefs_file** file) {
+  return run_call(client, [&] {
+    prepare_open(path, file);
+    const OpenOptions options = convert_open_options(
+        flags, mode, convert_lock_request(owner, offset, length, type, timeout_ns),
+        {convert_buffer(buffer, size, read_size), read_size});
+    return open_file(*client, path, options, file);
   });
 }
 

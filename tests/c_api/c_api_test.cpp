@@ -66,6 +66,24 @@ TEST_F(CApiTest, AppendsAndUpdatesARecordWithTheCombinedCalls) {
   EXPECT_EQ(record.substr(0, read_size), "2500");
 }
 
+TEST_F(CApiTest, OpensLocksAndReadsInOneCall) {
+  ASSERT_EQ(rangefs_append(file_.get(), "head100", 7, 0, nullptr), RANGEFS_OK);
+  const ClientPointer other = connect_client();
+  std::string record(8, '.');
+  size_t read_size = 0;
+  rangefs_file* file = nullptr;
+  const auto open_and_lock = [&](const ClientPointer& client) {
+    return rangefs_open_and_lock(client.get(), "ledger", kCreateFlags, 0, 1, 4, 8,
+                                 RANGEFS_EXCLUSIVE, RANGEFS_NO_WAIT, record.data(), record.size(),
+                                 &read_size, &file);
+  };
+  ASSERT_EQ(open_and_lock(other), RANGEFS_OK);
+  const FilePointer locked{file, rangefs_free_file};
+  EXPECT_EQ(record.substr(0, read_size), "100");
+  EXPECT_EQ(open_and_lock(client_), RANGEFS_WOULD_BLOCK);
+  EXPECT_EQ(file, nullptr);
+}
+
 TEST_F(CApiTest, LocalLockExcludesOtherOwnersAndClients) {
   ASSERT_EQ(lock_record(file_, RANGEFS_NO_WAIT), RANGEFS_OK);
   EXPECT_EQ(rangefs_is_delegated(file_.get()), 1);

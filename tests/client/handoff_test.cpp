@@ -46,6 +46,37 @@ class HandoffTest : public ClientFixture {
   File ledger_ = open_file(desktop_);
 };
 
+TEST_F(HandoffTest, AHandoffWithItsUpdateIsSixMessages) {
+  std::string record(kRecordSize, '?');
+  size_t byte_count = 0;
+  File visited;
+  const auto update = [&] {
+    read_record(ledger_, 0);
+    visited = get_value(clerk_.open(
+        "ledger",
+        {.first_lock = LockRequest{get_record(1)},
+         .first_read = FirstRead{std::as_writable_bytes(std::span{record}), &byte_count}}));
+    write_and_unlock(visited, 1, "new!");
+  };
+  EXPECT_EQ(count_requests(desktop_, [&] { EXPECT_EQ(count_requests(clerk_, update), 2); }), 0);
+  EXPECT_EQ(count_callbacks(), 1);
+  EXPECT_EQ(record.substr(0, byte_count), std::string(kRecordSize, '.'));
+}
+
+// A read that is too large for the reply, and one in a file that the client has open already.
+TEST_F(HandoffTest, AFirstReadThatCannotGoWithTheOpenFollowsIt) {
+  for (Client* client : {&clerk_, &desktop_}) {
+    std::string data(kRecordCount * kRecordSize, '?');
+    size_t byte_count = 0;
+    OpenOptions options{.first_read =
+                            FirstRead{std::as_writable_bytes(std::span{data}), &byte_count}};
+    EXPECT_EQ(get_result_errno(client->open("ledger", options)), EINVAL);
+    options.first_lock = LockRequest{get_record(1)};
+    get_value(get_value(client->open("ledger", options)).close());
+    EXPECT_EQ(data.substr(0, byte_count), std::string((kRecordCount - 1) * kRecordSize, '.'));
+  }
+}
+
 TEST_F(HandoffTest, AnOpenAndALockCostTheHolderOneCallbackAndNoRequest) {
   const File visited = open_file(clerk_);
   EXPECT_TRUE(ledger_.is_delegated());

@@ -222,3 +222,14 @@ def test_example_posts_amounts(server):
     command = [sys.executable, SOURCE_DIRECTORY / "examples/ledger.py", server.address, "a", "2"]
     assert run_program(*command, "100") == "100\n"
     assert run_program(*command, "-130") == "-30\n"
+
+
+def test_open_and_lock_returns_the_record(client, other_client):
+    client.open("records", "x+").write(0, b"0123456789")
+    file, lock, record = other_client.open_and_lock("records", 4, 8)
+    assert record == b"456789"
+    with pytest.raises(rangefs.LockConflictError):
+        client.open_and_lock("records", 4, 8, timeout=0)
+    lock.write_and_release(b"new")
+    assert client.open_and_lock("records", 4, 3, "r", shared=True)[2] == b"new"
+    file.close()

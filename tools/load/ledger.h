@@ -66,6 +66,8 @@ struct OpenRequest {
   bool want_delegation = false;
   /// If set, the file is returned with this lock held.
   std::optional<RecordLock> first_lock;
+  /// Receives the locked record, if the file has combined calls.
+  std::span<std::byte> first_record;
 };
 
 struct OpenedFile {

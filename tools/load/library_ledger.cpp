@@ -74,6 +74,8 @@ class LibraryLedger final : public Ledger {
     client::OpenOptions options{.mode = 0666, .want_delegation = request.want_delegation};
     if (request.create) options.creation = client::Creation::kCreateIfMissing;
     if (request.first_lock) options.first_lock = convert_lock(*request.first_lock);
+    size_t byte_count = 0;
+    if (!request.first_record.empty()) options.first_read = {request.first_record, &byte_count};
     auto file = client_->open(path, options);
     if (!file) return tl::make_unexpected(convert_error(file.error()));
     return OpenedFile{std::make_unique<LibraryFile>(std::move(*file))};

@@ -139,18 +139,20 @@ void Worker::close_file(WorkFile& file) {
   file.handle.reset();
 }
 
+Outcome<history::Grantor> Worker::open_and_lock(WorkFile& file, const OpenRequest& request) {
+  return ledger_->open_file(get_plan().get_path(file.number), request)
+      .map([&](OpenedFile&& opened) {
+        file.handle = std::move(opened.file);
+        return opened.grantor;
+      });
+}
+
 std::optional<history::Hold> Worker::acquire_lock(WorkFile& file, const RecordLock& lock,
                                                   bool want_delegation) {
-  const auto open_and_lock = [&] {
-    return ledger_
-        ->open_file(get_plan().get_path(file.number),
-                    {.want_delegation = want_delegation, .first_lock = lock})
-        .map([&](OpenedFile&& opened) {
-          file.handle = std::move(opened.file);
-          return opened.grantor;
-        });
-  };
-  return begin_hold(file, lock, file.handle ? file.handle->lock_record(lock) : open_and_lock());
+  return begin_hold(
+      file, lock,
+      file.handle ? file.handle->lock_record(lock)
+                  : open_and_lock(file, {.want_delegation = want_delegation, .first_lock = lock}));
 }
 
 std::optional<history::Hold> Worker::begin_hold(WorkFile& file, const RecordLock& lock,
@@ -180,17 +182,20 @@ std::optional<history::Hold> Worker::begin_hold(WorkFile& file, const RecordLock
 }
 
 std::optional<history::Hold> Worker::lock_and_read(WorkFile& file, const RecordLock& lock) {
-  if (CombinedCalls* calls = file.handle ? file.handle->get_combined_calls() : nullptr) {
-    RecordArray words{};
-    auto hold = begin_hold(file, lock,
-                           calls->lock_and_read(lock, std::as_writable_bytes(std::span{words})));
-    if (!hold) return {};
+  RecordArray words{};
+  const RecordBuffer buffer = std::as_writable_bytes(std::span{words});
+  const auto request_lock = [&] {
+    if (!file.handle) return open_and_lock(file, {.first_lock = lock, .first_record = buffer});
+    CombinedCalls* calls = file.handle->get_combined_calls();
+    return calls != nullptr ? calls->lock_and_read(lock, buffer) : file.handle->lock_record(lock);
+  };
+  std::optional<history::Hold> hold = begin_hold(file, lock, request_lock());
+  if (!hold) return {};
+  if (file.handle->get_combined_calls() != nullptr) {
     hold->has_read = true;
     hold->read_version = decode_record(locate_record(get_plan(), *hold), context_.run_id, words);
     return hold;
   }
-  std::optional<history::Hold> hold = acquire_lock(file, lock);
-  if (!hold) return {};
   Outcome<void> result = read_record(*file.handle, *hold);
   if (result) return hold;
   end_hold(file, *hold, std::move(result));

@@ -99,6 +99,7 @@ class Worker {
 
  private:
   /// Starts the hold of `lock` if it was granted, and otherwise reports the failure.
+  Outcome<history::Grantor> open_and_lock(WorkFile& file, const OpenRequest& request);
   std::optional<history::Hold> begin_hold(WorkFile& file, const RecordLock& lock,
                                           const Outcome<history::Grantor>& grantor);
   Outcome<void> read_record(LedgerFile& file, history::Hold& hold) const;

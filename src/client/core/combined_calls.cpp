@@ -10,9 +10,6 @@
 namespace rangefs::client {
 namespace {
 
-/// The reply to a LOCK is cached, so it must fit the session's limit of 32 KiB.
-constexpr size_t kMaxAttachedReadSize = 30 << 10;
-
 void unlock_range(CoreState& core, const OpenReference& open, Range range, LockOwner owner,
                   Callback<void> callback) {
   release_locks(core, open, open->resolve_owner(owner), *convert_range(range), std::move(callback));

@@ -6,6 +6,9 @@
 
 namespace rangefs::client {
 
+/// The reply to a LOCK is cached, so it must fit the session's limit of 32 KiB.
+inline constexpr size_t kMaxAttachedReadSize = 30 << 10;
+
 void lock_and_read(CoreState& core, RequestId id, const OpenReference& open,
                    const LockRequest& request, std::span<std::byte> buffer,
                    Callback<LockedRead> callback);

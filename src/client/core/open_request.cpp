@@ -8,8 +8,10 @@
 #include "client/authority/delegation.h"
 #include "client/authority/lock_changes.h"
 #include "client/core/attribute_conversion.h"
+#include "client/core/combined_calls.h"
 #include "client/core/file_lifecycle.h"
 #include "client/core/namespace_requests.h"
+#include "client/data/read_requests.h"
 #include "client/locking/lock_limit.h"
 #include "client/locking/lock_operation.h"
 #include "client/locking/lock_requests.h"
@@ -150,6 +152,7 @@ class OpenRequest final : public Request {
     if (is_locked) {
       options_.first_lock.reset();
       is_locked_ = true;
+      decode_first_read(reply);
       ++core_.statistics.server_lock_count;
     }
     attach_to_file(*file_);
@@ -174,7 +177,7 @@ class OpenRequest final : public Request {
   /// Ends the step in progress, whose completion then fails the call.
   void interrupt(const Error& error) {
     const auto self = share(this);
-    if (awaits_lease_) return fail_call(error);
+    if (awaits_lease_ || is_reading_) return fail_call(error);
     record_error(error);
     core_.session.cancel_calls(
         [this](const Request& request) { return request.cancellation == cancellation; });
@@ -234,9 +237,17 @@ class OpenRequest final : public Request {
       const Result<LockRange> range = convert_range(options_.first_lock->range);
       if (!range) return tl::make_unexpected(range.error());
     }
+    if (options_.first_read) {
+      required_access |= nfs::kShareRead;
+      if (!options_.first_lock || options_.truncate || options_.first_read->byte_count == nullptr) {
+        return tl::make_unexpected(make_errno_error(
+            EINVAL, "first_read requires first_lock and byte_count, and excludes truncate"));
+      }
+    }
     if ((required_access & ~open_->share_access) == 0) return {};
-    return tl::make_unexpected(Error{.code = ErrorCode::kBadFile,
-                                     .detail = "access does not permit truncate or first_lock"});
+    return tl::make_unexpected(
+        Error{.code = ErrorCode::kBadFile,
+              .detail = "access does not permit truncate, first_lock or first_read"});
   }
 
   [[nodiscard]] bool wants_delegation() const {
@@ -273,6 +284,28 @@ class OpenRequest final : public Request {
     lock_changes_.add_change(
         {first_lock_->owner, first_lock_->range, get_lock_action(first_lock_->kind)});
     lock_changes_.encode(core_, *file_, builder);
+    if (!has_attached_read()) return;
+    builder.add_operations(
+        nfs::ReadArgs{nfs::kCurrentStateid, read_offset_,
+                      static_cast<uint32_t>(options_.first_read->buffer.size())});
+  }
+
+  [[nodiscard]] bool has_attached_read() const {
+    return options_.first_read && options_.first_read->buffer.size() <= kMaxAttachedReadSize;
+  }
+
+  /// A failed or short read is repeated as a step of its own.
+  void decode_first_read(Reply& reply) {
+    nfs::ReadResult result;
+    if (!has_attached_read() || !reply.take_result(result)) return;
+    if (result.is_end_of_file || result.data.size() == options_.first_read->buffer.size()) {
+      complete_first_read(result.data);
+    }
+  }
+
+  void complete_first_read(std::string_view data) {
+    const auto [buffer, byte_count] = *std::exchange(options_.first_read, std::nullopt);
+    *byte_count = data.copy(reinterpret_cast<char*>(buffer.data()), buffer.size());
   }
 
   void retry_or_fail(Status status) {
@@ -345,6 +378,7 @@ class OpenRequest final : public Request {
       return change_attributes({.access_time = now, .modify_time = now});
     }
     if (options_.first_lock) return acquire_first_lock();
+    if (options_.first_read) return start_first_read();
     // The size is from before the lock, whose previous holder may have written since.
     if (std::exchange(options_.truncate, false) &&
         (is_locked_ || open_->node.attributes.size > 0 || !open_->file->uncommitted.is_clean())) {
@@ -373,6 +407,20 @@ class OpenRequest final : public Request {
                  });
   }
 
+  void start_first_read() {
+    is_reading_ = true;
+    // The read of an interrupted call ends after the caller's buffer is gone.
+    const auto data = std::make_shared<std::string>(options_.first_read->buffer.size(), '\0');
+    read_file(core_, open_, read_offset_, std::as_writable_bytes(std::span{*data}),
+              [self = share(this), data](const Result<size_t>& size) {
+                self->is_reading_ = false;
+                if (self->cancellation_.error) return;
+                if (!size) return self->fail_call(size.error());
+                self->complete_first_read(std::string_view{*data}.substr(0, *size));
+                self->finish_open();
+              });
+  }
+
   void change_attributes(const AttributeChanges& changes) {
     auto on_changed = [self = share(this),
                        is_truncation = changes.size.has_value()](const Result<Attributes>& result) {
@@ -399,8 +447,10 @@ class OpenRequest final : public Request {
   LockChangeList lock_changes_;
   std::optional<std::pair<Location, Creation>>
       creation_;  // Of a file that is now opened by handle.
+  uint64_t read_offset_ = options_.first_lock.value_or(LockRequest{}).range.offset;
   bool needs_time_reset_ = false;
   bool is_locked_ = false;
+  bool is_reading_ = false;
   bool awaits_lease_ = false;       // All steps are done.
   uint64_t namespace_version_ = 0;  // When the latest attempt was sent.
 };

@@ -295,13 +295,20 @@ void Application::open_file(OpenFile& file, size_t file_index, client::OpenOptio
   if (!parameters_.has_administrator()) options.creation = client::Creation::kCreateIfMissing;
   const auto end_truncation = begin_truncation(options.truncate ? 0 : kRecordCount);
   process_.status.lock_call_count += first_lock.has_value();
-  const auto handle_result = [=, this, &file](const Result<client::OpenReference>& result) {
+  const auto read_size = std::make_shared<size_t>();
+  if (first_lock && !options.truncate && may_read() && !has_data_file()) {
+    buffer_.assign(parameters_.record_size, {});
+    options.first_read = {buffer_, read_size.get()};
+  }
+  const auto handle_result = [=, this, &file, call_step = oracle_.advance_step()](
+                                 const Result<client::OpenReference>& result) {
     process_.status.lock_call_count -= first_lock.has_value();
     end_truncation(get_outcome(result, true));
     if (!result) return;
     file.reference = *result;
     observe_file(file);
     if (first_lock && !file.is_lost) oracle_.record_grant(holder_, *first_lock, Mode::kExclusive);
+    if (options.first_read) record_read(first_lock->first, call_step, *read_size);
   };
   std::string description = fmt::format("open file {}, access {}, user {}", file_index,
                                         fmt::underlying(access_), caller_ ? caller_->uid : 0);
