@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
+#include <sys/resource.h>
 #include <sys/signalfd.h>
 
 #include <csignal>
@@ -73,6 +74,13 @@ Session create_session(const MountOptions& options, FileSystem& file_system) {
   return session;
 }
 
+/// One thread serves all programs, so with an equal share of the CPUs they would all wait for it. A
+/// nice value that the administrator has chosen stays. Does nothing without the privilege.
+void raise_priority() {
+  constexpr int kNiceValue = -10;
+  if (getpriority(PRIO_PROCESS, 0) == 0) setpriority(PRIO_PROCESS, 0, kNiceValue);
+}
+
 UniqueFd block_termination_signals() {
   sigset_t signals;
   sigemptyset(&signals);
@@ -91,6 +99,7 @@ tl::expected<void, std::string> run_mount(MountOptions options,
                                           const std::function<void()>& on_mounted) {
   if (auto prepared = prepare_mountpoint(options.mountpoint); !prepared) return prepared;
   std::signal(SIGPIPE, SIG_IGN);
+  raise_priority();  // Before any thread starts.
   options.client.on_event = [logger = spdlog::default_logger()](const client::Event& event) {
     log_event(*logger, event);
   };

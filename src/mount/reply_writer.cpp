@@ -4,24 +4,31 @@
 
 #include <algorithm>
 
+#include "base/scheduling.h"
+
 namespace rangefs::mount {
 namespace {
 
 constexpr size_t kMaximumHelperCount = 4;
-/// Waking a helper costs as much as writing a reply, so it must get at least this many.
-constexpr size_t kRepliesPerHelper = 4;
+/// Another helper starts when the queue exceeds this length for each active one.
+constexpr size_t kRepliesPerHelper = 8;
 /// Copying a larger reply costs more than the wakeup.
 constexpr size_t kMaximumQueuedSize = 16 << 10;
-/// An iteration of the request loop with more replies than this shows a backlog.
-constexpr size_t kDirectReplyCount = 4;
+/// An iteration of the request loop with this many replies shows a backlog, which a lone caller
+/// cannot cause. The loop then uses the helpers for `kBacklogDuration`.
+constexpr size_t kBacklogReplyCount = 3;
+constexpr std::chrono::milliseconds kBacklogDuration{1};
+/// About as long as it takes to sleep and be woken.
+constexpr std::chrono::microseconds kHelperPollDuration{50};
 
 thread_local bool is_in_batch = false;
 
 }  // namespace
 
 ReplyWriter::ReplyWriter(int descriptor) : descriptor_(descriptor) {
-  const size_t count =
-      std::min<size_t>(std::thread::hardware_concurrency() / 4, kMaximumHelperCount);
+  // The loop and the callers need a CPU each.
+  const size_t cpu_count = count_usable_cpus();
+  const size_t count = cpu_count < 3 ? 0 : std::min(cpu_count / 2, kMaximumHelperCount);
   while (helpers_.size() < count) helpers_.emplace_back(&ReplyWriter::run_helper, this);
 }
 
@@ -38,10 +45,14 @@ void ReplyWriter::begin_batch() {
   batch_reply_count_ = 0;
 }
 
-void ReplyWriter::end_batch() {
+void ReplyWriter::end_batch(TimePoint now) {
   is_in_batch = false;
-  if (batch_.empty() || submit_batch()) return;
-  for (const std::string& reply : batch_) write_queued_reply(reply);
+  if (batch_reply_count_ >= kBacklogReplyCount) backlog_end_time_ = now + kBacklogDuration;
+  has_backlog_ = now < backlog_end_time_;
+  if (batch_.empty()) return;
+  // Waking a helper costs as much as writing one reply.
+  if (batch_.size() > 1 || active_helper_count_ > 0) return submit_batch();
+  write_queued_reply(batch_.front());
   batch_.clear();
 }
 
@@ -49,30 +60,29 @@ ssize_t ReplyWriter::write_reply(std::span<const iovec> parts) {
   size_t size = 0;
   for (const iovec& part : parts) size += part.iov_len;
   if (!is_in_batch || size > kMaximumQueuedSize ||
-      (++batch_reply_count_ <= kDirectReplyCount && active_helper_count_ == 0)) {
+      (++batch_reply_count_ < kBacklogReplyCount && !has_backlog_)) {
     return writev(descriptor_, parts.data(), static_cast<int>(parts.size()));
   }
   std::string& reply = batch_.emplace_back();
   reply.reserve(size);
   for (const iovec& part : parts) reply.append(static_cast<char*>(part.iov_base), part.iov_len);
-  if (batch_.size() >= kRepliesPerHelper) submit_batch();
+  if (batch_.size() >= kBacklogReplyCount) submit_batch();
   return static_cast<ssize_t>(size);
 }
 
-bool ReplyWriter::submit_batch() {
+void ReplyWriter::submit_batch() {
   std::unique_lock lock(mutex_);
-  if (active_helper_count_ == 0 && batch_.size() < kRepliesPerHelper) return false;
   std::ranges::move(batch_, std::back_inserter(replies_));
   batch_.clear();
-  if (replies_.size() < (2 * active_helper_count_ + 1) * kRepliesPerHelper ||
-      active_helper_count_ == helpers_.size()) {
-    return true;
+  const bool needs_helper = replies_.size() > active_helper_count_ * kRepliesPerHelper &&
+                            active_helper_count_ < helpers_.size();
+  if (needs_helper) {
+    ++active_helper_count_;
+    ++wakeup_count_;
   }
-  ++active_helper_count_;
-  ++wakeup_count_;
+  has_replies_.store(true, std::memory_order_relaxed);
   lock.unlock();
-  reply_queued_.notify_one();
-  return true;
+  if (needs_helper) reply_queued_.notify_one();
 }
 
 void ReplyWriter::write_queued_reply(const std::string& reply) const {
@@ -81,19 +91,23 @@ void ReplyWriter::write_queued_reply(const std::string& reply) const {
 }
 
 bool ReplyWriter::write_next_reply() {
-  if (active_helper_count_ == 0) return false;
+  if (!has_replies_.load(std::memory_order_relaxed)) return false;
   std::unique_lock lock(mutex_);
-  return write_next_reply(lock);
-}
-
-bool ReplyWriter::write_next_reply(std::unique_lock<std::mutex>& lock) {
   if (replies_.empty()) return false;
   const std::string reply = std::move(replies_.front());
   replies_.pop_front();
+  has_replies_.store(!replies_.empty(), std::memory_order_relaxed);
   lock.unlock();
   write_queued_reply(reply);
-  lock.lock();
   return true;
+}
+
+void ReplyWriter::drain_queue() {
+  for (TimePoint now = BootClock::now(), deadline = now + kHelperPollDuration; now < deadline;) {
+    const bool has_written = write_next_reply();
+    now = BootClock::now();
+    if (has_written) deadline = now + kHelperPollDuration;
+  }
 }
 
 void ReplyWriter::run_helper() {
@@ -103,7 +117,11 @@ void ReplyWriter::run_helper() {
     reply_queued_.wait(lock, [this] { return wakeup_count_ > 0 || is_stopping_; });
     if (wakeup_count_ == 0) return;
     --wakeup_count_;
-    while (write_next_reply(lock)) continue;
+    do {
+      lock.unlock();
+      drain_queue();
+      lock.lock();
+    } while (!replies_.empty());
     --active_helper_count_;
   }
 }

@@ -11,9 +11,11 @@
 #include <thread>
 #include <vector>
 
+#include "base/time.h"
+
 namespace rangefs::mount {
 
-/// Writes replies to /dev/fuse. Each write wakes a process, which costs as much as the rest of the
+/// Writes replies to /dev/fuse. Each write wakes a process, which costs more than the rest of the
 /// request, and is the only part that need not keep the kernel's order. So the request loop writes
 /// its replies itself until it has a backlog, and then passes them to helper threads. Replies may
 /// therefore be reordered. Thread-safe.
@@ -25,31 +27,36 @@ class ReplyWriter {
 
   /// As writev. A queued reply counts as written.
   ssize_t write_reply(std::span<const iovec> parts);
-  /// These enclose each iteration of the request loop. Only the replies that its thread writes
-  /// between them can be queued.
+
+  /// The rest is for the request loop. Only the replies that it writes between `begin_batch` and
+  /// `end_batch`, which enclose each of its iterations, can be queued.
   void begin_batch();
-  void end_batch();
-  /// For an idle request loop, because a helper may be waiting for a CPU. Returns false if no reply
-  /// is queued.
+  void end_batch(TimePoint now);
+  /// Call when idle, because a helper may be waiting for a CPU. Returns false if no reply is
+  /// queued.
   bool write_next_reply();
-  [[nodiscard]] bool has_active_helper() const { return active_helper_count_ > 0; }
 
  private:
-  /// Passes `batch_` to the helpers. Returns false if it is not worth waking one.
-  bool submit_batch();
+  /// Passes `batch_` to the helpers.
+  void submit_batch();
   void write_queued_reply(const std::string& reply) const;
-  bool write_next_reply(std::unique_lock<std::mutex>& lock);
   void run_helper();
+  /// Returns when the queue has stayed empty for a moment.
+  void drain_queue();
 
   int descriptor_;
   // For the request loop only.
   size_t batch_reply_count_ = 0;
   std::vector<std::string> batch_;
+  TimePoint backlog_end_time_;
+  bool has_backlog_ = false;
 
   std::mutex mutex_;
   std::condition_variable reply_queued_;
-  std::deque<std::string> replies_;              // At most one for each blocked caller.
-  std::atomic<size_t> active_helper_count_ = 0;  // May be read without the mutex.
+  std::deque<std::string> replies_;  // At most one for each blocked caller.
+  // The two atomics may be read without the mutex.
+  std::atomic<bool> has_replies_ = false;
+  std::atomic<size_t> active_helper_count_ = 0;
   size_t wakeup_count_ = 0;  // Helpers that are counted as active but have not run yet.
   bool is_stopping_ = false;
   std::vector<std::jthread> helpers_;

@@ -16,9 +16,6 @@ namespace {
 constexpr std::chrono::microseconds kPollDuration{200};
 /// It polls for the server's reply too, for about as long as a log sync takes.
 constexpr std::chrono::microseconds kReplyPollDuration{1000};
-/// A longer yield means that the CPU is shared. A thread that sleeps then gets it back sooner.
-constexpr std::chrono::microseconds kMaxYieldDuration{500};
-constexpr std::chrono::milliseconds kPollHoldoff{20};
 
 constexpr size_t kMaximumBatchSize = 32;
 
@@ -52,17 +49,11 @@ bool RequestLoop::handle_requests(fuse_buf& buffer) {
   return result > 0 || result == -EAGAIN || result == -EINTR;
 }
 
-bool RequestLoop::continue_polling() {
-  const TimePoint now = BootClock::now();
-  const bool expects_event =
-      now < last_activity_time_ + kPollDuration ||
-      (client_loop_.has_calls_in_flight() && now < last_request_time_ + kReplyPollDuration);
-  if (!is_busy_ || !expects_event || now < poll_not_before_) return false;
-  std::this_thread::yield();
-  if (const TimePoint end_time = BootClock::now(); end_time > now + kMaxYieldDuration) {
-    poll_not_before_ = end_time + kPollHoldoff;
-  }
-  return true;
+TimePoint RequestLoop::get_poll_deadline() const {
+  if (!is_busy_) return {};
+  return std::max(last_activity_time_ + kPollDuration, client_loop_.has_calls_in_flight()
+                                                           ? last_request_time_ + kReplyPollDuration
+                                                           : TimePoint{});
 }
 
 void RequestLoop::run_thread() {
@@ -73,13 +64,16 @@ void RequestLoop::run_thread() {
     replies_.begin_batch();
     const auto [has_request, has_client_event] = client_loop_.handle_events(may_block);
     if (has_request) is_mounted = handle_requests(buffer);
-    replies_.end_batch();
+    const TimePoint now = BootClock::now();
+    replies_.end_batch(now);
     if (has_request || has_client_event) {
-      last_activity_time_ = BootClock::now();
-      if (has_request) last_request_time_ = last_activity_time_;
-      may_block = !is_busy_ && !replies_.has_active_helper();
+      poll_policy_.record_work(now);
+      last_activity_time_ = now;
+      if (has_request) last_request_time_ = now;
+      may_block = !is_busy_ && !replies_.write_next_reply();
     } else {
-      may_block = !replies_.write_next_reply() && !continue_polling();
+      may_block =
+          !replies_.write_next_reply() && !poll_policy_.should_poll(now, get_poll_deadline());
     }
   }
   client_loop_.detach_thread();

@@ -8,6 +8,7 @@
 #include "base/time.h"
 #include "base/unique_fd.h"
 #include "client/driver/event_loop.h"
+#include "mount/poll_policy.h"
 #include "mount/reply_writer.h"
 
 namespace rangefs::mount {
@@ -30,8 +31,7 @@ class RequestLoop {
   void run_thread();
   /// Handles a batch of requests. Returns false if the file system is unmounted.
   bool handle_requests(fuse_buf& buffer);
-  /// Called when there is nothing to do. Returns false if the thread should sleep.
-  bool continue_polling();
+  [[nodiscard]] TimePoint get_poll_deadline() const;
 
   client::EventLoop client_loop_;
   fuse_session* session_;
@@ -41,7 +41,7 @@ class RequestLoop {
   bool is_busy_ = false;  // The latest request came soon after the one before.
   TimePoint last_request_time_;
   TimePoint last_activity_time_;
-  TimePoint poll_not_before_;
+  PollPolicy poll_policy_;
   std::thread thread_;
 };
 
