@@ -4,7 +4,9 @@
 
 #include <deque>
 #include <future>
+#include <thread>
 
+#include "base/time.h"
 #include "replication/driver/replica_disk.h"
 #include "transfer/store_access.h"
 
@@ -15,6 +17,38 @@ constexpr size_t kTargetFrameSize = size_t{1} << 20;
 constexpr size_t kRangeHeaderSize = 28;
 /// Frames are read in parallel: scattered records cost one round trip to the device each.
 constexpr size_t kMaxPendingFrameCount = 8;
+
+/// Limits a backup to 100 MiB/s while the store logs more than 1,000 mutations a second. At full
+/// speed, its reads queue in front of every log sync and cold read.
+class BackupPacer {
+ public:
+  explicit BackupPacer(const Store& store) : store_(store) {}
+
+  void wait_after_frame(size_t frame_size) {
+    const TimePoint now = BootClock::now();
+    if (const Duration elapsed = now - sample_time_; elapsed >= kSampleInterval) {
+      const LogPosition position = store_.get_last_position();
+      is_busy_ = std::cmp_greater(position - sample_position_, elapsed / kBusyMutationInterval);
+      sample_position_ = position;
+      sample_time_ = now;
+    }
+    if (!is_busy_) return;
+    frame_time_ = std::max(
+        now, frame_time_ + kMebibyteInterval * static_cast<int64_t>(frame_size) / (1 << 20));
+    std::this_thread::sleep_for(frame_time_ - now);
+  }
+
+ private:
+  static constexpr Duration kSampleInterval = std::chrono::milliseconds{100};
+  static constexpr Duration kBusyMutationInterval = std::chrono::milliseconds{1};
+  static constexpr Duration kMebibyteInterval = std::chrono::milliseconds{10};
+
+  const Store& store_;
+  LogPosition sample_position_ = store_.get_last_position();
+  TimePoint sample_time_ = BootClock::now();
+  TimePoint frame_time_;
+  bool is_busy_ = false;
+};
 
 struct PlannedRange {
   FileId file_id = 0;
@@ -134,7 +168,7 @@ class BackupWriter {
     if (!planned_ranges_.empty()) {
       pending_frames_.push_back(std::async(std::launch::async, &BackupWriter::read_frame, this,
                                            std::exchange(planned_ranges_, {}), next_seed_++));
-      planned_size_ = 0;
+      pacer_.wait_after_frame(std::exchange(planned_size_, 0));
     }
     for (; pending_frames_.size() > pending_count; pending_frames_.pop_front()) {
       RANGEFS_RETURN_IF_ERROR(write_frame(pending_frames_.front().get()));
@@ -172,6 +206,7 @@ class BackupWriter {
   const LogStore& store_;
   const StoreView& view_;
   BackupSink write_bytes_;
+  BackupPacer pacer_{store_};
   std::optional<LogPosition> base_position_;
   std::vector<std::pair<FileId, uint64_t>> files_;  ///< With their sizes.
   SnapshotProgress progress_;
