@@ -71,6 +71,9 @@ class FileSystem {
                      std::string link_target = {});
   void reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_view name,
                    const DirectoryCache::Entry& found, std::string link_target = {});
+  /// For a LOOKUP that has found `node_id`. Returns true, and it must fail with ESTALE, if the
+  /// kernel would next lock that file behind a slow change, while it keeps a directory locked.
+  bool try_restart_call(pid_t thread_id, fuse_ino_t parent, fuse_ino_t node_id);
   /// Adds a kernel reference to `node`.
   fuse_entry_param make_entry(fuse_ino_t parent, std::string_view name, const client::Node& node);
   static void reply_attributes(fuse_req_t request, Inode& inode,

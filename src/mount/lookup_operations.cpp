@@ -6,6 +6,8 @@
 namespace rangefs::mount {
 namespace {
 
+constexpr std::chrono::milliseconds kSlowChangeDuration{100};
+
 double convert_to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }
@@ -90,6 +92,16 @@ void FileSystem::finish_lookup(const Lookup& lookup,
               std::move(link_target));
 }
 
+bool FileSystem::try_restart_call(pid_t thread_id, fuse_ino_t parent, fuse_ino_t node_id) {
+  if (!fence_.has_change_before(node_id, BootClock::now() - kSlowChangeDuration) ||
+      restarted_calls_.has_waited(thread_id) || !is_changing_name(thread_id)) {
+    return false;
+  }
+  restarted_calls_.add_call({thread_id, parent},
+                            std::bind_front(&ProcessFence::call_after_changes, &fence_, node_id));
+  return true;
+}
+
 void FileSystem::reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_view name,
                              const DirectoryCache::Entry& found, std::string link_target) {
   const client::Node& node = found.node;
@@ -104,6 +116,10 @@ void FileSystem::reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_
   if (!node.handle.bytes.empty()) {
     entry = make_entry(parent, name, node);
     Inode& inode = inodes_.get_inode(entry.ino);
+    if (!inode.directory_id && try_restart_call(thread_id, parent, inode.node_id)) {
+      inodes_.remove_references(inode.node_id, 1);
+      return static_cast<void>(fuse_reply_err(request, ESTALE));
+    }
     if (!link_target.empty()) inodes_.set_link_target(inode, std::move(link_target));
     if (!inode.directory_id) entry.attr_timeout = inodes_.grant_attribute_timeout(inode, thread_id);
   }

@@ -51,6 +51,7 @@ void FileSystem::read_pages(fuse_req_t request, fuse_ino_t node_id, size_t size,
     if (!inode->read_write_files.is_empty() &&
         inode->mapped_file->record_pages(offset, size, {buffer.get(), read_size})) {
       invalidator_.run_task(
+          inode->node_id,
           [this, inode] {
             return invalidator_.invalidate_pages(inode->node_id, *inode->mapped_file);
           },
@@ -113,6 +114,7 @@ void FileSystem::drop_changed_pages(Inode& inode, client::Range range, std::func
   if (!inode.is_mapped) return next();
   inode.mapped_file->clear_failures(range.offset, range.offset + range.length);
   invalidator_.run_task(
+      inode.node_id,
       [this, range, node_id = inode.node_id] {
         return invalidator_.invalidate_range(node_id, static_cast<off_t>(range.offset),
                                              static_cast<off_t>(range.length));
@@ -125,7 +127,8 @@ void FileSystem::write_back_pages(pid_t thread_id, Inode& inode, StatusCallback 
   std::erase_if(inodes, [](const auto& mapped) { return mapped->read_write_files.is_empty(); });
   if (inodes.empty()) return callback(0);
   const auto group = std::make_shared<CompletionGroup>(std::move(callback));
-  const auto write_back = [this, thread_id, &inode, group, inodes = std::move(inodes)] {
+  const auto record_result = [group](bool is_done) { group->record_error(is_done ? 0 : EIO); };
+  const auto write_back = [=, this, &inode, inodes = std::move(inodes)] {
     // A lock in one file can guard another. munmap and exit write back by themselves.
     const bool has_other_files = inodes.size() > 1 || inodes.front().get() != &inode;
     const auto numbers = has_other_files ? list_shared_mappings(thread_id) : std::nullopt;
@@ -134,13 +137,16 @@ void FileSystem::write_back_pages(pid_t thread_id, Inode& inode, StatusCallback 
           std::find(numbers->begin(), numbers->end(), mapped->inode_number) == numbers->end()) {
         continue;
       }
-      if (!invalidator_.invalidate_pages(mapped->node_id, *mapped->mapped_file)) return false;
-      resend_failed_changes(*mapped, group);
+      const auto write_back_file = [this, mapped, group] {
+        if (!invalidator_.invalidate_pages(mapped->node_id, *mapped->mapped_file)) return false;
+        resend_failed_changes(*mapped, group);
+        return true;
+      };
+      invalidator_.run_task(mapped->node_id, write_back_file, record_result);
     }
     return true;
   };
-  invalidator_.run_task(write_back,
-                        [group](bool is_done) { group->record_error(is_done ? 0 : EIO); });
+  invalidator_.run_task(PageInvalidator::get_queue_id(thread_id), write_back, record_result);
 }
 
 }  // namespace rangefs::mount

@@ -139,7 +139,7 @@ tl::expected<void, std::string> run_mount(MountOptions options,
       return tl::make_unexpected(fmt::format("cannot mount at {}", options.mountpoint));
     }
     channel.emplace(session.get(), file_system.get_fence());
-    invalidator.start_thread(session.get());
+    invalidator.set_session(session.get());
     fence = &file_system.get_fence();
     directory_cache = &file_system.get_directory_cache();
     revalidator = &file_system.get_revalidator();
@@ -163,7 +163,7 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     }
     // A running invalidation ends only when the loop has answered its requests.
     if (invalidator.request_stop()) client.shut_down();
-    invalidator.join_thread();
+    invalidator.join_threads();
     loop.join_thread();
     client.shut_down();  // Answers the pending requests.
   }

@@ -2,11 +2,6 @@
 
 namespace rangefs::mount {
 
-void PageInvalidator::start_thread(fuse_session* session) {
-  session_ = session;
-  thread_ = std::thread(&PageInvalidator::run_thread, this);
-}
-
 bool PageInvalidator::invalidate_pages(fuse_ino_t node_id, MappedFile& file) {
   const uint64_t generation = file.begin_invalidation();
   if (!invalidate_range(node_id, 0, /*size=*/0)) return false;
@@ -19,45 +14,54 @@ bool PageInvalidator::invalidate_range(fuse_ino_t node_id, off_t offset, off_t s
   return result == 0 || result == -ENOENT;
 }
 
-void PageInvalidator::run_task(std::function<bool()> task, std::function<void(bool)> callback) {
+void PageInvalidator::run_task(uint64_t queue_id, std::function<bool()> task,
+                               std::function<void(bool)> callback) {
   std::unique_lock lock(mutex_);
   if (is_stopping_) {
     lock.unlock();
     return callback(false);
   }
-  tasks_.push_back({std::move(task), std::move(callback)});
+  const auto [queue, is_new] = queues_.try_emplace(queue_id);
+  queue->second.push_back({std::move(task), std::move(callback)});
+  if (!is_new) return;
+  ready_queue_ids_.push_back(queue_id);
+  if (threads_.size() < std::min(queues_.size(), kMaxThreadCount)) {
+    threads_.emplace_back(&PageInvalidator::run_thread, this);
+  }
   state_changed_.notify_one();
 }
 
 bool PageInvalidator::request_stop() {
   const std::lock_guard lock(mutex_);
   is_stopping_ = true;
-  state_changed_.notify_one();
-  return is_invalidating_;
+  state_changed_.notify_all();
+  return !queues_.empty();
 }
 
-void PageInvalidator::join_thread() {
+void PageInvalidator::join_threads() {
   request_stop();
-  if (thread_.joinable()) thread_.join();
+  threads_.clear();
 }
 
 void PageInvalidator::run_thread() {
+  pthread_setname_np(pthread_self(), "rangefs-pages");
+  std::unique_lock lock(mutex_);
   while (true) {
-    std::unique_lock lock(mutex_);
-    state_changed_.wait(lock, [this] { return is_stopping_ || !tasks_.empty(); });
-    if (tasks_.empty()) return;
-    const Task task = std::move(tasks_.front());
-    tasks_.pop_front();
-    bool is_invalidated = false;
-    if (!is_stopping_) {
-      is_invalidating_ = true;
+    state_changed_.wait(lock, [this] { return is_stopping_ || !ready_queue_ids_.empty(); });
+    if (ready_queue_ids_.empty()) return;
+    const uint64_t queue_id = ready_queue_ids_.front();
+    ready_queue_ids_.pop_front();
+    {
+      const Task task = std::move(queues_.at(queue_id).front());
+      const bool is_stopping = is_stopping_;
       lock.unlock();
-      is_invalidated = task.function();
-      lock.lock();
-      is_invalidating_ = false;
+      task.callback(!is_stopping && task.function());
     }
-    lock.unlock();
-    task.callback(is_invalidated);
+    lock.lock();
+    std::deque<Task>& queue = queues_.at(queue_id);
+    queue.pop_front();
+    queue.empty() ? static_cast<void>(queues_.erase(queue_id))
+                  : ready_queue_ids_.push_back(queue_id);
   }
 }
 

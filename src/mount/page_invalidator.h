@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <fuse_lowlevel.h>
 
 #include <condition_variable>
@@ -13,23 +14,26 @@
 namespace rangefs::mount {
 
 /// Makes the kernel write back and drop the cached pages of a file. That waits for requests to this
-/// mount, so it runs on a thread of its own. Thread-safe.
+/// mount, and so for other clients, so it runs on threads of its own. Thread-safe.
 class PageInvalidator {
  public:
-  ~PageInvalidator() { join_thread(); }
+  ~PageInvalidator() { join_threads(); }
 
   /// Call before `run_task`.
-  void start_thread(fuse_session* session);
-  /// Runs `task` on the thread. Then calls `callback`, on any thread, with its result, or with
-  /// false after `request_stop`.
-  void run_task(std::function<bool()> task, std::function<void(bool)> callback);
-  /// These two are for tasks. They return true when the pages are gone.
+  void set_session(fuse_session* session) { session_ = session; }
+  /// Runs `task` after the earlier ones with the same `queue_id`, which is a file's node ID or from
+  /// `get_queue_id`. Then calls `callback`, on any thread, with its result, or with false after
+  /// `request_stop`.
+  void run_task(uint64_t queue_id, std::function<bool()> task, std::function<void(bool)> callback);
+  /// For a task that examines a process. Those rarely wait, so they share a few queues.
+  [[nodiscard]] static uint64_t get_queue_id(pid_t thread_id) { return thread_id % 3; }
+  /// For tasks. They return true when the pages are gone.
   bool invalidate_pages(fuse_ino_t node_id, MappedFile& file);
   bool invalidate_range(fuse_ino_t node_id, off_t offset, off_t size);
-  /// Returns whether an invalidation is running. Requests must be answered until `join_thread` has
+  /// Returns whether an invalidation is running. Requests must be answered until `join_threads` has
   /// returned.
   bool request_stop();
-  void join_thread();
+  void join_threads();
 
  private:
   struct Task {
@@ -37,15 +41,17 @@ class PageInvalidator {
     std::function<void(bool)> callback;
   };
 
+  static constexpr size_t kMaxThreadCount = 64;
+
   void run_thread();
 
   fuse_session* session_ = nullptr;
   std::mutex mutex_;
   std::condition_variable state_changed_;
-  std::deque<Task> tasks_;
-  bool is_invalidating_ = false;
+  absl::flat_hash_map<uint64_t, std::deque<Task>> queues_;  // Each is ready, or has a running task.
+  std::deque<uint64_t> ready_queue_ids_;
   bool is_stopping_ = false;
-  std::thread thread_;
+  std::vector<std::jthread> threads_;
 };
 
 }  // namespace rangefs::mount

@@ -118,7 +118,8 @@ bool ProcessFence::admit_request(const fuse_in_header& header) {
       })) {
     return false;
   }
-  if (is_change(header)) pending_changes_[header.unique] = {thread_id, file_handle};
+  if (is_change(header))
+    pending_changes_[header.unique] = {thread_id, file_handle, header.nodeid, BootClock::now()};
   return true;
 }
 
@@ -127,6 +128,22 @@ void ProcessFence::finish_request(uint64_t unique_id) {
   // Its waiters run when it is destroyed.
   const auto change = pending_changes_.extract(unique_id);
   lock.unlock();
+}
+
+bool ProcessFence::has_change_before(fuse_ino_t node_id, TimePoint time) {
+  const std::lock_guard lock{mutex_};
+  return std::ranges::any_of(pending_changes_, [&](const auto& entry) {
+    return entry.second.node_id == node_id && entry.second.start_time < time;
+  });
+}
+
+void ProcessFence::call_after_changes(fuse_ino_t node_id, std::function<void()> next) {
+  const auto waiter =
+      std::make_shared<CompletionGroup>([next = std::move(next)](int /*error_number*/) { next(); });
+  const std::lock_guard lock{mutex_};
+  for (auto& [unique_id, change] : pending_changes_) {
+    if (change.node_id == node_id) change.waiters.push_back(waiter);
+  }
 }
 
 void ProcessFence::record_lock_request(uint64_t file_handle, const client::File& file,
@@ -219,6 +236,7 @@ void ProcessFence::revoke_process(pid_t named_id) {
   }
   lock.unlock();
   invalidator_.run_task(
+      PageInvalidator::get_queue_id(process_id),
       [this, process_id] { return drop_mappings(process_id); },
       [release](bool is_dropped) { release->record_error(is_dropped ? 0 : EIO); });
 }

@@ -42,6 +42,12 @@ class ProcessFence final : public RequestFilter {
   [[nodiscard]] bool release_if_revoked(uint64_t file_handle, client::LockOwner owner);
   [[nodiscard]] bool may_read_pages(const Inode& inode);
 
+  /// Whether a write or another change of the file, during which the kernel keeps it locked, has
+  /// been pending since before `time`.
+  [[nodiscard]] bool has_change_before(fuse_ino_t node_id, TimePoint time);
+  /// Calls `next` when the pending changes of the file have finished.
+  void call_after_changes(fuse_ino_t node_id, std::function<void()> next);
+
  private:
   struct Fence {
     pid_t process_id = 0;
@@ -60,6 +66,8 @@ class ProcessFence final : public RequestFilter {
   struct PendingChange {
     pid_t thread_id = 0;
     uint64_t file_handle = 0;
+    fuse_ino_t node_id = 0;
+    TimePoint start_time;
     std::vector<std::shared_ptr<CompletionGroup>> waiters;
   };
 

@@ -27,7 +27,13 @@ bool RestartedCallTable::remove_call(const Call& call) {
   const std::lock_guard lock(mutex_);
   const auto entry = entry_by_thread_id_.extract(call.thread_id);
   is_empty_ = entry_by_thread_id_.empty();
-  return entry && entry.mapped().call == call;
+  return entry && (entry.mapped().call == call || entry.mapped().call.name.empty());
+}
+
+bool RestartedCallTable::has_waited(pid_t thread_id) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = entry_by_thread_id_.find(thread_id);
+  return entry != entry_by_thread_id_.end() && !entry->second.wait;
 }
 
 RestartedCallTable::Wait RestartedCallTable::take_wait(pid_t thread_id, fuse_ino_t directory) {

@@ -20,7 +20,7 @@ class RestartedCallTable {
   struct Call {
     pid_t thread_id = 0;
     fuse_ino_t directory = 0;
-    std::string name;
+    std::string name;  ///< Empty if the call was restarted before it named its entry.
     bool operator==(const Call&) const = default;
   };
   /// Calls its argument when the change is unlikely to wait.
@@ -30,6 +30,8 @@ class RestartedCallTable {
   void add_call(const Call& call, Wait wait);
   /// Returns whether `call` has been restarted, and forgets its thread's restart.
   [[nodiscard]] bool remove_call(const Call& call);
+  /// Whether the thread's call has been restarted, and its wait taken.
+  [[nodiscard]] bool has_waited(pid_t thread_id);
   /// For a GETATTR. Returns an empty function unless the thread must wait now.
   [[nodiscard]] Wait take_wait(pid_t thread_id, fuse_ino_t directory);
   /// If true, the kernel must not cache the attributes of `directory`.

@@ -7,6 +7,8 @@ namespace {
 
 /// A replica group that has not answered for this long no longer delays the locks of the others.
 constexpr client::Timeout kListTimeout = std::chrono::seconds{1};
+/// The server's limit on a writer's wait for the acknowledgement of a round.
+constexpr Duration kWriterTimeout = std::chrono::seconds{1};
 
 bool is_shared(const OpenHandle* handle) { return !handle->file.is_delegated(); }
 
@@ -70,7 +72,11 @@ void Revalidator::await_round(Group& group, bool needs_list, const auto& make_wa
 }
 
 void Revalidator::revalidate_files(const Grant& grant, StatusCallback callback) {
-  const auto completion = std::make_shared<CompletionGroup>(std::move(callback));
+  const auto completion =
+      std::make_shared<CompletionGroup>([this, locker_id = grant.locker_id,
+                                         callback = std::move(callback)](int error_number) mutable {
+        await_slow_updates(locker_id, error_number, std::move(callback));
+      });
   std::optional<TimePoint> start_time;
   const auto may_be_inherited = [&](const OpenHandle& other) {
     if (!start_time) start_time = read_start_time(grant.locker_id);
@@ -174,7 +180,10 @@ void Revalidator::apply_list(uint32_t group_index,
   group.listed_serial = changed->serial;
   lock.unlock();
   release_writers_during_write_back();
-  for (const Update& update : updates) update_kernel(update, completion);
+  for (Update& update : updates) {
+    if (changed->has_waiting_writer) update.timeout = kWriterTimeout;
+    update_kernel(update, completion);
+  }
 }
 
 void Revalidator::finish_round(uint32_t group_index, int error_number, bool is_complete) {
@@ -237,7 +246,23 @@ void Revalidator::release_writers_during_write_back() {
 
 void Revalidator::update_kernel(const Update& update, const Completion& completion) {
   if (!update.has_stale_size && !update.has_stale_pages) return;
+  struct Progress {
+    Completion completion;  ///< Null once the update has finished or timed out.
+    bool is_slow = false;
+  };
+  const auto progress = std::make_shared<Progress>(Progress{completion});
+  const std::shared_ptr<Inode>& updated = update.file.inode;
+  if (updated->is_mapped) {
+    client_.call_after(update.timeout, [=, this] {
+      Completion released;  // Completes without the mutex.
+      const std::lock_guard lock(mutex_);
+      released = std::move(progress->completion);
+      progress->is_slow = released != nullptr;
+      if (progress->is_slow) ++slow_update_counts_[updated];
+    });
+  }
   invalidator_.run_task(
+      updated->node_id,
       [this, update] {
         Inode& inode = *update.file.inode;
         const bool has_size =
@@ -247,7 +272,34 @@ void Revalidator::update_kernel(const Update& update, const Completion& completi
                 invalidator_.invalidate_pages(inode.node_id, *inode.mapped_file)) &&
                (has_size || inode.open_count == 0);
       },
-      [completion](bool is_done) { completion->record_error(is_done ? 0 : EIO); });
+      [=, this](bool is_done) {
+        std::unique_lock lock(mutex_);
+        const Completion released = std::move(progress->completion);
+        if (progress->is_slow && --slow_update_counts_[updated] == 0)
+          slow_update_counts_.erase(updated);
+        lock.unlock();
+        if (released) released->record_error(is_done ? 0 : EIO);
+      });
+}
+
+void Revalidator::await_slow_updates(pid_t locker_id, int error_number, StatusCallback callback) {
+  std::vector<std::shared_ptr<Inode>> inodes;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [inode, count] : slow_update_counts_) inodes.push_back(inode);
+  }
+  if (inodes.empty() || error_number != 0) return callback(error_number);
+  const auto record_result = [completion = std::make_shared<CompletionGroup>(std::move(callback))](
+                                 bool is_done) { completion->record_error(is_done ? 0 : EIO); };
+  const auto await_used_files = [=, this] {
+    for (const std::shared_ptr<Inode>& inode : inodes) {
+      if (!may_use_file(locker_id, inode->inode_number)) continue;
+      invalidator_.run_task(
+          inode->node_id, [] { return true; }, record_result);
+    }
+    return true;
+  };
+  invalidator_.run_task(PageInvalidator::get_queue_id(locker_id), await_used_files, record_result);
 }
 
 void Revalidator::compare_attributes(const OpenFile& file, const Completion& completion) {

@@ -63,6 +63,7 @@ class Revalidator {
     OpenFile file;
     bool has_stale_size = false;
     bool has_stale_pages = false;
+    Duration timeout = std::chrono::milliseconds{10};
   };
   /// The open files of one replica group, and its rounds, of which one runs at a time.
   struct Group {
@@ -87,7 +88,11 @@ class Revalidator {
   void apply_list(uint32_t group_index, const client::Result<client::ChangedFiles>& changed);
   void finish_round(uint32_t group_index, int error_number, bool is_complete);
   void release_writers_during_write_back();
+  /// A mapped file's update waits for its pages in flight, which can wait for another client. After
+  /// `update.timeout` it no longer holds `completion`, and delays only the locks of the file's
+  /// users.
   void update_kernel(const Update& update, const Completion& completion);
+  void await_slow_updates(pid_t locker_id, int error_number, StatusCallback callback);
   /// For a server that reports no changes.
   void compare_attributes(const OpenFile& file, const Completion& completion);
 
@@ -99,6 +104,8 @@ class Revalidator {
   std::mutex mutex_;
   std::map<uint32_t, Group> groups_;
   size_t write_back_count_ = 0;
+  /// The running updates that have timed out.
+  absl::flat_hash_map<std::shared_ptr<Inode>, size_t> slow_update_counts_;
 };
 
 }  // namespace rangefs::mount

@@ -45,9 +45,11 @@ SizeRefresher::SizeRefresher(client::Client& client, InodeTable& inodes,
 
 bool SizeRefresher::refresh_size(Inode& inode, pid_t opener_id) {
   return inode.kernel_size.refresh_bounds([&] {
-    thread_id_ = gettid();
     const bool is_refreshed = look_up_file(inode);
-    thread_id_ = 0;
+    {
+      const std::lock_guard lock(mutex_);
+      attempt_by_thread_id_.erase(gettid());
+    }
     return is_refreshed || refresh_file_size(opener_id, inode.inode_number);
   });
 }
@@ -60,18 +62,18 @@ bool SizeRefresher::look_up_file(const Inode& inode) {
   if (!read_cached_status(mountpoint_)) return false;
   {
     const std::lock_guard lock(mutex_);
-    attempt_ = {inode.handle};
-    attempt_.root_status.st_ino = cached.stx_ino;
-    attempt_.root_status.st_mode = cached.stx_mode;
-    attempt_.root_status.st_nlink = cached.stx_nlink;
-    attempt_.root_status.st_uid = cached.stx_uid;
-    attempt_.root_status.st_gid = cached.stx_gid;
+    Attempt& attempt = attempt_by_thread_id_[gettid()] = {inode.handle};
+    attempt.root_status.st_ino = cached.stx_ino;
+    attempt.root_status.st_mode = cached.stx_mode;
+    attempt.root_status.st_nlink = cached.stx_nlink;
+    attempt.root_status.st_uid = cached.stx_uid;
+    attempt.root_status.st_gid = cached.stx_gid;
   }
   const std::string path = fmt::format("{}/{:x}", directory_path_, inode.node_id);
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
     // The next use of a file that is gone reports that.
-    if (!read_cached_status(path)) return get_attempt().is_file_gone;
-    if (cached.stx_size == get_attempt().reported_size) return true;
+    if (!read_cached_status(path)) return find_attempt(gettid())->is_file_gone;
+    if (cached.stx_size == find_attempt(gettid())->reported_size) return true;
   }
   // Each reply that overtook one of these was requested after the first of them.
   return true;
@@ -79,7 +81,9 @@ bool SizeRefresher::look_up_file(const Inode& inode) {
 
 bool SizeRefresher::try_answer_lookup(fuse_req_t request, fuse_ino_t parent) {
   const bool is_in_directory = parent == directory_->node_id;
-  if (!is_own_request(request)) {
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  const auto attempt = find_attempt(thread_id);
+  if (!attempt) {
     if (is_in_directory) fuse_reply_err(request, ENOENT);
     return is_in_directory;
   }
@@ -91,13 +95,14 @@ bool SizeRefresher::try_answer_lookup(fuse_req_t request, fuse_ino_t parent) {
     fuse_reply_entry(request, &entry);
     return true;
   }
-  const client::Handle handle = get_attempt().handle;
+  const client::Handle handle = attempt->handle;
   client_.get_attributes_async(
       handle, {}, [=, this](const client::Result<client::Attributes>& attributes) {
         {
           const std::lock_guard lock(mutex_);
-          attempt_.is_file_gone = !attributes;
-          if (attributes) attempt_.reported_size = attributes->size;
+          Attempt& running = attempt_by_thread_id_[thread_id];
+          running.is_file_gone = !attributes;
+          if (attributes) running.reported_size = attributes->size;
         }
         if (!attributes) return static_cast<void>(fuse_reply_err(request, ENOENT));
         Inode& inode = inodes_.add_reference({handle, *attributes});
@@ -109,23 +114,20 @@ bool SizeRefresher::try_answer_lookup(fuse_req_t request, fuse_ino_t parent) {
 
 bool SizeRefresher::try_answer_getattr(fuse_req_t request, fuse_ino_t node_id) {
   const bool is_root = node_id == FUSE_ROOT_ID;
-  if (is_root ? !is_own_request(request) : node_id != directory_->node_id) return false;
+  const auto attempt = is_root ? find_attempt(fuse_req_ctx(request)->pid) : std::nullopt;
+  if (is_root ? !attempt : node_id != directory_->node_id) return false;
   // The root's replica group need not be reachable: the kernel discards a reply that an
   // invalidation has overtaken, and checks the search permission against its own copy.
   if (is_root) KernelChannel::invalidate_attributes(node_id);
-  const struct stat status = is_root ? get_attempt().root_status : make_directory_status();
+  const struct stat status = is_root ? attempt->root_status : make_directory_status();
   fuse_reply_attr(request, &status, 0);
   return true;
 }
 
-bool SizeRefresher::is_own_request(fuse_req_t request) const {
-  const pid_t thread_id = thread_id_;
-  return thread_id != 0 && fuse_req_ctx(request)->pid == thread_id;
-}
-
-SizeRefresher::Attempt SizeRefresher::get_attempt() {
+std::optional<SizeRefresher::Attempt> SizeRefresher::find_attempt(pid_t thread_id) {
   const std::lock_guard lock(mutex_);
-  return attempt_;
+  const auto entry = attempt_by_thread_id_.find(thread_id);
+  return entry == attempt_by_thread_id_.end() ? std::nullopt : std::optional{entry->second};
 }
 
 }  // namespace rangefs::mount

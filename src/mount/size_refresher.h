@@ -2,7 +2,6 @@
 
 #include <fuse_lowlevel.h>
 
-#include <atomic>
 #include <mutex>
 #include <string>
 
@@ -29,7 +28,7 @@ class SizeRefresher {
   [[nodiscard]] bool try_answer_getattr(fuse_req_t request, fuse_ino_t node_id);
 
  private:
-  /// The state of the running `refresh_size`.
+  /// The state of a running `refresh_size`.
   struct Attempt {
     client::Handle handle;
     struct stat root_status {};  ///< The kernel's own copy.
@@ -38,17 +37,16 @@ class SizeRefresher {
   };
 
   bool look_up_file(const Inode& inode);
-  [[nodiscard]] bool is_own_request(fuse_req_t request) const;
-  [[nodiscard]] Attempt get_attempt();
+  /// No value unless the thread is in `look_up_file`.
+  [[nodiscard]] std::optional<Attempt> find_attempt(pid_t thread_id);
 
   client::Client& client_;
   InodeTable& inodes_;
   const std::string mountpoint_;
   const std::string directory_path_;
   const std::shared_ptr<Inode> directory_ = std::make_shared<Inode>();
-  std::atomic<pid_t> thread_id_ = 0;  // Not 0 while that thread is in `look_up_file`.
   std::mutex mutex_;
-  Attempt attempt_;
+  absl::flat_hash_map<pid_t, Attempt> attempt_by_thread_id_;
 };
 
 }  // namespace rangefs::mount

@@ -7,6 +7,7 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
+#include <algorithm>
 #include <array>
 #include <climits>
 #include <csignal>
@@ -97,6 +98,13 @@ std::optional<WriteCall> read_submitted_write(pid_t thread_id, const SystemCall&
     if (result->size != candidate.size) result->size = 0;
   }
   return result;
+}
+
+bool is_rename(int system_call_number) {
+#ifdef SYS_rename
+  if (system_call_number == SYS_rename) return true;
+#endif
+  return system_call_number == SYS_renameat || system_call_number == SYS_renameat2;
 }
 
 struct MemoryMapping {
@@ -201,12 +209,14 @@ TimePoint read_start_time(pid_t thread_id) {
   return TimePoint{tick_count * (Duration{std::chrono::seconds{1}} / sysconf(_SC_CLK_TCK))};
 }
 
-bool is_renaming(pid_t thread_id) {
+bool is_renaming(pid_t thread_id) { return is_rename(read_system_call(thread_id).number); }
+
+bool is_changing_name(pid_t thread_id) {
   const int number = read_system_call(thread_id).number;
-#ifdef SYS_rename
-  if (number == SYS_rename) return true;
+#ifdef SYS_unlink
+  if (number == SYS_unlink || number == SYS_link) return true;
 #endif
-  return number == SYS_renameat || number == SYS_renameat2;
+  return number == SYS_unlinkat || number == SYS_linkat || is_rename(number);
 }
 
 std::optional<std::vector<ino_t>> list_shared_mappings(pid_t thread_id) {
@@ -217,6 +227,20 @@ std::optional<std::vector<ino_t>> list_shared_mappings(pid_t thread_id) {
     if (mapping.is_shared) inode_numbers.push_back(mapping.inode_number);
   }
   return inode_numbers;
+}
+
+bool may_use_file(pid_t thread_id, ino_t inode_number) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error), end;
+       entry != end; entry.increment(error)) {
+    struct statx status {};
+    const bool is_known =
+        statx(AT_FDCWD, entry->path().c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0;
+    if (is_known ? status.stx_ino == inode_number : errno != ENOENT) return true;
+  }
+  const auto mappings = read_mappings(thread_id);
+  return error || !mappings || mappings->empty() ||
+         std::ranges::count(*mappings, inode_number, &MemoryMapping::inode_number) > 0;
 }
 
 bool refresh_file_size(pid_t thread_id, ino_t inode_number) {

@@ -35,10 +35,15 @@ struct WriteCall {
 
 /// Whether the thread waits in a rename call; false if this process may not trace it.
 [[nodiscard]] bool is_renaming(pid_t thread_id);
+/// The same for a rename, link or unlink call.
+[[nodiscard]] bool is_changing_name(pid_t thread_id);
 
 /// The inode numbers of the shared mappings of the thread's process; no value if they are hidden.
 /// Can wait for a page fault of that process.
 [[nodiscard]] std::optional<std::vector<ino_t>> list_shared_mappings(pid_t thread_id);
+
+/// False if the thread has neither a descriptor nor a mapping of a file with `inode_number`.
+[[nodiscard]] bool may_use_file(pid_t thread_id, ino_t inode_number);
 
 /// Makes the kernel request the size of the file with `inode_number`, through a descriptor or a
 /// mapping of the thread. Returns true once the kernel has taken it, and false if neither is

@@ -39,7 +39,8 @@ void FileSystem::finish_write(const WritePointer& write, const client::Result<ui
   // The end of a write makes the kernel discard the size that it is requesting, so a stream of
   // writes would starve a refresh.
   if (!inode.is_mapped && inode.kernel_size.is_refreshing()) {
-    return invalidator_.run_task([] { return true; }, [reply](bool /*is_done*/) { reply(); });
+    return invalidator_.run_task(
+        inode.node_id, [] { return true; }, [reply](bool /*is_done*/) { reply(); });
   }
   drop_changed_pages(inode, {*offset, size}, reply);
 }
@@ -97,7 +98,7 @@ void FileSystem::write_with_unknown_flags(const WritePointer& write) {
     const int error_number = offset ? 0 : client::get_errno(offset.error());
     if (error_number == EOPNOTSUPP) return write_at_offset(write, write->offset);
     if (error_number != ERANGE) return finish_write(write, offset);
-    invalidator_.run_task(reject_unless_locked, [=, this](bool is_accepted) {
+    invalidator_.run_task(write->inode.node_id, reject_unless_locked, [=, this](bool is_accepted) {
       if (is_accepted) return write_at_offset(write, write->offset);
       fuse_reply_err(write->request, EINTR);
     });

@@ -1,0 +1,20 @@
+# One slow file and the rest of the mount
+
+All batch jobs share one mount. A file can be slow for up to a lease: its holder is stopped, it is in grace, or its
+group has failed. No handler blocks, so the question was what else the callers share.
+
+| Shared | How it spread the wait | Change |
+|---|---|---|
+| The kernel's directory lock | `rm` or `mv` of the file | The system call is restarted ([name-races.md](name-races.md)). |
+| The same, through the file's lock | `rm` waits in the kernel, with no request, behind a blocked `truncate` or write. | Its LOOKUP restarts the call if the file has a change that is older than 0.1 s. |
+| The one thread that writes back and drops pages | Every unlock on the mount passes it once any file is mapped for writing. | One queue for each file, on up to 64 threads. |
+| The round that applies change reports before a grant | A restart reports every mapped file. Dropping its pages waits for a page fault, which waits for grace. | After 10 ms the round goes on, and only processes that have the file open or mapped wait for it. |
+
+Each of the last three blocked a bystander for as long as the holder was stopped.
+
+Two first attempts failed. One `ESTALE` from the LOOKUP did nothing: during a revalidation the kernel takes any
+error as "invalid", and looks the name up again, so that one must fail too. And a queue for each unlocking thread
+grew the mount to 47 threads, so those tasks share three.
+
+Still shared: the first LOOKUP of a volume whose group is down holds the parent's lock in shared mode, and a rename
+between directories that is in flight when its group fails holds the mount's rename lock.
