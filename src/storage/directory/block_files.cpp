@@ -94,7 +94,7 @@ IoResult<> BlockFiles::read_file_part(uint64_t offset, std::span<char> output, R
     return read_file(ReadMode::kBlocking);
   }
   if (mode != ReadMode::kCachedOnly) {
-    return read_file(mode).map([&] { residency_reader_.keep_blocks(offset, output); });
+    return residency_reader_.load_blocks(offset, output, [&] { return read_file(mode); });
   }
   if (residency_reader_.read_blocks(offset, output)) return {};
   return tl::make_unexpected(IoError{IoErrorKind::kWouldBlock});

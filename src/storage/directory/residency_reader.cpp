@@ -25,25 +25,40 @@ bool ResidencyReader::is_resident(char* address, size_t size) {
          std::ranges::all_of(pages, [](unsigned char page) { return (page & 1) != 0; });
 }
 
-void ResidencyReader::keep_blocks(uint64_t offset, std::span<const char> data) {
-  for (; !data.empty(); offset += kBlockSize, data = data.subspan(kBlockSize)) {
-    const std::lock_guard lock{mutex_};
-    Block& block = blocks_.emplace_back(Block{offset});
-    std::copy_n(data.begin(), kBlockSize, block.data.begin());
-    blocks_by_offset_[offset] = &block;
-    if (blocks_.size() <= kMaxBlockCount) continue;
-    const auto oldest = blocks_by_offset_.find(blocks_.front().offset);
-    if (oldest != blocks_by_offset_.end() && oldest->second == &blocks_.front()) {
-      blocks_by_offset_.erase(oldest);
-    }
-    blocks_.pop_front();
+void ResidencyReader::keep_block(uint64_t offset, const char* data) {
+  Block& block = blocks_.emplace_back(Block{offset});
+  std::copy_n(data, kBlockSize, block.data.begin());
+  blocks_by_offset_[offset] = &block;
+  if (blocks_.size() <= kMaxBlockCount) return;
+  const auto oldest = blocks_by_offset_.find(blocks_.front().offset);
+  if (oldest != blocks_by_offset_.end() && oldest->second == &blocks_.front()) {
+    blocks_by_offset_.erase(oldest);
   }
+  blocks_.pop_front();
+}
+
+IoResult<> ResidencyReader::load_blocks(uint64_t offset, std::span<char> output,
+                                        absl::FunctionRef<IoResult<>()> read_file) {
+  for (size_t start = 0; start < output.size(); start += kBlockSize) {
+    const std::lock_guard lock{mutex_};
+    loads_[offset + start] = output.data();
+  }
+  IoResult<> result = read_file();
+  for (size_t start = 0; start < output.size(); start += kBlockSize) {
+    const std::lock_guard lock{mutex_};
+    const auto load = loads_.find(offset + start);
+    if (load == loads_.end() || load->second != output.data()) continue;
+    loads_.erase(load);
+    if (result) keep_block(offset + start, &output[start]);
+  }
+  return result;
 }
 
 void ResidencyReader::forget_blocks(DataExtent extent) {
   const std::lock_guard lock{mutex_};
   for (uint64_t size = 0; size < extent.length; size += kBlockSize) {
     blocks_by_offset_.erase(extent.offset + size);
+    loads_.erase(extent.offset + size);
   }
 }
 

@@ -20,8 +20,11 @@ class ResidencyReader {
   /// Whether all pages of that part of a mapping are in the page cache.
   static bool is_resident(char* address, size_t size);
 
+  /// Keeps what `read_file` puts into `output`, except the blocks that are written meanwhile.
   /// Offsets are those of the pool.
-  void keep_blocks(uint64_t offset, std::span<const char> data);
+  IoResult<> load_blocks(uint64_t offset, std::span<char> output,
+                         absl::FunctionRef<IoResult<>()> read_file);
+  /// Call after a write.
   void forget_blocks(DataExtent extent);
   /// Returns false unless it has kept every block.
   bool read_blocks(uint64_t offset, std::span<char> output) const;
@@ -35,9 +38,13 @@ class ResidencyReader {
     std::array<char, kBlockSize> data;
   };
 
+  void keep_block(uint64_t offset, const char* data);
+
   mutable std::mutex mutex_;
   std::deque<Block> blocks_;  ///< Oldest first.
   absl::flat_hash_map<uint64_t, const Block*> blocks_by_offset_;
+  /// By offset, the output of the latest load that is in progress.
+  absl::flat_hash_map<uint64_t, const char*> loads_;
 };
 
 }  // namespace rangefs
