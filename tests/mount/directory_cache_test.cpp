@@ -74,7 +74,7 @@ TEST_F(DirectoryCacheTest, UpdateTakesFewRequestsAtAnyDepthAndLatency) {
   }
   // Both include the renewal of the expired lease.
   EXPECT_LE(open_count, 2);
-  EXPECT_LE(update_count, 8);
+  EXPECT_LE(update_count, 6);
 }
 
 TEST_F(DirectoryCacheTest, StatAfterManyOpensRecallsNothingAndKeepsNothingOpen) {

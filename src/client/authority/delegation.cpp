@@ -202,6 +202,8 @@ void request_delegation(CoreState& core, FileState& file, nfs::CompoundBuilder& 
 void handle_delegation_result(CoreState& core, FileState& file, Reply& reply) {
   nfs::OpenDelegation delegation;
   if (reply.take_result(delegation)) {
+    // The changes would void the record that comes with the lock. The next grant lists them again.
+    if (delegation.type == nfs::DelegationType::kNoneExtended) return skip_changes(core, reply);
     apply_changes(core, file, reply, file.locks.get_delegated_bytes());
     install_delegation(core, file.handle, delegation, reply);
     return;

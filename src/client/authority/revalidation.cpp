@@ -9,6 +9,11 @@ void request_changes(const CoreState& core, const FileState& file, nfs::Compound
   builder.add_operations(nfs::ListChangesArgs{file.validated_change});
 }
 
+void skip_changes(const CoreState& core, Reply& reply) {
+  nfs::ListChangesResult changes;
+  if (core.session.has_feature(nfs::kFeatureRanges)) reply.take_result(changes);
+}
+
 void apply_changes(const CoreState& core, FileState& file, Reply& reply,
                    const DelegatedBytes& exact_bytes) {
   ++file.delegation_serial;

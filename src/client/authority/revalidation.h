@@ -10,6 +10,8 @@ namespace rangefs::client {
 
 /// Appends LIST_CHANGES, if the server has it.
 void request_changes(const CoreState& core, const FileState& file, nfs::CompoundBuilder& builder);
+/// Ignores that operation's result, after a refused grant.
+void skip_changes(const CoreState& core, Reply& reply);
 
 /// Reads the result of `request_changes`, and drops the cached bytes that may have changed. Those
 /// in `exact_bytes` have been delegated to this client throughout, so only its own writes, which
