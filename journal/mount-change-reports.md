@@ -54,6 +54,9 @@ to writes wait for a running refresh.
 | Cache pages only in shared ranges | Not built. A range can be refused, does not cover the size, and a stopped holder blocks writers for a lease. |
 | A one-shot watch, which the writer's reply waits for | Chosen. One request before the first page read after each change. A stopped mount delays writers for 1 s, once. |
 
+The first version disarmed the watch at any change. After `cp` onto the file, `sendfile` then returned nothing: the
+truncation had set the kernel's size to 0, so no page was read and nothing renewed the watch. Changes of the size now stay watched.
+
 Two mounts that have both stored into a file could wait for each other: each one's invalidation waits for its
 write-back, whose reply waits for the other's invalidation. So a mount acknowledges early while it has a write-back in flight.
 

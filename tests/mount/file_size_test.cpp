@@ -288,6 +288,15 @@ TEST_F(FileSizeTest, SendfileWithoutALockCopiesTheLatestData) {
   }
 }
 
+TEST_F(FileSizeTest, SendfileWithoutALockFollowsATruncationAndRewrite) {
+  const UniqueFd file = open_ledger();
+  ASSERT_EQ(copy_with_sendfile(file.get()), "head");
+  for (const std::string contents : {"tail", "a longer record", "end"}) {
+    write_text_file(other_path_, contents);
+    EXPECT_EQ(copy_with_sendfile(file.get()), contents);
+  }
+}
+
 TEST_F(FileSizeTest, StoppedMountWithCachedPagesDoesNotBlockWrites) {
   MountProcess& mount = start_mount(server_->get_address(), "nodelegations");
   const UniqueFd file = open_path(mount.get_path());

@@ -48,6 +48,7 @@ struct Holder {
   absl::btree_map<std::string, uint64_t> open_serials;
   absl::btree_map<std::string, OwnerId> lock_owner_ids;
   LogPosition record_position = 0;
+  bool is_watching_size = false;  ///< From the first WATCH_DATA on.
   bool is_watching = false;       ///< From WATCH_DATA until another client changes the data.
   uint64_t triggered_serial = 0;  ///< Of that change, while it may be unacknowledged.
   uint64_t range_sequence = 0;    ///< The highest of the client's range operations on the file.

@@ -22,7 +22,7 @@ Status execute_operation(Compound& compound, const nfs::WatchDataArgs& /*args*/)
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
   Holder* holder = file->find_holder(compound.get_client());
   if (holder == nullptr) return Status::kBadStateid;
-  holder->is_watching = true;
+  holder->is_watching = holder->is_watching_size = true;
   return Status::kOk;
 }
 

@@ -46,10 +46,14 @@ void report_change(Compound& compound, FileState& file, bool may_resize) {
     }
     Client& client = *holder->client;
     ChangedFiles& changes = client.changed_files;
-    const bool is_triggered = std::exchange(holder->is_watching, false);
+    // Past its copy of the size the kernel reads no page, so nothing would renew that watch.
+    const bool is_triggered =
+        std::exchange(holder->is_watching, false) || (may_resize && holder->is_watching_size);
+    bool needs_callback = false;
     {
       const std::scoped_lock lock{client.mutex};
       if (is_triggered) {
+        needs_callback = changes.triggered_serial <= changes.listed_serial;
         if (changes.triggered_serial <= changes.acknowledged_serial) {
           changes.acknowledgement_deadline = server.get_lease_time() + kAcknowledgementTimeout;
         }
@@ -63,7 +67,7 @@ void report_change(Compound& compound, FileState& file, bool may_resize) {
     if (holder->triggered_serial != 0) {
       compound.triggered_watches.push_back({holder->client, holder->triggered_serial});
     }
-    if (!is_triggered) continue;
+    if (!needs_callback) continue;
     auto callback = std::make_shared<Callback>();
     callback->op = nfs::CallbackOp::kFilesChanged;
     // If it is dropped, the flag in the client's next reply has the same effect.
