@@ -36,6 +36,7 @@ void FileSystem::read_file(fuse_req_t request, fuse_ino_t node_id, size_t size, 
 void FileSystem::sync_file(fuse_req_t request, fuse_ino_t node_id, int /*is_data_only*/,
                            fuse_file_info* info) {
   Inode& inode = inodes_.get_inode(node_id);
+  sync_predictor_.record_sync(fuse_req_ctx(request)->pid);
   const auto reply = std::make_shared<CompletionGroup>(
       [request](int error_number) { fuse_reply_err(request, error_number); });
   inode.pending_attributes.call_when_stable(PendingAttributes::kAll, [reply] {});

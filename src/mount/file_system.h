@@ -14,6 +14,7 @@
 #include "mount/process_fence.h"
 #include "mount/restarted_call_table.h"
 #include "mount/revalidator.h"
+#include "mount/sync_predictor.h"
 #include "mount/wal_index_registry.h"
 #include "rangefs/client.h"
 
@@ -243,6 +244,7 @@ class FileSystem {
   // Request loop only.
   OpenPredictor open_predictor_{client_};
   WalIndexRegistry wal_indexes_;
+  SyncPredictor sync_predictor_;
   uint64_t flock_owner_count_ = 0;
 
   InodeTable inodes_;

@@ -112,6 +112,8 @@ void FileSystem::write_file(fuse_req_t request, fuse_ino_t node_id, const char* 
   if (info->writepage) return write_pages(request, node_id, {data, size}, offset, info);
   const OpenHandle& handle = files_.get_handle(info);
   Inode& inode = inodes_.get_inode(node_id);
+  const bool is_stable =
+      sync_predictor_.record_write(fuse_req_ctx(request)->pid) || (info->flags & O_DSYNC) != 0;
   // The next request overwrites `data`.
   const auto bytes = std::as_bytes(std::span{data, size});
   const auto write = std::make_shared<const Write>(
@@ -121,7 +123,7 @@ void FileSystem::write_file(fuse_req_t request, fuse_ino_t node_id, const char* 
             handle.process_id,
             static_cast<uint64_t>(offset),
             {bytes.begin(), bytes.end()},
-            info->flags & O_DSYNC ? client::Stability::kStable : client::Stability::kUnstable});
+            is_stable ? client::Stability::kStable : client::Stability::kUnstable});
   const bool is_append_mode = (info->flags & O_APPEND) != 0;
   const bool is_evident = is_append_mode
                               ? inode.kernel_size.is_exactly(offset) && size < kMinSplitPartSize &&
