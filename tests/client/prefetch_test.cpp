@@ -110,6 +110,33 @@ TEST_F(PrefetchTest, LockThatAScanKeepsBehindItselfStaysHeld) {
   EXPECT_EQ(get_error_code(ledger_.lock(make_try_lock(get_record(4)))), ErrorCode::kWouldBlock);
 }
 
+TEST_F(PrefetchTest, ScanGrantsNothingInTheBytesThatItIsReturning) {
+  TcpProxy proxy(server_.get_address());
+  const File file = open_file(connect_client({.addresses = {proxy.get_address()}}));
+  for (uint64_t index = 0; index <= 16; ++index) scan_record(file, index);
+  proxy.hold_traffic(Direction::kToClient);
+  file.lock_async({get_record(17), LockType::kShared}, nullptr);
+  ASSERT_TRUE(wait_until([&] { return proxy.get_buffered_byte_count(Direction::kToClient) > 0; }));
+  get_value(ledger_.lock({get_record(5)}));
+  PendingResult<Grantor> result;
+  file.lock_async(make_try_lock(get_record(5), LockType::kShared, 2), result.make_callback());
+  proxy.release_traffic();
+  EXPECT_EQ(get_error_code(result.wait_for_result()), ErrorCode::kWouldBlock);
+}
+
+TEST_F(PrefetchTest, WritesAreStableBeforeAScanReturnsItsWindow) {
+  const File report = open_file(scanner_, "report");
+  scan_records(0, 4);
+  get_value(write_text(report, 0, "sum", Stability::kUnstable));
+  scan_records(4, 18);
+  lock_and_unlock(ledger_, 3);
+  PendingResult<void> result;
+  server_.pause();
+  report.commit_async(result.make_callback());
+  EXPECT_TRUE(wait_until([&] { return result.is_ready(); }));
+  server_.resume();
+}
+
 TEST_F(PrefetchTest, FirstLockOfASmallFileTakesAWindow) {
   const File written = open_undelegated("small");
   write_records(written, 8);
@@ -137,6 +164,21 @@ TEST_F(PrefetchTest, RecordOfALockShowsEveryLaterWrite) {
   lock_and_unlock(file, 9);
   get_value(write_text(ledger_, 9 * kRecordSize, "free"));
   EXPECT_EQ(read_text(file, 9 * kRecordSize, 4), "free");
+}
+
+TEST_F(PrefetchTest, RecordOfALockIsNotUsedAfterALocalUnlock) {
+  const File written = open_undelegated("other");
+  write_records(written, 100);
+  const File file = open_file(scanner_, "other");
+  get_value(file.lock({get_record(50), LockType::kShared}));
+  // A reader gets shared ranges, and its lock becomes local.
+  ASSERT_TRUE(wait_until([&] {
+    for (int index = 0; index < 8; ++index) read_text(file, 0, 4);
+    return scanner_.get_statistics().range_grant_count > 0;
+  }));
+  get_value(file.unlock(get_record(50)));
+  get_value(write_text(written, 50 * kRecordSize, "free"));
+  EXPECT_EQ(read_text(file, 50 * kRecordSize, 4), "free");
 }
 
 class ShortLeasePrefetchTest : public PrefetchTest {

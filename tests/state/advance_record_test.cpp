@@ -1,6 +1,5 @@
 // The recovery record entries that are logged ahead of a client which opens files in order.
 
-#include "state/model/stateids.h"
 #include "state/protocol_fixture.h"
 
 namespace rangefs::nfs {
@@ -14,8 +13,9 @@ class AdvanceRecordTest : public ProtocolTest {
   AdvanceRecordTest() {
     TestClient& creator = add_client("creator");
     for (int index = 0; index < 100; ++index) files_.push_back(visit_file(creator, index));
-    EXPECT_TRUE(store->update_metadata(get_file_id(files_[kPrivateIndex].stateid),
-                                       {.mode = 0600, .uid = 2000}));
+    EXPECT_TRUE(
+        store->update_metadata(*store->lookup_name(kRootFileId, std::to_string(kPrivateIndex)),
+                               {.mode = 0600, .uid = 2000}));
     advance_time(2s);
     for (int index = 0; index < 40; ++index) visit_file(job_, index);
     advance_time(20ms);

@@ -1,5 +1,6 @@
 #include "state/protocol_fixture.h"
 #include "wire/extensions.h"
+#include "wire/prefetch_types.h"
 #include "wire/range_types.h"
 
 namespace rangefs::nfs {
@@ -52,6 +53,36 @@ class RangeDelegationTest : public ProtocolTest {
   OpenFile visited_;
   uint64_t sequence_ = 0;
 };
+
+TEST_F(RangeDelegationTest, AWindowIsBoundedAndRefusedOnceOvertaken) {
+  const auto request_window = [&](uint64_t sequence, uint64_t size) {
+    return desktop_.call_server(PutFhArgs{held_.filehandle},
+                                WindowGetArgs{held_.stateid, sequence, {0, size - 1}, kRecordSize});
+  };
+  ASSERT_EQ(return_ranges(2, kWholeFile), Status::kOk);
+  EXPECT_EQ(request_window(1, kMaxWindowSize).status, Status::kOldStateid);
+  EXPECT_EQ(request_window(3, kMaxWindowSize + 1).status, Status::kInval);
+  const auto result = request_window(4, kMaxWindowSize).get_result<WindowGetResult>(Op::kWindowGet);
+  ASSERT_EQ(result.extents.size(), 1);
+  EXPECT_EQ(result.extents[0].range.last, 8 * kRecordSize + 2);
+}
+
+TEST_F(RangeDelegationTest, AWindowNeitherWaitsForASilentHolderNorRevokesIt) {
+  request_ranges();
+  ASSERT_EQ(return_ranges(++sequence_, get_record(0)), Status::kOk);
+  clerk_.call_server(ExtensionsArgs{});
+  for (const uint64_t sequence : {1, 2}) {
+    const uint32_t xid = clerk_.send_request(
+        PutFhArgs{visited_.filehandle},
+        WindowGetArgs{visited_.stateid, sequence, {0, 4 * kRecordSize - 1}, kRecordSize, true});
+    advance_time(100ms);
+    const auto result = clerk_.get_reply(xid).get_result<WindowGetResult>(Op::kWindowGet);
+    ASSERT_EQ(result.extents.size(), 1);
+    EXPECT_EQ(result.extents[0].range.last, kRecordSize - 1);
+    advance_time(2 * kLease, {&clerk_});
+  }
+  EXPECT_EQ(return_ranges(++sequence_, kWholeFile), Status::kOk);
+}
 
 TEST_F(RangeDelegationTest, AGrantLeavesOutOthersLocksAndTakesInOwnLocks) {
   ASSERT_EQ(clerk_.lock_record(visited_, 1, LockType::kRead), Status::kOk);

@@ -75,23 +75,13 @@ class WindowRequest final : public DelegationRequest {
     if (may_store_data) store_data(reply);
   }
 
-  /// Other clients can change the window's holes, and what a recall has taken from it since.
+  /// The data of a hole stays unused until a later grant, which lists its changes.
   void store_data(Reply& reply) {
     nfs::ReadResult result;
-    const LockRange window = get_window();
-    if (!reply.take_result(result) || result.data.empty() ||
-        result.data.size() > window.get_length()) {
-      return;
-    }
-    const LockRange read_range{window.first, window.first + result.data.size() - 1};
-    for (const HeldLock& extent : file_->locks.get_delegated_bytes().list_ranges()) {
-      if (!extent.range.overlaps(read_range)) continue;
-      const LockRange part = extent.range.clip_to(read_range);
-      PendingIo io;
-      file_->cache.track_io(io, part.first, part.get_length());
-      const auto data = result.data.substr(part.first - window.first, part.get_length());
-      file_->cache.store_read(io, std::as_bytes(std::span{data}), pattern_);
-    }
+    if (!reply.take_result(result) || result.data.size() > get_window().get_length()) return;
+    PendingIo io;
+    file_->cache.track_io(io, args_.range.first, result.data.size());
+    file_->cache.store_read(io, std::as_bytes(std::span{result.data}), pattern_);
   }
 
   nfs::WindowGetArgs args_;

@@ -23,7 +23,7 @@ Delegation& add_range_delegation(ServerState& server, FileState& file, Holder& h
 bool may_receive_ranges(const ServerState& server, const FileState& file, Client& client);
 
 /// Delegates the bytes of `range` that no other client uses. Returns the time until a retry if
-/// there are none, or they are too fragmented. Precondition: the file has no write delegation.
+/// there are none, or they are too fragmented. Precondition: `may_receive_ranges`.
 std::optional<Duration> delegate_free_bytes(Compound& compound, FileState& file, Holder& holder,
                                             const OpenState& open, LockKind kind,
                                             LockRange range = {});

@@ -61,8 +61,7 @@ NfsResult<nfs::WindowGetResult> grant_window(Compound& compound, FileState& file
   const Delegation* own = file.delegations.find_delegation(*holder.client);
   const std::optional<LockRange> range = clip_to_waits(file, window);
   const bool is_granted =
-      is_eligible && range && file.delegations.get_writer() == nullptr &&
-      (own == nullptr || !own->recall) &&
+      is_eligible && range && (own == nullptr || !own->recall) &&
       !delegate_free_bytes(compound, file, holder, open, LockKind::kShared, *range);
   compound.add_statistic(is_granted ? &ServerStatistics::range_grants
                                     : &ServerStatistics::range_refusals);

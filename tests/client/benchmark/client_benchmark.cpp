@@ -251,6 +251,31 @@ void measure_scan(benchmark::State& state) {
 }
 BENCHMARK(measure_scan)->MeasureProcessCPUTime()->UseRealTime()->Unit(benchmark::kMillisecond);
 
+/// The same with shared locks, while another client locks a random record after each 16.
+void measure_shared_scan(benchmark::State& state) {
+  constexpr uint64_t kRecordCount = 12800;
+  const std::string name = create_ledger(kRecordCount);
+  const File other = get_value(get_environment().rival->open(name));
+  std::vector<std::byte> buffer(kRecordSize);
+  std::minstd_rand random;
+  const RequestCounter counter{state};
+  for ([[maybe_unused]] auto iteration : state) {
+    const File file = get_value(get_environment().client->open(name));
+    for (uint64_t index = 0; index < kRecordCount; ++index) {
+      if (index % 16 == 0) {
+        const Range range = get_record(random() % kRecordCount);
+        get_value(other.lock({range}));
+        get_value(other.unlock(range));
+      }
+      get_value(file.lock({get_record(index), LockType::kShared}));
+      get_value(file.read(index * kRecordSize, buffer));
+      get_value(file.unlock(get_record(index)));
+    }
+    get_value(file.close());
+  }
+}
+BENCHMARK(measure_shared_scan)->UseRealTime()->Unit(benchmark::kMillisecond);
+
 /// Reads a file that is not cached. The arguments are the size of each call and the file's MiB.
 void measure_cold_read(benchmark::State& state) {
   const uint64_t record_count = (state.range(1) << 20) / kRecordSize;
