@@ -10,7 +10,7 @@ namespace {
 /// that fills it gets the whole buffer next: it has large records, or is a mount with many
 /// programs.
 constexpr size_t kReadSize = 32 << 10;
-/// A loop with this many queued writes gets none for other loops' connections.
+/// A loop with this many queued jobs gets none for other loops' connections.
 constexpr size_t kMaxSharedQueueSize = 8;
 constexpr size_t kMaxEventCount = 64;
 /// In an epoll event, instead of a connection's ID.
@@ -68,30 +68,51 @@ std::vector<std::shared_ptr<ConnectionSet::Entry>> ConnectionSet::list_entries()
 
 void ConnectionSet::bind_to_thread() { own_set = this; }
 
-bool ConnectionSet::can_write_soon() const {
-  return !is_waiting() && write_count_.load(std::memory_order_relaxed) < kMaxSharedQueueSize;
+bool ConnectionSet::can_work_soon() const {
+  return !is_waiting() && job_count_.load(std::memory_order_relaxed) < kMaxSharedQueueSize;
 }
 
-/// Waking a loop costs more than the write, so any loop that is awake is preferred.
-ConnectionSet& ConnectionSet::select_writer() {
-  if (own_set != nullptr && own_set->can_write_soon()) return *own_set;
+/// Waking a loop costs more than a job, so any loop that is awake is preferred.
+ConnectionSet& ConnectionSet::select_worker() {
+  if (own_set != nullptr && own_set->can_work_soon()) return *own_set;
   if (own_set == this) {
     // Writes are most of a loop's work, so a backlog is worth waking a loop that has no other.
     ConnectionSet& reserved = *context_.reserved_set;
-    return reserved.is_unused() && reserved.write_count_ < kMaxSharedQueueSize ? reserved : *this;
+    return reserved.is_unused() && reserved.job_count_ < kMaxSharedQueueSize ? reserved : *this;
   }
   if (!is_waiting()) return *this;
-  const auto awake = std::ranges::find_if(context_.shared_sets, &ConnectionSet::can_write_soon);
+  const auto awake = std::ranges::find_if(context_.shared_sets, &ConnectionSet::can_work_soon);
   return awake == context_.shared_sets.end() ? *this : **awake;
 }
 
-void ConnectionSet::schedule_write(std::shared_ptr<SocketConnection> connection) {
-  ConnectionSet& writer = select_writer();
-  std::unique_lock lock(writer.mutex_);
-  writer.write_queue_.push_back(std::move(connection));
-  writer.write_count_.store(writer.write_queue_.size(), std::memory_order_relaxed);
+template <typename Job>
+void ConnectionSet::push_job(std::deque<Job> ConnectionSet::*queue, Job job) {
+  std::unique_lock lock(mutex_);
+  (this->*queue).push_back(std::move(job));
+  job_count_.store(job_count_ + 1, std::memory_order_relaxed);
   lock.unlock();
-  writer.wake_if_waiting();
+  wake_if_waiting();
+}
+
+/// Runs only as many as are queued now. They leave one at a time, so that a takeover gets the rest.
+template <typename Job>
+void ConnectionSet::run_jobs(std::deque<Job>& queue, const auto& run_job) {
+  std::unique_lock lock(mutex_);
+  for (size_t count = queue.size(); count > 0 && !queue.empty(); --count, lock.lock()) {
+    const Job job = std::move(queue.front());
+    queue.pop_front();
+    job_count_.store(job_count_ - 1, std::memory_order_relaxed);
+    lock.unlock();
+    run_job(job);
+  }
+}
+
+void ConnectionSet::schedule_write(std::shared_ptr<SocketConnection> connection) {
+  select_worker().push_job(&ConnectionSet::write_queue_, std::move(connection));
+}
+
+void ConnectionSet::schedule_task(std::function<void()> task) {
+  select_worker().push_job(&ConnectionSet::task_queue_, std::move(task));
 }
 
 void ConnectionSet::schedule_resume(const SocketConnection& connection) {
@@ -111,7 +132,7 @@ void ConnectionSet::wake_up() { eventfd_write(wakeup_.get(), 1); }
 
 void ConnectionSet::wait_for_input(InputBuffers& buffers) {
   std::unique_lock lock(mutex_);
-  const bool may_wait = is_waiting_ = write_queue_.empty() && resumed_entries_.empty();
+  const bool may_wait = is_waiting_ = job_count_ == 0 && resumed_entries_.empty();
   lock.unlock();
   std::array<epoll_event, kMaxEventCount> buffer;
   const auto events = receive_events(epoll_, buffer, may_wait ? -1 : 0);
@@ -196,18 +217,11 @@ void ConnectionSet::finish_input(Entry& entry, bool is_open) {
   update_events(entry);
 }
 
-bool ConnectionSet::write_queued_output() {
-  const size_t initial_count = write_count_;
-  for (size_t count = 0; count < initial_count; ++count) {
-    std::unique_lock lock(mutex_);
-    if (write_queue_.empty()) break;
-    const auto connection = std::move(write_queue_.front());
-    write_queue_.pop_front();
-    write_count_.store(write_queue_.size(), std::memory_order_relaxed);
-    lock.unlock();
-    connection->write_queued_output();
-  }
-  return initial_count > 0;
+bool ConnectionSet::run_queued_jobs() {
+  if (job_count_ == 0) return false;
+  run_jobs(task_queue_, [](const auto& task) { task(); });
+  run_jobs(write_queue_, [](const auto& connection) { connection->write_queued_output(); });
+  return true;
 }
 
 void ConnectionSet::count_read(Entry& entry) {

@@ -12,7 +12,8 @@
 
 namespace rangefs {
 
-/// Connections with one epoll set and a queue of writes, which may be for other sets' connections.
+/// Connections with one epoll set and queues of tasks and writes, which may be for other sets'
+/// connections.
 ///
 /// Thread-safe. One event loop waits for the set, but any loop may serve it. A loop that loses its
 /// CPU therefore delays only the connections that it has begun to read, resume or write.
@@ -30,6 +31,7 @@ class ConnectionSet final : public ConnectionScheduler {
 
   void schedule_write(std::shared_ptr<SocketConnection> connection) override;
   bool wait_until_writable(const SocketConnection& connection) override;
+  void schedule_task(std::function<void()> task) override;
   void schedule_resume(const SocketConnection& connection) override;
 
   // For event loops.
@@ -40,8 +42,8 @@ class ConnectionSet final : public ConnectionScheduler {
   bool handle_ready_input(InputBuffers& buffers);
   /// The same, after waiting for input, `wake_up` or a queued write. Only for the set's own loop.
   void wait_for_input(InputBuffers& buffers);
-  /// Writes what was queued before the call. Returns whether there was output.
-  bool write_queued_output();
+  /// Runs the queued tasks, then the queued writes. Returns whether there were any.
+  bool run_queued_jobs();
   /// Since the previous call. Only for the set's own loop.
   Activity take_activity();
   /// Whether the set had no input between the last two calls of `check_timeouts`, or since.
@@ -71,8 +73,12 @@ class ConnectionSet final : public ConnectionScheduler {
   ConnectionSet(TransportContext& context, UniqueFd epoll, UniqueFd wakeup);
 
   std::vector<std::shared_ptr<Entry>> list_entries();
-  ConnectionSet& select_writer();
-  [[nodiscard]] bool can_write_soon() const;
+  ConnectionSet& select_worker();
+  template <typename Job>
+  void push_job(std::deque<Job> ConnectionSet::*queue, Job job);
+  template <typename Job>
+  void run_jobs(std::deque<Job>& queue, const auto& run_job);
+  [[nodiscard]] bool can_work_soon() const;
   void wake_if_waiting();
   bool handle_events(std::span<const epoll_event> events, InputBuffers& buffers);
   bool handle_event(Entry& entry, uint32_t events, InputBuffers& buffers);
@@ -96,11 +102,12 @@ class ConnectionSet final : public ConnectionScheduler {
   // Changed under `mutex_`.
   alignas(64) std::mutex mutex_;
   std::atomic<size_t> connection_count_ = 0;
-  std::atomic<size_t> write_count_ = 0;
+  std::atomic<size_t> job_count_ = 0;
   std::atomic<bool> is_waiting_ = false;
   uint64_t last_connection_id_ = 0;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Entry>> entries_;
   std::deque<std::shared_ptr<SocketConnection>> write_queue_;
+  std::deque<std::function<void()>> task_queue_;
   std::vector<std::shared_ptr<Entry>> resumed_entries_;
 };
 

@@ -70,7 +70,7 @@ void EventLoop::run_loop(Group loops, size_t index) {
       connections_->wait_for_input(buffers);
     }
     progress_time_.store(BootClock::now(), std::memory_order_relaxed);
-    connections_->write_queued_output();
+    connections_->run_queued_jobs();
 
     const TimePoint now = BootClock::now();
     progress_time_.store(now, std::memory_order_relaxed);
@@ -92,7 +92,7 @@ void EventLoop::request_takeover(size_t stalled_index) {
 bool EventLoop::serve_if_stalled(TimePoint now, InputBuffers& buffers) {
   if (!is_stalled(now)) return false;
   const bool has_read = connections_->handle_ready_input(buffers);
-  if (connections_->write_queued_output() || has_read) return true;
+  if (connections_->run_queued_jobs() || has_read) return true;
   progress_time_.store(now, std::memory_order_relaxed);
   return false;
 }

@@ -21,6 +21,7 @@ class ConnectionScheduler {
   virtual void schedule_write(std::shared_ptr<SocketConnection> connection) = 0;
   /// Takes over the write token of a connection whose socket is full, unless it is disconnected.
   virtual bool wait_until_writable(const SocketConnection& connection) = 0;
+  virtual void schedule_task(std::function<void()> task) = 0;
   virtual void schedule_resume(const SocketConnection& connection) = 0;
 
  protected:
@@ -53,6 +54,9 @@ class SocketConnection final : public Connection,
 
   void send_record(std::string_view record) override;
   void close_connection() override;
+  void run_task(std::function<void()>&& task) override {
+    scheduler_.schedule_task(std::move(task));
+  }
 
   /// Unique within the set.
   [[nodiscard]] uint64_t get_id() const { return id_; }

@@ -95,6 +95,30 @@ TEST_F(WorkSharingTest, LosesNoWakeUpForRecordsOfAnotherThread) {
   }
 }
 
+TEST_F(WorkSharingTest, RunsTheTasksOfAnotherThreadOnALoopEvenAfterADisconnect) {
+  options_.thread_count = 4;
+  start_transport();
+  Stream client = connect_client();
+  ASSERT_EQ(exchange_record(client, "subscribe"), "subscribe");
+  std::atomic<int> task_count = 0;
+  const auto count_task = [&, caller = std::this_thread::get_id()] {
+    EXPECT_NE(std::this_thread::get_id(), caller);
+    get_subscriber()->send_record(make_record("task"));
+    ++task_count;
+  };
+  for (int batch_size = 1; batch_size <= 100; ++batch_size) {
+    for (int count = 0; count < batch_size; ++count) get_subscriber()->run_task(count_task);
+    for (int count = 0; count < batch_size; ++count) {
+      ASSERT_EQ(read_record(client).value_or("timed out"), "task");
+    }
+  }
+  // A task releases its request's slot, which the client needs on its next connection.
+  client.shut_down();
+  ASSERT_TRUE(wait_until([&] { return get_statistics().connections == 0; }));
+  get_subscriber()->run_task(count_task);
+  EXPECT_TRUE(wait_until([&] { return task_count == 5051; }));
+}
+
 TEST_F(WorkSharingTest, KeepsEachStreamInOrderWhileClientsConnectAndDisconnect) {
   options_.thread_count = 4;
   start_transport();

@@ -60,6 +60,15 @@ bool try_reserve_memory(Compound& compound, size_t reply_growth) {
   return true;
 }
 
+void continue_when_durable(Compound& compound, std::function<void()> callback) {
+  // `callback` keeps the compound, and so the connection, alive.
+  compound.get_store().call_when_durable(
+      compound.required_position,
+      [connection = compound.connection.get(), callback = std::move(callback)]() mutable {
+        connection->run_task(std::move(callback));
+      });
+}
+
 std::function<void()> make_wake_callback(Compound& compound) {
   return compound.get_server().make_store_callback(
       [waiting = compound.shared_from_this()](EventContext& context) {

@@ -120,4 +120,8 @@ bool try_reserve_memory(Compound& compound, size_t reply_growth = 0);
 /// A store callback that wakes `compound`.
 std::function<void()> make_wake_callback(Compound& compound);
 
+/// Runs a store callback as a task of the compound's connection, once `required_position` is
+/// durable.
+void continue_when_durable(Compound& compound, std::function<void()> callback);
+
 }  // namespace rangefs

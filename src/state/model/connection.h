@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -24,6 +25,9 @@ class Connection {
   virtual void send_record(std::string_view record) = 0;
   /// Starts closing the connection. Has the same restrictions as `send_record`.
   virtual void close_connection() = 0;
+  /// Runs `task`, which continues one of the connection's requests, now or soon on another thread.
+  /// Only a transport that has stopped discards it. No mutex may be held.
+  virtual void run_task(std::function<void()>&& task) { task(); }
 
   /// For display. Constant from the first record on.
   std::string peer_address;

@@ -209,7 +209,7 @@ Status execute_operation(Compound& compound, const nfs::LockUArgs& args) {
   ServerState& server = compound.get_server();
   // The next holder must not get the lock while a crash could undo a write earlier in the compound.
   if (compound.required_position > server.store.get_durable_position()) {
-    server.store.call_when_durable(compound.required_position, make_wake_callback(compound));
+    continue_when_durable(compound, make_wake_callback(compound));
     return kSuspended;
   }
   const LockedFile file = server.files.lock_file(compound.current.file_id);

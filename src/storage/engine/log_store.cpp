@@ -8,6 +8,14 @@ namespace {
 
 /// Like /tmp: with root squashed, nobody could otherwise create the first directory.
 constexpr uint32_t kRootMode = 01777;
+constexpr size_t kMaxEarlyCopySize = 64 << 10;
+
+LogPosition append_operations(LogWriter::Lock& lock, OperationWriter& operations,
+                              const CallRecord* call) {
+  // A call record is the identity of a client row, so it is replicated but not backed up.
+  if (call != nullptr) operations.put_value(make_client_key(call->record_id), *call);
+  return lock.is_primary() ? lock.append_mutation(operations.get_bytes()) : UINT64_MAX;
+}
 
 }  // namespace
 
@@ -107,10 +115,7 @@ Timestamp LogStoreImpl::get_current_time() const {
 }
 
 LogPosition LogStoreImpl::commit_operations(Lock& lock, const CallRecord* call) {
-  // A call record is the identity of a client row, so it is replicated but not backed up.
-  if (call != nullptr) operations_.put_value(make_client_key(call->record_id), *call);
-  const LogPosition position =
-      lock.is_primary() ? lock.append_mutation(operations_.get_bytes()) : UINT64_MAX;
+  const LogPosition position = append_operations(lock, operations_, call);
   operations_.clear();
   return position;
 }
@@ -189,6 +194,11 @@ StoreResult<LogPosition> LogStoreImpl::write_file(FileId file_id, uint64_t offse
   if (data.size() > log_->get_file().get_max_write_size()) {
     return tl::make_unexpected(StoreError::kInvalid);
   }
+  // A record is copied outside the mutex. More would be too much to repeat after kWouldBlock.
+  const bool is_small = data.size() <= kMaxEarlyCopySize;
+  thread_local OperationWriter operations;
+  operations.clear();
+  if (is_small) operations.write_data(file_id, offset, data);
   Lock lock{*log_};
   auto file = check_data_change(lock, file_id);
   RANGEFS_RETURN_IF_ERROR(file);
@@ -208,9 +218,9 @@ StoreResult<LogPosition> LogStoreImpl::write_file(FileId file_id, uint64_t offse
     file->modify_time = times->modify_time;
     file->change_time = times->change_time;
   }
-  operations_.write_data(file_id, offset, data);
-  operations_.put_metadata(*file);
-  return commit_operations(lock, call);
+  if (!is_small) operations.write_data(file_id, offset, data);
+  operations.put_metadata(*file);
+  return append_operations(lock, operations, call);
 }
 
 RecoveryRecords LogStoreImpl::get_recovery_records() const {
