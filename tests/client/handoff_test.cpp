@@ -118,6 +118,7 @@ TEST_F(HandoffTest, ManyLocksAreTransferredOnlyOnce) {
   const File visited = get_value(clerk_.open("ledger", {.first_lock = LockRequest{get_record(1)}}));
   read_record(ledger_, 0);
   EXPECT_EQ(desktop_.get_statistics().range_grant_count, 1);
+  for (uint64_t index = 2; index < 64; ++index) get_value(visited.lock({get_record(index)}));
   get_value(visited.close());
   ASSERT_TRUE(wait_until([&] {
     read_record(ledger_, 0);
@@ -143,6 +144,20 @@ TEST_F(HandoffTest, AWritableOpenThatOnlyReadsGetsToUseItsCache) {
     read_text(visited, 0, 4);
     return clerk_.get_statistics().cached_read_count > 0;
   }));
+}
+
+using AlternatingClientsTest = ClientFixture;
+
+TEST_F(AlternatingClientsTest, EachTurnIsLocalSoonAfterAHandoff) {
+  const std::array clients{&connect_client(), &connect_client()};
+  const File first = open_file(*clients[0]);
+  get_value(open_and_recall().close());
+  get_value(first.close());
+  for (size_t turn = 0; turn < 10; ++turn) {
+    const File file = open_file(*clients.at(turn % 2));
+    EXPECT_EQ(get_value(file.lock({get_record(0)})), Grantor::kLocal) << "turn=" << turn;
+    get_value(file.close());
+  }
 }
 
 }  // namespace

@@ -184,7 +184,7 @@ nfs::CallbackRecallRangeResult recall_ranges(CoreState& core,
 
   bool needs_request = is_range_change_pending(*file) || args.is_file_available ||
                        has_unstable_writes(core) || file->submitted_release_count > 0;
-  if (args.is_file_available || state.credit.get_balance(get_use_count(*file)) < 0) {
+  if (args.is_file_available || should_return_ranges(*file)) {
     needs_request = needs_request || file->locks.take_contents().delegated.has_ranges();
     return_all_ranges(core, *file);
   }

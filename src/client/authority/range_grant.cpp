@@ -8,8 +8,8 @@ namespace rangefs::client {
 namespace {
 
 constexpr Duration kErrorRetryTime = std::chrono::seconds{5};
-/// More locks would leave the server again while the request that caused the handoff waits.
-constexpr size_t kMaxEarlyRequestLockCount = 256;
+/// Moving more locks between the client and the server delays the request that caused the recall.
+constexpr size_t kMaxCheapTransferLockCount = 256;
 
 }  // namespace
 
@@ -36,7 +36,7 @@ void schedule_idle_check(CoreState& core, FileState& file) {
 std::optional<LockKind> select_kept_kind(const CoreState& core, FileState& file) {
   const LocalLocks::Contents& contents = file.locks.take_contents();
   if (!file.ranges.is_wanted || core.shared->is_suspended || file.open_count == 0 ||
-      contents.table.get_lock_count() > kMaxEarlyRequestLockCount ||
+      contents.table.get_lock_count() > kMaxCheapTransferLockCount ||
       file.ranges.credit.get_balance(get_use_count(file)) < 0) {
     return std::nullopt;
   }
@@ -50,6 +50,11 @@ uint64_t get_use_count(const FileState& file) {
   return std::max({file.locks.get_local_grant_count() + file.ranges.server_lock_count,
                    file.locks.get_cached_read_count() + file.ranges.server_read_count,
                    file.ranges.unstable_write_count});
+}
+
+bool should_return_ranges(FileState& file) {
+  return file.ranges.credit.get_balance(get_use_count(file)) < 0 &&
+         file.locks.take_contents().table.get_lock_count() <= kMaxCheapTransferLockCount;
 }
 
 void encode_range_request(CoreState& core, FileState& file, LockKind kind,
@@ -100,8 +105,7 @@ bool apply_range_grant(CoreState& core, FileState& file, Reply& reply, bool may_
   // A request that brings nothing is a wasted round trip too.
   state.credit.settle(get_use_count(file),
                       result.foreign_access_count + (delegated.has_ranges() ? 0 : 1));
-  if (state.credit.get_balance(get_use_count(file)) < 0 || !state.is_wanted)
-    return_all_ranges(core, file);
+  if (should_return_ranges(file) || !state.is_wanted) return_all_ranges(core, file);
   schedule_idle_check(core, file);
   if (result.retry_milliseconds > 0) {
     state.next_request_time = core.now + std::chrono::milliseconds{result.retry_milliseconds};

@@ -14,6 +14,9 @@ inline constexpr Duration kRangeIdleTime = std::chrono::seconds{2};
 /// The running count for RangeCredit. A record operation is a lock and a read, and counts once.
 [[nodiscard]] uint64_t get_use_count(const FileState& file);
 
+/// Whether the recalls of the file's ranges cost more than returning them, with their locks.
+[[nodiscard]] bool should_return_ranges(FileState& file);
+
 /// The kind of ranges to have after a handoff, if the client is working in the file.
 [[nodiscard]] std::optional<LockKind> select_kept_kind(const CoreState& core, FileState& file);
 

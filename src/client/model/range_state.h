@@ -23,13 +23,16 @@ class RangeCredit {
   }
   void settle(uint64_t use_count, uint32_t foreign_access_count) {
     balance_ = std::clamp(get_balance(use_count) - kForeignAccessCost * foreign_access_count,
-                          -kMaxBalance, kMaxBalance);
+                          kMinBalance, kMaxBalance);
     settled_use_count_ = use_count;
   }
 
  private:
-  static constexpr int64_t kForeignAccessCost = 8;
-  static constexpr int64_t kMaxBalance = 32;
+  /// A recall and the request that gets its range back are as many messages as one use saves. The
+  /// cost is twice that, so that two equally busy clients both lock at the server.
+  static constexpr int64_t kForeignAccessCost = 2;
+  static constexpr int64_t kMinBalance = -32;
+  static constexpr int64_t kMaxBalance = 12;
 
   int64_t balance_ = -4;  // A visitor that updates a record or two never asks.
   uint64_t settled_use_count_ = 0;

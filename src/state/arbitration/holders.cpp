@@ -93,8 +93,9 @@ void release_holder_if_unused(EventContext& context, FileState& file, Holder& ho
   file.holders.erase(client->serial);
   if (!file.holders.empty()) file.contention_time = context.server.get_lease_time();
   remove_lock_waiters(context, file, *client);
-  if (file.holders.empty()) return preserve_holdoff(context.server, file);
-  check_range_upgrade(context, file);
+  if (!file.holders.empty()) return check_range_upgrade(context, file);
+  // The library returns a delegation with its CLOSE, so its next one costs no recall.
+  if (!client->is_write_through) preserve_holdoff(context.server, file);
 }
 
 void drop_holder(EventContext& context, FileState& file, Holder& holder) {
