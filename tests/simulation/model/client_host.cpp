@@ -43,8 +43,17 @@ void ClientHost::delay_output(size_t volume_index, Duration duration) {
   scheduler_.trace("fault: the output of {} to volume {} is blocked for {}", host_.get_name(),
                    volume_index, duration);
   connections_[volume_index].block_output(duration);
-  if (scheduler_.draw_percent(40)) return;
-  host_.schedule(scheduler_.draw_skewed_duration(duration), [this] {
+}
+
+void ClientHost::block_volume(size_t volume_index, Duration duration) {
+  extend_fault(duration);
+  scheduler_.trace("fault: {} is cut off from volume {} for {}", host_.get_name(), volume_index,
+                   duration);
+  connections_[volume_index].block_servers(duration);
+}
+
+void ClientHost::end_process_after(Duration delay) {
+  host_.schedule(delay, [this] {
     const Duration downtime = scheduler_.draw_skewed_duration(500ms);
     scheduler_.draw_percent(50) ? kill_process(downtime) : shut_down_process(downtime);
   });
@@ -89,8 +98,7 @@ void ClientHost::inject_fault(Duration duration) {
       connection.delay_callback_replies(duration);
       break;
     case 11:
-      scheduler_.trace("fault: {} is cut off from volume {} for {}", name, volume_index, duration);
-      connection.block_servers(duration);
+      block_volume(volume_index, duration);
       break;
     default:
       // A short block first, so that requests or replies are in flight at the reset.

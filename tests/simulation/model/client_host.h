@@ -13,8 +13,12 @@ class ClientHost {
   void start_process();
   /// The next process starts after `duration`.
   void kill_process(Duration duration);
-  /// Delays what the client sends to one volume for `duration`, and may end its process meanwhile.
+  /// Delays what the client sends to one volume for `duration`.
   void delay_output(size_t volume_index, Duration duration);
+  /// The same for both directions.
+  void block_volume(size_t volume_index, Duration duration);
+  /// Kills the process or shuts it down, and starts the next one soon.
+  void end_process_after(Duration delay);
   /// Injects one random fault, whose cause ends after `duration`.
   void inject_fault(Duration duration);
   /// Describes the unfinished work. Empty once the process has released all its state.

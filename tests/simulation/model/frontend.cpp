@@ -245,8 +245,11 @@ void Frontend::run_tick() {
                  });
 }
 
-void Frontend::revoke_random_client() {
+void Frontend::revoke_client(std::optional<size_t> client_index) {
   std::vector<ClientReport> clients = server_->list_clients();
+  std::erase_if(clients, [&](const ClientReport& client) {
+    return client_index && client.name.address != std::to_string(*client_index);
+  });
   if (clients.empty()) return;
   std::sort(clients.begin(), clients.end(), [](const auto& first, const auto& second) {
     return first.name.client_id < second.name.client_id;

@@ -18,8 +18,8 @@ class Frontend final : private ServerObserver {
   /// Returns the function through which the client sends records, without their markers.
   RecordHandler accept_connection(const std::shared_ptr<Link>& link, Host& client_host,
                                   size_t client_index, RecordHandler deliver_to_client);
-  /// Runs a random administrative command.
-  void revoke_random_client();
+  /// Administrative commands. Without `client_index`, the client is random.
+  void revoke_client(std::optional<size_t> client_index);
   void recall_random_file();
 
  private:

@@ -28,10 +28,8 @@ class Schedule {
       scheduler_.schedule({}, [=, this] { lose_unstable_writes(client_index, volume_index); });
     };
     world_.on_guarded_write = [this](size_t client_index, size_t volume_index) {
-      if (!are_faults_enabled_ || !scheduler_.draw_percent(4)) return;
-      const Duration duration = scheduler_.draw_duration({}, 2 * lease_);
-      fault_end_ = std::max(fault_end_, scheduler_.get_time() + duration);
-      clients_[client_index]->delay_output(volume_index, duration);
+      if (are_faults_enabled_ && scheduler_.draw_percent(7))
+        disturb_guarded_write(client_index, volume_index);
     };
     services_.push_back(parameters.is_group ? make_group(world_) : make_single_server(world_, 0));
     if (parameters.features[kSecondVolume]) services_.push_back(make_single_server(world_, 1));
@@ -108,6 +106,24 @@ class Schedule {
     clients_[client_index]->kill_process(duration);
   }
 
+  /// Makes the lock that guards a write to `volume_index` end while the client still writes.
+  void disturb_guarded_write(size_t client_index, size_t volume_index) {
+    const Duration duration = scheduler_.draw_duration({}, lease_ * 5 / 2);
+    fault_end_ = std::max(fault_end_, scheduler_.get_time() + duration);
+    ClientHost& client = *clients_[client_index];
+    const size_t other_volume_index = services_.size() - 1 - volume_index;
+    const size_t choice = scheduler_.draw_index(6);
+    if (choice < 2) return client.block_volume(other_volume_index, duration);
+    client.delay_output(volume_index, duration);
+    if (choice < 4) return client.end_process_after(scheduler_.draw_skewed_duration(duration));
+    for (const ServerAddress& server : world_.servers) {
+      if (choice == 4 || server.volume_index != other_volume_index) continue;
+      server.host->schedule({}, [&server, client_index] {
+        if (server.frontend != nullptr) server.frontend->revoke_client(client_index);
+      });
+    }
+  }
+
   /// Restarts the servers of one volume, with a rule that refuses one client's resends.
   void refuse_resends(Service& service, Duration duration) {
     const size_t client_index = scheduler_.draw_index(world_.parameters.library_client_count);
@@ -137,7 +153,8 @@ class Schedule {
       for (const ServerAddress& server : world_.servers) {
         server.host->schedule({}, [&server, revokes = scheduler_.draw_percent(30)] {
           if (server.frontend == nullptr) return;
-          revokes ? server.frontend->revoke_random_client() : server.frontend->recall_random_file();
+          revokes ? server.frontend->revoke_client(std::nullopt)
+                  : server.frontend->recall_random_file();
         });
       }
     }
