@@ -76,6 +76,11 @@ void Application::observe_file(OpenFile& file) {
   oracle_.record_loss(file.holder);
 }
 
+bool Application::is_lock_expiring() const {
+  return has_locks() && holder_.successor.empty() &&
+         holder_.deadline < scheduler_.get_time() + Duration{parameters_.lease} / 4;
+}
+
 void Application::schedule_step() {
   const bool is_random = role_ == Role::kRandom || role_ == Role::kAuditor;
   Duration delay = scheduler_.draw_skewed_duration(is_random ? parameters_.max_think_time
@@ -84,7 +89,8 @@ void Application::schedule_step() {
     // Only the short delay.
   } else if (scan_index_) {
     delay = scheduler_.draw_skewed_duration(kMaxTransactionThinkTime);
-  } else if (scheduler_.draw_index(is_random ? 100 : 500) == 0) {
+  } else if (scheduler_.draw_index(is_random ? 100 : 500) == 0 ||
+             (is_lock_expiring() && scheduler_.draw_percent(50))) {
     delay = scheduler_.draw_duration({}, parameters_.lease);
   } else if (role_ == Role::kVisitor && !has_locks()) {
     delay = scheduler_.draw_duration({}, kMaxVisitorPause);
@@ -105,6 +111,10 @@ void Application::run_step() {
                            : scheduler_.draw_index(ledger_count));
   }
   OpenFile& record_file = get_record_file();
+  if (record_file.reference && !holder_.successor.empty() && may_write() &&
+      scheduler_.draw_percent(60)) {
+    return has_locks() && scheduler_.draw_percent(50) ? unlock_all() : write_record(0);
+  }
   if (must_fail(record_file) && may_write() && scheduler_.draw_percent(30)) return write_record(0);
   const size_t close_permille = parameters_.close_percent * (role_ == Role::kRandom ? 10 : 1);
   const bool must_close = world_.is_stopping || lock_file_.is_lost;

@@ -54,6 +54,8 @@ class Application {
 
   // application.cpp: the choice of the next call, and the checks of every call.
   void observe_file(OpenFile& file);
+  /// A pause then lets another owner take the lock before this one's next call.
+  [[nodiscard]] bool is_lock_expiring() const;
   void schedule_step();
   void run_step();
   void run_random_step();
