@@ -109,6 +109,17 @@ TEST_F(UnstableWriteTest, WriteThatSurvivedTheCrashNeedsNoWriteAccess) {
   EXPECT_EQ(read_text(data, 0, 3), "100");
 }
 
+// Its size can come from a truncation that is not durable yet.
+TEST_F(UnstableWriteTest, OpenTruncatesAnEmptyFileToo) {
+  const auto open_for_overwrite = [&] {
+    return get_value(
+        writer_.open("report", {.creation = Creation::kCreateIfMissing, .truncate = true}));
+  };
+  const Handle handle = open_for_overwrite().get_node().handle;
+  get_value(writer_.set_attributes(handle, {.modify_time = timespec{.tv_sec = 1000}}));
+  EXPECT_GT(open_for_overwrite().get_node().attributes.modify_time.tv_sec, 1000);
+}
+
 TEST_F(UnstableWriteTest, AnEmptyAppendCostsNoLaterWriteItsResend) {
   const File data = open_file(writer_);
   get_value(write_text(data, 0, "100"));

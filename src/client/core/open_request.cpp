@@ -124,10 +124,16 @@ class OpenRequest final : public Request {
     // RFC 8881 section 18.16.4: the server may have stored the verifier in the file's times.
     needs_time_reset_ = needs_time_reset_ || (options_.creation == Creation::kCreateNew &&
                                               result.attributes_set.has(nfs::Attr::kTimeModify));
+    // A new file needs no truncation. Another empty one may have been emptied by a change that a
+    // crash can still undo.
+    if (result.attributes_set.has(nfs::Attr::kMode) && attributes.size == 0 &&
+        !options_.first_lock) {
+      options_.truncate = false;
+    }
     // The call may have created the file, so it succeeds if it has not returned and needs no more.
     if (callback_ && is_recorded && cancellation_.error && status == Status::kOk &&
-        !options_.first_lock && (!options_.truncate || attributes.size == 0) &&
-        core_.find_file(handle) == nullptr && core_.session.is_lease_valid()) {
+        !options_.first_lock && !options_.truncate && core_.find_file(handle) == nullptr &&
+        core_.session.is_lease_valid()) {
       resume_call();
     }
     if (core_.final_error) record_error(*core_.final_error);
@@ -379,9 +385,7 @@ class OpenRequest final : public Request {
     }
     if (options_.first_lock) return acquire_first_lock();
     if (options_.first_read) return start_first_read();
-    // The size is from before the lock, whose previous holder may have written since.
-    if (std::exchange(options_.truncate, false) &&
-        (is_locked_ || open_->node.attributes.size > 0 || !open_->file->uncommitted.is_clean())) {
+    if (std::exchange(options_.truncate, false)) {
       return change_attributes({.size = 0});
     }
     awaits_lease_ = true;
