@@ -132,3 +132,43 @@ With both fixed, the same million had no failure. These seeds found the defects,
 fresh sample: each million so far has found something, and another may. The three seeds are a test,
 which holds only until a change to the messages alters their schedules. The restart benchmark
 predates the fix of 14, which adds one stable write for each delegated file with uncommitted data.
+
+## Deaths, shutdowns and abandoned calls
+
+Version 0.2.0 passed a million schedules, and still had six defects in the simulated cores. Five were in paths that no
+schedule reached. For the sixth the oracle accepted the symptom: any `EIO` from an overdue recall.
+
+The new simulator was built against 1838a70, without the three interfaces that it lacks. Each row had only the
+features that it needs, and no unawaited writes. The check of the first row was off for the others.
+
+| Defect of 1838a70 | What the simulator gained | Failed schedules |
+|---|---|---|
+| A lock is granted after its call has failed | A check of each grant against the client's pending calls | 146 of 400, with all features |
+| A failed open truncates | Truncating opens | 244 of 3,000 |
+| A refused resend loses a write without a fence | A restart with a read-only rule | 7 of 3,000 |
+| A slow holder never returns a range | A client that handles callbacks late; an overdue recall needs a fault as its cause | 6 of 3,000 |
+| A shutdown releases a lock before its write has ended | Shutdown | 2 of 3,000 |
+| A proof of death does the same | Instance tokens | 1 of 3,000 |
+| A local unlock lifts the write deadline | Programs that sleep through the loss of a lock | 1 of 8,000 |
+
+The last three need a fault within one write, so 7% of the writes under another file's lock now start one.
+
+Two checks had been loosened to pass, and are strict again. After one revocation in any volume, the oracle accepted all
+later losses in the others; now they must fall in the instant in which the client learns of a permitted loss. Any client
+could be revoked after two leases without RECLAIM_COMPLETE; now a lease without a fault and without it is a violation.
+A mutation for each fails, at seeds 242 and 0.
+
+The new schedules found two defects in the fixed code:
+
+| # | Defect | Rate |
+|---|---|---|
+| 15 | CANCEL_CALL overtook its call and did nothing, so the lock was granted after the timeout. It is now repeated. | 4 of 4,000 |
+| 16 | A truncating open skipped an empty file. It was empty by another truncation that was not durable yet, and a crash brought the data back. | 1 of 4,000 |
+
+The first model of a slow holder delayed its callback replies and let its later requests overtake them, which one TCP
+connection cannot do. An overtaken reply is discarded, and two callbacks of half a lease each made the recall overdue
+in 2 of 6,000 schedules. The slow holder now keeps its order. Overtaken replies remain as a fault, checked for safety only.
+
+The three seeds of defects 13 and 14 are now two direct tests. Four mutations that no seed detects have direct tests too.
+The first one for `range_unlock_before_return` passed without the safeguard: the queued unlock must span a server lock and
+a local one.
