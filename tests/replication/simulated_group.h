@@ -35,6 +35,14 @@ class SimulatedGroup {
     bool is_out_of_space = false;
     uint32_t protocol_version = 1;  ///< Applies at the next `start_node`.
     double clock_rate = 1;
+    Duration send_delay{};     ///< Added to each message to another node.
+    Duration sync_duration{};  ///< Added to each sync of the log.
+    Duration sync_end_time{};
+    double stall_fraction = 0;  ///< What the node reports to its ProcessLoad, like the next field.
+    double used_core_count = 0;
+    uint64_t sent_byte_count = 0;
+    uint64_t reported_loss_percent = 0;  ///< TCP hides the loss itself.
+    SegmentCounts segment_counts;
   };
 
   SimulatedGroup(uint64_t seed, size_t node_count);
@@ -67,6 +75,7 @@ class SimulatedGroup {
   /// The percentage of messages that are lost, duplicated, or delayed by up to three leases.
   uint64_t disorder_percent = 0;
   Duration etcd_request_delay{};
+  uint64_t entry_size = 4096;
   uint64_t epoch_count = 0;  ///< How many epochs etcd has recorded.
   std::string violation;     ///< The first one.
 
@@ -79,6 +88,7 @@ class SimulatedGroup {
   [[nodiscard]] TimePoint get_local_time(const Node& node) const;
   Node& get_node(const std::string& name) { return nodes.at(name.at(0) - 'a'); }
   void tick_node(Node& node);
+  void sync_log(Node& node);
   void advance_node(Node& node);
   void send_etcd_request(Node& node, const EtcdRequest& request);
   void pull_log(Node& standby, const Role& role);

@@ -77,6 +77,9 @@ NetResult<Stream> Connector::connect_once(const Endpoint& endpoint, TimePoint de
   }
   if (result) result = check_server(endpoint, stream, deadline);
   if (result) return stream;
+  // A reset leaves no TIME_WAIT state, in which a host's polling clients could use up its ports.
+  constexpr linger kResetOnClose{.l_onoff = 1};
+  setsockopt(stream.get_descriptor(), SOL_SOCKET, SO_LINGER, &kResetOnClose, sizeof(kResetOnClose));
   return make_net_error(result.error().error_number,
                         fmt::format("{}: {}", format_endpoint(endpoint), result.error().message));
 }

@@ -51,8 +51,18 @@ struct DiskState {
   uint64_t durable_position = 0;  ///< On this disk, whether committed or not.
   bool is_promoted = false;       ///< The store accepts mutations, so its tail can still grow.
   bool is_out_of_space = false;
+  /// What this process has passed to its log streams as primary; not in heartbeats. The position
+  /// defaults to that of `tail`.
+  std::optional<uint64_t> sent_position;
+  uint64_t sent_byte_count = 0;
 
   [[nodiscard]] bool is_empty() const { return tail.position == 0; }
+};
+
+/// What one end of a TCP connection has sent so far.
+struct SegmentCounts {
+  uint64_t sent = 0;
+  uint64_t retransmitted = 0;
 };
 
 /// The only control message. It may be lost, delayed, duplicated or reordered.
@@ -78,6 +88,14 @@ struct Heartbeat {
   std::string successor;
   uint32_t protocol_version = 1;           ///< See GroupMemberOptions.
   std::vector<std::string> nfs_addresses;  ///< From a primary: where its members accept clients.
+  Duration echo_delay{};  ///< From the arrival of the heartbeat of `echo_time` to `send_time`.
+  /// Between the sender and the nearest member other than the recipient.
+  Duration peer_round_trip = Duration::max();
+  double loss_fraction = 0;   ///< Of the log stream's segments from the sender to the recipient.
+  double stall_fraction = 1;  ///< See ProcessLoad.
+  /// From a primary, the standbys that count as slow. From one that has just handed over because it
+  /// was slow, itself.
+  std::vector<std::string> slow_members;
 };
 
 /// A linearizable read if `desired` is absent. Otherwise a compare-and-swap, in which an absent

@@ -1,5 +1,8 @@
 #include "replication/driver/channel.h"
 
+#include <linux/tcp.h>
+#include <netinet/in.h>
+
 namespace rangefs {
 namespace {
 
@@ -54,6 +57,13 @@ NetResult<Message> Channel::receive_message(Duration timeout) {
       return message;
     });
   });
+}
+
+SegmentCounts Channel::get_segment_counts() const {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(stream_.get_descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return {info.tcpi_data_segs_out, info.tcpi_total_retrans};
 }
 
 tl::unexpected<NetError> Channel::reject(const Message& message) {

@@ -47,6 +47,7 @@ class Channel {
   }
 
   [[nodiscard]] static tl::unexpected<NetError> reject(const Message& message);
+  [[nodiscard]] SegmentCounts get_segment_counts() const;
   void shut_down() { stream_.shut_down(); }
 
  private:

@@ -22,6 +22,7 @@ struct MemberStatus {
   std::string catch_up;  ///< The progress of a snapshot to or from this process, or empty.
   bool is_out_of_space = false;
   uint32_t protocol_version = 0;  ///< 0 if the member is unreachable.
+  bool is_slow = false;
 };
 
 /// The group as one member sees it.
@@ -55,6 +56,13 @@ class Coordinator {
   void receive_heartbeat(const Heartbeat& heartbeat);
   /// The commit path: runs no timers.
   void record_acknowledgement(Epoch epoch, const Replica& replica, LogPosition position);
+  /// Samples the packet loss of `channel`, the log stream to or from `member`, while it exists.
+  void watch_stream(const std::string& member, const std::shared_ptr<Channel>& channel);
+  /// Takes no mutex.
+  void record_sent_batch(const LogBatch& batch) {
+    sent_position_ = batch.last.position;
+    sent_byte_count_ += batch.bytes.size();
+  }
   /// Returns whether the group is still a single copy.
   bool record_local_position(Epoch epoch, LogPosition position);
   /// Returns false if `stop_token` or the timeout ends the wait.
@@ -92,6 +100,8 @@ class Coordinator {
   [[nodiscard]] std::string describe_etcd_errors() const;
   [[nodiscard]] std::string describe_unavailability(TimePoint now) const;
   void log_changes(TimePoint now);
+  void log_slow_members(const std::vector<std::string>& names);
+  void run_timer_thread(const std::stop_token& stop_token);
   void log_stalls(LogPosition durable_position, TimePoint now);
   void run_etcd_requests(const std::stop_token& stop_token, const std::string& endpoint);
 
@@ -101,6 +111,8 @@ class Coordinator {
   std::atomic<TimePoint> lease_deadline_ = TimePoint::min();
   std::atomic<Epoch> primary_epoch_ = 0;
   alignas(64) std::atomic<LogPosition> published_position_ = 0;
+  std::atomic<LogPosition> sent_position_ = 0;
+  std::atomic<uint64_t> sent_byte_count_ = 0;
 
   std::mutex mutex_;
   std::condition_variable_any member_condition_;
@@ -114,8 +126,10 @@ class Coordinator {
   std::map<std::string, std::string> etcd_errors_;  ///< By endpoint; empty after a success.
   std::map<std::string, std::string> catch_up_;
   MemberList member_list_;
+  std::map<std::string, std::weak_ptr<Channel>> streams_;
   TimePoint next_catch_up_log_time_;
   uint64_t logged_version_ = 0;
+  std::vector<std::string> logged_slow_members_;
   TimePoint update_time_ = TimePoint::max();
   LogPosition committed_position_ = 0;
   TimePoint commit_time_;                     ///< When that last advanced, or nothing was pending.

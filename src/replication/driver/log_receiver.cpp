@@ -100,6 +100,7 @@ IoResult<> LogReceiver::follow_primary(const Role& role, const std::stop_token& 
     NetResult<void> result = channel.map([](const auto&) {});
     if (channel) {
       const std::stop_callback on_stop(stop_token, [&] { (*channel)->shut_down(); });
+      coordinator.watch_stream(role.primary, *channel);
       // An empty store has its own store ID, so the log alone cannot make it a copy.
       for (bool can_rewind = true; !disk.get_state().is_empty();) {
         const auto fork = receive_log(*channel, *disk.get_store(), can_rewind, 2 * timing.lease);

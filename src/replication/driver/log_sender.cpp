@@ -38,6 +38,7 @@ void LogSender::close_older_streams() {
 }
 
 void LogSender::publish_batch(const LogBatch& batch) {
+  coordinator_.record_sent_batch(batch);
   const std::lock_guard lock(mutex_);
   last_position_ = batch.last.position;
   batch_condition_.notify_one();
@@ -76,6 +77,7 @@ void LogSender::serve_standby(const std::shared_ptr<Channel>& channel, const Hel
   subscriber->channel = channel;
   lock.unlock();
 
+  coordinator_.watch_stream(name, channel);
   // A member of an earlier version retries until it is upgraded. `health` reports it.
   const bool may_stream = coordinator_.wait_until({}, {}, [&](const GroupMember& member) {
     return member.may_stream_to(hello.sender, hello.protocol_version);
