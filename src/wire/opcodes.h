@@ -94,6 +94,7 @@ enum class Op : uint32_t {
   kCacheDirectory = 0x52460032,
   kReportLocalWait = 0x52460040,
   kListReferrals = 0x52460050,
+  kDescribeNamespace = 0x52460052,
   kListChangedFiles = 0x52460060,
   kWatchData = 0x52460061,
   kAppendPart = 0x52460062,

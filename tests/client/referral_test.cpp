@@ -27,8 +27,8 @@ TEST(ReferralTest, ReleasesAnUnusedFirstGroupAndReconnectsOnDemand) {
   };
   auto client = get_value(
       Client::connect({.addresses = cluster.get_addresses(), .connect_timeout = kTestTimeout}));
-  const auto descriptor_count = count_descriptors();
   const Handle root = get_value(client->resolve_path("/")).handle;
+  const auto descriptor_count = count_descriptors();
   const File file = get_value(client->open("volume1/ledger", {.creation = Creation::kCreateNew}));
   EXPECT_EQ(file.get_node().handle.group_index, 1);
 

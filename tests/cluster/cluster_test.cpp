@@ -55,6 +55,14 @@ class ClusterTest : public testing::Test {
     for (const LocalMember& member : root_.members) addresses.push_back(member.nfs_address);
     return connect_client(addresses);
   }
+  uint64_t count_root_compounds() {
+    uint64_t count = 0;
+    for (const LocalMember& member : root_.members) {
+      const AdminJson status = call_admin_command(member.data_directory, "status").value();
+      count += status.value("/totals/compounds"_json_pointer, uint64_t{0});
+    }
+    return count;
+  }
   static const LocalMember& find_primary(const LocalGroup& group) {
     return *std::ranges::find_if(group.members, [](const LocalMember& member) {
       return call_admin_command(member.data_directory, "group").value().at("serving") == true;
@@ -192,22 +200,14 @@ TEST_F(ClusterTest, AVolumeIsFoundWithoutTheRootGroupAndASecondOneConnectsAll) {
   add_volume("/payroll", "west");
   const auto clerk = connect_to_root();
   const client::Handle root_handle = clerk->resolve_path("/").value().handle;
-  const auto get_root_compounds = [&] {
-    uint64_t count = 0;
-    for (const LocalMember& member : root_.members) {
-      const AdminJson status = call_admin_command(member.data_directory, "status").value();
-      count += status.value("/totals/compounds"_json_pointer, uint64_t{0});
-    }
-    return count;
-  };
   // An unused root group is left after a second, so any later use of it would be counted.
   const client::File first = clerk->open("/clients/east/ledger", kCreate).value();
   ASSERT_TRUE(wait_until([&] { return count_clients(root_) == 0; }));
-  const uint64_t root_compound_count = get_root_compounds();
+  const uint64_t root_compound_count = count_root_compounds();
   ASSERT_GT(root_compound_count, 0);
   EXPECT_TRUE(clerk->resolve_path("/clients/west"));
   EXPECT_TRUE(clerk->lookup(root_handle, "payroll"));
-  EXPECT_EQ(get_root_compounds(), root_compound_count);
+  EXPECT_EQ(count_root_compounds(), root_compound_count);
   EXPECT_EQ(count_clients(groups[2]), 0);
 
   EXPECT_TRUE(clerk->open("/clients/west/ledger", kCreate));
@@ -217,6 +217,20 @@ TEST_F(ClusterTest, AVolumeIsFoundWithoutTheRootGroupAndASecondOneConnectsAll) {
                      root_.members[2].nfs_address},
        .connects_to_all_groups = true});
   EXPECT_TRUE(wait_until([&] { return count_clients(groups[2]) == 2; }));
+}
+
+TEST_F(ClusterTest, AClientOfAVolumeStartsWithOneRequestToTheRootGroup) {
+  start_group("east");
+  add_volume("/east", "east");
+  std::unique_ptr<client::Client> client;
+  // The root group's primary polls the volume map.
+  EXPECT_TRUE(wait_until([&] {
+    client.reset();
+    const uint64_t compound_count = count_root_compounds();
+    client = connect_to_root();
+    return client->open("/east/ledger", kCreate) && count_root_compounds() == compound_count + 1;
+  }));
+  EXPECT_TRUE(client->resolve_path("/"));
 }
 
 TEST_F(ClusterTest, ListedReferralsFollowNewAddressesAndRespectPrivateParents) {

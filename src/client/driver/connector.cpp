@@ -96,6 +96,7 @@ NetResult<void> Connector::check_server(const Endpoint& endpoint, Stream& stream
   if (list != nullptr && !list->is_serving) {
     return make_net_error(ECONNREFUSED, "the server is not the primary of its replica group");
   }
+  is_server_group_member_ = list != nullptr;
   return {};
 }
 

@@ -32,6 +32,8 @@ class Connector {
       TimePoint deadline, bool has_state,
       const std::function<void(const std::string&)>& on_protocol_error = {},
       const std::function<void()>& on_long_outage = {});
+  /// Whether the server of the last `connect` answered kListMembersProcedure.
+  [[nodiscard]] bool is_server_group_member() const { return is_server_group_member_; }
   /// Thread-safe and final.
   void cancel();
 
@@ -51,6 +53,7 @@ class Connector {
 
   std::optional<TlsSettings> tls_;
   size_t next_index_ = 0;
+  bool is_server_group_member_ = false;
   TimePoint last_connect_time_;
 
   std::mutex mutex_;

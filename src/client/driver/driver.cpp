@@ -233,15 +233,19 @@ Result<void> Driver::start() {
 
   Lock lock{mutex_};
   background_thread_ = start_thread([this] { run_background_thread(); });
+  if (channel.connector.is_server_group_member() && !options_.connects_to_all_groups) {
+    referrals.fetch_referrals_at_connect(BootClock::now());
+  }
   attach_connection(channel, std::move(*stream));
   std::optional<Error> error;
   wait_until(
       lock,
       [&] {
         error = channel.core.get_final_error();
-        return error || channel.core.is_ready();
+        return error || channel.core.is_ready() || !channel.core.needs_connection();
       },
       [&] { return deadline; });
+  if (!error && !channel.core.needs_connection()) return {};
   if (channel.core.is_ready()) {
     referrals.fetch_referrals(BootClock::now());
     wait_until(

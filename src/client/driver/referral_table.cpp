@@ -104,6 +104,19 @@ void ReferralTable::fetch_referrals(TimePoint now) {
   });
 }
 
+void ReferralTable::fetch_referrals_at_connect(TimePoint now) {
+  groups_.get_core(0).execute(now, [this](CoreState& core) {
+    core.session.set_namespace_handler([this](const nfs::NamespaceDescription& description) {
+      root_handle_.bytes = description.root_filehandle;
+      for (const auto& [path, index, remote_path] : description.volumes) {
+        if (index >= description.server_lists.size()) continue;
+        listed_referrals_[path] = {path.size(), description.server_lists[index],
+                                   remote_path.value_or(path)};
+      }
+    });
+  });
+}
+
 void ReferralTable::connect_all_groups(TimePoint now) {
   keeps_groups_connected_ = true;
   set_idle_timeouts();

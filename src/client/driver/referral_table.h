@@ -37,6 +37,9 @@ class ReferralTable {
   /// Asks the first group for all its referrals, if it can list them, so that no later call needs
   /// that group to find a volume. Also updates the addresses of the groups in use.
   void fetch_referrals(TimePoint now);
+  /// The same, in place of a session. Call it before the first group is connected. Every client
+  /// starts at that group, which could not hold all their sessions.
+  void fetch_referrals_at_connect(TimePoint now);
   [[nodiscard]] bool is_fetching() const { return is_fetching_; }
 
   /// Connects to every listed group, and keeps all groups connected.

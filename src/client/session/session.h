@@ -14,6 +14,7 @@
 #include "client/session/server_clock.h"
 #include "client/session/timer_queue.h"
 #include "wire/extensions.h"
+#include "wire/volume_types.h"
 
 namespace rangefs::client {
 
@@ -106,6 +107,11 @@ class Session {
   /// See ClientCore.
   [[nodiscard]] bool has_calls_in_flight() const { return get_busy_slot_count() > 0; }
   void set_idle_timeout(Duration timeout) { idle_timeout_ = timeout; }
+  /// The next setup first asks for the server's referrals. If there are any, `handler` gets them,
+  /// and the session drops the connection until it has a request.
+  void set_namespace_handler(std::function<void(const nfs::NamespaceDescription&)> handler) {
+    namespace_handler_ = std::move(handler);
+  }
   [[nodiscard]] bool needs_connection() const;
 
   [[nodiscard]] bool is_ready() const {
@@ -207,6 +213,7 @@ class Session {
   void retry_setup(nfs::Status status);
   void bind_connection();
   void handle_bind_reply(Reply& reply);
+  void handle_namespace_reply(Reply& reply);
   void handle_exchange_reply(Reply& reply);
   void handle_create_reply(Reply& reply);
   void handle_destroy_session_reply(Reply& reply);
@@ -247,6 +254,7 @@ class Session {
   std::function<void()> on_destroyed_;
   bool is_destroying_ = false;
   std::optional<Duration> idle_timeout_;
+  std::function<void(const nfs::NamespaceDescription&)> namespace_handler_;
   TimePoint last_activity_time_;
   bool is_dormant_ = false;  // The client ID was destroyed, and no connection has been made since.
 

@@ -128,6 +128,9 @@ void Session::start_setup() {
   phase_ = Phase::kSettingUp;
   context_.timers.cancel_timer(setup_timer_);
   if (session_id_) return bind_connection();
+  if (namespace_handler_) {
+    return send_setup_call(nfs::DescribeNamespaceArgs{}, &Session::handle_namespace_reply);
+  }
   // The name declares that this client writes through, so the server sends no CB_GETATTR.
   send_setup_call(
       nfs::ExchangeIdArgs{
@@ -136,6 +139,15 @@ void Session::start_setup() {
           .flags = nfs::kExchangeSupportsReferrals | nfs::kExchangeUseNonPnfs,
           .implementation = nfs::ImplementationId{.name = nfs::kImplementationName}},
       &Session::handle_exchange_reply);
+}
+
+void Session::handle_namespace_reply(Reply& reply) {
+  const auto handler = std::exchange(namespace_handler_, nullptr);
+  nfs::NamespaceDescription description;
+  if (!reply.take_result(description) || description.volumes.empty()) return start_setup();
+  handler(description);
+  is_dormant_ = true;
+  drop_connection();
 }
 
 void Session::retry_setup(Status status) {

@@ -62,6 +62,7 @@ Status check_position(const Compound& compound, Op op) {
     case Op::kDestroySession:
     case Op::kBindConnToSession:
     case Op::kDestroyClientid:
+    case Op::kDescribeNamespace:
       return compound.operation_count == 1 ? Status::kOk : Status::kNotOnlyOp;
     default:
       return Status::kOpNotInSession;

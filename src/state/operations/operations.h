@@ -42,6 +42,7 @@ namespace rangefs {
   X(ListChangedFilesArgs)                  \
   X(AcknowledgeChangesArgs)                \
   X(ListReferralsArgs)                     \
+  X(DescribeNamespaceArgs)                 \
   X(SequenceArgs)                          \
   X(BackchannelCtlArgs)                    \
   X(ReclaimCompleteArgs)                   \

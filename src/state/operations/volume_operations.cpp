@@ -1,8 +1,11 @@
-// The private operation of wire/volume_types.h.
+// The private operations of wire/volume_types.h.
 
 #include <sys/stat.h>
 
+#include <map>
+
 #include "state/access/authorization.h"
+#include "state/model/filehandles.h"
 #include "state/operations/operations.h"
 
 namespace rangefs {
@@ -25,9 +28,7 @@ bool is_reachable_by_all(Compound& compound, const RemoteVolume& volume) {
          is_path_visible(compound.connection->access, volume.path);
 }
 
-}  // namespace
-
-Status execute_operation(Compound& compound, const nfs::ListReferralsArgs& /*args*/) {
+std::vector<nfs::FsLocations> list_referrals(Compound& compound) {
   ServerState& server = compound.get_server();
   std::vector<nfs::FsLocations> referrals;
   XdrWriter encoding;
@@ -37,7 +38,30 @@ Status execute_operation(Compound& compound, const nfs::ListReferralsArgs& /*arg
     encoding(referrals.emplace_back(
         nfs::FsLocations{volume.path, {{volume.servers, volume.remote_path}}}));
   }
-  compound.reply(referrals);
+  return referrals;
+}
+
+}  // namespace
+
+Status execute_operation(Compound& compound, const nfs::ListReferralsArgs& /*args*/) {
+  compound.reply(list_referrals(compound));
+  return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::DescribeNamespaceArgs& /*args*/) {
+  RANGEFS_ASSIGN_OR_RETURN(root, compound.get_store().get_metadata(kRootFileId));
+  std::map<std::vector<std::string>, uint32_t> server_list_indexes;
+  std::vector<std::vector<std::string>> server_lists;
+  std::vector<nfs::VolumeLocation> volumes;
+  for (const auto& [path, locations] : list_referrals(compound)) {
+    const auto& [servers, remote_path] = locations.front();
+    const auto [entry, is_new] = server_list_indexes.try_emplace(servers, server_lists.size());
+    if (is_new) server_lists.push_back(servers);
+    volumes.push_back({path, entry->second});
+    if (remote_path != path) volumes.back().remote_path = remote_path;
+  }
+  compound.reply(encode_filehandle(compound.get_server(), root.file_id, root.generation),
+                 server_lists, volumes);
   return Status::kOk;
 }
 
