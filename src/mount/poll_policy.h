@@ -1,54 +1,30 @@
 #pragma once
 
-#include <algorithm>
-#include <utility>
-
 #include "base/time.h"
 
 namespace rangefs::mount {
 
-/// Decides whether a thread without work polls for more, which saves a wakeup, or sleeps. It stops
-/// polling for a while when that does not pay: the work may have to come from a thread that needs
-/// the same CPU. Not thread-safe.
+/// Decides whether a thread without work polls for more, which saves a wakeup, or sleeps. It
+/// suspends polling while too little work arrives in time, or while a busy thread shares the CPU.
+/// The thread must yield between two polls. Not thread-safe.
 class PollPolicy {
  public:
   /// Call each time that there is no work. Work is expected before `deadline`.
-  [[nodiscard]] bool should_poll(TimePoint now, TimePoint deadline) {
-    const TimePoint previous_time = std::exchange(last_poll_time_, TimePoint{});
-    if (previous_time != TimePoint{}) {
-      if (now >= deadline) score_ -= kMissPenalty;
-      if (score_ <= 0 || now > previous_time + kMaxPreemptionDuration) suspend_polling(now);
-    }
-    if (now >= deadline || now < resume_time_) return false;
-    last_poll_time_ = now;
-    return true;
-  }
-
-  /// Call each time that there is work.
-  void record_work(TimePoint now) {
-    const TimePoint previous_time = std::exchange(last_poll_time_, TimePoint{});
-    if (previous_time == TimePoint{}) return;
-    if (now > previous_time + kMaxPreemptionDuration) return suspend_polling(now);
-    score_ = std::min(score_ + 1, kMaxScore);
-  }
-
-  /// A longer gap between two polls means that the CPU is shared. A thread that sleeps then gets it
-  /// back sooner.
-  static constexpr std::chrono::microseconds kMaxPreemptionDuration{1000};
-  static constexpr std::chrono::milliseconds kSuspensionDuration{20};
+  [[nodiscard]] bool should_poll(TimePoint now, TimePoint deadline);
+  /// Call each time that there is work, with the time at which the thread looked for it.
+  void record_work(TimePoint now);
 
  private:
   static constexpr int kMaxScore = 16;
   static constexpr int kMissPenalty = 4;
 
-  void suspend_polling(TimePoint now) {
-    resume_time_ = now + kSuspensionDuration;
-    score_ = kMissPenalty;
-  }
+  /// Ends the current poll. Returns false if there is none.
+  bool end_poll(TimePoint now);
 
-  TimePoint last_poll_time_;  // Zero unless the thread is polling.
+  TimePoint poll_time_;  // Zero unless the thread is polling.
   TimePoint resume_time_;
-  int score_ = kMaxScore;
+  Duration preemption_holdoff_{};
+  int score_ = kMaxScore;  // Each poll that finds work adds 1.
 };
 
 }  // namespace rangefs::mount

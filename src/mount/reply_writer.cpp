@@ -102,16 +102,23 @@ bool ReplyWriter::write_next_reply() {
   return true;
 }
 
-void ReplyWriter::drain_queue() {
-  for (TimePoint now = BootClock::now(), deadline = now + kHelperPollDuration; now < deadline;) {
-    const bool has_written = write_next_reply();
-    now = BootClock::now();
-    if (has_written) deadline = now + kHelperPollDuration;
+void ReplyWriter::drain_queue(PollPolicy& poll_policy) {
+  for (TimePoint deadline = BootClock::now() + kHelperPollDuration;;) {
+    const TimePoint now = BootClock::now();
+    if (write_next_reply()) {
+      poll_policy.record_work(now);
+      deadline = BootClock::now() + kHelperPollDuration;
+    } else if (poll_policy.should_poll(now, deadline)) {
+      std::this_thread::yield();
+    } else {
+      return;
+    }
   }
 }
 
 void ReplyWriter::run_helper() {
   pthread_setname_np(pthread_self(), "rangefs-reply");
+  PollPolicy poll_policy;
   std::unique_lock lock(mutex_);
   while (true) {
     reply_queued_.wait(lock, [this] { return wakeup_count_ > 0 || is_stopping_; });
@@ -119,7 +126,7 @@ void ReplyWriter::run_helper() {
     --wakeup_count_;
     do {
       lock.unlock();
-      drain_queue();
+      drain_queue(poll_policy);
       lock.lock();
     } while (!replies_.empty());
     --active_helper_count_;

@@ -11,7 +11,7 @@
 #include <thread>
 #include <vector>
 
-#include "base/time.h"
+#include "mount/poll_policy.h"
 
 namespace rangefs::mount {
 
@@ -42,7 +42,7 @@ class ReplyWriter {
   void write_queued_reply(const std::string& reply) const;
   void run_helper();
   /// Returns when the queue has stayed empty for a moment.
-  void drain_queue();
+  void drain_queue(PollPolicy& poll_policy);
 
   int descriptor_;
   // For the request loop only.

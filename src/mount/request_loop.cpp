@@ -61,19 +61,23 @@ void RequestLoop::run_thread() {
   client_loop_.attach_thread();
   fuse_buf buffer{};
   for (bool is_mounted = true, may_block = true; is_mounted && !is_stopping_;) {
+    const TimePoint start_time = BootClock::now();
     replies_.begin_batch();
     const auto [has_request, has_client_event] = client_loop_.handle_events(may_block);
     if (has_request) is_mounted = handle_requests(buffer);
     const TimePoint now = BootClock::now();
     replies_.end_batch(now);
     if (has_request || has_client_event) {
-      poll_policy_.record_work(now);
+      poll_policy_.record_work(start_time);
       last_activity_time_ = now;
       if (has_request) last_request_time_ = now;
       may_block = !is_busy_ && !replies_.write_next_reply();
+    } else if (replies_.write_next_reply()) {
+      poll_policy_.record_work(start_time);
+      may_block = false;
     } else {
-      may_block =
-          !replies_.write_next_reply() && !poll_policy_.should_poll(now, get_poll_deadline());
+      may_block = !poll_policy_.should_poll(now, get_poll_deadline());
+      if (!may_block) std::this_thread::yield();
     }
   }
   client_loop_.detach_thread();
