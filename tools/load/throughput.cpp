@@ -97,34 +97,46 @@ class ThroughputProcess {
     const auto hold = worker_.acquire_lock(file, {.record = 0}, true);
     if (!hold) return;
     worker_.complete_hold(file, *hold, is_race ? Access::kUpdate : Access::kNone);
+    // This lock is local if the client believes that it has the delegation.
+    if (const auto second = is_race ? worker_.lock_and_read(file, {.record = 0}) : std::nullopt) {
+      worker_.complete_hold(file, *second, Access::kRead);
+    }
     worker_.close_file(file);
     worker_.add_sample(Metric::kOperation, scheduled_at, worker_.get_time());
   }
 
-  /// The first process of three becomes busy in the next file, and asks for ranges. The second
-  /// writes another record, so that the grant's reply waits for the disk. The third asks for a
-  /// record in the ranges, so that a recall can overtake that reply. The first updates it too.
+  /// The first process of three has ranges of the next file, and asks for the record that the third
+  /// visited last time. The second has just written another record, so the grant's reply waits for
+  /// the disk. Meanwhile the third locks the contended record, whose recall overtakes that reply.
   void race_for_range(Duration scheduled_at) {
-    constexpr uint32_t kBusyLockCount = 12;
-    constexpr uint32_t kContendedRecord = 2;
-    constexpr uint32_t kOtherRecord = 2 * kBusyLockCount;
-    constexpr double kMaxDelaySeconds = 0.001;
+    constexpr Duration kPreparationTime = std::chrono::milliseconds{1};
+    constexpr Duration kStepTime = std::chrono::microseconds{100};
+    constexpr uint32_t kContendedRecord = 0;
+    constexpr uint32_t kWrittenRecord = 2;
+    constexpr uint32_t kVisitedRecord = 4;
+    constexpr uint32_t kPrivateRecord = 6;
+    constexpr uint32_t kPrivateLockCount = 12;  // Keeps the first process's credit positive.
     WorkFile& file = files_[operation_count_++ % files_.size()];
     const auto access_record = [&](uint32_t record, Access access) {
       if (const auto hold = worker_.lock_and_read(file, {record})) {
         worker_.complete_hold(file, *hold, access);
       }
     };
+    const Duration start_time = scheduled_at + kPreparationTime;
     if (index_ % 3 == 0) {
-      for (uint32_t record = 0; record < kOtherRecord; record += 2) {
-        access_record(record, record == kContendedRecord ? Access::kUpdate : Access::kNone);
+      worker_.wait_for_arrival(start_time + kStepTime);
+      access_record(kVisitedRecord, Access::kRead);
+      access_record(kContendedRecord, Access::kRead);
+      for (uint32_t index = 0; index < kPrivateLockCount; ++index) {
+        access_record(kPrivateRecord, Access::kRead);
       }
-    } else if (index_ % 3 == 1) {
-      access_record(kOtherRecord, Access::kUpdate);
-    } else {
-      worker_.wait_for_arrival(scheduled_at +
-                               convert_from_seconds(kMaxDelaySeconds * random_.draw_fraction()));
+    } else if (index_ % 3 == 2) {
+      worker_.wait_for_arrival(start_time + 2 * kStepTime);
       access_record(kContendedRecord, Access::kUpdate);
+      access_record(kVisitedRecord, Access::kRead);
+    } else if (const auto hold = worker_.lock_and_read(file, {kWrittenRecord})) {
+      worker_.wait_for_arrival(start_time);
+      worker_.complete_hold(file, *hold, Access::kUpdate);
     }
     worker_.add_sample(Metric::kOperation, scheduled_at, worker_.get_time());
   }
