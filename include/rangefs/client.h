@@ -233,9 +233,9 @@ class Client {
   void get_usage_async(const Handle& handle, const Caller& caller,
                        Callback<FileSystemUsage> callback);
 
-  /// A lookup for a cache of names, which must itself track this client's changes. `name` may be
-  /// ".".
-  void lookup_and_lease_async(const Handle& directory, std::string_view name, RecallCursor cursor,
+  /// A lookup for a cache of names, which must itself track this client's changes. `path` is
+  /// relative to `directory`.
+  void lookup_and_lease_async(const Handle& directory, std::string_view path, RecallCursor cursor,
                               const Caller& caller, Callback<LeasedNode> callback);
 
   /// Lists the open files of a replica group that other clients may have resized, or changed after

@@ -369,7 +369,7 @@ void Client::get_usage_async(const Handle& handle, const Caller& caller,
   });
 }
 
-void Client::lookup_and_lease_async(const Handle& directory, std::string_view name,
+void Client::lookup_and_lease_async(const Handle& directory, std::string_view path,
                                     RecallCursor cursor, const Caller& caller,
                                     Callback<LeasedNode> callback) {
   const auto attempt = [=](CoreState& core, const Location& location, Timeout /*timeout*/,
@@ -377,8 +377,11 @@ void Client::lookup_and_lease_async(const Handle& directory, std::string_view na
     lookup_and_lease(core, location, cursor, caller, std::move(done));
   };
   driver_->call_async(std::move(callback), [&](TimePoint now, Callback<LeasedNode> done) {
+    Result<Location> location = parse_path(path).location;
+    if (!location) return done(tl::make_unexpected(location.error()));
+    location->base = directory;
     RoutedCall<LeasedNode>::start(*driver_, now,
-                                  {.location = *make_entry_target(directory, name).location,
+                                  {.location = std::move(*location),
                                    .caller = caller,
                                    .attempt = attempt,
                                    .callback = std::move(done)});

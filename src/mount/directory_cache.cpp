@@ -1,9 +1,14 @@
 #include "mount/directory_cache.h"
 
+#include "mount/completion_group.h"
 #include "mount/kernel_channel.h"
 
 namespace rangefs::mount {
 namespace {
+
+client::DirectoryPart get_contents_part(const Inode& directory) {
+  return {directory.handle.group_index, *directory.directory_id};
+}
 
 void invalidate_kernel_attributes(fuse_ino_t node_id) {
   if (node_id != 0) KernelChannel::invalidate_attributes(node_id);
@@ -18,7 +23,8 @@ std::vector<uint64_t> DirectoryCache::list_versions() const {
 }
 
 void DirectoryCache::store_result(const client::LeasedNode& found,
-                                  std::span<const uint64_t> start_versions, const Inode* parent,
+                                  std::span<const uint64_t> start_versions,
+                                  std::optional<client::DirectoryPart> parent,
                                   std::string_view name) {
   if (!found.lease) return;
   const auto& [handle, attributes] = found.node;
@@ -29,14 +35,13 @@ void DirectoryCache::store_result(const client::LeasedNode& found,
   directories.renew_lease(*found.lease, BootClock::now());
   if (is_overtaken) return;
   if (found.lease->has_contents) directories.store_contents(attributes);
-  if (parent == nullptr || found.lease->parent_file_id == 0) return;
+  if (!parent || found.lease->parent_file_id == 0) return;
   // No client can move or remove a referral.
-  if (handle.group_index != parent->handle.group_index ||
-      found.lease->parent_file_id == parent->directory_id) {
+  if (handle.group_index != parent->group_index || found.lease->parent_file_id == parent->file_id) {
     const uint64_t serial = directories.store_location(
         attributes.file_id, found.lease->parent_file_id, name, BootClock::now());
-    get_group(*parent).directories.store_subdirectory(*parent->directory_id, name,
-                                                      {handle, attributes.file_id, serial});
+    groups_[parent->group_index].directories.store_subdirectory(
+        parent->file_id, name, {handle, attributes.file_id, serial});
   }
 }
 
@@ -55,13 +60,17 @@ void DirectoryCache::request_attributes(std::unique_lock<std::mutex>& lock, Inod
                                         const client::Caller& caller,
                                         client::Callback<CachedAttributes> callback) {
   Group& group = get_group(directory);
+  const TimePoint start_time = BootClock::now();
   const bool is_renewal = !std::exchange(group.is_renewing, true);
   const client::RecallCursor cursor = group.directories.get_cursor();
   auto handle_result =
       [=, this, &group, inode = directory.shared_from_this(), versions = list_versions(),
        callback = std::move(callback)](const client::Result<client::LeasedNode>& found) {
         std::unique_lock result_lock(mutex_);
-        if (found) store_result(*found, versions);
+        if (found && found->lease) {
+          group.min_round_trip = std::min(group.min_round_trip, BootClock::now() - start_time);
+          store_result(*found, versions);
+        }
         const auto cached = found ? find_attributes(*inode) : std::nullopt;
         std::vector<std::function<void()>> waiters;
         if (is_renewal) {
@@ -153,7 +162,7 @@ void DirectoryCache::look_up_entry(Inode& directory, const std::string& name,
       const bool is_cached = directories.is_absent(directory_id, name);
       return is_cached ? find_cached_entry(*parent, name).value_or(Entry{}) : Entry{};
     }
-    store_result(*found, versions, parent.get(), name);
+    store_result(*found, versions, get_contents_part(*parent), name);
     const auto* child = found->lease ? directories.find_subdirectory(directory_id, name) : nullptr;
     if (child == nullptr || child->handle != found->node.handle || parent->has_alias) {
       return Entry{found->node};
@@ -167,6 +176,48 @@ void DirectoryCache::look_up_entry(Inode& directory, const std::string& name,
       directory.handle, name, cursor, caller,
       [make_entry = std::move(make_entry), callback = std::move(callback)](
           const client::Result<client::LeasedNode>& found) { callback(make_entry(found)); });
+}
+
+bool DirectoryCache::is_distant(const Inode& directory) {
+  const std::lock_guard lock(mutex_);
+  const Duration round_trip = get_group(directory).min_round_trip;
+  return round_trip >= std::chrono::milliseconds{1} && round_trip != Duration::max();
+}
+
+bool DirectoryCache::may_have_subdirectories(const Inode& directory) {
+  const std::lock_guard lock(mutex_);
+  const auto* attributes =
+      get_group(directory).directories.find_attributes(*directory.directory_id);
+  return attributes == nullptr || attributes->link_count > 2;
+}
+
+void DirectoryCache::prefetch_path(const Inode& directory, const std::vector<std::string>& names,
+                                   const client::Caller& caller, std::function<void()> next) {
+  const auto results = std::make_shared<std::vector<client::LeasedNode>>(names.size());
+  std::unique_lock lock(mutex_);
+  const client::RecallCursor cursor = get_group(directory).directories.get_cursor();
+  const auto completion = std::make_shared<CompletionGroup>(
+      [=, this, parent = get_contents_part(directory), versions = list_versions(),
+       next = std::move(next)](int /*error_number*/) mutable {
+        std::unique_lock result_lock(mutex_);
+        for (size_t index = 0; index < names.size() && (*results)[index].lease; ++index) {
+          const client::LeasedNode& found = (*results)[index];
+          store_result(found, versions, parent, names[index]);
+          parent = {found.node.handle.group_index, found.node.attributes.file_id};
+        }
+        result_lock.unlock();
+        next();
+      });
+  lock.unlock();
+  std::string path;
+  for (size_t index = 0; index < names.size(); ++index) {
+    path.append(names[index]).push_back('/');
+    client_.lookup_and_lease_async(
+        directory.handle, path, cursor, caller,
+        [results, index, completion](client::Result<client::LeasedNode> found) {
+          if (found) (*results)[index] = std::move(*found);
+        });
+  }
 }
 
 Duration DirectoryCache::recall_part(const client::DirectoryPart& part) {

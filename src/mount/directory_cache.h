@@ -34,6 +34,14 @@ class DirectoryCache {
   void look_up_entry(Inode& directory, const std::string& name, const client::Caller& caller,
                      client::Callback<Entry> callback);
 
+  /// Whether a round trip to the directory's group costs far more than a query of /proc.
+  [[nodiscard]] bool is_distant(const Inode& directory);
+  [[nodiscard]] bool may_have_subdirectories(const Inode& directory);
+  /// Caches the directories on the path `names` below `directory` in one round trip, as far as they
+  /// exist, and then calls `next`.
+  void prefetch_path(const Inode& directory, const std::vector<std::string>& names,
+                     const client::Caller& caller, std::function<void()> next);
+
   /// For `ClientOptions::on_directory_recall`.
   Duration recall_part(const client::DirectoryPart& part);
 
@@ -54,6 +62,7 @@ class DirectoryCache {
  private:
   struct Group {
     LeasedDirectories directories;
+    Duration min_round_trip = Duration::max();
     bool is_renewing = false;
     std::vector<std::function<void()>> renewal_waiters;
   };
@@ -63,7 +72,7 @@ class DirectoryCache {
   std::optional<CachedAttributes> find_attributes(const Inode& directory);
   std::optional<Entry> find_cached_entry(const Inode& directory, std::string_view name);
   void store_result(const client::LeasedNode& found, std::span<const uint64_t> start_versions,
-                    const Inode* parent = nullptr, std::string_view name = {});
+                    std::optional<client::DirectoryPart> parent = {}, std::string_view name = {});
   [[nodiscard]] std::vector<uint64_t> list_versions() const;
 
   /// Releases `lock`.

@@ -64,6 +64,9 @@ class FileSystem {
     client::Caller caller;
     OpenPredictor::Thread thread;
   };
+  /// Reads the caller's system call, if that is worth it. Returns the directories on its path from
+  /// the name of `lookup` on. They are only a hint.
+  std::vector<std::string> inspect_call(const Lookup& lookup);
   /// Falls back to `send_lookup`.
   void send_lookup_as_open(const std::shared_ptr<Lookup>& lookup, client::Access access);
   void send_lookup(const std::shared_ptr<Lookup>& lookup);

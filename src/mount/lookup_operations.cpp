@@ -1,11 +1,14 @@
 // The FileSystem handlers with which the kernel resolves a path.
 
+#include <filesystem>
+
 #include "mount/file_system.h"
 #include "mount/thread_status.h"
 
 namespace rangefs::mount {
 namespace {
 
+constexpr size_t kMaxPrefetchDepth = 32;
 constexpr std::chrono::milliseconds kSlowChangeDuration{100};
 
 double convert_to_seconds(Duration duration) {
@@ -38,10 +41,37 @@ void FileSystem::look_up_name(fuse_req_t request, fuse_ino_t parent, const char*
                 .caller = credentials_.get_credentials(request),
                 .thread = get_thread(request)};
   lookup.ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
-  const auto access = open_predictor_.predict_open(lookup.thread);
   const auto shared = std::make_shared<Lookup>(std::move(lookup));
+  if (const auto names = inspect_call(*shared); !names.empty()) {
+    if (names.size() == 1) return send_lookup(shared);
+    return directory_cache_.prefetch_path(directory, names, shared->caller, [this, shared] {
+      const auto cached = directory_cache_.find_entry(*shared->directory, shared->name);
+      cached ? finish_lookup(*shared, *cached) : send_lookup(shared);
+    });
+  }
+  const auto access = open_predictor_.predict_open(shared->thread);
   if (!access || inodes_.find_directory(parent, shared->name)) return send_lookup(shared);
   send_lookup_as_open(shared, *access);
+}
+
+std::vector<std::string> FileSystem::inspect_call(const Lookup& lookup) {
+  if (!directory_cache_.is_distant(*lookup.directory) ||
+      (open_predictor_.has_history(lookup.thread) &&
+       !directory_cache_.may_have_subdirectories(*lookup.directory))) {
+    return {};
+  }
+  const std::optional<OpenCall> call = read_open_call(lookup.thread.thread_id);
+  if (!call) return {};
+  // A new name must be found absent, and a truncation waits for the kernel's permission check.
+  if ((call->flags & (O_DIRECTORY | O_EXCL | O_PATH | O_TRUNC)) == 0) {
+    open_predictor_.expect_open(lookup.thread, get_access(call->flags));
+  }
+  std::vector<std::string> names;
+  for (const auto& name : std::filesystem::path{call->path}.lexically_normal().parent_path()) {
+    if ((names.empty() && name != lookup.name) || names.size() == kMaxPrefetchDepth) continue;
+    names.push_back(name);
+  }
+  return names;
 }
 
 void FileSystem::send_lookup_as_open(const std::shared_ptr<Lookup>& lookup, client::Access access) {

@@ -4,15 +4,6 @@
 #include "mount/kernel_channel.h"
 
 namespace rangefs::mount {
-namespace {
-
-client::Access get_access(int flags) {
-  if ((flags & O_ACCMODE) == O_WRONLY) return client::Access::kWrite;
-  const bool is_read_only = (flags & (O_ACCMODE | O_TRUNC)) == O_RDONLY;
-  return is_read_only ? client::Access::kRead : client::Access::kReadWrite;
-}
-
-}  // namespace
 
 /// One OPEN or CREATE request.
 struct FileSystem::Open {

@@ -1,5 +1,7 @@
 #include "mount/open_predictor.h"
 
+#include <fcntl.h>
+
 namespace rangefs::mount {
 namespace {
 
@@ -11,6 +13,12 @@ constexpr size_t kMaxEntryCount = 65'536;
 constexpr std::chrono::milliseconds kCleanupInterval{500};
 
 }  // namespace
+
+client::Access get_access(int flags) {
+  if ((flags & O_ACCMODE) == O_WRONLY) return client::Access::kWrite;
+  const bool is_read_only = (flags & (O_ACCMODE | O_TRUNC)) == O_RDONLY;
+  return is_read_only ? client::Access::kRead : client::Access::kReadWrite;
+}
 
 OpenPredictor::History& OpenPredictor::get_history(Thread thread) {
   if (history_by_process_id_.size() >= kMaxEntryCount) history_by_process_id_.clear();
@@ -49,6 +57,12 @@ std::optional<OpenPredictor::PreparedOpen> OpenPredictor::take_open(Thread threa
     history.confidence = std::min(history.confidence + 1, kMaxConfidence);
   }
   return std::move(lookup.mapped().prepared);
+}
+
+void OpenPredictor::expect_open(Thread thread, client::Access access) {
+  lookup_by_thread_id_.erase(thread.thread_id);
+  History& history = get_history(thread);
+  history = {std::max(history.confidence, 1), access};
 }
 
 void OpenPredictor::expect_retry(Thread thread) { get_history(thread).confidence = kMaxConfidence; }

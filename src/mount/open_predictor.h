@@ -8,6 +8,9 @@
 
 namespace rangefs::mount {
 
+/// The access that an open with these O_* flags needs at the server.
+[[nodiscard]] client::Access get_access(int flags);
+
 /// A LOOKUP does not say whether an OPEN will follow. For a process whose recent lookups of regular
 /// files led to opens, the mount opens the name instead of looking it up, and keeps the file here
 /// for the OPEN. See journal/open-with-lookup.md. Request loop only.
@@ -34,6 +37,11 @@ class OpenPredictor {
   void record_miss(Thread thread);
   /// Call for an OPEN. Returns what the thread's latest LOOKUP has prepared, which need not match.
   [[nodiscard]] std::optional<PreparedOpen> take_open(Thread thread, client::Access access);
+  [[nodiscard]] bool has_history(Thread thread) const {
+    return history_by_process_id_.contains(thread.process_id);
+  }
+  /// Call if the thread is known to be in an open.
+  void expect_open(Thread thread, client::Access access);
   /// Call when an OPEN has found its file removed. The kernel repeats the path only once, so the
   /// next file must be opened with its lookup.
   void expect_retry(Thread thread);

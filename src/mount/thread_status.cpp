@@ -209,6 +209,26 @@ TimePoint read_start_time(pid_t thread_id) {
   return TimePoint{tick_count * (Duration{std::chrono::seconds{1}} / sysconf(_SC_CLK_TCK))};
 }
 
+std::optional<OpenCall> read_open_call(pid_t thread_id) {
+  // Aligned parts of this size never cross a page boundary.
+  constexpr size_t kPartSize = 256;
+  const SystemCall call = read_system_call(thread_id);
+  std::optional<size_t> path_index;
+  if (call.number == SYS_openat) path_index = 1;
+#ifdef SYS_open
+  if (call.number == SYS_open) path_index = 0;
+#endif
+  for (std::string path; path_index && path.size() < PATH_MAX;) {
+    const uint64_t address = call.arguments[*path_index] + path.size();
+    const auto part = read_array<char>(thread_id, address, kPartSize - address % kPartSize);
+    if (part.empty()) break;
+    const auto end = std::ranges::find(part, '\0');
+    path.append(part.begin(), end);
+    if (end != part.end()) return OpenCall{path, static_cast<int>(call.arguments[*path_index + 1])};
+  }
+  return std::nullopt;
+}
+
 bool is_renaming(pid_t thread_id) { return is_rename(read_system_call(thread_id).number); }
 
 bool is_changing_name(pid_t thread_id) {

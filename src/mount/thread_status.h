@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/time.h"
@@ -32,6 +33,14 @@ struct WriteCall {
 
 /// An upper bound on the time at which the thread was created.
 [[nodiscard]] TimePoint read_start_time(pid_t thread_id);
+
+struct OpenCall {
+  std::string path;
+  int flags = 0;
+};
+
+/// No value unless the thread waits in `open` or `openat`, and this process may trace it.
+[[nodiscard]] std::optional<OpenCall> read_open_call(pid_t thread_id);
 
 /// Whether the thread waits in a rename call; false if this process may not trace it.
 [[nodiscard]] bool is_renaming(pid_t thread_id);

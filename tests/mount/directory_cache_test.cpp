@@ -77,6 +77,17 @@ TEST_F(DirectoryCacheTest, UpdateTakesFewRequestsAtAnyDepthAndLatency) {
   EXPECT_LE(update_count, 6);
 }
 
+TEST_F(DirectoryCacheTest, DistantMountRequestsAllDirectoriesOfANewPathTogether) {
+  write_text_file(changer_ / kDeepDirectory / "file", "");
+  proxy_->set_delay(Direction::kToClient, 40ms);
+  Agent& agent = start_agent();
+  std::this_thread::sleep_for(kLongerThanLease);
+  const size_t start_count = proxy_->get_round_trip_count();
+  open_file(agent, holder_ / kDeepDirectory / "file", O_RDWR);
+  // The root, the other directories, and the file. A slow machine can add a renewal.
+  EXPECT_LE(proxy_->get_round_trip_count() - start_count, 4);
+}
+
 TEST_F(DirectoryCacheTest, StatAfterManyOpensRecallsNothingAndKeepsNothingOpen) {
   ASSERT_EQ(open_file(holder_ / "delegated").try_lock(0), 0);
   for (const char* name : {"opened", "unused"}) write_text_file(changer_ / name, "");

@@ -124,6 +124,11 @@ size_t TcpProxy::get_call_count() const {
   return call_count_;
 }
 
+size_t TcpProxy::get_round_trip_count() const {
+  const std::lock_guard lock(mutex_);
+  return round_trip_count_;
+}
+
 size_t TcpProxy::get_accepted_connection_count() const {
   const std::lock_guard lock(mutex_);
   return accepted_connection_count_;
@@ -170,7 +175,13 @@ bool TcpProxy::forward_data(Link& link, size_t direction_index) {
     if (!byte_count || *byte_count > 0) {
       queue.chunks.push_back({now, std::string(buffer.data(), byte_count.value_or(0))});
       if (direction_index == get_index(Direction::kToServer)) {
-        call_count_ += link.count_calls(queue.chunks.back().data);
+        const size_t call_count = link.count_calls(queue.chunks.back().data);
+        const size_t replied_byte_count = directions_[1 - direction_index].forwarded_byte_count;
+        call_count_ += call_count;
+        if (call_count > 0 &&
+            std::exchange(replied_byte_count_, replied_byte_count) != replied_byte_count) {
+          ++round_trip_count_;
+        }
       }
     }
   }

@@ -44,6 +44,8 @@ class TcpProxy {
   [[nodiscard]] size_t get_forwarded_byte_count(Direction direction) const;
   /// The RPC calls that clients have sent. Precondition: they do not use TLS.
   [[nodiscard]] size_t get_call_count() const;
+  /// The same, but calls with no data forwarded to a client between them count as one.
+  [[nodiscard]] size_t get_round_trip_count() const;
   [[nodiscard]] size_t get_accepted_connection_count() const;
 
  private:
@@ -68,6 +70,8 @@ class TcpProxy {
   bool is_refusing_ = false;
   size_t accepted_connection_count_ = 0;
   size_t call_count_ = 0;
+  size_t round_trip_count_ = 0;
+  size_t replied_byte_count_ = SIZE_MAX;  // At the latest call.
   std::jthread thread_;
 };
 
