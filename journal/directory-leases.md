@@ -18,7 +18,7 @@ and `ls -l` from none to 12 for each file.
 
 None of these was built.
 
-## Chosen: 50 ms, no recall
+## Version 0.2.0: 50 ms, no recall
 
 `LEASE_DIRECTORY` promises that no other client changes the directory's entries or attributes. A change waits
 for the expiry, so a stopped holder costs nothing more, and the server keeps no record of it: a new instance
@@ -45,3 +45,42 @@ Entries of open files, and the last file that was looked up, were cached too at 
 asks for attributes again before it uses them. It does for the mode. For the owner, in `chmod`, `utimensat` and a
 sticky directory, it uses those of the LOOKUP, and pjdfstest failed over 400 checks. Removing both costs `ls -l` a
 second round trip for each file, and a SQLite commit three.
+
+## Version 0.3.0: grants until a recall, under one lease
+
+A lease counts from the sending of its request, so a round trip of 40 ms left nothing of it. An update three
+directories deep then took 13 round trips, nine of them in `open`. A queue has the same effect, so overload added requests.
+
+| Option | Why not |
+|---|---|
+| A longer lease where changes are rare | The first change waits all of it, and after a pause each level needs a round trip again. |
+| A long lease for each directory, with a recall | A silent mount blocks the directory for all of it. |
+| Recall the kernel's entries by notification | That takes the directory's lock, which a change of the same mount holds while it waits for the other mount's answer. |
+
+None was built. **Chosen:** two levels. A grant lasts until it is recalled, and one lease of 500 ms for each
+mount makes all its grants usable. A renewal lists the recalls that the mount has missed. So an idle mount costs a
+change nothing, a silent one costs at most 0.5 s, and one round trip revalidates any number of levels.
+
+- Contents and location are separate grants. Otherwise each new file would wait for the kernel's entries of its
+  sibling directories.
+- The kernel's attributes can be invalidated without a lock, and an invalidation also voids a reply in flight. Its
+  entries just expire, and the answer to the recall says when. Their timeout grows from 10 to 150 ms with the age of the name.
+- 500 ms is also what a restart adds to the first change of a name. At 250 ms, the lease would barely outlast one
+  update of five 40 ms round trips.
+
+The first use of a path still took a round trip for each level, because the kernel reveals one name at a time.
+Where a round trip takes 1 ms or more, the mount reads the caller's `open` from `/proc`, and requests all the
+directories together. It is only a hint. A local mount does not: that read waits until the caller sleeps.
+
+Round trips of open, lock, read, write, unlock and close on a file that another mount has delegated and locked, from
+each call's time behind a proxy with a 40 ms round trip. Each row adds one change:
+
+| | Back to back | After 0.7 s | New path, 3 deep | New path, 8 deep |
+|---|---|---|---|---|
+| 0.2.0 | 13 (24 at 8 deep) | 13 (25) | 13 | 24 |
+| Recalled grants, and [the open with its lookup](open-with-lookup.md) | 5 | 6 | 10 | 17 |
+| The record with the lock | 4 | 5 | 9 | 16 |
+| The path from `/proc` | 4 | 5 | 6 | 6 |
+
+The record had come with the lock already in the second row, and was thrown away: a first lock also asks for the
+delegation, and the list of changes that followed the refusal voided it. Only the count showed that.

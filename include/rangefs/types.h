@@ -240,6 +240,9 @@ struct OpenOptions {
   /// For an open that may not be needed: fails with EAGAIN instead of recalling or waiting for
   /// another client, and on a server that cannot promise that.
   bool is_speculative = false;
+  /// With kOpenExisting: the file that the name probably leads to. If the client has it open, this
+  /// saves a request.
+  Handle expected_file;
 };
 
 enum class Stability : uint8_t {

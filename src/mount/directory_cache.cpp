@@ -178,9 +178,9 @@ void DirectoryCache::look_up_entry(Inode& directory, const std::string& name,
           const client::Result<client::LeasedNode>& found) { callback(make_entry(found)); });
 }
 
-bool DirectoryCache::is_distant(const Inode& directory) {
+bool DirectoryCache::is_distant(const Inode& file) {
   const std::lock_guard lock(mutex_);
-  const Duration round_trip = get_group(directory).min_round_trip;
+  const Duration round_trip = get_group(file).min_round_trip;
   return round_trip >= std::chrono::milliseconds{1} && round_trip != Duration::max();
 }
 

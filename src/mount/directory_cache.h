@@ -34,8 +34,8 @@ class DirectoryCache {
   void look_up_entry(Inode& directory, const std::string& name, const client::Caller& caller,
                      client::Callback<Entry> callback);
 
-  /// Whether a round trip to the directory's group costs far more than a query of /proc.
-  [[nodiscard]] bool is_distant(const Inode& directory);
+  /// Whether a round trip to the file's group costs far more than a query of /proc.
+  [[nodiscard]] bool is_distant(const Inode& file);
   [[nodiscard]] bool may_have_subdirectories(const Inode& directory);
   /// Caches the directories on the path `names` below `directory` in one round trip, as far as they
   /// exist, and then calls `next`.

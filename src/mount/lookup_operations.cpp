@@ -62,7 +62,7 @@ std::vector<std::string> FileSystem::inspect_call(const Lookup& lookup) {
   }
   const std::optional<OpenCall> call = read_open_call(lookup.thread.thread_id);
   if (!call) return {};
-  // A new name must be found absent, and a truncation waits for the kernel's permission check.
+  // With these flags, no OPEN takes a prepared file.
   if ((call->flags & (O_DIRECTORY | O_EXCL | O_PATH | O_TRUNC)) == 0) {
     open_predictor_.expect_open(lookup.thread, get_access(call->flags));
   }
@@ -77,9 +77,14 @@ std::vector<std::string> FileSystem::inspect_call(const Lookup& lookup) {
 void FileSystem::send_lookup_as_open(const std::shared_ptr<Lookup>& lookup, client::Access access) {
   client_.open_at_async(
       lookup->directory->handle, lookup->name,
-      {.access = access, .caller = lookup->caller, .is_speculative = true},
+      {.access = access,
+       .caller = lookup->caller,
+       .is_speculative = true,
+       .expected_file = open_predictor_.get_last_file(lookup->directory->node_id, lookup->name)},
       [=, this, open_token = revalidator_.begin_open()](const client::Result<client::File>& file) {
         if (file) {
+          open_predictor_.get_last_file(lookup->directory->node_id, lookup->name) =
+              file->get_node().handle;
           open_predictor_.record_lookup(lookup->thread,
                                         {{*file, access, lookup->caller, open_token}});
           return finish_lookup(*lookup, DirectoryCache::Entry{file->get_node()});
@@ -166,6 +171,13 @@ void FileSystem::get_attributes(fuse_req_t request, fuse_ino_t node_id, fuse_fil
   const std::shared_ptr<Inode> inode = inodes_.get_inode(node_id).shared_from_this();
   if (inode->directory_id) return get_directory_attributes(request, inode);
   const OpenPredictor::Thread thread = get_thread(request);
+  // If the file has other descriptors, the kernel asks again for the permission check of an open.
+  if (const client::Node* node = open_predictor_.find_prepared_node(thread);
+      node != nullptr && node->handle == inode->handle &&
+      inode->kernel_size.is_exactly(node->attributes.size) && directory_cache_.is_distant(*inode) &&
+      read_open_call(thread.thread_id)) {
+    return reply_attributes(request, *inode, node->attributes);
+  }
   const client::Caller caller = credentials_.get_credentials(request);
   const auto reply = make_query_callback<client::Attributes>(
       request,

@@ -41,6 +41,17 @@ void OpenPredictor::record_lookup(Thread thread, std::optional<PreparedOpen> pre
   schedule_cleanup();
 }
 
+client::Handle& OpenPredictor::get_last_file(uint64_t parent, std::string_view name) {
+  if (file_by_name_hash_.size() >= kMaxEntryCount) file_by_name_hash_.clear();
+  return file_by_name_hash_[absl::HashOf(parent, name)];
+}
+
+const client::Node* OpenPredictor::find_prepared_node(Thread thread) const {
+  const auto lookup = lookup_by_thread_id_.find(thread.thread_id);
+  if (lookup == lookup_by_thread_id_.end() || !lookup->second.prepared) return nullptr;
+  return &lookup->second.prepared->file.get_node();
+}
+
 void OpenPredictor::record_miss(Thread thread) {
   int& confidence = get_history(thread).confidence;
   confidence = std::max(confidence - kMissPenalty, -kMaxConfidence);

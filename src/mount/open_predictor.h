@@ -33,6 +33,11 @@ class OpenPredictor {
   [[nodiscard]] std::optional<client::Access> predict_open(Thread thread);
   /// Call when a LOOKUP has found a regular file.
   void record_lookup(Thread thread, std::optional<PreparedOpen> prepared);
+  /// The file that this entry led to when it was last opened with its lookup. The caller updates
+  /// it.
+  [[nodiscard]] client::Handle& get_last_file(uint64_t parent, std::string_view name);
+  /// What the thread's latest LOOKUP has prepared, or null.
+  [[nodiscard]] const client::Node* find_prepared_node(Thread thread) const;
   /// Call when the predicted open has failed.
   void record_miss(Thread thread);
   /// Call for an OPEN. Returns what the thread's latest LOOKUP has prepared, which need not match.
@@ -64,6 +69,7 @@ class OpenPredictor {
   client::Client& client_;
   absl::flat_hash_map<pid_t, History> history_by_process_id_;
   absl::flat_hash_map<pid_t, PendingLookup> lookup_by_thread_id_;
+  absl::flat_hash_map<size_t, client::Handle> file_by_name_hash_;
   bool is_cleanup_scheduled_ = false;
 };
 

@@ -88,6 +88,25 @@ TEST_F(DirectoryCacheTest, DistantMountRequestsAllDirectoriesOfANewPathTogether)
   EXPECT_LE(proxy_->get_round_trip_count() - start_count, 4);
 }
 
+TEST_F(DirectoryCacheTest, SecondOpenOfAFileTakesOneRequestAndFindsAReplacement) {
+  write_text_file(changer_ / "file", "old");
+  proxy_->set_delay(Direction::kToClient, 2ms);
+  std::this_thread::sleep_for(kLongerThanLease);
+  Agent& job = start_agent();
+  open_file(job, holder_ / "file", O_RDWR);
+  size_t call_count = SIZE_MAX;
+  for (int index = 0; index < 10; ++index) {
+    const size_t start_count = proxy_->get_call_count();
+    open_file(job, holder_ / "file", O_RDWR);
+    std::this_thread::sleep_for(10ms);  // For a request in the background.
+    call_count = std::min(call_count, proxy_->get_call_count() - start_count);
+  }
+  EXPECT_EQ(call_count, 1);
+  write_text_file(changer_ / "replacement", "new");
+  fs::rename(changer_ / "replacement", changer_ / "file");
+  EXPECT_EQ(job.read_text(open_file(job, holder_ / "file", O_RDWR).descriptor), "new");
+}
+
 TEST_F(DirectoryCacheTest, StatAfterManyOpensRecallsNothingAndKeepsNothingOpen) {
   ASSERT_EQ(open_file(holder_ / "delegated").try_lock(0), 0);
   for (const char* name : {"opened", "unused"}) write_text_file(changer_ / name, "");

@@ -85,8 +85,12 @@ class OpenRequest final : public Request {
     }
     select_file_state();
     namespace_version_ = core_.namespace_version;
-    const size_t name_count = location_.components.empty() ? 0 : 1;
+    const size_t name_count = location_.components.empty() || is_name_verified() ? 0 : 1;
     encode_location(builder, location_, location_.components.size() - name_count);
+    if (is_name_verified()) {
+      builder.add_operations(
+          nfs::VerifyArgs{{{nfs::Attr::kFilehandle}, encode_xdr(file_->handle)}});
+    }
 
     const std::string owner_name = format_open_owner(file_->serial);
     nfs::OpenArgs args{
@@ -113,6 +117,10 @@ class OpenRequest final : public Request {
     std::string_view handle;
     if (options_.is_speculative) reply.skip_results(1);
     reply.skip_results(std::max<size_t>(location_.components.size(), 1));
+    if (is_name_verified() && !reply.skip_results(2) && reply.get_status() == Status::kNotSame) {
+      options_.expected_file = {};
+      return core_.session.submit(shared_from_this());
+    }
     if (!reply.take_result(result) || !reply.take_result(handle)) {
       return retry_or_fail(reply.get_status());
     }
@@ -261,9 +269,15 @@ class OpenRequest final : public Request {
            (open_->share_access & nfs::kShareWrite) != 0;
   }
 
+  /// Whether the attempt looks the name up, and opens it only if it is the expected file.
+  [[nodiscard]] bool is_name_verified() const {
+    return pin_.get() != nullptr && !location_.components.empty();
+  }
+
   void select_file_state() {
+    const Handle& handle = location_.components.empty() ? location_.base : options_.expected_file;
     FileState* known_file =
-        location_.components.empty() ? core_.find_file(location_.base.bytes) : nullptr;
+        options_.creation == Creation::kOpenExisting ? core_.find_file(handle.bytes) : nullptr;
     if (known_file != nullptr) {
       file_ = known_file->shared_from_this();
       pin_ = FilePin{core_, file_};
