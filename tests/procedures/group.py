@@ -1,11 +1,13 @@
 """A replica group and its etcd, operated only by the commands and files of the manual."""
 
+import base64
 import itertools
 import json
 import secrets
 import shutil
 import subprocess
 import time
+import urllib.request
 
 TIMEOUT_SECONDS = 60
 ETCD_URL = "http://127.0.0.1:2379"
@@ -60,6 +62,13 @@ class Group:
         options = [f"--{kind}-client-urls={ETCD_URL}" for kind in ("listen", "advertise")]
         options += ["--heartbeat-interval=20", "--election-timeout=100"]
         self.start_process("etcd", "etcd", f"--data-dir={self.directory}/etcd", *options)
+
+    def delete_etcd_key(self):
+        key = base64.b64encode(b"/rangefs/groups/main").decode()
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        request = json.dumps({"key": key}).encode()
+        with opener.open(f"{ETCD_URL}/v3/kv/deleterange", request, TIMEOUT_SECONDS) as response:
+            assert json.load(response)["deleted"] == "1"
 
     def start_server(self, member, *options):
         self.start_process(

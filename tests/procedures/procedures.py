@@ -15,7 +15,7 @@ BACKUP_NAMES = ["sunday", "monday", "tuesday"]
 RULE_TEXT = "[[client]]\nnetwork = '127.0.0.0/8'\npaths = ['/ledgers', '/load']"
 RULE_DELAY_SECONDS = 2
 PROCEDURE_NAMES = """rotate_backups restore_snapshot replace_member replace_disk kill_primary
-    lose_etcd_data continue_with_last_copy toggle_rules""".split()
+    lose_etcd_data continue_with_last_copy restore_lost_group toggle_rules""".split()
 
 
 def connect_client(addresses):
@@ -181,6 +181,25 @@ class Procedures:
         old_disk.rename(group.get_data_directory(returning))
         group.start_members(returning)
         self.check_state(returning)
+
+    def restore_lost_group(self):
+        group = self.group
+        self.load.stop_clients()
+        self.take_backup(BACKUP_NAMES[0])
+        records = dict(self.records)
+        self.write_records()
+        self.take_backup(BACKUP_NAMES[1], BACKUP_NAMES[0])
+
+        group.kill_processes(*group.members)
+        for member in group.members:
+            shutil.rmtree(group.get_data_directory(member))
+        group.delete_etcd_key()
+        group.check_command(self.select_member(), "restore", group.directory / BACKUP_NAMES[0])
+        group.start_members(*group.members)
+        self.records = records
+        self.load = Load(group.list_addresses())
+        self.write_records()
+        self.take_backup(BACKUP_NAMES[2], BACKUP_NAMES[1])
 
     def load_rules(self, member, text):
         self.group.get_settings_path(member).write_text(text)

@@ -253,7 +253,9 @@ std::string GroupMember::describe_unavailability(TimePoint now) const {
                        fmt::join(with_store, ", "));
   }
   if (disk_.is_standalone && !is_in_sync(options_.name, disk_)) {
-    return "the group already has data, and so has this data directory; use an empty directory";
+    return "the group already has data, and so has this data directory; use an empty directory to "
+           "join the group, or, if the group's data is lost, stop all members and delete its etcd "
+           "key to rebuild it from this directory";
   }
   if (!disk_.is_empty() && disk_.store_id != state_->store_id) {
     return fmt::format("the data directory holds store {}, but the group has store {}",

@@ -1,14 +1,11 @@
 #include "replication/driver/replica_disk.h"
 
 #include <absl/strings/escaping.h>
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
-#include <fstream>
-#include <nlohmann/json.hpp>
 #include <random>
 
-#include "base/unique_fd.h"
+#include "replication/driver/json_file.h"
 #include "wire/xdr.h"
 
 namespace rangefs {
@@ -27,18 +24,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Identity, format_version, group, disk_id, has
 
 /// The default Identity if the file does not exist.
 IoResult<Identity> read_identity(const std::filesystem::path& directory) {
-  const std::filesystem::path path = directory / kIdentityFileName;
-  std::ifstream file(path);
-  if (!file && (errno == ENOENT || errno == ENOTDIR)) return Identity{};
-  if (!file) return make_system_error(errno, "open", path.string());
-  try {
-    auto identity = nlohmann::json::parse(file).get<Identity>();
-    if (identity.format_version == kIdentityFormatVersion) return identity;
-    return make_io_error(IoErrorKind::kInvalid, "{} has format_version {}; expected {}",
-                         path.string(), identity.format_version, kIdentityFormatVersion);
-  } catch (const nlohmann::json::exception& error) {
-    return make_io_error(IoErrorKind::kCorrupt, "{} is damaged: {}", path.string(), error.what());
-  }
+  return read_json_file<Identity>(directory / kIdentityFileName);
 }
 
 }  // namespace
@@ -163,20 +149,8 @@ IoResult<> ReplicaDisk::discard_identity() {
 }
 
 IoResult<> ReplicaDisk::write_identity(uint64_t disk_id, bool has_joined) {
-  const std::string path = directory_ / kIdentityFileName;
-  const std::string temporary_path = path + ".new";
   const Identity identity{.group = group_, .disk_id = disk_id, .has_joined = has_joined};
-  const std::string text = nlohmann::json(identity).dump() + "\n";
-  const UniqueFd file(
-      ::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
-  if (!file || write(file.get(), text.data(), text.size()) != std::ssize(text) ||
-      fsync(file.get()) != 0 || rename(temporary_path.c_str(), path.c_str()) != 0) {
-    return make_system_error(errno, "write", path);
-  }
-  const UniqueFd directory(::open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!directory || fsync(directory.get()) != 0) {
-    return make_system_error(errno, "sync", directory_.string());
-  }
+  RANGEFS_RETURN_IF_ERROR(write_json_file(directory_ / kIdentityFileName, identity));
   const std::lock_guard lock(mutex_);
   state_.disk_id = disk_id;
   has_joined_ = has_joined;
