@@ -152,9 +152,11 @@ std::vector<HeldLock> LockTable::list_locks() const {
 
 std::vector<HeldLock> LockTable::list_locks(OwnerId owner, LockRange range) const {
   std::vector<HeldLock> locks;
-  std::copy_if(array_.begin(), array_.end(), std::back_inserter(locks), [&](const HeldLock& held) {
+  const auto matches = [&](const HeldLock& held) {
     return held.owner == owner && held.range.overlaps(range);
-  });
+  };
+  locks.reserve(std::ranges::count_if(array_, matches));
+  std::ranges::copy_if(array_, std::back_inserter(locks), matches);
   if (index_) {
     while (const auto held = index_->find_first_lock(owner, range)) {
       locks.push_back(*held);

@@ -148,6 +148,9 @@ class XdrReader {
   [[nodiscard]] std::string_view get_remaining() const { return input_; }
 
  private:
+  /// A longer array grows with the elements that are really there.
+  static constexpr uint32_t kMaxReservedLength = 16;
+
   void read(std::string_view& value) { value = take_bytes(read_value<uint32_t>()); }
   void read(std::string& value) { value = read_value<std::string_view>(); }
   void read(bool& value) {
@@ -166,6 +169,7 @@ class XdrReader {
     const auto length = read_value<uint32_t>();
     if (length > kMaxArrayLength || length > input_.size() / 4) fail();
     values.clear();
+    values.reserve(std::min(length, kMaxReservedLength));
     while (is_valid_ && values.size() < length) read(values.emplace_back());
   }
   template <typename T>
