@@ -187,10 +187,9 @@ void finish_compound(EventContext& context, const std::shared_ptr<Compound>& com
   if (compound->required_position <= server.store.get_durable_position()) {
     return complete_compound(context, *compound);
   }
-  server.store.call_when_durable(compound->required_position,
-                                 server.make_store_callback([compound](EventContext& later) {
-                                   complete_compound(later, *compound);
-                                 }));
+  continue_when_durable(*compound, server.make_store_callback([compound](EventContext& later) {
+    complete_compound(later, *compound);
+  }));
 }
 
 /// Returns the reply header for `call`, and sets the caller's identity in `compound`.
