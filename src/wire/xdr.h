@@ -169,7 +169,7 @@ class XdrReader {
     const auto length = read_value<uint32_t>();
     if (length > kMaxArrayLength || length > input_.size() / 4) fail();
     values.clear();
-    values.reserve(std::min(length, kMaxReservedLength));
+    if (is_valid_) values.reserve(std::min(length, kMaxReservedLength));
     while (is_valid_ && values.size() < length) read(values.emplace_back());
   }
   template <typename T>
