@@ -84,3 +84,7 @@ each call's time behind a proxy with a 40 ms round trip. Each row adds one chang
 
 The record had come with the lock already in the second row, and was thrown away: a first lock also asks for the
 delegation, and the list of changes that followed the refusal voided it. Only the count showed that.
+
+A seeded model of both tables, with lost and reordered messages, failed on its first seed after all tests on real
+mounts had passed. A renewal that listed a recall made the mount forget the kernel's copy, so the late callback for
+the same recall was answered without invalidating it. The model also catches each of five deliberate faults.

@@ -28,18 +28,13 @@ void DirectoryCache::store_result(const client::LeasedNode& found,
                                   std::string_view name) {
   if (!found.lease) return;
   const auto& [handle, attributes] = found.node;
-  LeasedDirectories& directories = groups_[handle.group_index].directories;
-  const bool is_overtaken = directories.has_changed_since(
-      attributes.file_id,
-      handle.group_index < start_versions.size() ? start_versions[handle.group_index] : 0);
-  directories.renew_lease(*found.lease, BootClock::now());
-  if (is_overtaken) return;
-  if (found.lease->has_contents) directories.store_contents(attributes);
-  if (!parent || found.lease->parent_file_id == 0) return;
+  const uint64_t serial = groups_[handle.group_index].directories.store_result(
+      found, name,
+      handle.group_index < start_versions.size() ? start_versions[handle.group_index] : 0,
+      BootClock::now());
+  if (!parent || serial == 0) return;
   // No client can move or remove a referral.
   if (handle.group_index != parent->group_index || found.lease->parent_file_id == parent->file_id) {
-    const uint64_t serial = directories.store_location(
-        attributes.file_id, found.lease->parent_file_id, name, BootClock::now());
     groups_[parent->group_index].directories.store_subdirectory(
         parent->file_id, name, {handle, attributes.file_id, serial});
   }

@@ -127,8 +127,16 @@ bool LeasedDirectories::is_absent(uint64_t directory_id, std::string_view name) 
          (contents->possible_names && !contents->possible_names->contains(absl::HashOf(name)));
 }
 
-uint64_t LeasedDirectories::store_location(uint64_t directory_id, uint64_t parent_id,
-                                           std::string_view name, TimePoint now) {
+uint64_t LeasedDirectories::store_result(const client::LeasedNode& found, std::string_view name,
+                                         uint64_t start_version, TimePoint now) {
+  const uint64_t directory_id = found.node.attributes.file_id;
+  // The result's own recalls precede its grants.
+  const bool is_overtaken = has_changed_since(directory_id, start_version);
+  renew_lease(*found.lease, now);
+  if (is_overtaken) return 0;
+  if (found.lease->has_contents) store_contents(found.node.attributes);
+  const uint64_t parent_id = found.lease->parent_file_id;
+  if (parent_id == 0) return 0;
   std::optional<Location>& location = directories_[directory_id].location;
   if (!location || location->parent_id != parent_id || location->name != name) {
     location = Location{++last_serial_, parent_id, std::string{name}, now};
@@ -187,8 +195,7 @@ LeasedDirectories::KernelCopies LeasedDirectories::drop_part(uint64_t directory_
     return {.expiry = std::max(directory.kernel_entry_expiry, previous_epoch_expiry_)};
   }
   directory.contents.reset();
-  return {std::exchange(directory.node_id, 0),
-          std::max(directory.kernel_absence_expiry, previous_epoch_expiry_)};
+  return {directory.node_id, std::max(directory.kernel_absence_expiry, previous_epoch_expiry_)};
 }
 
 void LeasedDirectories::record_empty_directory(const client::Attributes& attributes) {

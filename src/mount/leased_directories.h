@@ -24,14 +24,14 @@ class LeasedDirectories {
   [[nodiscard]] bool is_renewal_due(TimePoint now) const {
     return now >= renewal_time_ && is_lease_valid(now);
   }
-  /// Also applies the lease's recalls, but not its grants.
-  void renew_lease(const client::DirectoryLease& lease, TimePoint now);
 
-  /// Take it before a request, whose grants are void if their directory `has_changed_since`.
+  /// Take it before a request, whose grants are void if their directory changes meanwhile.
   [[nodiscard]] uint64_t get_version() const { return version_; }
-  [[nodiscard]] bool has_changed_since(uint64_t directory_id, uint64_t version) const;
+  /// Applies the lease, the recalls and the grants of a request for `name`. Returns the serial of
+  /// the directory's location, or 0 if that is not cached. Precondition: `found` has a lease.
+  uint64_t store_result(const client::LeasedNode& found, std::string_view name,
+                        uint64_t start_version, TimePoint now);
 
-  void store_contents(const client::Attributes& attributes);
   [[nodiscard]] bool has_contents(uint64_t directory_id) const;
   /// Null if they are unknown. Usable only while the lease is valid, as is `is_absent`.
   [[nodiscard]] const client::Attributes* find_attributes(uint64_t directory_id) const;
@@ -51,9 +51,6 @@ class LeasedDirectories {
     uint64_t file_id = 0;
     uint64_t location_serial = 0;
   };
-  /// Returns the location's serial.
-  uint64_t store_location(uint64_t directory_id, uint64_t parent_id, std::string_view name,
-                          TimePoint now);
   void store_subdirectory(uint64_t parent_id, std::string_view name, Subdirectory child);
   [[nodiscard]] const Subdirectory* find_subdirectory(uint64_t parent_id,
                                                       std::string_view name) const;
@@ -100,6 +97,9 @@ class LeasedDirectories {
     TimePoint kernel_entry_expiry;
   };
 
+  void renew_lease(const client::DirectoryLease& lease, TimePoint now);
+  [[nodiscard]] bool has_changed_since(uint64_t directory_id, uint64_t version) const;
+  void store_contents(const client::Attributes& attributes);
   [[nodiscard]] const Contents* find_contents(uint64_t directory_id) const;
   [[nodiscard]] Contents* find_contents(uint64_t directory_id);
   [[nodiscard]] Duration limit_timeout(Duration timeout, TimePoint now) const;

@@ -6,7 +6,7 @@ target_include_directories(system_call_agent PRIVATE ${PROJECT_SOURCE_DIR}/tests
 
 add_subdirectory(support)
 pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
-rangefs_add_test(mount rangefs_mount_test_support PkgConfig::systemd rangefs_mount)
+rangefs_add_test(mount rangefs_mount_test_support PkgConfig::systemd rangefs_mount rangefs_state_model)
 
 find_package(benchmark REQUIRED)
 add_executable(file_system_benchmark benchmark/file_system_benchmark.cpp)
