@@ -214,3 +214,20 @@ million, 100). The cluster (4.13 million, 104) reported two violations: opens th
 ENOTCONN 9 and 12 ms after their mount was killed. The harness had recorded the new mount as ready
 4.4 ms after the kill. Its test was `ismount`, which a dead mount can satisfy from cached attributes.
 It now also requires `statvfs`. The full cluster check then passed (4.11 million calls, 104 faults).
+
+## Restoring the checker's strictness
+
+Two allowances that came with the partitions were tied to the time of a fault, and not to a cause.
+
+| Allowance | It accepted | Now it requires |
+|---|---|---|
+| An overdue recall | Any client's `EIO` late in another client's fault, even on a 1 ms write | An open or a lock, of a file that the silent client had open, for which some request has waited a whole lease |
+| A stall across groups | Any wait until the end of any long fault in a cluster | A measured outage longer than the lease deadline, and a lock of the caller in that group; or a blocking lock that conflicts with such a client's lock, directly or through the queue |
+
+Three new corruptions cover them. Every worker had locks in every group, so the second rule would have had no
+caller to protect: a cluster now has one more worker for each volume, which uses only that one.
+
+The first cluster run ended early on a product defect: a mount could not be started again just after it was
+killed, because `stat` of the dead mount was answered from the kernel's cache. That is the same cause as the
+harness error above, which I should then have looked for in the product. With that fixed, the run passed: 3.74
+million calls, 104 faults, 1,076 long waits, and no `EIO` needed the first allowance.

@@ -117,7 +117,8 @@ TEST_F(WaitsTest, CountsAnAbandonedWaitOnce) {
   const File held = desktop_->open("ledger", kCreate).value();
   proxy_.hold_traffic();
   EXPECT_FALSE(clerk_->open("ledger", {.first_lock = kLock.first_lock, .timeout = 1s}));
-  EXPECT_TRUE(wait_until([&] { return call_command("waits")["total"] == 0; }));
+  EXPECT_TRUE(wait_until(
+      [&] { return get_totals("handoff")["count"] > 0 && call_command("waits")["total"] == 0; }));
   EXPECT_EQ(get_totals("handoff")["count"], 1);
   proxy_.release_traffic();
 }

@@ -75,6 +75,8 @@ def count_range_grants(deployment):
 
 def record_run(options):
     deployment = Deployment(options)
+    if len(deployment.volumes) > 1:
+        options.worker_count += len(deployment.volumes)
     injector = FaultInjector(deployment)
     try:
         deployment.start_server()

@@ -91,11 +91,15 @@ class Checker:
         self.calls = calls
         self.faults = faults
         self.lease_seconds = lease_seconds
+        # The earliest time after its last renewal at which a client stops using its locks.
+        self.deadline_seconds = lease_seconds * 0.8
         self.violations = collections.defaultdict(list)
         self.revoked_lock_ids = set()
         self.counts = collections.Counter()
         ordered_calls = sorted(calls.values(), key=lambda call: call["start"])
         self.by_operation = group_calls(ordered_calls, lambda call: call["operation"])
+        self.by_file = group_calls(ordered_calls, lambda call: (call["operation"], call["path"]))
+        self.close_times = {call["open_id"]: call["end"] for call in self.by_operation["close"]}
         self.by_lock = group_calls(ordered_calls, lambda call: call.get("lock_id"))
         self.acknowledged_writes = group_calls(
             (call for call in self.by_operation["write"] if call["status"] == "OK"), get_volume
@@ -246,12 +250,35 @@ class Checker:
                 self.report_violation("retention", "error without a lease of silence", call)
 
     def is_recall_overdue(self, call):
-        """Whether `call` waited a lease for a holder that resumed, and renewed, just before."""
+        """Whether `call` needs a recall that a renewing holder has left unanswered for a lease."""
+        if call["operation"] not in ("open", "lock"):
+            return False
+        opens, locks = (self.by_file[operation, call["path"]] for operation in ("open", "lock"))
+
+        def is_holder(fault):
+            return any(
+                other["client"] == fault.client
+                and other["start"] < call["end"] - self.lease_seconds
+                and fault.start
+                < self.close_times.get(other["id"], math.inf) + ASYNCHRONOUS_CLOSE_SECONDS
+                for other in opens
+            )
+
+        def has_waiter_of_one_lease(fault):
+            return any(
+                other["client"] != fault.client
+                and fault.start < other["end"]
+                and other["start"] + self.lease_seconds <= min(other["end"], call["end"])
+                for other in opens + locks
+            )
+
         return any(
             fault.name in ("stop_client", "partition_client", "drop_replies")
             and fault.client != call["client"]
             and fault.start + self.lease_seconds < call["end"]
             and fault.end - fault.get_recovery_seconds() < call["end"] < fault.end + RETURN_SECONDS
+            and is_holder(fault)
+            and has_waiter_of_one_lease(fault)
             for fault in self.revoking_faults
         )
 
@@ -297,13 +324,64 @@ class Checker:
             elif latest_write and get_version(read) < get_version(latest_write):
                 self.report_violation("read", "the value is stale", read, latest_write)
 
-    def get_stall_time(self, fault):
-        """From when a client's writes to every group wait, if `fault` keeps it from one group.
+    @functools.cache
+    def measure_stall(self, fault):
+        """Returns for how long the outage of one group outlasts the clients' lease deadlines."""
+        return max(0, self.measure_outage(fault, fault.volume) - self.deadline_seconds)
 
-        Its locks in that group are then past their deadline, and they may guard those writes.
+    @functools.cache
+    def list_stalled_clients(self, fault):
+        """Returns the clients whose locks in one of several groups pass their deadline in `fault`.
+
+        Those locks may guard writes to the other groups, so these clients wait there too.
         """
-        is_cluster = len(self.acknowledged_writes) > 1
-        return fault.start + self.lease_seconds * 0.8 if is_cluster else math.inf
+        deadline = fault.start + self.deadline_seconds
+        if len(self.acknowledged_writes) == 1 or fault.end < deadline:
+            return set()
+        if fault.name == "partition_client" and not fault.isolation:
+            return {fault.client}
+        if fault.volume is None or not self.measure_stall(fault):
+            return set()
+        return {
+            lock["client"]
+            for lock in self.by_operation["lock"]
+            if get_volume(lock) == fault.volume
+            and lock["status"] == "OK"
+            and lock["start"] < fault.start + self.lease_seconds
+            and deadline < self.get_unlock(lock)["end"]
+        }
+
+    def is_blocked_by_clients(self, call, clients, time):
+        """Whether the lock `call` waits at `time` for one of `clients`, or behind such a waiter."""
+        if call["operation"] != "lock" or not call["is_blocking"]:
+            return False
+        others = [
+            lock
+            for lock in self.by_file["lock", call["path"]]
+            if lock["start"] < call["end"]
+            and time < (self.get_unlock(lock) if lock["status"] == "OK" else lock)["end"]
+        ]
+        waiters = [call]
+        for waiter in waiters:
+            for lock in others:
+                if lock in waiters or not is_conflicting(lock, waiter):
+                    continue
+                if lock["client"] in clients:
+                    return True
+                if time < lock["end"]:
+                    waiters.append(lock)
+        return False
+
+    def may_wait_until_end(self, call, fault, limit):
+        """Whether `fault` keeps `call` waiting past `limit`, although its own group is healthy."""
+        if fault.start + self.deadline_seconds > limit + 1:
+            return False
+        # The server still hears a client whose replies are dropped, so that client keeps its locks.
+        is_renewing = fault.name == "drop_replies"
+        clients = {fault.client} if is_renewing else self.list_stalled_clients(fault)
+        if call["client"] in clients and call["operation"] != "open":
+            return True
+        return bool(clients) and self.is_blocked_by_clients(call, clients, limit)
 
     def check_waits(self):
         """A call may wait one lease for a silent client, and for outages of its own servers."""
@@ -324,7 +402,7 @@ class Checker:
                     limit = max(limit, fault.end + has_absent_client * self.lease_seconds)
                 if fault.may_revoke:
                     limit = max(limit, fault.start + self.lease_seconds)
-                if fault.name != "stop_client" and self.get_stall_time(fault) < limit + 1:
+                if limit < fault.end and self.may_wait_until_end(call, fault, limit):
                     limit = max(limit, fault.end)
                 if fault.client == call["client"] or (fault.client and not fault.may_revoke):
                     limit = max(limit, fault.end)
@@ -346,7 +424,7 @@ class Checker:
             # A silent client keeps its locks on every volume for one lease.
             has_silent_client = any(fault.start < f.start < fault.end for f in self.revoking_faults)
             other_limit = TOLERANCE_SECONDS + has_silent_client * self.lease_seconds
-            other_limit += max(0, fault.end - self.get_stall_time(fault))
+            other_limit += self.measure_stall(fault)
             for volume in self.acknowledged_writes:
                 limit = fault.max_outage_seconds if volume == fault.volume else other_limit
                 outage = self.measure_outage(fault, volume)

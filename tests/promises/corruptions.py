@@ -37,6 +37,18 @@ def list_corruptions(checker):
     partition = Fault("partition_client", *isolation, client=lock["client"], isolation=isolation)
     yield "deadline", [], [partition, *faults]
 
+    # Neither another client's fault nor another group's outage excuses a bystander's call.
+    lease_seconds = checker.lease_seconds
+    interval = write["end"] - 1.2 * lease_seconds, write["end"] + 1
+    drop = Fault("drop_replies", *interval, client="extra", may_revoke=True)
+    yield "retention", [{**write, "status": "EIO"}], [drop, *faults]
+    yield "retention", [{**lock, "id": "extra.0", "status": "EIO"}], [drop, *faults]
+    interval = lock["end"] - 3 * lease_seconds, lock["end"]
+    other_write = {**write, "id": "extra.1", "path": "/other/file"}
+    late_lock = {**lock, "id": "extra.0", "client": "extra", "start": interval[0] + lease_seconds}
+    outage = Fault("stop_all_servers", *interval, volume="/other")
+    yield "wait", [other_write, late_lock], [outage, *faults]
+
     # The holder is stopped, and a successor gets its lock just after or just before the deadline.
     stop = Fault("stop_client", write["end"] + 1e-6, client=lock["client"], may_revoke=True)
     volume = write["path"].rpartition("/")[0]

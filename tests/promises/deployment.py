@@ -214,6 +214,11 @@ class Deployment:
         names = [self.worker_settings[index]["client"] for index in indexes]
         return [f"mount{self.client_hosts.index(host)}", *names]
 
+    def list_worker_volumes(self, index):
+        """Each of the last workers uses one volume, so no other group's outage may delay it."""
+        volume_index = self.options.worker_count - 1 - index
+        return self.volumes[volume_index : volume_index + 1] or self.volumes
+
     def start_worker(self, index, client=None):
         self.started_worker_count += 1
         process = f"worker{self.started_worker_count}"
@@ -225,7 +230,7 @@ class Deployment:
             "client": client,
             "mount": str(self.directory / client) if is_on_mount else "",
             "addresses": self.addresses,
-            "volumes": self.volumes,
+            "volumes": self.list_worker_volumes(index),
             "worker_count": self.options.worker_count,
             "think_seconds": 0.03 * len(self.volumes),
             "seed": self.options.seed,
