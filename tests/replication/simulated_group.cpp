@@ -100,8 +100,23 @@ void SimulatedGroup::send_message(const std::string& sender, Node& recipient,
                                   const std::function<void()>& deliver) {
   if (cut_links.contains({sender, recipient.name}) || draw_below(100) < disorder_percent) return;
   for (int copy_count = draw_below(100) < disorder_percent ? 2 : 1; copy_count > 0; --copy_count) {
-    schedule_event(draw_delay(), [=, this, &recipient] {
+    schedule_event(get_node(sender).send_delay + draw_delay(), [=, this, &recipient] {
       deliver_when_running(recipient, recipient.process_id, deliver);
+    });
+  }
+}
+
+void SimulatedGroup::sync_log(Node& node) {
+  Disk& disk = node.disk;
+  const size_t count = disk.log.size();
+  if (node.sync_duration == Duration{}) {
+    disk.durable_count = count;
+  } else if (now_ >= node.sync_end_time) {
+    node.sync_end_time = now_ + node.sync_duration;
+    schedule_event(node.sync_duration, [&disk, count, position = get_position(disk.log, count)] {
+      if (has_prefix(disk.log, count, position)) {
+        disk.durable_count = std::max(disk.durable_count, count);
+      }
     });
   }
 }
@@ -110,7 +125,10 @@ void SimulatedGroup::tick_node(Node& node) {
   schedule_event(kTickInterval, [this, &node] { tick_node(node); });
   if (!node.member || node.is_paused) return;
   std::vector<uint64_t>& log = node.disk.log;
-  if (!node.is_disk_stalled && draw_below(4) != 0) node.disk.durable_count = log.size();
+  if (!node.is_disk_stalled && draw_below(4) != 0) sync_log(node);
+  node.member->get_process_load().add_interval(
+      kTickInterval, std::chrono::duration_cast<Duration>(kTickInterval * node.used_core_count),
+      std::chrono::duration_cast<Duration>(kTickInterval * node.stall_fraction));
   // Only a service logs entries that an earlier version cannot read. Version 1 needs no service.
   if (node.promoted_epoch != 0 && (node.protocol_version == 1 || node.member->may_serve())) {
     log.push_back(log.back() + 1);

@@ -35,6 +35,11 @@ class SimulatedGroup {
     bool is_out_of_space = false;
     uint32_t protocol_version = 1;  ///< Applies at the next `start_node`.
     double clock_rate = 1;
+    Duration send_delay{};     ///< Added to each message to another node.
+    Duration sync_duration{};  ///< Added to each sync of the log.
+    Duration sync_end_time{};
+    double stall_fraction = 0;  ///< What the node reports to its ProcessLoad, like the next field.
+    double used_core_count = 0;
   };
 
   SimulatedGroup(uint64_t seed, size_t node_count);
@@ -79,6 +84,7 @@ class SimulatedGroup {
   [[nodiscard]] TimePoint get_local_time(const Node& node) const;
   Node& get_node(const std::string& name) { return nodes.at(name.at(0) - 'a'); }
   void tick_node(Node& node);
+  void sync_log(Node& node);
   void advance_node(Node& node);
   void send_etcd_request(Node& node, const EtcdRequest& request);
   void pull_log(Node& standby, const Role& role);

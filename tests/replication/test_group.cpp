@@ -185,6 +185,13 @@ void TestGroup::hold_traffic(size_t sender, size_t recipient) {
   members_[recipient].peer_proxies.at(sender).hold_traffic(Direction::kToClient);
 }
 
+void TestGroup::set_delay(size_t sender, Duration delay) {
+  for (auto& [recipient, proxy] : members_[sender].peer_proxies) {
+    proxy.set_delay(Direction::kToServer, delay);
+    members_[recipient].peer_proxies.at(sender).set_delay(Direction::kToClient, delay);
+  }
+}
+
 void TestGroup::release_traffic() {
   for (Member& member : members_) {
     member.etcd_proxy->release_traffic();

@@ -71,6 +71,8 @@ class TestGroup {
   void hold_traffic(size_t sender, size_t recipient);
   void hold_etcd_traffic(size_t index) { members_[index].etcd_proxy->hold_traffic(); }
   void release_traffic();
+  /// Delays all data that member `sender` sends to the other members.
+  void set_delay(size_t sender, Duration delay);
   /// Both concern the connections that member `index` opens, which carry its log stream and its
   /// snapshots. A rate of 0 removes the limit.
   void limit_rate(size_t index, size_t bytes_per_second);

@@ -83,7 +83,13 @@ std::vector<Heartbeat> GroupMember::make_heartbeats(TimePoint now) {
                       .lease_expiry = lease_expiry_,
                       .released_epoch = own_released_epoch_,
                       .successor = successor_,
-                      .protocol_version = options_.protocol_version};
+                      .protocol_version = options_.protocol_version,
+                      .stall_fraction = load_.get_stall_fraction()};
+  if (primary_) {
+    heartbeat.slow_members = list_slow_standbys(now);
+  } else if (now < slow_handover_deadline_) {
+    heartbeat.slow_members = {options_.name};
+  }
   std::vector<Heartbeat> heartbeats;
   for (const std::string& name : options_.members) {
     if (name == options_.name) continue;
@@ -91,6 +97,12 @@ std::vector<Heartbeat> GroupMember::make_heartbeats(TimePoint now) {
     heartbeat.recipient = name;
     heartbeat.echo_process_id = peer == peers_.end() ? 0 : peer->second.process_id;
     heartbeat.echo_time = peer == peers_.end() ? TimePoint{} : peer->second.send_time;
+    heartbeat.echo_delay = now - links_[name].receive_time;
+    heartbeat.peer_round_trip = Duration::max();
+    for (const std::string& other : options_.members) {
+      if (other == name) continue;
+      heartbeat.peer_round_trip = std::min(heartbeat.peer_round_trip, get_round_trip(other, now));
+    }
     heartbeats.push_back(heartbeat);
   }
   return heartbeats;
@@ -107,6 +119,11 @@ void GroupMember::receive_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
     next_heartbeat_time_ = now;
   } else if (heartbeat.sequence <= latest.sequence) {
     return;
+  }
+  Link& link = links_[heartbeat.sender];
+  link.receive_time = now;
+  if (heartbeat.echo_time != latest.echo_time) {
+    link.round_trip = std::max(now - heartbeat.echo_time - heartbeat.echo_delay, Duration{});
   }
   latest = heartbeat;
   if (heartbeat.state) adopt_state(*heartbeat.state, now);
@@ -189,6 +206,10 @@ const Heartbeat* GroupMember::find_reachable_peer(const std::string& name, TimeP
                             peer->second.echo_process_id == options_.process_id &&
                             now - peer->second.echo_time < options_.timing.lease * 3 / 4;
   return is_reachable ? &peer->second : nullptr;
+}
+
+Duration GroupMember::get_round_trip(const std::string& name, TimePoint now) const {
+  return find_reachable_peer(name, now) != nullptr ? links_.at(name).round_trip : Duration::max();
 }
 
 bool GroupMember::is_in_sync(const std::string& name, const DiskState& disk) const {

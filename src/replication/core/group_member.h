@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "replication/core/group_types.h"
+#include "replication/core/slow_member_detector.h"
 
 namespace rangefs {
 
@@ -18,6 +19,8 @@ struct GroupTiming {
   /// A primary whose own disk makes no progress for this long hands over. It does so after one
   /// `lease` if two standbys are ahead of that disk.
   Duration disk_timeout = std::chrono::seconds{10};
+  /// A member that trails the others by less than this is never slow.
+  Duration lag_tolerance = std::chrono::milliseconds{10};
 
   [[nodiscard]] Duration get_heartbeat_interval() const { return standby_timeout / 8; }
 };
@@ -73,6 +76,8 @@ class GroupMember {
 
   void receive_heartbeat(const Heartbeat& heartbeat, TimePoint now);
   void receive_etcd_reply(const EtcdReply& reply, TimePoint now);
+  /// The driver records each interval of its timer here.
+  [[nodiscard]] ProcessLoad& get_process_load() { return load_; }
 
   /// The primary's inputs. Each does nothing unless this is the primary of `epoch`.
   void set_epoch_start(Epoch epoch, uint64_t position);
@@ -121,6 +126,8 @@ class GroupMember {
   /// The members, this one included, whose disks or leases the next commit waits for. Empty if
   /// everything is committed, or on a standby.
   [[nodiscard]] std::vector<std::string> list_commit_blockers(TimePoint now) const;
+  /// The standbys that the primary keeps out of the in-sync set, if it can, because they are slow.
+  [[nodiscard]] std::vector<std::string> list_slow_standbys(TimePoint now) const;
 
  private:
   struct Standby {
@@ -128,14 +135,21 @@ class GroupMember {
     uint64_t acknowledged_position = 0;
     TimePoint lease_expiry = TimePoint::min();
     TimePoint lease_renewal_time;
-    /// Lag is the time that the standby takes to reach what was durable here at `target_time`.
+    /// Lag is the time that the standby takes to reach what, at `target_time`, was durable here
+    /// and on the fastest other in-sync standby.
     uint64_t target_position = 0;
     TimePoint target_time;
     Duration last_lag = Duration::max();
     bool has_stream_failed = false;
   };
 
+  struct Link {
+    TimePoint receive_time;  ///< Of the latest heartbeat.
+    Duration round_trip{};
+  };
+
   struct Primary {
+    SlowMemberDetector detector;
     std::optional<uint64_t> epoch_start;
     uint64_t commit_position = 0;
     TimePoint disk_progress_time;
@@ -155,6 +169,8 @@ class GroupMember {
   [[nodiscard]] std::vector<Heartbeat> make_heartbeats(TimePoint now);
   [[nodiscard]] bool is_in_sync(const std::string& name, const DiskState& disk) const;
   [[nodiscard]] bool is_state_usable() const;
+  /// Duration::max() if `name` is unreachable.
+  [[nodiscard]] Duration get_round_trip(const std::string& name, TimePoint now) const;
 
   // group_member_election.cpp
   [[nodiscard]] std::optional<GroupState> plan_bootstrap(TimePoint now) const;
@@ -172,6 +188,10 @@ class GroupMember {
   [[nodiscard]] bool needs_handover_for_space(TimePoint now) const;
   [[nodiscard]] std::optional<std::string> plan_handover(TimePoint now) const;
   [[nodiscard]] std::optional<GroupState> run_primary_timers(TimePoint now);
+  [[nodiscard]] uint64_t select_target_position(const std::string& name, TimePoint now) const;
+  void detect_slow_members(TimePoint now);
+  /// Whether `replica` is slow, and a healthy in-sync standby that is not slow can replace it.
+  [[nodiscard]] bool is_excluded_as_slow(const Replica& replica, TimePoint now) const;
   [[nodiscard]] std::optional<GroupState> plan_in_sync_change(TimePoint now);
   [[nodiscard]] Standby* find_or_reset_standby(const Replica& replica, TimePoint now);
   [[nodiscard]] const Standby* find_standby(const Replica& replica) const;
@@ -184,6 +204,8 @@ class GroupMember {
   DiskState disk_;
   std::optional<GroupState> state_;
   std::map<std::string, Heartbeat> peers_;
+  std::map<std::string, Link> links_;
+  ProcessLoad load_;
   std::optional<Primary> primary_;
 
   /// The state is known to be at least as recent as the start of this process.
@@ -197,6 +219,7 @@ class GroupMember {
   TimePoint lease_expiry_;
   Epoch released_epoch_ = 0;  ///< Released by any member.
   Epoch own_released_epoch_ = 0;
+  TimePoint slow_handover_deadline_;  ///< Until then, heartbeats say that this member was slow.
   std::string successor_;
 
   bool is_etcd_request_pending_ = false;

@@ -9,12 +9,18 @@
 namespace rangefs {
 
 void GroupMember::promote(TimePoint now) {
-  primary_.emplace(Primary{.disk_progress_time = now,
+  primary_.emplace(Primary{.detector = {options_.timing.lag_tolerance, now},
+                           .disk_progress_time = now,
                            .disk_parity_time = now,
                            .serving_time = now,
                            .free_space_time = now});
   for (const Replica& replica : state_->in_sync) {
     if (replica.name != options_.name) static_cast<void>(find_or_reset_standby(replica, now));
+  }
+  for (const auto& [name, peer] : peers_) {
+    if (std::ranges::count(peer.slow_members, name) > 0) {
+      primary_->detector.record_slow_predecessor(name, now);
+    }
   }
   is_disk_verified_ = true;
   next_heartbeat_time_ = now;
@@ -103,7 +109,8 @@ std::optional<std::string> GroupMember::plan_handover(TimePoint now) const {
       now - std::max(primary_->disk_parity_time, resume_time_) > timing.lease;
   const bool needs_etcd = !is_etcd_available_ && now - primary_->serving_time > timing.lease;
   const bool is_too_new = is_established() && !primary_->may_serve;
-  if (!is_disk_stalled && !needs_etcd && !is_too_new && !needs_handover_for_space(now)) {
+  if (!is_disk_stalled && !needs_etcd && !is_too_new && !needs_handover_for_space(now) &&
+      !primary_->detector.is_primary_slow()) {
     return std::nullopt;
   }
   auto successor = find_successor({}, now);
@@ -125,7 +132,9 @@ std::optional<GroupState> GroupMember::run_primary_timers(TimePoint now) {
   if (!disk_.is_out_of_space) primary_->free_space_time = now;
   record_local_position(state_->epoch, disk_.tail.position, now);
   if (now < get_lease_deadline()) primary_->serving_time = now;
+  if (primary_->may_serve) detect_slow_members(now);
   if (const std::optional<std::string> successor = plan_handover(now)) {
+    if (primary_->detector.is_primary_slow()) slow_handover_deadline_ = now + options_.timing.lease;
     step_down(*successor, now);
     return std::nullopt;
   }
@@ -134,10 +143,56 @@ std::optional<GroupState> GroupMember::run_primary_timers(TimePoint now) {
     if (standby.acknowledged_position < standby.target_position) continue;
     // Reaching the initial target of 0 says nothing about the lag.
     if (standby.target_position != 0) standby.last_lag = now - standby.target_time;
-    standby.target_position = std::max(disk_.durable_position, *primary_->epoch_start);
+    standby.target_position = std::max(select_target_position(name, now), *primary_->epoch_start);
     standby.target_time = now;
   }
   return plan_in_sync_change(now);
+}
+
+// Standbys that lag equally gain nothing from the removal of one, which would only lose a copy.
+uint64_t GroupMember::select_target_position(const std::string& name, TimePoint now) const {
+  std::optional<uint64_t> fastest_position;
+  for (const Replica& other : state_->in_sync) {
+    if (other.name == name || !is_healthy(other, now)) continue;
+    fastest_position =
+        std::max(fastest_position.value_or(0), find_standby(other)->acknowledged_position);
+  }
+  return std::min(disk_.durable_position, fastest_position.value_or(UINT64_MAX));
+}
+
+void GroupMember::detect_slow_members(TimePoint now) {
+  std::vector<SlowMemberDetector::StandbySample> samples;
+  for (const auto& [name, standby] : primary_->standbys) {
+    const Heartbeat* peer = find_reachable_peer(name, now);
+    samples.push_back({name,
+                       peer != nullptr && is_in_sync(name, peer->disk) &&
+                           is_healthy({name, standby.disk_id}, now),
+                       standby.acknowledged_position, get_round_trip(name, now),
+                       peer != nullptr ? peer->peer_round_trip : Duration::max(),
+                       peer != nullptr ? peer->stall_fraction : 1});
+  }
+  primary_->detector.judge_members(samples, disk_.tail.position, disk_.durable_position, load_,
+                                   now);
+}
+
+bool GroupMember::is_excluded_as_slow(const Replica& replica, TimePoint now) const {
+  const SlowMemberDetector& detector = primary_->detector;
+  return detector.is_standby_slow(replica.name) &&
+         std::ranges::any_of(state_->in_sync, [&](const Replica& other) {
+           return is_healthy(other, now) && !detector.is_standby_slow(other.name);
+         });
+}
+
+std::vector<std::string> GroupMember::list_slow_standbys(TimePoint now) const {
+  if (!primary_) {
+    const Heartbeat* peer = state_ ? find_reachable_peer(state_->primary, now) : nullptr;
+    return peer != nullptr && peer->is_primary ? peer->slow_members : std::vector<std::string>{};
+  }
+  std::vector<std::string> names;
+  std::ranges::copy_if(options_.members, std::back_inserter(names), [&](const std::string& name) {
+    return primary_->detector.is_standby_slow(name);
+  });
+  return names;
 }
 
 std::optional<GroupState> GroupMember::plan_in_sync_change(TimePoint now) {
@@ -152,6 +207,7 @@ std::optional<GroupState> GroupMember::plan_in_sync_change(TimePoint now) {
     Replica replica{name, standby.disk_id};
     if (!joining && is_etcd_available_ && is_healthy(replica, now) && now < standby.lease_expiry &&
         standby.last_lag < options_.timing.standby_timeout / 2 &&
+        !is_excluded_as_slow(replica, now) &&
         std::count(current.begin(), current.end(), replica) == 0) {
       joining = std::move(replica);
     }
@@ -160,7 +216,8 @@ std::optional<GroupState> GroupMember::plan_in_sync_change(TimePoint now) {
   std::vector<Replica> in_sync;
   std::copy_if(current.begin(), current.end(), std::back_inserter(in_sync),
                [&](const Replica& replica) {
-                 return replica.name == options_.name || is_healthy(replica, now);
+                 return replica.name == options_.name ||
+                        (is_healthy(replica, now) && !is_excluded_as_slow(replica, now));
                });
   if (joining && is_healthy(*joining, now) &&
       find_standby(*joining)->acknowledged_position >=
@@ -249,6 +306,11 @@ void GroupMember::record_acknowledgement(Epoch epoch, const Replica& replica, ui
   standby->acknowledged_position = position;
   standby->has_stream_failed = false;
   advance_commit_position(now);
+  std::vector<uint64_t> positions;
+  for (const auto& [name, entry] : primary_->standbys) {
+    positions.push_back(entry.acknowledged_position);
+  }
+  primary_->detector.record_positions(positions, now);
 }
 
 void GroupMember::record_local_position(Epoch epoch, uint64_t position, TimePoint now) {

@@ -78,6 +78,13 @@ struct Heartbeat {
   std::string successor;
   uint32_t protocol_version = 1;           ///< See GroupMemberOptions.
   std::vector<std::string> nfs_addresses;  ///< From a primary: where its members accept clients.
+  Duration echo_delay{};  ///< From the arrival of the heartbeat of `echo_time` to `send_time`.
+  /// Between the sender and the nearest member other than the recipient.
+  Duration peer_round_trip = Duration::max();
+  double stall_fraction = 1;  ///< See ProcessLoad.
+  /// From a primary, the standbys that count as slow. From one that has just handed over because it
+  /// was slow, itself.
+  std::vector<std::string> slow_members;
 };
 
 /// A linearizable read if `desired` is absent. Otherwise a compare-and-swap, in which an absent

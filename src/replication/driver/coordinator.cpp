@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <ctime>
+
 #include "replication/driver/group_state_client.h"
 
 namespace rangefs {
@@ -14,6 +17,10 @@ GroupMemberOptions make_member_options(const GroupConfig& config, const std::str
                              .timing = config.timing};
   for (const MemberConfig& member : config.members) options.members.push_back(member.name);
   return options;
+}
+
+Duration get_process_cpu_time() {
+  return std::chrono::duration<std::clock_t, std::ratio<1, CLOCKS_PER_SEC>>{std::clock()};
 }
 
 }  // namespace
@@ -33,12 +40,22 @@ void Coordinator::start(PeerNetwork& network) {
     etcd_threads_.emplace_back(
         [this, &endpoint](const std::stop_token& token) { run_etcd_requests(token, endpoint); });
   }
-  timer_thread_ = std::jthread([this](const std::stop_token& stop_token) {
-    while (!stop_token.stop_requested()) {
-      std::this_thread::sleep_for(config_.timing.get_heartbeat_interval() / 4);
-      update_member([](GroupMember&, TimePoint) {});
-    }
-  });
+  timer_thread_ = std::jthread(std::bind_front(&Coordinator::run_timer_thread, this));
+}
+
+void Coordinator::run_timer_thread(const std::stop_token& stop_token) {
+  const Duration interval = config_.timing.get_heartbeat_interval() / 4;
+  TimePoint previous_time = BootClock::now();
+  Duration previous_cpu_time = get_process_cpu_time();
+  while (!stop_token.stop_requested()) {
+    std::this_thread::sleep_for(interval);
+    const Duration cpu_time = get_process_cpu_time();
+    update_member([&](GroupMember& member, TimePoint now) {
+      const Duration elapsed = now - std::exchange(previous_time, now);
+      member.get_process_load().add_interval(
+          elapsed, cpu_time - std::exchange(previous_cpu_time, cpu_time), elapsed - interval);
+    });
+  }
 }
 
 void Coordinator::stop() {
@@ -67,6 +84,7 @@ void Coordinator::update_member(Action action) {
   for (Heartbeat& heartbeat : effects.heartbeats) {
     if (heartbeat.is_primary) heartbeat.nfs_addresses = config_.list_nfs_addresses();
     adopt_member_list(heartbeat);
+    log_slow_members(heartbeat.slow_members);
     if (network_ != nullptr) network_->post_heartbeat(std::move(heartbeat));
   }
   member_condition_.notify_all();
@@ -156,6 +174,14 @@ void Coordinator::log_changes(TimePoint now) {
     spdlog::warn("group {}: {}", config_.name, unavailability_reason);
   }
   sampled_unavailability_reason_ = std::move(unavailability_reason);
+}
+
+void Coordinator::log_slow_members(const std::vector<std::string>& names) {
+  for (const std::string& name : names) {
+    if (std::ranges::count(logged_slow_members_, name) > 0) continue;
+    spdlog::warn("group {}: member {} is much slower than the others", config_.name, name);
+  }
+  logged_slow_members_ = names;
 }
 
 // Says whether a pause that clients saw came from this process, its disk or another member.
@@ -267,6 +293,7 @@ GroupStatus Coordinator::get_status() {
                      .is_etcd_available = member_.is_etcd_available(),
                      .etcd_error = describe_etcd_errors(),
                      .unavailability_reason = describe_unavailability(now)};
+  const std::vector<std::string> slow_names = member_.list_slow_standbys(now);
   for (const MemberConfig& config : config_.members) {
     const Heartbeat* peer = member_.find_reachable_peer(config.name, now);
     const DiskState* disk = config.name == name_ ? &own_disk : peer ? &peer->disk : nullptr;
@@ -281,7 +308,8 @@ GroupStatus Coordinator::get_status() {
                               disk != nullptr && disk->is_out_of_space,
                               config.name == name_ ? kProtocolVersion
                               : peer               ? peer->protocol_version
-                                                   : 0});
+                                                   : 0,
+                              disk != nullptr && std::ranges::count(slow_names, config.name) > 0});
   }
   return status;
 }

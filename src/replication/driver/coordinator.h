@@ -22,6 +22,7 @@ struct MemberStatus {
   std::string catch_up;  ///< The progress of a snapshot to or from this process, or empty.
   bool is_out_of_space = false;
   uint32_t protocol_version = 0;  ///< 0 if the member is unreachable.
+  bool is_slow = false;
 };
 
 /// The group as one member sees it.
@@ -92,6 +93,8 @@ class Coordinator {
   [[nodiscard]] std::string describe_etcd_errors() const;
   [[nodiscard]] std::string describe_unavailability(TimePoint now) const;
   void log_changes(TimePoint now);
+  void log_slow_members(const std::vector<std::string>& names);
+  void run_timer_thread(const std::stop_token& stop_token);
   void log_stalls(LogPosition durable_position, TimePoint now);
   void run_etcd_requests(const std::stop_token& stop_token, const std::string& endpoint);
 
@@ -116,6 +119,7 @@ class Coordinator {
   MemberList member_list_;
   TimePoint next_catch_up_log_time_;
   uint64_t logged_version_ = 0;
+  std::vector<std::string> logged_slow_members_;
   TimePoint update_time_ = TimePoint::max();
   LogPosition committed_position_ = 0;
   TimePoint commit_time_;                     ///< When that last advanced, or nothing was pending.

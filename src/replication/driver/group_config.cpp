@@ -78,10 +78,12 @@ class ConfigTable {
     return parse_address(key, get_string(key, fallback), default_port);
   }
 
-  [[nodiscard]] Duration get_milliseconds(std::string_view key, Duration fallback) const {
+  [[nodiscard]] Duration get_milliseconds(std::string_view key, Duration fallback, int64_t minimum = 100) const {
     if (!table_->contains(key)) return fallback;
     const std::optional<int64_t> value = (*table_)[key].value_exact<int64_t>();
-    if (!value || *value < 100 || *value > 60000) reject(key, "must be between 100 and 60000");
+    if (!value || *value < minimum || *value > 60000) {
+reject(key, fmt::format("must be between {} and 60000", minimum));
+}
     return std::chrono::milliseconds{*value};
   }
 
@@ -162,7 +164,7 @@ GroupConfig parse_group(const toml::table& root, const std::filesystem::path& di
   const ConfigTable table(
       &root, "",
       {"name", "root_group", "referral_addresses", "secret_file", "primary_lease_milliseconds",
-       "standby_timeout_milliseconds", "etcd", "member"});
+       "standby_timeout_milliseconds", "lag_tolerance_milliseconds", "etcd", "member"});
   GroupConfig config{.name = table.get_name(),
                      .root_group = table.get_name("root_group", table.get_name()),
                      .secret = read_secret(table, directory),
@@ -171,6 +173,7 @@ GroupConfig parse_group(const toml::table& root, const std::filesystem::path& di
   timing.lease = table.get_milliseconds("primary_lease_milliseconds", timing.lease);
   timing.standby_timeout =
       table.get_milliseconds("standby_timeout_milliseconds", timing.lease * 2 / 5);
+  timing.lag_tolerance = table.get_milliseconds("lag_tolerance_milliseconds", timing.lag_tolerance, 1);
   if (timing.standby_timeout > timing.lease / 2) {
     table.reject("standby_timeout_milliseconds",
                  "must be at most half of primary_lease_milliseconds");

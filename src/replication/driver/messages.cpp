@@ -5,12 +5,18 @@
 #include "wire/xdr.h"
 
 template <>
-struct nlohmann::adl_serializer<rangefs::TimePoint> {
-  static void to_json(json& output, rangefs::TimePoint time) {
-    output = time.time_since_epoch().count();
+struct nlohmann::adl_serializer<rangefs::Duration> {
+  static void to_json(json& output, rangefs::Duration duration) { output = duration.count(); }
+  static void from_json(const json& input, rangefs::Duration& duration) {
+    duration = rangefs::Duration{input.get<int64_t>()};
   }
+};
+
+template <>
+struct nlohmann::adl_serializer<rangefs::TimePoint> {
+  static void to_json(json& output, rangefs::TimePoint time) { output = time.time_since_epoch(); }
   static void from_json(const json& input, rangefs::TimePoint& time) {
-    time = rangefs::TimePoint{rangefs::Duration{input.get<int64_t>()}};
+    time = rangefs::TimePoint{input.get<rangefs::Duration>()};
   }
 };
 
@@ -49,7 +55,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Heartbeat, sender, recipient, pr
                                                 send_time, echo_process_id, echo_time, state, disk,
                                                 is_primary, is_etcd_available, lease_epoch,
                                                 lease_expiry, released_epoch, successor,
-                                                protocol_version, nfs_addresses)
+                                                protocol_version, nfs_addresses, echo_delay,
+                                                peer_round_trip, stall_fraction, slow_members)
 
 namespace {
 

@@ -13,6 +13,7 @@ AdminJson describe_group(const GroupStatus& status) {
                        {"role", member.name == status.primary ? "primary" : "standby"},
                        {"reachable", member.is_reachable},
                        {"in_sync", member.is_in_sync},
+                       {"slow", member.is_slow},
                        {"log_position",
                         member.is_reachable ? fmt::format("{}:{}", member.tail.epoch, index) : ""},
                        {"protocol_version",
@@ -50,6 +51,12 @@ std::optional<std::string> check_health(const GroupStatus& status) {
   if (!status.unavailability_reason.empty()) return status.unavailability_reason;
   for (const MemberStatus& member : status.members) {
     if (member.is_in_sync) continue;
+    if (member.is_slow) {
+      return fmt::format(
+          "member {} is not in sync, because it is much slower than the others; check its network, "
+          "disk and CPU",
+          member.name);
+    }
     const bool is_older = member.is_reachable && member.protocol_version < kProtocolVersion;
     return fmt::format("member {} is not in sync{}", member.name,
                        is_older ? "; it runs an earlier version, so upgrade it" : "");
