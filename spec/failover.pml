@@ -3,7 +3,7 @@
  *
  * The log is one entry. Each replica acts on its own, possibly outdated, copy of the key.
  * Pauses and partitions need no events: any step, including a compare-and-swap, may be delayed
- * without bound. One disk may be lost.
+ * without bound. One disk may be lost, or be replaced by an older image.
  *
  * To clients a failover is a restart, which delegation.pml covers, provided that the properties
  * here hold: one primary serves at a time, and it has every committed entry.
@@ -31,6 +31,8 @@ bool is_promising[3];  /* It has granted a lease, and that has not expired. */
 byte leases[3];        /* The standbys whose leases the primary holds. */
 byte caught_up[3];     /* The standbys that have acknowledged the primary's whole log. */
 byte joining[3];
+byte remaining[3];     /* The standby of a smaller set that may have been proposed. */
+byte restarted;        /* These may be older images of their disks. */
 byte has_entry;
 byte lost_disks;
 bool is_committed;
@@ -60,6 +62,15 @@ bool is_committed;
 #define may_swap (is_up(self) && etcd.version < MAX_VERSION && etcd.version == view[self].version)
 #endif
 #define follows(n) (is_up(n) && view[n].epoch == view[self].epoch)
+
+/* The in-sync replicas whose logs are no longer than this one's. */
+#define witnesses (view[self].in_sync & ~lost_disks & (contains(has_entry, self) -> ALL : ~has_entry))
+#ifdef WITHOUT_DISTRUSTING_RESTARTS
+#define verified witnesses
+#else
+#define verified (witnesses & ~restarted)
+#endif
+#define has_enough_witnesses (witnesses == view[self].in_sync || (view[self].in_sync == ALL -> has_two(verified) : verified != 0))
 
 inline set_key(key, new_version, new_epoch, new_primary, new_in_sync) {
   key.version = new_version;
@@ -97,12 +108,16 @@ proctype run_pair(byte self; byte peer) {
               caught_up[self] = caught_up[self] | single(peer) }
   :: d_step { is_primary[self] && may_swap && joining[self] == 0 &&
               contains(view[self].in_sync, peer) &&
+#ifndef WITHOUT_COMPLETE_REMAINDER
+              (required(self) & ~single(peer) & ~caught_up[self]) == 0 &&
+#endif
               is_large_enough(view[self].in_sync & ~single(peer)) ->
+#ifndef WITHOUT_WAITING_FOR_REMAINDER
+              remaining[self] = required(self) & ~single(peer);
+#endif
               swap_key(view[self].epoch, view[self].in_sync & ~single(peer)) }
   :: d_step { is_primary[self] && may_swap && joining[self] == 0 &&
-#ifndef WITHOUT_CATCH_UP
               contains(caught_up[self], peer) &&
-#endif
               !contains(view[self].in_sync, peer) ->
               joining[self] = single(peer) }
   :: d_step { may_swap && joining[self] == single(peer) ->
@@ -113,7 +128,7 @@ proctype run_pair(byte self; byte peer) {
               contains(view[self].in_sync, self) &&
 #endif
               contains(view[self].in_sync, peer) ->
-              swap_key(view[self].epoch + 1, single(self) | single(peer)) }
+              swap_key(view[self].epoch + 1, view[self].in_sync) }
   od
 }
 
@@ -122,10 +137,14 @@ proctype run_replica(byte self) {
   :: d_step { is_up(self) && etcd.version > view[self].version ->
               if :: etcd.epoch != view[self].epoch -> demote() :: else fi;
               joining[self] = 0;
+              remaining[self] = 0;
               set_key(view[self], etcd.version, etcd.epoch, etcd.primary, etcd.in_sync) }
   :: d_step { is_up(self) && !is_primary[self] &&
 #ifndef WITHOUT_LEASE_WAIT
               !is_promising[self] &&
+#endif
+#ifndef WITHOUT_COMPARING_LOGS
+              has_enough_witnesses &&
 #endif
               view[self].primary == self ->
               is_primary[self] = true }
@@ -140,11 +159,15 @@ proctype run_replica(byte self) {
               caught_up[self] = 0 }
   :: d_step { is_serving(self) &&
 #ifndef WITHOUT_ACKNOWLEDGEMENTS
-              (required(self) & ~caught_up[self]) == 0 &&
+              ((joining[self] & required(self) | remaining[self]) & ~caught_up[self]) == 0 &&
+              (required(self) == 0 || (view[self].in_sync & caught_up[self]) != 0) &&
 #endif
               contains(has_entry, self) ->
               is_committed = true }
-  :: d_step { lost_disks == 0 ->
+  :: d_step { lost_disks == 0 && restarted == 0 && view[self].primary != self && etcd.primary != self ->
+              restarted = single(self);
+              has_entry = has_entry & ~single(self) }
+  :: d_step { lost_disks == 0 && restarted == 0 ->
               lost_disks = single(self);
               has_entry = has_entry & ~single(self);
               demote() }

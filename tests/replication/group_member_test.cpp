@@ -115,7 +115,8 @@ TEST_P(GroupMemberTest, ReplacesAPrimaryWhoseDiskStalls) {
 TEST_P(GroupMemberTest, RecoversWhenThePrimaryLosesEtcdAndAStandby) {
   group_.cut_links = {{"a", "etcd"}};
   group_.crash_node(other_standby_);
-  EXPECT_LT(group_.measure_write_stall(), 4s);
+  group_.run_for(1s);  // Commits continue until the lease ends.
+  EXPECT_LT(group_.measure_write_stall(), 3s);
   // The standby makes the claim, for the previous primary if that has the longer log.
   EXPECT_GT(group_.etcd_state->epoch, 1);
   ASSERT_NE(group_.find_serving_node(), nullptr);

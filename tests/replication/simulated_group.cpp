@@ -281,10 +281,11 @@ void SimulatedGroup::check_replies() {
 
 void SimulatedGroup::check_in_sync_set() {
   if (!etcd_state) return;
+  bool may_lag = etcd_state->in_sync.size() > 2;
   for (const Replica& replica : etcd_state->in_sync) {
     const Disk& disk = get_node(replica.name).disk;
     if (disk.disk_id == replica.disk_id && !disk.is_old_image &&
-        !holds_acknowledged_entries(disk)) {
+        !holds_acknowledged_entries(disk) && !std::exchange(may_lag, false)) {
       report_violation(fmt::format("{} is in sync without an acknowledged entry", replica.name));
     }
   }
@@ -323,7 +324,8 @@ std::string SimulatedGroup::describe_nodes() const {
 }
 
 void SimulatedGroup::report_violation(const std::string& description) {
-  if (violation.empty()) violation = fmt::format("at {} ms: {}", now_ / 1ms, description);
+  if (violation.empty())
+    violation = fmt::format("at {} ms: {}\n{}", now_ / 1ms, description, describe_nodes());
 }
 
 Duration SimulatedGroup::run_until(const std::function<bool()>& predicate, Duration timeout) {

@@ -55,6 +55,7 @@ GroupEffects GroupMember::run_timers(const DiskState& disk, TimePoint now) {
     const bool is_poll_due = now >= etcd_reply_time_ + poll_interval;
     if (desired && (is_etcd_available_ || is_poll_due)) {
       effects.etcd_request = EtcdRequest{.expected = state_, .desired = std::move(desired)};
+      if (primary_) primary_->is_removal_proposed = !primary_->remaining.empty();
       if (primary_ && primary_->joining) {
         const std::vector<Replica>& in_sync = effects.etcd_request->desired->in_sync;
         primary_->is_join_proposed |=
@@ -84,7 +85,8 @@ std::vector<Heartbeat> GroupMember::make_heartbeats(TimePoint now) {
                       .released_epoch = own_released_epoch_,
                       .successor = successor_,
                       .protocol_version = options_.protocol_version,
-                      .stall_fraction = load_.get_stall_fraction()};
+                      .stall_fraction = load_.get_stall_fraction(),
+                      .is_disk_verified = is_disk_verified_};
   if (primary_) {
     heartbeat.slow_members = list_slow_standbys(now);
   } else if (now < slow_handover_deadline_) {
@@ -194,6 +196,10 @@ void GroupMember::adopt_state(const GroupState& state, TimePoint now) {
     // The proposal compared with an older version, so it has either succeeded or never will.
     primary_->joining.reset();
     primary_->is_join_proposed = false;
+  }
+  if (primary_) {
+    primary_->remaining.clear();
+    primary_->is_removal_proposed = false;
   }
   state_ = state;
   next_heartbeat_time_ = now;

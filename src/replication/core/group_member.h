@@ -159,6 +159,9 @@ class GroupMember {
     /// Counts as in sync already, because etcd may list it before the reply arrives.
     std::optional<Replica> joining;
     bool is_join_proposed = false;
+    /// The standbys of a smaller set that is planned or proposed. None of them may lag.
+    std::vector<Replica> remaining;
+    bool is_removal_proposed = false;
     bool may_serve = false;
     uint64_t local_position = 0;
     TimePoint free_space_time;  ///< When this disk last had free space.
@@ -176,6 +179,7 @@ class GroupMember {
   [[nodiscard]] std::optional<GroupState> plan_bootstrap(TimePoint now) const;
   [[nodiscard]] std::optional<GroupState> plan_claim(TimePoint now) const;
   [[nodiscard]] bool is_log_confirmed_by_peer(TimePoint now) const;
+  [[nodiscard]] bool has_enough_witnesses(LogTail tail, TimePoint now) const;
   [[nodiscard]] bool is_elected() const;
   [[nodiscard]] bool may_promote(TimePoint now) const;
 

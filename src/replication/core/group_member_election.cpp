@@ -51,7 +51,6 @@ std::optional<GroupState> GroupMember::plan_claim(TimePoint now) const {
       !(is_disk_verified_ || is_log_confirmed_by_peer(now))) {
     return std::nullopt;
   }
-  std::vector<Replica> in_sync = {{options_.name, disk_.disk_id}};
   bool has_reachable_peer = false;
   bool is_preferred = true;
   const Heartbeat* longest = nullptr;  // Among the logs that are longer than this one.
@@ -60,7 +59,6 @@ std::optional<GroupState> GroupMember::plan_claim(TimePoint now) const {
     if (peer == nullptr) continue;
     has_reachable_peer = true;
     if (!is_in_sync(name, peer->disk) || peer->is_primary) continue;
-    in_sync.push_back({name, peer->disk.disk_id});
     if (peer->disk.tail > (longest != nullptr ? longest->disk : disk_).tail) longest = peer;
     if (peer->disk.tail == disk_.tail && name < options_.name) is_preferred = false;
   }
@@ -79,9 +77,27 @@ std::optional<GroupState> GroupMember::plan_claim(TimePoint now) const {
   ++state.epoch;
   state.primary = longest != nullptr ? longest->sender : options_.name;
   state.primary_process_id = longest != nullptr ? longest->process_id : options_.process_id;
-  // A set of one would make this disk the only one that can recover the group.
-  if (in_sync.size() >= 2) state.in_sync = std::move(in_sync);
-  return state;
+  // The set stays as it is: a replica in a smaller one might lack a committed entry.
+  const LogTail tail = (longest != nullptr ? longest->disk : disk_).tail;
+  return has_enough_witnesses(tail, now) ? std::optional{state} : std::nullopt;
+}
+
+// One replica may lag, and one restarted replica may be an older image of its disk. So `tail`
+// covers every committed entry if it covers the logs of two verified replicas, or of any three, as
+// they were after the last commit could have happened.
+bool GroupMember::has_enough_witnesses(LogTail tail, TimePoint now) const {
+  if (state_->in_sync.size() <= 2) return true;
+  int witness_count = 1;
+  int verified_count = is_disk_verified_;
+  for (const Replica& replica : state_->in_sync) {
+    const Heartbeat* peer = find_reachable_peer(replica.name, now);
+    if (peer == nullptr || peer->echo_time < election_not_before_ || !peer->disk.is_ready) continue;
+    const bool is_intact = is_in_sync(replica.name, peer->disk);
+    if (is_intact && peer->disk.tail > tail) continue;
+    ++witness_count;
+    verified_count += is_intact && peer->is_disk_verified;
+  }
+  return verified_count >= 2 || witness_count >= 3;
 }
 
 // A restarted process cannot tell whether its disk was restored from an older image. It compares
@@ -111,6 +127,7 @@ bool GroupMember::may_promote(TimePoint now) const {
   // A claim can take effect long after it was sent, and a lease may have been granted in between.
   if (primary_ || !is_elected() || now < election_not_before_) return false;
   if (state_->is_single_copy) return true;
+  if (!has_enough_witnesses(disk_.tail, now)) return false;
   // The epoch record makes every longer log diverge, and an in-sync replica cannot be overwritten.
   // So it is written only once a member that has left the previous epoch is able to follow.
   return std::any_of(options_.members.begin(), options_.members.end(), [&](const auto& name) {

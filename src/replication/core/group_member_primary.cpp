@@ -15,7 +15,10 @@ void GroupMember::promote(TimePoint now) {
                            .serving_time = now,
                            .free_space_time = now});
   for (const Replica& replica : state_->in_sync) {
-    if (replica.name != options_.name) static_cast<void>(find_or_reset_standby(replica, now));
+    if (replica.name == options_.name) continue;
+    const Heartbeat* peer = find_reachable_peer(replica.name, now);
+    find_or_reset_standby(replica, now)->has_stream_failed =
+        peer == nullptr || !peer->disk.is_ready;
   }
   for (const auto& [name, peer] : peers_) {
     if (std::ranges::count(peer.slow_members, name) > 0) {
@@ -29,7 +32,17 @@ void GroupMember::promote(TimePoint now) {
 bool GroupMember::may_overwrite(const Replica& replica) const {
   // An in-sync replica that has acknowledged this epoch and then needs a snapshot has lost entries.
   // In a group of two, no third member can ever take its place.
-  return primary_ && (is_established() || options_.members.size() == 2 ||
+  // The shortest log of three is not needed either.
+  const auto holds_longer_log = [&](const Replica& other) {
+    const auto peer = peers_.find(other.name);
+    const auto own = peers_.find(replica.name);
+    return peer != peers_.end() && own != peers_.end() &&
+           is_in_sync(other.name, peer->second.disk) &&
+           std::tie(peer->second.disk.tail, other.name) >
+               std::tie(own->second.disk.tail, replica.name);
+  };
+  return primary_ && (is_established() || std::ranges::any_of(state_->in_sync, holds_longer_log) ||
+                      options_.members.size() == 2 ||
                       std::count(state_->in_sync.begin(), state_->in_sync.end(), replica) == 0);
 }
 
@@ -224,16 +237,23 @@ std::optional<GroupState> GroupMember::plan_in_sync_change(TimePoint now) {
           std::max(primary_->commit_position, *primary_->epoch_start)) {
     in_sync.push_back(*joining);
   }
-  if (in_sync.size() < 2 && !is_established()) {
-    // If no in-sync standby can follow, one keeps its copy so that the others may be overwritten.
-    const auto kept = std::find_if(current.begin(), current.end(), [&](const Replica& replica) {
-      const Heartbeat* peer = find_reachable_peer(replica.name, now);
-      return peer != nullptr && is_in_sync(replica.name, peer->disk) &&
-             find_standby(replica) != nullptr && find_standby(replica)->has_stream_failed;
-    });
-    if (kept != current.end()) in_sync.push_back(*kept);
-  }
   if (in_sync.size() < 2) in_sync = current;
+  if (!primary_->is_removal_proposed) primary_->remaining.clear();
+  const auto is_leaving = [&](const Replica& replica) {
+    return std::ranges::count(in_sync, replica) == 0;
+  };
+  if (std::ranges::any_of(current, is_leaving)) {
+    // A new primary may itself be the replica that lags, if its log is not durable yet.
+    bool is_complete = disk_.durable_position >= *primary_->epoch_start;
+    for (const Replica& replica : in_sync) {
+      if (replica.name == options_.name) continue;
+      if (std::ranges::count(primary_->remaining, replica) == 0)
+        primary_->remaining.push_back(replica);
+      is_complete &= find_standby(replica)->acknowledged_position >=
+                     std::max(primary_->commit_position, *primary_->epoch_start);
+    }
+    if (!is_complete) return std::nullopt;
+  }
   // Only a newer version settles a proposal whose outcome is unknown.
   if (in_sync == current && !primary_->is_join_proposed) return std::nullopt;
   GroupState state = *state_;
@@ -277,9 +297,19 @@ std::pair<uint64_t, TimePoint> GroupMember::get_standby_minimum() const {
     lease_expiry =
         std::min(lease_expiry, standby != nullptr ? standby->lease_expiry : TimePoint::min());
   };
+  std::vector<uint64_t> positions;
   for (const Replica& replica : state_->in_sync) {
-    if (replica.name != options_.name) include_replica(replica);
+    if (replica.name == options_.name) continue;
+    include_replica(replica);
+    const Standby* standby = find_standby(replica);
+    positions.push_back(standby != nullptr ? standby->acknowledged_position : 0);
   }
+  // A standby of an earlier version would take over without comparing logs.
+  if (positions.size() >= 2 && primary_->may_serve) {
+    std::ranges::sort(positions);
+    position = positions[1];
+  }
+  for (const Replica& replica : primary_->remaining) include_replica(replica);
   if (primary_->joining) include_replica(*primary_->joining);
   return {position, lease_expiry};
 }

@@ -56,7 +56,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Heartbeat, sender, recipient, pr
                                                 is_primary, is_etcd_available, lease_epoch,
                                                 lease_expiry, released_epoch, successor,
                                                 protocol_version, nfs_addresses, echo_delay,
-                                                peer_round_trip, stall_fraction, slow_members)
+                                                peer_round_trip, stall_fraction, slow_members,
+                                                is_disk_verified)
 
 namespace {
 
