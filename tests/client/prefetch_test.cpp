@@ -170,12 +170,25 @@ TEST_F(PrefetchTest, RecordOfALockIsNotUsedAfterALocalUnlock) {
   const File written = open_undelegated("other");
   write_records(written, 100);
   const File file = open_file(scanner_, "other");
-  get_value(file.lock({get_record(50), LockType::kShared}));
-  // A reader gets shared ranges, and its lock becomes local.
-  ASSERT_TRUE(wait_until([&] {
-    for (int index = 0; index < 8; ++index) read_text(file, 0, 4);
-    return scanner_.get_statistics().range_grant_count > 0;
-  }));
+  const auto read_until_grant = [&](uint64_t index) {
+    const uint64_t grant_count = scanner_.get_statistics().range_grant_count;
+    return wait_until([&] {
+      for (int count = 0; count < 32; ++count) read_text(file, index * kRecordSize, 4);
+      return scanner_.get_statistics().range_grant_count > grant_count;
+    });
+  };
+  const Range hole{50 * kRecordSize, 2 * kRecordSize};
+  get_value(written.lock({hole}));
+  ASSERT_TRUE(read_until_grant(0));
+  const uint64_t message_count = scanner_.get_statistics().lock_message_count;
+  PendingResult<Grantor> grantor;
+  file.lock_async({get_record(50), LockType::kShared}, grantor.make_callback());
+  ASSERT_TRUE(
+      wait_until([&] { return scanner_.get_statistics().lock_message_count > message_count; }));
+  get_value(written.unlock(hole));
+  ASSERT_EQ(get_value(grantor.wait_for_result()), Grantor::kServer);
+  // This grant takes the lock out of the server.
+  ASSERT_TRUE(read_until_grant(51));
   get_value(file.unlock(get_record(50)));
   get_value(write_text(written, 50 * kRecordSize, "free"));
   EXPECT_EQ(read_text(file, 50 * kRecordSize, 4), "free");
