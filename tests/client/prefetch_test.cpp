@@ -137,6 +137,18 @@ TEST_F(PrefetchTest, WritesAreStableBeforeAScanReturnsItsWindow) {
   server_.resume();
 }
 
+TEST_F(PrefetchTest, BusyClientGetsExclusiveRangesAfterItsScan) {
+  const File written = open_undelegated("other");
+  write_records(written, 100);
+  const File file = open_file(scanner_, "other");
+  for (uint64_t index = 0; index < 4; ++index) scan_record(file, index);
+  EXPECT_TRUE(wait_until([&] {
+    const Grantor grantor = get_value(file.lock({get_record(50)}));
+    get_value(file.unlock(get_record(50)));
+    return grantor == Grantor::kLocal;
+  }));
+}
+
 TEST_F(PrefetchTest, FirstLockOfASmallFileTakesAWindow) {
   const File written = open_undelegated("small");
   write_records(written, 8);

@@ -56,6 +56,23 @@ TEST_F(RangeDelegationTest, ABusyClientLocksASharedFileWithoutMessages) {
   EXPECT_EQ(desktop_.get_statistics().lock_message_count, message_count);
 }
 
+TEST_F(RangeDelegationTest, AReusedOwnerIdNamesItsNewProcess) {
+  get_value(visited_.lock({get_record(5), LockType::kShared}));
+  lock_until_local(ledger_);
+  const LockOwner owner{.id = 7, .process_id = 100};
+  const uint64_t lock_count = desktop_.get_statistics().lock_message_count;
+  PendingResult<Grantor> grantor;
+  ledger_.lock_async({get_record(5), LockType::kExclusive, owner}, grantor.make_callback());
+  ASSERT_TRUE(
+      wait_until([&] { return desktop_.get_statistics().lock_message_count > lock_count; }));
+  get_value(visited_.unlock(get_record(5)));
+  ASSERT_EQ(get_value(grantor.wait_for_result()), Grantor::kServer);
+  get_value(ledger_.unlock(get_record(5), owner));
+  get_value(ledger_.unlock_all(owner));
+  get_value(ledger_.lock({get_record(0), LockType::kExclusive, {owner.id, 200}}));
+  EXPECT_EQ(get_value(ledger_.test_lock({get_record(0)})).value().process_id, 200);
+}
+
 TEST_F(RangeDelegationTest, AVisitorRecallsOnlyItsRecord) {
   lock_until_local(ledger_);
   ASSERT_EQ(get_value(ledger_.lock({get_record(3)})), Grantor::kLocal);

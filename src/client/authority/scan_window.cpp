@@ -21,6 +21,8 @@ constexpr uint32_t kMinMissCount = 4;
 /// The window is sized to last between a quarter of this and all of it. The longer it lasts, the
 /// more of other clients' locks fall into it.
 constexpr Duration kWindowDuration = 400ms;
+/// Other local locks in the file must not keep the window of a finished scan for longer.
+constexpr Duration kMaxWindowAge = 4s;
 
 /// RANGE_RETURN of `returned`, WINDOW_GET, LIST_CHANGES and RANGE_READ.
 class WindowRequest final : public DelegationRequest {
@@ -100,22 +102,26 @@ void give_up_window(CoreState& core, FileState& file, const Scan& scan) {
   core.schedule_advance(file);
 }
 
-/// Gives back the windows once the client has stopped using the file.
+/// Gives back the windows once the client has stopped granting locks in them.
 void schedule_scan_check(CoreState& core, FileState& file) {
   if (file.scans.idle_timer != TimerQueue::Key{}) return;
   file.scans.idle_timer = core.timers.add_timer(
       core.now + kWindowDuration / 2,
-      [&core, weak = file.weak_from_this(), use_count = get_use_count(file)] {
+      [&core, weak = file.weak_from_this(), grant_count = file.locks.get_local_grant_count()] {
         const FileReference checked = weak.lock();
         if (!checked || checked->final_error) return;
         checked->scans.idle_timer = {};
-        if (checked->scans.scans.empty() || checked->delegation.is_held()) return;
-        if (get_use_count(*checked) != use_count || checked->delegation.is_busy()) {
-          return schedule_scan_check(core, *checked);
-        }
-        for (const Scan& scan : std::exchange(checked->scans.scans, {})) {
-          give_up_window(core, *checked, scan);
-        }
+        std::vector<Scan>& scans = checked->scans.scans;
+        if (checked->delegation.is_held()) return scans.clear();
+        const bool is_idle =
+            checked->locks.get_local_grant_count() == grant_count && !checked->delegation.is_busy();
+        std::erase_if(scans, [&](const Scan& scan) {
+          const bool has_ended =
+              scan.window && (is_idle || core.now - scan.request_time > kMaxWindowAge);
+          if (has_ended) give_up_window(core, *checked, scan);
+          return has_ended;
+        });
+        if (checked->scans.has_window()) schedule_scan_check(core, *checked);
       });
 }
 

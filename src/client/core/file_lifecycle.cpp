@@ -160,7 +160,7 @@ void advance_file(CoreState& core, FileState& file) {
   publish_delegation(file);
   if (is_unused(file)) return close_unused_file(core, file);
   if ((file.delegation.is_usable() || file.locks.get_delegated_bytes().has_ranges()) &&
-      !file.has_lock_operations() && !core.final_error) {
+      !file.has_lock_operations() && file.finished_owners.empty() && !core.final_error) {
     file.locks.enable_fast_path();
   }
 }

@@ -115,7 +115,7 @@ struct FileState : std::enable_shared_from_this<FileState> {
   LocalLocks locks;
   absl::btree_map<OwnerId, OwnerState> owners;
   /// Owners that are done with the file. Its next lock call frees their stateids, unless the CLOSE
-  /// does so first.
+  /// does so first. Until then the fast path is off, since another process can reuse their IDs.
   std::vector<OwnerId> finished_owners;
   /// Operations that are not with the session, in order of arrival.
   LockOperationList lock_operations;

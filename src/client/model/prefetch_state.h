@@ -26,11 +26,11 @@ struct Scan {
 
 /// See authority/scan_window.h.
 struct ScanState {
-  /// Whether the windows are all the ranges that the client should have in the file.
-  [[nodiscard]] bool is_confined() const {
-    return has_other_writer &&
-           std::ranges::any_of(scans, [](const Scan& scan) { return scan.window.has_value(); });
+  [[nodiscard]] bool has_window() const {
+    return std::ranges::any_of(scans, [](const Scan& scan) { return scan.window.has_value(); });
   }
+  /// Whether the windows are all the ranges that the client should have in the file.
+  [[nodiscard]] bool is_confined() const { return has_other_writer && has_window(); }
 
   std::vector<Scan> scans;       ///< The most recently used one is last.
   bool has_other_writer = true;  ///< As of the latest window.
