@@ -93,8 +93,7 @@ AdminJson describe_delegation(const std::string& path, const DelegationReport& d
       {"age_seconds", to_seconds(delegation.age)},
       {"recall_age_seconds", recall_age ? AdminJson(to_seconds(*recall_age)) : AdminJson{}}};
   return append_client_columns(
-      append_process_columns(
-          row, namer.name_party({delegation.client, delegation.uid, delegation.process})),
+      append_process_columns(row, namer.name_party({delegation.client, delegation.uid})),
       delegation.client);
 }
 

@@ -27,7 +27,8 @@ ClientReport describe_client(Client& client, LeaseTime now) {
                       .lock_count = static_cast<size_t>(client.lock_count),
                       .delegation_count = static_cast<size_t>(client.delegation_count),
                       .queued_callback_count = client.callback_queue.size(),
-                      .longest_recall = client.longest_recall};
+                      .longest_recall = client.longest_recall,
+                      .implementation = client.implementation};
   for (const auto& session : client.sessions) {
     report.has_backchannel = report.has_backchannel || session->backchannel;
     for (const CallbackSlot& slot : session->callback_slots) {

@@ -107,6 +107,9 @@ TEST_F(AdminCommandTest, ShowsHolderAndWaiterWithHostAndProcess) {
   EXPECT_EQ(query_json({"status"})["waits"][0]["count"], 1);
   EXPECT_EQ(query_json({"clients", "--host", host.data()})["clients"].size(), 2);
   EXPECT_EQ(query_json({"clients", "--host", "absent"})["clients"].size(), 0);
+  const std::string version = run_command({get_program_path(), "--version"}).output;
+  EXPECT_EQ(query_json({"clients"})["clients"][0]["software"],
+            version.substr(0, version.find(" (")));
 }
 
 TEST_F(AdminCommandTest, RecallsOnlyTheSubtreeAndKeepsItsLocks) {

@@ -137,7 +137,7 @@ void Session::start_setup() {
           .verifier = std::bit_cast<nfs::Verifier>(verifier_),
           .owner = context_.options.client_owner,
           .flags = nfs::kExchangeSupportsReferrals | nfs::kExchangeUseNonPnfs,
-          .implementation = nfs::ImplementationId{.name = nfs::kImplementationName}},
+          .implementation = nfs::ImplementationId{.name = RANGEFS_NAME_AND_VERSION}},
       &Session::handle_exchange_reply);
 }
 

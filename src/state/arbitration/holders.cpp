@@ -76,7 +76,6 @@ NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file, const Fil
                  record_client_file(compound.get_server(), client, file.id, access));
   }
   holder->uid = compound.caller.uid;
-  holder->process = get_process_name(compound);
   compound.require_durable(holder->record_position);
   return holder;
 }

@@ -362,8 +362,7 @@ DelegationReport describe_delegation(const ServerState& server, const FileState&
                           .client = delegation.client->name,
                           .age = now - delegation.grant_time,
                           .kind = delegation.kind,
-                          .uid = delegation.holder->uid,
-                          .process = delegation.holder->process};
+                          .uid = delegation.holder->uid};
   if (delegation.recall) {
     report.recall_age = now - delegation.recall->ranges.front().start_lease_time;
     report.is_overdue = delegation.recall->is_overdue;

@@ -119,6 +119,7 @@ struct Client {
   uint64_t serial = 0;  ///< Unlike the client ID, not a secret.
   nfs::Verifier verifier{};
   Principal principal;
+  std::string implementation;  ///< The start of the nfs_impl_id4 name, for administrators.
   /// This project's library, which also stops granting locks at its lease deadline.
   bool is_write_through = false;
   bool is_linux = false;                    ///< The kernel's NFS client.

@@ -55,8 +55,7 @@ struct Holder {
   /// The part of the file's counts that is the client's own, or has been reported to it.
   std::optional<AccessCounts> known_access_counts;
   uint32_t recorded_access = 0;  ///< The kShare* bits that the client may reclaim.
-  uint32_t uid = 0;              ///< These two describe the latest open, for administrators.
-  std::string process;
+  uint32_t uid = 0;              ///< Of the latest open, for administrators.
 };
 
 /// One byte-range map, shared by all the owner's lock stateids (RFC 8881 section 9.5).

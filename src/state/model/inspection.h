@@ -35,6 +35,7 @@ struct ClientReport {
   size_t busy_callback_slot_count = 0;
   size_t queued_callback_count = 0;
   Duration longest_recall{};  ///< Among completed recalls.
+  std::string implementation;
 };
 
 /// Who holds or waits.
@@ -67,8 +68,7 @@ struct DelegationReport {
   DelegationKind kind = DelegationKind::kWrite;
   std::optional<Duration> recall_age;
   bool is_overdue = false;  ///< Recalled more than one lease ago.
-  uint32_t uid = 0;         ///< These two describe the client's latest open of the file.
-  std::string process;
+  uint32_t uid = 0;         ///< Of the client's latest open of the file.
 };
 
 enum class WaitCause : uint8_t { kLock, kRecall, kGrace };

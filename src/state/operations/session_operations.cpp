@@ -56,8 +56,11 @@ std::shared_ptr<Client> create_client(Compound& compound, const nfs::ExchangeIdA
   client->serial = ++server.last_client_serial;
   client->verifier = args.verifier;
   client->principal = get_principal(compound);
-  client->is_write_through =
-      args.implementation && args.implementation->name.starts_with(nfs::kImplementationName);
+  constexpr size_t kMaxImplementationSize = 32;
+  if (args.implementation) {
+    client->implementation = args.implementation->name.substr(0, kMaxImplementationSize);
+  }
+  client->is_write_through = client->implementation.starts_with(nfs::kImplementationName);
   client->is_linux = args.owner.starts_with("Linux NFS") ||
                      (args.implementation && args.implementation->domain == "kernel.org");
   // A random start keeps the stateids of an earlier client ID from naming this one's state.
