@@ -48,6 +48,14 @@ class CoreTest : public ClientFixture, public CoreEffects {
     core_.handle_record(std::as_bytes(std::span{record}), now_);
   }
 
+  /// Delivers callbacks, and returns the next reply without delivering it.
+  std::string receive_reply() {
+    while (true) {
+      std::string record = receive_record();
+      if (XdrReader{record}.read_value<MessagePrefix>().type == MessageType::kReply) return record;
+      deliver_record(record);
+    }
+  }
   void deliver_reply_after(Duration delay) {
     const std::string reply = receive_record();
     now_ += delay;
@@ -79,6 +87,36 @@ class CoreTest : public ClientFixture, public CoreEffects {
     PendingResult<void> unlock;
     core_.unlock(file, get_record(index), {}, now_, unlock.make_callback());
     get_value(run_until_done(unlock));
+  }
+
+  /// Changes the session ID of the referring call, as if the server had named no call.
+  std::string receive_recall_without_referring_call() {
+    std::string recall = receive_record();
+    XdrReader reader{recall};
+    MessagePrefix prefix;
+    CallHeader call;
+    nfs::CallbackHeader header;
+    nfs::CallbackOp op{};
+    nfs::CallbackSequenceArgs sequence;
+    EXPECT_TRUE(reader(prefix, call, header, op, sequence));
+    recall[recall.rfind(view_bytes(sequence.session_id))] ^= 1;
+    return recall;
+  }
+
+  /// Returns a file of which the core has every byte but record 1. Its visitor has left.
+  OpenReference open_visited_ledger() {
+    OpenReference file = open_ledger();
+    for (int count = 0; count < 16; ++count) lock_record(file, 0);
+    EXPECT_TRUE(ClientCore::try_local_unlock(*file, get_record(0), {}, now_));
+    const File visited = open_undelegated();
+    PendingResult<void> write;
+    visited.write_async(kRecordSize, std::as_bytes(std::span{"old"}), Stability::kStable,
+                        write.make_callback());
+    deliver_record(receive_record());
+    flush_output();
+    get_value(write.wait_for_result());
+    get_value(visited.close());
+    return file;
   }
 
   TimePoint now_{1h};
@@ -115,17 +153,7 @@ TEST_F(CoreTest, NeverUsesADelegationThatItReturnedUnseen) {
   const std::string grant = receive_record();
   PendingResult<File> rival;
   connect_client().open_async("ledger", {.first_lock = LockRequest{}}, rival.make_callback());
-  // Changes the session ID of the referring call, as if the server had named no call.
-  std::string recall = receive_record();
-  XdrReader reader{recall};
-  MessagePrefix prefix;
-  CallHeader call;
-  nfs::CallbackHeader header;
-  nfs::CallbackOp op{};
-  nfs::CallbackSequenceArgs sequence;
-  ASSERT_TRUE(reader(prefix, call, header, op, sequence));
-  recall[recall.rfind(view_bytes(sequence.session_id))] ^= 1;
-  deliver_record(recall);
+  deliver_record(receive_recall_without_referring_call());
   flush_output();
   const File rival_file = get_value(rival.wait_for_result());
 
@@ -243,6 +271,36 @@ TEST_F(CoreTest, AnUnlockOvertakesALostHandoffReply) {
   EXPECT_TRUE(rival_file.lock(make_try_lock(get_record(0))));
   EXPECT_FALSE(rival_file.lock(make_try_lock(get_record(2))));
   EXPECT_TRUE(ClientCore::try_local_lock(*file, {get_record(3)}, now_));
+}
+
+TEST_F(CoreTest, KeepsLocalLocksWhenARecallOvertakesAnUpgrade) {
+  const OpenReference file = open_visited_ledger();
+  ASSERT_TRUE(ClientCore::try_local_lock(*file, {get_record(3)}, now_));
+  deliver_record(receive_record());  // The offer.
+  const std::string grant = receive_reply();
+  PendingResult<File> rival;
+  connect_client().open_async("ledger", {.first_lock = make_try_lock(get_record(3))},
+                              rival.make_callback());
+  deliver_record(receive_recall_without_referring_call());
+  deliver_record(grant);
+  flush_output();
+  EXPECT_EQ(get_error_code(rival.wait_for_result()), ErrorCode::kWouldBlock);
+}
+
+TEST_F(CoreTest, DiscardsTheDataOfAGrantThatItsOwnWriteOvertook) {
+  const OpenReference file = open_visited_ledger();
+  std::string record(3, '?');
+  PendingResult<LockedRead> read;
+  core_.lock_and_read({}, file, {get_record(1)}, std::as_writable_bytes(std::span{record}), now_,
+                      read.make_callback());
+  const std::string grant = receive_reply();
+  PendingResult<void> write;
+  core_.write(file, kRecordSize, std::as_bytes(std::span{"new"}), Stability::kStable, now_,
+              write.make_callback());
+  get_value(run_until_done(write));
+  deliver_record(grant);
+  get_value(run_until_done(read));
+  EXPECT_EQ(record, "new");
 }
 
 TEST_F(CoreTest, ResumesARecallOnlyAfterTheDelegationIsReclaimed) {

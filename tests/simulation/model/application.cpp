@@ -92,7 +92,8 @@ void Application::schedule_step() {
   } else if (scheduler_.draw_index(is_random ? 100 : 500) == 0 ||
              (is_lock_expiring() && scheduler_.draw_percent(50))) {
     delay = scheduler_.draw_duration({}, parameters_.lease);
-  } else if (role_ == Role::kVisitor && !has_locks()) {
+  } else if (role_ == Role::kVisitor && !has_locks() &&
+             !(is_brief_visitor() && lock_file_.reference)) {
     delay = scheduler_.draw_duration({}, kMaxVisitorPause);
   }
   process_.schedule_step(delay,
@@ -118,7 +119,8 @@ void Application::run_step() {
   if (must_fail(record_file) && may_write() && scheduler_.draw_percent(30)) return write_record(0);
   const size_t close_permille = parameters_.close_percent * (role_ == Role::kRandom ? 10 : 1);
   const bool must_close = world_.is_stopping || lock_file_.is_lost;
-  if (must_close || scheduler_.draw_index(1000) < close_permille) {
+  const bool ends_visit = is_brief_visitor() && !has_locks() && scheduler_.draw_percent(60);
+  if (must_close || ends_visit || scheduler_.draw_index(1000) < close_permille) {
     if (data_file_.reference && scheduler_.draw_percent(50)) return close_file(data_file_);
     return has_locks() && owner_.id != 0 ? unlock_all() : close_file(lock_file_);
   }
@@ -283,7 +285,7 @@ void Application::open_ledger(size_t file_index) {
                      records_.last - records_.first + 1 == kRecordCount &&
                      scheduler_.draw_percent(20);
   const bool must_lock = options.truncate && !parameters_.features[kUnlockedAccess];
-  if (must_lock || (may_write() && scheduler_.draw_percent(25))) {
+  if (must_lock || (may_write() && scheduler_.draw_percent(is_brief_visitor() ? 80 : 25))) {
     first_lock = options.truncate ? RecordRange{} : draw_range();
     options.first_lock = make_request(*first_lock, Mode::kExclusive, draw_timeout());
   }

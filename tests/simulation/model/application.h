@@ -56,6 +56,9 @@ class Application {
   void observe_file(OpenFile& file);
   /// A pause then lets another owner take the lock before this one's next call.
   [[nodiscard]] bool is_lock_expiring() const;
+  [[nodiscard]] bool is_brief_visitor() const {
+    return role_ == Role::kVisitor && parameters_.has_brief_visits();
+  }
   void schedule_step();
   void run_step();
   void run_random_step();

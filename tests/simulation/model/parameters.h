@@ -80,6 +80,10 @@ struct Parameters {
   [[nodiscard]] size_t get_volume_count() const { return features[kSecondVolume] ? 2 : 1; }
   /// Precondition: `features[kAppends]`.
   [[nodiscard]] size_t get_journal_index() const { return files.size() - 1; }
+  /// If true, a visitor has the file open for one transaction, so that most visits are handoffs.
+  [[nodiscard]] bool has_brief_visits() const {
+    return max_delegation_holdoff < 1s && close_percent > 1;
+  }
   /// If true, the administrator creates all files.
   [[nodiscard]] bool has_administrator() const { return features[kUsers] || features[kRenames]; }
 };
