@@ -170,6 +170,9 @@ class OpenRequest final : public Request {
       ++core_.statistics.server_lock_count;
     }
     attach_to_file(*file_);
+    if (reply.get_status() == Status::kDenied && !lock_changes_.is_blocking) {
+      return fail_call(convert_status(Status::kDenied));
+    }
     finish_open();
   }
 
