@@ -12,9 +12,26 @@ group has failed. No handler blocks, so the question was what else the callers s
 
 Each of the last three blocked a bystander for as long as the holder was stopped.
 
+The session's 1,024 slots are shared too. With a tenth of the desktops paused, up to 1,920 threads waited, and
+could park on all but 64. A handoff of another file then could not park, and polled. Long waits now stop at three quarters.
+
 Two first attempts failed. One `ESTALE` from the LOOKUP did nothing: during a revalidation the kernel takes any
 error as "invalid", and looks the name up again, so that one must fail too. And a queue for each unlocking thread
 grew the mount to 47 threads, so those tasks share three.
+
+## After a restart
+
+With some desktops paused, jobs on other files waited 0.4 to 0.9 s after a restart in the close. I expected one of
+the couplings above. It was the backlog: the outage queues 3,000 updates a second, and the mount of 0.2.0 drained
+only 5,000. Cheaper updates fixed it. Time from the kill until a p99 of 15 ms, with 60 jobs, 15% of the close's other
+processes and files, 2% of desktops paused, and data in memory, on a busy host:
+
+| | Jobs, s | Clerks, s |
+|---|---|---|
+| 0.2.0 | over 1.6, 0.5, 1.4 | over 1.6, 0.4, 1.4 |
+| Now | 1.0, 0.4, 0.9 | 1.0, 0.4, 0.9 |
+
+One second after the kill, the jobs' p99 was 872, 7 and 319 ms against the clerks' 57, 4 and 44. It is now 4, 6 and 6 against 5, 2 and 6.
 
 Still shared: the first LOOKUP of a volume whose group is down holds the parent's lock in shared mode, and a rename
 between directories that is in flight when its group fails holds the mount's rename lock.

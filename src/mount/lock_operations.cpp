@@ -187,8 +187,8 @@ void FileSystem::set_flock(fuse_req_t request, fuse_ino_t node_id, fuse_file_inf
   // flock works on any descriptor, but NFS requires an open whose access matches the lock type.
   const bool lacks_access =
       handle.access == (is_exclusive ? client::Access::kRead : client::Access::kWrite);
-  const client::Caller caller =
-      lacks_access ? credentials_.read_credentials(request) : client::Caller{};
+  client::Caller caller;
+  if (lacks_access) caller = credentials_.read_credentials(request);
   const auto acquire = [=, this, &inode, &handle] {
     acquire_flock(request, inode, handle, lock, caller);
   };

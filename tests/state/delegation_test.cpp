@@ -175,6 +175,21 @@ TEST_F(DelegationTest, ParkingLeavesASlotFree) {
   EXPECT_EQ(clerk.get_reply(clerk.send_open("ledger")).status, Status::kDelay);
 }
 
+TEST_F(DelegationTest, LongWaitsLeaveSlotsForOtherHandoffs) {
+  TestClient& holder = add_client("holder");
+  for (const char* name : {"slow", "other"}) holder.open_file(name);
+  TestClient& mount = add_client("mount");
+  for (int round = 0; round < 2; ++round) {
+    advance_time(options.park_timeout + 100ms);
+    int parked_count = 0;
+    for (int count = 0; count < 15; ++count) {
+      parked_count += mount.has_reply(mount.send_open("slow")) ? 0 : 1;
+    }
+    EXPECT_GE(parked_count, 12);
+  }
+  EXPECT_FALSE(mount.has_reply(mount.send_open("other")));
+}
+
 TEST_F(DelegationTest, EveryConflictingOperationRecalls) {
   TestClient& holder = add_client("holder");
   TestClient& clerk = add_client("clerk");

@@ -50,6 +50,18 @@ void handle_file_timer(EventContext& context, FileState& file) {
   context.server.handlers.check_file(context, file);
 }
 
+/// A quarter of a session's slots is kept from the waits that can last a lease, so that the users
+/// of one slow file cannot take the slots of a mount's other callers.
+bool has_slot_for_wait(Compound& compound, WaitCause cause) {
+  const bool is_long =
+      cause == WaitCause::kGrace || compound.context->now - compound.arrival_time >
+                                        compound.get_server().options.park_timeout / 2;
+  if (!is_long || compound.park_deadline != kNever) return true;
+  const Session& session = *compound.session;
+  const std::scoped_lock lock{session.client->mutex};
+  return 4 * session.parked_count < size_t{3} * session.fore_channel.max_requests;
+}
+
 }  // namespace
 
 void schedule_file_check(ServerState& server, FileState& file, LeaseTime deadline) {
@@ -71,7 +83,8 @@ Status park_on_file(Compound& compound, FileState& file, Status retry_status, Fi
                 .use = use,
                 .range = range,
                 .start_time = compound.arrival_time};
-  if ((compound.name_flags & nfs::kNameNoFileWait) != 0 || !try_park(compound)) {
+  if ((compound.name_flags & nfs::kNameNoFileWait) != 0 ||
+      !has_slot_for_wait(compound, wait.cause) || !try_park(compound)) {
     if (file.waits.size() < kMaxWaitCount) {
       wait.kind = std::exchange(compound.wait_kind, std::nullopt);
       keep_wait(compound, file, std::move(wait));
