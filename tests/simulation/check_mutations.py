@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Links the simulator without each safeguard of mutations.toml in turn, and checks that it then
-reports a violation, or that the test that the entry names fails. The source tree stays unchanged."""
+reports a violation, or that the entry's test fails. The source tree stays unchanged."""
 
 import argparse
 import concurrent.futures

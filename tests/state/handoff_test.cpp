@@ -68,6 +68,18 @@ TEST_F(HandoffInReplyTest, KeptRangesShrinkOnlyByAnotherRecall) {
   EXPECT_EQ(clerk_.get_reply(second_xid).status, Status::kOk);
 }
 
+TEST_F(HandoffInReplyTest, ASecondWaiterNeedsOnlyTheCallbackThatItCaused) {
+  clerk_.send_lock(visited_, 1);
+  const ReceivedCallback recall = take_callback(CallbackOp::kHandOver);
+  const uint32_t xid = clerk_.send_lock(visited_, 5);
+  const ReceivedCallback range_recall = take_callback(CallbackOp::kRecallRange);
+  reply_with(recall, make_handoff(2));
+  desktop_.answer_callback(
+      range_recall, Status::kOk,
+      CallbackRecallRangeResult{sequence_, {{5 * kRecordSize, 6 * kRecordSize - 1}}});
+  EXPECT_EQ(clerk_.get_reply(xid).status, Status::kOk);
+}
+
 TEST_F(HandoffInReplyTest, AnAdministratorsRecallOutlastsAHandoffInFlight) {
   clerk_.send_lock(visited_, 1);
   const ReceivedCallback recall = take_callback(CallbackOp::kHandOver);

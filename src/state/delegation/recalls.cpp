@@ -131,9 +131,12 @@ void handle_recall_reply(EventContext& context, const Client& client, const Call
   ServerState& server = context.server;
   const LockedFile file = server.files.lock_file_if_present(callback.file_id);
   const Delegation* delegation = file ? file->delegations.find_delegation(client) : nullptr;
-  if (delegation == nullptr || callback.is_cancelled || !delegation->recall ||
+  // A handoff cancels a range recall that followed it, whose reply still returns kept ranges.
+  const bool is_obsolete = callback.is_cancelled && callback.op != nfs::CallbackOp::kRecallRange;
+  if (delegation == nullptr || is_obsolete || !delegation->recall ||
       (reader != nullptr &&
-       apply_recall_result(context, *file, *delegation, callback.op, *reader))) {
+       apply_recall_result(context, *file, *delegation, callback.op, *reader)) ||
+      callback.is_cancelled) {
     return;
   }
   Recall& recall = *edit_delegation(*file, *delegation).recall;
