@@ -42,7 +42,10 @@ IoResult<> AppliedState::load_checkpoint() {
     if (!reader.is_valid() || !reader.get_remaining().empty() || !header.anchor.is_valid()) {
       return make_io_error(IoErrorKind::kCorrupt, "a checkpoint record is malformed");
     }
-    if (stored_record_bytes_ == 0) counters.full_record_bytes = record.size();
+    if (stored_record_bytes_ == 0) {
+      counters.full_record_bytes = record.size();
+      full_version_count_ = count_versions();
+    }
     stored_record_bytes_ += round_up_to_block(record.size());
     return {};
   }));
@@ -110,7 +113,13 @@ void AppliedState::apply_mutations(std::string_view bytes, LogPosition max_posit
   }
 }
 
+uint64_t AppliedState::count_versions() const {
+  return rows.get_versions().size() + files.get_maps().get_versions().size();
+}
+
 void AppliedState::update_counters() {
+  counters.has_shrunk =
+      stored_record_bytes_ >= kMinCompactionBytes && count_versions() < full_version_count_ / 3 * 2;
   counters.used_bytes =
       (allocator.get_used_count() + archive.allocator.get_used_count()) * kBlockSize;
   counters.free_bytes = allocator.get_free_count() * kBlockSize;
@@ -165,7 +174,8 @@ IoResult<AppliedState::Checkpoint> AppliedState::encode_checkpoint(
   const uint64_t max_stored_bytes =
       std::max(kMinCompactionBytes, kMaxRecordAmplification * counters.full_record_bytes);
   Checkpoint checkpoint{.is_full = stored_record_bytes_ == 0 ||
-                                   (may_compact && stored_record_bytes_ >= max_stored_bytes)};
+                                   (may_compact && (stored_record_bytes_ >= max_stored_bytes ||
+                                                    counters.has_shrunk))};
   XdrWriter& record = checkpoint.record;
   // The record's page faults would otherwise delay the apply thread.
   record.extend(last_record_bytes_ / 4 * 5 +
@@ -183,6 +193,7 @@ IoResult<AppliedState::Checkpoint> AppliedState::encode_checkpoint(
   files.encode_checkpoint(record, checkpoint.is_full);
   allocator.encode_checkpoint(record, checkpoint.is_full);
   archive.encode_checkpoint(record, checkpoint.is_full);
+  if (checkpoint.is_full) full_version_count_ = count_versions();
   if (!checkpoint.is_full) last_record_bytes_ = record.get_size();
   ++counters.encoded_checkpoint_count;
   update_counters();

@@ -111,6 +111,8 @@ class AppliedState {
     std::atomic<uint64_t> full_record_bytes = 0;
     std::atomic<uint64_t> encoded_checkpoint_count = 0;
     std::atomic<uint64_t> committed_checkpoint_count = 0;
+    /// Whether a full record would be far smaller than the last one, and so shorten a start.
+    std::atomic<bool> has_shrunk = false;
     std::atomic<bool> may_grow_pool = true;  ///< An input: see `BlockAllocator::set_may_grow`.
   };
 
@@ -129,11 +131,13 @@ class AppliedState {
 
  private:
   void erase_rows(const MetadataKey& key, LogPosition position);
+  [[nodiscard]] uint64_t count_versions() const;
   void update_counters();
 
   /// Of the records on the disk. 0 forces a full record.
   uint64_t stored_record_bytes_ = 0;
-  uint64_t last_record_bytes_ = 0;  ///< Of the latest record that was not full.
+  uint64_t full_version_count_ = 0;  ///< In the last full record.
+  uint64_t last_record_bytes_ = 0;   ///< Of the latest record that was not full.
 };
 
 }  // namespace rangefs

@@ -21,6 +21,9 @@ constexpr auto kMaxCheckpointInterval = 30s;
 constexpr auto kMaintenanceSlice = 1ms;
 /// Archiving frees no space, so it takes a tenth of a core unless it falls behind.
 constexpr int kArchivePauseFactor = 9;
+/// From this many old versions for each current one, archiving takes turns with the apply thread.
+constexpr uint64_t kMaxBacklogRatio = 2;
+constexpr auto kUrgentArchiveSlice = 4ms;
 constexpr auto kPollInterval = 1ms;
 /// What a step of the scrub or of the migration counts for at least.
 constexpr uint64_t kMinStepBytes = 2 * kBlockSize;
@@ -94,6 +97,7 @@ void StorePipeline::start_threads() {
     return false;
   });
   apply_worker_.start("store-apply", kApplySchedule, [this] {
+    { const std::lock_guard turnstile{apply_turnstile_}; }
     apply_prefetcher_.prefetch_frames();
     const bool has_applied = applier_.apply_frames();
     if (has_applied && checkpointer_->has_work()) checkpoint_worker_.wake();
@@ -181,6 +185,21 @@ bool StorePipeline::archive_versions() {
   return !space_.is_file_system_full() && archiver_.archive_versions();
 }
 
+std::optional<Duration> StorePipeline::run_archive_slice() {
+  if (archiver_.get_backlog_ratio() >= kMaxBacklogRatio) {
+    const std::lock_guard turnstile{apply_turnstile_};
+    if (!archive_versions()) return std::nullopt;
+    const TimePoint end_time = BootClock::now() + kUrgentArchiveSlice;
+    while (BootClock::now() < end_time && archive_versions()) {
+    }
+    return kUrgentArchiveSlice;
+  }
+  const TimePoint start_time = BootClock::now();
+  if (!archive_versions()) return std::nullopt;
+  if (archiver_.get_backlog_ratio() > 0) return Duration{};
+  return kArchivePauseFactor * std::min<Duration>(BootClock::now() - start_time, kMaintenanceSlice);
+}
+
 bool StorePipeline::run_checkpoint_step() {
   const uint64_t checkpoint_count = applied_.counters.committed_checkpoint_count;
   if (checkpointer_->run_step()) {
@@ -194,7 +213,8 @@ bool StorePipeline::run_checkpoint_step() {
   checkpoint_deadline_ = BootClock::now() + kMaxCheckpointInterval;
   const LogProgress progress = log_.get_progress();
   if (progress.applied_offset > progress.checkpoint_offset ||
-      applied_.counters.released_bytes > 0 || scrubbed_bytes_ != checkpointed_scrub_bytes_) {
+      applied_.counters.released_bytes > 0 || applied_.counters.has_shrunk ||
+      scrubbed_bytes_ != checkpointed_scrub_bytes_) {
     checkpointed_scrub_bytes_ = scrubbed_bytes_;
     request_checkpoint();
   }
@@ -209,15 +229,12 @@ bool StorePipeline::run_maintenance_step() {
     has_worked = true;
   }
   const TimePoint archive_time = BootClock::now();
-  const bool has_archived = archive_versions();
-  if (has_worked || has_archived) {
+  const std::optional<Duration> archive_pause = run_archive_slice();
+  if (has_worked || archive_pause) {
     space_.refresh_space();
     if (checkpointer_->has_work()) checkpoint_worker_.wake();
     // The apply thread needs the state's mutex too.
-    const int pause_factor = archiver_.is_behind() || has_worked ? 0 : kArchivePauseFactor;
-    maintenance_worker_.sleep_for(
-        archive_time - start_time +
-        pause_factor * std::min<Duration>(BootClock::now() - archive_time, kMaintenanceSlice));
+    maintenance_worker_.sleep_for(has_worked ? archive_time - start_time : *archive_pause);
     return true;
   }
   const auto byte_count = migrator_.migrate_data(space_.get_spare_bytes());

@@ -53,6 +53,9 @@ class StorePipeline {
   bool reclaim_or_grow();
   bool sweep_history();
   bool archive_versions();
+  /// Archives for a short time. Returns the pause that must follow, or nothing if there was no
+  /// work.
+  std::optional<Duration> run_archive_slice();
   bool run_checkpoint_step();
   bool run_maintenance_step();
   bool run_scrub_step();
@@ -78,6 +81,9 @@ class StorePipeline {
   std::atomic<uint64_t> scrubbed_bytes_ = 0;
   uint64_t checkpointed_scrub_bytes_ = 0;
 
+  /// The apply thread passes it before each batch. Without a pause of its own, that thread would
+  /// keep the archiver from the state's mutex.
+  std::mutex apply_turnstile_;
   std::mutex stop_mutex_;
   bool is_running_ = false;
   TaskQueue prefetch_queue_;

@@ -65,14 +65,16 @@ bool VersionArchiver::archive_versions() {
   if (next_file_id_ == UINT64_MAX) {
     const uint64_t count =
         state_.rows.get_preserved_count() + state_.files.get_maps().get_preserved_count();
+    backlog_ratio_ = 0;
     if (count - preserved_count_ < threshold_) return false;
     preserved_count_ = count;
     next_file_id_ = 0;
   }
-  const auto is_mostly_old = [](const auto& table) {
-    return 2 * table.get_old_keys().size() > table.get_versions().size();
+  const auto get_ratio = [](const auto& table) {
+    return table.get_old_keys().size() /
+           (table.get_versions().size() - table.get_old_keys().size() + 1);
   };
-  is_behind_ = is_mostly_old(state_.rows) || is_mostly_old(state_.files.get_maps());
+  backlog_ratio_ = std::max(get_ratio(state_.rows), get_ratio(state_.files.get_maps()));
   const PinnedPositions pins = get_named_pins();
   std::vector<Move> moves = plan_moves(pins);
   lock.unlock();

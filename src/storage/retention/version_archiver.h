@@ -16,8 +16,8 @@ class VersionArchiver {
   bool archive_versions();
   /// Takes the versions that no named snapshot needs out of one file's history.
   bool sweep_history();
-  /// Whether memory held more old versions than current ones at the last `archive_versions`.
-  [[nodiscard]] bool is_behind() const { return is_behind_; }
+  /// Old versions in memory for each current one, rounded down, as of the last `archive_versions`.
+  [[nodiscard]] uint64_t get_backlog_ratio() const { return backlog_ratio_; }
 
  private:
   struct Move {
@@ -37,7 +37,7 @@ class VersionArchiver {
   const uint64_t threshold_;
   FileId next_file_id_ = UINT64_MAX;  ///< UINT64_MAX between passes.
   uint64_t preserved_count_ = 0;      ///< At the start of the latest pass.
-  bool is_behind_ = false;
+  uint64_t backlog_ratio_ = 0;
 };
 
 }  // namespace rangefs
