@@ -2,10 +2,10 @@
 
 namespace rangefs {
 
-bool LogApplier::apply_frames() {
+bool LogApplier::apply_frames(size_t max_size) {
   std::unique_lock lock{state_.mutex, std::defer_lock};
   if (unpublished_frames_.empty()) {
-    unpublished_frames_ = log_.list_unapplied_frames(log_.get_file().get_max_frame_size());
+    unpublished_frames_ = log_.list_unapplied_frames(max_size);
     if (unpublished_frames_.empty()) return false;
     lock.lock();
     for (const Frame& frame : unpublished_frames_) state_.apply_mutations(frame.get_payload());

@@ -14,8 +14,9 @@ class LogApplier {
   LogApplier(AppliedState& state, LogWriter& log, SpaceMonitor& space, RetireHook retire_operation)
       : state_(state), log_(log), space_(space), retire_operation_(std::move(retire_operation)) {}
 
-  /// Applies one batch. Returns whether to call it again at once.
-  bool apply_frames();
+  /// Applies one batch, of about `max_size` bytes at most. Returns whether to call it again at
+  /// once.
+  bool apply_frames(size_t max_size);
 
  private:
   AppliedState& state_;

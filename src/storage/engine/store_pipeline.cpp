@@ -98,8 +98,7 @@ void StorePipeline::start_threads() {
   });
   apply_worker_.start("store-apply", kApplySchedule, [this] {
     { const std::lock_guard turnstile{apply_turnstile_}; }
-    apply_prefetcher_.prefetch_frames();
-    const bool has_applied = applier_.apply_frames();
+    const bool has_applied = apply_frames();
     if (has_applied && checkpointer_->has_work()) checkpoint_worker_.wake();
     // Small batches would rewrite a block, or a file's block map, for each change.
     const LogProgress progress = log_.get_progress();
@@ -285,8 +284,7 @@ bool StorePipeline::run_task(StoreTask task) {
       return prefetch_queue_.run_task();
     case StoreTask::kApply:
       write_log_mark();
-      apply_prefetcher_.prefetch_frames();
-      return applier_.apply_frames();
+      return apply_frames();
     case StoreTask::kCheckpoint:
       space_.refresh_space();
       return checkpointer_->run_checkpoint() || reclaim_or_grow() || archive_versions() ||
@@ -299,7 +297,7 @@ bool StorePipeline::run_task(StoreTask task) {
 IoResult<> StorePipeline::run_tasks_until(absl::FunctionRef<bool()> is_done) {
   while (!is_done()) {
     if (auto failure = log_.get_failure()) return tl::make_unexpected(std::move(*failure));
-    if (!log_.sync_frame() && !log_.write_frame() && !applier_.apply_frames() &&
+    if (!log_.sync_frame() && !log_.write_frame() && !apply_frames() &&
         !checkpointer_->run_checkpoint()) {
       return make_io_error(IoErrorKind::kNoSpace,
                            "cannot write to {}: no disk space or file descriptor is available",

@@ -86,6 +86,7 @@ void measure_updates(const BenchmarkSettings& settings) {
 
 void measure_cold_reads(BenchmarkSettings settings) {
   settings.starts_cold = true;
+  settings.skips_reads = false;
   populate_store(settings);
   RecordLoad{*open_store(settings), settings, false}.run_load();
 }
@@ -187,13 +188,13 @@ int run_benchmark(int argc, char** argv) {
   app.add_option("--snapshots", settings.snapshot_count, "Named snapshots to take first");
   app.add_option("--snapshot-updates", settings.updates_per_snapshot,
                  "Updates before each snapshot");
+  app.add_flag("--no-reads", settings.skips_reads, "Write a record without reading it first");
   app.add_flag("--cold", settings.starts_cold, "Evict the store from the page cache first");
   const auto add_command = [&](const char* name, const char* description, auto measure) {
     return app.add_subcommand(name, description)->callback([&, measure] { measure(settings); });
   };
   add_command("device", "Latency and bandwidth of the device", measure_device);
-  add_command("updates", "Durable updates of records", measure_updates)
-      ->add_flag("--no-reads", settings.skips_reads, "Write a record without reading it first");
+  add_command("updates", "Durable updates of records", measure_updates);
   add_command("reads", "Reads of records that are not cached", measure_cold_reads);
   add_command("restart", "Start-up after a kill under load", measure_restart);
   CLI11_PARSE(app, argc, argv);
