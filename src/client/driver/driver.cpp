@@ -25,6 +25,8 @@ using namespace std::chrono_literals;
 
 /// With several addresses: how long the server may be silent before the others are tried.
 constexpr Duration kFailoverTimeout = 1400ms;
+/// Below kLongLockWait, so that a series of lock calls does not set the timer for each.
+constexpr Duration kTimerPostponement = 300ms;
 constexpr Duration kShutdownTimeout = 2s;
 /// Room for the largest record behind the start of another. Only the pages in use are resident.
 constexpr size_t kReceiveBufferSize = 2 * (kRecordMarkerSize + kMaxRecordSize);
@@ -656,8 +658,13 @@ void Driver::apply_effects(Lock& lock) {
     }
     deadline = std::min(deadline, channel->core.get_next_deadline());
   }
-  // A timer that is too early only causes a spurious wakeup, and saves a system call per request.
-  if (deadline < timer_deadline_) arm_timer(deadline);
+  // A timer that is too early saves a system call per request. It is postponed only when it is
+  // about to cause a wakeup, which costs twenty times as much. One that is due may have other work.
+  if (deadline < timer_deadline_) return arm_timer(deadline);
+  if (deadline - kTimerPostponement > timer_deadline_ && timer_deadline_ > last_receive_time_ &&
+      timer_deadline_ < last_receive_time_ + kTimerPostponement) {
+    arm_timer(deadline);
+  }
 }
 
 void Driver::arm_timer(TimePoint deadline) {

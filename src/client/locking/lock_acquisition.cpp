@@ -31,7 +31,7 @@ class AcquireOperation final : public LockOperation {
   void start(RequestId id, Timeout timeout) {
     is_blocking_ = timeout > kNoWait;
     is_unbounded_ = timeout == kWaitForever;
-    if (is_unbounded_) watch_lock_waits(core_);
+    if (is_unbounded_) begin_unbounded_wait(core_);
     if (!Interruption::is_needed(id, timeout)) return;
     interruption_.arm(core_, id, timeout,
                       [self = share(this)](const Error& error) { self->interrupt(error); });
@@ -98,7 +98,7 @@ class AcquireOperation final : public LockOperation {
   }
 
   [[nodiscard]] bool is_blocking() const override { return is_blocking_; }
-  [[nodiscard]] bool is_unbounded() const override { return is_unbounded_ && callback_; }
+  [[nodiscard]] bool is_unbounded() const override { return is_unbounded_; }
   [[nodiscard]] bool is_pending() const override { return callback_ != nullptr; }
 
   void poll_now() override {
@@ -151,7 +151,7 @@ class AcquireOperation final : public LockOperation {
   void abandon_call(const Error& error) {
     if (!callback_) return;
     if (get_state() != State::kSubmitted && !is_queued_at_server_) return fail_call(error);
-    interruption_.disarm(core_);
+    end_wait();
     failure_report_ = [callback = std::exchange(callback_, nullptr), error] {
       callback(tl::make_unexpected(error));
     };
@@ -378,8 +378,13 @@ class AcquireOperation final : public LockOperation {
     poll_timer_ = core_.timers.add_timer(poll_time, [self = share(this)] { self->poll_now(); });
   }
 
-  void complete_call(Result<Grantor> result) {
+  void end_wait() {
     interruption_.disarm(core_);
+    if (std::exchange(is_unbounded_, false)) end_unbounded_wait(core_);
+  }
+
+  void complete_call(Result<Grantor> result) {
+    end_wait();
     complete_once(callback_, std::move(result));
   }
 

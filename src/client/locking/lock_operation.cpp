@@ -99,23 +99,30 @@ void advance_shared_file_operations(CoreState& core, FileState& file) {
 }
 
 void check_lock_waits(CoreState& core) {
-  core.is_watching_lock_waits = false;
   TimePoint start_time = TimePoint::max();
   for (const auto& [handle, file] : core.files) {
     for (const auto& operation : list_operations(*file)) {
       if (operation->is_unbounded()) start_time = std::min(start_time, operation->get_start_time());
     }
   }
-  if (start_time == TimePoint::max()) return;
-  if (core.now - start_time >= kLongLockWait) core.effects.report_long_wait();
-  watch_lock_waits(core);
+  if (start_time <= core.now - kLongLockWait) core.effects.report_long_wait();
+}
+
+void schedule_lock_wait_check(CoreState& core) {
+  core.lock_wait_timer = core.timers.add_timer(core.now + kLongLockWait, [&core] {
+    check_lock_waits(core);
+    schedule_lock_wait_check(core);
+  });
 }
 
 }  // namespace
 
-void watch_lock_waits(CoreState& core) {
-  if (std::exchange(core.is_watching_lock_waits, true)) return;
-  core.timers.add_timer(core.now + kLongLockWait, [&core] { check_lock_waits(core); });
+void begin_unbounded_wait(CoreState& core) {
+  if (core.unbounded_wait_count++ == 0) schedule_lock_wait_check(core);
+}
+
+void end_unbounded_wait(CoreState& core) {
+  if (--core.unbounded_wait_count == 0) core.timers.cancel_timer(core.lock_wait_timer);
 }
 
 std::vector<std::shared_ptr<LockOperation>> list_operations(const FileState& file) {

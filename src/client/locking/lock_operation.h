@@ -108,8 +108,9 @@ void enqueue_operation(CoreState& core, FileState& file, std::shared_ptr<LockOpe
 /// A copy, because acting on an operation can move it between the lists.
 [[nodiscard]] std::vector<std::shared_ptr<LockOperation>> list_operations(const FileState& file);
 
-/// Reports long waits to `core.effects`, for as long as any call waits without a timeout.
-void watch_lock_waits(CoreState& core);
+/// These enclose each call without a timeout. Meanwhile, long waits are reported to `core.effects`.
+void begin_unbounded_wait(CoreState& core);
+void end_unbounded_wait(CoreState& core);
 
 /// Grants, sends or keeps waiting each lock operation of `file`, in order of arrival.
 void advance_lock_operations(CoreState& core, FileState& file);

@@ -253,7 +253,8 @@ struct CoreState : CoreContext, SessionListener {
   TimePoint fencing_deadline = TimePoint::max();
   /// The earliest `fencing_deadline` of the other cores. Any thread may read it.
   std::atomic<TimePoint> foreign_deadline{TimePoint::max()};
-  bool is_watching_lock_waits = false;
+  size_t unbounded_wait_count = 0;
+  TimerQueue::Key lock_wait_timer;  ///< Set while there is such a wait.
   /// Calls that only a timer completes. An abort fails them.
   std::vector<std::shared_ptr<Callback<void>>> polled_calls;
   /// No request that this core has sent with a deadline can change data afterwards.
