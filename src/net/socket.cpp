@@ -142,6 +142,11 @@ bool is_draining_backlog(int socket, Duration interval) {
              interval;
 }
 
+void delay_acknowledgements(int socket) {
+  const int is_quick = 0;
+  setsockopt(socket, IPPROTO_TCP, TCP_QUICKACK, &is_quick, sizeof is_quick);
+}
+
 size_t raise_descriptor_limit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);

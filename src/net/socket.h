@@ -38,6 +38,10 @@ NetResult<void> wait_for_events(int descriptor, short events, TimePoint deadline
 /// acknowledgement within `interval`: the link is slow, but the peer is reading.
 bool is_draining_backlog(int socket, Duration interval);
 
+/// Makes the TCP `socket` hold its next acknowledgement for about 40 ms, so that data can carry it.
+/// The kernel stops doing that by itself whenever no data has come in time.
+void delay_acknowledgements(int socket);
+
 /// Raises the soft RLIMIT_NOFILE to the hard limit, and returns it.
 size_t raise_descriptor_limit();
 

@@ -124,6 +124,9 @@ struct Driver::Channel final : CoreEffects {
     if (connection)
       connection->output.append(reinterpret_cast<const char*>(record.data()), record.size());
   }
+  void expect_next_call() override {
+    if (connection) delay_acknowledgements(connection->stream.get_descriptor());
+  }
   void drop_connection() override { driver.detach_connection(*this); }
   void report_long_wait() override { driver.detection_.report_long_wait(); }
   void report_event(const Event& event) override {

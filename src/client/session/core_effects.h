@@ -17,6 +17,8 @@ class CoreEffects {
   virtual ~CoreEffects() = default;
   /// Sends one RPC record, which starts with its 4-byte record mark, on the current connection.
   virtual void send_record(std::span<const std::byte> record) = 0;
+  /// The connection has been idle, and another call will follow the reply to the next one.
+  virtual void expect_next_call() {}
   /// Closes the current connection because the server is silent, sent an invalid record or is not
   /// needed. The core is then disconnected, as after `handle_disconnect`.
   virtual void drop_connection() = 0;

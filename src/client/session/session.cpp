@@ -19,6 +19,7 @@ constexpr uint32_t kBackchannelFlags = nfs::kSequenceCbPathDown | nfs::kSequence
 constexpr Duration kMaxRetryDelay = 128ms;
 constexpr Duration kInProgressRetryDelay = 20ms;
 constexpr Duration kMinRebindInterval = 1s;
+constexpr Duration kDelayedAcknowledgementTimeout = 40ms;
 constexpr int kMaxSilenceFactor = 16;
 /// Slots from this index on are rarely used, and do not keep the buffer of a large call.
 constexpr uint32_t kFirstColdSlotIndex = 8;
@@ -225,6 +226,11 @@ void Session::send_request(std::shared_ptr<Request> request) {
   if (!has_calls_in_flight() &&
       context_.now >= last_receive_time_ + context_.options.failover_timeout / 2) {
     idle_end_time_ = context_.now;
+  }
+  // An open or a lock is followed by the work that it is for.
+  if (request->priority == Priority::kNormal && !request->is_idempotent &&
+      context_.now >= last_receive_time_ + kDelayedAcknowledgementTimeout) {
+    context_.effects.expect_next_call();
   }
   free_slot_indexes_.pop();
   if (request->priority == Priority::kStorage) ++storage_request_count_;
