@@ -13,10 +13,9 @@ class Session::CallCancellation : public Request {
   }
 
   bool encode(nfs::CompoundBuilder& builder) override {
-    if (slot_index_ >= session_.slots_.size()) return false;
-    const Slot& slot = session_.slots_[slot_index_];
-    if (!slot.request || slot.xid != xid_) return false;
-    builder.add_operations(nfs::CancelCallArgs{slot_index_, slot.sequence_id});
+    const Slot* const slot = session_.slots_.find_busy_slot(slot_index_);
+    if (slot == nullptr || slot->xid != xid_) return false;
+    builder.add_operations(nfs::CancelCallArgs{slot_index_, slot->sequence_id});
     return true;
   }
   /// It may have overtaken the call, for example when both were retransmitted.

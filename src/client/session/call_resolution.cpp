@@ -48,7 +48,7 @@ class Session::CallResolution : public Request {
         request->handle_failure(make_errno_error(EIO, "the call's result is no longer known"));
       } else {
         request->handle_missing_record();
-        session_.requeue_request(std::move(request));
+        session_.queue_.push_front(std::move(request));
       }
     }
     session_.resolve_calls(std::move(on_done_));
@@ -81,7 +81,7 @@ void Session::resolve_calls(std::function<void()> on_done) {
 void Session::abandon_resolution() {
   for (UnresolvedCall& call : std::exchange(unresolved_calls_, {})) {
     call.request->may_have_executed = true;
-    requeue_request(std::move(call.request));
+    queue_.push_front(std::move(call.request));
   }
 }
 

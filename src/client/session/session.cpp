@@ -20,10 +20,6 @@ constexpr Duration kMaxRetryDelay = 128ms;
 constexpr Duration kInProgressRetryDelay = 20ms;
 constexpr Duration kMinRebindInterval = 1s;
 constexpr Duration kDelayedAcknowledgementTimeout = 40ms;
-constexpr int kMaxSilenceFactor = 16;
-/// Slots from this index on are rarely used, and do not keep the buffer of a large call.
-constexpr uint32_t kFirstColdSlotIndex = 8;
-constexpr size_t kLargeCallSize = 16384;
 /// Upper bounds on the RPC header, SEQUENCE, PUTFH and one final operation.
 constexpr size_t kCallOverhead = 1024;
 constexpr size_t kReplyOverhead = 256;
@@ -36,9 +32,9 @@ class Session::Probe : public Request {
   explicit Probe(Session& session) : session_(session) { priority = Priority::kRecovery; }
   bool encode(nfs::CompoundBuilder& /*builder*/) override { return true; }
   void handle_reply(Reply& /*reply*/) override {
-    session_.probe_start_time_.reset();
+    session_.silence_.end_probe();
     // The probe may have overtaken a large write that a slow link has yet to carry.
-    if (session_.storage_request_count_ == 0) session_.silence_factor_ = 1;
+    if (session_.slots_.get_storage_count() == 0) session_.silence_.reset_timeout();
   }
   // The probe stays outstanding, so the connection is dropped at the silence deadline.
   void handle_failure(const Error& /*error*/) override {}
@@ -84,7 +80,8 @@ size_t Session::get_operation_budget(size_t argument_size, size_t result_size) c
 void Session::handle_connect() {
   if (phase_ == Phase::kAborted) return;
   is_dormant_ = false;
-  last_receive_time_ = last_activity_time_ = context_.now;
+  last_activity_time_ = context_.now;
+  silence_.record_progress(context_.now);
   if (was_ever_ready_) ++context_.statistics.reconnect_count;
   start_setup();
 }
@@ -93,7 +90,7 @@ void Session::handle_disconnect() {
   if (phase_ == Phase::kAborted) return;
   phase_ = Phase::kDisconnected;
   setup_handler_ = nullptr;
-  probe_start_time_.reset();
+  silence_.end_probe();
   context_.timers.cancel_timer(setup_timer_);
   for (Slot& slot : slots_) context_.timers.cancel_timer(slot.resend_timer);
   if (is_destroying_) return finish_destruction();
@@ -107,20 +104,14 @@ void Session::drop_connection() {
   handle_disconnect();
 }
 
-void Session::submit(std::shared_ptr<Request> request) {
-  auto& queue = queues_[static_cast<size_t>(request->priority)];
-  queue.push_back(std::move(request));
-}
+void Session::submit(std::shared_ptr<Request> request) { queue_.push_back(std::move(request)); }
 
 void Session::retry_later(std::shared_ptr<Request> request) {
   // The time for which the server parked the request counts toward the backoff.
   const Duration backoff = 1ms * (1 << std::min(request->retry_count++, 10U));
   const TimePoint retry_time = request->send_time + std::min(backoff, kMaxRetryDelay);
   if (retry_time <= context_.now) return submit(std::move(request));
-  delayed_requests_.emplace(++delay_serial_, std::move(request));
-  context_.timers.add_timer(retry_time, [this, serial = delay_serial_] {
-    if (auto node = delayed_requests_.extract(serial)) submit(std::move(node.mapped()));
-  });
+  queue_.delay_request(std::move(request), retry_time);
 }
 
 bool Session::may_send(Priority priority) const {
@@ -128,23 +119,19 @@ bool Session::may_send(Priority priority) const {
     return false;
   }
   if (priority == Priority::kUrgent && !listener_.may_release_state()) return false;
-  if (priority == Priority::kStorage && 2 * storage_request_count_ >= limits_.max_requests)
+  if (priority == Priority::kStorage && 2 * slots_.get_storage_count() >= limits_.max_requests)
     return false;
   // One slot is kept for lease renewal and one for returns, which parked requests must not block.
   const size_t reserved_count = std::min<size_t>(static_cast<size_t>(priority), 2);
-  const size_t busy_count = get_busy_slot_count();
+  const size_t busy_count = slots_.get_busy_count();
   return busy_count == 0 || busy_count + reserved_count < limits_.max_requests;
 }
 
 void Session::dispatch_requests() {
-  for (uint32_t priority = 0; priority < queues_.size();) {
-    auto& queue = queues_[priority];
-    if (queue.empty() || !(abort_error_ || may_send(static_cast<Priority>(priority)))) {
-      ++priority;
-      continue;
-    }
-    std::shared_ptr<Request> request = std::move(queue.front());
-    queue.pop_front();
+  const auto is_permitted = [this](Priority priority) {
+    return abort_error_ || may_send(priority);
+  };
+  while (std::shared_ptr<Request> request = queue_.take_request(is_permitted)) {
     if (abort_error_) {
       request->handle_failure(*abort_error_);
     } else if (request->cancellation != nullptr && request->cancellation->error) {
@@ -152,7 +139,6 @@ void Session::dispatch_requests() {
     } else {
       send_request(std::move(request));
     }
-    priority = 0;
   }
 }
 
@@ -161,11 +147,9 @@ size_t Session::count_requests(Priority last_priority) const {
     return request && request->priority != Priority::kRecovery &&
            request->priority <= last_priority;
   };
-  size_t count = std::ranges::count_if(slots_, is_counted, &Slot::request) +
-                 std::ranges::count_if(unresolved_calls_, is_counted, &UnresolvedCall::request);
-  for (const auto& queue : queues_) count += std::ranges::count_if(queue, is_counted);
-  for (const auto& [serial, request] : delayed_requests_) count += is_counted(request) ? 1 : 0;
-  return count;
+  return std::ranges::count_if(slots_, is_counted, &Slot::request) +
+         std::ranges::count_if(unresolved_calls_, is_counted, &UnresolvedCall::request) +
+         queue_.count_requests(is_counted);
 }
 
 void Session::begin_call(nfs::CompoundBuilder& builder, uint32_t xid,
@@ -197,19 +181,15 @@ void Session::decode_call_context(const Slot& slot, Reply& reply) {
 }
 
 void Session::send_request(std::shared_ptr<Request> request) {
-  if (free_slot_indexes_.empty()) {
-    free_slot_indexes_.push(slots_.size());
-    slots_.emplace_back();
-  }
-  const uint32_t slot_index = free_slot_indexes_.top();
+  const uint32_t slot_index = slots_.find_free_index();
   Slot& slot = slots_[slot_index];
-  highest_busy_index_ = std::max(highest_busy_index_, slot_index);
+  const uint32_t highest_index = std::max(slots_.get_highest_busy_index(), slot_index);
   slot.xid = allocate_xid(slot_index);
   begin_call(slot.call, slot.xid, request->credentials, request->minor_version);
   slot.call.add_operations(nfs::SequenceArgs{.session_id = *session_id_,
                                              .sequence_id = slot.sequence_id,
                                              .slot_id = slot_index,
-                                             .highest_slot_id = highest_busy_index_,
+                                             .highest_slot_id = highest_index,
                                              .cache_this = !request->is_idempotent});
   encode_call_context(slot, *request);
   slot.call_serial = 0;
@@ -223,20 +203,16 @@ void Session::send_request(std::shared_ptr<Request> request) {
   if (slot.call.get_size() - kRecordMarkerSize > limits_.max_request_size) {
     return request->handle_failure(convert_status(Status::kReqTooBig));
   }
-  if (!has_calls_in_flight() &&
-      context_.now >= last_receive_time_ + context_.options.failover_timeout / 2) {
-    idle_end_time_ = context_.now;
+  if (!has_calls_in_flight()) {
+    silence_.record_first_call(context_.now, context_.options.failover_timeout / 2);
   }
   // An open or a lock is followed by the work that it is for.
   if (request->priority == Priority::kNormal && !request->is_idempotent &&
-      context_.now >= last_receive_time_ + kDelayedAcknowledgementTimeout) {
+      context_.now >= silence_.get_last_receive_time() + kDelayedAcknowledgementTimeout) {
     context_.effects.expect_next_call();
   }
-  free_slot_indexes_.pop();
-  if (request->priority == Priority::kStorage) ++storage_request_count_;
   request->send_time = context_.now;
-  slot.request = std::move(request);
-  slot.is_retransmitted = false;
+  slots_.occupy_slot(std::move(request));
   ++context_.statistics.message_count;
   context_.effects.send_record(std::as_bytes(std::span{slot.call.finish_call()}));
 }
@@ -249,25 +225,15 @@ void Session::retransmit_call(Slot& slot) {
 }
 
 std::shared_ptr<Request> Session::release_slot(uint32_t slot_index) {
-  Slot& slot = slots_[slot_index];
-  free_slot_indexes_.push(slot_index);
-  if (slot.request->priority == Priority::kStorage) --storage_request_count_;
-  context_.timers.cancel_timer(slot.resend_timer);
-  if (slot_index >= kFirstColdSlotIndex && slot.call.get_size() > kLargeCallSize) {
-    std::exchange(slot.call, {});
-  }
-  std::shared_ptr<Request> request = std::move(slot.request);
-  while (highest_busy_index_ > 0 && !slots_[highest_busy_index_].request) --highest_busy_index_;
-  return request;
+  context_.timers.cancel_timer(slots_[slot_index].resend_timer);
+  return slots_.release_slot(slot_index);
 }
 
 void Session::handle_reply(uint32_t xid, XdrReader& reader) {
   const uint32_t index = xid % kXidIndexCount;
   const bool is_setup_reply = setup_handler_ != nullptr && xid == setup_xid_;
-  if (!is_setup_reply && (index >= slots_.size() || !slots_[index].request ||
-                          slots_[index].xid != xid || phase_ != Phase::kBound)) {
-    return;
-  }
+  const Slot* const slot = slots_.find_busy_slot(index);
+  if (!is_setup_reply && (slot == nullptr || slot->xid != xid || phase_ != Phase::kBound)) return;
   const auto header = reader.read_value<ReplyHeader>();
   Status status = Status::kBadXdr;
   if (header.is_success()) {
@@ -366,22 +332,13 @@ void Session::discard_session() {
       unresolved_calls_.push_back(std::move(call));
     } else {
       call.request->may_have_executed = true;
-      requeue_request(std::move(call.request));
+      queue_.push_front(std::move(call.request));
     }
   }
-  queues_[static_cast<size_t>(Priority::kRecovery)].clear();
-  absl::erase_if(delayed_requests_,
-                 [](const auto& entry) { return entry.second->priority == Priority::kRecovery; });
-  slots_.clear();
-  free_slot_indexes_ = {};
-  highest_busy_index_ = 0;
+  queue_.erase_requests(Priority::kRecovery);
+  slots_ = {};
   session_id_.reset();
-  probe_start_time_.reset();
-}
-
-void Session::requeue_request(std::shared_ptr<Request> request) {
-  auto& queue = queues_[static_cast<size_t>(request->priority)];
-  queue.push_front(std::move(request));
+  silence_.end_probe();
 }
 
 bool Session::defer_until_reply(const std::vector<nfs::ReferringCallList>& calls,
@@ -389,10 +346,9 @@ bool Session::defer_until_reply(const std::vector<nfs::ReferringCallList>& calls
   for (const nfs::ReferringCallList& list : calls) {
     if (list.session_id != session_id_) continue;
     for (const nfs::ReferringCall& call : list.calls) {
-      if (call.slot_id >= slots_.size()) continue;
-      Slot& slot = slots_[call.slot_id];
-      if (!slot.request || slot.sequence_id != call.sequence_id) continue;
-      slot.deferred_actions.push_back(std::move(action));
+      Slot* const slot = slots_.find_busy_slot(call.slot_id);
+      if (slot == nullptr || slot->sequence_id != call.sequence_id) continue;
+      slot->deferred_actions.push_back(std::move(action));
       return true;
     }
   }
@@ -430,24 +386,22 @@ void Session::update_lease_state() {
 }
 
 TimePoint Session::get_probe_time() const {
-  if (!is_ready() || probe_start_time_ || is_destroying_) return TimePoint::max();
+  if (!is_ready() || silence_.is_probing() || is_destroying_) return TimePoint::max();
   const Duration failover_timeout = context_.options.failover_timeout;
   // Without an open file or a call, nobody waits for this client to notice a failover.
   if (failover_timeout <= Duration::zero() ||
       !(listener_.has_open_files() || has_calls_in_flight())) {
     return lease_.get_next_renewal_time();
   }
-  return std::min(lease_.get_next_renewal_time(),
-                  std::max(last_receive_time_, idle_end_time_) + failover_timeout / 2);
+  return std::min(lease_.get_next_renewal_time(), silence_.get_probe_time(failover_timeout / 2));
 }
 
 TimePoint Session::get_silence_deadline() const {
   if (phase_ == Phase::kDisconnected || phase_ == Phase::kAborted) return TimePoint::max();
-  if (is_ready() && !probe_start_time_ && !is_destroying_) return TimePoint::max();
-  Duration timeout = context_.options.failover_timeout / (probe_start_time_ ? 2 : 1);
+  if (is_ready() && !silence_.is_probing() && !is_destroying_) return TimePoint::max();
+  Duration timeout = context_.options.failover_timeout / (silence_.is_probing() ? 2 : 1);
   if (timeout <= Duration::zero()) timeout = lease_.get_renewal_interval();
-  return std::max(last_receive_time_, probe_start_time_.value_or(TimePoint{})) +
-         timeout * silence_factor_;
+  return silence_.get_drop_time(timeout);
 }
 
 TimePoint Session::get_next_deadline() const {
@@ -459,12 +413,12 @@ TimePoint Session::get_next_deadline() const {
 void Session::handle_timer() {
   update_lease_state();
   if (context_.now >= get_silence_deadline()) {
-    silence_factor_ = std::min(2 * silence_factor_, kMaxSilenceFactor);
+    silence_.double_timeout();
     drop_connection();
   } else if (context_.now >= get_idle_deadline()) {
     start_destruction();
   } else if (context_.now >= get_probe_time()) {
-    probe_start_time_ = context_.now;
+    silence_.begin_probe(context_.now);
     submit(std::make_shared<Probe>(*this));
   }
 }
@@ -477,7 +431,7 @@ void Session::abort(const Error& error) {
   phase_ = Phase::kAborted;
   setup_handler_ = nullptr;
   context_.timers.cancel_timer(setup_timer_);
-  for (auto& [serial, request] : std::exchange(delayed_requests_, {})) submit(std::move(request));
+  queue_.end_delays();
   for (const auto& action : std::exchange(lease_waiters_, {})) action();
   if (on_destroyed_) std::exchange(on_destroyed_, nullptr)();
 }

@@ -2,16 +2,16 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <array>
 #include <deque>
 #include <optional>
-#include <queue>
 
 #include "client/session/change_notices.h"
 #include "client/session/core_effects.h"
 #include "client/session/lease.h"
-#include "client/session/request.h"
+#include "client/session/request_queue.h"
 #include "client/session/server_clock.h"
+#include "client/session/silence_monitor.h"
+#include "client/session/slot_table.h"
 #include "client/session/timer_queue.h"
 #include "wire/extensions.h"
 #include "wire/volume_types.h"
@@ -54,7 +54,8 @@ class SessionListener {
 };
 
 /// The client ID, session, slots, retransmission and lease of RFC 8881 sections 2.10 and 8.3.
-/// Not thread-safe. session.cpp has the slots; session_setup.cpp has the calls outside a session.
+/// Not thread-safe. session.cpp has the calls in a session; session_setup.cpp has the calls outside
+/// a session.
 class Session {
  public:
   Session(CoreContext& context, SessionListener& listener);
@@ -63,8 +64,8 @@ class Session {
   void handle_disconnect();
   /// `reader` is positioned after the message prefix.
   void handle_reply(uint32_t xid, XdrReader& reader);
-  void note_received_record() { last_receive_time_ = context_.now; }
-  [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
+  void note_received_record() { silence_.record_progress(context_.now); }
+  [[nodiscard]] TimePoint get_last_receive_time() const { return silence_.get_last_receive_time(); }
   void drop_connection();
   void handle_timer();
   [[nodiscard]] TimePoint get_next_deadline() const;
@@ -105,7 +106,7 @@ class Session {
   void abort(const Error& error);
   [[nodiscard]] bool is_aborted() const { return abort_error_.has_value(); }
   /// See ClientCore.
-  [[nodiscard]] bool has_calls_in_flight() const { return get_busy_slot_count() > 0; }
+  [[nodiscard]] bool has_calls_in_flight() const { return slots_.get_busy_count() > 0; }
   void set_idle_timeout(Duration timeout) { idle_timeout_ = timeout; }
   /// The next setup first asks for the server's referrals. If there are any, `handler` gets them,
   /// and the session drops the connection until it has a request.
@@ -150,20 +151,6 @@ class Session {
 
   enum class Phase : uint8_t { kDisconnected, kSettingUp, kBound, kAborted };
 
-  struct Slot {
-    uint32_t sequence_id = 1;  // Of the call in flight, or of the next one.
-    uint32_t xid = 0;
-    bool is_retransmitted = false;
-    bool has_groups = false;         // The call has a SET_GROUPS.
-    bool has_deadline = false;       // The call has a SET_DEADLINE.
-    int64_t server_deadline_ns = 0;  // Its argument.
-    uint64_t call_serial = 0;        // Of the TAG_CALL in the call, or 0.
-    std::shared_ptr<Request> request;
-    nfs::CompoundBuilder call;
-    TimerQueue::Key resend_timer;
-    std::vector<std::function<void()>> deferred_actions;
-  };
-
   /// A recorded call that was unanswered when its session ended.
   struct UnresolvedCall {
     uint32_t slot_index = 0;
@@ -184,9 +171,6 @@ class Session {
   /// `was_late` means that the attempt reached the server after its deadline.
   void end_effect_window(const Request& request, bool was_late);
   void decode_call_context(const Slot& slot, Reply& reply);
-  [[nodiscard]] size_t get_busy_slot_count() const {
-    return slots_.size() - free_slot_indexes_.size();
-  }
   [[nodiscard]] bool may_send(Priority priority) const;
   void send_request(std::shared_ptr<Request> request);
   void retransmit_call(Slot& slot);
@@ -194,7 +178,6 @@ class Session {
   void handle_sequence_error(uint32_t slot_index, nfs::Status status);
   std::shared_ptr<Request> release_slot(uint32_t slot_index);
   void discard_session();
-  void requeue_request(std::shared_ptr<Request> request);
   /// Asks the server about the unresolved calls, then calls `on_done` unless the session ends
   /// first.
   void resolve_calls(std::function<void()> on_done);
@@ -258,15 +241,8 @@ class Session {
   TimePoint last_activity_time_;
   bool is_dormant_ = false;  // The client ID was destroyed, and no connection has been made since.
 
-  std::deque<Slot> slots_;  // Grows on demand.
-  /// The lowest free slot is used first, which keeps `slots_` and the server's reply cache small.
-  std::priority_queue<uint32_t, std::vector<uint32_t>, std::greater<>> free_slot_indexes_;
-  uint32_t highest_busy_index_ = 0;
-  uint32_t storage_request_count_ = 0;                          // In flight.
-  std::array<std::deque<std::shared_ptr<Request>>, 4> queues_;  // Indexed by Priority.
-  /// Requests in `retry_later`, in the order of that call.
-  absl::btree_map<uint64_t, std::shared_ptr<Request>> delayed_requests_;
-  uint64_t delay_serial_ = 0;
+  SlotTable slots_;
+  RequestQueue queue_{context_.timers};
   ServerClock server_clock_;
   TimePoint last_death_check_time_;
   std::deque<UnresolvedCall> unresolved_calls_;  // The latest first.
@@ -275,12 +251,7 @@ class Session {
   Lease lease_;
   bool is_expiry_reported_ = false;
   std::vector<std::function<void()>> lease_waiters_;
-  TimePoint last_receive_time_;
-  /// The first call after a silence without probes. The server's silence counts from it.
-  TimePoint idle_end_time_;
-  std::optional<TimePoint> probe_start_time_;
-  /// Doubles with each drop, so that a slow network or server is not mistaken for a dead one twice.
-  int silence_factor_ = 1;
+  SilenceMonitor silence_;
 };
 
 }  // namespace rangefs::client

@@ -222,7 +222,7 @@ void Session::handle_create_reply(Reply& reply) {
   limits_ = result.fore_channel;
   limits_.max_requests = std::min(limits_.max_requests, kMaxSlotCount);
   phase_ = Phase::kBound;
-  silence_factor_ = 1;
+  silence_.reset_timeout();
   if (!needs_reclaim_) return resolve_calls([this] { enter_ready_state(); });
   ++epoch_;
   features_ = 0;
@@ -249,9 +249,7 @@ void Session::destroy_when_idle(std::function<void()> on_done) {
 }
 
 bool Session::has_requests() const {
-  const auto has_entries = [](const auto& queue) { return !queue.empty(); };
-  return get_busy_slot_count() > 0 || !delayed_requests_.empty() || !unresolved_calls_.empty() ||
-         std::any_of(queues_.begin(), queues_.end(), has_entries);
+  return has_calls_in_flight() || !queue_.is_empty() || !unresolved_calls_.empty();
 }
 
 bool Session::needs_connection() const {
@@ -275,7 +273,7 @@ void Session::destroy_if_idle() {
 
 void Session::start_destruction() {
   is_destroying_ = true;
-  last_receive_time_ = context_.now;
+  silence_.record_progress(context_.now);
   send_setup_call(nfs::DestroySessionArgs{*session_id_}, &Session::handle_destroy_session_reply);
 }
 
