@@ -6,6 +6,7 @@
 #include "client/authority/upgrade.h"
 #include "client/core/directory_lease_request.h"
 #include "client/locking/lock_operation.h"
+#include "client/model/pending_changes.h"
 #include "wire/admin_types.h"
 
 namespace rangefs::client {
@@ -87,7 +88,7 @@ class CallbackCompound {
     if (op == CallbackOp::kRevokeProcess && core_.options.may_revoke_processes) {
       nfs::CallbackRevokeProcessArgs args;
       if (!reader_(args)) return Status::kBadXdr;
-      core_.shared->pending_changes.widen_guards();
+      get_pending_changes(core_).widen_guards();
       core_.effects.revoke_process(args.process_id);
       return Status::kOk;
     }

@@ -10,6 +10,7 @@
 #include "client/data/write_requests.h"
 #include "client/locking/lock_operation.h"
 #include "client/locking/lock_requests.h"
+#include "client/model/pending_changes.h"
 
 namespace rangefs::client {
 namespace {
@@ -24,6 +25,9 @@ struct Core final : CoreState {
   }
   void forget_server_state() override { client::forget_server_state(*this); }
   void start_reclaim() override { client::start_reclaim(*this); }
+  [[nodiscard]] bool may_release_state() const override {
+    return !get_pending_changes(*this).has_abandoned_change(*this, true);
+  }
   void release_dead_client(DeathProof proof) override {
     client::release_dead_client(*this, std::move(proof));
   }
@@ -42,7 +46,7 @@ struct Core final : CoreState {
 /// Whether a lock on `range` may guard a pending change, so that the fast path must not end it.
 bool may_guard_change(const FileState& file, const LocalLocks::Contents& contents,
                       LockRange range) {
-  return file.pending_changes.has_indirect_guards() ||
+  return file.indirectly_guarded_count.load(std::memory_order_relaxed) > 0 ||
          (contents.change_count > 0 && contents.changing_range.overlaps(range));
 }
 

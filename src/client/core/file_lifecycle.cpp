@@ -7,6 +7,7 @@
 #include "client/data/uncommitted_writes.h"
 #include "client/locking/lock_operation.h"
 #include "client/locking/lock_requests.h"
+#include "client/model/pending_changes.h"
 #include "client/session/errors.h"
 
 namespace rangefs::client {
@@ -101,14 +102,14 @@ bool must_commit_for_close(CoreState& core, FileState& file) {
   if (file.has_committed_for_close) return false;
   const bool has_had_locks = file.locks.get_local_grant_count() > 0 || file.has_had_server_locks;
   return (has_had_locks && has_unstable_writes(core)) ||
-         core.shared->pending_changes.has_guarded_change({&core, file.shared_from_this()});
+         get_pending_changes(core).has_guarded_change({&core, file.shared_from_this()});
 }
 
 void close_unused_file(CoreState& core, FileState& file) {
   if (must_commit_for_close(core, file)) {
     file.has_committed_for_close = true;
     const FileReference reference = file.shared_from_this();
-    return core.shared->pending_changes.call_after_guarded_changes(
+    return get_pending_changes(core).call_after_guarded_changes(
         {&core, reference}, [&core, pin = FilePin{core, reference}] {
           call_when_writes_stable(core, [pin = pin]() mutable { pin.release(); });
         });
@@ -140,7 +141,7 @@ void end_lost_file(CoreState& core, FileState& file, nfs::Status status) {
 /// `losing_core` has lost a lock or a write.
 void fence_client(CoreState& losing_core, nfs::Status status) {
   // First, so that no core sends a CLOSE before another one has been fenced.
-  losing_core.shared->pending_changes.abandon_changes(nullptr);
+  get_pending_changes(losing_core).abandon_changes(nullptr);
   for (CoreState* core : losing_core.shared->cores) {
     core->execute(losing_core.now, [&](CoreState& fenced) {
       for (const FileReference& file : fenced.list_files()) end_lost_file(fenced, *file, status);
@@ -211,7 +212,7 @@ void retire_file(CoreState& core, FileState& file, const Error& error) {
   core.statistics.local_lock_count += file.locks.get_local_grant_count();
   core.statistics.cached_read_count += file.locks.get_cached_read_count();
   core.files.erase(file.handle);
-  core.shared->pending_changes.abandon_changes(&file);
+  get_pending_changes(core).abandon_changes(&file);
   fail_lock_operations(file, error);
   discard_uncommitted_writes(core, file);
   complete_closes(file, tl::make_unexpected(error));

@@ -5,6 +5,7 @@
 #include "client/core/attribute_conversion.h"
 #include "client/core/file_lifecycle.h"
 #include "client/core/simple_request.h"
+#include "client/model/pending_changes.h"
 #include "wire/name_types.h"
 
 namespace rangefs::client {
@@ -74,7 +75,7 @@ SimpleRequest<T>& submit_change(CoreState& core, const EncodedCredentials& crede
                              std::move(done));
   };
   if (!is_guarded) return submit(std::move(callback));
-  return core.shared->pending_changes.track_request(core, std::move(callback), submit);
+  return get_pending_changes(core).track_request(core, std::move(callback), submit);
 }
 
 /// `open` may be null; a size change then needs write permission instead of write access.
@@ -301,8 +302,8 @@ void set_attributes(CoreState& core, const OpenReference& open, const AttributeC
     return callback(tl::make_unexpected(usable.error()));
   }
   if (changes.size) {
-    callback = core.shared->pending_changes.track_change(core, *open->file, {*changes.size},
-                                                         std::move(callback));
+    callback = get_pending_changes(core).track_change(core, *open->file, {*changes.size},
+                                                      std::move(callback));
   }
   submit_setattr(core, open->file->handle, open, changes, open->credentials, std::move(callback),
                  cancellation);

@@ -10,6 +10,7 @@
 #include "client/core/reopen_request.h"
 #include "client/data/recovery_resend.h"
 #include "client/data/uncommitted_writes.h"
+#include "client/model/pending_changes.h"
 #include "client/session/errors.h"
 
 namespace rangefs::client {
@@ -28,7 +29,7 @@ constexpr Duration kFencingPollInterval = std::chrono::milliseconds{5};
 
 /// RECLAIM_COMPLETE lets the server release the locks of the lost files.
 void complete_reclaim(CoreState& core) {
-  if (!core.shared->pending_changes.has_abandoned_change(core, false)) {
+  if (!get_pending_changes(core).has_abandoned_change(core, false)) {
     return core.session.complete_reclaim();
   }
   core.timers.add_timer(core.now + kFencingPollInterval, [&core, epoch = core.session.get_epoch()] {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "client/core/simple_request.h"
+#include "client/model/pending_changes.h"
 
 namespace rangefs::client {
 namespace {
@@ -42,7 +43,7 @@ void change_space(CoreState& core, const OpenReference& open, Range range,
   // An allocation changes only the size.
   const Range changed_range = Args::kOp == nfs::Op::kDeallocate ? range : Range{0, 0};
   open->file->cache.begin_change(changed_range);
-  callback = core.shared->pending_changes.track_change(
+  callback = get_pending_changes(core).track_change(
       core, *open->file, {range.offset, range.offset + range.length - 1}, std::move(callback));
   Callback<void> finish = [file = open->file, changed_range,
                            callback = std::move(callback)](Result<void> result) {

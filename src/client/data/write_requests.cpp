@@ -4,6 +4,7 @@
 
 #include "client/data/transfer.h"
 #include "client/data/uncommitted_writes.h"
+#include "client/model/pending_changes.h"
 #include "client/session/errors.h"
 #include "wire/change_types.h"
 
@@ -242,8 +243,7 @@ void write_file(CoreState& core, const OpenReference& open, uint64_t offset,
   }
   const LockRange range{offset, offset + data.size() - 1};
   if (stability == Stability::kUnstable) note_unstable_write(core, *open->file, range);
-  callback =
-      core.shared->pending_changes.track_change(core, *open->file, range, std::move(callback));
+  callback = get_pending_changes(core).track_change(core, *open->file, range, std::move(callback));
   start_transfer<WriteStream>(core, WriteCall{{.open = open, .offset = offset, .size = data.size()},
                                               data,
                                               stability,
@@ -256,8 +256,8 @@ void append_file(CoreState& core, const OpenReference& open, std::span<const std
     return callback(tl::make_unexpected(usable.error()));
   }
   // The offset is not known yet. Only a lock without an end is certain to cover it.
-  callback = core.shared->pending_changes.track_change(core, *open->file, {LockRange::kLastOffset},
-                                                       std::move(callback));
+  callback = get_pending_changes(core).track_change(core, *open->file, {LockRange::kLastOffset},
+                                                    std::move(callback));
   core.session.submit(
       std::make_shared<AppendRequest>(core, open, data, stability, options, std::move(callback)));
 }

@@ -6,6 +6,7 @@
 #include "client/authority/handoff.h"
 #include "client/authority/range_delegation.h"
 #include "client/data/uncommitted_writes.h"
+#include "client/model/pending_changes.h"
 
 namespace rangefs::client {
 namespace {
@@ -165,7 +166,7 @@ void LockOperation::set_state(State state) {
 }
 
 void LockOperation::wait_for_guarded_changes() {
-  PendingChanges& changes = core_.shared->pending_changes;
+  PendingChanges& changes = get_pending_changes(core_);
   if (changes.is_empty() || !(is_release() || is_downgrade())) return;
   is_held_back_ = true;
   changes.call_after_guarded_changes({&core_, open_->file, lock_.owner, lock_.range},

@@ -39,7 +39,7 @@ FileState::FileState(CoreState& core)
       lease(core.session.get_lease()),
       change_notices(core.session.get_change_notices()),
       foreign_deadline(core.foreign_deadline),
-      pending_changes(core.shared->pending_changes) {}
+      indirectly_guarded_count(core.shared->indirectly_guarded_count) {}
 
 void Interruption::arm(CoreState& core, RequestId id, Timeout timeout,
                        const std::function<void(Error)>& interrupt) {

@@ -138,7 +138,7 @@ struct FileState : std::enable_shared_from_this<FileState> {
   const Lease& lease;
   const ChangeNotices& change_notices;
   const std::atomic<TimePoint>& foreign_deadline;
-  const PendingChanges& pending_changes;
+  const std::atomic<size_t>& indirectly_guarded_count;
   std::atomic<bool> is_delegated{false};
   std::atomic<bool> is_lost{false};
   std::atomic<uint64_t> delegation_serial{0};
@@ -223,9 +223,6 @@ struct CoreState : CoreContext, SessionListener {
   virtual void lose_file(FileState& file, nfs::Status status) = 0;
   [[nodiscard]] bool has_open_files() const override { return !files.empty(); }
   [[nodiscard]] TimePoint get_write_deadline() override;
-  [[nodiscard]] bool may_release_state() const override {
-    return !shared->pending_changes.has_abandoned_change(*this, true);
-  }
 
   const std::shared_ptr<SharedState> shared;
   /// The files with an unstable write, acknowledged or in flight, by serial.

@@ -21,6 +21,12 @@ void resume_releases(const CoreState& core) {
 
 }  // namespace
 
+PendingChanges& get_pending_changes(const CoreState& core) {
+  std::shared_ptr<PendingChanges>& changes = core.shared->pending_changes;
+  if (!changes) changes = std::make_shared<PendingChanges>();
+  return *changes;
+}
+
 uint64_t PendingChanges::begin_change(CoreState& core, FileState& file, LockRange range) {
   const bool is_locked = file.locks.visit_contents([&](LocalLocks::Contents& contents) {
     const LockRange hull = contents.change_count++ == 0 ? range : contents.changing_range;
@@ -49,8 +55,9 @@ uint64_t PendingChanges::add_change(Change change, bool is_locked) {
 }
 
 void PendingChanges::set_guards(Change& change, Guards guards) {
-  if (guards >= Guards::kOtherGroups) ++indirectly_guarded_count_;
-  if (std::exchange(change.guards, guards) >= Guards::kOtherGroups) --indirectly_guarded_count_;
+  std::atomic<size_t>& count = change.core->shared->indirectly_guarded_count;
+  if (guards >= Guards::kOtherGroups) ++count;
+  if (std::exchange(change.guards, guards) >= Guards::kOtherGroups) --count;
 }
 
 void PendingChanges::end_change(uint64_t serial) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -24,8 +23,7 @@ struct EndingLocks {
 };
 
 /// A client's incomplete changes of data and names, in all replica groups, and the barrier that
-/// keeps a lock from passing on before the changes that it may guard. Not thread-safe, unless
-/// noted.
+/// keeps a lock from passing on before the changes that it may guard. Not thread-safe.
 ///
 /// A change names no lock. So a lock is taken to guard the changes of its own bytes, and each
 /// change that no exclusive lock in its own file covers, unless that change is known to be
@@ -50,10 +48,6 @@ class PendingChanges {
   }
 
   [[nodiscard]] bool is_empty() const { return changes_.empty(); }
-  /// Thread-safe. If false, a lock with a valid lease guards only changes of its own bytes.
-  [[nodiscard]] bool has_indirect_guards() const {
-    return indirectly_guarded_count_.load(std::memory_order_relaxed) > 0;
-  }
   [[nodiscard]] bool has_guarded_change(const EndingLocks& locks) {
     return find_guarded_change(locks, last_serial_) != nullptr;
   }
@@ -106,7 +100,7 @@ class PendingChanges {
   uint64_t add_change(Change change, bool is_locked);
   void end_change(uint64_t serial);
   void erase_change(uint64_t serial);
-  void set_guards(Change& change, Guards guards);
+  static void set_guards(Change& change, Guards guards);
   /// The latest one up to `last_serial`, or null.
   Change* find_guarded_change(const EndingLocks& locks, uint64_t last_serial);
   void continue_wait(const EndingLocks& locks, uint64_t last_serial, std::function<void()> action);
@@ -115,7 +109,9 @@ class PendingChanges {
   uint64_t last_serial_ = 0;
   size_t abandoned_count_ = 0;
   Cancellation fence_cancellation_{Error{.code = ErrorCode::kLockLost}};
-  std::atomic<size_t> indirectly_guarded_count_ = 0;  // With kOtherGroups or kAll.
 };
+
+/// Those of the client that `core` belongs to.
+[[nodiscard]] PendingChanges& get_pending_changes(const CoreState& core);
 
 }  // namespace rangefs::client

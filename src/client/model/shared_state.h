@@ -1,16 +1,18 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
+#include <memory>
 #include <set>
 #include <vector>
 
 #include "client/cache/block_pool.h"
-#include "client/model/pending_changes.h"
 #include "rangefs/types.h"
 
 namespace rangefs::client {
 
 struct CoreState;
+class PendingChanges;
 
 /// What the cores of one client have in common. All calls of those cores must be serialized, and
 /// the cores must be destroyed together: a call of one can start work in the others.
@@ -24,7 +26,9 @@ struct SharedState {
   size_t uncommitted_byte_count = 0;
   /// The thread that makes the current call does nothing else until that call is complete.
   bool is_caller_blocked = false;
-  PendingChanges pending_changes;
+  std::shared_ptr<PendingChanges> pending_changes;  ///< See `get_pending_changes`.
+  /// The pending changes that a valid lock on other bytes may guard. Any thread may read it.
+  std::atomic<size_t> indirectly_guarded_count = 0;
   /// Instance tokens, once for each pending request that fences or releases that process.
   std::multiset<std::string> dead_client_tokens;
 };
