@@ -1,3 +1,6 @@
+#include <mimalloc.h>
+#include <sys/mman.h>
+
 #include <CLI/CLI.hpp>
 
 #include "admin/admin_command.h"
@@ -7,8 +10,15 @@
 #include "cli/transfer_commands.h"
 #include "mount/mount_command.h"
 #include "version/version.h"
-
 int main(int argc, char** argv) try {
+  if (getenv("X_HUGE") && std::string_view{argv[1]} == "mount") {
+    constexpr size_t kSize = size_t{1} << 30;
+    char* base = static_cast<char*>(mmap(nullptr, 2 * kSize, PROT_READ | PROT_WRITE,
+                                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
+    base += kSize - reinterpret_cast<uintptr_t>(base) % kSize;
+    madvise(base, kSize, MADV_HUGEPAGE);
+    mi_manage_os_memory(base, kSize, true, false, true, -1);
+  }
   CLI::App app{"An NFSv4.1 file server whose clients take byte-range locks locally", "rangefs"};
   app.set_version_flag("--version", rangefs::format_version("rangefs"));
   app.require_subcommand(1);

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/check.h"
+#include "mount/experiment.h"
 
 namespace rangefs::mount {
 namespace {
@@ -34,6 +35,7 @@ ssize_t KernelChannel::read_request(int descriptor, void* buffer, size_t size,
                                     void* /*user_data*/) {
   const ssize_t read_size = read(descriptor, buffer, size);
   const auto* header = static_cast<const fuse_in_header*>(buffer);
+  if (read_size > 0) trace.record_request(header->unique, header->opcode);
   if (read_size > 0 && header->opcode == FUSE_INIT) {
     instance->kernel_minor_version_ = reinterpret_cast<const fuse_init_in*>(header + 1)->minor;
   }
@@ -54,6 +56,7 @@ ssize_t KernelChannel::write_reply(int descriptor, iovec* parts, int part_count,
     return writev(descriptor, parts, part_count);
   }
   instance->filter_.finish_request(static_cast<const fuse_out_header*>(parts[0].iov_base)->unique);
+  trace.record_reply(static_cast<const fuse_out_header*>(parts[0].iov_base)->unique);
   const iovec& last_part = parts[part_count - 1];
   // The kernel sends no other request before it has the INIT reply.
   if (!instance->has_sent_init_reply_) {

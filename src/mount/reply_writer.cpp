@@ -4,16 +4,18 @@
 
 #include <algorithm>
 
+#include "mount/experiment.h"
+
 namespace rangefs::mount {
 namespace {
 
-constexpr size_t kMaximumHelperCount = 4;
+const size_t kMaximumHelperCount = get_switch("X_HELPERS", 4);
 /// Waking a helper costs as much as writing a reply, so it must get at least this many.
 constexpr size_t kRepliesPerHelper = 4;
 /// Copying a larger reply costs more than the wakeup.
 constexpr size_t kMaximumQueuedSize = 16 << 10;
 /// An iteration of the request loop with more replies than this shows a backlog.
-constexpr size_t kDirectReplyCount = 4;
+const size_t kDirectReplyCount = get_switch("X_DIRECT", 4);
 
 thread_local bool is_in_batch = false;
 
@@ -98,6 +100,7 @@ bool ReplyWriter::write_next_reply(std::unique_lock<std::mutex>& lock) {
 
 void ReplyWriter::run_helper() {
   pthread_setname_np(pthread_self(), "rangefs-reply");
+  apply_scheduling_switches();
   std::unique_lock lock(mutex_);
   while (true) {
     reply_queued_.wait(lock, [this] { return wakeup_count_ > 0 || is_stopping_; });

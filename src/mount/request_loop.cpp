@@ -2,12 +2,16 @@
 
 #include <fcntl.h>
 #include <sys/eventfd.h>
+#include <sys/resource.h>
 
 #include <cerrno>
 #include <cstdlib>
+#include <fstream>
 
 #include "base/check.h"
+#include "base/scheduling.h"
 #include "base/time.h"
+#include "mount/experiment.h"
 
 namespace rangefs::mount {
 namespace {
@@ -53,11 +57,14 @@ bool RequestLoop::handle_requests(fuse_buf& buffer) {
 }
 
 bool RequestLoop::continue_polling() {
+  static const int kMode = get_switch("X_POLL", 1);
+  if (kMode == 0) return false;
   const TimePoint now = BootClock::now();
   const bool expects_event =
       now < last_activity_time_ + kPollDuration ||
       (client_loop_.has_calls_in_flight() && now < last_request_time_ + kReplyPollDuration);
   if (!is_busy_ || !expects_event || now < poll_not_before_) return false;
+  if (kMode == 2) return true;
   std::this_thread::yield();
   if (const TimePoint end_time = BootClock::now(); end_time > now + kMaxYieldDuration) {
     poll_not_before_ = end_time + kPollHoldoff;
@@ -67,21 +74,25 @@ bool RequestLoop::continue_polling() {
 
 void RequestLoop::run_thread() {
   pthread_setname_np(pthread_self(), "rangefs-fuse");
+  apply_scheduling_switches();
   client_loop_.attach_thread();
   fuse_buf buffer{};
   for (bool is_mounted = true, may_block = true; is_mounted && !is_stopping_;) {
     replies_.begin_batch();
     const auto [has_request, has_client_event] = client_loop_.handle_events(may_block);
+    const TimePoint start = BootClock::now();
     if (has_request) is_mounted = handle_requests(buffer);
     replies_.end_batch();
     if (has_request || has_client_event) {
       last_activity_time_ = BootClock::now();
+      if (has_request) trace.record_iteration(start, last_activity_time_);
       if (has_request) last_request_time_ = last_activity_time_;
       may_block = !is_busy_ && !replies_.has_active_helper();
     } else {
       may_block = !replies_.write_next_reply() && !continue_polling();
     }
   }
+  trace.print();
   client_loop_.detach_thread();
   std::free(buffer.mem);
   eventfd_write(stop_event_.get(), 1);
