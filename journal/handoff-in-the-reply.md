@@ -65,6 +65,9 @@ recalls while FILE_GET is pending, and a repeated FILE_GET gets the same stateid
 A grant in the callback itself would save two more messages. But the check for changed sizes relies on authority
 arriving only in a compound's reply, and upgrades are not in the storm.
 
+Sending all of a client's offers in one tick, so that they share packets, showed no gain in one run: 13.6 packets for each
+handoff against 12.1, and 14.9 messages against 14.2. The later upgrade probably leaves more visited records to fetch.
+
 | Locks transferred, of 40,000 held (`many-locks.toml --scale 0.2`) | |
 |---|---|
 | Before | 90,009 |

@@ -1,8 +1,8 @@
 #include "state/arbitration/conflicts.h"
 
 #include "state/arbitration/holders.h"
-#include "state/delegation/handoffs.h"
 #include "state/delegation/recalls.h"
+#include "state/delegation/upgrades.h"
 #include "state/locking/lock_queue.h"
 #include "state/model/file_waits.h"
 

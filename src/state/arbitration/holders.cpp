@@ -1,8 +1,8 @@
 #include "state/arbitration/holders.h"
 
 #include "state/delegation/delegations.h"
-#include "state/delegation/handoffs.h"
 #include "state/delegation/recalls.h"
+#include "state/delegation/upgrades.h"
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/locking/lock_queue.h"
 #include "state/locking/lock_states.h"

@@ -2,6 +2,7 @@
 
 #include "state/delegation/delegation_edit.h"
 #include "state/delegation/delegations.h"
+#include "state/delegation/handoffs.h"
 #include "state/delegation/recalls.h"
 #include "state/locking/lock_states.h"
 #include "state/model/file_waits.h"
@@ -80,12 +81,6 @@ LockTable find_free_bytes(const FileState& file, const Holder& holder, const Ope
 
 }  // namespace
 
-bool are_ranges_allowed(const ServerState& server, const FileState& file) {
-  // In the grace period an absent client may still be granting locks.
-  return server.options.grant_range_delegations &&
-         !(file.grace_count > 0 || server.is_in_server_wide_grace || file.stale_pages);
-}
-
 Status advance_sequence(Holder& holder, uint64_t sequence) {
   if (sequence <= holder.range_sequence) return Status::kOldStateid;
   holder.range_sequence = sequence;
@@ -97,15 +92,6 @@ NfsResult<NamedState> find_sequenced_open(Compound& compound, FileState& file,
   RANGEFS_ASSIGN_OR_RETURN(state, find_open_state(compound.get_client(), file, stateid));
   RANGEFS_RETURN_IF_ERROR(advance_sequence(*state.holder, sequence));
   return state;
-}
-
-Delegation& add_range_delegation(ServerState& server, FileState& file, Holder& holder) {
-  ++holder.client->delegation_count;
-  server.statistics.add(&ServerStatistics::range_delegations);
-  return file.delegations.add_delegation(kEditKey, {.kind = DelegationKind::kRanges,
-                                                    .holder = &holder,
-                                                    .client = holder.client.get(),
-                                                    .grant_time = server.get_lease_time()});
 }
 
 bool may_receive_ranges(const ServerState& server, const FileState& file, Client& client) {

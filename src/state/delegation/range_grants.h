@@ -8,16 +8,11 @@
 
 namespace rangefs {
 
-bool are_ranges_allowed(const ServerState& server, const FileState& file);
-
 /// Fails with kOldStateid if a later attempt has overtaken the one with `sequence`.
 Status advance_sequence(Holder& holder, uint64_t sequence);
 /// `find_open_state`, then `advance_sequence`.
 NfsResult<NamedState> find_sequenced_open(Compound& compound, FileState& file,
                                           const nfs::Stateid& stateid, uint64_t sequence);
-
-/// The caller must add an extent. Precondition: the client has no delegation.
-Delegation& add_range_delegation(ServerState& server, FileState& file, Holder& holder);
 
 /// The conditions of every grant, whatever the other clients hold.
 bool may_receive_ranges(const ServerState& server, const FileState& file, Client& client);

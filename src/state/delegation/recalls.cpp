@@ -2,7 +2,6 @@
 
 #include "state/delegation/delegation_edit.h"
 #include "state/delegation/handoffs.h"
-#include "state/delegation/range_grants.h"
 #include "state/model/file_waits.h"
 #include "state/model/filehandles.h"
 #include "state/model/stateids.h"
@@ -235,6 +234,26 @@ void finish_recall(EventContext& context, FileState& file, const Delegation& del
   delegation.client->longest_recall = std::max(delegation.client->longest_recall, duration);
 }
 
+/// Recalls what the ranges that were `kept` in a handoff still have of its `recall`, with the
+/// original deadlines.
+void continue_recall(EventContext& context, FileState& file, const Delegation& kept,
+                     Recall recall) {
+  const auto is_returned = [&](const RecalledRange& entry) {
+    return !file.delegations.has_extent(kept, entry.range);
+  };
+  auto& ranges = recall.ranges;
+  ranges.erase(std::remove_if(ranges.begin(), ranges.end(), is_returned), ranges.end());
+  if (ranges.empty()) return;
+  count_new_recall(context.server, file, kept);
+  edit_delegation(file, kept)
+      .recall.emplace(Recall{.ranges = std::move(ranges),
+                             .retry_interval = kFirstRecallRetryInterval,
+                             .last_expired_time = recall.last_expired_time,
+                             .is_administrative = recall.is_administrative,
+                             .began_before_handoff = true});
+  send_new_recall(context.server, file, kept, false);
+}
+
 }  // namespace
 
 void begin_recall(EventContext& context, FileState& file, const Delegation& delegation,
@@ -253,24 +272,6 @@ void recall_for_administrator(EventContext& context, FileState& file) {
 
 void recall_ranges_for_file(EventContext& context, FileState& file, const Delegation& delegation) {
   add_recalled_range(context, file, delegation, {}, true);
-}
-
-void continue_recall(EventContext& context, FileState& file, const Delegation& kept,
-                     Recall recall) {
-  const auto is_returned = [&](const RecalledRange& entry) {
-    return !file.delegations.has_extent(kept, entry.range);
-  };
-  auto& ranges = recall.ranges;
-  ranges.erase(std::remove_if(ranges.begin(), ranges.end(), is_returned), ranges.end());
-  if (ranges.empty()) return;
-  count_new_recall(context.server, file, kept);
-  edit_delegation(file, kept)
-      .recall.emplace(Recall{.ranges = std::move(ranges),
-                             .retry_interval = kFirstRecallRetryInterval,
-                             .last_expired_time = recall.last_expired_time,
-                             .is_administrative = recall.is_administrative,
-                             .began_before_handoff = true});
-  send_new_recall(context.server, file, kept, false);
 }
 
 void check_recall(EventContext& context, FileState& file, const Delegation& delegation) {
@@ -342,6 +343,25 @@ bool release_ranges(EventContext& context, FileState& file, const Delegation& de
     begin_recall(context, file, delegation);
   }
   return true;
+}
+
+Status apply_handoff(EventContext& context, FileState& file, const Client& client,
+                     const nfs::HandOverArgs& args) {
+  if (!file.is_delegated_to(client)) return Status::kOk;
+  const Delegation& writer = *file.delegations.get_writer();
+  if (args.delegation_stateid.other != encode_stateid(file.id, writer.version).other) {
+    return Status::kOk;
+  }
+  ServerState& server = context.server;
+  Holder& holder = *writer.holder;
+  RANGEFS_ASSIGN_OR_RETURN(open_serial, transfer_handoff_locks(server, file, holder, args));
+  std::optional<Recall> recall = writer.recall;
+  server.statistics.add(&ServerStatistics::delegations_returned);
+  end_delegation(context, file, writer);
+  if (args.kept_extents.empty()) return Status::kOk;
+  const Delegation& kept = add_kept_extents(server, file, holder, open_serial, args.kept_extents);
+  if (recall) continue_recall(context, file, kept, std::move(*recall));
+  return Status::kOk;
 }
 
 void end_delegation(EventContext& context, FileState& file, const Delegation& delegation) {

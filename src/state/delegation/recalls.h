@@ -6,7 +6,7 @@
 #include <span>
 
 #include "state/model/compound.h"
-#include "wire/range_types.h"
+#include "wire/handoff_types.h"
 
 namespace rangefs {
 
@@ -21,10 +21,6 @@ void recall_for_administrator(EventContext& context, FileState& file);
 /// Recalls all of a range delegation, and tells its holder to ask for the file.
 void recall_ranges_for_file(EventContext& context, FileState& file, const Delegation& delegation);
 
-/// Recalls what the ranges that were `kept` in a handoff still have of its `recall`, with the
-/// original deadlines.
-void continue_recall(EventContext& context, FileState& file, const Delegation& kept, Recall recall);
-
 /// Resends the recall, marks it overdue, or wakes the requests that may now revoke its holder, as
 /// time requires. Precondition: a recall has begun.
 void check_recall(EventContext& context, FileState& file, const Delegation& delegation);
@@ -35,6 +31,11 @@ void check_recall(EventContext& context, FileState& file, const Delegation& dele
 /// ignored a recall of all of it, unless `ranges` is the whole file.
 bool release_ranges(EventContext& context, FileState& file, const Delegation& delegation,
                     std::span<const nfs::ByteRange> ranges);
+
+/// Makes server locks of the client's locks, and replaces its write delegation with the kept
+/// extents. Does nothing if that delegation has ended. After a failure it remains.
+Status apply_handoff(EventContext& context, FileState& file, const Client& client,
+                     const nfs::HandOverArgs& args);
 
 /// Destroys the delegation and wakes the requests that waited for it.
 void end_delegation(EventContext& context, FileState& file, const Delegation& delegation);

@@ -1,9 +1,9 @@
 // HAND_OVER, FILE_GET and RANGE_READ (docs/delegations.md). None waits for another client.
 
 #include "state/arbitration/holders.h"
-#include "state/delegation/delegations.h"
-#include "state/delegation/handoffs.h"
 #include "state/delegation/range_grants.h"
+#include "state/delegation/recalls.h"
+#include "state/delegation/upgrades.h"
 #include "state/locking/lock_queue.h"
 #include "state/operations/operations.h"
 

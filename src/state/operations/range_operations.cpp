@@ -1,9 +1,9 @@
 // RANGE_GET, LOCK_TRANSFER, RANGE_RETURN and LIST_CHANGES (docs/protocol.md). None of them waits.
 
-#include "state/delegation/handoffs.h"
 #include "state/delegation/lock_transfer.h"
 #include "state/delegation/range_grants.h"
 #include "state/delegation/recalls.h"
+#include "state/delegation/upgrades.h"
 #include "state/operations/operations.h"
 
 namespace rangefs {
