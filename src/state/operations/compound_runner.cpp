@@ -175,6 +175,7 @@ void complete_compound(EventContext& context, Compound& compound) {
 }
 
 void finish_compound(EventContext& context, const std::shared_ptr<Compound>& compound) {
+  compound->context = &context;  // An acknowledgement resumes it in a later event.
   ServerState& server = context.server;
   while (!compound->triggered_watches.empty()) {
     const TriggeredWatch watch = std::move(compound->triggered_watches.back());
