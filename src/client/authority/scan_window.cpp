@@ -99,6 +99,7 @@ void give_up_window(CoreState& core, FileState& file, const Scan& scan) {
     return;
   }
   give_up_range(file, *scan.window);
+  file.cache.evict_scanned_blocks(scan.window->first, scan.window->get_length());
   core.schedule_advance(file);
 }
 
@@ -167,6 +168,8 @@ std::optional<LockRange> take_passed_bytes(CoreState& core, FileState& file, con
   if (offset <= scan.window->first) return std::nullopt;
   const LockRange passed{scan.window->first, std::min(offset - 1, scan.window->last)};
   contents.delegated.remove_range(passed);
+  // The next window reuses this memory. Touching new memory costs more than the READ.
+  file.cache.evict_scanned_blocks(passed.first, passed.get_length());
   return passed;
 }
 

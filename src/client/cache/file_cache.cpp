@@ -110,6 +110,15 @@ void FileCache::invalidate_range(uint64_t offset, uint64_t size) {
 
 void FileCache::invalidate_attributes() { invalidate_range(0, 0); }
 
+void FileCache::evict_scanned_blocks(uint64_t offset, uint64_t size) {
+  for (uint64_t index = offset / Block::kSize; index < (offset + size) / Block::kSize; ++index) {
+    const auto entry = blocks_.find(index);
+    if (entry == blocks_.end()) continue;
+    Block& block = *entry->second;
+    if (block.queue != AccessPattern::kRandom && !block.is_referenced) evict_block(block);
+  }
+}
+
 void FileCache::store_attributes(const VersionedAttributes& attributes, uint64_t version) {
   if (version != version_) return;
   attributes_ = attributes;

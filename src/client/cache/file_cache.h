@@ -61,6 +61,8 @@ class FileCache {
   void clear() { invalidate_range(0, kToEndOfFile); }
   /// Forgets the attributes and the end of the file, and keeps the data.
   void invalidate_attributes();
+  /// Frees the blocks that end within `size` bytes at `offset`, if only scans have read them.
+  void evict_scanned_blocks(uint64_t offset, uint64_t size);
 
   struct VersionedAttributes {
     Attributes attributes;
