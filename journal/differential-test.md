@@ -46,3 +46,13 @@ Neither check covers damaged stores, the kernel's NFS client or resource limits.
   without a lock recalls no range. `sendfile` then returned nothing (1 seed of 16). A lock that covers
   the known end now costs one request for attributes unless the whole file is delegated. Refreshing
   at every lock beyond the end would have slowed SQLite, whose locks are at 1 GiB.
+
+## Found in 0.3.0
+
+The test gained `setgroups`, `RENAME_NOREPLACE`, and calls in an open directory that others move or remove.
+
+- The server crashed in 3 of 9 runs, while every other test passed. A stable write first waited for another mount
+  to drop its pages, and then for the disk, through a pointer to the event in which it had begun. Each of the two
+  waits was new, and correct alone.
+- A directory whose owner changes, and which is then removed, keeps the old owner on a mount that did not look in
+  between (2 runs). The server has nothing left to ask, so this is documented, and the test now looks after each change.

@@ -312,6 +312,10 @@ class Program:
         else:
             modes = DIRECTORY_MODES if path in DIRECTORIES else FILE_MODES
             self.run_call(agent, "change_mode", path, self.choose(modes))
+        # A removed directory keeps the attributes that its mount saw last.
+        for other in self.agents:
+            if other.has_directory and path in DIRECTORIES:
+                self.run_call(other, "get_directory_status")
 
     def truncate_path(self, agent):
         if not agent.is_library:

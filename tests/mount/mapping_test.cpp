@@ -177,6 +177,15 @@ TEST_F(MappingTest, CloseOfALockedFileWritesBackOthersButDoesNotBlockAnExec) {
   EXPECT_EQ(read_text_file(second_->get_path()), "AAAA........");
 }
 
+TEST_F(MappingTest, StableWriteWaitsForAMappingAndThenForTheDisk) {
+  const Mapping mapping(first_->get_path(), 12, O_RDONLY);
+  const auto [writer, descriptor] = open_file(second_->get_path(), O_RDWR | O_DSYNC);
+  for (int value = 1000; value < 1300; ++value) {
+    ASSERT_EQ(writer.write_text(descriptor, 0, std::to_string(value)), 4);
+    ASSERT_EQ(mapping.load_text(0), std::to_string(value));
+  }
+}
+
 TEST_F(MappingTest, UnlocksThatWaitForTheServerOccupyNoThread) {
   constexpr int kThreadCount = 1100;
   Mapping mapping(first_->get_path(), 12);
