@@ -51,3 +51,10 @@ status and body have arrived by then, so the client now uses them.
 
 Speaking gRPC would have removed the need for the gateway, which etcd turns off under `--config-file`. It
 would add gRPC and protobuf to every server for two calls, so the error names the setting instead.
+
+## Protocol version 3
+
+Version 0.3.0 changes neither the log nor snapshots on the wire, and mixed groups ran with either version as primary.
+The protocol version still rises, because a successor must honor what its predecessor granted. A 0.2.0 server waits
+50 ms for directory leases that now last 0.5 s, and a switchover is faster than that. `RollingUpgradeTest` and
+`SnapshotUpgradeTest` pass when started with the 0.2.0 program.

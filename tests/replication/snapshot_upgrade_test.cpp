@@ -11,7 +11,7 @@ constexpr int kFileCount = 100;
 constexpr uint64_t kSnapshotCount = 25;
 
 /// Set RANGEFS_PREVIOUS_PROGRAM to start the group with the program of an earlier release.
-TEST(SnapshotUpgradeTest, MembersOfBothVersionsCopySnapshotsToEachOther) {
+TEST(SnapshotUpgradeTest, UpgradedMembersReceiveSnapshotsFromBothVersions) {
   TestGroup group;
   const char* variable = std::getenv("RANGEFS_PREVIOUS_PROGRAM");
   const std::string previous_program = variable != nullptr ? variable : get_program_path();
@@ -34,18 +34,18 @@ TEST(SnapshotUpgradeTest, MembersOfBothVersionsCopySnapshotsToEachOther) {
     run_on_member(primary, {"admin", "create-snapshot", std::to_string(value)});
   }
 
-  // Member 0 keeps its directory. Each of the others gets a copy from the member before it.
+  // Member 0 keeps its directory. Member 1 gets a copy from the previous version, which serves
+  // while it is in sync, and member 2 from this one.
   for (size_t index = 0; index < TestGroup::kMemberCount; ++index) {
     group.kill_member(index);
     if (index > 0) remove_all(group.get_data_directory(index));
-    group.program_path = index == 1 ? previous_program : get_program_path();
+    group.program_path = get_program_path();
     group.start_all();
+  }
+  for (size_t index = 0; index < TestGroup::kMemberCount; ++index) {
     group.make_primary(index);
     group.wait_until_in_sync();
-    if (index != 1) {
-      EXPECT_TRUE(
-          wait_until([&] { return exists(group.get_data_directory(index) / "history.0"); }));
-    }
+    EXPECT_TRUE(wait_until([&] { return exists(group.get_data_directory(index) / "history.0"); }));
     for (uint64_t value = 0; value < kSnapshotCount; value += 4) {
       const std::string name = "restored-" + std::to_string(index * kSnapshotCount + value);
       run_on_member(index, {"restore", "--snapshot", std::to_string(value), "--path",
