@@ -185,6 +185,17 @@ TEST_P(GroupMemberTest, ALateClaimWaitsForALeaseGrantedAfterItWasSent) {
   EXPECT_THAT(group_.find_serving_node(), testing::AnyOf(&standby_, &other_standby_));
 }
 
+TEST_P(GroupMemberTest, AnElectedMemberGetsMoreThanALeaseToStart) {
+  group_.step_down(primary_, "");
+  ASSERT_LT(group_.run_until([&] { return group_.etcd_state->epoch == 2; }, 5s), kNever);
+  Node& elected = group_.nodes.at(group_.etcd_state->primary.at(0) - 'a');
+  ASSERT_LT(group_.run_until([&] { return primary_.member->get_state()->epoch == 2; }, 5s), kNever);
+  elected.is_paused = true;
+  const Duration claim_delay = group_.run_until([&] { return group_.etcd_state->epoch > 2; }, 5s);
+  EXPECT_GT(claim_delay, 1150ms);
+  EXPECT_LT(claim_delay, 1500ms);
+}
+
 TEST_P(GroupMemberTest, ALateJoinCannotAddAStandbyThatHasFallenBehind) {
   standby_.is_paused = true;
   group_.run_for(1s);

@@ -133,6 +133,7 @@ TEST_P(SlowMemberTest, ALoadThatSlowsEveryPrimaryCausesOneHandover) {
 }
 
 TEST_P(SlowMemberTest, BurstsThatSlowEveryPrimaryMoveTheRoleAtMostOnceFromEachMember) {
+  int handover_count = 0;
   for (int burst = 0; burst < 10; ++burst) {
     Node* primary = group_.find_serving_node();
     ASSERT_NE(primary, nullptr);
@@ -140,8 +141,9 @@ TEST_P(SlowMemberTest, BurstsThatSlowEveryPrimaryMoveTheRoleAtMostOnceFromEachMe
     group_.run_for(3s);
     set_slow(*primary, false);
     group_.run_for(15s);
+    handover_count += group_.find_serving_node() != primary;
   }
-  EXPECT_THAT(group_.etcd_state->epoch, testing::AnyOf(3, 4));
+  EXPECT_THAT(handover_count, testing::AnyOf(2, 3));
 }
 
 TEST_P(SlowMemberTest, APrimaryThatIsSlowedByASurgeOfRequestsStays) {
@@ -172,22 +174,26 @@ TEST_F(SlowMemberTest, TheQueueOfBulkWritesRemovesNoStandbyUnlessItStalls) {
   EXPECT_LT(wait_for_removal(standby_), 600ms);
 }
 
-TEST(SlowStandbyTest, HealthNamesItWhileWritesContinue) {
+/// The parameter says whether the slow member is the primary.
+class DelayedMemberTest : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(IsPrimary, DelayedMemberTest, testing::Bool());
+
+TEST_P(DelayedMemberTest, HealthNamesItWhileWritesContinue) {
   TestGroup group;
   group.start_all();
   CounterWorkload workload(group.get_nfs_addresses());
-  const size_t standby = (group.wait_until_in_sync() + 1) % 3;
-  group.set_delay(standby, kDelay);
-  for (const size_t index : {(standby + 1) % 3, (standby + 2) % 3}) {
+  const size_t member = (group.wait_until_in_sync() + (GetParam() ? 0 : 1)) % 3;
+  group.set_delay(member, kDelay);
+  for (const size_t index : {(member + 1) % 3, (member + 2) % 3}) {
     EXPECT_TRUE(wait_until([&] {
       const CommandResult result = run_command(
           {get_program_path(), "admin", "health", "--data-dir", group.get_data_directory(index)});
-      return result.output.find("member " + TestGroup::get_name(standby) +
+      return result.output.find("member " + TestGroup::get_name(member) +
                                 " is not in sync, because it is much slower") != std::string::npos;
     }));
   }
   workload.wait_for_increments();
-  group.set_delay(standby, {});
+  group.set_delay(member, {});
   group.wait_until_in_sync();
   workload.stop_and_verify();
 }

@@ -140,7 +140,7 @@ void GroupMember::receive_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
   if (heartbeat.released_epoch == state_->epoch && released_epoch_ < state_->epoch) {
     released_epoch_ = state_->epoch;
     successor_ = heartbeat.successor;
-    election_not_before_ = now;
+    election_not_before_ = claim_not_before_ = now;
   }
   if (primary_ && heartbeat.lease_epoch == state_->epoch) {
     Standby* standby = find_or_reset_standby({heartbeat.sender, heartbeat.disk.disk_id}, now);
@@ -191,6 +191,7 @@ void GroupMember::adopt_state(const GroupState& state, TimePoint now) {
     verification_target_.reset();
     if (state.primary_process_id != options_.process_id) {
       election_not_before_ = now + options_.timing.lease;
+      if (state_) claim_not_before_ = now + options_.timing.lease * 5 / 4;
     }
   } else if (primary_ && primary_->is_join_proposed) {
     // The proposal compared with an older version, so it has either succeeded or never will.

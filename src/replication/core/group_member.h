@@ -107,6 +107,13 @@ class GroupMember {
   /// The driver must publish the new `get_lease_deadline` before it sends the next heartbeats.
   void step_down(const std::string& successor, TimePoint now);
 
+  /// If not empty, this primary is slow. The driver should stop its log, let the standbys catch up
+  /// and call `step_down`, so that the logs are equal. After a timeout, the member does the last
+  /// itself.
+  [[nodiscard]] std::string get_planned_successor() const {
+    return primary_ ? primary_->planned_successor : std::string{};
+  }
+
   [[nodiscard]] Role get_role() const;
   /// Whether every in-sync standby has this primary's epoch record.
   [[nodiscard]] bool is_established() const;
@@ -166,6 +173,8 @@ class GroupMember {
     bool may_serve = false;
     uint64_t local_position = 0;
     TimePoint free_space_time;  ///< When this disk last had free space.
+    std::string planned_successor;
+    TimePoint handover_deadline = TimePoint::max();
   };
 
   void adopt_state(const GroupState& state, TimePoint now);
@@ -219,6 +228,9 @@ class GroupMember {
   std::optional<LogTail> verification_target_;
 
   TimePoint election_not_before_;  ///< This member may not become primary before this time.
+  /// Nor claim an epoch before this one. An elected member may have to wait a lease before its
+  /// promotion, and two rivals that each waited exactly as long would depose each other repeatedly.
+  TimePoint claim_not_before_;
   Epoch lease_epoch_ = 0;
   TimePoint lease_expiry_;
   Epoch released_epoch_ = 0;  ///< Released by any member.

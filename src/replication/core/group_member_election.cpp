@@ -67,7 +67,8 @@ std::optional<GroupState> GroupMember::plan_claim(TimePoint now) const {
   if (released_epoch_ == state_->epoch) is_preferred = successor_ == options_.name;
   const Duration delay =
       is_preferred && longest == nullptr ? Duration{} : options_.timing.lease / 4;
-  if ((!has_reachable_peer && !state_->is_single_copy) || now < election_not_before_ + delay ||
+  if ((!has_reachable_peer && !state_->is_single_copy) ||
+      now < std::max(election_not_before_ + delay, claim_not_before_) ||
       (is_elected() && longest == nullptr)) {
     return std::nullopt;
   }

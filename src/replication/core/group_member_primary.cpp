@@ -110,7 +110,7 @@ std::optional<std::string> GroupMember::plan_handover(TimePoint now) const {
   const bool needs_etcd = !is_etcd_available_ && now - primary_->serving_time > timing.lease;
   const bool is_too_new = is_established() && !primary_->may_serve;
   if (!is_disk_stalled && !needs_etcd && !is_too_new && !needs_handover_for_space(now) &&
-      !primary_->detector.is_primary_slow()) {
+      now < primary_->handover_deadline) {
     return std::nullopt;
   }
   auto successor = find_successor({}, now);
@@ -119,6 +119,7 @@ std::optional<std::string> GroupMember::plan_handover(TimePoint now) const {
 
 void GroupMember::step_down(const std::string& successor, TimePoint now) {
   if (!primary_) return;
+  if (!primary_->planned_successor.empty()) slow_handover_time_ = now;
   primary_.reset();
   released_epoch_ = own_released_epoch_ = state_->epoch;
   successor_ = successor;
@@ -134,7 +135,6 @@ std::optional<GroupState> GroupMember::run_primary_timers(TimePoint now) {
   if (now < get_lease_deadline()) primary_->serving_time = now;
   if (primary_->may_serve) detect_slow_members(now);
   if (const std::optional<std::string> successor = plan_handover(now)) {
-    if (primary_->detector.is_primary_slow()) slow_handover_time_ = now;
     step_down(*successor, now);
     return std::nullopt;
   }
@@ -173,6 +173,11 @@ void GroupMember::detect_slow_members(TimePoint now) {
          std::max(links_[name].loss.get_fraction(), peer != nullptr ? peer->loss_fraction : 1)});
   }
   primary_->detector.judge_members(samples, disk_, load_, now);
+  if (!primary_->detector.is_primary_slow() || !primary_->planned_successor.empty()) return;
+  if (auto successor = find_successor({}, now)) {
+    primary_->planned_successor = std::move(*successor);
+    primary_->handover_deadline = now + options_.timing.standby_timeout;
+  }
 }
 
 bool GroupMember::is_excluded_as_slow(const Replica& replica, TimePoint now) const {

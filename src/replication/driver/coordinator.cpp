@@ -88,6 +88,7 @@ void Coordinator::update_member(Action action) {
     role_ = std::move(role);
     std::exchange(role_source_, {}).request_stop();
   }
+  if (!member_.get_planned_successor().empty()) role_source_.request_stop();
   if (effects.etcd_request) {
     etcd_request_ = std::make_shared<PendingRequest>(
         PendingRequest{std::move(*effects.etcd_request), now + config_.timing.standby_timeout});

@@ -68,7 +68,7 @@ class Coordinator {
   /// Returns false if `stop_token` or the timeout ends the wait.
   bool wait_until(const std::stop_token& stop_token, Duration timeout, Predicate predicate);
 
-  /// The current role, and a source that is stopped when the role changes.
+  /// The current role, and a source that is stopped when the role changes or must be handed over.
   std::pair<Role, std::stop_source> get_role();
   /// Until the next call, `store` (which may be null) receives the commit positions of `epoch`.
   void set_primary_store(Epoch epoch, LogStore* store);

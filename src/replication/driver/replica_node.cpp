@@ -151,9 +151,12 @@ IoResult<> ReplicaNode::run_primary(Epoch epoch, const std::stop_token& stop_tok
   coordinator_->set_primary_store(0, nullptr);
   store.stop();
   std::unique_lock lock(mutex_);
-  const std::string successor = std::exchange(successor_, {});
+  std::string successor = std::exchange(successor_, {});
   sender_.reset();
   lock.unlock();
+  coordinator_->update_member([&](GroupMember& member, TimePoint) {
+    if (successor.empty()) successor = member.get_planned_successor();
+  });
   // With equal logs, nobody needs a snapshot afterwards.
   if (!successor.empty()) sender->wait_for_acknowledgements(config_.timing.standby_timeout / 2);
   coordinator_->update_member([&](GroupMember& member, TimePoint now) {
