@@ -16,7 +16,7 @@ is still the primary.
 | Commit on the faster of two standbys | No stall when a standby dies, but a takeover then needs both standbys, and one old disk among them can hide a committed entry. |
 | Commit on every in-sync replica, lease from every in-sync standby | Chosen. Any one in-sync replica can take over, and its own promise alone fences the primary. The price is a stall of one `standby_timeout` when a standby goes silent. |
 
-These were compared on paper only.
+These were compared on paper only. [slow-member.md](slow-member.md) later measured the last two.
 
 ## Details that took thought
 

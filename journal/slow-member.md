@@ -1,0 +1,86 @@
+# One slow member
+
+## Problem
+
+A commit waits for every in-sync replica, and a standby left the set only after 400 ms. One that was 50 ms slow
+therefore delayed every durable write for as long as it lasted, and health was ok.
+
+## Two designs
+
+**Removal** (`9305b15` as measured here). The primary records how long ago the faster standby reached the position
+that the other still lacks, and removes a standby that is late for a tenth of the time.
+
+**Commit on the faster standby** (`8a3f622`). It includes removal, to bound the lag and to name the member. One
+in-sync standby may lack a committed entry, which has three consequences:
+
+- A takeover compares the logs of two replicas that have not restarted, or of any three.
+- A claim cannot shrink the set. The new primary does that with a second etcd request, once the rest have caught up.
+- While a removal is pending, commits wait for the standbys that remain.
+
+Spin confirmed these rules (797,382 states), and found a loss without the comparison, without the distrust of a
+restarted member, and without either rule for removal. The seeded schedules found what the model's single entry
+could not: at seed 295 the new primary was itself the lagging replica, because its longest log was not durable yet.
+After that fix, 6,000 group schedules and 3,000 full simulations passed.
+
+## Comparison
+
+A tenth of the close on each of three groups, on separate virtual machines with a round trip of 2 to 3 ms. One standby
+slowed down 3 s before the storm. Cells have each group's p99 in ms, and every history passed. In the last two rows
+one group had no figures: its set-up missed the start, and the killed desktops blocked its later runs.
+
+| Fault | Handoff: neither | Removal | Faster standby | Desktops in the 3 s before the storm: removal | Faster standby |
+|---|---|---|---|---|---|
+| None | 26, 16, 16 | 22, 18, 15 | 27, 20, 16 | 8, 9, 7 | 9, 8, 7 |
+| 50 ms delay | 243, 214, 142 | 31, 23, 52 | 25, 22, 22 | 75, 88, 61 | 11, 7, 12 |
+| 10% loss | 93, 29, 377 | 218, 26, 88 | 19, 65, 60 | 92, 101, 84 | 13, 11, 13 |
+| 200 disk operations/s | 597, 585 | 21, 15 | 18, 17 | 44, 33 | 7, 7 |
+| No CPU for 30 ms of every 60 | 94, 69 | 15, 18 | 14, 40 | 11, 12 | 6, 11 |
+
+With the delay beginning at the storm's start, two groups had 131 and 83 ms with removal, and 60 and 43 ms with the
+faster standby.
+
+We had expected the faster standby to win undisturbed closes too, since it waits for the minimum of two round trips
+instead of the maximum. It did not: a write's median in the storm was 7.9, 7.1 and 6.6 ms against 7.9, 7.3 and 6.0.
+Its gain is the 0.25 s before a removal. Its price is permanent: after a power loss it needs all three members, where
+two suffice now, because one restarted replica may lag and the other may be an old image. **We kept removal.** It has
+a similar weakness only while a member is out, and health reports that.
+
+## What the first detector got wrong
+
+| Observation | Cause | Change |
+|---|---|---|
+| Under loss the standby returned after 2 to 3 s, and stalled the storm. | Loss shows as a 200 ms stall about once a second, so a short probation often has none. | Count TCP retransmissions. Handoff p99 went from 218, 26, 88 to 24, 13, 62 ms, on other machines, with no return. |
+| Populating files removed a standby in three of four groups. | A closed loop puts its whole queue at the slowest link, however small the difference. | During bulk writes, compare rates instead of lag. No removal in three groups afterwards. |
+| With every link delayed, the 400 ms timeout removed standbys in turn. | It measured lag against the primary. | Measure against the fastest other standby. |
+| A delayed or starved primary removed a standby, and then had no two standbys to hand over to. | It feeds its streams unevenly. | No standby is charged while the primary is late. |
+| A primary with a capped disk stayed: 602 and 1,105 ms. | A batch is sent after the previous local sync, so the standbys' latency, which widens the margin, included that disk. | Measure from the send: 26, 19, 49 ms. |
+| Three of six delayed or lossy primaries stayed for 9 s. | The load began with the fault, and a rise past half a core counted as a surge. | The floor is one core. |
+| A paused standby returned a second later than before. | It was late before it was silent. | Silence ends a probation. |
+| Random schedules ended with a member still out. | Probations of 1, 8 and 64 s punished two unlucky stalls. | 1, 2, 4, 60 and 600 s. |
+| One handover in the storm stopped writes for 1.4 s; 14 others for 0.05 to 0.2 s. | The primary stepped down with batches in flight. The other standby ended up ahead, and waited a lease after a second claim. | Drain the streams first, as a switchover does. Not measured across machines. |
+
+[docs/replication.md](../docs/replication.md#measurements) has the figures with all but the last change. The target
+was 1.5 times the undisturbed handoff p99. Of 24 runs with a fault 3 s before the storm, 17 met it. Six of the other
+seven were on one group. In all seven the median of cold reads, which involve no standby, was also 1.6 to 3.1 times
+its undisturbed value.
+
+## A slow primary or a busy one
+
+Only the primary serves clients, so overload looks like slowness, and a handover under overload only adds a reclaim.
+No signal separates the two in every case. A rise in CPU time and bulk writes excuse the primary. The rest is bounded:
+a successor must keep up for 5 s before it may hand over, and for ten minutes if the role has come back to it. Equal
+packet loss on all links can thus cost one needless handover, since the standbys have no stream between them to
+compare with. A primary that slows down in a full-size storm stays until its CPU use has been level for some seconds.
+
+## Round trips of a durable write
+
+The floor on these machines is two round trips and a sync, 4.7 to 6 ms. Before the storm, medians were 4.7 to 6.0 ms on
+one set of machines and 5.2 to 9.4 on another; in the storm 6 to 8.4, and 9 to 13. The handoff's median is now that of
+a durable write. We did not shorten the write. What remains to try is sending a batch while the previous local sync
+runs, and sending from the commit thread.
+
+## A livelock that the longer runs found
+
+At seed 14,655 two members deposed each other for 12 s. Each granted a lease while its own claim was in flight, and so had
+to wait one lease before its promotion. The other waited exactly as long before its next claim. A member that learns of
+another's election now waits a lease and a quarter.
