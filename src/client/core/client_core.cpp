@@ -70,8 +70,7 @@ bool grant_in_fast_path(OpenInstance& file, const LockRequest& request, TimePoin
     if (request.owner.process_id != 0) {
       contents.process_ids.try_emplace(lock.owner, request.owner.process_id);
     }
-    contents.grant_times[static_cast<size_t>(lock.kind)] = now;
-    state.locks.count_local_grant();
+    state.locks.count_local_grant(lock.kind, now);
     return true;
   });
 }

@@ -42,7 +42,7 @@ class AcquireOperation final : public LockOperation {
     if (!core_.session.is_lease_valid() || waits_for_other_leases() || yields_to_earlier_waiter())
       return;
     if (get_table().acquire_lock(lock_)) {
-      file_.locks.count_local_grant();
+      file_.locks.count_local_grant(lock_.kind, core_.now);
       finish(Grantor::kLocal);
     } else if (!is_blocking_) {
       finish(tl::make_unexpected(Error{.code = ErrorCode::kWouldBlock}));

@@ -21,7 +21,7 @@ class LocalLocks {
   struct Contents {
     LockTable table;
     DelegatedBytes delegated;
-    /// When the fast path last granted a lock of each LockKind.
+    /// When this client last granted a lock of each LockKind.
     std::array<TimePoint, 2> grant_times{};
     /// The table may grow to this many locks without a check of the client's limit.
     size_t lock_quota = 0;
@@ -71,7 +71,8 @@ class LocalLocks {
   }
 
   /// Requires access to the contents, which makes the caller the only writer.
-  void count_local_grant() {
+  void count_local_grant(LockKind kind, TimePoint now) {
+    contents_.grant_times[static_cast<size_t>(kind)] = now;
     grant_count_.store(get_local_grant_count() + 1, std::memory_order_relaxed);
   }
   [[nodiscard]] uint64_t get_local_grant_count() const {
