@@ -56,7 +56,7 @@ double count_completions(const Measurement& measurement, std::initializer_list<c
 
 }  // namespace
 
-Json describe_costs(const Measurement& measurement) {
+nlohmann::ordered_json describe_costs(const Measurement& measurement) {
   const auto& parameters = measurement.parameters;
   const double start = parameters.at("close_start");
   const Seconds quiet{1, static_cast<size_t>(start)};
@@ -74,7 +74,7 @@ Json describe_costs(const Measurement& measurement) {
         measurement, {"clerk_lock", "batch_lock", "stopped_file_lock", "batch_scan"}, seconds);
   };
   const double handoff_count = parameters.at("contended_files");
-  Json costs;
+  nlohmann::ordered_json costs;
   for (const Resource& resource : kResources) {
     const double quiet_rate = sum_usage(measurement, resource, quiet) / quiet.get_length();
     const auto sum_excess = [&](Seconds seconds) {
@@ -92,7 +92,7 @@ Json describe_costs(const Measurement& measurement) {
   return costs;
 }
 
-std::string format_costs(const Json& costs) {
+std::string format_costs(const nlohmann::ordered_json& costs) {
   std::string text = fmt::format("\n{:<26}", "cost above a normal day");
   for (const Resource& resource : kResources) text += fmt::format("{:>12}", resource.name);
   for (const auto& [name, row] : costs.items()) {
