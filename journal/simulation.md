@@ -158,13 +158,14 @@ later losses in the others; now they must fall in the instant in which the clien
 could be revoked after two leases without RECLAIM_COMPLETE; now a lease without a fault and without it is a violation.
 A mutation for each fails, at seeds 242 and 0.
 
-The new schedules found three defects in the later code:
+The new schedules found four defects in the later code:
 
 | # | Defect | Rate |
 |---|---|---|
 | 15 | CANCEL_CALL overtook its call and did nothing, so the lock was granted after the timeout. It is now repeated. | 4 of 4,000 |
 | 16 | A truncating open skipped an empty file. It was empty by another truncation that was not durable yet, and a crash brought the data back. | 1 of 4,000 |
 | 17 | A handoff cancelled a second waiter's range recall, whose reply was then ignored. That waiter needed two callbacks in series, and got `EIO` from a slow holder. | 2 of 30,000 |
+| 18 | One request's success ended its client's reservation, while another was between two attempts. The holder took that range again, and the two recalls together exceeded a lease. | 1 of 12,000 |
 
 The first model of a slow holder delayed its callback replies and let its later requests overtake them, which one TCP
 connection cannot do. An overtaken reply is discarded, and two callbacks of half a lease each made the recall overdue

@@ -80,6 +80,20 @@ TEST_F(HandoffInReplyTest, ASecondWaiterNeedsOnlyTheCallbackThatItCaused) {
   EXPECT_EQ(clerk_.get_reply(xid).status, Status::kOk);
 }
 
+TEST_F(HandoffInReplyTest, AWaiterBetweenRetriesKeepsTheFileWhenAnotherOfItsClientSucceeds) {
+  const uint32_t first_xid = clerk_.send_lock(visited_, 1);
+  advance_time(1100ms);
+  EXPECT_EQ(clerk_.get_reply(first_xid).status, Status::kDelay);
+  EXPECT_EQ(desktop_.return_delegation(held_), Status::kOk);
+  EXPECT_EQ(clerk_.lock_record(visited_, 5), Status::kOk);
+  const RangeGetArgs request{.open_stateid = held_.stateid,
+                             .sequence = ++sequence_,
+                             .is_exclusive = true,
+                             .max_foreign_access_count = 100};
+  const Reply reply = desktop_.call_server(PutFhArgs{held_.filehandle}, request);
+  EXPECT_TRUE(reply.get_result<RangeGetResult>(Op::kRangeGet).extents.empty());
+}
+
 TEST_F(HandoffInReplyTest, AnAdministratorsRecallOutlastsAHandoffInFlight) {
   clerk_.send_lock(visited_, 1);
   const ReceivedCallback recall = take_callback(CallbackOp::kHandOver);

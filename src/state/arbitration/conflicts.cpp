@@ -51,7 +51,14 @@ Status wait_for_recall(Compound& compound, FileState& file, FileUse use, LockRan
     return park_on_file(compound, file, Status::kDelay, use, range,
                         {blocker_serials.data(), blocker_serials.size()});
   }
-  if (!file.reservations.empty()) file.reservations.erase(client.serial);
+  // The reservation also serves the client's other requests that are between two attempts.
+  const auto awaits_retry = [&](const FileWait& wait) {
+    return wait.client.get() == &client && wait.compound == nullptr &&
+           wait.cause != WaitCause::kLock;
+  };
+  if (file.reservations.contains(client.serial) && std::ranges::none_of(file.waits, awaits_retry)) {
+    file.reservations.erase(client.serial);
+  }
   return Status::kOk;
 }
 
