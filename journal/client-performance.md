@@ -58,6 +58,29 @@ through one client, a pair took 66, 66, 69, 60 and 77 us, against 72, 53, 66, 57
 likely cause is that the holder is often preempted on a busy machine, and then spinning only burns the
 core. It was removed.
 
+## Wakeups and packets in the close
+
+In a profile of a fifth of the close, the library's thread spent 47% in user code, 16% in `epoll_wait` and being scheduled, 21% on
+the socket and 4% in page faults. The clerks' threads were similar. No function of the library had 2%: each process wakes with
+cold caches, so the cost follows the number of wakeups. Counts for `close.toml --scale 0.05`, 9 s, one run each:
+
+| Change | Before | After |
+|---|---|---|
+| Cancel the deadlock detector's timer with the last lock call, and postpone a timer that is about to fire for nothing. Times that the library's thread set its timer, which it does after each expiry | 3,062 | 932 |
+| The same. All wakeups of that thread | 20,367 | 17,964 |
+| `TCP_QUICKACK` off before an open or lock on an idle connection, so that the next call carries the acknowledgement. Segments without data; it takes 1,960 system calls | 26,342 | 25,144 |
+| Not adopted: the same before every call. It takes 8,970 system calls and 5,100 more kernel timers | 26,511 | 24,030 |
+
+The other acknowledgements follow a lone reply. TCP must send them within 0.2 s, and the next call is later.
+
+Not built:
+
+- **Fewer probes.** An idle client with an open file must notice a failover, because the file stays in grace until it reclaims. TCP
+  keepalive needs 2 s and misses a paused server. A heartbeat from the server saves one packet of three. Only a standby that tells
+  its clients of a takeover would remove the probes, at the price of a connection to every member.
+- **An epoll set for each blocked caller.** A second caller of one client is woken by the first, which makes two wakeups. That was a
+  fifth of the clerks' waits on an overloaded machine, and it would cost two descriptors a thread.
+
 ## Slow links
 
 With several addresses the client leaves a server that is silent for 1.4 s, and only whole records counted. A READ

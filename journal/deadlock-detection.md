@@ -42,7 +42,8 @@ waits in 50 ms slices to handle signals, so the C API has a call that declares s
 between two calls during the first step and in the library's `epoll_wait` during the second, which counts as waiting and
 has no switch count. Each driver now counts the application's calls. Those in progress must all be lock waits, and the
 number started is part of the report, so two equal reports prove that no call began between them. The first test did not
-reproduce it: its waiter used the blocking call and so owned the epoll set, which left the writer in a futex.
+reproduce it: its waiter used the blocking call and so owned the epoll set, which left the writer in a futex. The C++ test
+failed in one of four runs of the old code, and the Python test in three of four.
 
 A process with a thread that sleeps on a timer, such as a JVM, is never reported. Neither is a cycle through a
 kernel NFS client, which does not say which process holds a lock.

@@ -102,9 +102,9 @@ lock + unlock took 7.3 to 7.7 ms. After a yield of over 0.5 ms the loop now slee
 The mount does not use the library's lock-and-read. It would have to guess the read, and serve bytes from before it,
 which a writer without a lock can have changed. A busy file gets range delegations instead.
 
-## Open: the full close
+## The full close
 
 At full size the mount still sets the handoff p99: one run gave 43 ms against the library's 8, with the request loop
 78% busy, polling included. In a profile with ten times the batch jobs, on a busy machine, about 45% of that thread's
 time was reading `/proc/TID/status` for each caller's groups, once a second for each thread, and handoffs took seconds.
-The next step is to read the groups only when the file's mode and group make them matter.
+That share did not reproduce. [One thread for the mount](mount-event-loop.md) continues from here.

@@ -63,9 +63,12 @@ ssize_t ReplyWriter::write_reply(std::span<const iovec> parts) {
       (++batch_reply_count_ < kBacklogReplyCount && !has_backlog_)) {
     return writev(descriptor_, parts.data(), static_cast<int>(parts.size()));
   }
-  std::string& reply = batch_.emplace_back();
+  Reply& reply = batch_.emplace_back();
   reply.reserve(size);
-  for (const iovec& part : parts) reply.append(static_cast<char*>(part.iov_base), part.iov_len);
+  for (const iovec& part : parts) {
+    const char* const bytes = static_cast<const char*>(part.iov_base);
+    reply.insert(reply.end(), bytes, bytes + part.iov_len);
+  }
   if (batch_.size() >= kBacklogReplyCount) submit_batch();
   return static_cast<ssize_t>(size);
 }
@@ -85,7 +88,7 @@ void ReplyWriter::submit_batch() {
   if (needs_helper) reply_queued_.notify_one();
 }
 
-void ReplyWriter::write_queued_reply(const std::string& reply) const {
+void ReplyWriter::write_queued_reply(const Reply& reply) const {
   // It fails only if the kernel has already ended the request.
   [[maybe_unused]] const ssize_t size = write(descriptor_, reply.data(), reply.size());
 }
@@ -94,7 +97,7 @@ bool ReplyWriter::write_next_reply() {
   if (!has_replies_.load(std::memory_order_relaxed)) return false;
   std::unique_lock lock(mutex_);
   if (replies_.empty()) return false;
-  const std::string reply = std::move(replies_.front());
+  const Reply reply = std::move(replies_.front());
   replies_.pop_front();
   has_replies_.store(!replies_.empty(), std::memory_order_relaxed);
   lock.unlock();

@@ -3,11 +3,11 @@
 #include <sys/uio.h>
 
 #include <atomic>
+#include <boost/container/small_vector.hpp>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <span>
-#include <string>
 #include <thread>
 #include <vector>
 
@@ -37,9 +37,12 @@ class ReplyWriter {
   bool write_next_reply();
 
  private:
+  /// Most replies fit without an allocation, which another thread would have to free.
+  using Reply = boost::container::small_vector<char, 32>;
+
   /// Passes `batch_` to the helpers.
   void submit_batch();
-  void write_queued_reply(const std::string& reply) const;
+  void write_queued_reply(const Reply& reply) const;
   void run_helper();
   /// Returns when the queue has stayed empty for a moment.
   void drain_queue(PollPolicy& poll_policy);
@@ -47,13 +50,13 @@ class ReplyWriter {
   int descriptor_;
   // For the request loop only.
   size_t batch_reply_count_ = 0;
-  std::vector<std::string> batch_;
+  std::vector<Reply> batch_;
   TimePoint backlog_end_time_;
   bool has_backlog_ = false;
 
   std::mutex mutex_;
   std::condition_variable reply_queued_;
-  std::deque<std::string> replies_;  // At most one for each blocked caller.
+  std::deque<Reply> replies_;  // At most one for each blocked caller.
   // The two atomics may be read without the mutex.
   std::atomic<bool> has_replies_ = false;
   std::atomic<size_t> active_helper_count_ = 0;

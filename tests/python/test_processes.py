@@ -47,6 +47,25 @@ def test_one_of_two_deadlocked_programs_gets_an_error(server):
             process.kill()
 
 
+WRITING_HOLDER_SCRIPT = """
+import sys, threading, time, rangefs
+ledger = rangefs.Client(sys.argv[1]).open("ledger", "c+")
+with ledger.lock():
+    waiter = threading.Thread(target=lambda: print("granted" if ledger.lock() else ""))
+    waiter.start()
+    end_time = time.monotonic() + 8
+    while time.monotonic() < end_time:
+        ledger.write(0, b"entry")
+waiter.join()
+"""
+
+
+def test_no_deadlock_error_while_the_holding_thread_writes(server):
+    result = subprocess.run([sys.executable, "-c", WRITING_HOLDER_SCRIPT, server.address],
+                            capture_output=True, text=True, timeout=120, check=False)
+    assert (result.stdout, result.stderr) == ("granted\n", "")
+
+
 def test_successor_of_a_killed_program_continues(server):
     with start_locker(server.address, "ledger", "") as process:
         process.kill()
