@@ -226,7 +226,7 @@ class ConfigLoader {
   /// The other cores are for the store's threads and the loop of the Unix socket peers.
   static size_t choose_thread_count() {
     const size_t cpu_count = count_usable_cpus();
-    return cpu_count < 8 ? cpu_count : cpu_count - cpu_count / 5;
+    return cpu_count - cpu_count / 5;
   }
 
   [[nodiscard]] TransportOptions convert_transport_settings() const {

@@ -193,7 +193,7 @@ bool ConnectionSet::read_input(Entry& entry, InputBuffers& buffers) {
   if (byte_count == 0) return !flush_final_output(entry);
   if (byte_count < 0) return errno == EAGAIN || errno == EINTR;
   entry.has_large_input = static_cast<size_t>(byte_count) >= kReadSize;
-  count_read(entry);
+  if (idle_check_count_.load(std::memory_order_relaxed) != 0) idle_check_count_ = 0;
   return connection.handle_input(entry.handle, {buffer.data(), static_cast<size_t>(byte_count)},
                                  buffers.plaintext, BootClock::now());
 }
@@ -222,19 +222,6 @@ bool ConnectionSet::run_queued_jobs() {
   run_jobs(task_queue_, [](const auto& task) { task(); });
   run_jobs(write_queue_, [](const auto& connection) { connection->write_queued_output(); });
   return true;
-}
-
-void ConnectionSet::count_read(Entry& entry) {
-  const uint32_t period = period_;
-  ++(std::exchange(entry.input_period, period) == period ? repeated_read_count_
-                                                         : first_read_count_);
-  if (idle_check_count_.load(std::memory_order_relaxed) != 0) idle_check_count_ = 0;
-}
-
-ConnectionSet::Activity ConnectionSet::take_activity() {
-  ++period_;
-  const size_t connection_count = first_read_count_.exchange(0);
-  return {connection_count + repeated_read_count_.exchange(0), connection_count};
 }
 
 bool ConnectionSet::wait_until_writable(const SocketConnection& connection) {

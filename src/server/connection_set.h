@@ -19,11 +19,6 @@ namespace rangefs {
 /// CPU therefore delays only the connections that it has begun to read, resume or write.
 class ConnectionSet final : public ConnectionScheduler {
  public:
-  struct Activity {
-    size_t read_count = 0;
-    size_t connection_count = 0;  ///< Those that had input.
-  };
-
   static NetResult<std::unique_ptr<ConnectionSet>> create(TransportContext& context);
 
   void add_connection(AcceptedSocket accepted);
@@ -44,8 +39,6 @@ class ConnectionSet final : public ConnectionScheduler {
   void wait_for_input(InputBuffers& buffers);
   /// Runs the queued tasks, then the queued writes. Returns whether there were any.
   bool run_queued_jobs();
-  /// Since the previous call. Only for the set's own loop.
-  Activity take_activity();
   /// Whether the set had no input between the last two calls of `check_timeouts`, or since.
   [[nodiscard]] bool is_unused() const {
     return idle_check_count_.load(std::memory_order_relaxed) >= 2;
@@ -65,8 +58,7 @@ class ConnectionSet final : public ConnectionScheduler {
     /// Changed under both mutexes.
     bool is_input_paused = false;
     bool is_disconnected = false;
-    bool has_large_input = false;  ///< Guarded by `input_mutex`.
-    uint32_t input_period = 0;     ///< The `period_` of its latest input. Guarded by `input_mutex`.
+    bool has_large_input = false;   ///< Guarded by `input_mutex`.
     bool is_write_blocked = false;  ///< This entry holds the write token. Guarded by `mutex_`.
   };
 
@@ -84,7 +76,6 @@ class ConnectionSet final : public ConnectionScheduler {
   bool handle_event(Entry& entry, uint32_t events, InputBuffers& buffers);
   void resume_input(Entry& entry);
   bool read_input(Entry& entry, InputBuffers& buffers);
-  void count_read(Entry& entry);
   bool flush_final_output(Entry& entry);
   void finish_input(Entry& entry, bool is_open);
   bool take_blocked_write(Entry& entry);
@@ -95,9 +86,6 @@ class ConnectionSet final : public ConnectionScheduler {
   const UniqueFd epoll_;
   const UniqueFd wakeup_;
   std::atomic<size_t> idle_check_count_ = 2;
-  alignas(64) std::atomic<uint32_t> period_ = 1;  ///< Counts the calls of `take_activity`.
-  std::atomic<size_t> first_read_count_ = 0;
-  std::atomic<size_t> repeated_read_count_ = 0;
 
   // Changed under `mutex_`.
   alignas(64) std::mutex mutex_;

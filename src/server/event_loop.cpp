@@ -9,31 +9,6 @@ using namespace std::chrono_literals;
 
 /// Other loops serve the connections of one that has made no progress for this long.
 constexpr auto kStallTimeout = 1ms;
-constexpr auto kBatchInterval = 250us;
-
-/// Decides whether a loop polls every kBatchInterval instead of waiting for each message, which
-/// spares both the loop and its senders a wake-up for each. That pays when many connections send
-/// now and then. It would only delay clients that each wait for a reply to send their next request.
-class BatchingPolicy {
- public:
-  [[nodiscard]] bool is_batching() const { return is_batching_; }
-
-  void update(ConnectionSet& connections, TimePoint now) {
-    const size_t period_count = (now - period_start_) / kPeriod;
-    if (period_count == 0) return;
-    period_start_ = now;
-    const auto [read_count, connection_count] = connections.take_activity();
-    is_batching_ =
-        connection_count >= kMinConnectionCount * period_count && read_count < 2 * connection_count;
-  }
-
- private:
-  static constexpr Duration kPeriod = 5ms;
-  static constexpr size_t kMinConnectionCount = 32;
-
-  TimePoint period_start_;
-  bool is_batching_ = false;
-};
 
 }  // namespace
 
@@ -55,16 +30,10 @@ void EventLoop::run_loop(Group loops, size_t index) {
   connections_->bind_to_thread();
   // The last loop is reserved for the mount, which would wait while it served an overloaded one.
   const bool is_reserved = index + 1 == loops.size();
-  BatchingPolicy policy;
   bool has_served_other_loop = false;
   InputBuffers buffers;
-  TimePoint next_poll_time;
   while (!is_stopping_) {
     if (has_served_other_loop) {
-      connections_->handle_ready_input(buffers);
-    } else if (policy.is_batching()) {
-      std::this_thread::sleep_for(next_poll_time - BootClock::now());
-      next_poll_time = BootClock::now() + kBatchInterval;
       connections_->handle_ready_input(buffers);
     } else {
       connections_->wait_for_input(buffers);
@@ -76,7 +45,6 @@ void EventLoop::run_loop(Group loops, size_t index) {
     progress_time_.store(now, std::memory_order_relaxed);
     has_served_other_loop = (!is_reserved || connections_->is_unused()) &&
                             loops[other_index_++ % loops.size()]->serve_if_stalled(now, buffers);
-    policy.update(*connections_, now);
   }
 }
 

@@ -74,11 +74,11 @@ OwnerId find_owner_id(const FileState& file, const Client& client, std::string_v
 }
 
 WaiterPosition find_lock_waiter(FileState& file, const Client& client, const LockRequest& request) {
-  return std::find_if(
-      file.lock_waiters.begin(), file.lock_waiters.end(), [&](const LockWaiter& waiter) {
-        return waiter.client.get() == &client && waiter.range == request.lock.range &&
-               waiter.kind == request.lock.kind && waiter.owner == request.owner;
-      });
+  const auto [first, last] = file.lock_waiter_index.equal_range({client.serial, request.owner});
+  const auto entry = std::find_if(first, last, [&](const auto& other) {
+    return other.second->range == request.lock.range && other.second->kind == request.lock.kind;
+  });
+  return entry == last ? file.lock_waiters.end() : entry->second;
 }
 
 LockWaiter* find_earlier_waiter(const ServerState& server, FileState& file, WaiterPosition position,
@@ -136,6 +136,7 @@ bool wait_for_lock(Compound& compound, FileState& file, WaiterPosition position,
          .kind = request.lock.kind,
          .start_time = take_lock_wait_start(compound, file, request.owner, request.lock.range),
          .start_lease_time = now});
+    file.lock_waiter_index.insert({{client.serial, position->owner}, position});
     position->yield_policy.observe_blocker(file.locks, request.lock, {});
   }
   LockWaiter& waiter = *position;
@@ -157,6 +158,9 @@ void erase_lock_waiter(EventContext& context, FileState& file, WaiterPosition po
     wake_compound(context, std::move(position->parked_compound));
   }
   --position->client->lock_waiter_count;
+  auto entry = file.lock_waiter_index.lower_bound({position->client->serial, position->owner});
+  while (entry->second != position) ++entry;
+  file.lock_waiter_index.erase(entry);
   file.lock_waiters.erase(position);
 }
 

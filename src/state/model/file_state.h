@@ -156,6 +156,9 @@ struct FileState {
   std::map<OwnerId, LockOwner> lock_owners;
   uint64_t last_owner_id = 0;
   std::list<LockWaiter> lock_waiters;
+  /// By client serial and owner.
+  absl::btree_multimap<std::pair<uint64_t, std::string_view>, std::list<LockWaiter>::iterator>
+      lock_waiter_index;
   std::vector<RecordLease> record_leases;
   uint64_t lock_request_count = 0;
   uint64_t lock_conflict_count = 0;
