@@ -18,7 +18,9 @@ through that open.
 | Of 900,000 | 14,900 us | 11.4 us |
 | A lock pair on one of 39,000 files | 4.9 us | 4.8 us |
 
-The saved cache miss was not measurable.
+The saved cache miss was not measurable there. In a profile of lock pairs, finding a stateid rose from 2.4% to 3.6% of
+the loops' time. Three successive handoffs of a file with 80,000 locks from Python took 0.28, 17.9 and 17.7 s with 0.2.0,
+and 0.42, 0.59 and 0.62 s afterwards (a loaded machine; the handoff's protocol also changed in between).
 
 The million stateids came from LOCK_TRANSFER without a delegation. Refusing that was rejected: a retry after a lost reply
 is such a transfer, and LOCK creates the same stateids anyway. It has the ordinary limit now instead of four times that,

@@ -88,3 +88,5 @@ spreads the others over 2 s. Its gain in waits was not measured by itself.
 The final lock-pair run used only 7 of 8 cores. In the comparison of spare loops, the mount's idle loop had
 taken over for the busy ones, and it now never does. Letting it take over while it has no connection should
 return about an eighth; that is not measured.
+
+[server-message-cost.md](server-message-cost.md) replaces the two write queues with one, and lets any loop write again.
