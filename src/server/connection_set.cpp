@@ -3,6 +3,8 @@
 #include <absl/container/inlined_vector.h>
 #include <sys/eventfd.h>
 
+#include "base/switch.h"
+
 namespace rangefs {
 namespace {
 
@@ -10,11 +12,13 @@ namespace {
 /// that fills it gets the whole buffer next: it has large records, or is a mount with many
 /// programs.
 constexpr size_t kReadSize = 32 << 10;
-/// Writes per iteration and priority. It bounds how long a new request stays unread.
-constexpr size_t kWriteBatchSize = 16;
+/// A loop with this many queued writes gets none for other loops' connections.
+const size_t kMaxSharedQueueSize = get_switch("RFS_SHARE", 8);
 constexpr size_t kMaxEventCount = 64;
 /// In an epoll event, instead of a connection's ID.
 constexpr uint64_t kWakeupId = 0;
+
+thread_local ConnectionSet* own_set = nullptr;
 
 std::span<const epoll_event> receive_events(const UniqueFd& epoll, std::span<epoll_event> buffer,
                                             int timeout_ms) {
@@ -64,17 +68,27 @@ std::vector<std::shared_ptr<ConnectionSet::Entry>> ConnectionSet::list_entries()
   return entries;
 }
 
-ConnectionSet::WriteQueue& ConnectionSet::get_queue(WritePriority priority) {
-  return write_queues_.at(static_cast<size_t>(priority) - 1);
+void ConnectionSet::bind_to_thread() { own_set = this; }
+
+bool ConnectionSet::can_write_soon() const {
+  return !is_waiting() && write_count_.load(std::memory_order_relaxed) < kMaxSharedQueueSize;
 }
 
-void ConnectionSet::schedule_write(std::shared_ptr<SocketConnection> connection,
-                                   WritePriority priority) {
-  std::unique_lock lock(mutex_);
-  get_queue(priority).push_back(std::move(connection));
-  ++write_count_;
+/// Waking a loop costs more than the write, so any loop that is awake is preferred.
+ConnectionSet& ConnectionSet::select_writer() {
+  if (own_set == this || (own_set != nullptr && own_set->can_write_soon())) return *own_set;
+  if (!is_waiting()) return *this;
+  const auto awake = std::ranges::find_if(context_.shared_sets, &ConnectionSet::can_write_soon);
+  return awake == context_.shared_sets.end() ? *this : **awake;
+}
+
+void ConnectionSet::schedule_write(std::shared_ptr<SocketConnection> connection) {
+  ConnectionSet& writer = select_writer();
+  std::unique_lock lock(writer.mutex_);
+  writer.write_queue_.push_back(std::move(connection));
+  writer.write_count_.store(writer.write_queue_.size(), std::memory_order_relaxed);
   lock.unlock();
-  wake_if_waiting();
+  writer.wake_if_waiting();
 }
 
 void ConnectionSet::schedule_resume(const SocketConnection& connection) {
@@ -92,14 +106,12 @@ void ConnectionSet::wake_if_waiting() {
 
 void ConnectionSet::wake_up() { eventfd_write(wakeup_.get(), 1); }
 
-void ConnectionSet::wait_for_input(std::chrono::milliseconds timeout, InputBuffers& buffers) {
-  bool may_wait = timeout.count() > 0 && write_count_ == 0;  // Spares a busy loop the mutex.
-  if (may_wait) {
-    const std::lock_guard lock(mutex_);
-    may_wait = is_waiting_ = write_count_ == 0 && resumed_entries_.empty();
-  }
+void ConnectionSet::wait_for_input(InputBuffers& buffers) {
+  std::unique_lock lock(mutex_);
+  const bool may_wait = is_waiting_ = write_queue_.empty() && resumed_entries_.empty();
+  lock.unlock();
   std::array<epoll_event, kMaxEventCount> buffer;
-  const auto events = receive_events(epoll_, buffer, may_wait ? timeout.count() : 0);
+  const auto events = receive_events(epoll_, buffer, may_wait ? -1 : 0);
   if (may_wait) is_waiting_ = false;
   for (const epoll_event& event : events) {
     if (eventfd_t count = 0; event.data.u64 == kWakeupId) eventfd_read(wakeup_.get(), &count);
@@ -136,7 +148,7 @@ bool ConnectionSet::handle_events(std::span<const epoll_event> events, InputBuff
 bool ConnectionSet::handle_event(Entry& entry, uint32_t events, InputBuffers& buffers) {
   const std::unique_lock input_lock(entry.input_mutex, std::try_to_lock);
   if (!input_lock || entry.is_disconnected) return false;
-  if ((events & EPOLLOUT) != 0 && take_blocked_write(entry)) write_output(*entry.connection);
+  if ((events & EPOLLOUT) != 0 && take_blocked_write(entry)) entry.connection->write_output();
   const bool is_readable = (events & EPOLLIN) != 0 && !entry.is_input_paused;
   finish_input(entry,
                is_readable ? read_input(entry, buffers) : (events & (EPOLLHUP | EPOLLERR)) == 0);
@@ -157,6 +169,9 @@ bool ConnectionSet::read_input(Entry& entry, InputBuffers& buffers) {
   if (byte_count == 0) return !flush_final_output(entry);
   if (byte_count < 0) return errno == EAGAIN || errno == EINTR;
   entry.has_large_input = static_cast<size_t>(byte_count) >= kReadSize;
+  if (const uint32_t period = period_; std::exchange(entry.input_period, period) != period) {
+    ++active_count_;
+  }
   return connection.handle_input(entry.handle, {buffer.data(), static_cast<size_t>(byte_count)},
                                  buffers.plaintext, BootClock::now());
 }
@@ -164,7 +179,7 @@ bool ConnectionSet::read_input(Entry& entry, InputBuffers& buffers) {
 /// Returns false while another loop holds the write token. A peer that has only
 /// shut down its output still reads those replies, and epoll reports its end of stream again.
 bool ConnectionSet::flush_final_output(Entry& entry) {
-  if (entry.connection->claim_queued_write()) write_output(*entry.connection);
+  entry.connection->write_queued_output();
   if (!entry.connection->is_write_token_held()) return true;
   const std::lock_guard lock(mutex_);
   return entry.is_write_blocked;
@@ -172,9 +187,7 @@ bool ConnectionSet::flush_final_output(Entry& entry) {
 
 void ConnectionSet::finish_input(Entry& entry, bool is_open) {
   // Output that only waits in a queue must not count against `max_buffered_bytes`.
-  if (entry.connection->has_large_output() && entry.connection->claim_queued_write()) {
-    write_output(*entry.connection);
-  }
+  if (entry.connection->has_large_output()) entry.connection->write_queued_output();
   if (!is_open || !entry.connection->charge_buffers()) return disconnect_entry(entry);
   if (entry.is_input_paused == entry.connection->is_input_paused()) return;
   const std::lock_guard lock(mutex_);
@@ -183,40 +196,24 @@ void ConnectionSet::finish_input(Entry& entry, bool is_open) {
 }
 
 bool ConnectionSet::write_queued_output() {
-  bool has_written = false;
-  for (const auto priority : {WritePriority::kUrgent, WritePriority::kImmediate}) {
-    WriteQueue& queue = get_queue(priority);
-    for (size_t count = 0; count < kWriteBatchSize && write_count_ > 0;) {
-      std::unique_lock lock(mutex_);
-      if (queue.empty()) break;
-      const auto connection = std::move(queue.front());
-      queue.pop_front();
-      --write_count_;
-      lock.unlock();
-      if (!connection->claim_queued_write()) continue;
-      write_output(*connection);
-      has_written = true;
-      ++count;
-    }
+  const size_t initial_count = write_count_;
+  for (size_t count = 0; count < initial_count; ++count) {
+    std::unique_lock lock(mutex_);
+    if (write_queue_.empty()) break;
+    const auto connection = std::move(write_queue_.front());
+    write_queue_.pop_front();
+    write_count_.store(write_queue_.size(), std::memory_order_relaxed);
+    lock.unlock();
+    connection->write_queued_output();
   }
-  return has_written;
+  return initial_count > 0;
 }
 
-void ConnectionSet::write_output(SocketConnection& connection) {
-  for (std::string_view output; !(output = connection.take_output()).empty();) {
-    const ssize_t byte_count =
-        send(connection.get_descriptor(), output.data(), output.size(), MSG_NOSIGNAL);
-    if (byte_count < 0 && errno != EAGAIN) {
-      connection.close_connection();
-      continue;
-    }
-    if (byte_count > 0) connection.consume_output(byte_count);
-    const bool is_socket_full = static_cast<size_t>(byte_count) != output.size();
-    if (is_socket_full && wait_until_writable(connection)) return;
-  }
+size_t ConnectionSet::take_active_count() {
+  ++period_;
+  return active_count_.exchange(0);
 }
 
-/// Takes over the write token, unless the connection is disconnected.
 bool ConnectionSet::wait_until_writable(const SocketConnection& connection) {
   const std::lock_guard lock(mutex_);
   const auto found = entries_.find(connection.get_id());
@@ -256,7 +253,7 @@ void ConnectionSet::disconnect_all() {
 
 void ConnectionSet::disconnect_entry(Entry& entry) {
   SocketConnection& connection = *entry.connection;
-  if (connection.claim_queued_write()) write_output(connection);
+  connection.write_queued_output();
   // First, so that a writer that no longer finds the entry has no more output.
   connection.close_connection();
   std::unique_lock lock(mutex_);
@@ -267,7 +264,7 @@ void ConnectionSet::disconnect_entry(Entry& entry) {
   lock.unlock();
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, connection.get_descriptor(), nullptr);
   connection.disconnect();
-  if (has_write_token) connection.take_output();
+  if (has_write_token) connection.write_output();
   context_.handler.handle_disconnect(entry.handle);
 }
 

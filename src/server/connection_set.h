@@ -12,7 +12,7 @@
 
 namespace rangefs {
 
-/// Connections with one epoll set and one write queue for each priority.
+/// Connections with one epoll set and a queue of writes, which may be for other sets' connections.
 ///
 /// Thread-safe. One event loop waits for the set, but any loop may serve it. A loop that loses its
 /// CPU therefore delays only the connections that it has begun to read, resume or write.
@@ -23,19 +23,23 @@ class ConnectionSet final : public ConnectionScheduler {
   void add_connection(AcceptedSocket accepted);
   [[nodiscard]] size_t get_connection_count() const { return connection_count_; }
 
-  void schedule_write(std::shared_ptr<SocketConnection> connection,
-                      WritePriority priority) override;
+  void schedule_write(std::shared_ptr<SocketConnection> connection) override;
+  bool wait_until_writable(const SocketConnection& connection) override;
   void schedule_resume(const SocketConnection& connection) override;
 
   // For event loops.
 
+  /// Makes this the set of the calling thread's loop.
+  void bind_to_thread();
   /// Reads once from each ready connection, and returns whether there was one.
   bool handle_ready_input(InputBuffers& buffers);
-  /// The same, after waiting for input, `wake_up` or a queued write. Always called by the same
-  /// thread.
-  void wait_for_input(std::chrono::milliseconds timeout, InputBuffers& buffers);
-  /// Writes a batch from each queue, so that neither starves. Returns whether there was output.
+  /// The same, after waiting for input, `wake_up` or a queued write. Only for the set's own loop.
+  void wait_for_input(InputBuffers& buffers);
+  /// Writes what was queued before the call. Returns whether there was output.
   bool write_queued_output();
+  /// The number of connections that have had input since the last call.
+  size_t take_active_count();
+  [[nodiscard]] bool is_waiting() const { return is_waiting_.load(std::memory_order_relaxed); }
   void check_timeouts(TimePoint now);
   void wake_up();
   /// Precondition: no loop is running.
@@ -50,15 +54,16 @@ class ConnectionSet final : public ConnectionScheduler {
     /// Changed under both mutexes.
     bool is_input_paused = false;
     bool is_disconnected = false;
-    bool has_large_input = false;   ///< Guarded by `input_mutex`.
+    bool has_large_input = false;  ///< Guarded by `input_mutex`.
+    uint32_t input_period = 0;     ///< The `period_` of its latest input. Guarded by `input_mutex`.
     bool is_write_blocked = false;  ///< This entry holds the write token. Guarded by `mutex_`.
   };
-  using WriteQueue = std::deque<std::shared_ptr<SocketConnection>>;
 
   ConnectionSet(TransportContext& context, UniqueFd epoll, UniqueFd wakeup);
 
   std::vector<std::shared_ptr<Entry>> list_entries();
-  WriteQueue& get_queue(WritePriority priority);
+  ConnectionSet& select_writer();
+  [[nodiscard]] bool can_write_soon() const;
   void wake_if_waiting();
   bool handle_events(std::span<const epoll_event> events, InputBuffers& buffers);
   bool handle_event(Entry& entry, uint32_t events, InputBuffers& buffers);
@@ -66,8 +71,6 @@ class ConnectionSet final : public ConnectionScheduler {
   bool read_input(Entry& entry, InputBuffers& buffers);
   bool flush_final_output(Entry& entry);
   void finish_input(Entry& entry, bool is_open);
-  void write_output(SocketConnection& connection);
-  bool wait_until_writable(const SocketConnection& connection);
   bool take_blocked_write(Entry& entry);
   void update_events(const Entry& entry);
   void disconnect_entry(Entry& entry);
@@ -75,6 +78,8 @@ class ConnectionSet final : public ConnectionScheduler {
   TransportContext& context_;
   const UniqueFd epoll_;
   const UniqueFd wakeup_;
+  alignas(64) std::atomic<uint32_t> period_ = 1;  ///< Counts the calls of `take_active_count`.
+  std::atomic<size_t> active_count_ = 0;
 
   // Changed under `mutex_`.
   alignas(64) std::mutex mutex_;
@@ -83,7 +88,7 @@ class ConnectionSet final : public ConnectionScheduler {
   std::atomic<bool> is_waiting_ = false;
   uint64_t last_connection_id_ = 0;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Entry>> entries_;
-  std::array<WriteQueue, 2> write_queues_;
+  std::deque<std::shared_ptr<SocketConnection>> write_queue_;
   std::vector<std::shared_ptr<Entry>> resumed_entries_;
 };
 

@@ -1,6 +1,7 @@
 #include "server/event_loop.h"
 
 #include "base/scheduling.h"
+#include "base/switch.h"
 
 namespace rangefs {
 namespace {
@@ -8,8 +9,12 @@ namespace {
 using namespace std::chrono_literals;
 
 /// Other loops serve the connections of one that has made no progress for this long.
-constexpr auto kStallTimeout = 300us;
-constexpr auto kTimeoutCheckInterval = 250ms;
+const auto kStallTimeout = get_switch("RFS_STALL", 1000) * 1us;
+/// A loop that hears from kMinBatchingConnectionCount connections in one kActivityPeriod polls
+/// every kBatchInterval in the next.
+constexpr auto kActivityPeriod = 5ms;
+const size_t kMinBatchingConnectionCount = get_switch("RFS_ACTIVE", 32);
+const auto kBatchInterval = get_switch("RFS_NAP", 250) * 1us;
 
 }  // namespace
 
@@ -27,26 +32,38 @@ void EventLoop::stop() {
 void EventLoop::run_loop(Group loops, size_t index) {
   pthread_setname_np(pthread_self(), "rangefs-loop");
   // Otherwise the scheduler often wakes a loop behind a running one, for a whole time slice.
-  restrict_to_cpu_share(index, loops.size());
-  TimePoint next_check_time;
+  if (get_switch("RFS_PIN", 1)) restrict_to_cpu_share(index, loops.size());
+  if (get_switch("RFS_SLICE", 0)) request_short_time_slice();
+  connections_->bind_to_thread();
+  TimePoint period_start;
+  bool is_batching = false;
   bool has_served_other_loop = false;
-  // The last loop is reserved for the mount, which would wait while it served an overloaded one.
-  const bool serves_others = index + 1 < loops.size();
   InputBuffers buffers;
   for (size_t other_index = index + 1; !is_stopping_; ++other_index) {
-    connections_->wait_for_input(has_served_other_loop ? 0ms : kTimeoutCheckInterval, buffers);
+    const TimePoint start_time = is_batching ? BootClock::now() : TimePoint{};
+    if (has_served_other_loop || is_batching) {
+      connections_->handle_ready_input(buffers);
+    } else {
+      connections_->wait_for_input(buffers);
+    }
     progress_time_.store(BootClock::now(), std::memory_order_relaxed);
     connections_->write_queued_output();
 
     const TimePoint now = BootClock::now();
     progress_time_.store(now, std::memory_order_relaxed);
+    // The last loop is reserved for the mount, which would wait while it served an overloaded one.
     has_served_other_loop =
-        serves_others && loops[other_index % loops.size()]->serve_if_stalled(now, buffers);
+        (index + 1 < loops.size() || connections_->get_connection_count() == 0) &&
+        loops[other_index % loops.size()]->serve_if_stalled(now, buffers);
 
-    if (now >= next_check_time) {
-      connections_->check_timeouts(now);
-      next_check_time = now + kTimeoutCheckInterval;
+    if (const Duration elapsed = now - period_start; elapsed >= kActivityPeriod) {
+      is_batching =
+          kBatchInterval > 0us && connections_->take_active_count() >=
+                                      kMinBatchingConnectionCount * (elapsed / kActivityPeriod);
+      period_start = now;
     }
+    if (is_batching && !has_served_other_loop)
+      std::this_thread::sleep_for(start_time + kBatchInterval - now);
   }
 }
 

@@ -53,26 +53,27 @@ void SocketConnection::send_record(std::string_view record) {
     return;
   }
   (tls_ ? tls_->plaintext_output : output_).append(record);
-  schedule_write(lock, is_delivering_ ? WritePriority::kImmediate : WritePriority::kUrgent);
+  schedule_write(lock);
 }
 
-void SocketConnection::schedule_write(std::unique_lock<std::mutex>& lock, WritePriority priority) {
+void SocketConnection::schedule_write(std::unique_lock<std::mutex>& lock) {
   output_size_.store(get_output_size_locked(), std::memory_order_relaxed);
-  if (write_priority_ >= priority) return;
-  write_priority_ = priority;
+  if (write_state_ != WriteState::kIdle) return;
+  write_state_ = WriteState::kQueued;
   lock.unlock();
-  scheduler_.schedule_write(shared_from_this(), priority);
+  scheduler_.schedule_write(shared_from_this());
 }
 
-bool SocketConnection::claim_queued_write() {
-  const std::lock_guard lock(mutex_);
-  return write_priority_ != WritePriority::kNone &&
-         std::exchange(write_priority_, WritePriority::kWriting) != WritePriority::kWriting;
+void SocketConnection::write_queued_output() {
+  std::unique_lock lock(mutex_);
+  if (write_state_ != WriteState::kQueued) return;
+  write_state_ = WriteState::kWriting;
+  write_output(lock);
 }
 
 bool SocketConnection::is_write_token_held() {
   const std::lock_guard lock(mutex_);
-  return write_priority_ == WritePriority::kWriting;
+  return write_state_ == WriteState::kWriting;
 }
 
 size_t SocketConnection::get_output_size_locked() const {
@@ -85,8 +86,7 @@ void SocketConnection::close_connection() {
   if (!std::exchange(is_closing_, true)) shutdown(socket_.get(), SHUT_RDWR);
 }
 
-std::string_view SocketConnection::take_output() {
-  std::unique_lock lock(mutex_);
+std::string_view SocketConnection::take_output_locked() {
   if (!is_closing_ && sent_size_ < sending_.size()) {
     return std::string_view{sending_}.substr(sent_size_);
   }
@@ -101,18 +101,33 @@ std::string_view SocketConnection::take_output() {
     if (!output_.empty()) sending_.swap(output_);
   }
   output_size_.store(sending_.size(), std::memory_order_relaxed);
-  if (!sending_.empty()) return sending_;
+  return sending_;
+}
 
-  write_priority_ = WritePriority::kNone;
+void SocketConnection::write_output() {
+  std::unique_lock lock(mutex_);
+  write_output(lock);
+}
+
+void SocketConnection::write_output(std::unique_lock<std::mutex>& lock) {
+  for (std::string_view output; !(output = take_output_locked()).empty(); lock.lock()) {
+    lock.unlock();
+    const ssize_t byte_count = send(socket_.get(), output.data(), output.size(), MSG_NOSIGNAL);
+    if (byte_count < 0 && errno != EAGAIN) {
+      close_connection();
+      continue;
+    }
+    if (byte_count > 0) sent_size_ += byte_count;
+    const bool is_socket_full = static_cast<size_t>(byte_count) != output.size();
+    if (is_socket_full && scheduler_.wait_until_writable(*this)) return;
+  }
+  write_state_ = WriteState::kIdle;
   if (is_disconnected_) socket_.reset();
   if (std::exchange(needs_resume_, false)) {
     lock.unlock();
     scheduler_.schedule_resume(*this);
   }
-  return {};
 }
-
-void SocketConnection::consume_output(size_t byte_count) { sent_size_ += byte_count; }
 
 bool SocketConnection::handle_input(const std::shared_ptr<Connection>& handle,
                                     std::string_view input, std::string& plaintext, TimePoint now) {
@@ -131,7 +146,7 @@ bool SocketConnection::resume_input(const std::shared_ptr<Connection>& handle, T
 bool SocketConnection::decrypt_input(std::string_view ciphertext, std::string& plaintext) {
   std::unique_lock lock(mutex_);
   const auto result = tls_->session.decrypt(ciphertext, plaintext, output_);
-  if (!output_.empty()) schedule_write(lock, WritePriority::kUrgent);
+  if (!output_.empty()) schedule_write(lock);
   if (result) return true;
   if (result.error().error_number == ECONNRESET) return false;
   if (lock) lock.unlock();
@@ -169,16 +184,14 @@ bool SocketConnection::deliver_records(const std::shared_ptr<Connection>& handle
       is_admitted_ = true;
     }
     progress_time_ = now;
-    is_delivering_.store(true, std::memory_order_relaxed);
     context_.handler.handle_record(handle, record, now);
-    is_delivering_.store(false, std::memory_order_relaxed);
   }
 }
 
 /// Returns false if the output has drained meanwhile.
 bool SocketConnection::pause_input() {
   const std::lock_guard lock(mutex_);
-  is_input_paused_ = write_priority_ != WritePriority::kNone;
+  is_input_paused_ = write_state_ != WriteState::kIdle;
   needs_resume_ = is_input_paused_;
   return is_input_paused_;
 }
@@ -271,7 +284,7 @@ void SocketConnection::disconnect() {
   is_disconnected_ = true;
   free_buffer(output_);
   tls_.reset();
-  if (write_priority_ != WritePriority::kWriting) socket_.reset();
+  if (write_state_ != WriteState::kWriting) socket_.reset();
 }
 
 /// Returns false.

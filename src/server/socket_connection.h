@@ -14,23 +14,13 @@ namespace rangefs {
 
 class SocketConnection;
 
-/// The order in which an event loop writes. A write costs several times as much as reading and
-/// executing a request, so an overloaded loop's queue is here. See journal/transport-scheduling.md.
-enum class WritePriority : uint8_t {
-  kNone,
-  /// A reply to the input that is being delivered.
-  kImmediate,
-  /// Callbacks, and replies that have already waited for a recall, a lock or the disk.
-  kUrgent,
-  /// Not queued: a loop holds the write token.
-  kWriting,
-};
-
 /// What a connection needs from the set that serves it. Thread-safe.
 class ConnectionScheduler {
  public:
-  virtual void schedule_write(std::shared_ptr<SocketConnection> connection,
-                              WritePriority priority) = 0;
+  /// Makes some event loop call `write_queued_output`.
+  virtual void schedule_write(std::shared_ptr<SocketConnection> connection) = 0;
+  /// Takes over the write token of a connection whose socket is full, unless it is disconnected.
+  virtual bool wait_until_writable(const SocketConnection& connection) = 0;
   virtual void schedule_resume(const SocketConnection& connection) = 0;
 
  protected:
@@ -45,9 +35,8 @@ struct InputBuffers {
 
 /// The buffers, record framing and TLS state of one client connection.
 ///
-/// Input is handled by one event loop at a time, the reader. Output waits in a queue of the set,
-/// and is written by whichever loop claims the connection's write token. `take_output` releases the
-/// token when nothing is left.
+/// Input is handled by one event loop at a time, the reader. Output waits in the queue of any set,
+/// and is written by whichever loop claims the connection's write token.
 class SocketConnection final : public Connection,
                                public std::enable_shared_from_this<SocketConnection> {
  public:
@@ -70,16 +59,13 @@ class SocketConnection final : public Connection,
   /// Valid for the reader until `disconnect`, and for the holder of the write token.
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
 
-  /// Takes the write token, if there is output and no loop holds the token.
-  bool claim_queued_write();
+  /// Takes the write token and calls `write_output`, if there is output and the token is free.
+  void write_queued_output();
   [[nodiscard]] bool is_write_token_held();
   [[nodiscard]] bool has_large_output() const { return output_size_ > kUnchargedSize; }
 
-  // For the holder of the write token.
-
-  /// The bytes to write next. If there are none, the caller no longer holds the token.
-  std::string_view take_output();
-  void consume_output(size_t byte_count);
+  /// For the holder of the write token. Releases it, or passes it to the scheduler.
+  void write_output();
 
   // For the reader. A result of false means that the caller must call `disconnect`.
 
@@ -96,6 +82,7 @@ class SocketConnection final : public Connection,
   void disconnect();
 
  private:
+  enum class WriteState : uint8_t { kIdle, kQueued, kWriting };
   struct TlsState {
     TlsSession session;
     std::string plaintext_output;
@@ -106,7 +93,9 @@ class SocketConnection final : public Connection,
   bool decrypt_input(std::string_view ciphertext, std::string& plaintext);
   bool answer_before_admission(std::string_view record);
   bool pause_input();
-  void schedule_write(std::unique_lock<std::mutex>& lock, WritePriority priority);
+  void schedule_write(std::unique_lock<std::mutex>& lock);
+  void write_output(std::unique_lock<std::mutex>& lock);
+  std::string_view take_output_locked();
   [[nodiscard]] size_t get_output_size_locked() const;
   bool report_drop(std::string_view reason);
 
@@ -117,14 +106,13 @@ class SocketConnection final : public Connection,
 
   // Guarded by `mutex_`. Only the reader assigns `tls_`, so it may test the pointer without.
   std::mutex mutex_;
-  WritePriority write_priority_ = WritePriority::kNone;
+  WriteState write_state_ = WriteState::kIdle;
   bool is_closing_ = false;
   bool is_disconnected_ = false;
   bool needs_resume_ = false;
   std::string output_;
   std::unique_ptr<TlsState> tls_;
   std::atomic<size_t> output_size_ = 0;  ///< Includes `sending_`. May be read without the mutex.
-  std::atomic<bool> is_delivering_ = false;  ///< Changed by the reader, without the mutex.
 
   // Used by the holder of the write token, which resizes `sending_` only under `mutex_`.
   std::string sending_;

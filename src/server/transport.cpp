@@ -16,6 +16,8 @@ namespace {
 /// Bounds the delay that a burst of connections adds to a tick.
 constexpr int kMaxAcceptBatchSize = 256;
 constexpr size_t kReservedLoopConnectionCount = 2;
+/// Each set's timeouts are checked once in this many ticks.
+constexpr size_t kTimeoutCheckTickCount = 25;
 
 /// Frees the connections of vanished hosts after about five minutes. Accepted sockets inherit it.
 void enable_keepalive(int listener) {
@@ -42,6 +44,9 @@ NetResult<std::unique_ptr<Transport>> Transport::start(TransportOptions options,
   while (transport->loops_.size() <= transport->context_.options.thread_count) {
     auto connections = ConnectionSet::create(transport->context_);
     if (!connections) return tl::make_unexpected(connections.error());
+    if (transport->loops_.size() < transport->context_.options.thread_count) {
+      transport->context_.shared_sets.push_back(connections->get());
+    }
     transport->loops_.push_back(std::make_unique<EventLoop>(std::move(*connections)));
   }
   for (size_t index = 0; index < transport->loops_.size(); ++index) {
@@ -89,11 +94,16 @@ void Transport::run_acceptor(const std::stop_token& stop_token) {
   entries.reserve(listeners_.size());
   for (const UniqueFd& listener : listeners_) entries.push_back({listener.get(), POLLIN, 0});
   TimePoint next_tick_time;
+  size_t tick_count = 0;
   while (!stop_token.stop_requested()) {
     const TimePoint now = BootClock::now();
     if (now >= next_tick_time) {
       context_.handler.advance_time(now);
       next_tick_time = now + kTickInterval;
+      for (size_t index = ++tick_count % kTimeoutCheckTickCount; index < loops_.size();
+           index += kTimeoutCheckTickCount) {
+        loops_[index]->get_connections().check_timeouts(now);
+      }
     }
     const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(next_tick_time - now);
     if (poll(entries.data(), entries.size(), timeout.count()) <= 0) continue;

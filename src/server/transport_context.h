@@ -10,6 +10,8 @@
 
 namespace rangefs {
 
+class ConnectionSet;
+
 /// What the threads and connections of one transport share. Thread-safe.
 class TransportContext {
  public:
@@ -25,6 +27,8 @@ class TransportContext {
   RecordHandler& handler;
   TransportStatistics statistics;
   ThrottledLog drop_log;
+  /// The sets whose loops write for any connection. Constant once there is a connection.
+  std::vector<ConnectionSet*> shared_sets;
 
  private:
   bool refuse_peer(const SocketAddress& peer, std::string_view reason);
