@@ -135,6 +135,7 @@ bool ConnectionSet::handle_events(std::span<const epoll_event> events, InputBuff
   const auto resumed_entries = std::exchange(resumed_entries_, {});
   lock.unlock();
 
+  const Trace trace{"in", 3000};
   bool has_handled_event = !resumed_entries.empty();
   for (const auto& entry : resumed_entries) resume_input(*entry);
   for (const auto& [entry, flags] : ready_entries) {
@@ -196,6 +197,7 @@ void ConnectionSet::finish_input(Entry& entry, bool is_open) {
 }
 
 bool ConnectionSet::write_queued_output() {
+  const Trace trace{"out", 3000};
   const size_t initial_count = write_count_;
   for (size_t count = 0; count < initial_count; ++count) {
     std::unique_lock lock(mutex_);

@@ -1,13 +1,15 @@
 #include "storage/checkpoint/checkpointer.h"
 
+#include "base/switch.h"
+
 namespace rangefs {
 namespace {
 
 /// Keeps a restart short. The rest of a larger log absorbs bursts that outrun the device.
-constexpr uint64_t kMaxCheckpointIntervalBytes = uint64_t{128} << 20;
+const uint64_t kMaxCheckpointIntervalBytes = get_switch("RFS_CKPT", 128) << 20;
 /// Deletions release much and log little.
 constexpr uint64_t kMaxReleasedBytes = uint64_t{1} << 30;
-constexpr uint64_t kWriteBackIntervalBytes = uint64_t{1} << 20;
+const uint64_t kWriteBackIntervalBytes = get_switch("RFS_WB", 1024) << 10;
 /// A checkpoint frees only what was applied when it began, but has to write everything. It
 /// therefore begins when writeback has come this close to the applied offset.
 constexpr uint64_t kMaxCheckpointBacklogBytes = uint64_t{16} << 20;
@@ -74,7 +76,7 @@ bool Checkpointer::is_checkpoint_due(const LogProgress& progress) {
   return is_committing_ || is_requested(progress) ||
          file.get_checkpoint_capacity(progress.applied_offset) != capacity ||
          progress.applied_offset >=
-             progress.checkpoint_offset + std::min(kMaxCheckpointIntervalBytes, capacity / 4) ||
+             progress.checkpoint_offset + std::min(kMaxCheckpointIntervalBytes, capacity / 2) ||
          state_.counters.released_bytes >
              (space_.is_out_of_space() || space_.get_spare_bytes() == 0 ? 0 : kMaxReleasedBytes);
 }
@@ -124,11 +126,13 @@ IoResult<> Checkpointer::prepare_checkpoint() {
 bool Checkpointer::run_checkpoint() {
   if (log_.get_failure() || !is_checkpoint_due(log_.get_progress())) return false;
   if (!pending_checkpoint_) {
+    const Trace trace{"CKprep", 0};
     const auto prepared = prepare_checkpoint();
     if (!prepared) return space_.handle_write_error(prepared.error());
     if (log_.get_failure() || !may_commit()) return true;
   }
   if (!may_commit()) return false;
+  const Trace trace{"CKcommit", 0};
   const auto committed = state_.commit_checkpoint(*pending_checkpoint_);
   if (!committed) return space_.handle_write_error(committed.error());
   const LogAnchor anchor = pending_checkpoint_->anchor;

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/scheduling.h"
+#include "base/switch.h"
 
 namespace rangefs {
 namespace {
@@ -33,6 +34,7 @@ LogWriter::Lock::Lock(LogWriter& log) : log_(log), guard_(log.mutex_, std::try_t
     for (int count = 0; count < 8; ++count) boost::detail::sp_thread_pause();
     if (guard_.try_lock()) return;
   }
+  const Trace trace{"mutex"};
   guard_.lock();
 }
 
@@ -386,6 +388,7 @@ bool LogWriter::run_callbacks() {
 
 bool LogWriter::write_frame(Guard& guard) {
   if (!can_write_frame()) return false;
+  const Trace trace{"write"};
   const Frame frame = std::move(unwritten_frames_.front());
   unwritten_frames_.pop_front();
   unsynced_frame_ = frame;
@@ -403,6 +406,7 @@ bool LogWriter::write_frame(Guard& guard) {
 
 bool LogWriter::sync_frame(Guard& guard) {
   if (failure_ || !unsynced_frame_) return false;
+  const Trace trace{"sync"};
   guard.unlock();
   const auto synced = disk_.sync_log();
   guard.lock();
@@ -430,6 +434,7 @@ bool LogWriter::can_run_callbacks() const {
 
 bool LogWriter::run_callbacks(Guard& guard) {
   if (!can_run_callbacks()) return false;
+  const Trace trace{"cb"};
   std::vector<Callback> callbacks;
   const auto due_end = durability_callbacks_.upper_bound(durable_position_.load());
   for (auto entry = durability_callbacks_.begin(); entry != due_end; ++entry) {
