@@ -3,7 +3,11 @@
 #include <absl/container/inlined_vector.h>
 #include <sys/eventfd.h>
 
+#include "base/prefetch.h"
+#include "base/switch.h"
+
 namespace rangefs {
+static const bool prefetches = get_switch("PF", 0);
 namespace {
 
 /// One read per connection and iteration, so that a busy connection cannot starve the others. One
@@ -153,12 +157,14 @@ bool ConnectionSet::handle_events(std::span<const epoll_event> events, InputBuff
   std::unique_lock lock(mutex_);
   for (const epoll_event& event : events) {
     if (const auto found = entries_.find(uint64_t{event.data.u64}); found != entries_.end()) {
+      if (prefetches) prefetch_object(&found->second->connection->core_state);
       ready_entries.emplace_back(found->second, uint32_t{event.events});
     }
   }
   const auto resumed_entries = std::exchange(resumed_entries_, {});
   lock.unlock();
 
+  const Trace trace{"in"};
   bool has_handled_event = !resumed_entries.empty();
   for (const auto& entry : resumed_entries) resume_input(*entry);
   for (const auto& [entry, flags] : ready_entries) {
@@ -189,6 +195,11 @@ bool ConnectionSet::read_input(Entry& entry, InputBuffers& buffers) {
   std::vector<char>& buffer = buffers.received;
   SocketConnection& connection = *entry.connection;
   const size_t size = entry.has_large_input ? buffer.size() : kReadSize;
+  if (prefetches) {
+    prefetch_object(&connection);
+    prefetch_object(static_cast<const std::array<char, 256>*>(
+        static_cast<const void*>(connection.core_state.last_session.get())));
+  }
   const ssize_t byte_count = recv(connection.get_descriptor(), buffer.data(), size, 0);
   if (byte_count == 0) return !flush_final_output(entry);
   if (byte_count < 0) return errno == EAGAIN || errno == EINTR;
@@ -219,6 +230,7 @@ void ConnectionSet::finish_input(Entry& entry, bool is_open) {
 
 bool ConnectionSet::run_queued_jobs() {
   if (job_count_ == 0) return false;
+  const Trace trace{"out"};
   run_jobs(task_queue_, [](const auto& task) { task(); });
   run_jobs(write_queue_, [](const auto& connection) { connection->write_queued_output(); });
   return true;

@@ -1,6 +1,7 @@
 #include "server/event_loop.h"
 
 #include "base/scheduling.h"
+#include "base/switch.h"
 
 namespace rangefs {
 namespace {
@@ -9,14 +10,14 @@ using namespace std::chrono_literals;
 
 /// Other loops serve the connections of one that has made no progress for this long.
 constexpr auto kStallTimeout = 1ms;
-constexpr auto kBatchInterval = 250us;
+const auto kBatchInterval = get_switch("NAP", 250) * 1us;
 
 /// Decides whether a loop polls every kBatchInterval instead of waiting for each message, which
 /// spares both the loop and its senders a wake-up for each. That pays when many connections send
 /// now and then. It would only delay clients that each wait for a reply to send their next request.
 class BatchingPolicy {
  public:
-  [[nodiscard]] bool is_batching() const { return is_batching_; }
+  [[nodiscard]] bool is_batching() const { return is_batching_ && kBatchInterval > 0us; }
 
   void update(ConnectionSet& connections, TimePoint now) {
     const size_t period_count = (now - period_start_) / kPeriod;

@@ -1,5 +1,7 @@
 #include "state/model/compound.h"
 
+#include "base/switch.h"
+
 namespace rangefs {
 namespace {
 
@@ -61,6 +63,9 @@ bool try_reserve_memory(Compound& compound, size_t reply_growth) {
 }
 
 void continue_when_durable(Compound& compound, std::function<void()> callback) {
+  static const bool uses_task = get_switch("TASK", 1);
+  if (!uses_task)
+    return compound.get_store().call_when_durable(compound.required_position, std::move(callback));
   // `callback` keeps the compound, and so the connection, alive.
   compound.get_store().call_when_durable(
       compound.required_position,

@@ -1,6 +1,10 @@
 #include "state/model/file_table.h"
 
+#include "base/prefetch.h"
+#include "base/switch.h"
+
 namespace rangefs {
+static const bool prefetches = get_switch("PF", 0);
 
 LockedFile::~LockedFile() {
   if (!file_) return;
@@ -15,6 +19,7 @@ LockedFile FileTable::find_and_lock(FileId file_id, bool may_create) {
     {
       const std::scoped_lock lock{shard.mutex};
       if (const auto iterator = shard.files.find(file_id); iterator != shard.files.end()) {
+        if (prefetches) prefetch_object(iterator->second.get());
         file = iterator->second;
       } else if (may_create) {
         file = std::make_shared<FileState>();
@@ -25,6 +30,9 @@ LockedFile FileTable::find_and_lock(FileId file_id, bool may_create) {
       }
     }
     file->mutex.lock();
+    if (prefetches && file->holders.size() <= 3) {
+      for (const auto& [serial, holder] : file->holders) prefetch_object(holder.get());
+    }
     if (!file->is_removed) return {*this, std::move(file)};
     file->mutex.unlock();
   }

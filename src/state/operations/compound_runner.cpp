@@ -1,5 +1,7 @@
 #include "state/operations/compound_runner.h"
 
+#include "base/prefetch.h"
+#include "base/switch.h"
 #include "state/access/access_events.h"
 #include "state/access/authorization.h"
 #include "state/arbitration/access_review.h"
@@ -9,12 +11,15 @@
 #include "state/session/change_reports.h"
 
 namespace rangefs {
+static const bool prefetches = get_switch("PF", 0);
 namespace {
 
 using nfs::Op;
 using RunState = Compound::RunState;
 
 constexpr size_t kMaxTagSize = 1024;
+const bool recycles = get_switch("RC", 0);
+thread_local XdrWriter spare_reply;
 
 bool is_reclaim(const auto& /*args*/) { return false; }
 bool is_reclaim(const nfs::LockArgs& args) { return args.is_reclaim; }
@@ -172,6 +177,10 @@ void complete_compound(EventContext& context, Compound& compound) {
                                         std::max(context.now - compound.arrival_time, Duration{}));
   }
   send_reply(context.server, *compound.connection, compound.reply);
+  if (recycles && compound.reply.get_size() < 8192) {
+    compound.reply.truncate(0);
+    std::swap(compound.reply, spare_reply);
+  }
 }
 
 void finish_compound(EventContext& context, const std::shared_ptr<Compound>& compound) {
@@ -220,15 +229,37 @@ ReplyHeader authenticate_call(const CallHeader& call, Compound& compound) {
   return {};
 }
 
+/// Gives a thread the block that it freed last, which is still in its cache.
+template <typename T>
+struct RecyclingAllocator {
+  using value_type = T;
+  RecyclingAllocator() = default;
+  template <typename Other>
+  explicit RecyclingAllocator(const RecyclingAllocator<Other>& /*other*/) {}
+  static auto& get_spare() {
+    thread_local std::unique_ptr<void, void (*)(void*)> spare{nullptr, ::operator delete };
+    return spare;
+  }
+  T* allocate(size_t) {
+    return static_cast<T*>(get_spare() ? get_spare().release() : ::operator new(sizeof(T)));
+  }
+  void deallocate(T* block, size_t) { get_spare().reset(block); }
+};
+
 }  // namespace
 
 void handle_call(EventContext& context, const std::shared_ptr<Connection>& connection, uint32_t xid,
                  XdrReader& reader, size_t request_size) {
   ServerState& server = context.server;
+  if (const Session* session = connection->core_state.last_session.get(); prefetches && session) {
+    prefetch_object(session->client.get());
+  }
   CallHeader call;
   if (!reader(call)) return connection->close_connection();
 
-  const auto compound = std::make_shared<Compound>();
+  const auto compound = recycles ? std::allocate_shared<Compound>(RecyclingAllocator<Compound>{})
+                                 : std::make_shared<Compound>();
+  if (recycles) std::swap(compound->reply, spare_reply);
   compound->context = &context;
   compound->connection = connection;
   ReplyHeader reply_header = authenticate_call(call, *compound);

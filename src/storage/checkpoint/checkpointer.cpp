@@ -1,5 +1,7 @@
 #include "storage/checkpoint/checkpointer.h"
 
+#include "base/switch.h"
+
 namespace rangefs {
 namespace {
 
@@ -124,11 +126,13 @@ IoResult<> Checkpointer::prepare_checkpoint() {
 bool Checkpointer::run_checkpoint() {
   if (log_.get_failure() || !is_checkpoint_due(log_.get_progress())) return false;
   if (!pending_checkpoint_) {
+    const Trace trace{"CKprep", 0};
     const auto prepared = prepare_checkpoint();
     if (!prepared) return space_.handle_write_error(prepared.error());
     if (log_.get_failure() || !may_commit()) return true;
   }
   if (!may_commit()) return false;
+  const Trace trace{"CKcommit", 0};
   const auto committed = state_.commit_checkpoint(*pending_checkpoint_);
   if (!committed) return space_.handle_write_error(committed.error());
   const LogAnchor anchor = pending_checkpoint_->anchor;

@@ -7,13 +7,14 @@
 
 #include "base/check.h"
 #include "base/scheduling.h"
+#include "base/switch.h"
 
 namespace rangefs {
 namespace {
 
 /// The mutex is held for a few microseconds. A thread that sleeps costs its waker ten or more, and
 /// can lose its CPU for milliseconds.
-constexpr std::chrono::microseconds kMaxSpinDuration{50};
+const std::chrono::microseconds kMaxSpinDuration{get_switch("SPIN", 50)};
 /// A frame that nobody waits for is written after this time, or at this size.
 constexpr std::chrono::milliseconds kMaxSyncDelay{5};
 constexpr size_t kMaxDelayedSize = 256 << 10;
@@ -32,6 +33,7 @@ void lock_with_spinning(std::unique_lock<std::mutex>& guard) {
     for (int count = 0; count < 8; ++count) boost::detail::sp_thread_pause();
     if (guard.try_lock()) return;
   }
+  const Trace trace{"mutex"};
   guard.lock();
 }
 
@@ -391,6 +393,7 @@ bool LogWriter::run_callbacks() {
 
 bool LogWriter::write_frame(Guard& guard) {
   if (!can_write_frame()) return false;
+  const Trace trace{"write"};
   const Frame frame = std::move(unwritten_frames_.front());
   unwritten_frames_.pop_front();
   unsynced_frame_ = frame;
@@ -408,6 +411,7 @@ bool LogWriter::write_frame(Guard& guard) {
 
 bool LogWriter::sync_frame(Guard& guard) {
   if (failure_ || !unsynced_frame_) return false;
+  const Trace trace{"sync"};
   guard.unlock();
   const auto synced = disk_.sync_log();
   lock_with_spinning(guard);
@@ -435,6 +439,7 @@ bool LogWriter::can_run_callbacks() const {
 
 bool LogWriter::run_callbacks(Guard& guard) {
   if (!can_run_callbacks()) return false;
+  const Trace trace{"cb"};
   std::vector<Callback> callbacks;
   const auto due_end = durability_callbacks_.upper_bound(durable_position_.load());
   for (auto entry = durability_callbacks_.begin(); entry != due_end; ++entry) {
