@@ -38,7 +38,7 @@ Json run_workload(const std::string& name, const char* scale,
 }
 
 TEST(FailureUnderLoadTest, RecallsThatOvertakeTheirGrantsCauseNoOverlap) {
-  const Json summary = run_workload("grant-recall-race", "0.1",
+  const Json summary = run_workload("grant-recall-race", "0.01",
                                     {"duration_seconds=4", "throughput.operations_per_second=300"});
   EXPECT_GT(summary["counters"]["recall_races"], 0);
   EXPECT_GT(summary["history"]["updates"], 0);

@@ -111,11 +111,12 @@ class ThroughputProcess {
   void race_for_range(Duration scheduled_at) {
     constexpr Duration kPreparationTime = std::chrono::milliseconds{1};
     constexpr Duration kStepTime = std::chrono::microseconds{100};
-    constexpr uint32_t kContendedRecord = 0;
     constexpr uint32_t kWrittenRecord = 2;
     constexpr uint32_t kVisitedRecord = 4;
     constexpr uint32_t kPrivateRecord = 6;
     constexpr uint32_t kPrivateLockCount = 12;  // Keeps the first process's credit positive.
+    // It changes with each round, so that it is in the first process's ranges in either order.
+    const uint32_t contended_record = 1 + 2 * (operation_count_ / files_.size() % 4);
     WorkFile& file = files_[operation_count_++ % files_.size()];
     const auto access_record = [&](uint32_t record, Access access) {
       if (const auto hold = worker_.lock_and_read(file, {record})) {
@@ -126,13 +127,13 @@ class ThroughputProcess {
     if (index_ % 3 == 0) {
       worker_.wait_for_arrival(start_time + kStepTime);
       access_record(kVisitedRecord, Access::kRead);
-      access_record(kContendedRecord, Access::kRead);
+      access_record(contended_record, Access::kRead);
       for (uint32_t index = 0; index < kPrivateLockCount; ++index) {
         access_record(kPrivateRecord, Access::kRead);
       }
     } else if (index_ % 3 == 2) {
-      worker_.wait_for_arrival(start_time + 2 * kStepTime);
-      access_record(kContendedRecord, Access::kUpdate);
+      worker_.wait_for_arrival(start_time + 3 * kStepTime);
+      access_record(contended_record, Access::kUpdate);
       access_record(kVisitedRecord, Access::kRead);
     } else if (const auto hold = worker_.lock_and_read(file, {kWrittenRecord})) {
       worker_.wait_for_arrival(start_time);
