@@ -1,5 +1,7 @@
 // State that a client got under rights that it has lost, on a server process.
 
+#include <thread>
+
 #include "access/access_fixture.h"
 
 namespace rangefs {
@@ -103,6 +105,18 @@ TEST_F(WithdrawnAccessTest, ReloadRecallsOnlyTheLostPaths) {
   apply_settings(format_rule("paths = '/own'"));
   expect_only_old_lock(lost, "shared/year/ledger", EACCES);
   EXPECT_EQ(client_->get_statistics().recall_count, 1);
+}
+
+TEST_F(WithdrawnAccessTest, LockThatWaitsDuringAReloadIsRefused) {
+  const File holder = root_->open("shared/year/ledger", {.want_delegation = false}).value();
+  ASSERT_TRUE(holder.lock(kTryLock));
+  const File file = client_->open("shared/year/ledger", {.want_delegation = false}).value();
+  const std::jthread waiter{[&] {
+    EXPECT_EQ(get_errno(file.lock({.range = kTryLock.range, .timeout = kTestTimeout})), EACCES);
+  }};
+  EXPECT_TRUE(wait_until([&] { return !call_command("locks").value()["waiters"].empty(); }));
+  apply_settings(format_rule("paths = '/own'"));
+  EXPECT_TRUE(holder.unlock(kTryLock.range));
 }
 
 TEST_F(WithdrawnAccessTest, MovingTheDirectoryEndsLocalLocking) {
