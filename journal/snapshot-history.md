@@ -56,3 +56,30 @@ one directory would pause the apply thread. That was not measured.
 - **The scrub skipped damage.** To avoid reading one tree for each of 1,000 versions, it skips a tree that the previous
   version has. The damage test at 40 times its seeds found that this "previous" was from before its repair, and at 100
   times that it may be still damaged. It is now the last version that was found intact.
+
+## On separate machines
+
+On the shared development machine, 35,000 updates a second with 365 snapshots reached only 16,000 to 21,000, with a
+p99 of 4.6 to 8.1 s; without snapshots, 31,500 and 0.7 s. [Storage](../docs/storage.md#speed) has the runs of
+a58a217 on otherwise idle 8-core machines. There every run kept the rate.
+
+Four of six runs that began just after the 365 snapshots missed the p99. I suspected cold reads under the mutex. Samples
+of the threads' kernel stacks showed none: in the first 2 s the apply thread ran for about half of the time and waited
+a fifth of it for the mutex, which the archiver held. The archiver was mostly idle from 2 to 6 s on. The same
+stores, opened cold again, had a p99 of 1.3 to 6.9 ms. Daily snapshots should not build such a backlog, but a
+snapshot just before the storm does start one pass over the files. Letting the archiver wait while the log has a
+backlog is the next thing to try.
+
+These figures of 0.2.0, with `--files 40000 --records 64` and skewed reads, were not measured again:
+
+| Figure | Arguments | Result |
+|---|---|---|
+| Device: 4 KiB write and sync | `device` | 0.11-0.14 ms |
+| Device: random 4 KiB reads | `device` | 66,000-73,000/s |
+| 30,000 updates/s for five minutes (one machine) | `updates --rate 30000 --seconds 300` | p99 2.3 ms, longest 20 ms; 9.2 KiB written for each |
+| Commit of an OPEN's record in that run | | p99 2.1 ms |
+| 30,000 updates/s after a snapshot, without a skew (three runs on one machine) | `updates --rate 30000 --seconds 20 --uniform --snapshots 1`, with `--records 16` | p99 3.0-5.1 ms, longest 20 ms |
+| Updates, 460 writers | `updates --seconds 8` | 50,000-85,000/s |
+| Cold reads, 64 at once | `reads --uniform --clients 64 --seconds 3` | 37,000-86,000/s |
+| Start after a kill at 30,000 updates/s | `restart --rate 30000 --seconds 5` | 0.32-0.43 s |
+| Start after a kill at the highest rate | `restart --seconds 5` | 0.27-0.78 s |
