@@ -336,7 +336,7 @@ class Checker:
         Those locks may guard writes to the other groups, so these clients wait there too.
         """
         deadline = fault.start + self.deadline_seconds
-        if len(self.acknowledged_writes) == 1 or fault.end < deadline:
+        if fault.end < deadline:
             return set()
         if fault.name == "partition_client" and not fault.isolation:
             return {fault.client}
@@ -374,7 +374,7 @@ class Checker:
 
     def may_wait_until_end(self, call, fault, limit):
         """Whether `fault` keeps `call` waiting past `limit`, although its own group is healthy."""
-        if fault.start + self.deadline_seconds > limit + 1:
+        if len(self.acknowledged_writes) == 1 or fault.start + self.deadline_seconds > limit + 1:
             return False
         # The server still hears a client whose replies are dropped, so that client keeps its locks.
         is_renewing = fault.name == "drop_replies"

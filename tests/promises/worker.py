@@ -228,11 +228,18 @@ class Worker:
             )
             time.sleep(generator.random() * self.settings["think_seconds"])
 
+    def scan_file(self, file):
+        """Takes shared locks in ascending order, which makes the client request a window."""
+        for record in range(SHORT_HOLD_RECORD_COUNT):
+            self.run_transaction(file, [record], True, True, lambda: None)
+
     def use_other_file(self, path, generator):
         file = self.open_file(path)
         try:
             self.run_transaction(file, [LONG_HOLD_RECORD], False, False, lambda: None)
             self.run_short_transactions(file, generator, generator.randint(1, 6))
+            if generator.random() < 0.2:
+                self.scan_file(file)
         finally:
             self.close_file(file)
 
