@@ -166,6 +166,16 @@ uint32_t TestClient::send_open(std::string_view name, uint32_t flags, uint32_t d
                       GetFhArgs{});
 }
 
+uint32_t TestClient::send_truncating_open(std::string_view name) {
+  const Attributes attributes{.mask = {Attr::kSize}, .size = 0};
+  const std::string values = encode_attribute_values(attributes);
+  return send_request(PutRootFhArgs{},
+                      OpenArgs{.share_access = kShareBoth,
+                               .owner = {.name = "truncator"},
+                               .create = CreateHow{.attributes = {attributes.mask, values}},
+                               .claim = {.type = ClaimType::kName, .name = name}});
+}
+
 OpenFile TestClient::get_opened_file(uint32_t xid) {
   const Reply reply = get_reply(xid);
   EXPECT_EQ(reply.status, Status::kOk);

@@ -80,6 +80,7 @@ class TestClient {
   uint32_t retransmit_request();
 
   uint32_t send_open(std::string_view name, uint32_t flags = kShareBoth, uint32_t deny = 0);
+  uint32_t send_truncating_open(std::string_view name);
   OpenFile get_opened_file(uint32_t xid);
   OpenFile open_file(std::string_view name, uint32_t flags = kShareBoth, uint32_t deny = 0);
   uint32_t send_reclaim(const OpenFile& file);

@@ -84,6 +84,21 @@ TEST_F(RangeDelegationTest, AWindowNeitherWaitsForASilentHolderNorRevokesIt) {
   EXPECT_EQ(return_ranges(++sequence_, kWholeFile), Status::kOk);
 }
 
+TEST_F(RangeDelegationTest, ATruncatingOpenWaitsForALeasedRecord) {
+  const LockArgs lock{.type = LockType::kWrite,
+                      .length = kRecordSize,
+                      .locker = {true, {0, held_.stateid.other}, {.name = "process"}}};
+  const Reply reply =
+      desktop_.call_server(PutFhArgs{held_.filehandle}, lock, LeaseRecordArgs{get_record(0)});
+  ASSERT_EQ(reply.get_result<std::string>(Op::kLeaseRecord).size(), kRecordSize);
+  const uint32_t xid = clerk_.send_truncating_open("ledger");
+  advance_time(kRecordLease / 2);
+  EXPECT_FALSE(clerk_.has_reply(xid));
+  desktop_.unlock_record(held_, 0);
+  advance_time(kRecordLease / 4);
+  EXPECT_EQ(clerk_.get_reply(xid).status, Status::kOk);
+}
+
 TEST_F(RangeDelegationTest, AGrantLeavesOutOthersLocksAndTakesInOwnLocks) {
   ASSERT_EQ(clerk_.lock_record(visited_, 1, LockType::kRead), Status::kOk);
   ASSERT_EQ(desktop_.lock_record(held_, 3), Status::kOk);

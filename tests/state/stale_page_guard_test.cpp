@@ -84,13 +84,7 @@ class StalePageGuardTest : public ProtocolTest {
   }
 
   static void open_and_truncate(TestClient& client) {
-    const Attributes attributes{.mask = {Attr::kSize}, .size = 0};
-    const std::string values = encode_attribute_values(attributes);
-    const OpenArgs open{.share_access = kShareBoth,
-                        .owner = {.name = "truncator"},
-                        .create = CreateHow{.attributes = {attributes.mask, values}},
-                        .claim = {.type = ClaimType::kName, .name = "ledger"}};
-    ASSERT_EQ(client.call_server(PutRootFhArgs{}, open).status, Status::kOk);
+    ASSERT_EQ(client.get_reply(client.send_truncating_open("ledger")).status, Status::kOk);
   }
 
   void set_extent_limit(size_t extent_count) {

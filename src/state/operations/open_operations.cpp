@@ -3,6 +3,7 @@
 #include "state/access/access_events.h"
 #include "state/arbitration/conflicts.h"
 #include "state/arbitration/holders.h"
+#include "state/arbitration/record_leases.h"
 #include "state/delegation/delegations.h"
 #include "state/delegation/recalls.h"
 #include "state/linux_compat/stale_page_guard.h"
@@ -151,7 +152,10 @@ Status admit_claim(Compound& compound, FileState& file, const FileMetadata& meta
                                     !file.delegations.find_conflicts(client, use, {}).empty())) {
     return Status::kDelay;
   }
-  const Status status = wait_for_grace_and_recall(compound, file, use);
+  Status status = wait_for_grace_and_recall(compound, file, use);
+  if (status == Status::kOk && target.must_truncate) {
+    status = wait_for_record_leases(compound, file, {});
+  }
   if (status == kSuspended && compound.has_waited_for_recall) {
     // The recovery record becomes durable while the recall is in flight.
     static_cast<void>(acquire_holder(compound, file, metadata, access));
