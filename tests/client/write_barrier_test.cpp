@@ -99,6 +99,24 @@ TEST_F(TwoGroupTest, ProofOfDeathFencesTheWritesInOtherGroups) {
   EXPECT_EQ(overwrite_under_lock(index, data), "new");
 }
 
+TEST_F(TwoGroupTest, ProofOfDeathFencesARemovalInAGroupWithoutAnOpenFile) {
+  // Without a session there, the successor would reach the root group through the holder's proxies.
+  const File data = open_file(*successor_, kProxiedPath);
+  const File index = open_file(*successor_, kDirectPath);
+  ChildProcess holder{{get_program_path("lock_holder"), absl::StrJoin(proxy_addresses_, ","),
+                       "removes", kDirectPath}};
+  ASSERT_TRUE(wait_until([&] { return holder.get_output().starts_with("locked"); }));
+  hold_traffic();
+  holder.send_signal(SIGUSR1);
+  ASSERT_TRUE(wait_until([&] { return count_held_bytes() > 0; }));
+  holder.send_signal(SIGKILL);
+  holder.wait_for_exit();
+  ASSERT_TRUE(index.lock({.timeout = 30s}));
+  open_file(*successor_, "marker");
+  release_traffic();
+  EXPECT_FALSE(wait_until([&] { return !successor_->resolve_path("marker"); }, 2s));
+}
+
 struct LockEnd {
   const char* name;
   std::function<void(Client& client, const File& index)> end_lock;

@@ -22,7 +22,7 @@ class InstanceFile {
   };
   struct Contents {
     std::string token;
-    /// Those in which the process has opened files. Absent in a file of version 0.2.0.
+    /// Those in which the process has opened or changed files. Absent in a file of version 0.2.0.
     std::optional<std::vector<Group>> groups;
   };
 

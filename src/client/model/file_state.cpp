@@ -84,7 +84,8 @@ void CoreState::execute(TimePoint time, absl::FunctionRef<void(CoreState&)> acti
   action(*this);
   run_pending_work();
   update_fencing_deadline(*this);
-  if (!files.empty() && !std::exchange(is_group_use_recorded, true)) {
+  if ((!files.empty() || session.has_sent_mutation()) &&
+      !std::exchange(is_group_use_recorded, true)) {
     effects.record_group_use(session.get_server_scope());
   }
   is_executing = false;

@@ -33,7 +33,8 @@ class CoreEffects {
   virtual nfs::ProcessDescription describe_process(uint32_t process_id) { return {process_id}; }
   /// A lock call without a timeout has waited for long, and may be part of a deadlock.
   virtual void report_long_wait() {}
-  /// The core has opened its first file. Precedes its first change of file data.
+  /// The core has opened its first file, or has just passed its first mutation to `send_record`.
+  /// That record must not be transmitted earlier.
   virtual void record_group_use(const std::string& /*server_scope*/) {}
 };
 
@@ -42,8 +43,8 @@ struct SharedState;
 /// What a process of this host has left behind.
 struct DeathProof {
   std::string token;  ///< The instance token of wire/process_types.h.
-  /// The groups in which it has opened files, as indexes of this client's cores; empty if there was
-  /// only one. Absent for version 0.2.0, which kept no list.
+  /// The groups in which it has opened or changed files, as indexes of this client's cores; empty
+  /// if there was only one. Absent for version 0.2.0, which kept no list.
   std::optional<std::vector<uint32_t>> group_indexes;
 };
 

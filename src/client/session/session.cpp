@@ -212,6 +212,7 @@ void Session::send_request(std::shared_ptr<Request> request) {
     context_.effects.expect_next_call();
   }
   request->send_time = context_.now;
+  has_sent_mutation_ = has_sent_mutation_ || request->is_recorded;
   slots_.occupy_slot(std::move(request));
   ++context_.statistics.message_count;
   context_.effects.send_record(std::as_bytes(std::span{slot.call.finish_call()}));

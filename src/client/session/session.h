@@ -104,6 +104,7 @@ class Session {
   /// Starts that destruction if it is due. Call it when no other work is left to do.
   void destroy_if_idle();
   void abort(const Error& error);
+  [[nodiscard]] bool has_sent_mutation() const { return has_sent_mutation_; }
   [[nodiscard]] bool is_aborted() const { return abort_error_.has_value(); }
   /// See ClientCore.
   [[nodiscard]] bool has_calls_in_flight() const { return slots_.get_busy_count() > 0; }
@@ -242,6 +243,7 @@ class Session {
   bool is_dormant_ = false;  // The client ID was destroyed, and no connection has been made since.
 
   SlotTable slots_;
+  bool has_sent_mutation_ = false;
   RequestQueue queue_{context_.timers};
   ServerClock server_clock_;
   TimePoint last_death_check_time_;

@@ -1,6 +1,7 @@
-// Usage: lock_holder ADDRESS[,ADDRESS] plain|serves|forks|writes PATH...
+// Usage: lock_holder ADDRESS[,ADDRESS] plain|serves|forks|writes|removes PATH...
 // Locks each PATH whole, prints "locked" and its child's process ID, and waits to be killed. With
-// "writes", it meanwhile writes "old" to the last PATH at SIGUSR1.
+// "writes", it meanwhile writes "old" to the last PATH at SIGUSR1. With "removes", it removes the
+// file "marker" instead.
 
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
@@ -14,8 +15,9 @@ using namespace rangefs::client;
 
 int main(int argument_count, char** arguments) {
   const std::string_view mode = arguments[2];
-  const auto client = Client::connect(
-      {.addresses = absl::StrSplit(arguments[1], ','), .serves_other_processes = mode == "serves"});
+  const auto client = Client::connect({.addresses = absl::StrSplit(arguments[1], ','),
+                                       .serves_other_processes = mode == "serves",
+                                       .connects_to_all_groups = mode == "removes"});
   if (!client) return 1;
   std::vector<File> files;
   for (int index = 3; index < argument_count; ++index) {
@@ -34,11 +36,17 @@ int main(int argument_count, char** arguments) {
   sigemptyset(&signals);
   sigaddset(&signals, SIGUSR1);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  const auto root = mode == "removes" ? (*client)->resolve_path("/") : Node{};
+  if (!root) return 1;
   fmt::print(stderr, "locked {}\n", child_id);
   if (mode == "writes" && sigwaitinfo(&signals, nullptr) > 0) {
     std::string record = "old";
     record.resize(4096);
     if (!files.back().write(0, std::as_bytes(std::span{record}))) return 1;
+  }
+  if (mode == "removes" && sigwaitinfo(&signals, nullptr) > 0 &&
+      !(*client)->remove(root->handle, "marker")) {
+    return 1;
   }
   pause();
 }
