@@ -36,7 +36,7 @@ class PrefetchTest : public ClientFixture {
   }
   static std::string scan_record(const File& file, uint64_t index, LockOwner owner = {}) {
     get_value(file.lock({get_record(index), LockType::kShared, owner}));
-    const std::string label = read_text(file, index * kRecordSize, kRecordSize).substr(0, 4);
+    std::string label = read_text(file, index * kRecordSize, kRecordSize).substr(0, 4);
     get_value(file.unlock(get_record(index), owner));
     return label;
   }

@@ -77,10 +77,11 @@ void schedule_advance_records(Compound& compound, const FileState& file, uint32_
   }
   const FileId end_id = file.id + 1 + count;
   server.timers.add_timer(
-      now, [first_id = std::exchange(run.recorded_end_id, end_id), end_id, caller = compound.caller,
+      now, [first_id = std::exchange(run.recorded_end_id, end_id), end_id,
+            caller = std::make_shared<const Credentials>(compound.caller),
             record = AdvanceRecord{compound.session->client, access}](EventContext& context) {
         for (FileId file_id = first_id; file_id < end_id; ++file_id) {
-          add_advance_record(context.server, file_id, caller, record);
+          add_advance_record(context.server, file_id, *caller, record);
         }
         context.server.timers.add_timer(
             context.server.get_lease_time() + kEntryLifetime,
