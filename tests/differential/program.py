@@ -292,9 +292,13 @@ class Program:
             ("get_directory_status",),
             ("list_directory", "."),
             ("get_path_status", "entry"),
-            ("create_empty_file", "entry"),
             ("remove_path", "entry"),
         ]
+        # If the directory is both removed and not writable, POSIX allows either error.
+        has_name = agent.run_call(("get_directory_status",), is_reference=True)[-1]
+        check_access = ("call_in_directory", "check_access", ".", os.W_OK)
+        if has_name or agent.run_call(check_access, is_reference=True):
+            calls.append(("create_empty_file", "entry"))
         self.run_call(agent, "call_in_directory", *self.choose(calls))
 
     def change_groups(self, agent):
