@@ -88,3 +88,13 @@ delegation, and the list of changes that followed the refusal voided it. Only th
 A seeded model of both tables, with lost and reordered messages, failed on its first seed after all tests on real
 mounts had passed. A renewal that listed a recall made the mount forget the kernel's copy, so the late callback for
 the same recall was answered without invalidating it. The model also catches each of five deliberate faults.
+
+Programs that change names gained nothing and lost nothing. Over a Unix socket, with the data in memory, in three
+alternating runs on a busy host:
+
+| | Requests | Mount's CPU time, µs | Server's, µs |
+|---|---|---|---|
+| A SQLite commit, 0.2.0 | 25.1 to 25.7 | 1,216 to 1,598 | 768 to 1,061 |
+| Now | 25.1 | 1,010 to 1,522 | 683 to 824 |
+| A file of `cp -a`, 0.2.0 | 8.1 to 8.2 | 310 to 388 | 274 to 330 |
+| Now | 8.0 to 8.2 | 271 to 371 | 306 to 346 |

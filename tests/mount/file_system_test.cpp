@@ -20,23 +20,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
-class FileSystemTest : public MountFixture {
+class FileSystemTest : public TwoMountFixture {
  protected:
-  void SetUp() override {
-    MountFixture::SetUp();
-    if (IsSkipped()) return;
-    first_ = start_mount().get_mountpoint();
-    second_ = start_mount().get_mountpoint();
-  }
-
   Agent& start_user(uid_t uid, std::vector<gid_t> groups = {}) {
     Agent& agent = start_agent();
     agent.set_credentials(uid, uid, std::move(groups));
     return agent;
   }
-
-  fs::path first_;
-  fs::path second_;
 };
 
 struct stat get_status(const fs::path& path) {

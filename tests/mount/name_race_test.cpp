@@ -13,18 +13,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-class NameRaceTest : public MountFixture {
- protected:
-  void SetUp() override {
-    MountFixture::SetUp();
-    if (IsSkipped()) return;
-    first_ = start_mount().get_mountpoint();
-    second_ = start_mount().get_mountpoint();
-  }
-
-  fs::path first_;
-  fs::path second_;
-};
+using NameRaceTest = TwoMountFixture;
 
 /// The errno of a call that returned `result`, or 0.
 int get_error(int64_t result) { return result < 0 ? errno : 0; }

@@ -86,4 +86,18 @@ class MountFixture : public ::testing::Test {
   std::list<MountProcess> mounts_;
 };
 
+/// Also starts two mounts.
+class TwoMountFixture : public MountFixture {
+ protected:
+  void SetUp() override {
+    MountFixture::SetUp();
+    if (IsSkipped()) return;
+    first_ = start_mount().get_mountpoint();
+    second_ = start_mount().get_mountpoint();
+  }
+
+  std::filesystem::path first_;
+  std::filesystem::path second_;
+};
+
 }  // namespace rangefs
