@@ -156,7 +156,11 @@ void FileSystem::reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_
       return static_cast<void>(fuse_reply_err(request, ESTALE));
     }
     if (!link_target.empty()) inodes_.set_link_target(inode, std::move(link_target));
-    if (!inode.directory_id) entry.attr_timeout = inodes_.grant_attribute_timeout(inode, thread_id);
+    // The kernel does not report the open of a FIFO or a device, which would end the timeout.
+    if (node.attributes.type == client::FileType::kRegular ||
+        node.attributes.type == client::FileType::kSymlink) {
+      entry.attr_timeout = inodes_.grant_attribute_timeout(inode, thread_id);
+    }
   }
   entry.entry_timeout = convert_to_seconds(found.timeout);
   fuse_reply_entry(request, &entry);
