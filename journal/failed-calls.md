@@ -38,3 +38,11 @@ that is up to 1 s old, so `ServerClock` keeps the better sample instead of the l
 now goes to a buffer of the library's own, and an interruption restores the owner's previous locks. Unlocking the range,
 as after a failed read, would silently drop the shared lock of a caller whose upgrade timed out. The fast path does not
 know the previous locks, so it now reads the cache first and takes no lock on a miss, in one critical section instead of two.
+
+## The undo itself was a later effect
+
+A million schedules at 92db123 had four overlaps, all from this design. An open had its first lock, for an explicit
+owner, and timed out while its truncation was unanswered. The undo waited for that answer. Meanwhile the same owner locked
+again, and the late undo released that lock. The undo is now queued before the call returns, so the owner's later
+locks follow it, and the write barrier keeps it behind the truncation. Seeds 1500085899, 1500207935, 1500280099 and group
+seed 1600066419 showed it.

@@ -63,6 +63,30 @@ TEST_F(FailedCallTest, TruncationThatTheNetworkDelaysPastItsCancellationNeverRun
   EXPECT_EQ(read_text(appender, 0, 7), "balance");
 }
 
+TEST_F(FailedCallTest, UndoOfAFailedOpenKeepsTheLaterLockOfItsOwner) {
+  const File file = open_file(remote_);
+  get_value(write_text(file, 0, "balance"));
+  const LockRequest request{.owner = {.id = 7}};
+  OpenOptions options{.truncate = true, .first_lock = request};
+  options.expected_file = file.get_node().handle;
+  proxy_.hold_traffic(Direction::kToClient);
+  PendingResult<File> open;
+  const RequestId id = remote_.open_async("ledger", options, open.make_callback());
+  ASSERT_TRUE(wait_until([&] { return proxy_.get_buffered_byte_count(Direction::kToClient) > 0; }));
+  proxy_.hold_traffic(Direction::kToServer);
+  proxy_.release_traffic(Direction::kToClient);
+  ASSERT_TRUE(wait_until([&] { return proxy_.get_buffered_byte_count(Direction::kToServer) > 0; }));
+  remote_.cancel(id);
+  EXPECT_EQ(get_error_code(open.wait_for_result()), ErrorCode::kCancelled);
+
+  PendingResult<Grantor> lock;
+  file.lock_async(request, lock.make_callback());
+  proxy_.release_traffic();
+  get_value(lock.wait_for_result());
+  get_value(write_text(file, 0, "updated"));
+  EXPECT_EQ(get_error_code(open_file(local_).lock(make_try_lock({}))), ErrorCode::kWouldBlock);
+}
+
 TEST_F(FailedCallTest, CreationThatTheNetworkDelaysPastItsTimeoutNeverRuns) {
   get_value(remote_.open("other", {.creation = Creation::kCreateNew, .timeout = kTestTimeout}));
   proxy_.hold_traffic();

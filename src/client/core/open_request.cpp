@@ -218,7 +218,15 @@ class OpenRequest final : public Request {
 
   void start_undo_timer() {
     undo_timer_.start(
-        core_, [self = share(this)] { self->report_failure(); }, cancellation_.effect_deadline);
+        core_, [self = share(this)] { self->leave_step(); }, cancellation_.effect_deadline);
+  }
+
+  /// Fails the call while a step is still in progress. The undo of its lock is queued first: if it
+  /// followed that step, it would release the locks that the same owner takes meanwhile.
+  void leave_step() {
+    const auto undo = std::exchange(lock_undo_, std::nullopt);
+    if (undo && (is_locked_ || !undo->is_possible())) undo->restore_locks(core_, open_, [] {});
+    report_failure();
   }
 
   /// Undoes the completed steps, then reports the call's first error. No step may be in progress.
@@ -230,7 +238,7 @@ class OpenRequest final : public Request {
       close_open(self->core_, self->open_, [self](const Result<void>&) { self->report_failure(); });
     };
     if (!is_locked_ || !lock_undo_) return close();
-    lock_undo_->restore_locks(core_, open_, close);
+    std::exchange(lock_undo_, std::nullopt)->restore_locks(core_, open_, close);
   }
 
   void report_failure() {
