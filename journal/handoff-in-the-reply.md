@@ -102,6 +102,27 @@ had 8% of their locks local. Now they have 97 to 100%.
 modes the search passed 34 million states in seven minutes without an end. With only exclusive locks in those runs it has 4,968,651.
 It found no fault in the design, and fails without each of ten new safeguards.
 
-The simulator found no fault either, but at first it hardly looked: 50 of 963 handoffs kept ranges, since its visitors
+At first the simulator found no fault either, but it hardly looked: 50 of 963 handoffs kept ranges, since its visitors
 stayed in their files. Brief visits doubled that. It detects six of the thirteen new mutations within 400 seeds. The
 other seven need a particular reordering or an unstable write, and each has a scripted test.
+
+Once the simulator also delayed callback replies, it found one fault. A handoff cancelled the range recall of a second waiter,
+so its reply was ignored and that waiter needed two callbacks in series, which can exceed a lease.
+
+## Racing recalls against grants
+
+Both workloads counted attempts, not hits. These are the recalls that reached the client before the reply that it awaited,
+in runs of 10 s. Every history passed.
+
+| Workload | Attempts a second | Hits a second |
+|---|---|---|
+| Files, open and lock as separate calls | | 0, since an open recalls nothing |
+| Files, open with its lock | 2,500 | 1,150 |
+| The same, 1,000 processes | 8,000 | 6,700 |
+| Ranges, steps in a random order, overloaded | 5,000 | 0.1 |
+| Ranges, steps 0.1 ms apart, busy machine | 5,000 | 1,000 |
+| The contended record changes with each round | 5,000 | 2,100 |
+| The same on 32 dedicated cores, with 7 of them stolen (four runs) | 10,000 | 3,700 to 4,600 |
+| The same, quiet (two runs) | 10,000 | 6,200 |
+
+An overloaded run has almost no hits, because the three processes of a race fall behind their schedule by different amounts.
