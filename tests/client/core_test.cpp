@@ -3,6 +3,8 @@
 #include "base/check.h"
 #include "client/client_fixture.h"
 #include "client/core/client_core.h"
+#include "client/core/namespace_requests.h"
+#include "client/model/file_state.h"
 #include "net/socket.h"
 #include "net/stream.h"
 #include "wire/session_types.h"
@@ -87,6 +89,21 @@ class CoreTest : public ClientFixture, public CoreEffects {
     PendingResult<void> unlock;
     core_.unlock(file, get_record(index), {}, now_, unlock.make_callback());
     get_value(run_until_done(unlock));
+  }
+
+  /// Returns all that the core sends until the commit is complete.
+  std::string commit_after_restart(const OpenReference& file) {
+    server_.restart();
+    core_.handle_disconnect(now_);
+    start_connection();
+    PendingResult<void> commit;
+    core_.commit(file, now_, commit.make_callback());
+    std::string resent_bytes;
+    while (!commit.is_ready()) {
+      resent_bytes += output_;
+      deliver_record(receive_record());
+    }
+    return resent_bytes;
   }
 
   /// Changes the session ID of the referring call, as if the server had named no call.
@@ -340,19 +357,26 @@ TEST_F(CoreTest, NeverResendsBytesThatALaterWriteReplaced) {
   };
   write_bytes(0, "head-superseded-tail", Stability::kUnstable);
   write_bytes(5, "0123456789", Stability::kUnstable);
-  server_.restart();
-  core_.handle_disconnect(now_);
-  start_connection();
-  PendingResult<void> commit;
-  core_.commit(file, now_, commit.make_callback());
-  std::string resent_bytes;
-  while (!commit.is_ready()) {
-    resent_bytes += output_;
-    deliver_record(receive_record());
-  }
+  const std::string resent_bytes = commit_after_restart(file);
   EXPECT_THAT(resent_bytes, testing::HasSubstr("head-"));
   EXPECT_THAT(resent_bytes, testing::HasSubstr("-tail"));
   EXPECT_THAT(resent_bytes, testing::Not(testing::HasSubstr("superseded")));
+}
+
+TEST_F(CoreTest, NeverResendsAWriteThatWasInFlightBeforeATruncation) {
+  const OpenReference file = open_ledger();
+  PendingResult<void> write;
+  PendingResult<Attributes> truncation;
+  core_.write(file, 0, std::as_bytes(std::span{"truncated"}), Stability::kUnstable, now_,
+              write.make_callback());
+  const std::string write_reply = receive_record();
+  core_.execute(now_, [&](CoreState& state) {
+    set_attributes(state, file, {.size = 0}, truncation.make_callback());
+  });
+  deliver_record(write_reply);
+  get_value(run_until_done(write));
+  get_value(run_until_done(truncation));
+  EXPECT_THAT(commit_after_restart(file), testing::Not(testing::HasSubstr("truncated")));
 }
 
 TEST_F(CoreTest, AnUnlockThatAwaitsACommitNeverReleasesALaterLock) {

@@ -92,6 +92,7 @@ void submit_setattr(CoreState& core, const std::string& handle, const OpenRefere
       reference->cache.end_change(changed_range);
       callback(std::move(result));
     };
+    if (changes.size) callback = keep_writes_stable(*file, std::move(callback));
   }
   auto submit = [&core, handle, open, credentials, pin, values = AttributeValues{changes},
                  size = changes.size, changed_range, cancellation,
@@ -137,7 +138,7 @@ void submit_setattr(CoreState& core, const std::string& handle, const OpenRefere
   // for that: a crash before its reply would leave the resent bytes in the truncated file.
   const bool is_commit =
       core.session.is_server_rangefs() && !changes.size && (changes.mode || changes.modify_time);
-  if (file != nullptr && !is_commit) return call_when_committed(core, *file, std::move(submit));
+  if (file != nullptr && !is_commit) return call_when_file_stable(core, *file, std::move(submit));
   submit();
 }
 

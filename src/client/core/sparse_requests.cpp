@@ -52,7 +52,7 @@ void change_space(CoreState& core, const OpenReference& open, Range range,
     callback(std::move(result));
   };
   // Resending an earlier write after a crash would fill the hole again.
-  auto submit = [&core, open, range, finish = std::move(finish),
+  auto submit = [&core, open, range, finish = keep_writes_stable(*open->file, std::move(finish)),
                  pin = FilePin{core, open->file}]() mutable {
     const auto decoder = [](Reply& reply) {
       reply.skip_results(2);
@@ -63,7 +63,7 @@ void change_space(CoreState& core, const OpenReference& open, Range range,
                               std::move(finish));
     pin.release();
   };
-  call_when_committed(core, *open->file, std::move(submit));
+  call_when_file_stable(core, *open->file, std::move(submit));
 }
 
 }  // namespace

@@ -190,7 +190,8 @@ Stability begin_write_attempt(CoreState& core, FileState& file, LockRange range,
   const bool may_have_remote_guard = core.get_write_deadline() != TimePoint::max();
   if (requested == Stability::kStable || may_have_remote_guard || file.delegation.is_recalled() ||
       !file.locks.get_delegated_bytes().may_grant(range, LockKind::kExclusive) ||
-      !state.drain_waiters.empty() || core.shared->uncommitted_byte_count >= kMaxUncommittedBytes) {
+      !state.drain_waiters.empty() || state.overriding_change_count > 0 ||
+      core.shared->uncommitted_byte_count >= kMaxUncommittedBytes) {
     return Stability::kStable;
   }
   ++state.unstable_in_flight_count;
@@ -270,6 +271,13 @@ void call_when_committed(CoreState& core, FileState& file, std::function<void()>
   start_commit(core, file);
 }
 
+void call_when_file_stable(CoreState& core, FileState& file, std::function<void()> action) {
+  if (file.uncommitted.unstable_in_flight_count == 0) {
+    return call_when_committed(core, file, std::move(action));
+  }
+  file.uncommitted.drain_waiters.push_back(std::move(action));
+}
+
 void call_when_writes_stable(CoreState& core, std::function<void()> action) {
   if (!has_unstable_writes(core)) return action();
   std::vector<FileReference> files;
@@ -282,13 +290,7 @@ void call_when_writes_stable(CoreState& core, std::function<void()> action) {
   const auto count_file = [barrier] {
     if (--barrier->pending_count == 0) barrier->action();
   };
-  for (const FileReference& file : files) {
-    if (file->uncommitted.unstable_in_flight_count > 0) {
-      file->uncommitted.drain_waiters.emplace_back(count_file);
-    } else {
-      call_when_committed(core, *file, count_file);
-    }
-  }
+  for (const FileReference& file : files) call_when_file_stable(core, *file, count_file);
 }
 
 Result<void> get_commit_result(const FileState& file) {

@@ -32,6 +32,19 @@ void start_commit(CoreState& core, FileState& file);
 
 /// Runs `action` once the writes recorded so far are stable or have failed; at once if they are.
 void call_when_committed(CoreState& core, FileState& file, std::function<void()> action);
+/// The same, also for the unstable writes in flight.
+void call_when_file_stable(CoreState& core, FileState& file, std::function<void()> action);
+
+/// For a change that a resend would undo, such as a truncation. Every new write of `file` is stable
+/// until the returned wrapper of `callback` runs, because the server may execute it first.
+template <typename T>
+[[nodiscard]] Callback<T> keep_writes_stable(FileState& file, Callback<T> callback) {
+  ++file.uncommitted.overriding_change_count;
+  return [reference = file.shared_from_this(), callback = std::move(callback)](Result<T> result) {
+    --reference->uncommitted.overriding_change_count;
+    callback(std::move(result));
+  };
+}
 
 /// True if any write to any file of this replica group is unstable or is in flight as such.
 [[nodiscard]] inline bool has_unstable_writes(const CoreState& core) {
