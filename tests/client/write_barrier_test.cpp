@@ -197,6 +197,14 @@ TEST_F(ShortLeaseTwoGroupTest, LocalUnlockOfALostLockAdmitsNoLaterWrite) {
   expect_fenced_write();
 }
 
+TEST_F(ShortLeaseTwoGroupTest, CloseAfterTheUnlockOfALostLockAdmitsNoPendingWrite) {
+  supersede_writer();
+  get_value(writer_index_.unlock({}));
+  start_old_write(writer_data_);
+  writer_index_.close_async(nullptr);
+  expect_fenced_write();
+}
+
 TEST_F(ShortLeaseTwoGroupTest, RenameUnderALostLockFails) {
   const Handle directory = get_value(writer_->resolve_path("volume1")).handle;
   get_value(open_file(*writer_, "volume1/saved").close());

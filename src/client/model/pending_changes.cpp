@@ -81,8 +81,12 @@ void PendingChanges::erase_change(uint64_t serial) {
 
 PendingChanges::Change* PendingChanges::find_guarded_change(const EndingLocks& locks,
                                                             uint64_t last_serial) {
-  if (changes_.empty() || !has_lock_in(locks, {})) return nullptr;
+  if (changes_.empty()) return nullptr;
   const CoreState& core = *locks.core;
+  // Only while the file is open can the client learn that a lock which it released late was lost.
+  const bool may_hide_loss =
+      !locks.owner && core.last_release_time >= core.session.get_lease().get_deadline();
+  if (!may_hide_loss && !has_lock_in(locks, {})) return nullptr;
   const auto get_required_guards = [&](const Change& change) {
     if (core.final_error) return Guards::kNone;  // A shutdown ends the locks of all threads.
     if (!core.session.is_lease_valid()) return Guards::kExpired;
