@@ -1,4 +1,5 @@
 #include "state/protocol_fixture.h"
+#include "wire/call_types.h"
 
 namespace rangefs::nfs {
 namespace {
@@ -84,6 +85,18 @@ INSTANTIATE_TEST_SUITE_P(Readers, LockFairnessTest,
                          testing::PrintToStringParamName());
 
 using LockYieldTest = ProtocolTest;
+
+TEST_F(LockYieldTest, ReaderDoesNotYieldToACancelledWriter) {
+  PollingClient holder{add_client("holder")};
+  holder.client.lock_record(holder.file, 0, LockType::kRead);
+  PollingClient writer{add_client("writer")};
+  const auto sequence = writer.client.call_server().get_result<SequenceResult>(Op::kSequence);
+  ASSERT_FALSE(writer.poll_lock(LockType::kBlockingWrite));
+  writer.client.call_server(CancelCallArgs{sequence.slot_id, sequence.sequence_id + 1});
+  EXPECT_EQ(writer.client.get_reply(writer.xid).status, Status::kDelay);
+  PollingClient reader{add_client("reader")};
+  EXPECT_EQ(reader.client.lock_record(reader.file, 0, LockType::kBlockingRead), Status::kOk);
+}
 
 TEST_F(LockYieldTest, ReaderEventuallyPassesAWriterThatStaysBlocked) {
   PollingClient holder{add_client("holder")};

@@ -55,7 +55,8 @@ class AcquireOperation final : public LockOperation {
   }
 
   bool prepare_for_server() override {
-    if (!callback_ && !is_queued_at_server_) {
+    // The request that ends a wait can be granted, so it is not sent once the call has returned.
+    if (!callback_ && (!is_queued_at_server_ || !failure_report_)) {
       finish_abandoned_call();
       return false;
     }

@@ -74,6 +74,11 @@ Status arbitrate_lock(Compound& compound, FileState& file, const nfs::LockArgs& 
     return Status::kOk;
   }
 
+  if (compound.is_wait_cancelled && is_queued && position->parked_compound.get() == &compound) {
+    position->parked_compound = nullptr;
+    cancel_lock_waiter(context, file, position);
+    return Status::kDelay;
+  }
   if (!is_queued) ++file.lock_conflict_count;
   if (is_blocking && wait_for_lock(compound, file, position, request)) return kSuspended;
   compound.add_statistic(&ServerStatistics::locks_denied);
@@ -81,12 +86,8 @@ Status arbitrate_lock(Compound& compound, FileState& file, const nfs::LockArgs& 
     reply_denied(compound, file, *conflict);
   } else if (earlier != nullptr) {
     reply_denied(compound, *earlier->client, earlier->owner, earlier->range, earlier->kind);
-  } else {  // The wait was cancelled, so the client no longer expects a grant.
-    if (is_queued && position->parked_compound.get() == &compound) {
-      position->parked_compound = nullptr;
-      cancel_lock_waiter(context, file, position);
-    }
-    return Status::kDelay;
+  } else {
+    return Status::kDelay;  // The wait was cancelled, so the client no longer expects a grant.
   }
   // RFC 8881 section 9.6: a denied non-blocking request ends the owner's wait.
   if (!is_blocking && is_queued) cancel_lock_waiter(context, file, position);
