@@ -225,6 +225,8 @@ void Session::handle_create_reply(Reply& reply) {
   silence_.reset_timeout();
   if (!needs_reclaim_) return resolve_calls([this] { enter_ready_state(); });
   ++epoch_;
+  // A timer of the previous recovery may have queued a RECLAIM_COMPLETE since its session ended.
+  queue_.erase_requests(Priority::kRecovery);
   features_ = 0;
   server_clock_ = {};
   listener_.forget_server_state();
