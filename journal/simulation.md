@@ -174,3 +174,11 @@ in 2 of 6,000 schedules. The slow holder now keeps its order. Overtaken replies 
 The three seeds of defects 13 and 14 are now two direct tests. Four mutations that no seed detects have direct tests too.
 The first one for `range_unlock_before_return` passed without the safeguard: the queued unlock must span a server lock and
 a local one.
+
+## Four failures of the million at fd0ed38
+
+| Seed | Cause | Change |
+|---|---|---|
+| 1700808103 | A fenced client polled for the end of its abandoned write before RECLAIM_COMPLETE. The server restarted, and the poll fired after the session was discarded and before the epoch advanced. The new session then began with RECLAIM_COMPLETE, and a lock taken in it was "reclaimed" and lost. | Product: a new epoch drops queued recovery requests. |
+| 1700271336, 1700380490 | An owner read its own unacknowledged write, and the model inferred a file size from it. A power loss then undid the write, as it may. | Model: no size is inferred from such a value. |
+| Group 1800093630 | A simulated connection used its frontend after that member had stopped being primary. | Harness. |

@@ -84,3 +84,10 @@ runs, and sending from the commit thread.
 At seed 14,655 two members deposed each other for 12 s. Each granted a lease while its own claim was in flight, and so had
 to wait one lease before its promotion. The other waited exactly as long before its next claim. A member that learns of
 another's election now waits a lease and a quarter.
+
+## A handover that was not needed
+
+Under ThreadSanitizer on a saturated machine, a live restore made the primary much slower than its standbys. It handed
+over, which interrupted the restore, and `AStandbyBacksUpWhileWritersLapItsLog` failed. The detector cannot tell a slow
+machine from work that only the primary has. That test names roles, so it now sets a tolerance that turns the detector
+off. The detector is unchanged: a primary without spare CPU time can hand over for no gain.

@@ -209,6 +209,11 @@ TEST_F(GroupDataTest, ASnapshotSurvivesFailoverAndReachesAReplacedDisk) {
 }
 
 TEST_F(GroupDataTest, AStandbyBacksUpWhileWritersLapItsLog) {
+  // The commands below name roles, and on a busy machine the restores make the primary the slowest.
+  for (size_t index = 0; index < TestGroup::kMemberCount; ++index) {
+    const std::string path = group_.get_config_path(index);
+    write_text_file(path, "lag_tolerance_milliseconds = 60000\n" + read_text_file(path));
+  }
   const size_t primary = group_.start_all();
   const size_t standby = (primary + 1) % 3;
   write_ledger("ledger", ledger_);

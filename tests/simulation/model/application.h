@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "simulation/model/process_context.h"
 
 namespace rangefs::simulation {
@@ -155,6 +157,9 @@ class Application {
   std::vector<size_t> unread_records_;
   /// Implied by the latest call, if that was a read or write.
   uint64_t minimum_size_ = 0;
+  /// That size follows from an own write that is not acknowledged, which a crash may undo.
+  bool is_size_provisional_ = false;
+  std::set<uint64_t> unacknowledged_values_;
   size_t audited_file_count_ = 0;
   client::Grantor last_grantor_ = client::Grantor::kServer;
   std::vector<std::byte> buffer_;

@@ -42,7 +42,9 @@ void Application::record_read(size_t record_index, Step start_step, size_t byte_
   std::memcpy(&value, buffer_.data(), std::min(byte_count, sizeof value));
   scheduler_.trace("{} reads value {}", holder_.name, value);
   oracle_.record_read(make_access(record_index), start_step, value);
-  if (value != 0) minimum_size_ = record_index * parameters_.record_size + sizeof value;
+  if (value == 0) return;
+  minimum_size_ = record_index * parameters_.record_size + sizeof value;
+  is_size_provisional_ = unacknowledged_values_.contains(value);
 }
 
 void Application::lock_and_read(RecordRange range, Mode mode, client::Timeout timeout) {
@@ -108,12 +110,14 @@ void Application::write_without_waiting(size_t record_index) {
   scheduler_.count_event("unawaited_writes");
   minimum_size_ = 0;
   ++unawaited_call_count_;
+  unacknowledged_values_.insert(write.value);
   const auto data = std::make_shared<std::vector<std::byte>>(buffer_);
   // The holders are copied, because they may have other files by then.
   const auto handle_result = [this, &write, record_index, is_stable, data,
                               file_holder = file.holder,
                               guard = holder_](const Result<void>& result) {
     --unawaited_call_count_;
+    if (result) unacknowledged_values_.erase(write.value);
     scheduler_.trace("{} ends the write of value {}: success {}", file_holder.name, write.value,
                      result.has_value());
     if (process_.is_shutting_down) return;
@@ -139,6 +143,7 @@ void Application::write_record(size_t record_index) {
     oracle_.end_write(access, write, get_outcome(result, is_stable));
     if (!result) return;
     minimum_size_ = (record_index + 1) * buffer_.size();
+    is_size_provisional_ = false;
     if (has_data_file()) scheduler_.count_event("guarded_writes");
   };
   const auto stability = is_stable ? client::Stability::kStable : client::Stability::kUnstable;
@@ -192,11 +197,12 @@ void Application::truncate_file() {
 
 void Application::check_size() {
   OpenFile& file = get_record_file();
-  const auto handle_result = [this, minimum_size = minimum_size_](const auto& result) {
-    if (!result || !oracle_.is_valid(holder_) || result->size >= minimum_size) return;
-    scheduler_.report_violation("data: {} sees size {} of file {}; expected at least {}",
-                                holder_.name, result->size, holder_.file_index, minimum_size);
-  };
+  const auto handle_result =
+      [this, minimum_size = is_size_provisional_ ? 0 : minimum_size_](const auto& result) {
+        if (!result || !oracle_.is_valid(holder_) || result->size >= minimum_size) return;
+        scheduler_.report_violation("data: {} sees size {} of file {}; expected at least {}",
+                                    holder_.name, result->size, holder_.file_index, minimum_size);
+      };
   get_core(file).execute(read_clock(), [&](client::CoreState& core) {
     client::get_attributes(core, file.reference,
                            begin_call<client::Attributes>(file, "get size", true, handle_result));

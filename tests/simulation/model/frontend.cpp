@@ -47,7 +47,7 @@ class Frontend::SimulatedConnection final
   }
 
   void close_connection() override {
-    close_link();
+    link_->close(frontend_.host_);
     frontend_.host_.schedule({}, make_disconnect_handler());
   }
 
@@ -77,7 +77,11 @@ class Frontend::SimulatedConnection final
     };
   }
 
-  void close_link() { link_->close(frontend_.host_); }
+  /// A pending store callback can keep the connection alive after the end of its frontend.
+  void detach_frontend() {
+    link_->close(frontend_.host_);
+    is_disconnected_ = true;
+  }
 
  private:
   [[nodiscard]] AccessLevel get_access_level() const {
@@ -161,7 +165,7 @@ Frontend::~Frontend() {
 #define RANGEFS_COUNT_EVENT(name, description) world_.scheduler.count_event(#name, statistics.name);
   RANGEFS_SERVER_COUNTERS(RANGEFS_COUNT_EVENT)
 #undef RANGEFS_COUNT_EVENT
-  for (const auto& connection : connections_) connection->close_link();
+  for (const auto& connection : connections_) connection->detach_frontend();
   server_.reset();
 }
 
