@@ -175,10 +175,11 @@ The three seeds of defects 13 and 14 are now two direct tests. Four mutations th
 The first one for `range_unlock_before_return` passed without the safeguard: the queued unlock must span a server lock and
 a local one.
 
-## Four failures of the million at fd0ed38
+## Six failures of the million at fd0ed38
 
 | Seed | Cause | Change |
 |---|---|---|
 | 1700808103 | A fenced client polled for the end of its abandoned write before RECLAIM_COMPLETE. The server restarted, and the poll fired after the session was discarded and before the epoch advanced. The new session then began with RECLAIM_COMPLETE, and a lock taken in it was "reclaimed" and lost. | Product: a new epoch drops queued recovery requests. |
+| 1700694004, 1700770856 | An unstable write overlapped a stable one in flight. Its reply came first, and the stable write's reply then discarded the copy kept for a resend. A power loss lost the acknowledged write. | Product: such a write is sent as stable. |
 | 1700271336, 1700380490 | An owner read its own unacknowledged write, and the model inferred a file size from it. A power loss then undid the write, as it may. | Model: no size is inferred from such a value. |
 | Group 1800093630 | A simulated connection used its frontend after that member had stopped being primary. | Harness. |

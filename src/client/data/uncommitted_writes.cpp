@@ -188,10 +188,15 @@ Stability begin_write_attempt(CoreState& core, FileState& file, LockRange range,
   // A lock in another replica group may guard this write. If its release had to wait for a commit,
   // an outage of this group would stall the users of that one.
   const bool may_have_remote_guard = core.get_write_deadline() != TimePoint::max();
-  if (requested == Stability::kStable || may_have_remote_guard || file.delegation.is_recalled() ||
+  // The reply to an earlier stable write would come last, and discard this write's extent.
+  const bool may_overtake = state.stable_span && state.stable_span->overlaps(range);
+  if (requested == Stability::kStable || may_have_remote_guard || may_overtake ||
+      file.delegation.is_recalled() ||
       !file.locks.get_delegated_bytes().may_grant(range, LockKind::kExclusive) ||
       !state.drain_waiters.empty() || state.overriding_change_count > 0 ||
       core.shared->uncommitted_byte_count >= kMaxUncommittedBytes) {
+    const LockRange span = state.stable_span.value_or(range);
+    state.stable_span = {std::min(span.first, range.first), std::max(span.last, range.last)};
     return Stability::kStable;
   }
   ++state.unstable_in_flight_count;
@@ -206,6 +211,7 @@ void end_write_attempt(CoreState& core, FileState& file, Stability stability) {
   }
   const bool is_drained =
       stability == Stability::kUnstable && --state.unstable_in_flight_count == 0;
+  if (state.write_in_flight_count == state.unstable_in_flight_count) state.stable_span.reset();
   update_unstable_files(core, file);
   if (!is_drained) return;
   for (auto& action : std::exchange(state.drain_waiters, {})) {

@@ -57,6 +57,7 @@ struct UncommittedWrites {
   std::optional<uint64_t> resend_offset;
   size_t write_in_flight_count = 0;
   size_t unstable_in_flight_count = 0;
+  std::optional<LockRange> stable_span;              ///< Covers the stable writes in flight.
   size_t overriding_change_count = 0;                ///< See `keep_writes_stable`.
   std::vector<std::function<void()>> drain_waiters;  ///< Until no unstable write is in flight.
   std::shared_ptr<Request> waiting_resend;           ///< Until no write is in flight.
