@@ -144,6 +144,19 @@ class CoreTest : public ClientFixture, public CoreEffects {
   ClientCore core_{options_, *this};
 };
 
+TEST_F(CoreTest, AWriteThatOverlapsAStableOneInFlightIsStable) {
+  const OpenReference file = open_ledger();
+  lock_record(file, 0);
+  const std::array<std::byte, 8> data{};
+  std::array<PendingResult<void>, 3> writes;
+  core_.write(file, 0, data, Stability::kStable, now_, writes[0].make_callback());
+  core_.write(file, 4, data, Stability::kUnstable, now_, writes[1].make_callback());
+  EXPECT_EQ(file->file->uncommitted.unstable_in_flight_count, 0);
+  core_.write(file, 12, data, Stability::kUnstable, now_, writes[2].make_callback());
+  EXPECT_EQ(file->file->uncommitted.unstable_in_flight_count, 1);
+  for (auto& write : writes) get_value(run_until_done(write));
+}
+
 TEST_F(CoreTest, ReturnsADelegationWhoseRecallOvertookTheGrant) {
   PendingResult<OpenReference> open;
   core_.open({}, {.components = {"ledger"}}, {.creation = Creation::kCreateNew}, now_,
