@@ -231,3 +231,79 @@ The first cluster run ended early on a product defect: a mount could not be star
 killed, because `stat` of the dead mount was answered from the kernel's cache. That is the same cause as the
 harness error above, which I should then have looked for in the product. With that fixed, the run passed: 3.74
 million calls, 104 faults, 1,076 long waits, and no `EIO` needed the first allowance.
+
+## Review of 0.3.0
+
+A model that wrote none of the code read the changes since 1838a70 to the tests and to the product, except
+`src/admin` and most of `src/transfer`.
+
+### New promises
+
+| Promise | Promise check | Otherwise |
+|---|---|---|
+| A file changes hands in the reply to its recall without an overlap or a stale read | `exclusion`, `read` | |
+| Scan windows and leased records are never stale | `read`; a fifth of the visits are now scans | The simulator, for writes without a lock |
+| No write lands after the lock that guards it has passed on | `fencing`, for lease expiry only | `write_barrier_test.cpp`, the simulator |
+| A call that failed has no later effect | Not covered | `failed_call_test.cpp`, the simulator |
+| A mount shows current sizes and names | Not covered | `tests/mount`, `tests/differential` |
+| A snapshot or backup has one history | Not covered | The storage, replication and transfer tests |
+
+### Defects
+
+Each has a test that failed before its fix. The last three came from a million simulated schedules.
+
+| Defect | Test |
+|---|---|
+| A truncating OPEN did not wait for leased records, so a read could be stale for 180 ms. | `ATruncatingOpenWaitsForALeasedRecord` |
+| A proof of death skipped groups in which the program had no open file. A delayed removal there landed after its lock had passed on. | `ProofOfDeathFencesARemovalInAGroupWithoutAnOpenFile` |
+| The resend of a write that was in flight during a truncation restored the truncated bytes. | `NeverResendsAWriteThatWasInFlightBeforeATruncation` |
+| Closing a file after the local unlock of a lost lock admitted a pending write in another group. | `CloseAfterTheUnlockOfALostLockAdmitsNoPendingWrite` |
+| A cancelled lock request stayed in the server's queue, and its withdrawal could be granted after the call had returned. | `ReaderDoesNotYieldToACancelledWriter`; only the simulator covers the client's part |
+
+These are not fixed:
+
+- A lock call can wait for two recalls in a row, each shorter than a lease. In one schedule it queued behind its
+  owner's unlock, which waited for a write that needed the recall of another file.
+- Damage to the snapshot history prevents the copy to a new member, as [storage.md](../docs/storage.md) says.
+- The mount restarts a blocked `unlink` or `rename` with `ESTALE`. The kernel retries only once, so the error
+  might reach the program. Found by reading, and not reproduced.
+
+### Changed tests and checks
+
+| Change | Verdict |
+|---|---|
+| The checker's two allowances above | Stricter, but the wait behind a holder whose replies are dropped was now also accepted outside a cluster. 857c337 restores that limit. |
+| The oracle's fencing time; the frontend's checks of reclaims, overdue recalls and cancellations | Stricter. |
+| Tests that lock where they opened, since an open no longer recalls | The same assertions. |
+| The simulator accepts `EROFS` from a client that once had a read-only rule | Lenient in time, for this new fault only. |
+| 16d88f1 requires no minimum size after a read of the reader's own unacknowledged write | Weaker, and right: a crash may undo that write. |
+| f8d2393 skips a creation in a directory that is both removed and not writable | Weaker, and right: POSIX allows either error. |
+| 387cf1a removed `RareRestartsKeepEveryPromise` | Not restored: its three seeds now give other schedules. |
+| The mutation `window_own_write_overtakes_read` | New, and no test detects it. |
+
+### Two checks that report documented behavior
+
+Both are unchanged, so they can fail again.
+
+- **`retention`**, once, in the cluster run with seed 101. A client was stopped for 1.05 leases. It opened a file
+  0.5 ms after it resumed, and learned of its revocation 3 ms later, so the `close` failed with `EIO`. Fencing covers
+  every open file, but the checker expects no error for an open that began after the fault. The file had no lock and no write.
+- **The simulator's `cancellation`**, once in each of three runs of a million schedules. The server granted the request
+  of a killed process, whose call never returned. The check counts the calls of that process's successor.
+
+### Runs
+
+All faults, on a shared 32-core machine. Every run is listed. In each `single` run, `--test-checker` detected all corruptions.
+
+| Commit | Topology | Seed | Calls | Granted locks | Checked writes | Checked reads | Revoked locks | Result |
+|---|---|---|---|---|---|---|---|---|
+| a58a217 | `single` | 101 | 904,604 | 189,879 | 132,058 | 359,673 | 24 | Passed |
+| a58a217 | `group` | 101 | 2,003,851 | 419,769 | 300,323 | 791,152 | 31 | Passed |
+| a58a217 | `cluster` | 101 | 4,221,049 | 913,323 | 514,323 | 1,770,052 | 59 | Failed: one report, above |
+| 4ba2d9a | `group`, library and mount of 0.2.0 | 102 | 2,063,319 | 436,709 | 292,394 | 825,852 | 17 | No violation |
+| fd0ed38 | `single` | 103 | 1,041,869 | 220,114 | 147,043 | 419,117 | 21 | Passed |
+| fd0ed38 | `group` | 103 | 2,139,939 | 451,363 | 308,239 | 855,967 | 26 | Passed |
+| fd0ed38 | `cluster` | 103 | 4,233,023 | 922,459 | 493,270 | 1,790,102 | 53 | Passed |
+
+The run with 0.2.0 exited with an error after its checks, because a dead mount remained in its output directory. The
+likely cause is that version's failure to detach a killed mount, which 4adb52e fixed.
