@@ -246,8 +246,27 @@ class Checker:
                 continue
             if status == "EIO" and self.is_recall_overdue(call):
                 self.counts["overdue recalls"] += 1
+            elif status == "EIO" and self.is_opened_before_fencing(call):
+                self.counts["errors of files opened just before fencing"] += 1
             else:
                 self.report_violation("retention", "error without a lease of silence", call)
+
+    def is_opened_before_fencing(self, call):
+        """Whether a resumed client opened the file before another group told it of a lost lock."""
+        open_call = self.calls.get(call.get("open_id"))
+        return open_call and any(
+            fault.client == call["client"]
+            and fault.end <= open_call["start"] < fault.end + RETURN_SECONDS
+            and self.last_write_times.get(open_call["id"], 0) < fault.end + RETURN_SECONDS
+            and any(
+                other["status"] == "EIO"
+                and get_volume(other) != get_volume(call)
+                and open_call["start"] < other["end"]
+                and fault in self.find_revoking_faults(other)
+                for other in self.calls.values()
+            )
+            for fault in self.revoking_faults
+        )
 
     def is_recall_overdue(self, call):
         """Whether `call` needs a recall that a renewing holder has left unanswered for a lease."""

@@ -94,6 +94,8 @@ class Frontend::SimulatedConnection final
   /// A lock call that has failed must keep nobody waiting, unless a fault prevents its undoing.
   void check_grant() const {
     const World& world = frontend_.world_;
+    // The calls of a killed process never returned.
+    if (client_host_.get_process_number() != client_process_number_) return;
     if (client_index_ < world.parameters.library_client_count &&
         world.clients[client_index_].lock_call_count == 0 &&
         world.get_fault_end(client_index_) < world.scheduler.get_time()) {
