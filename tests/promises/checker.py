@@ -257,7 +257,12 @@ class Checker:
         return open_call and any(
             fault.client == call["client"]
             and fault.end <= open_call["start"] < fault.end + RETURN_SECONDS
-            and self.last_write_times.get(open_call["id"], 0) < fault.end + RETURN_SECONDS
+            # New locks and writes wait while the client's locks elsewhere are past their deadline.
+            and not any(
+                other["open_id"] == open_call["id"] and other["status"] == "OK"
+                for operation in ("lock", "write")
+                for other in self.by_file[operation, call["path"]]
+            )
             and any(
                 other["status"] == "EIO"
                 and get_volume(other) != get_volume(call)
