@@ -281,15 +281,17 @@ These are not fixed:
 | 387cf1a removed `RareRestartsKeepEveryPromise` | Not restored: its three seeds now give other schedules. |
 | The mutation `window_own_write_overtakes_read` | New, and no test detects it. |
 
-### Two checks that report documented behavior
-
-Both are unchanged, so they can fail again.
+### Two checks that reported documented behavior
 
 - **`retention`**, once, in the cluster run with seed 101. A client was stopped for 1.05 leases. It opened a file
   0.5 ms after it resumed, and learned of its revocation 3 ms later, so the `close` failed with `EIO`. Fencing covers
-  every open file, but the checker expects no error for an open that began after the fault. The file had no lock and no write.
+  every open file, but the checker expected no error for an open that began after the fault. The file had no lock and no write.
 - **The simulator's `cancellation`**, once in each of three runs of a million schedules. The server granted the request
-  of a killed process, whose call never returned. The check counts the calls of that process's successor.
+  of a killed process, whose call never returned. The check counted the calls of that process's successor.
+
+Another model relaxed both in 7178ab7. The simulator's exception is exact: it skips only the connections of an earlier process.
+The checker's exception also accepted the loss of a lock that such an open took much later. It now requires that no lock
+or write on that open succeeded. The record of seed 101 passes with it, and uses it once. No other run needed it.
 
 ### Runs
 
@@ -304,6 +306,9 @@ All faults, on a shared 32-core machine. Every run is listed. In each `single` r
 | fd0ed38 | `single` | 103 | 1,041,869 | 220,114 | 147,043 | 419,117 | 21 | Passed |
 | fd0ed38 | `group` | 103 | 2,139,939 | 451,363 | 308,239 | 855,967 | 26 | Passed |
 | fd0ed38 | `cluster` | 103 | 4,233,023 | 922,459 | 493,270 | 1,790,102 | 53 | Passed |
+| 7178ab7 | `single` | 104 | 796,598 | 171,318 | 103,563 | 322,421 | 28 | Passed |
+| 7178ab7 | `group` | 104 | 1,965,841 | 417,559 | 273,045 | 789,007 | 20 | Passed |
+| 7178ab7 | `cluster` | 104 | 3,969,938 | 868,409 | 445,484 | 1,687,763 | 45 | Passed |
 
 The run with 0.2.0 exited with an error after its checks, because a dead mount remained in its output directory. The
 likely cause is that version's failure to detach a killed mount, which 4adb52e fixed.
