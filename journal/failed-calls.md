@@ -46,3 +46,10 @@ owner, and timed out while its truncation was unanswered. The undo waited for th
 again, and the late undo released that lock. The undo is now queued before the call returns, so the owner's later
 locks follow it, and the write barrier keeps it behind the truncation. Seeds 1500085899, 1500207935, 1500280099 and group
 seed 1600066419 showed it.
+
+## An owner that conflicted with itself
+
+Under AddressSanitizer, a restore of two links to one file failed twice with "it is locked". Its threads opened that file
+at once, each with a first lock of the same explicit owner. Until the reply an open has a state of its own, so the server
+saw two owners, and a denial that arrived first had become final. A non-blocking first lock of an explicit owner now follows
+the OPEN, at the cost of one round trip.

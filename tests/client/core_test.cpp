@@ -144,6 +144,20 @@ class CoreTest : public ClientFixture, public CoreEffects {
   ClientCore core_{options_, *this};
 };
 
+TEST_F(CoreTest, ConcurrentOpensOfOneOwnerDoNotDenyEachOther) {
+  const File other = open_undelegated();
+  const OpenOptions options{.first_lock = LockRequest{.owner = {.id = 1}, .timeout = kNoWait}};
+  std::array<PendingResult<OpenReference>, 2> opens;
+  for (auto& open : opens) {
+    core_.open({}, {.components = {"ledger"}}, options, now_, open.make_callback());
+  }
+  // The reply of a denied lock is the longer one.
+  std::array replies{receive_reply(), receive_reply()};
+  std::ranges::sort(replies, std::greater{}, [](const auto& reply) { return reply.size(); });
+  for (const std::string& reply : replies) deliver_record(reply);
+  for (auto& open : opens) EXPECT_TRUE(run_until_done(open));
+}
+
 TEST_F(CoreTest, AWriteThatOverlapsAStableOneInFlightIsStable) {
   const OpenReference file = open_ledger();
   lock_record(file, 0);

@@ -306,6 +306,9 @@ class OpenRequest final : public Request {
   void encode_first_lock(nfs::CompoundBuilder& builder) {
     first_lock_.reset();
     if (!options_.first_lock || pin_.get() != nullptr || !core_.are_other_leases_valid()) return;
+    // Another open of this client may hold the same owner's lock, and the server would deny this
+    // one.
+    if (options_.first_lock->owner.id != 0 && options_.first_lock->timeout == kNoWait) return;
     first_lock_ = *convert_lock_request(*open_, *options_.first_lock);
     if (const uint32_t process_id = options_.first_lock->owner.process_id; process_id != 0) {
       file_->locks.take_contents().process_ids[first_lock_->owner] = process_id;
