@@ -152,3 +152,92 @@ p99 of 1.1 s; one primary lost 0.8 cores to the hypervisor. Three more runs have
   repeated.
 - One part missed the start by 0.2 s, and its killed desktops blocked all other parts' clerks. Four queued runs
   were lost with it.
+
+# Again, with 0.3.0
+
+The target was that four groups give shorter waits than eight did above: a handoff p99 of 58 to 107 ms beside a
+desktops' p99 of 21 to 38. It is missed by a factor of seven or more. These machines were slower than the earlier ones,
+so the runs do not show whether the earlier machines would have met it.
+
+The figures above and in [ten-times-close.md](ten-times-close.md) left the manual, because they were not measured again.
+So did these costs of 0.2.0: with 375 desktops and 5% writes, a primary used 1.1 cores, and 1.6 at the peak; with
+3,000 desktops and 100,000 files it used at most 383 MiB.
+
+## The close
+
+The set-up is as above, with standbys of 4 or 8 cores and `--clock-server`. Every run is listed, in order, with
+waits in ms. 1838a70 is 0.2.0. The desktops' p99 is that of their worst phase.
+
+| Commit | Groups | Handoff p50 | p99 | Desktops' p99 | Library p99 | Mount p99 | Slowest primary's MB out in the storm |
+|---|---|---|---|---|---|---|---|
+| 1838a70 | 4 | 140 | 1,267 | 1,611 | 669 | 1,606 | 82 |
+| 92db123 | 8 | 17 | 77 | 33 | 45 | 111 | |
+| 92db123 | 4 | 99 | 737 | 369 | 345 | 831 | 85 |
+| 92db123 | 4 | 92 | 849 | 671 | 491 | 1,030 | 78 |
+| *Second choice of machines* | | | | | | | |
+| fd0ed38 | 4 | 109 | 1,393 | 3,355 | 977 | 1,732 | |
+| *Third choice, as in the manual* | | | | | | | |
+| fba1dec | 4 | 61 | 780 | 638 | 283 | 1,003 | 81 |
+| fba1dec | 8 | 23 | 186 | 101 | 112 | 367 | 49 |
+| fba1dec | 8 | 31 | 605 | 1,611 | 272 | 1,077 | 38 |
+| fba1dec | 4 | 398 | 2,987 | 8,590 | 1,846 | 3,866 | 38 |
+| fba1dec | 8 | 29 | 568 | 2,550 | 385 | 1,017 | 37 |
+| fba1dec | 4 | 431 | 2,950 | 7,248 | 1,985 | 3,685 | 43 |
+| 1838a70 | 4 | 318 | 2,221 | 2,550 | 1,160 | 2,690 | 63 |
+| fba1dec | 4 | 125 | 902 | 805 | 479 | 1,063 | 65 |
+| 1838a70 | 4 | 204 | 1,642 | 2,416 | 857 | 2,117 | 70 |
+| fba1dec | 4 | 243 | 1,823 | 3,087 | 1,201 | 2,171 | 54 |
+| 1838a70 | 4 | 202 | 1,884 | 3,087 | 1,068 | 2,292 | 62 |
+| fba1dec | 8 | 28 | 835 | 1,812 | 428 | 1,293 | 35 |
+
+- The network is the limit. One of four primaries must send about 110 MB in the storm's second, 80 of them to its
+  standbys. In the best run of fba1dec on four groups, two primaries had 3.8 and 4.0 MB in a replication socket's send
+  queue, while the server used 2 of 8 cores. Version 0.2.0 had a p99 of 1,267 to 2,221 ms here,
+  against 123 ms for its shared-queue variant on the earlier machines.
+- 0.3.0 needs fewer packets, but no fewer bytes. Primaries that kept up received 33,000 to 36,000 packets in the
+  storm's second, against 41,000 to 45,000. The waits of the two versions overlap, so these runs show no gain in them.
+  Fewer bytes would need a smaller log entry, or one standby forwarding to the other; neither was built.
+- Choosing machines did not work. After the first four runs we added twelve, and assigned roles by their echo
+  throughput and stolen CPU time. Both changed within minutes: the primary that had lost 0.02 cores later lost up to 2.5,
+  and eight groups went from 77 ms to between 186 and 835. We did not run 92db123 on the later machines, so a
+  regression after it is not excluded by measurement. The power losses below ran on other machines at the same time as
+  the third to seventh runs of the last set, and may have shared hosts with them.
+- Standbys often left the in-sync set as slow, also in storms. No primary changed while its desktops
+  held locks. In two earlier runs one handed over while the desktops warmed their caches; one of those machines was
+  losing 1.8 cores.
+
+The last three runs of 0.2.0 failed their checks with 2, 4 and 4 overlaps. Its generator cannot measure clock
+offsets. A UDP exchange showed two client machines 122 ms apart, beyond the checker's 100 ms, and all ten
+overlaps were between those two. All three pass with a tolerance of 150 ms, which gave their figures.
+
+Three runs have no figures: two ended their set-up 10 s late, and one started before its volumes existed.
+
+## Power losses
+
+Four groups with 8-core members, and one close over all of them. Each primary took a snapshot 7 s before the storm. A
+separate generator with four processes took 200 locks a second on the affected volume, and its longest gap is "no lock".
+That is stricter than the earlier figure, which ended with the first grant to any of the volume's processes. "Normal" is
+the start of the first second in which each 100 ms has a desktops' p99 below 60 ms. All times are in seconds.
+
+| Commit | Power loss | No lock | Normal after | Handoff p99 | Desktops' p99 | Reclaimed locks |
+|---|---|---|---|---|---|---|
+| 92db123 | None; a primary handed over in the set-up | 0.04 | | 0.80 | 1.28 | 38,301 |
+| 92db123 | Primary | 1.45 | | 2.12 | 2.08 | 38,215 |
+| 92db123 | Whole group | 2.89 | | 3.75 | 4.03 | 38,053 |
+| 92db123 | Primary | 1.52 | | 1.91 | 1.88 | 38,036 |
+| 92db123 | Whole root group | 3.54 | | 4.75 | 5.37 | 38,010 |
+| fd0ed38 | None | 0.04 | | 0.54 | 0.49 | 0 |
+| fba1dec | None | 0.04 | 4.7 | 0.82 | 0.47 | 0 |
+| fba1dec | Primary | 1.47 | 7.2 | 1.97 | 1.75 | 38,091 |
+| fba1dec | Whole group | 3.83 | 10.0 | 5.30 | 5.91 | 37,983 |
+| fba1dec | Primary | 1.56 | 3.1 | 2.01 | 2.08 | 38,108 |
+| fba1dec | Whole root group | 2.90 | 5.2 | 3.37 | 3.49 | 38,132 |
+| fba1dec | Root group's primary | 1.53 | 4.4 | 2.73 | 2.42 | 38,417 |
+| fba1dec | Whole group | 2.79 | 6.6 | 3.20 | 3.22 | 38,046 |
+
+A successor served 1.0 to 1.4 s after the loss. We did not trace the remaining 0.1 to 0.5 s, in which about 1,200
+clients reconnect. A restarted group granted a lock 1.4 to 1.6 s after its last process started.
+
+Every history passed, with 12.8 million holds, and each audit read back over 240,000 records without a failed call. So
+the read-back that once timed out after a power loss did not recur in these ten, and stays unexplained. `rangefs check`
+passed on all twelve stores after each of the two series.
