@@ -1,0 +1,103 @@
+# The close of 0.3.0 against 0.2.0
+
+[Performance](../docs/performance.md) has the method and every run of `b622f7e` and `dfe68e4`. This entry compares them with
+0.2.0 (`1838a70`). Each version ran its own load generator and library. Files held 1 MiB, and waits are p99 in ms.
+
+## The close
+
+One machine. Its disk holds one populated store, so the versions did not alternate: 0.2.0 ran first. Other variants of
+the close ran between the last three runs of `dfe68e4`.
+
+| Commit | Data | Handoff | Library | Mount | Desktops | Server cores | Machine cores | Stolen cores |
+|---|---|---|---|---|---|---|---|---|
+| `1838a70` | Fresh | 248 | 77 | 331 | 34 | 8.4 | 28.3 | 0.5 |
+| | Kept | 90 | 92 | 60 | 76 | 7.9 | 26.8 | 0.1 |
+| | Kept | 40 | 25 | 49 | 14 | 8.0 | 26.4 | 0.0 |
+| `dfe68e4` | Fresh | 7.2 | 6.3 | 9.4 | 3.7 | 6.9 | 23.6 | 0.7 |
+| | Kept | 10.3 | 8.8 | 26 | 4.2 | 6.9 | 23.9 | 0.1 |
+| | Kept | 6.8 | 6.2 | 10.1 | 3.5 | 6.4 | 21.8 | 0.0 |
+| | Kept | 6.6 | 5.9 | 8.6 | 3.0 | 6.4 | 21.7 | 0.1 |
+
+Requests for each operation on contended files fell from 0.068 to 0.046.
+
+An earlier commit, `ca6725b`, did alternate with 0.2.0, on another machine. A cell is handoff / library / mount, then the
+desktops, and the stolen cores in parentheses.
+
+| | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| `1838a70`, fresh | 500 / 148 / 586; 105 (2.2) | 581 / 65 / 716; 40 (5.7) | 124 / 5.8 / 197; 4.5 (0.6) |
+| `ca6725b`, fresh | 23 / 20 / 32; 10.5 (0.9) | 5.6 / 3.9 / 7.8; 3.0 (0.1) | 10.2 / 7.1 / 15; 5.2 (1.7) |
+| `ca6725b`, kept | 30 / 20 / 52; 7.9 (0.2) | 4.8 / 3.8 / 6.9; 3.0 (0.1) | 8.6 / 6.9 / 11; 4.5 (0.9) |
+| `ca6725b`, scans | 22 / 6.4 / 30; 4.7 (1.1) | 13 / 5.2 / 18; 3.8 (0.2) | 46 / 11 / 76; 7.6 (1.4) |
+| A scanned record in those runs | 260 | 101 | 403 |
+
+From `ca6725b` to `dfe68e4`, a handoff in the storm fell from 8.2 to 6.4 messages, but only from 211 to 180-197 us of
+server time. The best runs did not improve.
+
+## Throughput
+
+The versions alternated on the machine of the first table, with the server on 8 cores.
+
+| | `1838a70` | `dfe68e4` |
+|---|---|---|
+| Lock pairs a second | 147,100, 151,300 | 142,500, 164,500 |
+| Their p99; server cores | 4.5, 4.2; 7.0 | 6.6, 5.8; 7.9 |
+| Locked durable updates a second | 65,100, 72,400 | 49,700, 53,400 |
+| Their p99; server cores | 18, 14; 7.0 to 7.2 | 21, 19; 6.1 to 6.2 |
+| Delegated lock and unlock, p50 in ns | 71, 71, 71 | 71, 71, 71 |
+
+**Durable updates are a quarter slower than in 0.2.0,** with a core less in use. The cause was not found.
+[One run of `4967122`](server-message-cost.md) on another machine still had 63,900, and `b622f7e` had 48,800 to 57,200, so
+a bisection should start between them. Lock pairs use 0.9 core more for no clear gain.
+
+## The restart
+
+The desktops' p99 stayed within 10 ms only from 6.9 to 7.1 s after the restart. The manual of 0.2.0 gave 1.6 s, with 256 KiB in
+each file; that version was not run again. The workload's close ends 7 s after the kill, so the last slow interval is probably
+caused by the clerks' CLOSE requests and not by the recovery. The timelines were not kept, so this is unconfirmed.
+
+## Not measured
+
+`close-after-a-year.toml`, a restart with snapshots, the delegated lock with a cached read, and the closes without writes
+and with one file at a time. The close with 5% writes has one run instead of three.
+
+## Figures from the manual of 0.2.0
+
+They were measured with 256 KiB in each file, and not repeated. "Contended" means that the hypervisor took 6 to 10 cores.
+
+| Figure | Target | 0.2.0 | 0.1.0 | Baseline (`02c81de`) |
+|---|---|---|---|---|
+| **Close: handoff p99** | 5 | **13.9, 107** | 4.3, 4.6 | 7,075, 7,421 |
+| **Close: desktops' p99** | 10 | **2.9, 2.9** | 7,785, 7,785 | 6,979, 6,979 |
+| Handoff p99 of clerks (library) | 5 | 3.8, 4.1 | 3.4, 3.7 | 78, 63 |
+| Handoff p99 of batch jobs (mount) | 5 | 23, 191 | 5.5, 17 | 8,009, 8,387 |
+| Later clerk locks, p99 | 10 | 4.1, 4.5 | 11, 10 | 80, 67 |
+| Bystanders' p99: storm / quiet | 2 times | 7.9 / 3.9, 11 / 3.4 | 7.6 / 6.8, 8.1 / 8.1 | 671 / 12, 537 / 6.8 |
+| Requests per operation on contended files | 0.15 | 0.076, 0.076 | 3.0, 3.0 | 2.8, 2.8 |
+| Server memory without page cache, MiB | 512 | 310, 312 | 204, 188 | 134, 134 |
+| Contended host: handoff p99 / desktops' p99 | 5 / 10 | 997 / 738, 999 / 570, 949 / 260, 405 / 38, 497 / 252 | 74 / 8,321 | 8,886 / 7,516 |
+| TLS: handoff / desktops | 5 / 10 | 75 / 30, 126 / 42; contended 638 / 487 | | |
+| 5% writes: handoff / desktops | 10 / 10 | 14 / 5.5 | | |
+| No writes: handoff / desktops | 5 / 10 | contended 142 / 4.7 | | |
+| One file at a time: handoff / desktops | 5 / 10 | 18 / 2.5 | | |
+| Batch jobs scan: handoff / desktops / scan | 5 / 10 | 310 / 2.6 / 2,416 | | |
+| All 20,000 at once: seconds until handed over | 0.3 | 0.65, 0.57; contended 1.5 | | |
+| All at once: desktops' p99 | 10 | 143, 101; contended 369 | | |
+| Normal day: desktops' p99 | 10 | 1.2 | | |
+| Normal day: requests per operation above writes and cold reads | 0.005 | under 0.00001 | | |
+| Restart at peak, seconds: last reclaim / desktops' p99 within 10 ms | 1 / 3 | 0.88 / 1.6 | | |
+| Server-arbitrated lock pairs a second, 8 cores; median of three | 7 times NFS-Ganesha | 161,000; 4.3 times its 37,400 | | |
+| Locked durable updates a second, 8 cores, for 2 s | | 73,700 | | |
+
+### A desktop that stops
+
+A desktop that stops after its handoffs blocks the requests for its ranges. These counts are from smaller
+closes on a busy machine, and only requests on the stopped desktops' files are counted.
+
+| Pause | With range delegations | `--no-range-delegations` |
+|---|---|---|
+| 12 of 600 desktops, for 3 s | 94 of 156 requests wait, for up to 3.1 s | None waits over 51 ms, in the one run of three that was not overloaded |
+| 1 of 300 desktops, for over a lease | 124 of 144 wait, for up to 90 s | None waits over 93 ms |
+| Requests per operation on contended files | 0.08 to 0.11 | 2.1 |
+
+Without ranges, the full close would send about 600,000 requests a second, twice what this server carries.
