@@ -101,3 +101,6 @@ closes on a busy machine, and only requests on the stopped desktops' files are c
 | Requests per operation on contended files | 0.08 to 0.11 | 2.1 |
 
 Without ranges, the full close would send about 600,000 requests a second, twice what this server carries.
+
+One restart at 7178ab7 on the development machine, with 256 KiB in each file, had its last reclaim after 0.64 s and waits
+back on target after 1.1 s, with no later spike. That does not explain the 7 s of the runs with 1 MiB.

@@ -312,3 +312,11 @@ All faults, on a shared 32-core machine. Every run is listed. In each `single` r
 
 The run with 0.2.0 exited with an error after its checks, because a dead mount remained in its output directory. The
 likely cause is that version's failure to detach a killed mount, which 4adb52e fixed.
+
+## At 9272293
+
+With seed 105, beside a full CI run on the same machine, one server and a group passed. The cluster run ended after two
+minutes, because one group did not have three members in sync within 60 s. Its primary had removed standby b as slow
+four times in 28 s, although all three members shared the saturated machine, and each removal lasted longer than the one
+before. This is a defect of the detector, which should remove nobody when all are equally loaded. It is not fixed, and the
+run was not repeated.
