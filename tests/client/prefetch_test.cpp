@@ -124,6 +124,24 @@ TEST_F(PrefetchTest, ScanGrantsNothingInTheBytesThatItIsReturning) {
   EXPECT_EQ(get_error_code(result.wait_for_result()), ErrorCode::kWouldBlock);
 }
 
+TEST_F(PrefetchTest, WindowKeepsNoDataThatTheScannersOwnWriteHasOvertaken) {
+  TcpProxy proxy(server_.get_address());
+  const File file = open_file(connect_client({.addresses = {proxy.get_address()}}));
+  for (uint64_t index = 0; index <= 16; ++index) scan_record(file, index);
+  proxy.hold_traffic(Direction::kToClient);
+  PendingResult<Grantor> lock;
+  file.lock_async({get_record(17), LockType::kShared}, lock.make_callback());
+  ASSERT_TRUE(wait_until([&] { return proxy.get_buffered_byte_count(Direction::kToClient) > 0; }));
+  PendingResult<void> write;
+  file.write_async(18 * kRecordSize, std::as_bytes(std::span{"mine", 4}), Stability::kStable,
+                   write.make_callback());
+  ASSERT_TRUE(wait_until([&] { return proxy.reverse_records(Direction::kToClient); }));
+  proxy.release_traffic();
+  get_value(write.wait_for_result());
+  get_value(lock.wait_for_result());
+  EXPECT_EQ(scan_record(file, 18), "mine");
+}
+
 TEST_F(PrefetchTest, WritesAreStableBeforeAScanReturnsItsWindow) {
   const File report = open_file(scanner_, "report");
   scan_records(0, 4);

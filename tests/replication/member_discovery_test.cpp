@@ -5,14 +5,33 @@
 #include <csignal>
 
 #include "client/driver/group_addresses.h"
+#include "net/socket.h"
+#include "net/stream.h"
 #include "replication/ledger_clients.h"
 #include "replication/test_group.h"
 #include "support/certificates.h"
+#include "wire/rpc.h"
 
 namespace rangefs {
 namespace {
 
 using testing::ElementsAre;
+
+/// Returns the reply to a cleartext LIST_MEMBERS call, or nothing if the server closes the
+/// connection.
+std::string call_list_members(const std::string& address) {
+  Stream stream{connect_to(parse_endpoint(address).value(), kTestTimeout).value()};
+  const TimePoint deadline = BootClock::now() + kTestTimeout;
+  XdrWriter writer;
+  begin_record(writer, 1, MessageType::kCall);
+  writer(CallHeader{.procedure = kListMembersProcedure});
+  EXPECT_TRUE(stream.write_all(finish_record(writer), deadline));
+  std::string reply(kRecordMarkerSize, '\0');
+  if (!stream.read_exactly(reply, deadline)) return {};
+  reply.resize(XdrReader{reply}.read_value<uint32_t>() & INT32_MAX);
+  EXPECT_TRUE(stream.read_exactly(reply, deadline));
+  return reply;
+}
 
 /// The parameter says whether the members require TLS.
 class MemberDiscoveryTest : public testing::TestWithParam<bool> {
@@ -73,6 +92,16 @@ TEST_P(MemberDiscoveryTest, AStandbyNamesThePrimaryButDoesNotAnswerNull) {
   write_counter(open_ledger(*client, "ledger"), 1);
   EXPECT_TRUE(!is_nfs_server_responding(group_.get_nfs_address(standby)) ||
               group_.wait_for_primary() != primary);
+}
+
+TEST_P(MemberDiscoveryTest, AnswersACleartextListOfMembersOnlyIfTlsIsOptional) {
+  group_.start_all();
+  for (const size_t index : {0, 1, 2}) {
+    connect_to_members({index});  // Waits until that member listens.
+    const std::string reply = call_list_members(group_.get_nfs_address(index));
+    const bool names_member = reply.find(group_.get_nfs_address(0)) != std::string::npos;
+    EXPECT_EQ(names_member, !GetParam()) << "member " << index;
+  }
 }
 
 class GroupAddressesTest : public testing::Test {

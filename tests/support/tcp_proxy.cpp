@@ -10,6 +10,14 @@
 #include "net/stream.h"
 
 namespace rangefs {
+namespace {
+
+size_t get_index(Direction direction) { return static_cast<size_t>(direction); }
+
+/// Includes the record mark, which is in network byte order.
+size_t get_record_size(uint32_t mark) { return (ntohl(mark) & 0x7fffffff) + sizeof mark; }
+
+}  // namespace
 
 /// Both arrays are indexed by `Direction`.
 struct TcpProxy::Link {
@@ -34,7 +42,7 @@ struct TcpProxy::Link {
       if (header.append(part).size() < kHeaderSize) return call_count;
       std::array<uint32_t, 3> words{};
       std::exchange(header, {}).copy(reinterpret_cast<char*>(words.data()), kHeaderSize);
-      unread_record_size = (ntohl(words[0]) & 0x7fffffff) + sizeof words[0] - kHeaderSize;
+      unread_record_size = get_record_size(words[0]) - kHeaderSize;
       call_count += words[2] == 0 ? 1 : 0;
     }
   }
@@ -45,12 +53,6 @@ struct TcpProxy::Link {
   std::string header;
   size_t unread_record_size = 0;
 };
-
-namespace {
-
-size_t get_index(Direction direction) { return static_cast<size_t>(direction); }
-
-}  // namespace
 
 TcpProxy::TcpProxy(const std::string& server_address, const std::string& listen_address)
     : server_(parse_endpoint(server_address).value()),
@@ -91,6 +93,23 @@ void TcpProxy::release_traffic(Direction direction) {
 void TcpProxy::release_traffic() {
   release_traffic(Direction::kToClient);
   release_traffic(Direction::kToServer);
+}
+
+bool TcpProxy::reverse_records(Direction direction) {
+  const std::lock_guard lock(mutex_);
+  std::deque<Link::Chunk>& chunks = links_.front().queues[get_index(direction)].chunks;
+  std::string data;
+  for (const Link::Chunk& chunk : chunks) data += chunk.data;
+  std::deque<Link::Chunk> records;
+  size_t offset = 0;
+  for (uint32_t mark = 0; offset + sizeof mark <= data.size();) {
+    data.copy(reinterpret_cast<char*>(&mark), sizeof mark, offset);
+    records.push_front({BootClock::now(), data.substr(offset, get_record_size(mark))});
+    offset += get_record_size(mark);
+  }
+  if (offset != data.size() || records.size() < 2) return false;
+  chunks = std::move(records);
+  return true;
 }
 
 void TcpProxy::cut_connections() {

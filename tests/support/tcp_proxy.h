@@ -35,6 +35,10 @@ class TcpProxy {
   void hold_traffic();
   void release_traffic(Direction direction);
   void release_traffic();
+  /// Reverses the order of the buffered RPC records. Does nothing and returns false unless there
+  /// are two or more, all complete. Precondition: there is one connection, held since a record's
+  /// end.
+  bool reverse_records(Direction direction);
   /// Closes both sides of every current connection, and discards the buffered data.
   void cut_connections();
   /// While true, new connections are closed at once.

@@ -66,7 +66,7 @@ client::Callback<T> Administrator::begin_call(std::string description,
                                               std::function<void(const T*)> handler) {
   scheduler_.trace("the administrator calls {}", description);
   pending_call_ = std::move(description);
-  return [this, handler](const Result<T>& result) {
+  return [this, handler, start_time = scheduler_.get_time()](const Result<T>& result) {
     const std::string outcome = result ? "success" : client::format_error(result.error());
     scheduler_.trace("the administrator returns from {}: {}", pending_call_, outcome);
     if (process_.is_shutting_down) return;
@@ -80,7 +80,7 @@ client::Callback<T> Administrator::begin_call(std::string description,
     } else if (has_predecessor_ &&
                (status == nfs::Status::kNoEnt || status == nfs::Status::kExist)) {
       handler(nullptr);
-    } else if (!process_.is_expected_error(result.error())) {
+    } else if (!process_.is_expected_error(result.error(), start_time)) {
       scheduler_.report_violation("error: the administrator failed in {}: {}", pending_call_,
                                   outcome);
     }

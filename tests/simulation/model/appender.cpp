@@ -48,12 +48,12 @@ template <typename T>
 client::Callback<T> Appender::begin_call(const char* name,
                                          std::function<void(const Result<T>&)> handler) {
   scheduler_.trace("{} calls {}", holder_.name, name);
-  return [this, name, handler](const Result<T>& result) {
+  return [this, name, handler, start_time = scheduler_.get_time()](const Result<T>& result) {
     const std::string outcome = result ? "success" : client::format_error(result.error());
     scheduler_.trace("{} returns from {}: {}", holder_.name, name, outcome);
     if (process_.is_shutting_down) return;
     // Without an open file, the administrator's changes can cause any error.
-    if (!result && !process_.is_expected_error(result.error()) &&
+    if (!result && !process_.is_expected_error(result.error(), start_time) &&
         (file_ || !process_.world.parameters.has_administrator())) {
       scheduler_.report_violation("error: {} failed in {}: {}", holder_.name, name, outcome);
     }

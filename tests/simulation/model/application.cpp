@@ -217,7 +217,8 @@ bool Application::must_fail(const OpenFile& file) const {
   return file.is_lost || !holder_.successor.empty();
 }
 
-void Application::check_result(const OpenFile& file, const client::Error* error, bool is_fenced) {
+void Application::check_result(const OpenFile& file, const client::Error* error, bool is_fenced,
+                               Time start_time) {
   const std::string& name = file.holder.name;
   if (scheduler_.is_tracing()) {
     scheduler_.trace("{} returns from {}: {}", name, pending_call_,
@@ -225,7 +226,7 @@ void Application::check_result(const OpenFile& file, const client::Error* error,
   }
   if (pending_call_.empty()) scheduler_.report_violation("{}: a callback ran twice", name);
   observe_files();
-  if (error != nullptr) return check_error(*error);
+  if (error != nullptr) return check_error(*error, start_time);
   // Until the client knows of the loss, these two succeed without a message if they have nothing
   // to do. A commit that was waiting for the server must report the loss.
   const bool is_commit = pending_call_ == "commit";
@@ -236,7 +237,7 @@ void Application::check_result(const OpenFile& file, const client::Error* error,
   }
 }
 
-void Application::check_error(const client::Error& error) {
+void Application::check_error(const client::Error& error, Time start_time) {
   const nfs::Status status{error.nfs_status};
   const bool is_refused_open = pending_call_.starts_with("open") && role_ != Role::kAuditor &&
                                ((status == nfs::Status::kAccess && parameters_.features[kUsers]) ||
@@ -245,7 +246,7 @@ void Application::check_error(const client::Error& error) {
     scheduler_.count_event("refused_opens");
   } else if (status == nfs::Status::kIo) {
     scheduler_.count_event("overdue_recall_errors");
-  } else if (process_.is_expected_error(error)) {
+  } else if (process_.is_expected_error(error, start_time)) {
     if (status == nfs::Status::kRoFs) scheduler_.count_event("read_only_errors");
   } else if (error.code == ErrorCode::kFileSystem || error.code == ErrorCode::kBadFile ||
              error.code == ErrorCode::kShutDown) {

@@ -72,8 +72,9 @@ class Application {
   client::Callback<T> begin_call(OpenFile& file, std::string description, bool has_bounded_wait,
                                  ResultHandler<T> handler);
   [[nodiscard]] bool must_fail(const OpenFile& file) const;
-  void check_result(const OpenFile& file, const client::Error* error, bool is_fenced);
-  void check_error(const client::Error& error);
+  void check_result(const OpenFile& file, const client::Error* error, bool is_fenced,
+                    Time start_time);
+  void check_error(const client::Error& error, Time start_time);
   void check_wait(Time start_time);
   void open_ledger(size_t file_index);
   void open_data_file();
@@ -183,7 +184,7 @@ client::Callback<T> Application::begin_call(OpenFile& file, std::string descript
           start_time = scheduler_.get_time()](const client::Result<T>& result) {
     if (process_.is_shutting_down) return pending_call_.clear();
     if (has_bounded_wait) check_wait(start_time);
-    check_result(file, result ? nullptr : &result.error(), is_fenced);
+    check_result(file, result ? nullptr : &result.error(), is_fenced, start_time);
     handler(result);
     pending_call_.clear();
     schedule_step();

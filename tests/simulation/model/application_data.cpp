@@ -114,14 +114,14 @@ void Application::write_without_waiting(size_t record_index) {
   const auto data = std::make_shared<std::vector<std::byte>>(buffer_);
   // The holders are copied, because they may have other files by then.
   const auto handle_result = [this, &write, record_index, is_stable, data,
-                              file_holder = file.holder,
-                              guard = holder_](const Result<void>& result) {
+                              file_holder = file.holder, guard = holder_,
+                              start_time = scheduler_.get_time()](const Result<void>& result) {
     --unawaited_call_count_;
     if (result) unacknowledged_values_.erase(write.value);
     scheduler_.trace("{} ends the write of value {}: success {}", file_holder.name, write.value,
                      result.has_value());
     if (process_.is_shutting_down) return;
-    if (!result) check_error(result.error());
+    if (!result) check_error(result.error(), start_time);
     oracle_.end_write({file_holder, guard, record_index}, write, get_outcome(result, is_stable));
   };
   process_.shared_state->is_caller_blocked = false;

@@ -80,9 +80,9 @@ client::Callback<void> Application::begin_unlock(std::string description) {
   minimum_size_ = 0;
   ++unawaited_call_count_;
   schedule_step();
-  return [this](const Result<void>& result) {
+  return [this, start_time = scheduler_.get_time()](const Result<void>& result) {
     --unawaited_call_count_;
-    if (!result && !process_.is_shutting_down) check_error(result.error());
+    if (!result && !process_.is_shutting_down) check_error(result.error(), start_time);
   };
 }
 

@@ -106,6 +106,10 @@ class Frontend::SimulatedConnection final
 
   void record_reply(const MessageSummary& reply) {
     if (lock_xids_.erase(reply.xid) > 0 && reply.status == nfs::Status::kOk) check_grant();
+    if (World& world = frontend_.world_;
+        reply.status == nfs::Status::kRoFs && access.subtrees[""] == AccessLevel::kRead) {
+      world.clients[client_index_].read_only_refusal_time = world.scheduler.get_time();
+    }
     ClientActivity& activity = frontend_.activities_[client_index_];
     --activity.unanswered_call_count;
     // A late request of an earlier process renews nothing for its successor.

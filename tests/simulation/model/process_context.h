@@ -30,11 +30,12 @@ struct ProcessContext {
     });
   }
 
-  /// Whether any call may fail with `error`: after a loss, an overdue recall or a change of rules.
-  [[nodiscard]] bool is_expected_error(const client::Error& error) const {
+  /// Whether any call that began at `start_time` may fail with `error`: after a loss or an overdue
+  /// recall, or if a read-only rule has refused a request since then.
+  [[nodiscard]] bool is_expected_error(const client::Error& error, Time start_time) const {
     const nfs::Status nfs_status{error.nfs_status};
     return error.code == client::ErrorCode::kLockLost || nfs_status == nfs::Status::kIo ||
-           (nfs_status == nfs::Status::kRoFs && status.read_only_end > Time{});
+           (nfs_status == nfs::Status::kRoFs && start_time <= status.read_only_refusal_time);
   }
 
   [[nodiscard]] client::ClientCore& get_core(size_t file_index) const {

@@ -20,6 +20,8 @@ struct ClientStatus {
   Time fault_end{};
   /// Until when the servers' rules give it no write access.
   Time read_only_end{};
+  /// When a connection with that rule last refused one of its requests.
+  Time read_only_refusal_time = Time::min();
   /// Its calls that ask for a lock and have not returned.
   size_t lock_call_count = 0;
 };
