@@ -21,9 +21,9 @@ Only the last was built. The others failed on paper.
 | One blob for each file, rewritten | 2 GB of writes for each snapshot at the end of a year |
 | One append-only history for each file | One block read and written for each file that changed. It reuses the index, the checksums and the allocator of file data |
 
-Histories have their own files instead of blocks of the pool. A replica can repair any block of the pool, but not
-a history, which holds local addresses. Mixing them would have made a lost pool file unrepairable. Damage to a
-history now fails that file's snapshots; the same damage in `metadata` used to prevent the start.
+Histories have their own files instead of blocks of the pool. A replica can supply any block of the pool, but not
+one of a history, which holds local addresses: it has to be [rebuilt](history-repair.md). Without a replica, damage to a
+history fails that file's snapshots; the same damage in `metadata` used to prevent the start.
 
 A move to or from a history is one change of the applied state, so a checkpoint has it or lacks it. That is also
 the whole migration: a store of version 2 is one whose versions have not moved yet.

@@ -208,6 +208,47 @@ TEST_F(GroupDataTest, ASnapshotSurvivesFailoverAndReachesAReplacedDisk) {
   expect_ledger(ledger_);
 }
 
+TEST_F(GroupDataTest, AMemberRepairsItsSnapshotHistoryWhileItSeedsAnother) {
+  // Their old rows and block maps exceed `StoreOptions::archive_threshold`.
+  constexpr uint64_t kFileCount = 2100;
+  const size_t primary = group_.start_all();
+  const auto write_files = [&](uint64_t value) {
+    const auto client = connect_client(group_.get_nfs_addresses());
+    std::array<std::jthread, 20> threads;
+    for (uint64_t first = 0; first < threads.size(); ++first) {
+      threads[first] = std::jthread{[&, first] {
+        for (uint64_t index = first; index < kFileCount; index += threads.size())
+          write_counter(open_ledger(*client, std::to_string(index)), value);
+      }};
+    }
+    threads = {};
+    client->shut_down();
+  };
+  write_ledger("ledger", ledger_);
+  write_files(1);
+  expect_success(primary, {"admin", "create-snapshot", "before-close"});
+  write_ledger("ledger", make_ledger(0));
+  write_files(2);
+  const fs::path history_path = group_.get_data_directory(0) / "history.0";
+  ASSERT_TRUE(wait_until([&] { return exists(history_path); }));
+  overwrite_log();
+  group_.kill_member(0);
+  fs::remove(history_path);
+  group_.start_all();
+  make_primary(0);
+
+  replace_disk(2);
+  group_.start_all();
+  for (const size_t index : {2, 0}) {
+    make_primary(index);
+    write_ledger("ledger", make_ledger(0));
+    expect_success(index, {"restore", "--snapshot", "before-close", "--path", "/ledger"});
+    expect_ledger(ledger_);
+  }
+  EXPECT_THAT(group_.get_process(0).get_output(),
+              HasSubstr("repaired damaged data: \"file 2 (/ledger) in the history"));
+}
+
 TEST_F(GroupDataTest, AStandbyBacksUpWhileWritersLapItsLog) {
   // The commands below name roles, and on a busy machine the restores make the primary the slowest.
   for (size_t index = 0; index < TestGroup::kMemberCount; ++index) {

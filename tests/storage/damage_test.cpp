@@ -48,6 +48,22 @@ class DamageTest : public testing::Test {
     }
   }
 
+  /// Leaves 30 snapshots, each with one more record in its second version, in a damaged history.
+  void create_damaged_history() {
+    for (uint64_t index = 0; index < 30; ++index) {
+      get_store().create_named_snapshot(std::to_string(index)).value();
+      write_record(index, "second");
+    }
+    for (const uint64_t offset : get_disk().find_blocks("", true)) {
+      get_disk().replace_block(offset, noise_);
+    }
+  }
+
+  IoResult<std::string> read_view_record(const StoreView& view, uint64_t index) const {
+    std::string data(kBlockSize, '?');
+    return view.read_file_blocking(file_id_, index * kBlockSize, data).map([&] { return data; });
+  }
+
   void use_standby_for_repairs() {
     get_store().set_repair_source(
         [&](std::string_view request) { return standby_.store->read_repair_data(request); });
@@ -238,6 +254,87 @@ TEST_F(DamageTest, DamageIsNeverCopied) {
       [&](std::string_view request) { return standby_.store->read_repair_data(request); });
   unwrap(replica.store->read_file_blocking(file_id_, 9 * kBlockSize, data));
   EXPECT_EQ(data, make_record(9));
+}
+
+TEST_F(DamageTest, ACopyRepairsADamagedHistoryWithOnlyTheChangedBlocks) {
+  create_damaged_history();
+  use_standby_for_repairs();
+  const uint64_t used_bytes = get_store().get_statistics().pool_used_bytes;
+  Node replica{3};
+  copy_snapshot(primary_, replica);
+  EXPECT_THAT(events_, ElementsAre("repaired file 2 (/ledger) in the history of its snapshots"));
+  EXPECT_LT(get_store().get_statistics().pool_used_bytes - used_bytes, 100 * kBlockSize);
+  const auto view = unwrap(replica.store->open_view("10"));
+  for (uint64_t index = 0; index < kRecordCount; ++index) {
+    EXPECT_EQ(unwrap(read_view_record(*view, index)),
+              make_record(index, index < 10 ? "second" : "first"));
+  }
+}
+
+TEST_F(DamageTest, AHistoryIsRepairedAroundABlockThatNoReplicaHas) {
+  create_damaged_history();
+  standby_.disk->replace_block(standby_.disk->find_blocks(make_record(20)).at(0), noise_);
+  use_standby_for_repairs();
+  const auto view = unwrap(get_store().open_view("10"));
+  EXPECT_EQ(unwrap(read_view_record(*view, 19)), make_record(19));
+  EXPECT_EQ(get_error_kind(read_view_record(*view, 20)), IoErrorKind::kCorrupt);
+}
+
+TEST_F(DamageTest, AHistoryStaysDamagedWhileTheReplicaLacksTheVersionOfAnOpenView) {
+  create_damaged_history();
+  auto view = unwrap(get_store().open_view("10"));
+  get_store().delete_named_snapshot("10").value();
+  catch_up(primary_, standby_);
+  use_standby_for_repairs();
+  EXPECT_EQ(get_error_kind(read_view_record(*view, 19)), IoErrorKind::kCorrupt);
+  view.reset();
+  scrub_data();
+  EXPECT_THAT(get_store().list_damage(), IsEmpty());
+}
+
+TEST(RandomDamageTest, AReplicaRepairsHistoriesWhileTheirFilesChange) {
+  for (uint64_t seed = 1; seed <= get_seed_count(8) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    BlockWorkload workload{seed};
+    Node primary{3};
+    Node standby{seed};
+    Node replica{5};
+    unwrap(primary.store->promote(1));
+    primary.store->set_replicated_position(UINT64_MAX);
+    copy_snapshot(primary, standby);
+    StoreModel model;
+    bool is_disturbed = false;
+    primary.store->set_repair_source([&](std::string_view request) -> IoResult<std::string> {
+      if (is_disturbed) {
+        // Not all tasks: the scrub would wait for this repair.
+        workload.mutate(*primary.store, model);
+        unwrap(primary.store->write_checkpoint());
+        copy_batches(primary, standby);
+      }
+      if (is_disturbed && workload.draw(8) == 0) return make_io_error(IoErrorKind::kIo, "timeout");
+      return standby.store->read_repair_data(request);
+    });
+    for (int round = 0; round < 3 && !HasFailure(); ++round) {
+      for (int count = 0; count < 120; ++count) {
+        workload.mutate(*primary.store, model);
+        catch_up(primary, standby);
+      }
+      for (const uint64_t offset : primary.disk->find_blocks("", true)) {
+        primary.disk->replace_block(offset, std::string(kBlockSize, '#'));
+      }
+      is_disturbed = true;
+      if (!model.snapshots.empty()) {
+        static_cast<void>(unwrap(primary.store->open_view(model.snapshots.begin()->first))
+                              ->visit_rows([](auto&&...) { return IoResult<>{}; }));
+      }
+      is_disturbed = false;
+      for (int pass = 0; pass < 2; ++pass) unwrap(primary.store->scrub_data([](uint64_t) {}));
+      EXPECT_THAT(primary.store->list_damage(), IsEmpty());
+      EXPECT_THAT(unwrap(primary.store->check_allocation()), testing::Each(HasSubstr("are freed")));
+      copy_snapshot(primary, replica);
+      for (Node* node : {&primary, &replica}) model.expect_store(*node->store);
+    }
+  }
 }
 
 TEST(RandomDamageTest, AReplicaRepairsAnyBlocksOfThePool) {

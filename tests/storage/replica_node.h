@@ -36,14 +36,18 @@ inline uint64_t copy_snapshot(Node& source, Node& target,
   return reader->get_progress().byte_count;
 }
 
-inline void catch_up(Node& source, Node& target) {
-  source.store->run_pending_tasks();
+inline void copy_batches(Node& source, Node& target) {
   while (true) {
     const LogBatch batch = unwrap(source.store->read_batch(target.store->get_last_cursor()));
     if (batch.bytes.empty()) return;
     EXPECT_EQ(unwrap(target.store->append_batch(batch.bytes)), batch.last.position);
     target.store->run_pending_tasks();
   }
+}
+
+inline void catch_up(Node& source, Node& target) {
+  source.store->run_pending_tasks();
+  copy_batches(source, target);
 }
 
 }  // namespace rangefs

@@ -70,6 +70,11 @@ std::vector<LogPosition> AppliedState::list_snapshot_positions() const {
   return positions;
 }
 
+PinnedPositions AppliedState::get_named_pins() const {
+  const std::vector<LogPosition> positions = list_snapshot_positions();
+  return {.snapshots = {positions.begin(), positions.end()}};
+}
+
 void AppliedState::erase_rows(const MetadataKey& key, LogPosition position) {
   std::vector<MetadataKey> keys;
   for (auto row = rows.get_versions().lower_bound({key, 0});
@@ -231,7 +236,7 @@ IoResult<MapVersion> AppliedState::find_map_version(std::unique_lock<std::mutex>
     return files.get_maps().find_version(make_file_key(file_id), position);
   };
   if (find_entry() == nullptr) {
-    const auto history = archive.load_history(file_id, &lock, position);
+    const auto history = archive.load_history(file_id, lock, position);
     RANGEFS_RETURN_IF_ERROR(history);
     const std::vector<MapVersion>& maps = (*history)->maps;
     const auto map = std::ranges::upper_bound(maps, VersionKey{make_file_key(file_id), position},
@@ -245,7 +250,7 @@ IoResult<MapVersion> AppliedState::find_map_version(std::unique_lock<std::mutex>
 
 IoResult<std::vector<MapVersion>> AppliedState::list_map_versions(
     std::unique_lock<std::mutex>& lock, FileId file_id) {
-  const auto history = archive.load_history(file_id, &lock);
+  const auto history = archive.load_history(file_id, lock);
   RANGEFS_RETURN_IF_ERROR(history);
   std::vector<MapVersion> versions = (*history)->maps;
   files.get_maps().visit_versions(make_file_key(file_id), [&](const auto& entry) {

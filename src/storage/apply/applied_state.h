@@ -65,6 +65,8 @@ class AppliedState {
   [[nodiscard]] std::optional<uint64_t> find_file_size(FileId file_id) const;
   /// Of the named snapshots, ascending.
   [[nodiscard]] std::vector<LogPosition> list_snapshot_positions() const;
+  /// Without the open views.
+  [[nodiscard]] PinnedPositions get_named_pins() const;
   /// The least ID from `file_id` on of a file with a block map or a history, or UINT64_MAX.
   [[nodiscard]] FileId find_next_file(FileId file_id) const;
   /// Returns archived versions to memory. The caller removes them from the file's history.

@@ -33,7 +33,7 @@ bool OtherVersions::may_contain(const LocatedBlock& block) {
 // precede its creation.
 bool OtherVersions::may_history_contain(const LocatedBlock& block) {
   if (!archived_references_) {
-    history_ = archive_.load_history(file_id_, nullptr).value_or(nullptr);
+    history_ = archive_.load_local_history(file_id_, nullptr).value_or(nullptr);
     if (!history_) return true;
     std::vector<const BlockMap*> maps;
     for (const MapVersion& version : history_->maps) maps.push_back(version.value.get());

@@ -55,13 +55,16 @@ IoResult<SharedHistory> VersionArchive::read_history(FileId file_id,
   return history;
 }
 
-IoResult<SharedHistory> VersionArchive::load_history(FileId file_id,
-                                                     std::unique_lock<std::mutex>* lock,
-                                                     LogPosition min_position) {
+IoResult<SharedHistory> VersionArchive::load_local_history(FileId file_id,
+                                                           std::unique_lock<std::mutex>* lock,
+                                                           LogPosition min_position) {
   static const SharedHistory empty_history = std::make_shared<FileHistory>();
   while (true) {
     const SharedHistoryHead head = find_head(file_id);
     if (!head || head->end_position <= min_position) return empty_history;
+    if (file_id == rebuilt_file_id) {
+      return make_history_error(file_id, {IoErrorKind::kCorrupt, "it is being repaired"});
+    }
     const auto cached =
         std::ranges::find_if(cache_, [&](const auto& entry) { return entry.first == head; });
     if (cached != cache_.end()) {
@@ -77,6 +80,18 @@ IoResult<SharedHistory> VersionArchive::load_history(FileId file_id,
     if (cache_.size() > kMaxCachedCount) cache_.pop_back();
     return history;
   }
+}
+
+IoResult<SharedHistory> VersionArchive::load_history(FileId file_id,
+                                                     std::unique_lock<std::mutex>& lock,
+                                                     LogPosition min_position) {
+  auto history = load_local_history(file_id, &lock, min_position);
+  if (history || !repair_history || history.error().kind == IoErrorKind::kWouldBlock)
+    return history;
+  lock.unlock();
+  repair_history(file_id);
+  lock.lock();
+  return load_local_history(file_id, &lock, min_position);
 }
 
 void VersionArchive::prefetch_tail(const HistoryHead& head) const {

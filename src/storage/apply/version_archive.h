@@ -53,7 +53,10 @@ class VersionArchive {
   [[nodiscard]] SharedHistoryHead find_head(FileId file_id) const;
   /// The file's archived versions in key order, as of the return; none if all of them end by
   /// `min_position`. Never null. Releases `lock`, if that is given, while it reads.
-  IoResult<SharedHistory> load_history(FileId file_id, std::unique_lock<std::mutex>* lock,
+  IoResult<SharedHistory> load_local_history(FileId file_id, std::unique_lock<std::mutex>* lock,
+                                             LogPosition min_position = 0);
+  /// The same, but calls `repair_history` if it is damaged.
+  IoResult<SharedHistory> load_history(FileId file_id, std::unique_lock<std::mutex>& lock,
                                        LogPosition min_position = 0);
 
   /// Starts to read what `encode_append` needs. Thread-safe.
@@ -73,6 +76,10 @@ class VersionArchive {
   BlockAllocator allocator;
   BlockWriter writer;
   Sweep sweep;
+  /// Runs without the mutex. Set it before any thread starts.
+  std::function<void(FileId)> repair_history;
+  /// This file's history counts as unreadable, so that no block that it may refer to is released.
+  FileId rebuilt_file_id = 0;
 
  private:
   /// Thread-safe.

@@ -60,7 +60,8 @@ StorePipeline::StorePipeline(AppliedState& applied, StoreState& state, const Sto
       eraser_(applied),
       archiver_(applied, options.archive_threshold),
       migrator_(applied, [this] { request_checkpoint(); }),
-      repairer_(applied, {hooks_.on_damage, [this] { request_checkpoint(); }}),
+      repairer_(applied, {hooks_.on_damage, [this] { request_checkpoint(); },
+                          [this] { return check_writable(); }}),
       scrub_schedule_(applied, repairer_, options),
       prefetch_queue_("store-prefetch", options.has_threads ? kMaxPrefetchThreadCount : 0) {}
 
@@ -146,6 +147,13 @@ void StorePipeline::stop() {
 void StorePipeline::request_checkpoint() {
   checkpointer_->request_checkpoint();
   checkpoint_worker_.wake();
+}
+
+IoResult<> StorePipeline::check_writable() {
+  space_.refresh_space();
+  if (space_.get_spare_bytes() == 0)
+    return make_system_error(ENOSPC, "write to", applied_.disk.get_name());
+  return log_.check_running();
 }
 
 void StorePipeline::write_log_mark() {

@@ -48,6 +48,7 @@ class StorePipeline {
   void request_checkpoint();
   IoResult<> run_tasks_until(absl::FunctionRef<bool()> is_done);
   IoResult<> wait_until(absl::FunctionRef<bool()> is_done);
+  IoResult<> check_writable();
   void write_log_mark();
   bool apply_frames() { return applier_.apply_frames(apply_prefetcher_.prefetch_batch()); }
   /// Log growth, the deletion of old versions, and the return of free space.

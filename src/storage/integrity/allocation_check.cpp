@@ -70,7 +70,7 @@ IoResult<std::vector<std::string>> check_allocation(AppliedState& state) {
     state.files.get_maps().visit_versions(make_file_key(file_id), [&](const auto& entry) {
       maps.push_back(entry.second.value.get());
     });
-    const auto history = state.archive.load_history(file_id, nullptr);
+    const auto history = state.archive.load_local_history(file_id, nullptr);
     if (history) {
       for (const MapVersion& version : (*history)->maps) maps.push_back(version.value.get());
     }

@@ -7,27 +7,20 @@ using enum BlockRun::Kind;
 
 constexpr size_t kMaxRunCount = 240;
 
-/// One block, or a hole of any length.
-struct RepairRun {
-  BlockRange range;
-  LogPosition change = 0;
-  std::string data;  ///< Empty for a hole.
-};
-
-struct RepairResponse {
-  bool has_seen_change = false;  ///< Whether the responder has applied the request's `change`.
-  uint64_t next_index = 0;
-  std::vector<RepairRun> runs;
-};
-
 }  // namespace
 
 IoResult<std::string> encode_repair_response(AppliedState& state, const RepairRequest& request) {
   std::unique_lock lock{state.mutex};
   RANGEFS_RETURN_IF_ERROR(state.publish_changes());
-  const auto version = state.find_map_version(
-      lock, request.file_id,
-      state.pins.snapshots.contains(request.position) ? request.position : kCurrentPosition);
+  // A response starts no repair, which could wait for the requester's.
+  RANGEFS_RETURN_IF_ERROR(
+      state.archive.load_local_history(request.file_id, &lock, request.position));
+  const bool has_snapshot = state.pins.snapshots.contains(request.position);
+  if (!has_snapshot && request.magic == RepairRequest::kSnapshotMagic) {
+    return make_io_error(IoErrorKind::kInvalid, "no snapshot is at position {}", request.position);
+  }
+  const auto version = state.find_map_version(lock, request.file_id,
+                                              has_snapshot ? request.position : kCurrentPosition);
   RANGEFS_RETURN_IF_ERROR(version);
   if (!version->value) {
     return make_io_error(IoErrorKind::kInvalid, "file {} has no data", request.file_id);
@@ -66,15 +59,25 @@ IoResult<std::string> encode_repair_response(AppliedState& state, const RepairRe
   return encode_value(response);
 }
 
-IoResult<uint64_t> apply_repair_response(AppliedState& state, const RepairRequest& request,
-                                         std::string_view bytes) {
+IoResult<RepairResponse> decode_repair_response(const RepairRequest& request,
+                                                std::string_view bytes) {
   RepairResponse response;
-  if (!decode_value(bytes, response) || response.next_index <= request.range.first) {
-    return make_io_error(IoErrorKind::kInvalid, "the repair response is malformed");
+  bool is_valid = decode_value(bytes, response) && response.next_index > request.range.first;
+  uint64_t end_index = request.range.first;
+  for (const auto& [range, change, data] : response.runs) {
+    is_valid &= end_index <= range.first && range.first < range.end &&
+                (data.empty() || (data.size() == kBlockSize && range.get_count() == 1));
+    end_index = range.end;
   }
+  if (is_valid && end_index <= request.range.end) return response;
+  return make_io_error(IoErrorKind::kInvalid, "the repair response is malformed");
+}
+
+IoResult<uint64_t> apply_repair_response(AppliedState& state, const RepairRequest& request,
+                                         const RepairResponse& response) {
   std::unique_lock lock{state.mutex};
   // Only a version in memory can be rewritten.
-  const auto history = state.archive.load_history(request.file_id, &lock, request.position);
+  const auto history = state.archive.load_history(request.file_id, lock, request.position);
   RANGEFS_RETURN_IF_ERROR(history);
   if ((*history)->get_version_count() > 0) {
     state.restore_versions(**history);
@@ -92,11 +95,6 @@ IoResult<uint64_t> apply_repair_response(AppliedState& state, const RepairReques
   IoResult<> written;
   TreeWalker walker{state.writer, *map};
   for (const RepairRun& copy : response.runs) {
-    if (copy.range.first < request.range.first || copy.range.end > request.range.end ||
-        (!copy.data.empty() && (copy.data.size() != kBlockSize || copy.range.get_count() != 1)) ||
-        (!entries.empty() && copy.range.first <= entries.back().index)) {
-      continue;
-    }
     // The copy was current from its change until the responder's position, and the damaged block
     // from `request.change` until `last_position`. The two periods must overlap.
     const bool is_same_version =

@@ -1,5 +1,8 @@
 #include "storage/integrity/repairer.h"
 
+#include <spdlog/spdlog.h>
+
+#include "storage/integrity/history_repair.h"
 #include "storage/integrity/repair_protocol.h"
 
 namespace rangefs {
@@ -23,14 +26,25 @@ DataDamage make_data_damage(const DamageList::Key& key, BlockRange range) {
   return {key.file_id, key.position == kCurrentPosition ? 0 : key.position, range.get_extent()};
 }
 
+Repairer::Repairer(AppliedState& state, Hooks hooks) : state_(state), hooks_(std::move(hooks)) {
+  state.archive.repair_history = [this](FileId file_id) {
+    repair_range(file_id, DataDamage::kHistoryPosition, kAllBlocks);
+  };
+}
+
 void Repairer::set_repair_source(RepairSource source) {
   const std::lock_guard lock{source_mutex_};
   source_ = std::move(source);
 }
 
 IoResult<std::string> Repairer::read_repair_data(std::string_view bytes) {
+  if (HistoryRequest request;
+      decode_value(bytes, request) && request.magic == HistoryRequest::kMagic) {
+    return encode_history_response(state_, request);
+  }
   RepairRequest request;
-  if (!decode_value(bytes, request) || request.magic != RepairRequest::kMagic ||
+  if (!decode_value(bytes, request) ||
+      (request.magic != RepairRequest::kMagic && request.magic != RepairRequest::kSnapshotMagic) ||
       request.range.end > kAllBlocks.end) {
     return make_io_error(IoErrorKind::kInvalid, "the repair request is malformed");
   }
@@ -60,20 +74,36 @@ bool Repairer::repair_locally(const BlockPointer& pointer, ReadMode failed_mode)
          state_.disk.write_blocks(get_pool_offset(pointer.address), block);
 }
 
+IoResult<std::string> Repairer::fetch_repair_data(std::string_view request) {
+  const std::shared_lock lock{source_mutex_};
+  if (!source_) return make_io_error(IoErrorKind::kCorrupt, "the store has no other replica");
+  return source_(request);
+}
+
+void Repairer::repair_history(FileId file_id) {
+  const std::lock_guard lock{history_mutex_};
+  const auto rebuilt = rebuild_history(state_, file_id, [&](std::string_view request) {
+    return hooks_.check_writable().and_then([&] { return fetch_repair_data(request); });
+  });
+  if (!rebuilt)
+    spdlog::debug("cannot rebuild the history of file {}: {}", file_id, rebuilt.error().message);
+}
+
 void Repairer::repair_from_replica(FileId file_id, LogPosition position, BlockRange range,
                                    LogPosition change) {
+  if (range.get_count() == 0) return;
+  if (position == DataDamage::kHistoryPosition) return repair_history(file_id);
   const auto map = state_.find_map(file_id, position);
-  const std::shared_lock lock{source_mutex_};
-  // A history holds block addresses, which differ between replicas.
-  if (!map || !source_ || position == DataDamage::kHistoryPosition) return;
+  if (!map) return;
   RepairRequest request{.file_id = file_id,
                         .position = position,
                         .range = range,
                         .change = std::max(change, (*map)->tracked_position)};
   while (request.range.first < range.end) {
-    const auto next_index = source_(encode_value(request)).and_then([&](const std::string& bytes) {
-      return apply_repair_response(state_, request, bytes);
-    });
+    const auto next_index =
+        fetch_repair_data(encode_value(request))
+            .and_then(std::bind_front(decode_repair_response, request))
+            .and_then(std::bind_front(apply_repair_response, std::ref(state_), request));
     request.range.first = next_index.value_or(range.end);
   }
 }
@@ -152,8 +182,10 @@ Repairer::Check Repairer::check_blocks(FileId file_id, LogPosition position, Blo
   check.damaged_range = cover_runs(after.damaged_runs);
   const auto key = find_damage_key(file_id, position);
   if (after.damaged_runs.empty()) {
-    repaired_bytes_ +=
-        std::min(count_run_blocks(before.damaged_runs), after.block_count) * kBlockSize;
+    // The versions of a rebuilt history are in memory.
+    const uint64_t block_count =
+        position == DataDamage::kHistoryPosition ? before.damaged_runs.size() : after.block_count;
+    repaired_bytes_ += std::min(count_run_blocks(before.damaged_runs), block_count) * kBlockSize;
     if (key) hooks_.on_damage(make_data_damage(*key, cover_runs(before.damaged_runs)), true);
   } else if (key && state_.damage.add_damage(*key, check.damaged_range, true)) {
     hooks_.on_damage(make_data_damage(*key, check.damaged_range), false);
@@ -162,6 +194,12 @@ Repairer::Check Repairer::check_blocks(FileId file_id, LogPosition position, Blo
   }
   hooks_.request_checkpoint();
   return check;
+}
+
+void Repairer::repair_range(FileId file_id, LogPosition position, BlockRange range) {
+  while (range.first < range.end) {
+    range.first = check_blocks(file_id, position, range, nullptr, ReadMode::kBlocking).next_index;
+  }
 }
 
 IoResult<> Repairer::read_range(FileId file_id, LogPosition position, uint64_t offset,
@@ -173,10 +211,7 @@ IoResult<> Repairer::read_range(FileId file_id, LogPosition position, uint64_t o
   };
   auto result = read_data();
   if (result || result.error().kind == IoErrorKind::kWouldBlock) return result;
-  for (BlockRange range = BlockRange::cover_extent({offset, output.size()});
-       range.first < range.end;) {
-    range.first = check_blocks(file_id, position, range, nullptr, ReadMode::kBlocking).next_index;
-  }
+  repair_range(file_id, position, BlockRange::cover_extent({offset, output.size()}));
   result = read_data();
   if (result) return result;
   return make_io_error(result.error().kind, "cannot read {} bytes at offset {} of file {}: {}",

@@ -16,6 +16,8 @@ class Repairer {
   struct Hooks {
     DamageListener on_damage;
     std::function<void()> request_checkpoint;
+    /// Fails if a long repair must end, because the store stops or has no space for more blocks.
+    std::function<IoResult<>()> check_writable;
   };
 
   struct Check {
@@ -25,7 +27,7 @@ class Repairer {
   };
 
   /// `state` must outlive the repairer.
-  Repairer(AppliedState& state, Hooks hooks) : state_(state), hooks_(std::move(hooks)) {}
+  Repairer(AppliedState& state, Hooks hooks);
 
   /// Reads file data, after repairing it if necessary.
   IoResult<> read_range(FileId file_id, LogPosition position, uint64_t offset,
@@ -44,6 +46,9 @@ class Repairer {
   std::optional<DamageList::Key> find_damage_key(FileId file_id, LogPosition position);
   /// Rewrites a block whose copy in the page cache or on the device is intact.
   bool repair_locally(const BlockPointer& pointer, ReadMode failed_mode);
+  IoResult<std::string> fetch_repair_data(std::string_view request);
+  void repair_history(FileId file_id);
+  void repair_range(FileId file_id, LogPosition position, BlockRange range);
   /// `change` is the latest one of the blocks of `range`.
   void repair_from_replica(FileId file_id, LogPosition position, BlockRange range,
                            LogPosition change);
@@ -57,6 +62,7 @@ class Repairer {
   std::atomic<uint64_t> repaired_bytes_ = 0;
   std::shared_mutex source_mutex_;
   RepairSource source_;
+  std::mutex history_mutex_;  ///< Held while a history is rebuilt.
 };
 
 /// How a DamageList entry is reported.

@@ -29,11 +29,6 @@ std::vector<KeyedVersion<Value>> list_pinned_versions(const VersionTable<Value>&
 
 }  // namespace
 
-PinnedPositions VersionArchiver::get_named_pins() const {
-  const std::vector<LogPosition> positions = state_.list_snapshot_positions();
-  return {.snapshots = {positions.begin(), positions.end()}};
-}
-
 FileHistory VersionArchiver::list_archivable_versions(FileId file_id,
                                                       const PinnedPositions& pins) const {
   FileHistory versions{list_pinned_versions(state_.rows, file_id, pins),
@@ -75,7 +70,7 @@ bool VersionArchiver::archive_versions() {
            (table.get_versions().size() - table.get_old_keys().size() + 1);
   };
   backlog_ratio_ = std::max(get_ratio(state_.rows), get_ratio(state_.files.get_maps()));
-  const PinnedPositions pins = get_named_pins();
+  const PinnedPositions pins = state_.get_named_pins();
   std::vector<Move> moves = plan_moves(pins);
   lock.unlock();
 
@@ -118,7 +113,7 @@ bool VersionArchiver::sweep_history() {
     archive.sweep.next_file_id = 0;
     return true;
   }
-  const auto history = archive.load_history(file_id, &lock);
+  const auto history = archive.load_local_history(file_id, &lock);
   const SharedHistoryHead head = archive.find_head(file_id);
   if (!history) {
     // A damaged history ends with the last snapshot that needs it. `check` frees its data blocks.
@@ -127,7 +122,7 @@ bool VersionArchiver::sweep_history() {
       archive.erase_history(file_id);
     }
   } else {
-    const PinnedPositions pins = get_named_pins();
+    const PinnedPositions pins = state_.get_named_pins();
     lock.unlock();
     FileHistory kept;
     FileHistory unneeded;

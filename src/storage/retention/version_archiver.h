@@ -28,7 +28,6 @@ class VersionArchiver {
   };
 
   // Hold the state's mutex.
-  [[nodiscard]] PinnedPositions get_named_pins() const;
   [[nodiscard]] FileHistory list_archivable_versions(FileId file_id,
                                                      const PinnedPositions& pins) const;
   std::vector<Move> plan_moves(const PinnedPositions& pins);

@@ -48,7 +48,11 @@ std::optional<std::vector<BlockPointer>> list_unshared_blocks(Disk& disk,
 
 // The comparison may read a node of every other version, so it runs without the mutex.
 void VersionEraser::erase_map(std::unique_lock<std::mutex>& lock, VersionKey key) {
-  const auto versions = state_.list_map_versions(lock, key.key.id);
+  // Other maintenance must not wait for the repair of a history.
+  const auto versions =
+      state_.archive.load_local_history(key.key.id, &lock).and_then([&](const SharedHistory&) {
+        return state_.list_map_versions(lock, key.key.id);
+      });
   if (!versions) return state_.files.shrink_version(key);
   const size_t index = std::ranges::find(*versions, key, &MapVersion::key) - versions->begin();
   lock.unlock();

@@ -49,7 +49,7 @@ IoResult<std::vector<RowVersion>> PinnedView::list_row_versions(MetadataKey& key
     if (!owner || (is_one_id && !owner->covers(key))) break;
     // No file has ID 0.
     const auto history = state_.archive.load_history(
-        owner->table == MetadataTable::kFiles ? owner->id : 0, &lock, min_position);
+        owner->table == MetadataTable::kFiles ? owner->id : 0, lock, min_position);
     RANGEFS_RETURN_IF_ERROR(history);
     auto archived =
         std::ranges::upper_bound((*history)->rows, VersionKey{key}, {}, &RowVersion::key);
@@ -85,7 +85,7 @@ IoResult<> PinnedView::visit_rows(RowVisitor visitor) const {
 IoResult<std::optional<std::string>> PinnedView::find_row(const MetadataKey& key) const {
   std::unique_lock lock{state_.mutex};
   if (state_.rows.find_version(key, cursor_.position) == nullptr) {
-    const auto history = state_.archive.load_history(key.id, &lock, cursor_.position);
+    const auto history = state_.archive.load_history(key.id, lock, cursor_.position);
     RANGEFS_RETURN_IF_ERROR(history);
     const std::vector<RowVersion>& rows = (*history)->rows;
     const auto row =

@@ -175,7 +175,7 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
 
   /// Also discards the file's archived rows, as `reset_rows` is about to.
   void discard_file(FileId file_id) {
-    if (const auto history = state_->archive.load_history(file_id, nullptr)) {
+    if (const auto history = state_->archive.load_local_history(file_id, nullptr)) {
       state_->restore_versions({.maps = (*history)->maps});
     }
     state_->archive.erase_history(file_id);
