@@ -201,10 +201,14 @@ TEST_F(RunTest, MergesPartsOfOneRun) {
   const ChildProcess echo_server(echo_command + Arguments{"--listen"});
   ASSERT_TRUE(wait_until(
       [&] { return run_command(echo_command + Arguments{"--seconds=0.2"}).exit_code == 0; }));
+  const CommandResult echo = run_command(echo_command + Arguments{"--seconds=1", "--rate=100"});
+  EXPECT_LT(nlohmann::json::parse(echo.output)["round_trips_per_second"], 200);
+
+  // The start time passes during the set-up, so the parts must wait for each other.
   const Arguments arguments =
       make_close_arguments() + Arguments{"--parts=2", "--clock-server=" + echo_address,
                                          "--server=" + server.get_address(),
-                                         fmt::format("--start-at={}", std::time(nullptr) + 15)};
+                                         fmt::format("--start-at={}", std::time(nullptr))};
   ChildProcess first(make_command("close") + arguments);
   ChildProcess second(make_command("close", "second") + arguments + Arguments{"--part=1"});
   ASSERT_EQ(first.wait_for_exit(std::chrono::minutes{5}), 0) << first.get_output();

@@ -189,13 +189,20 @@ class Controller {
   }
 
   [[nodiscard]] TimePoint choose_start_time() const {
-    const TimePoint now = BootClock::now();
     if (options_.start_at_unix_seconds == 0) {
-      return now + milliseconds{100} + std::chrono::microseconds{200} * workers_.size();
+      return BootClock::now() + milliseconds{100} +
+             std::chrono::microseconds{200} * workers_.size();
     }
-    const TimePoint start_time{convert_from_seconds(options_.start_at_unix_seconds) -
-                               Duration{context_->history_header.unix_offset}};
-    if (start_time < now) {
+    Duration unix_time = convert_from_seconds(options_.start_at_unix_seconds);
+    if (!options_.clock_server.empty()) {
+      const Duration ready_time =
+          wait_for_parts(options_.clock_server, context_->run_id, options_.part,
+                         options_.part_count, options_.timeout);
+      unix_time =
+          std::max<Duration>(unix_time, std::chrono::ceil<seconds>(ready_time) + seconds{1});
+    }
+    const TimePoint start_time{unix_time - Duration{context_->history_header.unix_offset}};
+    if (const TimePoint now = BootClock::now(); start_time < now) {
       throw std::runtime_error(fmt::format("set-up ended {:.1f} s after --start-at",
                                            convert_to_seconds(now - start_time)));
     }

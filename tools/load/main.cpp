@@ -147,7 +147,8 @@ void add_run_options(CLI::App& command, RunArguments& arguments) {
   command.add_option("--tls-certificate", options.tls.certificate_file, "The clients' certificate");
   command.add_option("--tls-key", options.tls.key_file, "The key of --tls-certificate");
   command.add_option("--clock-server", options.clock_server,
-                     "HOST[:PORT] of `rangefs-load echo --listen`, whose clock all parts then use");
+                     "HOST[:PORT] of `rangefs-load echo --listen`, which gives all parts one "
+                     "clock, and delays the start until all are ready");
   auto* start_at = command.add_option("--start-at", options.start_at_unix_seconds,
                                       "Unix time at which the timed work starts");
   command.add_option("--parts", options.part_count, "Number of machines that share the run")
@@ -176,6 +177,10 @@ CLI::App* add_echo_command(CLI::App& app, EchoOptions& options) {
       ->check(CLI::Range(1, 9000));
   command->add_option("--bytes", options.message_size, "Of a message")
       ->check(CLI::Range(size_t{1}, kMaxEchoSize));
+  command
+      ->add_option("--rate", options.messages_per_second,
+                   "Messages a second, at random times; 0 is closed loop")
+      ->check(CLI::Range(0, 10'000'000));
   command->add_option("--seconds", options.duration_seconds, "Of the measurement")
       ->check(CLI::Range(0.1, 600.0));
   return command;
