@@ -42,13 +42,13 @@ void check_guarded_appends(const std::array<UniqueFd, 2>& indexes,
   }
 }
 
-class FileSizeTest : public MountFixture {
+class FileSizeTest : public TwoMountFixture {
  protected:
   void SetUp() override {
-    MountFixture::SetUp();
+    TwoMountFixture::SetUp();
     if (IsSkipped()) return;
-    path_ = start_mount().get_path();
-    other_path_ = start_mount().get_path();
+    path_ = first_ / "ledger";
+    other_path_ = second_ / "ledger";
     write_text_file(path_, "head");
   }
 
