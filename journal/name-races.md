@@ -51,3 +51,8 @@ directories. So `rm` of a stopped desktop's file blocked every creation and firs
 unlocks and restarts the system call once. The restart checks the directory's permissions with no lock held, and the
 mount delays that thread's GETATTR until a dry run of the change has succeeded. A change of a file that is delegated
 to another client now takes two more round trips, and the lookups again; others cost nothing more.
+
+**A second `ESTALE` reaches the program.** The mount recognized a restarted call by its directory and name. If a symbolic link or a
+directory on the path changed in between, the second attempt met another slow file and was restarted again, and `unlink` failed
+with `ESTALE`. A thread is now restarted once until its call ends. The mount does not see every end: a `rename` or `link` that fails
+in its second path resolution leaves the mark, and that thread's next change waits with its directory locked, as all did in 0.2.0.

@@ -77,7 +77,7 @@ class FileSystem {
                    const DirectoryCache::Entry& found, std::string link_target = {});
   /// For a LOOKUP that has found `node_id`. Returns true, and it must fail with ESTALE, if the
   /// kernel would next lock that file behind a slow change, while it keeps a directory locked.
-  bool try_restart_call(pid_t thread_id, fuse_ino_t parent, fuse_ino_t node_id);
+  bool try_restart_call(const RestartedCallTable::Call& call, fuse_ino_t node_id);
   /// Adds a kernel reference to `node`.
   fuse_entry_param make_entry(fuse_ino_t parent, std::string_view name, const client::Node& node);
   static void reply_attributes(fuse_req_t request, Inode& inode,
@@ -110,10 +110,10 @@ class FileSystem {
 
   void create_node(fuse_req_t request, fuse_ino_t parent, const char* name,
                    const client::NodeSpecification& specification);
-  /// Runs `start(options, callback)`, which changes the entry `name` of `parent`. If that must wait
-  /// for a file, restarts the system call instead.
+  /// Runs `start(options, callback)`, which changes an entry of `parent`. If that must wait for a
+  /// file, restarts the system call instead. `existing_name` is as in RestartedCallTable::Call.
   template <typename Value>
-  void change_name(fuse_req_t request, fuse_ino_t parent, const char* name,
+  void change_name(fuse_req_t request, fuse_ino_t parent, const char* existing_name,
                    client::NameOptions options, auto start, client::Callback<Value> callback);
   /// The completion of a call that adds `name` to `parent`.
   client::Callback<client::Node> make_creation_callback(fuse_req_t request, fuse_ino_t parent,

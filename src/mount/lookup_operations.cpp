@@ -127,12 +127,12 @@ void FileSystem::finish_lookup(const Lookup& lookup,
               std::move(link_target));
 }
 
-bool FileSystem::try_restart_call(pid_t thread_id, fuse_ino_t parent, fuse_ino_t node_id) {
+bool FileSystem::try_restart_call(const RestartedCallTable::Call& call, fuse_ino_t node_id) {
   if (!fence_.has_change_before(node_id, BootClock::now() - kSlowChangeDuration) ||
-      restarted_calls_.has_waited(thread_id) || !is_changing_name(thread_id)) {
+      !restarted_calls_.may_restart_at(call) || !is_changing_name(call.thread_id)) {
     return false;
   }
-  restarted_calls_.add_call({thread_id, parent},
+  restarted_calls_.add_call(call,
                             std::bind_front(&ProcessFence::call_after_changes, &fence_, node_id));
   return true;
 }
@@ -147,11 +147,17 @@ void FileSystem::reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_
       inodes_.has_other_parent(node.handle, parent) && is_renaming(thread_id)) {
     inodes_.detach_directory(node.handle);
   }
+  const RestartedCallTable::Call call{thread_id, parent, std::string{name}};
   fuse_entry_param entry{};
-  if (!node.handle.bytes.empty()) {
+  if (node.handle.bytes.empty()) {
+    // The restarted call ends with ENOENT, unless this can be the target of a rename.
+    if (restarted_calls_.has_call(call) && !is_renaming(thread_id)) {
+      restarted_calls_.remove_call(thread_id);
+    }
+  } else {
     entry = make_entry(parent, name, node);
     Inode& inode = inodes_.get_inode(entry.ino);
-    if (!inode.directory_id && try_restart_call(thread_id, parent, inode.node_id)) {
+    if (!inode.directory_id && try_restart_call(call, inode.node_id)) {
       inodes_.remove_references(inode.node_id, 1);
       return static_cast<void>(fuse_reply_err(request, ESTALE));
     }

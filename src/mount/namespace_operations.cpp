@@ -97,14 +97,16 @@ void FileSystem::make_symlink(fuse_req_t request, const char* target, fuse_ino_t
 }
 
 template <typename Value>
-void FileSystem::change_name(fuse_req_t request, fuse_ino_t parent, const char* name,
+void FileSystem::change_name(fuse_req_t request, fuse_ino_t parent, const char* existing_name,
                              client::NameOptions options, auto start,
                              client::Callback<Value> callback) {
-  const RestartedCallTable::Call call{fuse_req_ctx(request)->pid, parent, name};
+  const RestartedCallTable::Call call{fuse_req_ctx(request)->pid, parent, existing_name};
   // All threads outside the mount's PID namespace have the ID 0.
-  options.no_wait = call.thread_id != 0 && !restarted_calls_.remove_call(call);
+  options.no_wait = call.thread_id != 0 && !restarted_calls_.remove_call(call.thread_id);
   start(options, [=, this, callback = std::move(callback)](client::Result<Value> result) {
-    if (result || client::get_errno(result.error()) != EAGAIN) return callback(std::move(result));
+    if (result || !options.no_wait || client::get_errno(result.error()) != EAGAIN) {
+      return callback(std::move(result));
+    }
     restarted_calls_.add_call(call, [=](const std::function<void()>& next) {
       start({.no_replace = options.no_replace, .dry_run = true},
             [next](const client::Result<Value>& /*result*/) { next(); });
@@ -116,7 +118,7 @@ void FileSystem::change_name(fuse_req_t request, fuse_ino_t parent, const char* 
 void FileSystem::make_link(fuse_req_t request, fuse_ino_t node_id, fuse_ino_t parent,
                            const char* name) {
   change_name(
-      request, parent, name, {},
+      request, parent, "", {},
       [this, file = get_handle(node_id), directory = get_handle(parent), name = std::string{name},
        caller = credentials_.read_credentials(request)](NameOptions options,
                                                         client::Callback<client::Node> callback) {

@@ -22,18 +22,24 @@ void RestartedCallTable::add_call(const Call& call, Wait wait) {
   KernelChannel::invalidate_attributes(call.directory);
 }
 
-bool RestartedCallTable::remove_call(const Call& call) {
+bool RestartedCallTable::remove_call(pid_t thread_id) {
   if (is_empty_) return false;
   const std::lock_guard lock(mutex_);
-  const auto entry = entry_by_thread_id_.extract(call.thread_id);
+  const auto entry = entry_by_thread_id_.extract(thread_id);
   is_empty_ = entry_by_thread_id_.empty();
-  return entry && (entry.mapped().call == call || entry.mapped().call.name.empty());
+  return !entry.empty();
 }
 
-bool RestartedCallTable::has_waited(pid_t thread_id) {
+bool RestartedCallTable::has_call(const Call& call) {
   const std::lock_guard lock(mutex_);
-  const auto entry = entry_by_thread_id_.find(thread_id);
-  return entry != entry_by_thread_id_.end() && !entry->second.wait;
+  const auto entry = entry_by_thread_id_.find(call.thread_id);
+  return entry != entry_by_thread_id_.end() && entry->second.call == call;
+}
+
+bool RestartedCallTable::may_restart_at(const Call& lookup) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = entry_by_thread_id_.find(lookup.thread_id);
+  return entry == entry_by_thread_id_.end() || (entry->second.wait && entry->second.call == lookup);
 }
 
 RestartedCallTable::Wait RestartedCallTable::take_wait(pid_t thread_id, fuse_ino_t directory) {

@@ -14,13 +14,16 @@ namespace rangefs::mount {
 /// The kernel keeps a directory locked during an UNLINK, RENAME or LINK, so one that waited for its
 /// file would block every other name. The mount fails it with ESTALE instead, which makes the
 /// kernel restart the system call once. The wait then takes place in the new path resolution's
-/// GETATTR of the directory, when the thread holds no lock. Thread-safe.
+/// GETATTR of the directory, when the thread holds no lock.
+///
+/// A second ESTALE would reach the program, and the repeated path can lead anywhere. So a thread is
+/// not restarted again until its call is known to have ended. Thread-safe.
 class RestartedCallTable {
  public:
   struct Call {
     pid_t thread_id = 0;
     fuse_ino_t directory = 0;
-    std::string name;  ///< Empty if the call was restarted before it named its entry.
+    std::string existing_name;  ///< The entry whose file caused the restart. Empty for a LINK.
     bool operator==(const Call&) const = default;
   };
   /// Calls its argument when the change is unlikely to wait.
@@ -28,10 +31,12 @@ class RestartedCallTable {
 
   /// Call before the ESTALE reply.
   void add_call(const Call& call, Wait wait);
-  /// Returns whether `call` has been restarted, and forgets its thread's restart.
-  [[nodiscard]] bool remove_call(const Call& call);
-  /// Whether the thread's call has been restarted, and its wait taken.
-  [[nodiscard]] bool has_waited(pid_t thread_id);
+  /// For the request that ends a call. Returns whether that call has been restarted.
+  bool remove_call(pid_t thread_id);
+  [[nodiscard]] bool has_call(const Call& call);
+  /// Whether ESTALE from this LOOKUP would belong to the call's first attempt, in which the kernel
+  /// repeats a failed revalidation as a new LOOKUP.
+  [[nodiscard]] bool may_restart_at(const Call& lookup);
   /// For a GETATTR. Returns an empty function unless the thread must wait now.
   [[nodiscard]] Wait take_wait(pid_t thread_id, fuse_ino_t directory);
   /// If true, the kernel must not cache the attributes of `directory`.

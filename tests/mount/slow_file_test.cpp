@@ -77,5 +77,61 @@ TEST_F(SlowFileTest, RemovalBehindAWaitingChangeBlocksNoOtherName) {
   EXPECT_EQ(remover.finish_call(), 0);
 }
 
+TEST_F(SlowFileTest, RemovalSucceedsIfItsRestartFindsAnotherSlowFile) {
+  const TemporaryDirectory local_directory;
+  const std::string link = local_directory.get_path("current");
+  const auto set_link_target = [&](const std::string& name) {
+    std::filesystem::create_symlink(jobs_->get_path(name), link + ".new");
+    std::filesystem::rename(link + ".new", link);
+  };
+  Agent& changer = start_agent();
+  Agent& remover = start_agent();
+  for (const bool has_waiting_change : {false, true}) {
+    SCOPED_TRACE(has_waiting_change);
+    for (const std::string name : {"old", "new"}) {
+      std::filesystem::create_directory(holder_->get_path(name));
+      ASSERT_EQ(open_file(holder_->get_path(name + "/slow")).try_lock(has_waiting_change ? 2 : 1),
+                0);
+    }
+    holder_->get_process().pause();
+    if (has_waiting_change) {
+      changer.start_call(SYS_truncate, {jobs_->get_path("new/slow"), 0});
+      EXPECT_TRUE(changer.is_call_pending());
+    }
+    set_link_target("old");
+    jobs_->get_process().pause();
+    remover.start_call(SYS_unlinkat, {AT_FDCWD, link + "/slow", 0});
+    EXPECT_TRUE(remover.is_call_pending());
+    set_link_target("new");
+    jobs_->get_process().resume();
+    EXPECT_TRUE(remover.is_call_pending());
+    holder_->get_process().resume();
+    EXPECT_EQ(remover.finish_call(), 0);
+    EXPECT_TRUE(!has_waiting_change || changer.finish_call() == 0);
+  }
+}
+
+TEST_F(SlowFileTest, RemovalBlocksNoOtherNameAfterARestartThatFoundNoFile) {
+  MountProcess& other_holder = start_mount();
+  ASSERT_EQ(open_file(other_holder.get_path("removed")).try_lock(1), 0);
+  Agent& remover = start_agent();
+  other_holder.get_process().pause();
+  remover.start_call(SYS_unlinkat, {AT_FDCWD, jobs_->get_path("removed"), 0});
+  EXPECT_TRUE(remover.is_call_pending());
+  jobs_->get_process().pause();
+  other_holder.get_process().resume();
+  EXPECT_TRUE(std::filesystem::remove(other_holder.get_path("removed")));
+  jobs_->get_process().resume();
+  EXPECT_EQ(remover.finish_call(), -ENOENT);
+
+  Agent& bystander = start_agent();
+  holder_->get_process().pause();
+  remover.start_call(SYS_unlinkat, {AT_FDCWD, jobs_->get_path("slow"), 0});
+  EXPECT_TRUE(remover.is_call_pending());
+  bystander.start_call(SYS_mkdirat, {AT_FDCWD, jobs_->get_path("new"), 0700});
+  expect_success_before_resume(bystander);
+  EXPECT_EQ(remover.finish_call(), 0);
+}
+
 }  // namespace
 }  // namespace rangefs
