@@ -91,3 +91,49 @@ Under ThreadSanitizer on a saturated machine, a live restore made the primary mu
 over, which interrupted the restore, and `AStandbyBacksUpWhileWritersLapItsLog` failed. The detector cannot tell a slow
 machine from work that only the primary has. That test names roles, so it now sets a tolerance that turns the detector
 off. The detector is unchanged: a primary without spare CPU time can hand over for no gain.
+
+# Quorum commit on demand
+
+## Why removal failed
+
+On a saturated host the detector removed one healthy standby four times in 28 s, and the back-off then kept it out for
+a minute ([promise-check.md](promise-check.md)). No threshold can fix that. Removal must happen within 0.2 s to protect
+a storm, and in 0.2 s an unlucky process looks exactly like a slow machine. A wrong removal is expensive: health fails,
+the standby refuses backups, and every commit depends on the one standby that is left, which is just as likely to be the
+next unlucky one. The probations, relapse levels and exchanges of one standby for another all existed to limit that cost.
+
+## Design
+
+The comparison above had rejected commit on the faster standby for its permanent price, three members after a power
+loss. But the price need not be permanent. The commit rule is now a field of the value in etcd. The primary sets it when one
+standby is late, and clears it 10 s after the last evidence. A takeover reads from the same value which rule it must
+assume. So a healthy group recovers as before, and a degraded one pays about what it paid with a member removed.
+
+The prompt decision is now cheap when wrong, and names nobody: commits follow whichever standby is faster at each moment.
+The decision that names a member affects only a warning, so it can take 2 s. Lateness alone never removes a standby.
+
+One rule replaced the special cases for a joining and for a leaving replica: a commit satisfies the current value, the planned
+one, and each one that was proposed and is not settled. It follows that a slow standby joins without delaying any commit.
+
+| Check | Result |
+|---|---|
+| Spin, with the field, joins of a lagging standby, and an old image of any disk | Holds in 2,657,699 states, and fails without each of 14 safeguards |
+| Group schedules in which a random member is slow | 6,000 seeds pass |
+
+## What was wrong at first
+
+- **A symmetric trigger.** The first version began quorum commit when any standby was late for 2.5% of the time. The
+  jitter of the simulated disks kept it on permanently, which is the rejected design with an extra field. It now needs one
+  standby to be late for 5% of the time plus three times the other's share.
+- **A backup from the lagging standby** missed an acknowledged write. It now waits for the position in the primary's
+  next heartbeat.
+- **A member of an earlier version** relays the value in its heartbeats without the field. A candidate that adopted that
+  copy would skip the comparison of logs. Such a copy now counts only if it lists its sender as in sync.
+
+## The needless handover
+
+Three things let a busy primary look slow. Its timer's delay included the wait for the coordinator's mutex, which is its
+own load. Bulk writes excused it only above 16 MiB/s, which a sanitizer build on a saturated host does not reach. And it
+compared its late timers with the standbys' by ratio, although a process with more runnable threads is late more often on
+the same host. Now the delay is measured before the mutex, large entries excuse a primary at any rate, and a successor
+must have late timers for under 5% of the time. The test runs with the default tolerance again.

@@ -3,7 +3,7 @@
  *
  * The log is one entry. Each replica acts on its own, possibly outdated, copy of the key.
  * Pauses and partitions need no events: any step, including a compare-and-swap, may be delayed
- * without bound. One disk may be lost.
+ * without bound. One disk may be lost, or be replaced by an older image.
  *
  * To clients a failover is a restart, which delegation.pml covers, provided that the properties
  * here hold: one primary serves at a time, and it has every committed entry.
@@ -17,11 +17,12 @@
 
 /* Sets of replicas are bit masks. */
 #define ALL 7
+#define NOBODY 3
 #define single(n) (1 << (n))
 #define contains(set, n) (((set) & single(n)) != 0)
 #define has_two(set) (((set) & ((set) - 1)) != 0)
 
-typedef Key { byte version; byte epoch; byte primary; byte in_sync }
+typedef Key { byte version; byte epoch; byte primary; byte in_sync; bool uses_quorum }
 
 Key etcd;
 Key view[3];
@@ -31,6 +32,8 @@ bool is_promising[3];  /* It has granted a lease, and that has not expired. */
 byte leases[3];        /* The standbys whose leases the primary holds. */
 byte caught_up[3];     /* The standbys that have acknowledged the primary's whole log. */
 byte joining[3];
+byte awaited[3];       /* The standbys that may not lag in a state that has been proposed. */
+byte restarted;        /* These may be older images of their disks. */
 byte has_entry;
 byte lost_disks;
 bool is_committed;
@@ -61,24 +64,61 @@ bool is_committed;
 #endif
 #define follows(n) (is_up(n) && view[n].epoch == view[self].epoch)
 
-inline set_key(key, new_version, new_epoch, new_primary, new_in_sync) {
+#ifdef WITHOUT_RECORDING_QUORUM
+#define may_one_lag (view[self].in_sync == ALL)
+#else
+#define may_one_lag view[self].uses_quorum
+#endif
+#define lagging (view[self].in_sync & ~single(self) & ~caught_up[self])
+#define is_acknowledged \
+  ((awaited[self] & ~caught_up[self]) == 0 && (may_one_lag -> !has_two(lagging) : lagging == 0))
+
+/* The in-sync replicas whose logs are no longer than this one's. */
+#define witnesses \
+  (view[self].in_sync & ~lost_disks & (contains(has_entry, self) -> ALL : ~has_entry))
+#ifdef WITHOUT_DISTRUSTING_RESTARTS
+#define verified witnesses
+#else
+#define verified (witnesses & ~restarted)
+#endif
+#define has_enough_witnesses \
+  (witnesses == (view[self].in_sync & ~lost_disks) || \
+   (view[self].uses_quorum -> has_two(verified) : verified != 0 || has_two(witnesses)))
+
+inline set_key(key, new_version, new_epoch, new_primary, new_in_sync, new_uses_quorum) {
   key.version = new_version;
   key.epoch = new_epoch;
   key.primary = new_primary;
-  key.in_sync = new_in_sync
+  key.in_sync = new_in_sync;
+  key.uses_quorum = new_uses_quorum
 }
 
 inline demote() {
   is_primary[self] = false;
   leases[self] = 0;
   caught_up[self] = 0;
-  joining[self] = 0
+  joining[self] = 0;
+  awaited[self] = 0
 }
 
 /* The replica learns the result only in a later step. */
-inline swap_key(new_epoch, new_in_sync) {
-  set_key(etcd, etcd.version + 1, new_epoch, self, new_in_sync)
+inline swap_key(new_epoch, new_in_sync, new_uses_quorum) {
+  set_key(etcd, etcd.version + 1, new_epoch, self, new_in_sync, new_uses_quorum)
 }
+
+/* Proposes a state in which every replica of `new_in_sync` has every committed entry. */
+inline propose_without_quorum(new_in_sync) {
+#ifndef WITHOUT_AWAITING_PROPOSALS
+  awaited[self] = (new_in_sync) & ~single(self);
+#endif
+  swap_key(view[self].epoch, new_in_sync, false)
+}
+
+#ifdef WITHOUT_COMPLETE_REMAINDER
+#define is_complete_set(set) true
+#else
+#define is_complete_set(set) (!view[self].uses_quorum || (lagging & (set)) == 0)
+#endif
 
 /* What replica `self`, as primary or candidate, does with replica `peer`. */
 proctype run_pair(byte self; byte peer) {
@@ -95,25 +135,32 @@ proctype run_pair(byte self; byte peer) {
               has_entry = has_entry & ~single(peer) |
                           (contains(has_entry, self) -> single(peer) : 0);
               caught_up[self] = caught_up[self] | single(peer) }
-  :: d_step { is_primary[self] && may_swap && joining[self] == 0 &&
+  :: d_step { is_primary[self] && may_swap &&
               contains(view[self].in_sync, peer) &&
-              is_large_enough(view[self].in_sync & ~single(peer)) ->
-              swap_key(view[self].epoch, view[self].in_sync & ~single(peer)) }
-  :: d_step { is_primary[self] && may_swap && joining[self] == 0 &&
+              is_large_enough(view[self].in_sync & ~single(peer)) &&
+              is_complete_set(~single(peer)) ->
+              propose_without_quorum(view[self].in_sync & ~single(peer)) }
+  :: d_step { is_primary[self] && may_swap &&
 #ifndef WITHOUT_CATCH_UP
               contains(caught_up[self], peer) &&
 #endif
               !contains(view[self].in_sync, peer) ->
-              joining[self] = single(peer) }
-  :: d_step { may_swap && joining[self] == single(peer) ->
-              swap_key(view[self].epoch, view[self].in_sync | single(peer)) }
+              joining[self] = single(peer);
+              propose_without_quorum(view[self].in_sync | single(peer)) }
+  /* A standby can also join as the one that lags. */
+  :: d_step { is_primary[self] && may_swap && !view[self].uses_quorum &&
+              (view[self].in_sync | single(peer)) == ALL ->
+              joining[self] = ALL & ~view[self].in_sync;
+              swap_key(view[self].epoch, ALL, true) }
   /* A claim does not wait for the lease here: the key can change long after the check. */
   :: d_step { !is_primary[self] && may_swap &&
 #ifndef WITHOUT_IN_SYNC_CHECK
               contains(view[self].in_sync, self) &&
 #endif
               contains(view[self].in_sync, peer) ->
-              swap_key(view[self].epoch + 1, single(self) | single(peer)) }
+              swap_key(view[self].epoch + 1,
+                       (view[self].uses_quorum -> ALL : single(self) | single(peer)),
+                       view[self].uses_quorum) }
   od
 }
 
@@ -122,10 +169,17 @@ proctype run_replica(byte self) {
   :: d_step { is_up(self) && etcd.version > view[self].version ->
               if :: etcd.epoch != view[self].epoch -> demote() :: else fi;
               joining[self] = 0;
-              set_key(view[self], etcd.version, etcd.epoch, etcd.primary, etcd.in_sync) }
+              awaited[self] = 0;
+              set_key(view[self], etcd.version, etcd.epoch, etcd.primary, etcd.in_sync,
+                      etcd.uses_quorum) }
+  :: d_step { is_primary[self] && may_swap && view[self].uses_quorum && is_complete_set(ALL) ->
+              propose_without_quorum(ALL) }
   :: d_step { is_up(self) && !is_primary[self] &&
 #ifndef WITHOUT_LEASE_WAIT
               !is_promising[self] &&
+#endif
+#ifndef WITHOUT_COMPARING_LOGS
+              has_enough_witnesses &&
 #endif
               view[self].primary == self ->
               is_primary[self] = true }
@@ -140,11 +194,18 @@ proctype run_replica(byte self) {
               caught_up[self] = 0 }
   :: d_step { is_serving(self) &&
 #ifndef WITHOUT_ACKNOWLEDGEMENTS
-              (required(self) & ~caught_up[self]) == 0 &&
+              is_acknowledged &&
 #endif
               contains(has_entry, self) ->
               is_committed = true }
-  :: d_step { lost_disks == 0 ->
+  /* A restarted process needs a new epoch, so no state names it as the primary. */
+  :: d_step { lost_disks == 0 && restarted == 0 ->
+              restarted = single(self);
+              has_entry = has_entry & ~single(self);
+              if :: etcd.primary == self -> etcd.primary = NOBODY :: else fi;
+              view[self].primary = NOBODY;
+              demote() }
+  :: d_step { lost_disks == 0 && restarted == 0 ->
               lost_disks = single(self);
               has_entry = has_entry & ~single(self);
               demote() }
@@ -153,10 +214,10 @@ proctype run_replica(byte self) {
 
 init {
   atomic {
-    set_key(etcd, 0, 0, 0, ALL);
-    set_key(view[0], 0, 0, 0, ALL);
-    set_key(view[1], 0, 0, 0, ALL);
-    set_key(view[2], 0, 0, 0, ALL);
+    set_key(etcd, 0, 0, 0, ALL, false);
+    set_key(view[0], 0, 0, 0, ALL, false);
+    set_key(view[1], 0, 0, 0, ALL, false);
+    set_key(view[2], 0, 0, 0, ALL, false);
     run run_replica(0); run run_pair(0, 1); run run_pair(0, 2);
     run run_replica(1); run run_pair(1, 0); run run_pair(1, 2);
     run run_replica(2); run run_pair(2, 0); run run_pair(2, 1)

@@ -207,7 +207,10 @@ void ServerDaemon::delay_standby_listener() {
 }
 
 IoResult<std::shared_ptr<StoreSlot::Reference>> ServerDaemon::acquire_current_store() {
-  if (node_) return node_->acquire_current_store();
+  if (node_) {
+    RANGEFS_RETURN_IF_ERROR(node_->wait_for_acknowledged_entries());
+    return node_->acquire_current_store();
+  }
   if (auto reference = serving_slot_.acquire_store()) return reference;
   return make_io_error(IoErrorKind::kIo, "the server is starting or stopping");
 }

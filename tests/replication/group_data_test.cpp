@@ -249,12 +249,32 @@ TEST_F(GroupDataTest, AMemberRepairsItsSnapshotHistoryWhileItSeedsAnother) {
               HasSubstr("repaired damaged data: \"file 2 (/ledger) in the history"));
 }
 
+TEST_F(GroupDataTest, ABackupFromALaggingStandbyHasEveryAcknowledgedWrite) {
+  const size_t primary = group_.start_all();
+  const size_t standby = (primary + 1) % 3;
+  group_.set_delay(standby, std::chrono::milliseconds{100});
+  ASSERT_TRUE(wait_until([&] {
+    return run_on_member(primary, {"admin", "health"}).output.find("much slower") !=
+           std::string::npos;
+  }));
+  const TemporaryDirectory directory;
+  const std::string backup_path = directory.get_path("backup");
+  const auto client = connect_client(group_.get_nfs_addresses());
+  const client::File file = open_ledger(*client, "ledger");
+  // The write takes 250 ms to reach the standby.
+  const std::string contents = std::string(64 << 10, 'x') + "last record";
+  group_.limit_rate(standby, 256 << 10);
+  get_value(file.write(0, std::as_bytes(std::span{contents})));
+  // On a busy machine the standby can time out, and then refuses the backup.
+  ASSERT_TRUE(wait_until([&] {
+    const bool has_succeeded = run_on_member(standby, {"backup", backup_path}).exit_code == 0;
+    group_.set_delay(standby, {});
+    return has_succeeded;
+  }));
+  EXPECT_NE(read_text_file(backup_path).find("last record"), std::string::npos);
+}
+
 TEST_F(GroupDataTest, AStandbyBacksUpWhileWritersLapItsLog) {
-  // The commands below name roles, and on a busy machine the restores make the primary the slowest.
-  for (size_t index = 0; index < TestGroup::kMemberCount; ++index) {
-    const std::string path = group_.get_config_path(index);
-    write_text_file(path, "lag_tolerance_milliseconds = 60000\n" + read_text_file(path));
-  }
   const size_t primary = group_.start_all();
   const size_t standby = (primary + 1) % 3;
   write_ledger("ledger", ledger_);

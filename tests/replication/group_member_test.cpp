@@ -334,6 +334,19 @@ class FaultInjector {
     }
   }
 
+  /// Makes one member slow, or none, which turns quorum commits on and off.
+  void move_slowness() {
+    end_slowness();
+    const Duration delay = (20 + group_.draw_below(250)) * 1ms;
+    if (group_.draw_below(3) == 0) return;
+    Node& node = draw_node();
+    (group_.draw_below(2) == 0 ? node.send_delay : node.sync_duration) = delay;
+  }
+
+  void end_slowness() {
+    for (Node& node : group_.nodes) node.send_delay = node.sync_duration = {};
+  }
+
   void end_faults() {
     group_.cut_links.clear();
     for (Node& node : group_.nodes) {
@@ -372,10 +385,15 @@ uint64_t get_environment_number(const char* name, uint64_t fallback) {
   return value != nullptr ? std::stoull(value) : fallback;
 }
 
-TEST(GroupScheduleTest, StaysSafeUnderRandomFaultsAndRecoversAfterThem) {
+/// The parameter says whether members also become slow.
+class GroupScheduleTest : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(HasSlowMembers, GroupScheduleTest, testing::Bool());
+
+TEST_P(GroupScheduleTest, StaysSafeUnderRandomFaultsAndRecoversAfterThem) {
   const uint64_t first_seed = get_environment_number("RANGEFS_FIRST_SEED", 0);
   const uint64_t seed_count = get_environment_number("RANGEFS_SEED_COUNT", 100);
   Epoch epoch_count = 0;
+  uint64_t quorum_fault_count = 0;
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     SCOPED_TRACE("RANGEFS_FIRST_SEED=" + std::to_string(seed));
     SimulatedGroup group(seed, std::array{3, 3, 2, 5}[seed % 4]);
@@ -384,7 +402,9 @@ TEST(GroupScheduleTest, StaysSafeUnderRandomFaultsAndRecoversAfterThem) {
     const bool is_upgraded = seed % 5 >= 3;
     group.disorder_percent = std::array{0, 3, 15}[seed % 3];
     for (int fault_index = 0; fault_index < 40; ++fault_index) {
+      if (GetParam() && fault_index % 3 == 0) injector.move_slowness();
       group.run_for(group.draw_below(group.draw_below(2) == 0 ? 100 : 2500) * 1ms);
+      quorum_fault_count += group.etcd_state && group.etcd_state->uses_quorum_commit;
       injector.inject_fault();
       if (is_upgraded && fault_index >= 10 && fault_index % 6 == 4) {
         Node& node = group.nodes[fault_index / 6 % group.nodes.size()];
@@ -394,6 +414,7 @@ TEST(GroupScheduleTest, StaysSafeUnderRandomFaultsAndRecoversAfterThem) {
       }
     }
     injector.end_faults();
+    injector.end_slowness();
     group.disorder_percent = 0;
     group.run_for(4s);
     const Duration write_stall = group.measure_write_stall();
@@ -404,6 +425,7 @@ TEST(GroupScheduleTest, StaysSafeUnderRandomFaultsAndRecoversAfterThem) {
     epoch_count += group.epoch_count;
   }
   EXPECT_GT(epoch_count, 4 * seed_count);
+  EXPECT_GT(quorum_fault_count, seed_count);
 }
 
 }  // namespace

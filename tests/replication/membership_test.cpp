@@ -110,8 +110,6 @@ TEST_F(MembershipTest, WritesContinueWhileAStandbyIsPaused) {
   group_.get_process(standby).pause();
   write_files(1);
   workload.wait_for_increments();
-  EXPECT_THAT(group_.get_process((standby + 2) % 3).get_output(),
-              testing::ContainsRegex("commits waited [0-9]+ ms for member [a-c]"));
   group_.get_process(standby).resume();
   EXPECT_TRUE(wait_for_output(standby, "this process did not run for"));
   expect_files_on_member(standby, 1);
@@ -129,6 +127,9 @@ TEST_F(MembershipTest, AWriteWaitsForASecondCopy) {
   group_.start_member((primary + 1) % 3);
   write.get();
   EXPECT_EQ(read_counter(file), 7);
+  EXPECT_TRUE(wait_for_output(primary, "commits waited"));
+  EXPECT_THAT(group_.get_process(primary).get_output(),
+              testing::ContainsRegex("commits waited [0-9]+ ms for member [a-c]"));
 }
 
 TEST_F(MembershipTest, ServesThroughAnEtcdOutage) {

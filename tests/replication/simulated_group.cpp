@@ -288,10 +288,11 @@ void SimulatedGroup::check_replies() {
 
 void SimulatedGroup::check_in_sync_set() {
   if (!etcd_state) return;
+  bool may_one_lag = etcd_state->uses_quorum_commit && etcd_state->in_sync.size() > 2;
   for (const Replica& replica : etcd_state->in_sync) {
     const Disk& disk = get_node(replica.name).disk;
     if (disk.disk_id == replica.disk_id && !disk.is_old_image &&
-        !holds_acknowledged_entries(disk)) {
+        !holds_acknowledged_entries(disk) && !std::exchange(may_one_lag, false)) {
       report_violation(fmt::format("{} is in sync without an acknowledged entry", replica.name));
     }
   }

@@ -67,6 +67,7 @@ class SimulatedGroup {
   [[nodiscard]] bool is_intact(const Node& node) const;
   [[nodiscard]] bool are_all_intact() const;
   [[nodiscard]] std::string describe_nodes() const;
+  [[nodiscard]] TimePoint get_local_time(const Node& node) const;
   uint64_t draw_below(uint64_t limit) { return random_() % limit; }
 
   std::vector<Node> nodes;
@@ -85,7 +86,6 @@ class SimulatedGroup {
                     const std::function<void()>& deliver);
   void deliver_when_running(Node& node, uint64_t process_id, const std::function<void()>& deliver);
   [[nodiscard]] Duration draw_delay();
-  [[nodiscard]] TimePoint get_local_time(const Node& node) const;
   Node& get_node(const std::string& name) { return nodes.at(name.at(0) - 'a'); }
   void tick_node(Node& node);
   void sync_log(Node& node);

@@ -24,6 +24,7 @@ class SlowMemberTest : public testing::TestWithParam<Resource> {
     group_.run_for(5s);
     ASSERT_EQ(group_.find_serving_node(), &primary_);
     ASSERT_EQ(group_.etcd_state->in_sync.size(), 3);
+    ASSERT_FALSE(group_.etcd_state->uses_quorum_commit);
   }
   void TearDown() override { EXPECT_EQ(group_.violation, ""); }
 
@@ -42,8 +43,21 @@ class SlowMemberTest : public testing::TestWithParam<Resource> {
   Duration wait_for_removal(const Node& node) {
     return group_.run_until([&] { return !is_in_sync(node); }, 30s);
   }
-  Duration wait_for_join(const Node& node) {
-    return group_.run_until([&] { return is_in_sync(node); }, 30s);
+  Duration wait_for_quorum_commit(bool is_expected = true) {
+    return group_.run_until([&] { return group_.etcd_state->uses_quorum_commit == is_expected; },
+                            30s);
+  }
+  /// Returns once `node` lacks an acknowledged entry.
+  void make_lag(Node& node) {
+    node.send_delay = kDelay;
+    ASSERT_LT(wait_for_quorum_commit(), kNever);
+    group_.run_for(500ms);
+    ASSERT_TRUE(is_in_sync(node));
+    ASSERT_FALSE(group_.is_intact(node));
+  }
+  std::vector<std::string> list_slow_standbys() {
+    const Node* primary = group_.find_serving_node();
+    return primary->member->list_slow_standbys(group_.get_local_time(*primary));
   }
   uint64_t count_state_changes(Duration duration) {
     const uint64_t version = group_.etcd_state->version;
@@ -60,24 +74,49 @@ INSTANTIATE_TEST_SUITE_P(Resources, SlowMemberTest,
                          testing::Values(Resource::kNetwork, Resource::kDisk,
                                          Resource::kLossyNetwork));
 
-TEST_P(SlowMemberTest, ASlowStandbyLeavesPromptlyAndReturnsOnlyWhenItIsFast) {
+TEST_P(SlowMemberTest, ASlowStandbyStaysInSyncWithoutDelayingCommits) {
   set_slow(standby_);
-  EXPECT_LT(wait_for_removal(standby_), 1s);
+  EXPECT_LT(wait_for_quorum_commit(), 600ms);
+  EXPECT_EQ(count_state_changes(2500ms), 0);
+  EXPECT_THAT(list_slow_standbys(), testing::ElementsAre(standby_.name));
   EXPECT_EQ(count_state_changes(60s), 0);
+  EXPECT_TRUE(is_in_sync(standby_));
   EXPECT_LT(group_.measure_write_stall(), kDelay);
   set_slow(standby_, false);
-  EXPECT_LT(wait_for_join(standby_), 3s);
+  EXPECT_LT(wait_for_quorum_commit(false), 20s);
+  EXPECT_THAT(list_slow_standbys(), testing::IsEmpty());
 }
 
-TEST_P(SlowMemberTest, AStandbyThatIsRepeatedlySlowStaysOutForLonger) {
+TEST_P(SlowMemberTest, AStandbyThatIsRepeatedlySlowChangesTheStateOnce) {
   uint64_t change_count = 0;
   for (int period = 0; period < 30; ++period) {
     set_slow(standby_, period % 2 == 0);
     change_count += count_state_changes(3s);
   }
-  EXPECT_LE(change_count, 5);
-  EXPECT_FALSE(is_in_sync(standby_));
-  EXPECT_LT(wait_for_join(standby_), kNever);
+  EXPECT_EQ(change_count, 1);
+}
+
+TEST_F(SlowMemberTest, RandomPausesOfAllMembersCauseNoRemovalAndNoHandover) {
+  for (int step = 0; step < 2000; ++step) {
+    for (Node& node : group_.nodes) {
+      node.is_paused = !node.is_paused && group_.draw_below(3) == 0;
+      // The primary has the most runnable threads.
+      node.stall_fraction = &node == &primary_ ? 0.4 : 0.1;
+    }
+    ASSERT_EQ(group_.run_until([&] { return group_.etcd_state->in_sync.size() < 3; },
+                               20ms + group_.draw_below(60) * 1ms),
+              kNever);
+  }
+  EXPECT_EQ(group_.etcd_state->epoch, 1);
+}
+
+TEST_F(SlowMemberTest, StandbysThatAreLateInTurnStayInSync) {
+  for (int step = 0; step < 100; ++step) {
+    Node& node = group_.draw_below(2) == 0 ? standby_ : other_standby_;
+    node.sync_duration = kDelay;
+    ASSERT_EQ(group_.run_until([&] { return !is_in_sync(node); }, 600ms), kNever);
+    node.sync_duration = {};
+  }
 }
 
 TEST_F(SlowMemberTest, NothingChangesWhenAllMembersAreEquallySlow) {
@@ -91,32 +130,85 @@ TEST_F(SlowMemberTest, NothingChangesWhenAllMembersAreEquallySlow) {
 
 TEST_P(SlowMemberTest, ASlowStandbyHoldsTheSecondCopyWhenTheOtherFails) {
   set_slow(standby_);
-  ASSERT_LT(wait_for_removal(standby_), kNever);
+  ASSERT_LT(wait_for_quorum_commit(), kNever);
   group_.crash_node(other_standby_);
-  EXPECT_LT(group_.measure_write_stall(), 2s);
+  EXPECT_LT(wait_for_removal(other_standby_), 1s);
+  EXPECT_LT(group_.measure_write_stall(), 1s);
   EXPECT_TRUE(group_.is_intact(standby_));
   group_.start_node(other_standby_);
-  EXPECT_LT(wait_for_removal(standby_), 3s);
+  EXPECT_LT(wait_for_quorum_commit(), 3s);
 }
 
-TEST_P(SlowMemberTest, ARecoveredStandbyReplacesOneThatBecomesSlow) {
-  for (int period = 0; period < 7; ++period) {
-    set_slow(standby_, period % 2 == 0);
-    group_.run_for(20s);
-  }
+TEST_P(SlowMemberTest, CommitsFollowWhicheverStandbyIsFaster) {
+  set_slow(standby_);
+  group_.run_for(20s);
   set_slow(standby_, false);
-  group_.run_for(10s);
-  ASSERT_FALSE(is_in_sync(standby_));
   set_slow(other_standby_);
-  EXPECT_LT(wait_for_removal(other_standby_), 2s);
+  EXPECT_EQ(count_state_changes(300ms), 0);
+  EXPECT_LT(group_.measure_write_stall(), kDelay);
+  EXPECT_EQ(count_state_changes(10s), 0);
+  EXPECT_THAT(list_slow_standbys(), testing::ElementsAre(other_standby_.name));
 }
 
-TEST_P(SlowMemberTest, ASlowPrimaryHandsOverOnceAndStaysOut) {
+TEST_F(SlowMemberTest, ASlowStandbyThatKeepsTimingOutLeavesOnce) {
+  standby_.sync_duration = kDelay;
+  group_.run_for(3s);
+  uint64_t change_count = 0;
+  for (int period = 0; period < 20; ++period) {
+    standby_.is_disk_stalled = period % 2 == 0;
+    change_count += count_state_changes(1s);
+  }
+  EXPECT_EQ(change_count, 1);
+  EXPECT_LT(group_.run_until([&] { return is_in_sync(standby_); }, 30s), 11s);
+}
+
+TEST_F(SlowMemberTest, AFailoverAfterQuorumCommitsTakesOneLease) {
+  ASSERT_NO_FATAL_FAILURE(make_lag(standby_));
+  group_.crash_node(primary_);
+  standby_.send_delay = {};
+  EXPECT_LT(group_.measure_write_stall(), 1200ms);
+  EXPECT_EQ(group_.find_serving_node(), &other_standby_);
+}
+
+TEST_F(SlowMemberTest, ALaggingStandbyAndAnOldOrEmptyDiskWaitForTheThirdMember) {
+  SimulatedGroup::Disk old_image = other_standby_.disk;
+  old_image.is_old_image = true;
+  ASSERT_NO_FATAL_FAILURE(make_lag(standby_));
+  group_.crash_node(primary_);
+  for (const SimulatedGroup::Disk& disk : {old_image, group_.make_empty_disk()}) {
+    group_.crash_node(other_standby_);
+    other_standby_.disk = disk;
+    group_.start_node(other_standby_);
+    EXPECT_EQ(group_.measure_write_stall(), kNever);
+  }
+  EXPECT_THAT(group_.describe_nodes(), testing::HasSubstr("unreachable members: [a]; start them"));
+  group_.start_node(primary_);
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+}
+
+TEST_F(SlowMemberTest, AfterAPowerLossInQuorumCommitsAnEmptyMemberReplacesALostOne) {
+  ASSERT_NO_FATAL_FAILURE(make_lag(standby_));
+  for (Node& node : group_.nodes) group_.crash_node(node);
+  primary_.disk = group_.make_empty_disk();
+  for (Node& node : group_.nodes) group_.start_node(node);
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+}
+
+TEST_P(SlowMemberTest, ASlowPrimaryHandsOverOnceAndDelaysNoFurtherCommit) {
   set_slow(primary_);
   group_.run_for(2s);
-  EXPECT_THAT(group_.find_serving_node(), testing::AnyOf(&standby_, &other_standby_));
-  EXPECT_FALSE(is_in_sync(primary_));
-  EXPECT_EQ(count_state_changes(60s), 0);
+  ASSERT_THAT(group_.find_serving_node(), testing::AnyOf(&standby_, &other_standby_));
+  EXPECT_THAT(list_slow_standbys(), testing::ElementsAre(primary_.name));
+  EXPECT_LE(count_state_changes(60s), 1);
+  EXPECT_TRUE(is_in_sync(primary_));
+  EXPECT_LT(group_.measure_write_stall(), kDelay);
+}
+
+TEST_F(SlowMemberTest, APrimaryThatIsSlowedByLargeWritesStays) {
+  group_.entry_size = 64 << 10;
+  group_.run_for(1s);
+  primary_.sync_duration = kDelay;
+  EXPECT_EQ(count_state_changes(30s), 0);
 }
 
 TEST_P(SlowMemberTest, ALoadThatSlowsEveryPrimaryCausesOneHandover) {
@@ -171,6 +263,7 @@ TEST_F(SlowMemberTest, TheQueueOfBulkWritesRemovesNoStandbyUnlessItStalls) {
   standby_.sync_duration = 150ms;
   EXPECT_EQ(count_state_changes(30s), 0);
   standby_.is_disk_stalled = true;
+  EXPECT_LT(group_.measure_write_stall(), 600ms);
   EXPECT_LT(wait_for_removal(standby_), 600ms);
 }
 
@@ -188,8 +281,8 @@ TEST_P(DelayedMemberTest, HealthNamesItWhileWritesContinue) {
     EXPECT_TRUE(wait_until([&] {
       const CommandResult result = run_command(
           {get_program_path(), "admin", "health", "--data-dir", group.get_data_directory(index)});
-      return result.output.find("member " + TestGroup::get_name(member) +
-                                " is not in sync, because it is much slower") != std::string::npos;
+      return result.output.find("member " + TestGroup::get_name(member) + " is much slower") !=
+             std::string::npos;
     }));
   }
   workload.wait_for_increments();

@@ -55,12 +55,10 @@ GroupEffects GroupMember::run_timers(const DiskState& disk, TimePoint now) {
   if (!is_etcd_request_pending_) {
     const bool is_poll_due = now >= etcd_reply_time_ + poll_interval;
     if (desired && (is_etcd_available_ || is_poll_due)) {
-      effects.etcd_request = EtcdRequest{.expected = state_, .desired = std::move(desired)};
-      if (primary_ && primary_->joining) {
-        const std::vector<Replica>& in_sync = effects.etcd_request->desired->in_sync;
-        primary_->is_join_proposed |=
-            std::count(in_sync.begin(), in_sync.end(), *primary_->joining) > 0;
+      if (primary_ && std::ranges::count(primary_->proposed_states, *desired) == 0) {
+        primary_->proposed_states.push_back(*desired);
       }
+      effects.etcd_request = EtcdRequest{.expected = state_, .desired = std::move(desired)};
     } else if (is_poll_due) {
       effects.etcd_request = EtcdRequest{};
     }
@@ -85,7 +83,8 @@ std::vector<Heartbeat> GroupMember::make_heartbeats(TimePoint now) {
                       .released_epoch = own_released_epoch_,
                       .successor = successor_,
                       .protocol_version = options_.protocol_version,
-                      .stall_fraction = load_.get_stall_fraction()};
+                      .stall_fraction = load_.get_stall_fraction(),
+                      .is_disk_verified = is_disk_verified_};
   if (primary_) {
     heartbeat.slow_members = list_slow_standbys(now);
   } else if (now < slow_handover_time_ + options_.timing.lease) {
@@ -128,13 +127,20 @@ void GroupMember::receive_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
     link.round_trip = std::max(now - heartbeat.echo_time - heartbeat.echo_delay, Duration{});
   }
   latest = heartbeat;
-  if (heartbeat.state) adopt_state(*heartbeat.state, now);
+  // An earlier version drops the fields that it does not know. None is set while it is in sync.
+  if (heartbeat.state &&
+      (heartbeat.protocol_version >= options_.protocol_version ||
+       std::ranges::count(heartbeat.state->in_sync,
+                          Replica{heartbeat.sender, heartbeat.disk.disk_id}) > 0)) {
+    adopt_state(*heartbeat.state, now);
+  }
   if (!state_) return;
 
   // Without etcd, all the other members together know every epoch that has served.
   is_state_confirmed_ |= std::all_of(members.begin(), members.end(), [&](const std::string& name) {
     const Heartbeat* peer = find_reachable_peer(name, now);
-    return name == options_.name || (peer != nullptr && peer->state);
+    return name == options_.name ||
+           (peer != nullptr && peer->state && peer->state->epoch <= state_->epoch);
   });
 
   if (heartbeat.released_epoch == state_->epoch && released_epoch_ < state_->epoch) {
@@ -193,10 +199,9 @@ void GroupMember::adopt_state(const GroupState& state, TimePoint now) {
       election_not_before_ = now + options_.timing.lease;
       if (state_) claim_not_before_ = now + options_.timing.lease * 5 / 4;
     }
-  } else if (primary_ && primary_->is_join_proposed) {
-    // The proposal compared with an older version, so it has either succeeded or never will.
-    primary_->joining.reset();
-    primary_->is_join_proposed = false;
+  } else if (primary_) {
+    // Each proposal compared with an older version, so it has either succeeded or never will.
+    primary_->proposed_states.clear();
   }
   state_ = state;
   next_heartbeat_time_ = now;
@@ -209,6 +214,12 @@ const Heartbeat* GroupMember::find_reachable_peer(const std::string& name, TimeP
                             peer->second.echo_process_id == options_.process_id &&
                             now - peer->second.echo_time < options_.timing.lease * 3 / 4;
   return is_reachable ? &peer->second : nullptr;
+}
+
+std::optional<uint64_t> GroupMember::find_primary_position(TimePoint time, TimePoint now) const {
+  const Heartbeat* peer = state_ ? find_reachable_peer(state_->primary, now) : nullptr;
+  if (peer == nullptr || peer->echo_time < time) return std::nullopt;
+  return peer->disk.durable_position;
 }
 
 Duration GroupMember::get_round_trip(const std::string& name, TimePoint now) const {
@@ -284,6 +295,12 @@ std::string GroupMember::describe_unavailability(TimePoint now) const {
     }
   }
   if (!is_etcd_available_) return "the in-sync set or primary must change, but etcd is unavailable";
+  if (!primary_ && state_->uses_quorum_commit && !unreachable.empty()) {
+    return fmt::format(
+        "waiting for a primary; after quorum commits, it must compare logs with the unreachable "
+        "members: [{}]; start them, with an empty data directory if one has lost its disk",
+        fmt::join(unreachable, ", "));
+  }
   return fmt::format("{}; unreachable members: [{}]",
                      primary_ ? "waiting for an in-sync standby" : "waiting for a primary",
                      fmt::join(unreachable, ", "));

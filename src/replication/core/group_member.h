@@ -65,6 +65,9 @@ struct GroupEffects {
 /// two (but see `GroupState::is_single_copy`). Any in-sync replica may therefore claim the next
 /// epoch in etcd, but only after the lease that it granted has expired, and the primary needs a
 /// lease from all of them. Clock rates may differ by up to 10%.
+///
+/// While a standby delays commits, the primary sets `GroupState::uses_quorum_commit`. One in-sync
+/// replica may then lack committed entries, so a successor must first compare logs.
 class GroupMember {
  public:
   GroupMember(GroupMemberOptions options, TimePoint now);
@@ -115,7 +118,7 @@ class GroupMember {
   }
 
   [[nodiscard]] Role get_role() const;
-  /// Whether every in-sync standby has this primary's epoch record.
+  /// Whether this primary's epoch record is committed.
   [[nodiscard]] bool is_established() const;
   /// Whether this primary is established and no in-sync standby has a lower protocol version. Until
   /// then it must log nothing but its epoch record; it hands over to such a standby.
@@ -130,12 +133,15 @@ class GroupMember {
   [[nodiscard]] bool is_etcd_available() const { return is_etcd_available_; }
   /// The latest heartbeat of `name`, or null unless messages currently pass in both directions.
   [[nodiscard]] const Heartbeat* find_reachable_peer(const std::string& name, TimePoint now) const;
+  /// A position that covers every entry that was acknowledged before `time`. Absent until the
+  /// primary has reported since then.
+  [[nodiscard]] std::optional<uint64_t> find_primary_position(TimePoint time, TimePoint now) const;
   /// Why the group cannot serve, as far as this member knows. Empty if it knows no reason.
   [[nodiscard]] std::string describe_unavailability(TimePoint now) const;
   /// The members, this one included, whose disks or leases the next commit waits for. Empty if
   /// everything is committed, or on a standby.
   [[nodiscard]] std::vector<std::string> list_commit_blockers(TimePoint now) const;
-  /// The standbys that the primary keeps out of the in-sync set, if it can, because they are slow.
+  /// The standbys that the primary finds persistently slower than the others.
   [[nodiscard]] std::vector<std::string> list_slow_standbys(TimePoint now) const;
 
  private:
@@ -150,7 +156,10 @@ class GroupMember {
     TimePoint target_time;
     TimePoint bulk_write_time;  ///< Lag up to this time came from bulk writes, and does not count.
     Duration last_lag = Duration::max();
+    TimePoint unhealthy_time;  ///< When it was last not `is_healthy`.
     bool has_stream_failed = false;
+    /// Even a quorum commit waits for it, because bulk writes would outrun it without bound.
+    bool throttles_commits = false;
   };
 
   struct Link {
@@ -167,9 +176,10 @@ class GroupMember {
     TimePoint disk_parity_time;  ///< When this disk last progressed, or kept up with the standbys.
     TimePoint serving_time;      ///< When this primary last held the lease.
     std::map<std::string, Standby> standbys;
-    /// Counts as in sync already, because etcd may list it before the reply arrives.
-    std::optional<Replica> joining;
-    bool is_join_proposed = false;
+    /// Commits and the lease must satisfy these states as well as the current one. The first is to
+    /// be proposed once the standbys have caught up. etcd may already hold one of the others.
+    std::optional<GroupState> planned_state;
+    std::vector<GroupState> proposed_states;
     bool may_serve = false;
     uint64_t local_position = 0;
     TimePoint free_space_time;  ///< When this disk last had free space.
@@ -189,6 +199,10 @@ class GroupMember {
   [[nodiscard]] std::optional<GroupState> plan_bootstrap(TimePoint now) const;
   [[nodiscard]] std::optional<GroupState> plan_claim(TimePoint now) const;
   [[nodiscard]] bool is_log_confirmed_by_peer(TimePoint now) const;
+  /// Whether a log that ends at `tail` has every committed entry despite quorum commits, judging by
+  /// the heartbeats that peers have sent since `min_report_time`.
+  [[nodiscard]] bool covers_quorum_commits(LogTail tail, TimePoint min_report_time,
+                                           TimePoint now) const;
   [[nodiscard]] bool is_elected() const;
   [[nodiscard]] bool may_promote(TimePoint now) const;
 
@@ -203,15 +217,24 @@ class GroupMember {
   [[nodiscard]] std::optional<GroupState> run_primary_timers(TimePoint now);
   [[nodiscard]] uint64_t select_target_position(const std::string& name, TimePoint now) const;
   void detect_slow_members(TimePoint now);
-  /// Whether `replica` is slow, and a healthy in-sync standby that is not slow can replace it.
-  [[nodiscard]] bool is_excluded_as_slow(const Replica& replica, TimePoint now) const;
-  [[nodiscard]] std::optional<GroupState> plan_in_sync_change(TimePoint now);
+  [[nodiscard]] bool is_epoch_record_durable() const;
   [[nodiscard]] Standby* find_or_reset_standby(const Replica& replica, TimePoint now);
   [[nodiscard]] const Standby* find_standby(const Replica& replica) const;
   [[nodiscard]] bool is_healthy(const Replica& replica, TimePoint now) const;
-  /// The least acknowledged position and lease expiry over the standbys that must take part.
+  /// The in-sync replicas of the current, the planned and the proposed states.
+  [[nodiscard]] std::vector<Replica> list_participants() const;
+  /// The position that is committed under `state`, and the earliest lease expiry of its standbys.
+  [[nodiscard]] std::pair<uint64_t, TimePoint> get_standby_minimum(const GroupState& state) const;
+  /// The least of those over the current, the planned and the proposed states.
   [[nodiscard]] std::pair<uint64_t, TimePoint> get_standby_minimum() const;
   void advance_commit_position(TimePoint now);
+
+  // group_member_in_sync_set.cpp
+  [[nodiscard]] bool may_join(const Replica& replica, TimePoint now) const;
+  [[nodiscard]] std::vector<Replica> select_in_sync_set(TimePoint now) const;
+  /// Whether the replicas of `state` hold the committed entries that it promises.
+  [[nodiscard]] bool may_propose(const GroupState& state) const;
+  [[nodiscard]] std::optional<GroupState> plan_in_sync_change(TimePoint now);
 
   GroupMemberOptions options_;
   DiskState disk_;

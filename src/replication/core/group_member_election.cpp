@@ -73,15 +73,18 @@ std::optional<GroupState> GroupMember::plan_claim(TimePoint now) const {
     return std::nullopt;
   }
 
-  // Any in-sync replica is safe, but a replica that is ahead of the primary needs a snapshot. The
-  // claim is made on its behalf, because it may be unable to reach etcd.
+  const LogTail longest_tail = (longest != nullptr ? longest->disk : disk_).tail;
+  if (!covers_quorum_commits(longest_tail, TimePoint::min(), now)) return std::nullopt;
+
+  // The claim is made on behalf of the longest log, whose member may be unable to reach etcd.
   GroupState state = *state_;
   ++state.version;
   ++state.epoch;
   state.primary = longest != nullptr ? longest->sender : options_.name;
   state.primary_process_id = longest != nullptr ? longest->process_id : options_.process_id;
-  // A set of one would make this disk the only one that can recover the group.
-  if (in_sync.size() >= 2) state.in_sync = std::move(in_sync);
+  // A set of one would make this disk the only one that can recover the group. After quorum
+  // commits, only a primary can tell which smaller set is complete.
+  if (in_sync.size() >= 2 && !state.uses_quorum_commit) state.in_sync = std::move(in_sync);
   return state;
 }
 
@@ -103,6 +106,28 @@ bool GroupMember::is_log_confirmed_by_peer(TimePoint now) const {
   return has_intact_peer || have_all_reported;
 }
 
+// One replica may lag, and one that is not verified may be an older image of its disk. So any two
+// verified replicas include a complete one, and so do any three.
+bool GroupMember::covers_quorum_commits(LogTail tail, TimePoint min_report_time,
+                                        TimePoint now) const {
+  if (!state_->uses_quorum_commit) return true;
+  size_t witness_count = 1;
+  size_t verified_count = is_disk_verified_ ? 1 : 0;
+  size_t replaced_count = 0;
+  for (const Replica& replica : state_->in_sync) {
+    const Heartbeat* peer = find_reachable_peer(replica.name, now);
+    if (peer == nullptr || peer->echo_time < min_report_time || !peer->disk.is_ready) continue;
+    if (!is_in_sync(replica.name, peer->disk)) {
+      ++replaced_count;
+    } else if (peer->disk.tail <= tail) {
+      ++witness_count;
+      if (peer->is_disk_verified) ++verified_count;
+    }
+  }
+  return verified_count >= 2 || witness_count >= 3 ||
+         witness_count + replaced_count == state_->in_sync.size();
+}
+
 bool GroupMember::is_elected() const {
   return state_ && state_->primary_process_id == options_.process_id &&
          released_epoch_ < state_->epoch && is_in_sync(options_.name, disk_);
@@ -112,6 +137,7 @@ bool GroupMember::may_promote(TimePoint now) const {
   // A claim can take effect long after it was sent, and a lease may have been granted in between.
   if (primary_ || !is_elected() || now < election_not_before_) return false;
   if (state_->is_single_copy) return true;
+  if (!covers_quorum_commits(disk_.tail, election_not_before_, now)) return false;
   // The epoch record makes every longer log diverge, and an in-sync replica cannot be overwritten.
   // So it is written only once a member that has left the previous epoch is able to follow.
   return std::any_of(options_.members.begin(), options_.members.end(), [&](const auto& name) {

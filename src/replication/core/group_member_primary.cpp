@@ -15,8 +15,13 @@ void GroupMember::promote(TimePoint now) {
                            .serving_time = now,
                            .free_space_time = now});
   for (const Replica& replica : state_->in_sync) {
-    if (replica.name != options_.name) static_cast<void>(find_or_reset_standby(replica, now));
+    if (replica.name == options_.name) continue;
+    // Such a replica leaves at once. Without quorum commits, the claim has already omitted it.
+    const Heartbeat* peer = find_reachable_peer(replica.name, now);
+    find_or_reset_standby(replica, now)->has_stream_failed =
+        state_->uses_quorum_commit && (peer == nullptr || !peer->disk.is_ready);
   }
+  if (state_->uses_quorum_commit) primary_->detector.extend_quorum_commit(now);
   for (const auto& [name, peer] : peers_) {
     if (std::ranges::count(peer.slow_members, name) > 0) {
       primary_->detector.record_slow_predecessor(name, slow_handover_time_, now);
@@ -27,10 +32,27 @@ void GroupMember::promote(TimePoint now) {
 }
 
 bool GroupMember::may_overwrite(const Replica& replica) const {
-  // An in-sync replica that has acknowledged this epoch and then needs a snapshot has lost entries.
-  // In a group of two, no third member can ever take its place.
-  return primary_ && (is_established() || options_.members.size() == 2 ||
-                      std::count(state_->in_sync.begin(), state_->in_sync.end(), replica) == 0);
+  if (!primary_) return false;
+  // Once this epoch is established, a replica that needs a snapshot holds no current copy. In a
+  // group of two, no third member can ever take its place.
+  if (is_established() || options_.members.size() == 2 ||
+      std::ranges::count(state_->in_sync, replica) == 0) {
+    return true;
+  }
+  // After quorum commits the set cannot shrink until a standby follows. This log and the longest
+  // other one are complete, so a shorter one is not needed.
+  const Heartbeat* peer = find_reachable_peer(replica.name, timer_run_time_);
+  return state_->uses_quorum_commit && is_epoch_record_durable() && peer != nullptr &&
+         std::ranges::any_of(state_->in_sync, [&](const Replica& other) {
+           const Heartbeat* other_peer = find_reachable_peer(other.name, timer_run_time_);
+           return other_peer != nullptr && is_in_sync(other.name, other_peer->disk) &&
+                  std::tie(other_peer->disk.durable_position, other.name) >
+                      std::tie(peer->disk.durable_position, replica.name);
+         });
+}
+
+bool GroupMember::is_epoch_record_durable() const {
+  return primary_->epoch_start && disk_.durable_position >= *primary_->epoch_start;
 }
 
 // No newer primary has served while an older replica was in sync, so the log has no newer entry.
@@ -71,11 +93,9 @@ uint32_t GroupMember::get_protocol_version(const std::string& name) const {
 }
 
 bool GroupMember::has_older_standby() const {
-  const auto is_older = [&](const Replica& replica) {
+  return std::ranges::any_of(list_participants(), [&](const Replica& replica) {
     return get_protocol_version(replica.name) < options_.protocol_version;
-  };
-  return std::any_of(state_->in_sync.begin(), state_->in_sync.end(), is_older) ||
-         (primary_->joining && is_older(*primary_->joining));
+  });
 }
 
 // Then the stall is not one that all members share, and the standbys can serve without this disk.
@@ -140,7 +160,10 @@ std::optional<GroupState> GroupMember::run_primary_timers(TimePoint now) {
   }
   if (!primary_->epoch_start) return std::nullopt;
   for (auto& [name, standby] : primary_->standbys) {
-    if (primary_->detector.is_absorbing_bulk_writes(name)) standby.bulk_write_time = now;
+    const bool is_absorbing = primary_->detector.is_absorbing_bulk_writes(name);
+    if (is_absorbing) standby.bulk_write_time = now;
+    standby.throttles_commits = is_absorbing && !primary_->detector.is_standby_slow(name);
+    if (!is_healthy({name, standby.disk_id}, now)) standby.unhealthy_time = now;
     if (standby.acknowledged_position < standby.target_position) continue;
     // Reaching the initial target of 0 says nothing about the lag.
     if (standby.target_position != 0) standby.last_lag = now - standby.target_time;
@@ -180,14 +203,6 @@ void GroupMember::detect_slow_members(TimePoint now) {
   }
 }
 
-bool GroupMember::is_excluded_as_slow(const Replica& replica, TimePoint now) const {
-  const SlowMemberDetector& detector = primary_->detector;
-  return detector.is_standby_slow(replica.name) &&
-         std::ranges::any_of(state_->in_sync, [&](const Replica& other) {
-           return is_healthy(other, now) && !detector.is_standby_slow(other.name);
-         });
-}
-
 std::vector<std::string> GroupMember::list_slow_standbys(TimePoint now) const {
   if (!primary_) {
     const Heartbeat* peer = state_ ? find_reachable_peer(state_->primary, now) : nullptr;
@@ -200,58 +215,13 @@ std::vector<std::string> GroupMember::list_slow_standbys(TimePoint now) const {
   return names;
 }
 
-std::optional<GroupState> GroupMember::plan_in_sync_change(TimePoint now) {
-  std::optional<Replica>& joining = primary_->joining;
-  const std::vector<Replica>& current = state_->in_sync;
-  if (joining && !primary_->is_join_proposed &&
-      (!is_healthy(*joining, now) || !is_etcd_available_)) {
-    joining.reset();
-    advance_commit_position(now);
-  }
-  for (const auto& [name, standby] : primary_->standbys) {
-    Replica replica{name, standby.disk_id};
-    if (!joining && is_etcd_available_ && is_healthy(replica, now) && now < standby.lease_expiry &&
-        standby.last_lag < options_.timing.standby_timeout / 2 &&
-        !is_excluded_as_slow(replica, now) &&
-        std::count(current.begin(), current.end(), replica) == 0) {
-      joining = std::move(replica);
-    }
-  }
-
-  std::vector<Replica> in_sync;
-  std::copy_if(current.begin(), current.end(), std::back_inserter(in_sync),
-               [&](const Replica& replica) {
-                 return replica.name == options_.name ||
-                        (is_healthy(replica, now) && !is_excluded_as_slow(replica, now));
-               });
-  if (joining && is_healthy(*joining, now) &&
-      find_standby(*joining)->acknowledged_position >=
-          std::max(primary_->commit_position, *primary_->epoch_start)) {
-    in_sync.push_back(*joining);
-  }
-  if (in_sync.size() < 2 && !is_established()) {
-    // If no in-sync standby can follow, one keeps its copy so that the others may be overwritten.
-    const auto kept = std::find_if(current.begin(), current.end(), [&](const Replica& replica) {
-      const Heartbeat* peer = find_reachable_peer(replica.name, now);
-      return peer != nullptr && is_in_sync(replica.name, peer->disk) &&
-             find_standby(replica) != nullptr && find_standby(replica)->has_stream_failed;
-    });
-    if (kept != current.end()) in_sync.push_back(*kept);
-  }
-  if (in_sync.size() < 2) in_sync = current;
-  // Only a newer version settles a proposal whose outcome is unknown.
-  if (in_sync == current && !primary_->is_join_proposed) return std::nullopt;
-  GroupState state = *state_;
-  ++state.version;
-  state.is_single_copy &= in_sync.size() < 2;
-  state.in_sync = std::move(in_sync);
-  return state;
-}
-
 GroupMember::Standby* GroupMember::find_or_reset_standby(const Replica& replica, TimePoint now) {
   const auto [entry, is_new] = primary_->standbys.try_emplace(replica.name);
   if (is_new || entry->second.disk_id != replica.disk_id) {
-    entry->second = {.disk_id = replica.disk_id, .lease_renewal_time = now, .target_time = now};
+    entry->second = {.disk_id = replica.disk_id,
+                     .lease_renewal_time = now,
+                     .target_time = now,
+                     .unhealthy_time = now};
   }
   return &entry->second;
 }
@@ -273,21 +243,49 @@ bool GroupMember::is_healthy(const Replica& replica, TimePoint now) const {
   return now - resume_time_ < options_.timing.standby_timeout / 2;
 }
 
-std::pair<uint64_t, TimePoint> GroupMember::get_standby_minimum() const {
-  if (state_->in_sync.size() < 2 && !state_->is_single_copy) return {0, TimePoint::min()};
-  uint64_t position = state_->is_single_copy ? primary_->local_position : UINT64_MAX;
-  TimePoint lease_expiry = TimePoint::max();
-  const auto include_replica = [&](const Replica& replica) {
-    const Standby* standby = find_standby(replica);
-    position = std::min(position, standby != nullptr ? standby->acknowledged_position : 0);
-    lease_expiry =
-        std::min(lease_expiry, standby != nullptr ? standby->lease_expiry : TimePoint::min());
+std::vector<Replica> GroupMember::list_participants() const {
+  std::vector<Replica> replicas = state_->in_sync;
+  const auto include_state = [&](const GroupState& state) {
+    for (const Replica& replica : state.in_sync) {
+      if (std::ranges::count(replicas, replica) == 0) replicas.push_back(replica);
+    }
   };
-  for (const Replica& replica : state_->in_sync) {
-    if (replica.name != options_.name) include_replica(replica);
+  if (primary_->planned_state) include_state(*primary_->planned_state);
+  std::ranges::for_each(primary_->proposed_states, include_state);
+  return replicas;
+}
+
+std::pair<uint64_t, TimePoint> GroupMember::get_standby_minimum(const GroupState& state) const {
+  if (state.is_single_copy) return {primary_->local_position, TimePoint::max()};
+  if (state.in_sync.size() < 2) return {0, TimePoint::min()};
+  uint64_t least_position = UINT64_MAX;
+  uint64_t quorum_position = UINT64_MAX;  // The second least.
+  TimePoint lease_expiry = TimePoint::max();
+  for (const Replica& replica : state.in_sync) {
+    if (replica.name == options_.name) continue;
+    const Standby* standby = find_standby(replica);
+    if (standby == nullptr) return {0, TimePoint::min()};
+    const uint64_t position = standby->acknowledged_position;
+    quorum_position =
+        std::min(quorum_position,
+                 standby->throttles_commits ? position : std::max(least_position, position));
+    least_position = std::min(least_position, position);
+    lease_expiry = std::min(lease_expiry, standby->lease_expiry);
   }
-  if (primary_->joining) include_replica(*primary_->joining);
-  return {position, lease_expiry};
+  // Until its log is durable, a new primary may itself be the replica that lags.
+  const bool may_one_lag = state.uses_quorum_commit && is_epoch_record_durable();
+  return {may_one_lag ? quorum_position : least_position, lease_expiry};
+}
+
+std::pair<uint64_t, TimePoint> GroupMember::get_standby_minimum() const {
+  std::pair<uint64_t, TimePoint> minimum = get_standby_minimum(*state_);
+  const auto include_state = [&](const GroupState& state) {
+    const auto [position, lease_expiry] = get_standby_minimum(state);
+    minimum = {std::min(minimum.first, position), std::min(minimum.second, lease_expiry)};
+  };
+  if (primary_->planned_state) include_state(*primary_->planned_state);
+  std::ranges::for_each(primary_->proposed_states, include_state);
+  return minimum;
 }
 
 void GroupMember::advance_commit_position(TimePoint now) {
@@ -337,10 +335,8 @@ std::vector<std::string> GroupMember::list_commit_blockers(TimePoint now) const 
   if (!primary_) return {};
   const uint64_t committed = std::min(primary_->commit_position, disk_.durable_position);
   if (committed >= disk_.tail.position) return {};
-  std::vector<Replica> replicas = state_->in_sync;
-  if (primary_->joining) replicas.push_back(*primary_->joining);
   std::vector<std::string> names;
-  for (const Replica& replica : replicas) {
+  for (const Replica& replica : list_participants()) {
     const Standby* standby = find_standby(replica);
     if (replica.name == options_.name
             ? disk_.durable_position <= committed

@@ -34,11 +34,14 @@ struct GroupState {
   std::string primary;
   uint64_t primary_process_id = 0;  ///< A restarted primary needs a new epoch.
   std::string store_id;
-  /// Every replica listed here, the primary included, holds every committed entry.
+  /// Every replica listed here, the primary included, holds every committed entry, except that one
+  /// may lag if `uses_quorum_commit`.
   std::vector<Replica> in_sync;
   /// The group began with the data of a single server, and no standby has joined yet. The primary
   /// serves alone meanwhile: its data has never had a second copy.
   bool is_single_copy = false;
+  /// Commits do not wait for the slowest standby. `in_sync` then has at least three replicas.
+  bool uses_quorum_commit = false;
   bool operator==(const GroupState&) const = default;
 };
 
@@ -96,6 +99,7 @@ struct Heartbeat {
   /// From a primary, the standbys that count as slow. From one that has just handed over because it
   /// was slow, itself.
   std::vector<std::string> slow_members;
+  bool is_disk_verified = false;  ///< The disk is known not to be an older image of itself.
 };
 
 /// A linearizable read if `desired` is absent. Otherwise a compare-and-swap, in which an absent

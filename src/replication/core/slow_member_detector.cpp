@@ -1,7 +1,6 @@
 #include "replication/core/slow_member_detector.h"
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 namespace rangefs {
@@ -23,21 +22,23 @@ constexpr double kSlowLossFraction = 0.02;
 constexpr Duration kHistoryResolution = 1ms;
 constexpr Duration kHistoryDuration = 2s;
 
+/// A standby reaches this fraction when it is late for 0.1 s.
+constexpr double kQuorumCommitFraction = 0.05;
+constexpr Duration kQuorumCommitDuration = 10s;
+
 /// A standby that is always late reaches this fraction after 0.2 s, and a primary after 0.7 s.
 constexpr double kSlowStandbyFraction = 0.1;
 constexpr double kSlowPrimaryFraction = 0.3;
 /// The fraction must also be this many times another member's.
 constexpr double kMinFractionRatio = 3;
+/// Longer than the effect of one stall below the standby timeout.
+constexpr Duration kMinOutlierDuration = 1500ms;
+/// A standby whose timers are late more often has no spare CPU time, and would serve no faster.
+constexpr double kMaxSuccessorStallFraction = 0.05;
 
-/// Record updates are smaller than this, and a member below this rate is slow under any load.
+/// Record updates are smaller than this, and a standby below this rate is slow under any load.
 constexpr double kMinBulkEntrySize = 16 << 10;
 constexpr double kMinBulkBytesPerSecond = 16 << 20;
-
-/// A probation ends after a period in which the standby was late for at most this fraction.
-constexpr double kMaxProbationFraction = 0.02;
-/// The period grows with each removal that comes soon after the end of a probation.
-constexpr std::array<Duration, 5> kProbationDurations = {1s, 2s, 4s, 60s, 600s};
-constexpr Duration kRelapseInterval = 30s;
 
 /// If a successor is slow from its start too, the load is the cause and a handover gains nothing.
 constexpr Duration kTrialDuration = 5s;
@@ -128,73 +129,43 @@ void SlowMemberDetector::judge_members(std::span<const StandbySample> standbys,
   for (const StandbySample& standby : standbys) judge_standby(standby, standbys, elapsed, now);
 }
 
-bool SlowMemberDetector::is_standby_behind(const StandbySample& standby,
-                                           std::span<const StandbySample> standbys,
-                                           TimePoint now) const {
-  // A slow primary feeds its standbys unevenly.
-  if (is_primary_suspect_ || is_absorbing_bulk_writes(standby.name)) return false;
-  const double least_loss_fraction =
-      std::ranges::min(standbys, {}, &StandbySample::loss_fraction).loss_fraction;
-  return stands_out(standby.loss_fraction, kSlowLossFraction, least_loss_fraction) ||
-         is_late(&Progress::on_half_of_standbys, standby.acknowledged_position, now);
+void SlowMemberDetector::extend_quorum_commit(TimePoint now) {
+  quorum_deadline_ = now + kQuorumCommitDuration;
 }
 
 void SlowMemberDetector::judge_standby(const StandbySample& standby,
                                        std::span<const StandbySample> standbys, Duration elapsed,
                                        TimePoint now) {
   StandbyRecord& record = standbys_[standby.name];
-  // A standby that has stopped is late too, but may return as soon as it has caught up.
-  if (standby.round_trip == Duration::max()) record.probation.reset();
   // Only within one epoch does the difference of two positions count entries.
   record.entry_rate.add_count(standby.is_in_sync ? standby.acknowledged_position : 0, elapsed);
-  const bool is_behind = is_standby_behind(standby, standbys, now);
-  record.late_fraction.add_sample(is_behind ? 1 : 0, elapsed);
-
-  StandbyRecord* best_other = nullptr;
-  Duration best_round_trip = Duration::max();
-  for (const StandbySample& other : standbys) {
-    if (&other == &standby) continue;
-    StandbyRecord& other_record = standbys_[other.name];
-    if (best_other == nullptr ||
-        other_record.late_fraction.value < best_other->late_fraction.value) {
-      best_other = &other_record;
-    }
-    best_round_trip = std::min(best_round_trip, other.round_trip);
-  }
-  if (best_other == nullptr) return;
-  const double other_fraction = best_other->late_fraction.value;
-  // Its catch-up delayed no commit.
-  if (!std::exchange(record.was_in_sync, standby.is_in_sync) && standby.is_in_sync) {
-    record.late_fraction.value = 0;
-  }
-
-  if (!record.probation) {
-    if (!standby.is_in_sync || !standby.is_healthy ||
-        !stands_out(record.late_fraction.value, kSlowStandbyFraction, other_fraction)) {
-      return;
-    }
-    begin_probation(record, now);
-    best_other->probation.reset();  // It has just proved to be the faster one.
+  // A standby that has stopped, or is catching up afterwards, is late without being slow.
+  if (standby.round_trip == Duration::max() || (!standby.is_in_sync && !record.is_slow)) {
+    record = {.entry_rate = record.entry_rate};
     return;
   }
-  Probation& probation = *record.probation;
-  if (is_behind) probation.late_duration += elapsed;
-  // Without writes, only the round trip shows that the network is still slow.
-  probation.had_short_round_trip |= !is_much_longer(standby.round_trip, best_round_trip);
-  const Duration duration = kProbationDurations[record.probation_level];
-  const double max_fraction = std::max(kMaxProbationFraction, 2 * other_fraction);
-  if (probation.late_duration > max_fraction * duration || !probation.had_short_round_trip) {
-    probation = {now};
-  } else if (now - probation.start_time >= duration) {
-    record.probation.reset();
-    record.relapse_deadline = now + kRelapseInterval + duration;
-  }
-}
+  if (is_absorbing_bulk_writes(standby.name)) return;
 
-void SlowMemberDetector::begin_probation(StandbyRecord& record, TimePoint now) {
-  const size_t next_level = std::min(record.probation_level + 1, kProbationDurations.size() - 1);
-  record.probation_level = now < record.relapse_deadline ? next_level : 0;
-  record.probation = {now};
+  bool is_behind = is_late(&Progress::on_half_of_standbys, standby.acknowledged_position, now);
+  double other_fraction = 1;
+  for (const StandbySample& other : standbys) {
+    if (&other == &standby) continue;
+    is_behind |= stands_out(standby.loss_fraction, kSlowLossFraction, other.loss_fraction) ||
+                 is_much_longer(standby.round_trip, other.round_trip);
+    other_fraction = std::min(other_fraction, standbys_[other.name].late_fraction.value);
+  }
+  record.late_fraction.add_sample(is_behind ? 1 : 0, elapsed);
+  const double hysteresis_factor = record.is_slow ? 2 : 1;
+  const bool is_outlier = stands_out(hysteresis_factor * record.late_fraction.value,
+                                     kSlowStandbyFraction, other_fraction);
+  // A slow primary feeds its standbys unevenly.
+  record.outlier_duration =
+      is_outlier && !is_primary_suspect_ ? record.outlier_duration + elapsed : Duration{};
+  record.is_slow = is_outlier && (record.is_slow || record.outlier_duration >= kMinOutlierDuration);
+  if (record.is_slow ||
+      record.late_fraction.value > kQuorumCommitFraction + kMinFractionRatio * other_fraction) {
+    extend_quorum_commit(now);
+  }
 }
 
 void SlowMemberDetector::judge_primary(std::span<const StandbySample> standbys,
@@ -215,7 +186,7 @@ void SlowMemberDetector::judge_primary(std::span<const StandbySample> standbys,
                            return is_much_longer(standby.round_trip, standby.peer_round_trip) ||
                                   standby.loss_fraction > kSlowLossFraction;
                          });
-  const bool is_loaded = has_bulk_writes() || load.has_surged();
+  const bool is_loaded = has_large_entries() || load.has_surged();
   primary_late_fraction_.add_sample(is_behind && !is_loaded ? 1 : 0, elapsed);
   is_primary_suspect_ = is_behind || primary_late_fraction_.value > kSlowStandbyFraction ||
                         is_stalled_beyond(kSlowStandbyFraction);
@@ -226,31 +197,34 @@ void SlowMemberDetector::judge_primary(std::span<const StandbySample> standbys,
                      (primary_late_fraction_.value > kSlowPrimaryFraction ||
                       is_stalled_beyond(kSlowPrimaryFraction)) &&
                      holds_for_two_standbys([&](const StandbySample& standby) {
-                       return standby.is_in_sync && !is_standby_slow(standby.name);
+                       return standby.is_in_sync && !is_standby_slow(standby.name) &&
+                              standby.stall_fraction < kMaxSuccessorStallFraction;
                      });
 }
 
 void SlowMemberDetector::record_slow_predecessor(const std::string& name,
                                                  TimePoint own_handover_time, TimePoint now) {
-  begin_probation(standbys_[name], now);
+  standbys_[name].is_slow = true;
+  standbys_[name].late_fraction.value = kSlowStandbyFraction;
   remaining_trial_duration_ =
       now < own_handover_time + kRepeatedTrialDuration ? kRepeatedTrialDuration : kTrialDuration;
 }
 
-bool SlowMemberDetector::has_bulk_writes() const {
+bool SlowMemberDetector::has_large_entries() const {
   return sent_byte_rate_.average.value >
-         std::max(kMinBulkBytesPerSecond, kMinBulkEntrySize * sent_entry_rate_.average.value);
+         kMinBulkEntrySize * std::max(sent_entry_rate_.average.value, 1.0);
 }
 
 bool SlowMemberDetector::is_absorbing_bulk_writes(const std::string& name) const {
   const auto entry = standbys_.find(name);
-  return has_bulk_writes() && entry != standbys_.end() &&
+  return has_large_entries() && sent_byte_rate_.average.value > kMinBulkBytesPerSecond &&
+         entry != standbys_.end() &&
          2 * entry->second.entry_rate.average.value > sent_entry_rate_.average.value;
 }
 
 bool SlowMemberDetector::is_standby_slow(const std::string& name) const {
   const auto entry = standbys_.find(name);
-  return entry != standbys_.end() && entry->second.probation;
+  return entry != standbys_.end() && entry->second.is_slow;
 }
 
 }  // namespace rangefs

@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <map>
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -71,7 +70,12 @@ class SlowMemberDetector {
   /// at `own_handover_time`.
   void record_slow_predecessor(const std::string& name, TimePoint own_handover_time, TimePoint now);
 
-  /// True from the time that a standby has delayed commits until it has passed a probation.
+  /// Makes `needs_quorum_commit` true for the next 10 s.
+  void extend_quorum_commit(TimePoint now);
+
+  /// Whether waiting for every standby has recently delayed commits, or would have.
+  [[nodiscard]] bool needs_quorum_commit(TimePoint now) const { return now < quorum_deadline_; }
+  /// Whether the standby is persistently late while another is not.
   [[nodiscard]] bool is_standby_slow(const std::string& name) const;
   /// Whether large writes are streaming, and the standby stores them at least half as fast as they
   /// are logged. The whole queue then forms at the slowest standby, however small the difference.
@@ -88,35 +92,23 @@ class SlowMemberDetector {
     uint64_t on_two_standbys = 0;
   };
 
-  struct Probation {
-    TimePoint start_time;
-    Duration late_duration{};
-    bool had_short_round_trip = false;
-  };
-
   struct StandbyRecord {
     MovingAverage late_fraction{std::chrono::seconds{2}};
     MovingRate entry_rate{{std::chrono::milliseconds{250}}};
-    bool was_in_sync = false;
-    std::optional<Probation> probation;  ///< Present while the standby counts as slow.
-    size_t probation_level = 0;
-    TimePoint relapse_deadline = TimePoint::min();
+    Duration outlier_duration{};  ///< For how long `late_fraction` has exceeded the others'.
+    bool is_slow = false;
   };
 
   /// How long ago `field` first exceeded `position`, or 0 if it has not.
   [[nodiscard]] Duration get_lag(uint64_t Progress::*field, uint64_t position, TimePoint now) const;
   [[nodiscard]] bool is_much_longer(Duration duration, Duration reference) const;
   [[nodiscard]] bool is_late(uint64_t Progress::*field, uint64_t position, TimePoint now) const;
-  [[nodiscard]] bool has_bulk_writes() const;
+  [[nodiscard]] bool has_large_entries() const;
   Progress& open_history_entry(TimePoint now);
-  [[nodiscard]] bool is_standby_behind(const StandbySample& standby,
-                                       std::span<const StandbySample> standbys,
-                                       TimePoint now) const;
   void judge_standby(const StandbySample& standby, std::span<const StandbySample> standbys,
                      Duration elapsed, TimePoint now);
   void judge_primary(std::span<const StandbySample> standbys, uint64_t durable_position,
                      const ProcessLoad& load, Duration elapsed, TimePoint now);
-  static void begin_probation(StandbyRecord& record, TimePoint now);
 
   Duration tolerance_;
   TimePoint judgment_time_;
@@ -126,6 +118,7 @@ class SlowMemberDetector {
   MovingRate sent_entry_rate_{{std::chrono::seconds{1}}};
   MovingRate sent_byte_rate_{{std::chrono::seconds{1}}};
   std::map<std::string, StandbyRecord> standbys_;
+  TimePoint quorum_deadline_ = TimePoint::min();
   MovingAverage primary_late_fraction_{std::chrono::seconds{2}};
   /// How much longer this primary must keep up before it can count as slow.
   Duration remaining_trial_duration_{};

@@ -48,12 +48,15 @@ void Coordinator::run_timer_thread(const std::stop_token& stop_token) {
   TimePoint previous_time = BootClock::now();
   Duration previous_cpu_time = get_process_cpu_time();
   while (!stop_token.stop_requested()) {
+    const TimePoint wake_time = BootClock::now() + interval;
     std::this_thread::sleep_for(interval);
+    // Excludes waits for mutexes, which this process's own load causes.
+    const Duration timer_delay = BootClock::now() - wake_time;
     const Duration cpu_time = get_process_cpu_time();
     update_member([&](GroupMember& member, TimePoint now) {
       const Duration elapsed = now - std::exchange(previous_time, now);
       member.get_process_load().add_interval(
-          elapsed, cpu_time - std::exchange(previous_cpu_time, cpu_time), elapsed - interval);
+          elapsed, cpu_time - std::exchange(previous_cpu_time, cpu_time), timer_delay);
       for (const auto& [name, stream] : streams_) {
         const auto channel = stream.lock();
         member.get_packet_loss(name).add_counts(
@@ -173,8 +176,9 @@ void Coordinator::log_changes(TimePoint now) {
     logged_version_ = state->version;
     std::vector<std::string> names;
     for (const Replica& replica : state->in_sync) names.push_back(replica.name);
-    spdlog::info("group {}: epoch {}, primary {}, in sync: {}", config_.name, state->epoch,
-                 state->primary, fmt::join(names, ", "));
+    spdlog::info("group {}: epoch {}, primary {}, in sync: {}{}", config_.name, state->epoch,
+                 state->primary, fmt::join(names, ", "),
+                 state->uses_quorum_commit ? "; quorum commit" : "");
   }
   if (now < unavailability_log_time_) return;
   unavailability_log_time_ = now + config_.timing.lease;
@@ -303,6 +307,7 @@ GroupStatus Coordinator::get_status() {
                      .epoch = state.epoch,
                      .primary = state.primary,
                      .is_serving = may_reply(state.epoch),
+                     .uses_quorum_commit = state.uses_quorum_commit,
                      .is_etcd_available = member_.is_etcd_available(),
                      .etcd_error = describe_etcd_errors(),
                      .unavailability_reason = describe_unavailability(now)};

@@ -32,6 +32,7 @@ struct GroupStatus {
   Epoch epoch = 0;
   std::string primary;
   bool is_serving = false;
+  bool uses_quorum_commit = false;
   bool is_etcd_available = false;
   std::string etcd_error;             ///< Why the last request failed, or empty.
   std::string unavailability_reason;  ///< See GroupMember::describe_unavailability.

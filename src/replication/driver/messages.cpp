@@ -39,6 +39,7 @@ void to_json(nlohmann::json& output, const GroupState& state) {
             {"primary", state.primary},   {"primary_process_id", state.primary_process_id},
             {"store_id", state.store_id}, {"in_sync", state.in_sync}};
   if (state.is_single_copy) output["is_single_copy"] = true;
+  if (state.uses_quorum_commit) output["uses_quorum_commit"] = true;
 }
 
 void from_json(const nlohmann::json& input, GroupState& state) {
@@ -48,7 +49,8 @@ void from_json(const nlohmann::json& input, GroupState& state) {
            input.at("primary_process_id"),
            input.at("store_id"),
            input.at("in_sync"),
-           input.value("is_single_copy", false)};
+           input.value("is_single_copy", false),
+           input.value("uses_quorum_commit", false)};
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Heartbeat, sender, recipient, process_id, sequence,
@@ -57,7 +59,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Heartbeat, sender, recipient, pr
                                                 lease_expiry, released_epoch, successor,
                                                 protocol_version, nfs_addresses, echo_delay,
                                                 peer_round_trip, stall_fraction, slow_members,
-                                                loss_fraction)
+                                                loss_fraction, is_disk_verified)
 
 namespace {
 

@@ -87,6 +87,20 @@ IoResult<std::shared_ptr<StoreSlot::Reference>> ReplicaNode::acquire_current_sto
                        name_);
 }
 
+IoResult<> ReplicaNode::wait_for_acknowledged_entries() {
+  const TimePoint start_time = BootClock::now();
+  std::optional<LogPosition> position;
+  if (coordinator_->wait_until({}, 3 * config_.timing.lease, [&](const GroupMember& member) {
+        if (!position) position = member.find_primary_position(start_time, BootClock::now());
+        return member.may_serve() || (position && disk_->get_state().durable_position >= *position);
+      })) {
+    return {};
+  }
+  return make_io_error(IoErrorKind::kInvalid,
+                       "member {} may lack recent changes: it has not caught up with a primary",
+                       name_);
+}
+
 void ReplicaNode::serve_standby(const std::shared_ptr<Channel>& channel, const Hello& hello) {
   std::unique_lock lock(mutex_);
   const std::shared_ptr<LogSender> sender = sender_;

@@ -54,6 +54,9 @@ class ReplicaNode {
   [[nodiscard]] MemberList get_member_list() { return coordinator_->get_member_list(); }
   /// The store of the primary, or of a standby that is in sync and reaches the primary.
   [[nodiscard]] IoResult<std::shared_ptr<StoreSlot::Reference>> acquire_current_store();
+  /// Blocks until this member's log has every entry that was acknowledged before the call, which a
+  /// standby may lack during quorum commits. Fails after three leases.
+  [[nodiscard]] IoResult<> wait_for_acknowledged_entries();
   [[nodiscard]] const GroupConfig& get_config() const { return config_; }
 
  private:

@@ -23,6 +23,7 @@ AdminJson describe_group(const GroupStatus& status) {
   AdminJson result = {{"group", status.group},        {"node", status.node},
                       {"epoch", status.epoch},        {"primary", status.primary},
                       {"serving", status.is_serving}, {"etcd_available", status.is_etcd_available}};
+  result["quorum_commit"] = status.uses_quorum_commit;
   if (!status.unavailability_reason.empty())
     result["unavailability_reason"] = status.unavailability_reason;
   if (!status.etcd_error.empty()) result["etcd_error"] = status.etcd_error;
@@ -36,11 +37,13 @@ std::vector<MetricSample> collect_metrics(const GroupStatus& status) {
        static_cast<double>(status.epoch)},
       {"replication_serving", "1 if this member is the primary and holds its lease.",
        static_cast<double>(status.is_serving)},
+      {"replication_quorum_commit", "1 if commits do not wait for the slowest standby.",
+       static_cast<double>(status.uses_quorum_commit)},
       {"replication_etcd_available", "1 if this member's last etcd request succeeded.",
        static_cast<double>(status.is_etcd_available)}};
   for (const MemberStatus& member : status.members) {
     samples.push_back({"replication_in_sync",
-                       "1 if the member holds every committed entry.",
+                       "1 if the member is in the in-sync set.",
                        static_cast<double>(member.is_in_sync),
                        {{"member", member.name}}});
   }
@@ -51,17 +54,19 @@ std::optional<std::string> check_health(const GroupStatus& status) {
   if (!status.unavailability_reason.empty()) return status.unavailability_reason;
   for (const MemberStatus& member : status.members) {
     if (member.is_in_sync) continue;
-    if (member.is_slow) {
-      return fmt::format(
-          "member {} is not in sync, because it is much slower than the others; check its network, "
-          "disk and CPU",
-          member.name);
-    }
     const bool is_older = member.is_reachable && member.protocol_version < kProtocolVersion;
     return fmt::format("member {} is not in sync{}", member.name,
                        is_older ? "; it runs an earlier version, so upgrade it" : "");
   }
   return std::nullopt;
+}
+
+void warn_of_slow_members(const GroupStatus& status, Health& health) {
+  for (const MemberStatus& member : status.members) {
+    if (!member.is_slow) continue;
+    health.warnings.push_back(fmt::format(
+        "member {} is much slower than the others; check its network, disk and CPU", member.name));
+  }
 }
 
 /// A serving primary reports its own disk as a single server does.
@@ -90,6 +95,8 @@ void add_replication_admin(AdminService& admin, ReplicaNode& node) {
   admin.add_metrics([&node] { return collect_metrics(node.get_status()); });
   admin.add_health_check([&node] { return check_health(node.get_status()); });
   admin.add_health_check([&node] { return check_disk_space(node.get_status()); });
+  admin.add_health_source(
+      [&node](Health& health) { warn_of_slow_members(node.get_status(), health); });
 }
 
 }  // namespace rangefs
