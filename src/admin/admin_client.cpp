@@ -1,5 +1,6 @@
 #include "admin/admin_client.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/strip.h>
 #include <fmt/format.h>
 #include <httplib.h>
@@ -11,6 +12,7 @@
 #include "admin/admin_socket.h"
 #include "admin/text_format.h"
 #include "net/address.h"
+#include "state/model/filehandles.h"
 
 namespace rangefs {
 namespace {
@@ -52,6 +54,16 @@ class ResponseReader {
   std::optional<AdminResult> result_;
 };
 
+/// A path may hold any bytes, and a JSON string only UTF-8.
+std::string encode_arguments(AdminJson arguments) {
+  for (AdminJson& value : arguments) {
+    if (value.is_string() && !is_valid_utf8(value.get<std::string>())) {
+      value = {{"hex", absl::BytesToHexString(value.get<std::string>())}};
+    }
+  }
+  return format_json(arguments);
+}
+
 AdminResult send_command(httplib::Client& client, const std::string& server_name,
                          const std::string& name, const AdminJson& arguments,
                          const ProgressFunction& show_progress,
@@ -62,7 +74,7 @@ AdminResult send_command(httplib::Client& client, const std::string& server_name
   httplib::Request request;
   request.method = "POST";
   request.path = "/api/" + name;
-  request.body = format_json(arguments);
+  request.body = encode_arguments(arguments);
   request.set_header("Content-Type", "application/json");
   request.set_header("Accept-Encoding", "identity");
   request.content_receiver = [&](const char* data, size_t size, uint64_t, uint64_t) {

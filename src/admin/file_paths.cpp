@@ -11,10 +11,6 @@
 namespace rangefs {
 namespace {
 
-bool is_remote_volume(const StoreResult<FileMetadata>& metadata) {
-  return metadata && (metadata->volume_id & kReferralVolumeFlag) != 0;
-}
-
 /// The path of the result is normalized, and empty for the root. Stops at a remote volume.
 StoreResult<NamedFile> resolve_path(const Store& store, std::string_view path) {
   NamedFile file{.file_id = kRootFileId};
@@ -24,7 +20,7 @@ StoreResult<NamedFile> resolve_path(const Store& store, std::string_view path) {
     const auto child_id = store.lookup_name(file.file_id, component.native());
     if (!child_id) return tl::make_unexpected(child_id.error());
     file = {*child_id, file.path + "/" + component.native()};
-    if (is_remote_volume(store.get_metadata(file.file_id))) break;
+    if (is_referral(store.get_metadata(file.file_id).value_or(FileMetadata{}))) break;
   }
   return file;
 }
@@ -38,7 +34,8 @@ tl::expected<FileListing, std::string> list_regular_files(const Store& store,
     return tl::make_unexpected(
         fmt::format("path={} does not exist; paths start at the root of the export", path));
   }
-  FileListing listing{.is_remote = is_remote_volume(store.get_metadata(start->file_id))};
+  FileListing listing{.is_remote =
+                          is_referral(store.get_metadata(start->file_id).value_or(FileMetadata{}))};
   absl::flat_hash_set<FileId> visited_ids;
   constexpr size_t kEntriesPerCall = 1024;
   std::vector<NamedFile> pending;
@@ -52,7 +49,7 @@ tl::expected<FileListing, std::string> list_regular_files(const Store& store,
       if (visited_ids.insert(file.file_id).second) listing.files.push_back(std::move(file));
       continue;
     }
-    if (is_remote_volume(metadata)) listing.remote_volumes.push_back(file.path);
+    if (is_referral(*metadata)) listing.remote_volumes.push_back(file.path);
     for (uint64_t cookie = 0; metadata->type == FileType::kDirectory;) {
       const auto entries = store.list_directory(file.file_id, cookie, kEntriesPerCall);
       if (!entries || entries->empty()) break;

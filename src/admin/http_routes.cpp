@@ -1,5 +1,6 @@
 #include "admin/http_routes.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <httplib.h>
 
@@ -59,7 +60,13 @@ AdminJson parse_arguments(const std::string& body) {
     return !is_too_deep;
   };
   auto arguments = AdminJson::parse(body, check_depth, false);
-  return is_too_deep ? AdminJson{} : arguments;
+  if (is_too_deep || !arguments.is_object()) return {};
+  for (AdminJson& value : arguments) {
+    if (value.contains("hex") && value["hex"].is_string()) {
+      value = absl::HexStringToBytes(value["hex"].get<std::string>());
+    }
+  }
+  return arguments;
 }
 
 void add_command_route(httplib::Server& server, const CommandRunner& run_command) {

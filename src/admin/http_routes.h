@@ -2,7 +2,7 @@
 
 // The administration protocol. POST /api/NAME with a JSON object of arguments runs a command. The
 // response is one JSON object per line: any number of {"progress": TEXT}, then {"result": OBJECT}
-// or {"error": TEXT}.
+// or {"error": TEXT}. A string argument that is not UTF-8 is sent as {"hex": DIGITS}.
 
 #include <functional>
 #include <string>

@@ -29,6 +29,11 @@ struct Arguments {
 
 using Command = IoResult<> (*)(const Arguments&, TransferReport&);
 
+/// An unset shell variable must not select the root, or the default target.
+std::string check_not_empty(const std::string& value) {
+  return value.empty() ? "must not be empty" : "";
+}
+
 CLI::App* add_command(CLI::App& app, const std::shared_ptr<Arguments>& arguments, const char* name,
                       const char* description, const char* action, Command run_command) {
   CLI::App* command = app.add_subcommand(name, description);
@@ -115,6 +120,7 @@ void add_transfer_commands(CLI::App& app) {
   add_path(command, "SOURCE", "Directory whose contents are copied");
   command->add_option("--into", arguments->store_path, "Directory within the store")
       ->type_name("PATH")
+      ->check(check_not_empty)
       ->capture_default_str();
   command->add_flag("--overwrite", arguments->overwrites_files,
                     "Replace files whose size or modification time differs");
@@ -124,6 +130,7 @@ void add_transfer_commands(CLI::App& app) {
   add_path(command, "OUTPUT", "Empty or new directory");
   command->add_option("--from", arguments->store_path, "Directory within the store")
       ->type_name("PATH")
+      ->check(check_not_empty)
       ->capture_default_str();
   command->add_flag("--salvage", arguments->salvages,
                     "If the log is corrupt, export without the changes from the damage on");
@@ -136,7 +143,8 @@ void add_transfer_commands(CLI::App& app) {
   command->add_option("--base", arguments->base_path, "Write only what changed since this backup")
       ->type_name("FILE");
   command->add_option("--snapshot", arguments->snapshot_name, "Back up this named snapshot")
-      ->type_name("NAME");
+      ->type_name("NAME")
+      ->check(check_not_empty);
   add_volume_flag(command);
 
   command = add_command(app, arguments, "restore",
@@ -147,12 +155,15 @@ void add_transfer_commands(CLI::App& app) {
   CLI::Option* path = command
                           ->add_option("--path", arguments->restored_path,
                                        "Restore only this file or subtree, in place")
-                          ->type_name("PATH");
+                          ->type_name("PATH")
+                          ->check(check_not_empty);
   command->add_option("--to", arguments->target_path, "Restore it under this path instead")
       ->type_name("PATH")
+      ->check(check_not_empty)
       ->needs(path);
   command->add_option("--snapshot", arguments->snapshot_name, "Restore from this named snapshot")
       ->type_name("NAME")
+      ->check(check_not_empty)
       ->needs(path)
       ->excludes(files->type_name(""));
   add_volume_flag(command);

@@ -227,7 +227,7 @@ IoResult<> create_backup(const BackupOptions& options, TransferReport& report) {
   RANGEFS_RETURN_IF_ERROR(base_defect);
 
   BackupOmissions omissions;
-  IoResult<> written;
+  IoResult<> written;  // Its error is the cause of any that the sender then reports.
   // Verifies the stream as it copies it.
   const auto receive_backup = [&](StdioFile input) -> IoResult<> {
     auto file = BackupFile::open(
@@ -236,6 +236,13 @@ IoResult<> create_backup(const BackupOptions& options, TransferReport& report) {
     RANGEFS_RETURN_IF_ERROR(file);
     if (!file->get_header() && request.snapshot_name) {
       return make_io_error(IoErrorKind::kInvalid, "the server has no snapshots");
+    }
+    if (const auto& replaced = output.get_replaced_header();
+        replaced && file->get_header() && replaced->store_id != file->get_header()->store_id) {
+      return written =
+                 make_io_error(IoErrorKind::kInvalid,
+                               "{} is a backup of another store; remove it, or choose another name",
+                               options.backup_path.native());
     }
     if (!options.base_path.empty() &&
         file->get_header().value_or(BackupHeader{}).base_backup_id == 0) {

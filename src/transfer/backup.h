@@ -15,7 +15,8 @@ struct BackupOptions {
 
 /// Writes a backup of one instant of the store, through its server if one is running. An existing
 /// file is replaced only after the new one is complete and synced, and never by a backup that needs
-/// it as a base or that lacks damaged data. Whatever the backup lacks is a problem in `report`.
+/// it as a base, lacks damaged data or is of another store. Whatever the backup lacks is a problem
+/// in `report`.
 IoResult<> create_backup(const BackupOptions& options, TransferReport& report);
 
 }  // namespace rangefs

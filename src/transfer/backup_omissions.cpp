@@ -1,12 +1,12 @@
 #include "transfer/backup_omissions.h"
 
-#include "transfer/store_access.h"
+#include "state/model/server_options.h"
 
 namespace rangefs {
 
 void BackupOmissions::add_row(const MetadataKey& key, std::string_view value) {
   if (const auto file = decode_file_row(key, value)) {
-    if (is_remote_volume(*file)) referral_ids_.push_back(file->file_id);
+    if (is_referral(*file)) referral_ids_.push_back(file->file_id);
   } else if (EntryRow entry; key.table == MetadataTable::kFiles && key.child_id > kSymlinkChildId &&
                              decode_value(value, entry)) {
     links_.try_emplace(entry.file_id, key.id, entry.name);

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "admin/admin_socket.h"
+#include "state/model/server_options.h"
 #include "storage/format.h"
 #include "transfer/live_file.h"
 #include "transfer/store_access.h"
@@ -47,7 +48,7 @@ class LiveRestore {
 
   IoResult<> restore_tree() {
     RANGEFS_RETURN_IF_ERROR(plan_path());
-    if (is_remote_volume(entries_.back().source)) {
+    if (is_referral(entries_.back().source)) {
       return make_volume_error(options_.source_path);
     }
     // The deque grows meanwhile.
@@ -152,7 +153,7 @@ class LiveRestore {
     for (const StoredEntry& child : *children) {
       RANGEFS_RETURN_IF_ERROR(add_entry(&directory, child.name, child.file_id));
       Entry& entry = entries_.back();
-      if (is_remote_volume(entry.source)) {
+      if (is_referral(entry.source)) {
         report_.add_omitted_volume(entry.path);
         entries_.pop_back();
       } else if (const auto node = nodes.find(child.name); node != nodes.end()) {

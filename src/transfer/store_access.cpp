@@ -3,8 +3,6 @@
 #include <absl/strings/str_split.h>
 #include <sys/stat.h>
 
-#include "state/model/server_options.h"
-
 namespace rangefs {
 namespace {
 
@@ -118,10 +116,6 @@ IoResult<> visit_readable_parts(
         part, {buffer.data() + (part.offset - extent.offset), is_intact ? part.length : 0}));
   }
   return {};
-}
-
-bool is_remote_volume(const FileMetadata& file) {
-  return (file.volume_id & kReferralVolumeFlag) != 0;
 }
 
 FileType get_file_type(mode_t mode) {

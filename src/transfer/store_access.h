@@ -41,9 +41,6 @@ IoResult<> visit_readable_parts(
     const StoreView& view, FileId file_id, DataExtent extent, std::string& buffer,
     absl::FunctionRef<IoResult<>(DataExtent part, std::string_view data)> visitor);
 
-/// Whether the file is the empty directory that refers clients to a volume of another group.
-bool is_remote_volume(const FileMetadata& file);
-
 /// Conversions of the S_IFMT bits of a mode.
 FileType get_file_type(mode_t mode);
 mode_t get_mode_type(FileType type);

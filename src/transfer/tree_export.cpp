@@ -6,6 +6,7 @@
 #include <sys/sysmacros.h>
 
 #include "base/unique_fd.h"
+#include "state/model/server_options.h"
 #include "storage/file_io.h"
 #include "transfer/store_access.h"
 
@@ -45,7 +46,7 @@ class TreeExporter {
   IoResult<> export_tree(FileId directory_id, const fs::path& path) {
     std::vector<std::pair<FileId, fs::path>> directories = {{directory_id, path}};
     for (size_t index = 0; index < directories.size(); ++index) {
-      if (is_remote_volume(*store_.get_metadata(directories[index].first))) {
+      if (is_referral(*store_.get_metadata(directories[index].first))) {
         report_.add_omitted_volume(directories[index].second);
       }
       const auto entries = store_.list_directory(directories[index].first, 0, SIZE_MAX).value();

@@ -188,7 +188,7 @@ class TreeImporter {
                                     std::string_view path) {
     if (const auto file_id = store_->lookup_name(parent_id, name)) {
       const FileMetadata file = store_->get_metadata(*file_id).value();
-      if (file.type == FileType::kDirectory && (file.volume_id & kReferralVolumeFlag) == 0) {
+      if (file.type == FileType::kDirectory && !is_referral(file)) {
         return *file_id;
       }
       return make_io_error(IoErrorKind::kInvalid,

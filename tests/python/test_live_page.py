@@ -88,6 +88,18 @@ def test_page_names_holders_and_waiters(browser, blocked_clerk):
     assert [entry for entry in browser.get_log("browser") if entry["level"] == "SEVERE"] == []
 
 
+def test_page_shows_an_offset_that_a_double_would_round(client, other_client, browser):
+    offset = 2**62 + 1
+    held = client.open("ledger", "x+").lock(offset, 1)
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(other_client.open("ledger").lock, offset, 1)
+        try:
+            wait_until(lambda: "waits for a lock" in get_text(browser, "#current-waits"))
+            assert f"at {offset};" in get_text(browser, "#current-waits")
+        finally:
+            held.release()
+
+
 def test_refresh_keeps_a_selection(browser, blocked_clerk):
     wait_until(lambda: count_rows(browser, "#current-waits") == 2)
     selected = browser.execute_script(

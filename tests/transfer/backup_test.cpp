@@ -169,6 +169,18 @@ TEST_F(BackupTest, WritesThroughASymbolicLinkAndNeverReplacesIt) {
   run_rangefs(0, {"check", "--backup", backup_});
 }
 
+// As when a nightly job runs after the server has started on an empty disk.
+TEST_F(BackupTest, NeverReplacesTheBackupOfAnotherStore) {
+  create_file(*open_store(), "ledger");
+  run_rangefs(0, {"backup", backup_, "--data-dir", data_});
+  const std::string expected = read_text_file(backup_);
+  fs::remove_all(data_);
+  open_store();
+  EXPECT_THAT(run_rangefs(1, {"backup", backup_, "--data-dir", data_}),
+              HasSubstr("is a backup of another store"));
+  EXPECT_TRUE(read_text_file(backup_) == expected);
+}
+
 TEST_F(BackupTest, AFailedWritebackKeepsTheEarlierBackup) {
   const FileId file_id = create_file(*open_store(), "ledger");
   run_rangefs(0, {"backup", backup_, "--data-dir", data_});

@@ -163,6 +163,29 @@ TEST_P(LiveRestoreTest, RestoresUnderAnotherPathAndRefusesWhatDoesNotFit) {
   EXPECT_THAT(restore(1, {"--path", "/missing"}), HasSubstr("has no file /missing"));
 }
 
+// An unset shell variable gives an empty argument.
+TEST_P(LiveRestoreTest, RefusesAnEmptyPath) {
+  constexpr int kUsageError = 105;
+  save_state();
+  write_file("/books/ledger", "newer");
+  EXPECT_THAT(restore(kUsageError, {"--path", ""}), HasSubstr("--path: must not be empty"));
+  EXPECT_THAT(restore(kUsageError, {"--path", "/books/ledger", "--to", ""}),
+              HasSubstr("--to: must not be empty"));
+  EXPECT_EQ(read_file("/books/ledger").substr(0, 5), "newer");
+}
+
+TEST_P(LiveRestoreTest, KeepsTheBytesOfNamesThatAreNotUtf8) {
+  const std::string path = "/books/\xe9tat";
+  const client::File file = write_file(path, "december");
+  save_state();
+  write_file(path, "mistake");
+  restore(0, {"--path", "/books/ledger", "--to", path + ".old"});
+  EXPECT_TRUE(client_->resolve_path(path + ".old"));
+  restore(0, {"--path", path});
+  EXPECT_EQ(read_file(file), "december");
+  EXPECT_THAT(run_on_server(0, {"admin", "--json", "recall", path}), HasSubstr("\"files\": 1"));
+}
+
 TEST_P(LiveRestoreTest, KeepsAFileToWhichARestoredNameHasBecomeALink) {
   const client::Handle books = get_node("/books").handle;
   const auto force_link = [&](const std::string& path, const char* name) {

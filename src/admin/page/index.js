@@ -58,6 +58,12 @@ function formatClockTime(milliseconds, hasSeconds = true) {
   return new Date(milliseconds).toLocaleTimeString("en-GB").slice(0, hasSeconds ? 8 : 5);
 }
 
+/** An offset that a Number would round stays text. */
+function keepExactInteger(key, value, context) {
+  return typeof value === "number" && value > Number.MAX_SAFE_INTEGER ?
+      context?.source ?? `about ${value}` : value;
+}
+
 async function callCommand(name, commandArguments = {}) {
   const response = await fetch(`api/${name}`, {
     method: "POST",
@@ -65,7 +71,7 @@ async function callCommand(name, commandArguments = {}) {
     body: JSON.stringify(commandArguments),
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });
-  const reply = await response.json();
+  const reply = JSON.parse(await response.text(), keepExactInteger);
   if (reply.error) throw new Error(reply.error);
   return reply.result;
 }

@@ -19,10 +19,6 @@ struct FileIdentity {
 /// Does not check that the file exists.
 NfsResult<FileIdentity> decode_filehandle(const ServerState& server, std::string_view bytes);
 
-inline bool is_referral(const FileMetadata& file) {
-  return (file.volume_id & kReferralVolumeFlag) != 0;
-}
-
 /// Sets the current filehandle and clears the current stateid.
 void set_current_file(Compound& compound, const FileMetadata& file);
 

@@ -10,6 +10,7 @@
 
 #include "base/time.h"
 #include "state/model/inspection.h"
+#include "storage/store.h"
 
 namespace rangefs {
 
@@ -74,6 +75,10 @@ struct NfsServerOptions {
 /// A directory whose volume ID has this bit is a referral (RFC 8881 section 11.5). The bit is
 /// stored, so a server that does not yet know the volume's location never serves it as empty.
 inline constexpr uint32_t kReferralVolumeFlag = 0x80000000;
+
+inline bool is_referral(const FileMetadata& file) {
+  return (file.volume_id & kReferralVolumeFlag) != 0;
+}
 
 /// Where a referral leads.
 struct RemoteVolume {
