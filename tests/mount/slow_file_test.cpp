@@ -88,19 +88,19 @@ TEST_F(SlowFileTest, RemovalSucceedsIfItsRestartFindsAnotherSlowFile) {
   Agent& remover = start_agent();
   for (const bool has_waiting_change : {false, true}) {
     SCOPED_TRACE(has_waiting_change);
+    const std::string file_name = has_waiting_change ? "/truncated" : "/delegated";
     for (const std::string name : {"old", "new"}) {
       std::filesystem::create_directory(holder_->get_path(name));
-      ASSERT_EQ(open_file(holder_->get_path(name + "/slow")).try_lock(has_waiting_change ? 2 : 1),
-                0);
+      ASSERT_EQ(open_file(holder_->get_path(name + file_name)).try_lock(1), 0);
     }
     holder_->get_process().pause();
     if (has_waiting_change) {
-      changer.start_call(SYS_truncate, {jobs_->get_path("new/slow"), 0});
+      changer.start_call(SYS_truncate, {jobs_->get_path("new" + file_name), 0});
       EXPECT_TRUE(changer.is_call_pending());
     }
     set_link_target("old");
     jobs_->get_process().pause();
-    remover.start_call(SYS_unlinkat, {AT_FDCWD, link + "/slow", 0});
+    remover.start_call(SYS_unlinkat, {AT_FDCWD, link + file_name, 0});
     EXPECT_TRUE(remover.is_call_pending());
     set_link_target("new");
     jobs_->get_process().resume();
