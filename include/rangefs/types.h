@@ -47,6 +47,9 @@ struct LockRequest {
   /// once the server has been asked to downgrade an exclusive lock, which cannot be undone.
   /// kWaitForever fails with kDeadlock in one process of a cycle in which every thread waits.
   Timeout timeout = kWaitForever;
+  /// For a lock that is one step of a larger call: the time since that call began. It counts toward
+  /// the lease period for which the lock may wait for recalls, and not toward `timeout`.
+  Timeout prior_wait{};
 };
 
 /// Who arbitrated a granted lock.

@@ -31,6 +31,12 @@ client::LockRequest make_lock_request(const fuse_file_info* info, const struct f
           .owner = {get_owner_id(info), static_cast<uint32_t>(lock.l_pid)}};
 }
 
+/// `lock`, for a system call whose earlier steps began at `start_time`.
+client::LockRequest add_prior_wait(client::LockRequest lock, TimePoint start_time) {
+  lock.prior_wait = BootClock::now() - start_time;
+  return lock;
+}
+
 struct flock make_flock(const client::ConflictingLock& conflict) {
   // Other clients can lock offsets that off_t cannot represent.
   const uint64_t offset = std::min(conflict.range.offset, kMaximumOffset);
@@ -132,18 +138,20 @@ void FileSystem::set_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info
   }
   change.timeout = should_wait != 0 ? client::kWaitForever : client::kNoWait;
   inode.handle_by_lock_owner[change.owner.id] = &handle;
+  const TimePoint start_time = BootClock::now();
   if (wal_shift != 0) {
     file.lock_async({.range = WalIndexRegistry::kLockRange,
                      .owner = kWalIndexOwner,
                      .timeout = client::kNoWait},
                     [=, this, &handle](const client::Result<client::Grantor>& result) {
                       if (!result) return reply_error(request, result.error());
-                      acquire_lock(request, nullptr, handle, file, change);
+                      acquire_lock(request, nullptr, handle, file,
+                                   add_prior_wait(change, start_time));
                     });
     return;
   }
   const auto acquire = [=, this, &inode, &handle] {
-    acquire_lock(request, &inode, handle, file, change);
+    acquire_lock(request, &inode, handle, file, add_prior_wait(change, start_time));
   };
   // A shared lock may be a downgrade.
   lock->l_type == F_WRLCK ? acquire() : call_when_written_back(request, inode, acquire);
@@ -189,8 +197,8 @@ void FileSystem::set_flock(fuse_req_t request, fuse_ino_t node_id, fuse_file_inf
       handle.access == (is_exclusive ? client::Access::kRead : client::Access::kWrite);
   client::Caller caller;
   if (lacks_access) caller = credentials_.read_credentials(request);
-  const auto acquire = [=, this, &inode, &handle] {
-    acquire_flock(request, inode, handle, lock, caller);
+  const auto acquire = [=, this, &inode, &handle, start_time = BootClock::now()] {
+    acquire_flock(request, inode, handle, add_prior_wait(lock, start_time), caller);
   };
   if (!is_exclusive) return call_when_written_back(request, inode, acquire);
   if (!was_shared) return acquire();

@@ -1,7 +1,7 @@
 #pragma once
 
-// The private operations of kFeatureCallRecords, kFeatureResends and kFeatureCancellation
-// (docs/protocol.md).
+// The private operations of kFeatureCallRecords, kFeatureResends, kFeatureCancellation and
+// kFeatureCallAge (docs/protocol.md).
 
 #include "wire/file_types.h"
 
@@ -36,6 +36,13 @@ struct CancelCallArgs {
   static constexpr Op kOp = Op::kCancelCall;
   uint32_t slot_id = 0;
   uint32_t sequence_id = 0;
+};
+
+/// Says how long the application's call has waited before this compound. That time counts toward
+/// the bound on its wait for recalls.
+struct SetCallAgeArgs {
+  static constexpr Op kOp = Op::kSetCallAge;
+  uint32_t age_ms = 0;
 };
 
 /// Writes all of `data` at the end of the file.

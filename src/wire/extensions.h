@@ -42,6 +42,8 @@ inline constexpr Features kFeatureDeathFence = 1 << 6;
 
 /// CANCEL_CALL (call_types.h). SET_DEADLINE also covers the creation of a file by OPEN.
 inline constexpr Features kFeatureCancellation = 1 << 28;
+/// SET_CALL_AGE (call_types.h).
+inline constexpr Features kFeatureCallAge = 1 << 29;
 
 /// REPORT_LOCAL_WAIT (admin_types.h).
 inline constexpr Features kFeatureLocalWaits = 1 << 14;
@@ -63,7 +65,7 @@ inline constexpr Features kAllFeatures =
     kFeatureCallRecords | kFeatureResends | kFeatureDeathFence | kFeatureManyGroups |
     kFeatureProcesses | kFeatureReplacedFiles | kFeatureCancellation | kFeatureDirectoryLeases |
     kFeatureDirectoryCaches | kFeatureNameFlags | kFeatureReferralList | kFeatureChangeReports |
-    kFeatureAppendParts | kFeaturePrefetch;
+    kFeatureAppendParts | kFeaturePrefetch | kFeatureCallAge;
 
 /// Sent once for each client ID.
 struct ExtensionsArgs {

@@ -102,6 +102,7 @@ enum class Op : uint32_t {
   kWindowGet = 0x52460064,
   kLeaseRecord = 0x52460065,
   kCancelCall = 0x52460070,
+  kSetCallAge = 0x52460071,
 };
 
 /// nfs_cb_opnum4 (RFC 8881 section 19.2.1).

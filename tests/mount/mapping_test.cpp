@@ -322,6 +322,33 @@ TEST_F(MappingRevocationTest, RevokedHolderCannotStoreThroughALaterOpen) {
   EXPECT_EQ(read_text_file(second_->get_path()), "............");
 }
 
+class MappingWaitTest : public MappingTest {
+ protected:
+  MappingWaitTest() { server_options_.lease_seconds = 3; }
+};
+
+TEST_F(MappingWaitTest, ALockAndItsWriteBackShareOneLease) {
+  MountProcess& third = start_mount();
+  ASSERT_EQ(open_file(second_->get_path("data")).try_lock(1), 0);
+  write_text_file(second_->get_path("data"), "....");
+  ASSERT_EQ(open_file(third.get_path("index")).try_lock(1), 0);
+  Mapping data(first_->get_path("data"), 4);
+  const UniqueFd index(open(first_->get_path("index").c_str(), O_RDWR | O_CLOEXEC));
+  const auto renew_and_pause = [](MountProcess& mount, const std::string& directory_name) {
+    std::filesystem::create_directory(mount.get_path(directory_name));
+    mount.get_process().pause();
+  };
+  data.store_text(0, "AAAA");
+  renew_and_pause(*second_, "second");
+  auto error_number =
+      std::async(std::launch::async, [&] { return flock(index.get(), LOCK_SH) == 0 ? 0 : errno; });
+  // The lease of the index's holder then ends long after the call has waited for a lease.
+  std::this_thread::sleep_for(std::chrono::seconds{1});
+  renew_and_pause(third, "third");
+  EXPECT_EQ(error_number.get(), EIO);
+  for (MountProcess* mount : {second_, &third}) mount->get_process().resume();
+}
+
 class MappingSignalTest : public MappingTest, public testing::WithParamInterface<int> {};
 
 TEST_P(MappingSignalTest, EndsAWriteBackThatWaitsForTheServer) {

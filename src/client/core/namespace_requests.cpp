@@ -81,7 +81,7 @@ SimpleRequest<T>& submit_change(CoreState& core, const EncodedCredentials& crede
 /// `open` may be null; a size change then needs write permission instead of write access.
 void submit_setattr(CoreState& core, const std::string& handle, const OpenReference& open,
                     const AttributeChanges& changes, const EncodedCredentials& credentials,
-                    Callback<Attributes> callback, Cancellation* cancellation = nullptr) {
+                    Callback<Attributes> callback, const Request* parent = nullptr) {
   FileState* file = core.find_file(handle);
   FilePin pin = file != nullptr ? FilePin{core, file->shared_from_this()} : FilePin{};
   const Range changed_range = changes.size ? Range{*changes.size} : Range{0, 0};
@@ -95,7 +95,7 @@ void submit_setattr(CoreState& core, const std::string& handle, const OpenRefere
     if (changes.size) callback = keep_writes_stable(*file, std::move(callback));
   }
   auto submit = [&core, handle, open, credentials, pin, values = AttributeValues{changes},
-                 size = changes.size, changed_range, cancellation,
+                 size = changes.size, changed_range, parent,
                  callback = std::move(callback)]() mutable {
     const uint64_t write_serial = pin.get() != nullptr ? pin->uncommitted.last_serial : 0;
     const auto invalidate_cache = [&core, handle, changed_range] {
@@ -128,7 +128,10 @@ void submit_setattr(CoreState& core, const std::string& handle, const OpenRefere
       recover_node(core, {{handle}, {.size = size.value_or(0)}}, credentials,
                    [done](const Result<Node>& node) { done(node->attributes); });
     };
-    request.cancellation = cancellation;
+    if (parent != nullptr) {
+      request.cancellation = parent->cancellation;
+      request.wait_start_time = parent->wait_start_time;
+    }
     request.requires_open = open != nullptr;
     if (pin.get() != nullptr) request.bind_to_file(*pin);
     pin.release();
@@ -298,7 +301,7 @@ void set_attributes(CoreState& core, const Handle& handle, const AttributeChange
 }
 
 void set_attributes(CoreState& core, const OpenReference& open, const AttributeChanges& changes,
-                    Callback<Attributes> callback, Cancellation* cancellation) {
+                    Callback<Attributes> callback, const Request* parent) {
   if (const auto usable = check_open(core, *open, changes.size ? nfs::kShareWrite : 0); !usable) {
     return callback(tl::make_unexpected(usable.error()));
   }
@@ -307,7 +310,7 @@ void set_attributes(CoreState& core, const OpenReference& open, const AttributeC
                                                       std::move(callback));
   }
   submit_setattr(core, open->file->handle, open, changes, open->credentials, std::move(callback),
-                 cancellation);
+                 parent);
 }
 
 void check_access(CoreState& core, const Handle& handle, int mask, const Caller& caller,

@@ -39,8 +39,10 @@ void get_attributes(CoreState& core, const Handle& handle, const Caller& caller,
 void get_attributes(CoreState& core, const OpenReference& open, Callback<Attributes> callback);
 void set_attributes(CoreState& core, const Handle& handle, const AttributeChanges& changes,
                     const Caller& caller, Callback<Attributes> callback);
+/// The request has the cancellation and the wait of a `parent` call, which `callback` must keep
+/// alive.
 void set_attributes(CoreState& core, const OpenReference& open, const AttributeChanges& changes,
-                    Callback<Attributes> callback, Cancellation* cancellation = nullptr);
+                    Callback<Attributes> callback, const Request* parent = nullptr);
 void check_access(CoreState& core, const Handle& handle, int mask, const Caller& caller,
                   Callback<void> callback);
 void read_directory(CoreState& core, const Handle& directory, uint64_t cookie, uint32_t max_bytes,

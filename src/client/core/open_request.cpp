@@ -428,15 +428,17 @@ class OpenRequest final : public Request {
 
   void acquire_first_lock() {
     record_previous_locks(*open_->file);
-    acquire_lock(core_, RequestId{}, open_, *std::exchange(options_.first_lock, std::nullopt),
-                 [self = share(this)](const Result<Grantor>& grantor) {
-                   if (!grantor) return self->fail_call(grantor.error());
-                   self->is_locked_ = true;
-                   if (self->callback_ && self->lock_undo_ && !self->lock_undo_->is_possible()) {
-                     self->resume_call();
-                   }
-                   self->finish_open();
-                 });
+    acquire_lock(
+        core_, RequestId{}, open_, *std::exchange(options_.first_lock, std::nullopt),
+        [self = share(this)](const Result<Grantor>& grantor) {
+          if (!grantor) return self->fail_call(grantor.error());
+          self->is_locked_ = true;
+          if (self->callback_ && self->lock_undo_ && !self->lock_undo_->is_possible()) {
+            self->resume_call();
+          }
+          self->finish_open();
+        },
+        nullptr, this);
   }
 
   void start_first_read() {
@@ -461,7 +463,7 @@ class OpenRequest final : public Request {
       if (is_truncation && self->callback_) self->resume_call();
       self->finish_open();
     };
-    set_attributes(core_, open_, changes, std::move(on_changed), cancellation);
+    set_attributes(core_, open_, changes, std::move(on_changed), this);
   }
 
   CoreState& core_;

@@ -45,6 +45,7 @@ void TransferStream::handle_failure(const Error& error) {
 
 void TransferStream::advance_stream(size_t size) {
   position_ += size;
+  if (wait_start_time) *wait_start_time += core_.now - send_time;  // Progress is not a wait.
   if (!select_chunk()) return finish_stream();
   core_.session.submit(shared_from_this());
 }

@@ -28,7 +28,11 @@ class AcquireOperation final : public LockOperation {
                    Callback<Grantor> callback, std::shared_ptr<AttachedRead> read)
       : LockOperation(core, open, lock), callback_(std::move(callback)), read_(std::move(read)) {}
 
-  void start(RequestId id, Timeout timeout) {
+  void start(RequestId id, const LockRequest& request, Request* parent) {
+    const Timeout timeout = request.timeout;
+    parent_ = parent;
+    wait_start_time = parent != nullptr ? parent->wait_start_time
+                                        : core_.now - std::max(request.prior_wait, Timeout{});
     is_blocking_ = timeout > kNoWait;
     is_unbounded_ = timeout == kWaitForever;
     if (is_unbounded_) begin_unbounded_wait(core_);
@@ -39,6 +43,7 @@ class AcquireOperation final : public LockOperation {
 
   void run_locally() override {
     if (!callback_) return finish_abandoned_call();
+    wait_start_time.reset();  // If it remains queued, it waits for a lock or a lease.
     if (!core_.session.is_lease_valid() || waits_for_other_leases() || yields_to_earlier_waiter())
       return;
     if (get_table().acquire_lock(lock_)) {
@@ -66,6 +71,7 @@ class AcquireOperation final : public LockOperation {
     if (is_blocking_ && callback_ && !is_queued_at_server_ &&
         is_delegation_request_due(core_, file_) &&
         (get_table().find_conflict(lock_) || overlaps_submitted_operation())) {
+      if (!overlaps_submitted_operation()) wait_start_time.reset();
       return false;
     }
     return !is_downgrade() || require_commit();
@@ -298,11 +304,19 @@ class AcquireOperation final : public LockOperation {
     const bool keeps_waiting =
         status == Status::kDelay ||
         (is_blocking_ && (status == Status::kGrace || status == Status::kDenied));
+    if (keeps_waiting && status != Status::kDelay) restart_queued_waits();
     if (!keeps_waiting) abandon_call(convert_status(status));
     if (status != Status::kDenied && !callback_) is_queued_at_server_ = false;
     is_notification_expected_ = status == Status::kDenied && file_.server_notifies_waiters;
     needs_restore_ = needs_restore_ || changes_.get_completed_count() > 0;
     end_failed_attempt();
+  }
+
+  /// The owner's calls behind this one have waited for a lock or the grace period, not a recall.
+  void restart_queued_waits() {
+    for (const auto& other : file_.lock_operations) {
+      if (other->get_lock().owner == lock_.owner) other->wait_start_time = core_.now;
+    }
   }
 
   void encode_read(nfs::CompoundBuilder& builder) {
@@ -385,6 +399,7 @@ class AcquireOperation final : public LockOperation {
   }
 
   void complete_call(Result<Grantor> result) {
+    if (callback_ && parent_ != nullptr) parent_->wait_start_time = wait_start_time;
     end_wait();
     complete_once(callback_, std::move(result));
   }
@@ -395,6 +410,7 @@ class AcquireOperation final : public LockOperation {
   }
 
   Callback<Grantor> callback_;  // Empty once the call is complete or abandoned.
+  Request* parent_ = nullptr;
   std::shared_ptr<AttachedRead> read_;
   std::optional<LeasedRecord> record_;  // Of the latest attempt.
   Interruption interruption_;
@@ -423,7 +439,7 @@ class AcquireOperation final : public LockOperation {
 
 void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,
                   const LockRequest& request, Callback<Grantor> callback,
-                  std::shared_ptr<AttachedRead> read) {
+                  std::shared_ptr<AttachedRead> read, Request* parent) {
   const Result<HeldLock> lock =
       check_open(core, *open, get_required_access(request.type)).and_then([&] {
         return convert_lock_request(*open, request);
@@ -440,7 +456,7 @@ void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,
   }
   auto operation =
       std::make_shared<AcquireOperation>(core, open, *lock, std::move(callback), std::move(read));
-  operation->start(id, request.timeout);
+  operation->start(id, request, parent);
   enqueue_operation(core, *open->file, std::move(operation));
 }
 

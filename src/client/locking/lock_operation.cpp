@@ -27,19 +27,23 @@ bool depends_on_other_unlocks(const LockOperation& operation) {
   return !operation.is_release() && !operation.is_blocking();
 }
 
-bool must_follow_any(const LockOperation& operation, std::span<const HeldLock> unlocks) {
+bool must_follow_any(const LockOperation& operation,
+                     std::span<const LockOperation* const> unlocks) {
   const HeldLock& lock = operation.get_lock();
-  return std::ranges::any_of(unlocks, [&](const HeldLock& unlock) {
+  return std::ranges::any_of(unlocks, [&](const LockOperation* other) {
+    // A retry is queued behind later calls, whose guarded changes can wait for a further lease.
+    if (other->is_held_back() && other->get_serial() > operation.get_serial()) return false;
+    const HeldLock& unlock = other->get_lock();
     return unlock.range.overlaps(lock.range) &&
            (unlock.owner == lock.owner || depends_on_other_unlocks(operation));
   });
 }
 
 void advance_local_operations(FileState& file) {
-  std::vector<HeldLock> delayed_changes;
+  std::vector<const LockOperation*> delayed_changes;
   for (const auto& operation : file.lock_operations) {
     if (operation->is_held_back() || must_follow_any(*operation, delayed_changes)) {
-      delayed_changes.push_back(operation->get_lock());
+      delayed_changes.push_back(operation.get());
       continue;
     }
     operation->poll_now();
@@ -69,13 +73,13 @@ bool overlaps_submitted_unlock(const FileState& file, LockRange range) {
 void advance_shared_file_operations(CoreState& core, FileState& file) {
   const DelegatedBytes& delegated = file.locks.get_delegated_bytes();
   if (is_range_change_pending(file) && !delegated.has_ranges()) return;
-  std::vector<HeldLock> delayed_unlocks;
+  std::vector<const LockOperation*> delayed_unlocks;
   for (auto next = file.lock_operations.begin(); next != file.lock_operations.end();) {
     const auto position = next++;
     LockOperation& operation = **position;
     const HeldLock& lock = operation.get_lock();
     if (operation.is_held_back()) {
-      delayed_unlocks.push_back(lock);
+      delayed_unlocks.push_back(&operation);
       continue;
     }
     const bool is_covered = delegated.has_ranges() && operation.is_covered_by(delegated);
@@ -95,7 +99,7 @@ void advance_shared_file_operations(CoreState& core, FileState& file) {
       operation.submit_to_session(position);
       continue;
     }
-    if (operation.is_unlocking()) delayed_unlocks.push_back(lock);
+    if (operation.is_unlocking()) delayed_unlocks.push_back(&operation);
   }
 }
 
@@ -136,6 +140,7 @@ std::vector<std::shared_ptr<LockOperation>> list_operations(const FileState& fil
 LockOperation::LockOperation(CoreState& core, OpenReference open, const HeldLock& lock)
     : core_(core), open_(std::move(open)), file_(*open_->file), lock_(lock) {
   credentials = open_->credentials;
+  wait_start_time = start_time_;
 }
 
 void LockOperation::submit_to_session(LockOperationList::iterator position) {

@@ -20,9 +20,10 @@ struct AttachedRead {
   std::optional<size_t> byte_count;  ///< Set if the read was complete when the lock was granted.
 };
 
+/// The lock continues the wait of a `parent` call, which `callback` must keep alive.
 void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,
                   const LockRequest& request, Callback<Grantor> callback,
-                  std::shared_ptr<AttachedRead> read = nullptr);
+                  std::shared_ptr<AttachedRead> read = nullptr, Request* parent = nullptr);
 
 /// Without a `range`, releases all locks of `owner` and its state at the server.
 void release_locks(CoreState& core, const OpenReference& open, OwnerId owner,

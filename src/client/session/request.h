@@ -97,6 +97,9 @@ class Request : public std::enable_shared_from_this<Request> {
   uint32_t minor_version = 1;
   uint32_t retry_count = 0;
   TimePoint send_time;  ///< Of the first transmission of the latest attempt.
+  /// Since when the application's call has waited for nothing but recalls, its own or those of the
+  /// calls before it. If absent, the next transmission sets it.
+  std::optional<TimePoint> wait_start_time;
 
  protected:
   template <typename Derived>

@@ -19,6 +19,8 @@ constexpr uint32_t kBackchannelFlags = nfs::kSequenceCbPathDown | nfs::kSequence
 constexpr Duration kMaxRetryDelay = 128ms;
 constexpr Duration kInProgressRetryDelay = 20ms;
 constexpr Duration kMinRebindInterval = 1s;
+/// A call that is younger has no SET_CALL_AGE.
+constexpr Duration kMinReportedCallAge = 20ms;
 constexpr Duration kDelayedAcknowledgementTimeout = 40ms;
 /// Upper bounds on the RPC header, SEQUENCE, PUTFH and one final operation.
 constexpr size_t kCallOverhead = 1024;
@@ -72,7 +74,7 @@ size_t Session::get_operation_budget(size_t argument_size, size_t result_size) c
   const auto divide = [](size_t limit, size_t overhead, size_t size) {
     return limit > overhead + size ? (limit - overhead) / size : 1;
   };
-  return std::min({divide(limits_.max_operations, is_server_rangefs_ ? 6 : 3, 1),
+  return std::min({divide(limits_.max_operations, is_server_rangefs_ ? 7 : 3, 1),
                    divide(limits_.max_request_size, kCallOverhead, argument_size),
                    divide(limits_.max_cached_response_size, kReplyOverhead, result_size)});
 }
@@ -80,7 +82,7 @@ size_t Session::get_operation_budget(size_t argument_size, size_t result_size) c
 void Session::handle_connect() {
   if (phase_ == Phase::kAborted) return;
   is_dormant_ = false;
-  last_activity_time_ = context_.now;
+  connect_time_ = last_activity_time_ = context_.now;
   silence_.record_progress(context_.now);
   if (was_ever_ready_) ++context_.statistics.reconnect_count;
   start_setup();
@@ -158,13 +160,24 @@ void Session::begin_call(nfs::CompoundBuilder& builder, uint32_t xid,
                      minor_version);
 }
 
-void Session::encode_call_context(Slot& slot, const Request& request) {
-  slot.has_groups = slot.has_deadline = false;
+void Session::encode_call_age(Slot& slot, Request& request) {
+  // An outage is not a wait for a recall.
+  request.wait_start_time = std::max(request.wait_start_time.value_or(context_.now), connect_time_);
+  const Duration age = context_.now - *request.wait_start_time;
+  slot.has_call_age = age >= kMinReportedCallAge && has_feature(nfs::kFeatureCallAge);
+  if (!slot.has_call_age) return;
+  slot.call.add_operations(
+      nfs::SetCallAgeArgs{static_cast<uint32_t>(std::min<int64_t>(age / 1ms, UINT32_MAX))});
+}
+
+void Session::encode_call_context(Slot& slot, Request& request) {
+  slot.has_groups = slot.has_call_age = slot.has_deadline = false;
   if (request.priority == Priority::kRecovery) return;
   const auto& groups =
       (request.credentials ? request.credentials : default_credentials_)->all_groups;
   slot.has_groups = groups && has_feature(nfs::kFeatureManyGroups);
   if (slot.has_groups) slot.call.add_operations(*groups);
+  encode_call_age(slot, request);
   const TimePoint deadline = std::min(listener_.get_write_deadline(), start_effect_window(request));
   slot.has_deadline = deadline != TimePoint::max() && has_feature(nfs::kFeatureProcesses);
   if (!slot.has_deadline) return;
@@ -174,6 +187,7 @@ void Session::encode_call_context(Slot& slot, const Request& request) {
 
 void Session::decode_call_context(const Slot& slot, Reply& reply) {
   if (slot.has_groups) reply.skip_results(1);
+  if (slot.has_call_age) reply.skip_results(1);
   int64_t server_time_ns = 0;
   const bool has_sample = slot.has_deadline && reply.take_result(server_time_ns);
   if (has_sample) server_clock_.add_sample(server_time_ns, context_.now);
@@ -279,6 +293,7 @@ void Session::handle_slot_reply(uint32_t slot_index, Status status, Reply& reply
   // A restarted server can still refuse a reclaim, so its replies do not extend the old locks.
   if (!needs_reclaim_) lease_.renew(request->send_time);
   if (is_transient(status) || status == Status::kDenied) check_for_dead_clients(*request);
+  if (status == Status::kDenied || status == Status::kGrace) request->wait_start_time.reset();
   if (status == Status::kRetryUncachedRep) {
     submit(request);
   } else {

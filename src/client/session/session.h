@@ -166,7 +166,8 @@ class Session {
   uint32_t allocate_xid(uint32_t index) { return ++xid_serial_ * kXidIndexCount + index; }
   void begin_call(nfs::CompoundBuilder& builder, uint32_t xid, const EncodedCredentials& caller,
                   uint32_t minor_version = 1);
-  void encode_call_context(Slot& slot, const Request& request);
+  void encode_call_context(Slot& slot, Request& request);
+  void encode_call_age(Slot& slot, Request& request);
   /// Sets and returns the `effect_deadline` of an attempt that is being sent, or the maximum.
   TimePoint start_effect_window(const Request& request);
   /// `was_late` means that the attempt reached the server after its deadline.
@@ -235,6 +236,7 @@ class Session {
   void (Session::*setup_handler_)(Reply&) = nullptr;
   TimerQueue::Key setup_timer_;
   TimePoint last_bind_time_;
+  TimePoint connect_time_;
   std::function<void()> on_destroyed_;
   bool is_destroying_ = false;
   std::optional<Duration> idle_timeout_;

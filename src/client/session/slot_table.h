@@ -13,6 +13,7 @@ struct Slot {
   uint32_t xid = 0;
   bool is_retransmitted = false;
   bool has_groups = false;         ///< The call has a SET_GROUPS.
+  bool has_call_age = false;       ///< The call has a SET_CALL_AGE.
   bool has_deadline = false;       ///< The call has a SET_DEADLINE.
   int64_t server_deadline_ns = 0;  ///< Its argument.
   uint64_t call_serial = 0;        ///< Of the TAG_CALL in the call, or 0.

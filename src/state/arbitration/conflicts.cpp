@@ -33,6 +33,8 @@ Status wait_for_recall(Compound& compound, FileState& file, FileUse use, LockRan
   Client& client = compound.get_client();
   continue_retried_wait(compound, file, use, range);
   boost::container::small_vector<uint64_t, 1> blocker_serials;
+  const LeaseTime now = context.server.get_lease_time();
+  LeaseTime deadline = kNever;
   for (const Delegation* delegation : file.delegations.find_conflicts(client, use, range)) {
     if (delegation->client != &client &&
         drop_holder_if_expired(context, file, *delegation->holder)) {
@@ -40,6 +42,9 @@ Status wait_for_recall(Compound& compound, FileState& file, FileUse use, LockRan
     }
     begin_recall(context, file, *delegation, range);
     if (delegation->recall->is_overdue) return Status::kIo;
+    compound.call_start_time = std::min(compound.call_start_time, now);
+    deadline = std::min(deadline, get_call_deadline(context.server, *delegation->recall, range,
+                                                    compound.call_start_time));
     blocker_serials.push_back(delegation->client->serial);
     if (compound.wait_kind != WaitKind::kHandoff) {
       compound.wait_kind =
@@ -47,6 +52,10 @@ Status wait_for_recall(Compound& compound, FileState& file, FileUse use, LockRan
     }
   }
   if (!blocker_serials.empty()) {
+    if (now >= deadline) return Status::kIo;
+    if (deadline - now < context.server.options.park_timeout) {
+      context.server.timers.add_timer(deadline, compound.shared_from_this(), wake_compound);
+    }
     compound.has_waited_for_recall = true;
     return park_on_file(compound, file, Status::kDelay, use, range,
                         {blocker_serials.data(), blocker_serials.size()});
@@ -60,6 +69,13 @@ Status wait_for_recall(Compound& compound, FileState& file, FileUse use, LockRan
     file.reservations.erase(client.serial);
   }
   return Status::kOk;
+}
+
+void begin_metadata_recalls(Compound& compound, FileState& file) {
+  for (const Delegation* delegation :
+       file.delegations.find_conflicts(compound.get_client(), FileUse::kMetadata, {})) {
+    begin_recall(*compound.context, file, *delegation);
+  }
 }
 
 Status wait_for_grace_and_recall(Compound& compound, FileState& file, FileUse use,

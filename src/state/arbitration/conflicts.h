@@ -8,8 +8,12 @@
 namespace rangefs {
 
 /// Returns kOk if no delegation conflicts with this `use` of `range`. Otherwise starts the recalls
-/// and parks the compound, or returns the error that tells the client to retry or to give up.
+/// and parks the compound, or returns the error that tells the client to retry or to give up. One
+/// call waits for one lease in all, however many recalls it needs.
 Status wait_for_recall(Compound& compound, FileState& file, FileUse use, LockRange range = {});
+
+/// Starts the recalls that a change of the file's name will need, without waiting for them.
+void begin_metadata_recalls(Compound& compound, FileState& file);
 
 /// Like `wait_for_recall`, but first waits for the file's grace period: a delegation that has not
 /// been reclaimed cannot be recalled.

@@ -263,6 +263,16 @@ void begin_recall(EventContext& context, FileState& file, const Delegation& dele
   add_recalled_range(context, file, delegation, {range.first & ~kMask, range.last | kMask}, false);
 }
 
+LeaseTime get_call_deadline(const ServerState& server, const Recall& recall, LockRange range,
+                            LeaseTime call_start_time) {
+  const auto recalled = std::ranges::find_if(
+      recall.ranges, [&](const RecalledRange& entry) { return entry.range.contains(range); });
+  const Duration margin = get_silence_margin(server);
+  if (recalled->start_lease_time <= call_start_time + margin) return kNever;
+  // Even a call that has used up its lease period gets the answer of a responsive holder.
+  return std::max(call_start_time + server.options.lease, recalled->start_lease_time) + margin;
+}
+
 void recall_for_administrator(EventContext& context, FileState& file) {
   for (const Delegation* delegation : file.delegations.list_delegations()) {
     begin_recall(context, file, *delegation);

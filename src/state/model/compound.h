@@ -72,6 +72,8 @@ struct Compound : std::enable_shared_from_this<Compound> {
   std::atomic<RunState> run_state = RunState::kRunning;
   std::atomic<bool> is_wait_cancelled = false;
   LeaseTime park_deadline = kNever;  ///< kNever until the compound is first parked.
+  /// When the application's call began to wait, in this compound or before it. kNever if unknown.
+  LeaseTime call_start_time = kNever;
   bool has_waited_for_recall = false;
   std::optional<WaitKind> wait_kind;  ///< The reply ends a wait of this kind.
   size_t reserved_bytes = 0;

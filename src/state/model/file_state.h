@@ -98,6 +98,7 @@ struct FileWait {
   FileUse use = FileUse::kMetadata;
   LockRange range;
   TimePoint start_time;
+  LeaseTime call_start_time = kNever;  ///< See `Compound`.
   std::optional<WaitKind> kind;        ///< How the wait is counted, if at all.
   const Compound* compound = nullptr;  ///< While it is parked.
   /// Client serials of the delegations that the compound was parked for. It is woken once none of

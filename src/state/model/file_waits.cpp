@@ -82,7 +82,8 @@ Status park_on_file(Compound& compound, FileState& file, Status retry_status, Fi
                 .cause = retry_status == Status::kGrace ? WaitCause::kGrace : WaitCause::kRecall,
                 .use = use,
                 .range = range,
-                .start_time = compound.arrival_time};
+                .start_time = compound.arrival_time,
+                .call_start_time = compound.call_start_time};
   if ((compound.name_flags & nfs::kNameNoFileWait) != 0 ||
       !has_slot_for_wait(compound, wait.cause) || !try_park(compound)) {
     if (file.waits.size() < kMaxWaitCount) {
@@ -119,6 +120,10 @@ void continue_retried_wait(Compound& compound, FileState& file, FileUse use, Loc
   if (wait == file.waits.end()) return;
   compound.arrival_time = wait->start_time;
   compound.wait_kind = wait->kind;
+  // A client that reports the age tells a retry from a new call for the same range.
+  if ((wait->client->features & nfs::kFeatureCallAge) == 0) {
+    compound.call_start_time = wait->call_start_time;
+  }
   file.waits.erase(wait);
 }
 

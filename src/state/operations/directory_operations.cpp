@@ -184,7 +184,13 @@ Status execute_operation(Compound& compound, const nfs::RenameArgs& args) {
 
   // RFC 8881 section 18.26.3: renaming a file onto itself does nothing.
   if (!target || target->file_id != source.file_id) {
-    RANGEFS_ASSIGN_OR_RETURN(source_file, lock_for_unlink(compound, source_directory, source));
+    auto locked_source = lock_for_unlink(compound, source_directory, source);
+    // The two files are recalled concurrently, so that their waits do not add up.
+    if (!locked_source && compound.has_waited_for_recall && target &&
+        check_unlink_permissions(compound.caller, target_directory, *target) == Status::kOk) {
+      begin_metadata_recalls(compound, *compound.get_server().files.lock_file(target->file_id));
+    }
+    RANGEFS_ASSIGN_OR_RETURN(source_file, std::move(locked_source));
     RANGEFS_ASSIGN_OR_RETURN(
         target_file, target ? lock_for_unlink(compound, target_directory, *target) : LockedFile{});
     if (has_flag(compound, nfs::kNameDryRun)) return finish_dry_run(compound, nfs::RenameResult{});

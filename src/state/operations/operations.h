@@ -37,6 +37,7 @@ namespace rangefs {
   X(ReportWaitsArgs)                       \
   X(TagCallArgs)                           \
   X(CancelCallArgs)                        \
+  X(SetCallAgeArgs)                        \
   X(FindCallArgs)                          \
   X(SetNameFlagsArgs)                      \
   X(ListChangedFilesArgs)                  \

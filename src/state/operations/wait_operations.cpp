@@ -1,4 +1,4 @@
-// The private operation of wire/admin_types.h.
+// The private operations with which a client reports a wait.
 
 #include "state/model/file_waits.h"
 #include "state/operations/operations.h"
@@ -14,6 +14,12 @@ Status execute_operation(Compound& compound, const nfs::ReportLocalWaitArgs& arg
   if (!file->delegations.has_delegation(compound.get_client())) return Status::kBadStateid;
   compound.add_statistic(&ServerStatistics::local_wait_reports);
   record_local_wait(compound, *file, args);
+  return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::SetCallAgeArgs& args) {
+  compound.call_start_time =
+      compound.get_server().get_lease_time() - std::chrono::milliseconds{args.age_ms};
   return Status::kOk;
 }
 

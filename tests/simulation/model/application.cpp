@@ -9,8 +9,10 @@ using client::ClientCore;
 using client::ErrorCode;
 using client::Result;
 
-/// What may be added to one lease before a waiter has its answer: round trips, syncs and ticks.
-constexpr Duration kWaitTolerance = 1500ms;
+/// A holder that is heard this soon after a recall may still count as silent.
+constexpr Duration kSilenceMargin = 100ms;
+constexpr Duration kTimerResolution = 100ms;
+constexpr Duration kParkTimeout = 1s;
 constexpr Duration kMaxTransactionThinkTime = 150ms;
 constexpr Duration kMaxVisitorPause = 3s;
 
@@ -256,10 +258,20 @@ void Application::check_error(const client::Error& error, Time start_time) {
 }
 
 void Application::check_wait(Time start_time) {
-  const Duration wait =
-      scheduler_.get_time() - std::max(start_time, world_.get_fault_end(holder_.client_index));
+  start_time = std::max(start_time, world_.get_fault_end(holder_.client_index));
+  const Duration wait = scheduler_.get_time() - start_time;
+  // The call's other steps are a few round trips and syncs.
+  const Duration tolerance =
+      kSilenceMargin + 2 * kTimerResolution + 8 * parameters_.max_latency +
+      4 * parameters_.max_disk_latency +
+      (parameters_.late_call_percent > 0 ? 2 * kMaxMessageDelay : Duration{});
+  // A silent holder's lease runs from the last reply that the server owed it.
+  Time lease_start_time = start_time;
+  for (const Time time : world_.late_renewal_times) {
+    if (time > start_time && time <= start_time + kParkTimeout + tolerance) lease_start_time = time;
+  }
   if (wait > parameters_.lease / 2) scheduler_.count_event("waits_for_silent_holders");
-  if (wait > parameters_.lease + kWaitTolerance) {
+  if (scheduler_.get_time() > lease_start_time + parameters_.lease + tolerance) {
     scheduler_.report_violation("wait: {} waited {} in {}, with a lease of {}", holder_.name, wait,
                                 pending_call_, parameters_.lease);
   }
@@ -333,7 +345,9 @@ void Application::open_file(OpenFile& file, size_t file_index, client::OpenOptio
   const client::RequestId id = make_request_id(file);
   get_core(file).open(
       id, {.components = {make_file_name(file_index)}}, options, read_clock(),
-      begin_call<client::OpenReference>(file, std::move(description), !first_lock, handle_result));
+      begin_call<client::OpenReference>(
+          file, std::move(description),
+          !first_lock || options.first_lock->timeout == client::kNoWait, handle_result));
 }
 
 void Application::close_file(OpenFile& file) {

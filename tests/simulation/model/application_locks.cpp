@@ -82,7 +82,9 @@ client::Callback<void> Application::begin_unlock(std::string description) {
   schedule_step();
   return [this, start_time = scheduler_.get_time()](const Result<void>& result) {
     --unawaited_call_count_;
-    if (!result && !process_.is_shutting_down) check_error(result.error(), start_time);
+    if (process_.is_shutting_down) return;
+    check_wait(start_time);
+    if (!result) check_error(result.error(), start_time);
   };
 }
 

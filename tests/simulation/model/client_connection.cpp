@@ -106,7 +106,7 @@ void ClientConnection::transmit_record(std::string_view record) {
   // An overtaken reply costs a second callback, for which a slow client has no time in one lease.
   const size_t late_reply_percent = callback_latency_ == Duration{} ? 10 : 0;
   if (scheduler_.draw_percent(is_call ? late_call_percent_ : late_reply_percent)) {
-    delay += scheduler_.draw_skewed_duration(300ms);
+    delay += scheduler_.draw_skewed_duration(kMaxMessageDelay);
   }
   if (delay == Duration{}) return send_to_server_(record);
   host_.schedule(delay, [this, link = link_, bytes = std::string{record}] {

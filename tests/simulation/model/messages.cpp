@@ -68,6 +68,7 @@ std::optional<std::string> describe_operation(Op operation, XdrReader& reader) {
     case Op::kDelegReturn: return skip(DelegReturnArgs{}, "DELEGRETURN");
     case Op::kExchangeId: return skip(ExchangeIdArgs{}, "EXCHANGE_ID");
     case Op::kCancelCall: return skip(CancelCallArgs{}, "CANCEL_CALL");
+    case Op::kSetCallAge: return skip(SetCallAgeArgs{}, "SET_CALL_AGE");
     case Op::kFindCall: return skip(FindCallArgs{}, "FIND_CALL");
     case Op::kFreeStateid: return skip(FreeStateidArgs{}, "FREE_STATEID");
     case Op::kGetAttr: return skip(GetAttrArgs{}, "GETATTR");

@@ -49,6 +49,9 @@ struct FileLayout {
   size_t data_file_index = 0;
 };
 
+/// Of a call or a callback reply that later messages overtake.
+inline constexpr Duration kMaxMessageDelay = std::chrono::milliseconds{300};
+
 /// Drawn from the seed, so that schedules differ in kind as well as in order.
 struct Parameters {
   std::chrono::seconds lease{};

@@ -37,6 +37,8 @@ struct World {
   Time server_fault_end{};
   /// The same without the grace period that follows.
   Time server_outage_end{};
+  /// When a server answered the parked request of a client with a fault, which began a new lease.
+  std::vector<Time> late_renewal_times;
   /// Applications finish their work once this is set.
   bool is_stopping = false;
   /// Injects a fault a moment later, with the given chance in 1000. Faults at random times would
