@@ -144,6 +144,25 @@ class CoreTest : public ClientFixture, public CoreEffects {
   ClientCore core_{options_, *this};
 };
 
+TEST_F(CoreTest, ProbesSoonerWhileACallIsUnanswered) {
+  options_.failover_timeout = 1400ms;
+  options_.client_owner = "group client";
+  ClientCore core{options_, *this};
+  const auto deliver_next_record = [&] {
+    const std::string record = receive_record();
+    core.handle_record(std::as_bytes(std::span{record}), now_);
+  };
+  start_connection(core);
+  while (!core.is_ready()) deliver_next_record();
+  now_ += 100ms;
+  PendingResult<OpenReference> open;
+  core.open({}, {.components = {"ledger"}}, {.creation = Creation::kCreateIfMissing}, now_,
+            open.make_callback());
+  EXPECT_EQ(core.get_next_deadline(), now_ + 350ms);
+  while (!open.is_ready()) deliver_next_record();
+  EXPECT_EQ(core.get_next_deadline(), now_ + 700ms);
+}
+
 TEST_F(CoreTest, ConcurrentOpensOfOneOwnerDoNotDenyEachOther) {
   const File other = open_undelegated();
   const OpenOptions options{.first_lock = LockRequest{.owner = {.id = 1}, .timeout = kNoWait}};

@@ -20,6 +20,10 @@ constexpr Duration kMaxAttemptTimeout = 3200ms;
 constexpr int kOutageDivisor = 10;
 constexpr Duration kMinPause = 10ms;
 constexpr Duration kMaxPause = 250ms;
+/// A group is back either after a switchover's few milliseconds, or after a failover's second, in
+/// which all its clients poll each member. So with several endpoints, the pause soon reaches this
+/// value, and keeps it until the outage is long.
+constexpr Duration kFailoverPause = 80ms;
 /// Without state: the attempt outlasts one SYN retransmission, and the pause after a round in which
 /// a server was silent or closed the connection doubles between these bounds.
 constexpr Duration kMinStatelessAttemptTimeout = 1200ms;
@@ -128,12 +132,17 @@ Result<Stream> Connector::connect(TimePoint deadline, bool has_state,
   std::set<std::string> reported_messages;
   for (size_t attempt_count = 1; sleep_for(pause); ++attempt_count) {
     const std::vector<Endpoint> endpoints = list_candidates();
+    if (endpoints[next_index_ % endpoints.size()] == last_endpoint_ &&
+        BootClock::now() < skip_end_time_.load()) {
+      ++next_index_;
+    }
     const Endpoint& endpoint = endpoints[next_index_++ % endpoints.size()];
     NetResult<Stream> stream =
         connect_once(endpoint, std::min(deadline, BootClock::now() + attempt_timeout));
     const TimePoint now = BootClock::now();
     if (stream) {
       last_connect_time_ = now;
+      last_endpoint_ = endpoint;
       return prefer_unix_socket(endpoint, std::move(*stream));
     }
     const int error_number = stream.error().error_number;
@@ -154,7 +163,10 @@ Result<Stream> Connector::connect(TimePoint deadline, bool has_state,
       long_outage *= 2;
       on_long_outage();
     }
-    const Duration limit = std::clamp((now - start_time) / kOutageDivisor, kMinPause, kMaxPause);
+    const Duration outage = now - start_time;
+    const Duration limit = endpoints.size() > 1 && outage < kLongOutage
+                               ? std::clamp(outage, kMinPause, kFailoverPause)
+                               : std::clamp(outage / kOutageDivisor, kMinPause, kMaxPause);
     pause = draw_duration(limit / 2, limit);
     if (std::exchange(is_overloaded, false) && !has_state) {
       pause = draw_duration({}, overload_pause);

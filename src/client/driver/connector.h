@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <optional>
@@ -32,6 +33,9 @@ class Connector {
       TimePoint deadline, bool has_state,
       const std::function<void(const std::string&)>& on_protocol_error = {},
       const std::function<void()>& on_long_outage = {});
+  /// Until `time`, `connect` tries only the other endpoints, if there are any. An attempt at a
+  /// silent server would delay them by its whole timeout. Thread-safe.
+  void skip_last_endpoint_until(TimePoint time) { skip_end_time_ = time; }
   /// Whether the server of the last `connect` answered kListMembersProcedure.
   [[nodiscard]] bool is_server_group_member() const { return is_server_group_member_; }
   /// Thread-safe and final.
@@ -55,6 +59,8 @@ class Connector {
   size_t next_index_ = 0;
   bool is_server_group_member_ = false;
   TimePoint last_connect_time_;
+  Endpoint last_endpoint_;
+  std::atomic<TimePoint> skip_end_time_;
 
   std::mutex mutex_;
   GroupAddresses addresses_;

@@ -127,7 +127,11 @@ struct Driver::Channel final : CoreEffects {
   void expect_next_call() override {
     if (connection) delay_acknowledgements(connection->stream.get_descriptor());
   }
-  void drop_connection() override { driver.detach_connection(*this); }
+  void drop_connection() override {
+    if (core.has_open_files())
+      connector.skip_last_endpoint_until(BootClock::now() + kFailoverTimeout / 4);
+    driver.detach_connection(*this);
+  }
   void report_long_wait() override { driver.detection_.report_long_wait(); }
   void report_event(const Event& event) override {
     if (!driver.options_.on_event) return;

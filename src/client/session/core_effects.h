@@ -62,9 +62,9 @@ struct CoreOptions {
   uint64_t process_secret = 0;  ///< For REGISTER_PROCESS. If 0, that is not sent.
   /// Succeeds if the client with this public name is proven dead. May add cores, and may be empty.
   std::function<std::optional<DeathProof>(std::string_view name)> prove_death;
-  /// If positive, the core probes the server after half this much silence, and drops the
-  /// connection after all of it, so that the caller can try another address. Silence counts only
-  /// while a file is open or a call is in flight.
+  /// If positive, the core probes the server after half this much silence, or a quarter while a
+  /// call is unanswered. It drops the connection another half later, so that the caller can try
+  /// another address. Silence counts only while a file is open or a call is in flight.
   Duration failover_timeout{};
   /// The same for all cores of one client. Null is for a client with only this core.
   std::shared_ptr<SharedState> shared_state;

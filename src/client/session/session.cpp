@@ -409,7 +409,12 @@ TimePoint Session::get_probe_time() const {
       !(listener_.has_open_files() || has_calls_in_flight())) {
     return lease_.get_next_renewal_time();
   }
-  return std::min(lease_.get_next_renewal_time(), silence_.get_probe_time(failover_timeout / 2));
+  // A caller that waits should reach the successor as soon as that serves.
+  const TimePoint call_probe_time = has_calls_in_flight()
+                                        ? silence_.get_wait_start_time() + failover_timeout / 4
+                                        : TimePoint::max();
+  return std::min({lease_.get_next_renewal_time(), silence_.get_probe_time(failover_timeout / 2),
+                   call_probe_time});
 }
 
 TimePoint Session::get_silence_deadline() const {

@@ -16,10 +16,15 @@ class SilenceMonitor {
   /// Call when a call is sent and no other is in flight.
   void record_first_call(TimePoint now, Duration probe_interval) {
     if (now >= last_receive_time_ + probe_interval) idle_end_time_ = now;
+    first_call_time_ = now;
   }
 
   [[nodiscard]] TimePoint get_probe_time(Duration probe_interval) const {
     return std::max(last_receive_time_, idle_end_time_) + probe_interval;
+  }
+  /// Since when calls have been in flight without any sign of the server.
+  [[nodiscard]] TimePoint get_wait_start_time() const {
+    return std::max(last_receive_time_, first_call_time_);
   }
   void begin_probe(TimePoint now) { probe_start_time_ = now; }
   void end_probe() { probe_start_time_.reset(); }
@@ -39,6 +44,7 @@ class SilenceMonitor {
   TimePoint last_receive_time_;
   /// The first call after a silence without probes. The server's silence counts from it.
   TimePoint idle_end_time_;
+  TimePoint first_call_time_;
   std::optional<TimePoint> probe_start_time_;
   int timeout_factor_ = 1;
 };
