@@ -3,7 +3,7 @@
 #include <arpa/inet.h>
 #include <poll.h>
 
-#include <array>
+#include <functional>
 #include <mutex>
 
 #include "net/socket.h"
@@ -16,7 +16,6 @@ struct Stream::TlsState {
 
   std::mutex mutex;
   TlsSession session;
-  std::string plaintext_input;
   std::string ciphertext_output;
 };
 
@@ -39,6 +38,20 @@ NetResult<size_t> send_bytes(int socket, std::string_view data) {
   return make_system_error(errno, "send");
 }
 
+/// A TlsSession::CiphertextSource that reads a socket until its first short read.
+struct SocketReader {
+  size_t operator()(std::span<char> buffer) {
+    if (is_drained) return 0;
+    result = receive_bytes(socket, buffer);
+    is_drained = result.value_or(0) < buffer.size();
+    return result.value_or(0);
+  }
+
+  int socket = -1;
+  bool is_drained = false;
+  NetResult<size_t> result;
+};
+
 std::string encode_words(std::initializer_list<uint32_t> words) {
   std::string bytes;
   for (const uint32_t word : words) {
@@ -58,15 +71,14 @@ Stream::~Stream() = default;
 NetResult<void> Stream::start_tls(const TlsContext& context, const std::string& server_name,
                                   TimePoint deadline) {
   tls_ = std::make_unique<TlsState>(context, server_name);
-  auto result = tls_->session.decrypt({}, tls_->plaintext_input, tls_->ciphertext_output);
-  while (result) {
-    result = write_all({}, deadline);
-    if (!result || tls_->session.is_established()) break;
-    result = wait_for_events(socket_.get(), POLLIN, deadline).and_then([this] {
-      return receive_ciphertext().map([](size_t) {});
-    });
+  while (true) {
+    SocketReader reader{socket_.get()};
+    auto result = tls_->session.advance_handshake(std::ref(reader), tls_->ciphertext_output);
+    if (!result) static_cast<void>(flush_ciphertext());  // The alert tells the peer the cause.
+    if (result) result = reader.result.and_then([&](size_t) { return write_all({}, deadline); });
+    if (!result || tls_->session.is_established()) return result;
+    if (auto ready = wait_for_events(socket_.get(), POLLIN, deadline); !ready) return ready;
   }
-  return result;
 }
 
 NetResult<void> Stream::start_rpc_tls(const TlsContext& context, const std::string& server_name,
@@ -98,15 +110,21 @@ std::string Stream::get_peer_subject() const {
   return tls_->session.get_peer_certificate().get_identity();
 }
 
-NetResult<size_t> Stream::receive_ciphertext() {
-  std::array<char, kTlsChunkSize> buffer;
-  auto byte_count = receive_bytes(socket_.get(), buffer);
-  if (!byte_count || *byte_count == 0) return byte_count;
-  const auto decrypted = tls_->session.decrypt({buffer.data(), *byte_count}, tls_->plaintext_input,
-                                               tls_->ciphertext_output);
-  if (decrypted) return byte_count;
-  static_cast<void>(flush_ciphertext());  // The alert tells the peer the cause.
-  return tl::make_unexpected(decrypted.error());
+NetResult<size_t> Stream::read_plaintext(std::span<char> output) {
+  const std::lock_guard lock(tls_->mutex);
+  TlsSession& session = tls_->session;
+  SocketReader reader{socket_.get()};
+  NetResult<size_t> result;
+  size_t size = 0;
+  while (size < output.size() && (!reader.is_drained || session.has_buffered_input())) {
+    result =
+        session.read_plaintext(std::ref(reader), output.subspan(size), tls_->ciphertext_output);
+    if (result.value_or(0) == 0) break;
+    size += *result;
+  }
+  if (!result) static_cast<void>(flush_ciphertext());  // The alert tells the peer the cause.
+  if (size > 0) return size;                           // The next call fails again.
+  return reader.result ? result : reader.result;
 }
 
 NetResult<void> Stream::flush_ciphertext() {
@@ -117,16 +135,7 @@ NetResult<void> Stream::flush_ciphertext() {
 }
 
 NetResult<size_t> Stream::read_some(std::span<char> output) {
-  if (!tls_) return receive_bytes(socket_.get(), output);
-  const std::lock_guard lock(tls_->mutex);
-  while (tls_->plaintext_input.size() < output.size()) {
-    auto received = receive_ciphertext();
-    if (!received && tls_->plaintext_input.empty()) return received;
-    if (!received || *received < kTlsChunkSize) break;
-  }
-  const size_t byte_count = tls_->plaintext_input.copy(output.data(), output.size());
-  tls_->plaintext_input.erase(0, byte_count);
-  return byte_count;
+  return tls_ ? read_plaintext(output) : receive_bytes(socket_.get(), output);
 }
 
 NetResult<size_t> Stream::write_some(std::string_view data) {

@@ -29,6 +29,8 @@ struct TlsContext::State {
 
 namespace {
 
+constexpr size_t kRetainedReadBufferSize = 128 << 10;
+
 /// Caught by `TlsContext::create`.
 struct LoadError : std::runtime_error {
   LoadError(std::string_view description, const std::string& path, std::string_view reason)
@@ -108,8 +110,13 @@ int select_alpn_protocol(SSL*, const unsigned char** selected, unsigned char* se
              : SSL_TLSEXT_ERR_ALERT_FATAL;
 }
 
+/// The data of a session's BIO, valid during one call of OpenSSL.
+struct Buffers {
+  TlsSession::CiphertextSource source;
+  std::string* output;
+};
+
 /// A BIO that reads from and appends to the caller's buffers, so that an idle session holds none.
-template <typename Buffers>
 const BIO_METHOD* get_buffer_method() {
   static const BIO_METHOD* const shared_method = [] {
     BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "buffers");
@@ -118,15 +125,12 @@ const BIO_METHOD* get_buffer_method() {
       return size;
     });
     BIO_meth_set_read(method, [](BIO* bio, char* data, int size) {
-      std::string_view& input = static_cast<Buffers*>(BIO_get_data(bio))->input;
+      const size_t byte_count =
+          static_cast<Buffers*>(BIO_get_data(bio))->source({data, static_cast<size_t>(size)});
       BIO_clear_retry_flags(bio);
-      if (input.empty()) {
-        BIO_set_retry_read(bio);
-        return -1;
-      }
-      const size_t byte_count = input.copy(data, size);
-      input.remove_prefix(byte_count);
-      return static_cast<int>(byte_count);
+      if (byte_count > 0) return static_cast<int>(byte_count);
+      BIO_set_retry_read(bio);
+      return -1;
     });
     BIO_meth_set_ctrl(
         method, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
@@ -148,7 +152,8 @@ NetResult<TlsContext> TlsContext::create(TlsRole role, const TlsFiles& files,
   RANGEFS_CHECK(context != nullptr);
 
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
-  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
+  if (role == TlsRole::kServer) SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   // Without resumption, every connection is checked against the current certificates.
   SSL_CTX_set_num_tickets(context, 0);
@@ -231,14 +236,16 @@ TlsContext TlsContext::create_with_shared_secret(TlsRole role, std::string_view 
 void TlsSession::SslDeleter::operator()(ssl_st* ssl) const { SSL_free(ssl); }
 
 TlsSession::TlsSession(const TlsContext& context, const std::string& server_name)
-    : context_(context),
-      buffers_(std::make_unique<Buffers>()),
-      ssl_(SSL_new(context.state_->context.get())) {
-  BIO* bio = BIO_new(get_buffer_method<Buffers>());
+    : context_(context), ssl_(SSL_new(context.state_->context.get())) {
+  BIO* bio = BIO_new(get_buffer_method());
   RANGEFS_CHECK(ssl_ != nullptr && bio != nullptr);
-  BIO_set_data(bio, buffers_.get());
   BIO_set_init(bio, 1);
   SSL_set_bio(ssl_.get(), bio, bio);
+  // Otherwise OpenSSL reads each record's header and its body separately.
+  SSL_set_read_ahead(ssl_.get(), 1);
+  if ((SSL_get_mode(ssl_.get()) & SSL_MODE_RELEASE_BUFFERS) == 0) {
+    SSL_set_default_read_buffer_len(ssl_.get(), kRetainedReadBufferSize);
+  }
   if (context.state_->role == TlsRole::kServer) {
     SSL_set_accept_state(ssl_.get());
     return;
@@ -249,30 +256,58 @@ TlsSession::TlsSession(const TlsContext& context, const std::string& server_name
   if (!server_name.empty()) RANGEFS_CHECK(SSL_set1_host(ssl_.get(), server_name.c_str()) == 1);
 }
 
+NetResult<size_t> TlsSession::call_openssl(CiphertextSource source, std::string& ciphertext_output,
+                                           absl::FunctionRef<int()> call) {
+  Buffers buffers{source, &ciphertext_output};
+  BIO* bio = SSL_get_rbio(ssl_.get());
+  BIO_set_data(bio, &buffers);
+  if (const int result = call(); result > 0) return result;
+  // SSL_get_error would require an empty error queue before every call.
+  if (SSL_want_read(ssl_.get()) && BIO_should_retry(bio)) return 0;
+  return make_session_error();
+}
+
+NetResult<void> TlsSession::advance_handshake(CiphertextSource source,
+                                              std::string& ciphertext_output) {
+  const auto call = [this] { return SSL_do_handshake(ssl_.get()); };
+  return call_openssl(source, ciphertext_output, call).map([](size_t) {});
+}
+
+NetResult<size_t> TlsSession::read_plaintext(CiphertextSource source, std::span<char> output,
+                                             std::string& ciphertext_output) {
+  const auto size = static_cast<int>(std::min<size_t>(output.size(), SSL3_RT_MAX_PLAIN_LENGTH));
+  return call_openssl(source, ciphertext_output,
+                      [&] { return SSL_read(ssl_.get(), output.data(), size); });
+}
+
+bool TlsSession::has_buffered_input() const { return SSL_has_pending(ssl_.get()) == 1; }
+
 NetResult<void> TlsSession::decrypt(std::string_view ciphertext, std::string& plaintext_output,
                                     std::string& ciphertext_output) {
-  *buffers_ = {ciphertext, &ciphertext_output};
+  const auto take_ciphertext = [&](std::span<char> buffer) {
+    const size_t byte_count = ciphertext.copy(buffer.data(), buffer.size());
+    ciphertext.remove_prefix(byte_count);
+    return byte_count;
+  };
   std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
-  do {
-    const int byte_count = SSL_read(ssl_.get(), record.data(), record.size());
-    if (byte_count <= 0) {
-      // SSL_get_error would require an empty error queue before every call.
-      if (SSL_want_read(ssl_.get()) && BIO_should_retry(SSL_get_rbio(ssl_.get()))) return {};
-      return make_session_error();
-    }
-    plaintext_output.append(record.data(), byte_count);
-  } while (!buffers_->input.empty());
+  while (!ciphertext.empty() || has_buffered_input()) {
+    const NetResult<size_t> byte_count = read_plaintext(take_ciphertext, record, ciphertext_output);
+    if (!byte_count) return tl::make_unexpected(byte_count.error());
+    if (*byte_count == 0) break;
+    plaintext_output.append(record.data(), *byte_count);
+  }
   return {};
 }
 
 NetResult<void> TlsSession::encrypt(std::string_view plaintext, std::string& ciphertext_output) {
-  *buffers_ = {{}, &ciphertext_output};
+  if (plaintext.empty()) return {};
   size_t byte_count = 0;
-  if (plaintext.empty() ||
-      SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &byte_count) == 1) {
-    return {};
-  }
-  return make_session_error();
+  const NetResult<size_t> result = call_openssl(
+      [](std::span<char>) { return size_t{0}; }, ciphertext_output,
+      [&] { return SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &byte_count); });
+  // OpenSSL cannot write while it has received only a part of a handshake message.
+  if (result == 0U) return make_net_error(EPROTO, "TLS: a handshake message is incomplete");
+  return result.map([](size_t) {});
 }
 
 bool TlsSession::is_established() const { return SSL_is_init_finished(ssl_.get()) == 1; }

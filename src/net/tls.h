@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -55,8 +58,20 @@ class TlsSession {
   /// If that is empty, and on a server, any certificate of the authorities is accepted.
   explicit TlsSession(const TlsContext& context, const std::string& server_name = {});
 
+  /// Fills the start of its argument with ciphertext, and returns the size of that: 0 if there is
+  /// none yet.
+  using CiphertextSource = absl::FunctionRef<size_t(std::span<char>)>;
+
+  /// Returns when the session is established or `source` has no ciphertext.
+  NetResult<void> advance_handshake(CiphertextSource source, std::string& ciphertext_output);
+  /// Advances the handshake, and reads from one record into `output`, which must not be empty.
+  /// Returns the number of bytes: 0 once `source` has no ciphertext and no complete record is left.
+  NetResult<size_t> read_plaintext(CiphertextSource source, std::span<char> output,
+                                   std::string& ciphertext_output);
+  /// If false, `read_plaintext` needs more ciphertext.
+  [[nodiscard]] bool has_buffered_input() const;
   /// Consumes all of `ciphertext`, advances the handshake and appends the application data to
-  /// `plaintext_output`. A client starts the handshake with empty `ciphertext`.
+  /// `plaintext_output`.
   NetResult<void> decrypt(std::string_view ciphertext, std::string& plaintext_output,
                           std::string& ciphertext_output);
   /// Precondition: `is_established()`.
@@ -68,18 +83,16 @@ class TlsSession {
   [[nodiscard]] const TlsContext& get_context() const { return context_; }
 
  private:
-  struct Buffers {
-    std::string_view input;
-    std::string* output = nullptr;
-  };
   struct SslDeleter {
     void operator()(ssl_st* ssl) const;
   };
 
+  /// Returns the positive result of `call`, or 0 if it needs more ciphertext.
+  NetResult<size_t> call_openssl(CiphertextSource source, std::string& ciphertext_output,
+                                 absl::FunctionRef<int()> call);
   [[nodiscard]] tl::unexpected<NetError> make_session_error() const;
 
   TlsContext context_;
-  std::unique_ptr<Buffers> buffers_;
   std::unique_ptr<ssl_st, SslDeleter> ssl_;
 };
 

@@ -106,6 +106,58 @@ TEST_F(TlsStreamTest, TransfersMoreThanTheSocketBuffersHold) {
   EXPECT_TRUE(received == expected);
 }
 
+TEST_F(TlsStreamTest, DeliversBufferedRecordsBeforeTheEndOfTheStream) {
+  run_handshake(authority_.issue_certificate("desktop"), "localhost");
+  ASSERT_TRUE(client_result_ && server_result_);
+  for (const char* record : {"first", "second", "third"}) {
+    ASSERT_TRUE(client_.write_all(record, get_deadline()));
+  }
+  client_.shut_down();
+  ASSERT_TRUE(wait_for_events(server_.get_descriptor(), POLLRDHUP, get_deadline()));
+
+  std::string input(32, '\0');
+  ASSERT_EQ(server_.read_some(std::span{input}.first(2)).value(), 2);
+  ASSERT_EQ(server_.read_some(std::span{input}.subspan(2)).value(), 14);
+  EXPECT_STREQ(input.c_str(), "firstsecondthird");
+  EXPECT_EQ(server_.read_some(input).error().error_number, ECONNRESET);
+}
+
+TEST_F(TlsStreamTest, FailsAtACorruptRecordThatFollowsAValidOne) {
+  run_handshake(authority_.issue_certificate("desktop"), "localhost");
+  ASSERT_TRUE(client_result_ && server_result_);
+  ASSERT_TRUE(client_.write_all("valid", get_deadline()));
+  const std::string record = std::string{"\x17\x03\x03\x00\x20", 5} + std::string(32, 'x');
+  ASSERT_EQ(write(client_.get_descriptor(), record.data(), record.size()), record.size());
+
+  std::string input(32, '\0');
+  EXPECT_EQ(server_.read_some(input, get_deadline()).value(), 5);
+  EXPECT_NE(server_.read_some(input, get_deadline()).error().error_number, ETIMEDOUT);
+  EXPECT_THAT(client_.read_some(input, get_deadline()).error().message,
+              HasSubstr("bad record mac"));
+}
+
+TEST(TlsSessionTest, DecryptsRecordsThatAreSplitAtAnyByte) {
+  TlsSession client{TlsContext::create_with_shared_secret(TlsRole::kClient, "secret")};
+  TlsSession server{TlsContext::create_with_shared_secret(TlsRole::kServer, "secret")};
+  std::string to_server;
+  std::string to_client;
+  std::string plaintext;
+  ASSERT_TRUE(client.advance_handshake([](std::span<char>) { return size_t{0}; }, to_server));
+  while (!to_server.empty()) {
+    ASSERT_TRUE(server.decrypt(std::exchange(to_server, {}), plaintext, to_client));
+    ASSERT_TRUE(client.decrypt(std::exchange(to_client, {}), plaintext, to_server));
+  }
+  ASSERT_TRUE(client.is_established() && server.is_established());
+
+  for (size_t offset = 0; offset <= to_server.size(); ++offset) {
+    to_server.clear();
+    ASSERT_TRUE(client.encrypt("first", to_server) && client.encrypt("second", to_server));
+    ASSERT_TRUE(server.decrypt(to_server.substr(0, offset), plaintext, to_client));
+    ASSERT_TRUE(server.decrypt(to_server.substr(offset), plaintext, to_client));
+    ASSERT_EQ(std::exchange(plaintext, {}), "firstsecond") << "offset=" << offset;
+  }
+}
+
 TEST_F(TlsStreamTest, IdentifiesACertificateWithoutSubjectByItsAlternativeNames) {
   run_handshake(authority_.issue_certificate("", "DNS:desktop.example"), "localhost");
   ASSERT_TRUE(client_result_ && server_result_);
