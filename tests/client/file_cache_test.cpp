@@ -147,7 +147,7 @@ TEST_F(FileCacheTest, KeepsABusyBlockWhileAnotherFileEvictsTheRest) {
 TEST(BlockPoolTest, MapsMemoryOnlyWhileItIsUsed) {
   BlockPool pool{kDefaultCacheSize};
   EXPECT_EQ(pool.get_mapped_bytes(), 0);
-  std::vector<Block*> blocks(5120);
+  std::vector<Block*> blocks(64 + 10 * 512);  // The short first slab, and ten whole ones.
   for (Block*& block : blocks) block = pool.allocate_block(AccessPattern::kScan);
   EXPECT_EQ(pool.get_mapped_bytes(), blocks.size() * kBlockSize);
   for (Block* block : blocks) pool.free_block(*block);

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <memory>
+#include <span>
 #include <utility>
 
 namespace rangefs::client {
@@ -11,9 +12,12 @@ namespace {
 
 /// One huge page.
 constexpr size_t kSlabSize = 2 << 20;
-/// These use small pages, so that a small cache occupies only what it holds. Huge pages make a
-/// large one several times cheaper to fill.
-constexpr size_t kSmallPageSlabCount = 4;
+constexpr size_t kSlabBlockCount = kSlabSize / Block::kSize;
+/// The first slab has only these blocks, on small pages, so that a small cache occupies only what
+/// it holds. Huge pages make a larger one cheaper to fill, and shorten the page walk of a cold
+/// read.
+constexpr size_t kFirstSlabBlockCount = 64;
+constexpr size_t kRetainedSlabCount = 4;
 /// Enough for the read-ahead of 16 streams.
 constexpr size_t kMaxStreamBlockCount = (8 << 20) / Block::kSize;
 
@@ -27,14 +31,16 @@ struct Slab {
 
   void* mapping;
   size_t used_count = 0;
-  std::array<Block, kSlabSize / Block::kSize> blocks;
+  std::array<Block, kSlabBlockCount> blocks;
 };
 
 BlockPool::BlockPool(size_t capacity_bytes) : capacity_(capacity_bytes / Block::kSize) {}
 
 BlockPool::~BlockPool() = default;
 
-size_t BlockPool::get_mapped_bytes() const { return slabs_.size() * kSlabSize; }
+size_t BlockPool::get_mapped_bytes() const {
+  return (get_block_count() + free_blocks_.size()) * Block::kSize;
+}
 
 BlockPool::Queue& BlockPool::get_queue(AccessPattern pattern) {
   if (pattern == AccessPattern::kRandom) return random_queue_;
@@ -88,12 +94,12 @@ void BlockPool::free_block(Block& block) {
 }
 
 bool BlockPool::has_spare_memory() const {
-  return slabs_.size() > kSmallPageSlabCount && free_blocks_.size() >= kSlabSize / Block::kSize;
+  return slabs_.size() > kRetainedSlabCount && free_blocks_.size() >= kSlabBlockCount;
 }
 
 void BlockPool::release_memory() {
-  for (auto slab = slabs_.end(); slab != slabs_.begin() && has_spare_memory();) {
-    if ((--slab)->used_count > 0) continue;
+  for (auto slab = slabs_.end(); has_spare_memory() && --slab != slabs_.begin();) {
+    if (slab->used_count > 0) continue;
     for (Block& block : slab->blocks) free_blocks_.erase(Queue::s_iterator_to(block));
     slab = slabs_.erase(slab);
   }
@@ -103,10 +109,13 @@ void BlockPool::add_slab() {
   size_t size = Slab::kMappingSize;
   void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (address == MAP_FAILED) return;
-  madvise(address, size, slabs_.size() < kSmallPageSlabCount ? MADV_NOHUGEPAGE : MADV_HUGEPAGE);
+  const size_t block_count = slabs_.empty() ? kFirstSlabBlockCount : kSlabBlockCount;
+  const bool fills_huge_page =
+      std::min(block_count, capacity_ - get_block_count()) == kSlabBlockCount;
+  madvise(address, size, fills_huge_page ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
   Slab& slab = slabs_.emplace_back(address);
   auto* data = static_cast<std::byte*>(std::align(kSlabSize, kSlabSize, address, size));
-  for (Block& block : slab.blocks) {
+  for (Block& block : std::span{slab.blocks}.first(block_count)) {
     block.slab = &slab;
     block.data = std::exchange(data, data + Block::kSize);
     free_blocks_.push_back(block);
