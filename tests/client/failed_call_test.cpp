@@ -21,6 +21,21 @@ class FailedCallTest : public ClientFixture {
   /// Returns once the server has executed every request of `client`.
   static void drain_requests(Client& client) { client.shut_down(); }
 
+  /// The proxy still holds that request on return.
+  void cancel_open_in_second_request(const OpenOptions& options) {
+    proxy_.hold_traffic(Direction::kToClient);
+    PendingResult<File> open;
+    const RequestId id = remote_.open_async("ledger", options, open.make_callback());
+    ASSERT_TRUE(
+        wait_until([&] { return proxy_.get_buffered_byte_count(Direction::kToClient) > 0; }));
+    proxy_.hold_traffic(Direction::kToServer);
+    proxy_.release_traffic(Direction::kToClient);
+    ASSERT_TRUE(
+        wait_until([&] { return proxy_.get_buffered_byte_count(Direction::kToServer) > 0; }));
+    remote_.cancel(id);
+    EXPECT_EQ(get_error_code(open.wait_for_result()), ErrorCode::kCancelled);
+  }
+
   TcpProxy proxy_{server_.get_address()};
   Client& remote_ = connect_client({.addresses = {proxy_.get_address()}});
   Client& local_ = connect_client({.use_delegations = false});
@@ -49,15 +64,7 @@ TEST_F(FailedCallTest, TruncationThatTheNetworkDelaysPastItsCancellationNeverRun
   // The client learns the server's clock, so that the next truncation is valid when it is sent.
   get_value(remote_.open("other", {.creation = Creation::kCreateNew, .timeout = kTestTimeout})
                 .and_then(&File::close));
-  proxy_.hold_traffic(Direction::kToClient);
-  PendingResult<File> open;
-  const RequestId id = remote_.open_async("ledger", {.truncate = true}, open.make_callback());
-  ASSERT_TRUE(wait_until([&] { return proxy_.get_buffered_byte_count(Direction::kToClient) > 0; }));
-  proxy_.hold_traffic(Direction::kToServer);
-  proxy_.release_traffic(Direction::kToClient);
-  ASSERT_TRUE(wait_until([&] { return proxy_.get_buffered_byte_count(Direction::kToServer) > 0; }));
-  remote_.cancel(id);
-  EXPECT_EQ(get_error_code(open.wait_for_result()), ErrorCode::kCancelled);
+  ASSERT_NO_FATAL_FAILURE(cancel_open_in_second_request({.truncate = true}));
   proxy_.release_traffic();
   drain_requests(remote_);
   EXPECT_EQ(read_text(appender, 0, 7), "balance");
@@ -69,15 +76,7 @@ TEST_F(FailedCallTest, UndoOfAFailedOpenKeepsTheLaterLockOfItsOwner) {
   const LockRequest request{.owner = {.id = 7}};
   OpenOptions options{.truncate = true, .first_lock = request};
   options.expected_file = file.get_node().handle;
-  proxy_.hold_traffic(Direction::kToClient);
-  PendingResult<File> open;
-  const RequestId id = remote_.open_async("ledger", options, open.make_callback());
-  ASSERT_TRUE(wait_until([&] { return proxy_.get_buffered_byte_count(Direction::kToClient) > 0; }));
-  proxy_.hold_traffic(Direction::kToServer);
-  proxy_.release_traffic(Direction::kToClient);
-  ASSERT_TRUE(wait_until([&] { return proxy_.get_buffered_byte_count(Direction::kToServer) > 0; }));
-  remote_.cancel(id);
-  EXPECT_EQ(get_error_code(open.wait_for_result()), ErrorCode::kCancelled);
+  ASSERT_NO_FATAL_FAILURE(cancel_open_in_second_request(options));
 
   PendingResult<Grantor> lock;
   file.lock_async(request, lock.make_callback());
