@@ -248,7 +248,10 @@ class Client {
   /// Runs `action` after `delay`, under the rules of Callback, unless the client shuts down first.
   void call_after(Timeout delay, std::function<void()> action);
 
+  /// Takes the client's mutex and visits every open file.
   [[nodiscard]] Statistics get_statistics() const;
+  /// `Statistics::message_count`, at the cost of one load.
+  [[nodiscard]] uint64_t get_message_count() const;
 
  private:
   friend class EventLoop;

@@ -424,4 +424,6 @@ void Client::call_after(Timeout delay, std::function<void()> action) {
 
 Statistics Client::get_statistics() const { return driver_->get_statistics(); }
 
+uint64_t Client::get_message_count() const { return driver_->get_message_count(); }
+
 }  // namespace rangefs::client

@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <malloc.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -11,6 +12,8 @@
 
 #include <array>
 #include <csignal>
+#include <cstring>
+#include <memory>
 #include <system_error>
 
 namespace rangefs::load {
@@ -20,16 +23,6 @@ volatile std::sig_atomic_t is_interrupted = 0;
 
 [[noreturn]] void throw_errno(const std::string& operation) {
   throw std::system_error(errno, std::generic_category(), operation);
-}
-
-void set_affinity(const std::vector<int>& cpus) {
-  if (cpus.empty()) return;
-  cpu_set_t set;
-  CPU_ZERO(&set);
-  for (const int cpu : cpus) CPU_SET(cpu, &set);
-  if (sched_setaffinity(0, sizeof(set), &set) != 0) {
-    throw_errno(fmt::format("cannot use CPUs {}", fmt::join(cpus, ",")));
-  }
 }
 
 void execute_program(const std::vector<std::string>& arguments,
@@ -48,6 +41,24 @@ void execute_program(const std::vector<std::string>& arguments,
 }
 
 }  // namespace
+
+void set_affinity(const std::vector<int>& cpus) {
+  if (cpus.empty()) return;
+  cpu_set_t set;
+  CPU_ZERO(&set);
+  for (const int cpu : cpus) CPU_SET(cpu, &set);
+  if (sched_setaffinity(0, sizeof(set), &set) != 0) {
+    throw_errno(fmt::format("cannot use CPUs {}", fmt::join(cpus, ",")));
+  }
+}
+
+void use_one_malloc_arena() { mallopt(M_ARENA_MAX, 1); }
+
+void prefault_heap(size_t size) {
+  mallopt(M_MMAP_THRESHOLD, static_cast<int>(2 * size));
+  mallopt(M_TRIM_THRESHOLD, static_cast<int>(8 * size));
+  explicit_bzero(std::make_unique_for_overwrite<char[]>(size).get(), size);
+}
 
 Child::Child(const std::vector<int>& cpus, const std::function<void()>& function) : pid_(fork()) {
   if (pid_ < 0) throw_errno("fork");

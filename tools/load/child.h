@@ -15,6 +15,14 @@
 
 namespace rangefs::load {
 
+/// Confines the calling thread, and the threads and processes that it starts, unless `cpus` is
+/// empty.
+void set_affinity(const std::vector<int>& cpus);
+/// By default, the first allocation of each thread maps an arena of its own.
+void use_one_malloc_arena();
+/// Lets the heap grow by `size` bytes without a page fault.
+void prefault_heap(size_t size);
+
 /// A child process. It is killed on destruction, and receives a signal if the parent dies. The
 /// parent must have no other thread when it creates one.
 class Child {

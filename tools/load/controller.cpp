@@ -212,6 +212,8 @@ class Controller {
   void run_schedule() {
     const auto spinners =
         start_spinners(options_.spins_client_cpus ? options_.client_cpus : std::vector<int>{});
+    // Each second's sampling visits every process, which must not preempt the server or the mount.
+    if (!options_.server_cpus.empty()) set_affinity(options_.client_cpus);
     start_time_ = choose_start_time();
     shared_.get_totals().start_time = start_time_;
     context_->start_gate.open();

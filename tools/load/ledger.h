@@ -84,6 +84,7 @@ class Ledger {
   /// Succeeds if the directory exists.
   virtual Outcome<void> create_directory(const std::string& path) = 0;
   [[nodiscard]] virtual client::Statistics get_statistics() const { return {}; }
+  [[nodiscard]] virtual uint64_t get_message_count() const { return 0; }
 };
 
 /// For an interface that locks with a separate call.

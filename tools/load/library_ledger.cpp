@@ -94,6 +94,7 @@ class LibraryLedger final : public Ledger {
   [[nodiscard]] client::Statistics get_statistics() const override {
     return client_->get_statistics();
   }
+  [[nodiscard]] uint64_t get_message_count() const override { return client_->get_message_count(); }
 
  private:
   std::unique_ptr<client::Client> client_;

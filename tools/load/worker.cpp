@@ -65,6 +65,7 @@ Worker::Worker(const RunContext& context, const Process& process, std::unique_pt
 
 void Worker::wait_for_start() {
   get_shared().prefault_samples();
+  prefault_heap(process_.role == Role::kClerk ? 512 << 10 : 128 << 10);
   ++get_shared().get_totals().ready_count;
   context_.start_gate.wait_until_open();
   start_time_ = get_shared().get_totals().start_time;
@@ -288,6 +289,7 @@ void Worker::report_failure(uint32_t file, const Failure& failure) const {
 void run_process(RunContext& context, const Process& process) {
   context.start_gate.enter_child();
   context.exit_gate.enter_child();
+  use_one_malloc_arena();
   const char* role_name = kRoleNames[static_cast<int>(process.role)];
   prctl(PR_SET_NAME, process.role == Role::kClerk && process.interface == Interface::kMount
                          ? "batch-job"

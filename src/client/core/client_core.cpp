@@ -43,6 +43,18 @@ struct Core final : CoreState {
   }
 };
 
+/// Prefetches the first three cache lines of each object, if it is that large.
+void prefetch_objects(const auto&... objects) {
+  constexpr size_t kLineSize = 64;
+  const auto prefetch = [](const void* object, size_t size) {
+    const auto* bytes = static_cast<const char*>(object);
+    __builtin_prefetch(bytes);
+    if (size >= kLineSize) __builtin_prefetch(bytes + kLineSize);
+    if (size >= 2 * kLineSize) __builtin_prefetch(bytes + 2 * kLineSize);
+  };
+  (prefetch(&objects, sizeof(objects)), ...);
+}
+
 /// Whether a lock on `range` may guard a pending change, so that the fast path must not end it.
 bool may_guard_change(const FileState& file, const LocalLocks::Contents& contents,
                       LockRange range) {
@@ -276,12 +288,19 @@ Statistics ClientCore::get_statistics() const {
   return statistics;
 }
 
+uint64_t ClientCore::get_message_count() const { return state_->statistics.message_count; }
+
 const Node& ClientCore::get_node(const OpenInstance& file) { return file.node; }
 
 bool ClientCore::is_delegated(const OpenInstance& file) { return file.file->is_delegated; }
 
 bool ClientCore::may_lock_locally(const OpenInstance& file) {
-  return file.file->locks.is_fast_path_enabled();
+  const FileState& state = *file.file;
+  // The clock and the atomic operations that follow each wait for the preceding loads, so the cache
+  // misses of a process that has just woken would otherwise be serial.
+  prefetch_objects(file.private_owner, state.locks, state.cache, state.read_ahead,
+                   state.is_delegated);
+  return state.locks.is_fast_path_enabled();
 }
 
 bool ClientCore::is_lost(const OpenInstance& file) { return file.file->is_lost; }

@@ -81,6 +81,7 @@ class ClientCore {
   /// The result of every operation after `shut_down`, `abort` or a server that refuses a session.
   [[nodiscard]] std::optional<Error> get_final_error() const;
   [[nodiscard]] Statistics get_statistics() const;
+  [[nodiscard]] uint64_t get_message_count() const;
   /// Runs `action`, which starts operations of client/namespace_requests.h.
   void execute(TimePoint now, absl::FunctionRef<void(CoreState&)> action);
 

@@ -121,6 +121,8 @@ struct Driver::Channel final : CoreEffects {
         core(options, *this) {}
 
   void send_record(std::span<const std::byte> record) override {
+    const uint64_t count = core.get_message_count();
+    driver.message_count_ += count - std::exchange(published_message_count, count);
     if (connection)
       connection->output.append(reinterpret_cast<const char*>(record.data()), record.size());
   }
@@ -180,6 +182,7 @@ struct Driver::Channel final : CoreEffects {
   Connector connector;
   std::thread connector_thread;
   bool is_connecting = false;
+  uint64_t published_message_count = 0;
   std::shared_ptr<Connection> connection;
   ClientCore core;
 };

@@ -126,6 +126,7 @@ class Driver final : private GroupSet {
   [[nodiscard]] RequestId allocate_request_id() { return RequestId{++request_serial_}; }
   void cancel(RequestId id);
   [[nodiscard]] Statistics get_statistics();
+  [[nodiscard]] uint64_t get_message_count() const { return message_count_; }
   /// Executes `visit` in each core, under the mutex.
   void visit_cores(absl::FunctionRef<void(CoreState&)> visit);
   /// The application's calls that have left the fast path. An asynchronous one is finished when its
@@ -194,6 +195,7 @@ class Driver final : private GroupSet {
 
   static inline std::atomic<uint32_t> fork_count_{0};
   const uint32_t initial_fork_count_ = fork_count_;
+  std::atomic<uint64_t> message_count_{0};  // The sum of the cores' `Statistics::message_count`.
 
   ClientOptions options_;
   DetectionLink detection_;
