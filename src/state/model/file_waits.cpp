@@ -62,6 +62,19 @@ bool has_slot_for_wait(Compound& compound, WaitCause cause) {
   return 4 * session.parked_count < size_t{3} * session.fore_channel.max_requests;
 }
 
+/// Removes the client's report that `owner` waits for `range`, and returns when that wait began.
+std::optional<TimePoint> remove_local_wait(const Compound& compound, FileState& file,
+                                           std::string_view owner, LockRange range) {
+  const auto report = std::ranges::find_if(file.waits, [&](const FileWait& wait) {
+    return wait.cause == WaitCause::kLock && wait.client == compound.session->client &&
+           wait.range == range && wait.process == owner;
+  });
+  if (report == file.waits.end()) return std::nullopt;
+  const TimePoint start_time = report->start_time;
+  file.waits.erase(report);
+  return start_time;
+}
+
 }  // namespace
 
 void schedule_file_check(ServerState& server, FileState& file, LeaseTime deadline) {
@@ -129,19 +142,12 @@ void continue_retried_wait(Compound& compound, FileState& file, FileUse use, Loc
 
 TimePoint take_lock_wait_start(const Compound& compound, FileState& file, std::string_view owner,
                                LockRange range) {
-  const auto report = std::ranges::find_if(file.waits, [&](const FileWait& wait) {
-    return wait.cause == WaitCause::kLock && wait.client == compound.session->client &&
-           wait.range == range && wait.process == owner;
-  });
-  if (report == file.waits.end()) return compound.arrival_time;
-  const TimePoint start_time = report->start_time;
-  file.waits.erase(report);
-  return start_time;
+  return remove_local_wait(compound, file, owner, range).value_or(compound.arrival_time);
 }
 
 void record_local_wait(Compound& compound, FileState& file, const nfs::ReportLocalWaitArgs& args) {
   const LockRange range{args.first_offset, args.last_offset};
-  take_lock_wait_start(compound, file, args.waiting_owner, range);
+  remove_local_wait(compound, file, args.waiting_owner, range);
   if (file.waits.size() >= kMaxWaitCount) return;
   keep_wait(compound, file,
             {.client = compound.session->client,
