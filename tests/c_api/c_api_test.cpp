@@ -1,3 +1,4 @@
+#include <dlfcn.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <sys/stat.h>
@@ -19,6 +20,14 @@ constexpr int64_t kMillisecond = 1'000'000;
 
 using ClientPointer = std::unique_ptr<rangefs_client, decltype(&rangefs_free_client)>;
 using FilePointer = std::unique_ptr<rangefs_file, decltype(&rangefs_free_file)>;
+
+TEST(SharedLibraryTest, VersionsTheCxxApiByMinorRelease) {
+  const std::string release = rangefs_get_version();
+  const std::string version = "RANGEFS_CXX_" + release.substr(0, release.rfind('.'));
+  const char* symbol = "_ZN7rangefs6client6Client9shut_downEv";
+  EXPECT_NE(dlvsym(RTLD_DEFAULT, symbol, version.c_str()), nullptr);
+  EXPECT_EQ(dlvsym(RTLD_DEFAULT, symbol, "RANGEFS_CXX_0.2"), nullptr);
+}
 
 class CApiTest : public testing::Test {
  protected:

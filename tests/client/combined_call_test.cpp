@@ -52,8 +52,7 @@ TEST_P(CombinedCallTest, UpdatesARecordInTheFewestRequests) {
     get_value(write_and_unlock(file_, get_record(0), std::to_string(index + 1)));
   }
   // The margin is for the first read and for lease renewals.
-  EXPECT_NEAR(client_.get_statistics().message_count - message_count,
-              (GetParam() ? 1 : 2) * kUpdateCount, 3);
+  EXPECT_NEAR(client_.get_message_count() - message_count, (GetParam() ? 1 : 2) * kUpdateCount, 3);
   EXPECT_EQ(get_value(lock_and_read(open_undelegated(), make_try_lock(get_record(0)))), "50");
 }
 
