@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "cli/server_daemon.h"
+#include "heap/heap_reserve.h"
 #include "net/socket.h"
 
 namespace rangefs {
@@ -60,6 +61,7 @@ tl::expected<void, std::string> run_server(const ServeConfigParser& parser) {
   sigaddset(&awaited_signals, SIGHUP);
   pthread_sigmask(SIG_BLOCK, &awaited_signals, nullptr);
 
+  const std::jthread heap_reserve_thread = start_heap_reserve_thread();
   ServerDaemon daemon(std::move(*config), [&parser] { return parser.load_config(); });
   if (auto started = daemon.start(); !started) return started;
   notify_service_manager("READY=1");

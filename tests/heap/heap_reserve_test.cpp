@@ -1,0 +1,69 @@
+#include "heap/heap_reserve.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <list>
+
+namespace rangefs {
+namespace {
+
+using Objects = std::list<std::string>;
+
+/// Allocates and writes objects of many sizes, on a thread that has not allocated before.
+Objects allocate_objects(size_t total_mib) {
+  Objects objects;
+  std::thread([&] {
+    for (size_t size = 0; size < total_mib << 20; size += objects.back().size()) {
+      objects.emplace_back(16 + objects.size() * 37 % 5000, 'x');
+    }
+  }).join();
+  return objects;
+}
+
+int64_t read_resident_mib() {
+  int64_t page_count = 0;
+  EXPECT_TRUE(std::ifstream("/proc/self/statm") >> page_count >> page_count);
+  return page_count * getpagesize() >> 20;
+}
+
+class HeapReserveTest : public testing::Test {
+ protected:
+  /// Returns the memory that earlier tests of this process have freed.
+  void SetUp() override { adjust_heap_reserve(/*is_busy=*/false); }
+};
+
+TEST_F(HeapReserveTest, ABurstOfAllocationsUsesResidentMemory) {
+  const Objects state = allocate_objects(100);
+  adjust_heap_reserve(/*is_busy=*/false);
+  const int64_t resident_mib = read_resident_mib();
+  const Objects burst = allocate_objects(40);
+  EXPECT_LT(read_resident_mib(), resident_mib + 8);
+}
+
+TEST_F(HeapReserveTest, ABusyProcessRefillsOnlyANearlyEmptyReserve) {
+  const Objects state = allocate_objects(100);
+  adjust_heap_reserve(/*is_busy=*/false);
+  const int64_t resident_mib = read_resident_mib();
+  const Objects first_burst = allocate_objects(25);
+  adjust_heap_reserve(/*is_busy=*/true);
+  EXPECT_LT(read_resident_mib(), resident_mib + 8);
+  const Objects second_burst = allocate_objects(20);
+  adjust_heap_reserve(/*is_busy=*/true);
+  EXPECT_GT(read_resident_mib(), resident_mib + 50);
+}
+
+TEST_F(HeapReserveTest, LimitsTheReserveAndReturnsFreedMemory) {
+  const int64_t initial_mib = read_resident_mib();
+  Objects state = allocate_objects(300);
+  const int64_t allocated_mib = read_resident_mib();
+  adjust_heap_reserve(/*is_busy=*/false);
+  EXPECT_LT(read_resident_mib(), allocated_mib + int64_t{kMaxHeapReserveSize >> 20} + 8);
+  state.clear();
+  adjust_heap_reserve(/*is_busy=*/false);
+  EXPECT_LT(read_resident_mib(), initial_mib + 32);
+}
+
+}  // namespace
+}  // namespace rangefs
