@@ -33,7 +33,8 @@ TEST(SimulationTest, OneServerKeepsEveryPromise) {
       {// Locks and delegations.
        "local_grants", "server_grants", "recalls_before_grant", "range_grants", "range_recalls",
        "late_range_holders", "local_grants_on_shared_files", "local_grants_to_readers",
-       "local_grants_to_scans", "handoffs_keeping_ranges", "range_upgrades", "read_delegations",
+       "local_grants_to_scans", "handoffs_keeping_ranges", "range_upgrades", "wildcard_opens",
+       "read_delegations",
        // Data and names.
        "checked_reads", "cached_reads", "cached_reads_of_shared_files", "guarded_writes",
        "unlocked_writes", "appends", "combined_calls", "permission_changes", "refused_opens",

@@ -8,6 +8,7 @@
 #include "state/locking/lock_states.h"
 #include "state/model/file_waits.h"
 #include "state/recovery/grace.h"
+#include "state/recovery/wildcard_records.h"
 #include "state/session/advance_records.h"
 #include "state/session/client_record.h"
 #include "state/session/leases.h"
@@ -59,11 +60,12 @@ NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file, const Fil
                                   uint32_t access) {
   Client& client = compound.get_client();
   Holder* holder = file.find_holder(client);
-  if (holder == nullptr || (access & ~holder->recorded_access) != 0) {
+  const bool is_new = holder == nullptr;
+  if (is_new || (access & ~holder->recorded_access) != 0) {
     erase_other_advance_record(compound, file, access);
     const std::scoped_lock lock{client.mutex};
     if (client.is_revoked) return Failure{Status::kExpired};
-    if (holder == nullptr) {
+    if (is_new) {
       file.generation = metadata.generation;
       holder = (file.holders[client.serial] = std::make_unique<Holder>()).get();
       holder->client = compound.session->client;
@@ -74,6 +76,10 @@ NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file, const Fil
     holder->record_position =
         std::max(holder->record_position,
                  record_client_file(compound.get_server(), client, file.id, access));
+  }
+  if (is_new && try_cover_new_holder(compound, file)) {
+    holder->record_position = 0;
+    compound.add_statistic(&ServerStatistics::wildcard_opens);
   }
   holder->uid = compound.caller.uid;
   compound.require_durable(holder->record_position);

@@ -11,6 +11,7 @@
 #include "state/model/changed_files.h"
 #include "state/model/connection.h"
 #include "state/model/inspection.h"
+#include "state/model/permissions.h"
 #include "state/model/timer_queue.h"
 #include "wire/extensions.h"
 #include "wire/state_types.h"
@@ -93,12 +94,22 @@ struct Principal {
 /// The kShare* bits that a client was granted on each file, through any open or delegation.
 using FileAccessMap = absl::btree_map<FileId, uint32_t>;
 
+/// See state/recovery/wildcard_records.h.
+// NOLINTNEXTLINE(bugprone-exception-escape): moving a small_vector allocates nothing.
+struct WildcardRecord {
+  uint64_t record_id = 0;
+  Credentials user;  ///< The record authorizes the reclaim of what this user could open.
+  LogPosition position = 0;
+  bool is_used = true;
+};
+
 /// Files that a client may have held state on before the restart. Each stays in its grace period
 /// until this is resolved.
 struct Recovery {
   uint64_t record_id = 0;
   ClientName name;
   FileAccessMap files;
+  std::vector<WildcardRecord> wildcards;
 };
 
 /// Which delegations are recalled after a client's rights may have changed.
@@ -156,6 +167,7 @@ struct Client {
   AccessReview pending_access_review = AccessReview::kNone;
   ChangedFiles changed_files;
   OpenRun open_run;
+  std::vector<WildcardRecord> wildcards;
 
   Duration longest_recall{};
 

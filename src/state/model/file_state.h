@@ -123,6 +123,20 @@ struct AdvanceRecord {
   LogPosition position = 0;
 };
 
+/// Part of the on-disk format.
+struct FilePermissions {
+  uint32_t mode = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+};
+
+/// A client with a wildcard record may have had the file open before the restart. See
+/// state/recovery/wildcard_records.h.
+struct WildcardCoverage {
+  FilePermissions permissions;  ///< At the restart.
+  bool may_have_locks = true;   ///< Counts in `FileState::grace_count`.
+};
+
 /// See state/arbitration/record_leases.h.
 struct RecordLease {
   OwnerId owner{};
@@ -143,7 +157,8 @@ struct FileState {
   /// By client serial. The inline entries save a cache miss on each request.
   boost::container::small_flat_map<uint64_t, std::unique_ptr<Holder>, 2> holders;
   std::optional<AdvanceRecord> advance_record;  ///< Only while there is no holder.
-  LogPosition release_position = 0;  ///< Of the last recovery record that a holder released.
+  LogPosition release_position = 0;     ///< Of the last recovery record that a holder released.
+  LogPosition permission_position = 0;  ///< Of the last SETATTR.
   /// A write has had a deadline, so a lock on another server may have guarded it.
   bool has_remotely_guarded_write = false;
   /// Until `append_deadline`, appends wait for the next part of this client's. 0 if there is none.
@@ -151,7 +166,8 @@ struct FileState {
   LeaseTime append_deadline{};
   size_t writing_open_count = 0;
   size_t denying_open_count = 0;
-  size_t grace_count = 0;  ///< Unresolved Recovery objects that name this file.
+  size_t grace_count = 0;  ///< Unresolved Recovery objects that name this file, and `coverage`.
+  std::optional<WildcardCoverage> coverage;
 
   LockTable locks;
   std::map<OwnerId, LockOwner> lock_owners;
@@ -206,8 +222,9 @@ struct FileState {
            (kind == LockKind::kExclusive ? access_counts.shared - known.shared : 0);
   }
   [[nodiscard]] bool is_idle() const {
-    return holders.empty() && !advance_record && grace_count == 0 && parked_compounds.empty() &&
-           lock_waiters.empty() && reservations.empty() && waits.empty();
+    return holders.empty() && !advance_record && grace_count == 0 && !coverage &&
+           parked_compounds.empty() && lock_waiters.empty() && reservations.empty() &&
+           waits.empty();
   }
 };
 

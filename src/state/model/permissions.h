@@ -25,6 +25,7 @@ struct Credentials {
   /// What the client's rule allows on the current file, even to root and to the file's owner.
   uint32_t permission_mask = kAllPermissions;
 
+  bool operator==(const Credentials&) const = default;
   [[nodiscard]] bool is_root() const { return uid == 0; }
   [[nodiscard]] bool is_owner_of(const FileMetadata& file) const {
     return is_root() || uid == file.uid;

@@ -32,6 +32,13 @@ struct OwnerRecord {
   std::shared_ptr<Client> fenced;
 };
 
+/// See state/recovery/wildcard_records.h. Constant from the start until the count reaches 0.
+struct CoveredFiles {
+  std::atomic<size_t> unresolved_client_count = 0;  ///< Of those with wildcard records.
+  std::vector<FileId> file_ids;
+  std::vector<uint64_t> list_record_ids;
+};
+
 /// The work that a timer or a store callback starts, which is implemented above this directory.
 struct EventHandlers {
   /// Runs the work that `context` has collected and all that follows from it. No mutex may be held.
@@ -82,6 +89,7 @@ struct ServerState {
   TimerQueue timers;
   ShardedStatistics statistics;
   FileTable files;
+  CoveredFiles covered_files;
   /// Keeps a name bound to one file from its lookup to its removal or creation.
   std::mutex namespace_mutex;
   // Guarded by `namespace_mutex`.

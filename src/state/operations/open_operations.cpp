@@ -129,7 +129,7 @@ Status admit_claim(Compound& compound, FileState& file, const FileMetadata& meta
   }
   if (args.claim.type == ClaimType::kPrevious) {
     const bool is_delegated = args.claim.previous_delegation == nfs::DelegationType::kWrite;
-    RANGEFS_RETURN_IF_ERROR(authorize_reclaim(compound, is_delegated ? nfs::kShareBoth : access));
+    RANGEFS_RETURN_IF_ERROR(authorize_open_reclaim(compound, file, access, is_delegated));
     if (is_delegated && file.delegations.get_writer() != nullptr && !file.is_delegated_to(client)) {
       return Status::kReclaimConflict;
     }
@@ -143,6 +143,7 @@ Status admit_claim(Compound& compound, FileState& file, const FileMetadata& meta
   if (!target.is_created) {
     RANGEFS_RETURN_IF_ERROR(check_open_permissions(compound.caller, metadata, access));
   }
+  if (args.share_deny != 0 && file.coverage) return Status::kGrace;
   // Each lock and write of this open recalls a holder that writes through, and names its range.
   if (use == FileUse::kOpen && args.share_deny == 0 && file.delegations.get_writer() != nullptr &&
       (client.features & nfs::kFeatureHandOver) != 0) {

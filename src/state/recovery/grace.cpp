@@ -1,8 +1,9 @@
 #include "state/recovery/grace.h"
 
 #include "state/linux_compat/stale_page_guard.h"
-#include "state/model/file_waits.h"
+#include "state/recovery/file_grace.h"
 #include "state/recovery/last_paths.h"
+#include "state/recovery/wildcard_records.h"
 #include "state/session/client_record.h"
 #include "state/session/leases.h"
 #include "state/session/sessions.h"
@@ -40,8 +41,8 @@ void fence_if_reclaiming(EventContext& context, const std::shared_ptr<Client>& c
   server.timers.add_timer(now + kMaxTickGap, client, fence_if_reclaiming);
 }
 
-/// Loads the records of the stale page guards and last paths, and erases those that serve no
-/// purpose.
+/// Loads the records of the covered files, stale page guards and last paths, and erases those that
+/// serve no purpose.
 void load_file_records(ServerState& server, const RecoveryRecords& records) {
   std::map<uint64_t, const Recovery*> recoveries;
   for (const auto& [key, recovery] : server.absent_clients) {
@@ -50,9 +51,10 @@ void load_file_records(ServerState& server, const RecoveryRecords& records) {
   const RecordedFilePredicate is_recorded = [&](uint64_t record_id, FileId file_id) {
     return recoveries.contains(record_id) && recoveries.at(record_id)->files.contains(file_id);
   };
+  const absl::btree_set<uint64_t> kept_ids = load_covered_files(server, records);
   for (const ClientRecord& record : records.clients) {
-    if (!recoveries.contains(record.record_id) && !load_guard_record(server, record, is_recorded) &&
-        !load_last_path(server, record)) {
+    if (!recoveries.contains(record.record_id) && !kept_ids.contains(record.record_id) &&
+        !load_guard_record(server, record, is_recorded) && !load_last_path(server, record)) {
       server.store.erase_client_record(record.record_id);
     }
   }
@@ -68,11 +70,9 @@ void release_recovery(EventContext& context, const Recovery& recovery, Client* c
         server.raise_barrier(erase_recorded_file(server, recovery.record_id, file_id, access));
       }
     }
-    if (--file->grace_count == 0) {
-      server.statistics.add(&ServerStatistics::files_in_grace, -1);
-      wake_parked_compounds(context, *file);
-    }
+    release_grace_reference(context, *file);
   }
+  resolve_wildcard_records(context, recovery);
   const std::scoped_lock lock{server.registry_mutex};
   server.completed_clients.erase(recovery.record_id);
   if (--server.unresolved_recovery_count == 0) {
@@ -104,26 +104,29 @@ void start_grace(ServerState& server) {
   // Every instance stores its lease period before its first reply.
   if (records.lease_seconds != 0) server.directory_caches.inherit_leases(server.last_tick_time);
   std::ranges::sort(records.clients, {}, &ClientRecord::record_id);
+  auto wildcards = load_wildcard_records(records);
   for (const ClientRecord& record : records.clients) {
     server.next_record_id = std::max(server.next_record_id.load(), record.record_id + 1);
     StoredIdentity identity;
     const bool is_readable =
         XdrReader{record.identity}(identity) && identity.version == StoredIdentity::kVersion;
-    if (record.file_ids.empty() && !(is_readable && server.options.has_server_wide_grace)) continue;
+    if (record.file_ids.empty() && !wildcards.contains(record.record_id) &&
+        !(is_readable && server.options.has_server_wide_grace)) {
+      continue;
+    }
     // No client matches an unreadable identity, so its files wait for the whole grace period.
     if (!is_readable) identity = {};
     FileAccessMap files = load_recorded_files(server, record);
     for (const auto& [file_id, access] : files) {
-      if (server.files.lock_file(file_id)->grace_count++ == 0) {
-        server.statistics.add(&ServerStatistics::files_in_grace);
-      }
+      add_grace_reference(server, *server.files.lock_file(file_id));
     }
     server.absent_clients.emplace(
         std::pair{identity.owner, identity.principal},
         std::make_unique<Recovery>(
             Recovery{record.record_id,
                      {.owner = identity.owner, .host = identity.host, .address = identity.address},
-                     std::move(files)}));
+                     std::move(files),
+                     std::move(wildcards[record.record_id])}));
   }
   load_file_records(server, records);
   for (const FileId file_id : server.store.list_orphans()) {
@@ -195,6 +198,19 @@ Status authorize_reclaim(Compound& compound, uint32_t access) {
   if (entry == client.recovery->files.end()) return Status::kNoGrace;
   record_reclaim_progress(compound.get_server(), client);
   return (access & ~entry->second) == 0 ? Status::kOk : Status::kReclaimBad;
+}
+
+Status authorize_open_reclaim(Compound& compound, FileState& file, uint32_t access,
+                              bool is_delegated) {
+  Client& client = compound.get_client();
+  if (!is_delegated && try_reclaim_covered_file(compound, file, access)) {
+    const std::scoped_lock lock{client.mutex};
+    record_reclaim_progress(compound.get_server(), client);
+    return Status::kOk;
+  }
+  RANGEFS_RETURN_IF_ERROR(authorize_reclaim(compound, is_delegated ? nfs::kShareBoth : access));
+  if (is_delegated || !client.is_write_through) rule_out_unrecorded_locks(*compound.context, file);
+  return Status::kOk;
 }
 
 void resolve_recovery(EventContext& context, const Recovery& recovery, Client* client) {

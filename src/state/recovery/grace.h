@@ -27,6 +27,11 @@ void record_reclaim_progress(const ServerState& server, Client& client);
 /// Its recovery record decides, whoever the caller is.
 Status authorize_reclaim(Compound& compound, uint32_t access);
 
+/// Like `authorize_reclaim`, for an OPEN, which a wildcard record can authorize too. `is_delegated`
+/// is whether it claims a write delegation. Requires the file's mutex.
+Status authorize_open_reclaim(Compound& compound, FileState& file, uint32_t access,
+                              bool is_delegated);
+
 /// Revokes the clients of the previous instance that have not returned and that satisfy `matches`,
 /// which runs under the registry mutex. No mutex may be held.
 void revoke_absent_clients(EventContext& context, RevocationReason reason,

@@ -55,13 +55,16 @@ class Frontend::SimulatedConnection final
     trace_record(record, false);
     ClientActivity& activity = frontend_.activities_[client_index_];
     activity.arrival_time = frontend_.get_serving_time();
+    bool has_open = false;
     if (const MessageSummary message = summarize_message(record, false); message.is_call) {
       ++activity.unanswered_call_count;
       const CompoundSummary compound = summarize_compound(record);
+      has_open = compound.count_operations(nfs::Op::kOpen) > 0;
       activity.is_reclaim_complete |= compound.count_operations(nfs::Op::kReclaimComplete) > 0;
       if (compound.asks_for_new_lock) lock_xids_.insert(message.xid);
     }
     frontend_.server_->handle_record(shared_from_this(), record, frontend_.host_.read_clock());
+    if (has_open) frontend_.report_wildcard_opens();
     frontend_.on_activity_();
     frontend_.world_.invite_fault(frontend_.world_.parameters.request_fault_permille);
   }
@@ -195,6 +198,12 @@ RecordHandler Frontend::accept_connection(const std::shared_ptr<Link>& link, Hos
 
 Time Frontend::get_running_time() const {
   return world_.scheduler.get_time() - host_.get_paused_duration();
+}
+
+void Frontend::report_wildcard_opens() {
+  const int64_t count = server_->get_statistics().wildcard_opens;
+  if (std::exchange(wildcard_open_count_, count) < count)
+    world_.on_wildcard_open(address_.volume_index);
 }
 
 void Frontend::record_revocation(const Revocation& revocation) {

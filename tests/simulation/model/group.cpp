@@ -82,6 +82,10 @@ class Group final : public Service {
       replicas_[scheduler_.draw_index(replicas_.size())].save_disk_image();
   }
 
+  void stall_all_disks(Duration duration) override {
+    for (ReplicaHost& replica : replicas_) replica.get_stepped_store().stall_disk(duration);
+  }
+
   void cut_all_power(Duration duration) override {
     check_equal_contents();
     scheduler_.trace("fault: all servers lose power for up to {}", duration);

@@ -23,6 +23,9 @@ class Schedule {
                             if (are_faults_enabled_) inject_fault();
                           });
     };
+    world_.on_wildcard_open = [this](size_t volume_index) {
+      if (are_faults_enabled_ && scheduler_.draw_percent(30)) lose_recovery_entry(volume_index);
+    };
     world_.oracle.on_uncommitted_handoff = [this](size_t client_index, size_t volume_index) {
       if (scheduler_.draw_index(1000) >= 3 * world_.parameters.request_fault_permille) return;
       scheduler_.schedule({}, [=, this] { lose_unstable_writes(client_index, volume_index); });
@@ -104,6 +107,21 @@ class Schedule {
     record_server_fault(duration);
     services_[volume_index]->cut_all_power(duration);
     clients_[client_index]->kill_process(duration);
+  }
+
+  /// Keeps the log from becoming durable until a power loss. A second one may follow in the grace
+  /// period, which one client may miss.
+  void lose_recovery_entry(size_t volume_index) {
+    Service& service = *services_[volume_index];
+    const Duration downtime = scheduler_.draw_skewed_duration(300ms);
+    Duration delay = scheduler_.draw_duration({}, 8 * world_.parameters.max_latency + 100ms);
+    service.stall_all_disks(delay + 1ms);
+    if (scheduler_.draw_percent(50)) world_.invite_fault(1000);
+    for (size_t count = 1 + scheduler_.draw_index(2); count > 0; --count) {
+      record_server_fault(delay + downtime);
+      scheduler_.schedule(delay, [&service, downtime] { service.cut_all_power(downtime); });
+      delay += downtime + scheduler_.draw_duration({}, 1s);
+    }
   }
 
   /// Makes the lock that guards a write to `volume_index` end while the client still writes.

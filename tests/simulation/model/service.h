@@ -12,6 +12,7 @@ class Service {
   virtual ~Service() = default;
   /// Injects one random fault, whose cause ends after `duration`.
   virtual void inject_fault(Duration duration) = 0;
+  virtual void stall_all_disks(Duration duration) = 0;
   /// Cuts the power of every server for `duration`.
   virtual void cut_all_power(Duration duration) = 0;
 };

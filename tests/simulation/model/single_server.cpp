@@ -46,6 +46,8 @@ class SingleServer final : public Service {
     }
   }
 
+  void stall_all_disks(Duration duration) override { store_.stall_disk(duration); }
+
   void cut_all_power(Duration duration) override {
     if (!frontend_) return;
     scheduler_.trace("fault: {} loses power for {}", host_.get_name(), duration);

@@ -1,0 +1,42 @@
+#pragma once
+
+// Wildcard records take the log's sync out of a handoff (spec/recovery.pml).
+//
+// A client's wildcard record says that it may have state on any *covered* file: one that exactly
+// one other client's recovery record names. While it is durable, the client's first open of a file
+// that is delegated to its only holder does not wait for the entry that names the file.
+//
+// After a restart, a covered file is in grace until the clients with wildcard records are resolved,
+// or until its holder reclaims the delegation, which proves that nobody else got a lock.
+//
+// A function that takes a FileState requires its mutex. No client's mutex may be held.
+
+#include "state/model/compound.h"
+
+namespace rangefs {
+
+/// Whether a durable wildcard record covers the client's new holder of `file`, whose entry must be
+/// in the log already. Logs a wildcard record for later opens if only that is missing.
+bool try_cover_new_holder(Compound& compound, const FileState& file);
+
+/// Returns the wildcard records, by the ID of their client's recovery record.
+std::map<uint64_t, std::vector<WildcardRecord>> load_wildcard_records(
+    const RecoveryRecords& records);
+
+/// Puts the covered files in grace. Call it once `server.absent_clients` is loaded. Returns the IDs
+/// of the records that the store must keep.
+absl::btree_set<uint64_t> load_covered_files(ServerState& server, const RecoveryRecords& records);
+
+/// Whether a wildcard record lets the client reclaim an open, with the kShare* bits of `access`, of
+/// a file that its recovery record does not name. If the client may also have locks there, adds the
+/// file to that record.
+bool try_reclaim_covered_file(Compound& compound, FileState& file, uint32_t access);
+
+/// For a reclaim which proves that no client has a lock on `file` under a wildcard record.
+void rule_out_unrecorded_locks(EventContext& context, FileState& file);
+
+/// Erases the wildcard records of a resolved client. The last one releases the covered files. No
+/// mutex may be held.
+void resolve_wildcard_records(EventContext& context, const Recovery& recovery);
+
+}  // namespace rangefs
