@@ -76,7 +76,9 @@ NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file, const Fil
                  record_client_file(compound.get_server(), client, file.id, access));
   }
   holder->uid = compound.caller.uid;
-  compound.require_durable(holder->record_position);
+  // Experiment: the upper bound of the gain. Unsafe.
+  static const bool skips_wait = std::getenv("RANGEFS_SKIP_RECORD_WAIT") != nullptr;
+  if (!skips_wait) compound.require_durable(holder->record_position);
   return holder;
 }
 
