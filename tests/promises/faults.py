@@ -12,6 +12,8 @@ from deployment import MOUNT_COUNT, WORKERS_PER_MOUNT, wait_until
 
 # The default primary lease is 1 s.
 FAILOVER_SECONDS = 1 + TOLERANCE_SECONDS
+# The default standby timeout is 0.4 s.
+LAG_SECONDS = 0.2
 
 
 @contextlib.contextmanager
@@ -36,7 +38,7 @@ class FaultInjector:
         self.volume = deployment.volumes[0]
 
     def list_actions(self):
-        """Returns the names of the methods that apply to the topology, in random order."""
+        """Returns the names of the methods that apply to the topology, most in random order."""
         names = """stop_clients_briefly stop_clients_past_lease kill_clients kill_mount
             stop_clients_near_lease crash_server crash_server_during_grace crash_server_and_clients
             crash_server_while_clients_are_stopped stop_server_briefly stop_server_past_lease
@@ -52,7 +54,10 @@ class FaultInjector:
                 partition_etcd""".split()
         if len(self.deployment.volumes) > 1:
             names.append("partition_clients_from_volume")
-        return self.generator.sample(names, len(names))
+        names = self.generator.sample(names, len(names))
+        if not self.is_single():
+            names += ["empty_primary_disk_while_standby_lags", "crash_servers_while_standby_lags"]
+        return names
 
     def run_action(self, name):
         self.volume = self.generator.choice(self.deployment.volumes)
@@ -243,6 +248,36 @@ class FaultInjector:
     def empty_primary_disk(self):
         with self.record_server_fault("empty_primary_disk", FAILOVER_SECONDS):
             self.empty_disk(self.primary)
+
+    def start_quorum_commit(self):
+        """Pauses the standby repeatedly, each time for less than the standby timeout."""
+
+        def pause_standby():
+            with stop_processes(self.find_pid(self.standby)):
+                time.sleep(LAG_SECONDS)
+            return self.deployment.run_admin(self.primary, "group").get("quorum_commit")
+
+        wait_until(pause_standby)
+
+    def kill_while_standby_lags(self, members):
+        """The standby is then in sync according to etcd, but lacks acknowledged writes."""
+        self.start_quorum_commit()
+        pids = list(map(self.find_pid, members))
+        with self.network.drop_packets(self.get_hosts(self.primary), self.get_hosts(self.standby)):
+            time.sleep(LAG_SECONDS)
+            for pid in pids:
+                os.kill(pid, signal.SIGKILL)
+            # The kernel would otherwise retransmit the dead primary's unacknowledged packets.
+            time.sleep(RECONNECT_SECONDS)
+
+    def empty_primary_disk_while_standby_lags(self):
+        with self.record_server_fault("empty_primary_disk_while_standby_lags", FAILOVER_SECONDS):
+            self.kill_while_standby_lags([self.primary])
+            shutil.rmtree(self.primary)
+
+    def crash_servers_while_standby_lags(self):
+        with self.record_server_fault("crash_servers_while_standby_lags"):
+            self.kill_while_standby_lags(self.members)
 
     def stop_etcd(self):
         with self.record_server_fault("stop_etcd", TOLERANCE_SECONDS):
