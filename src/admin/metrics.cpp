@@ -20,13 +20,13 @@ struct WaitDescription {
 /// Indexed by WaitKind.
 constexpr std::array kWaitDescriptions{
     WaitDescription{"recall", "Time from the start of a recall to the return or revocation"},
-    WaitDescription{
-        "handoff",
-        "Time from the first attempt of a request that needs a recall of a file to its last reply"},
+    WaitDescription{"handoff",
+                    "Time from the first attempt of a request that needs a recall of a file until "
+                    "it is answered or queues for a lock"},
     WaitDescription{"lock", "Time from the first conflict of a blocking lock request to its grant"},
     WaitDescription{"range",
-                    "Time from the first attempt of a request that needs a recall of a range to "
-                    "its last reply"},
+                    "Time from the first attempt of a request that needs a recall of a range until "
+                    "it is answered or queues for a lock"},
 };
 
 prometheus::Histogram make_wait_histogram() {

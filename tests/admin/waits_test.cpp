@@ -189,6 +189,20 @@ TEST_F(WaitsTest, KeepsTheClockOfAWaitWhoseRecallEnds) {
   EXPECT_TRUE(held.unlock_all({}) && granted.get());
 }
 
+TEST_F(WaitsTest, AHandoffWaitEndsWhenItsRequestQueuesForTheLock) {
+  server_.get_options().extra_arguments = {"--park-timeout-ms=10000"};
+  server_.restart();
+  const File held = desktop_->open("ledger", kCreate).value();
+  ASSERT_EQ(held.lock({}), client::Grantor::kLocal);
+  auto opened = std::async(std::launch::async, [&] { return clerk_->open("ledger", kLock); });
+  EXPECT_TRUE(wait_until([&] { return wait_for_waits(1, 0)["waits_for"] == "lock"; }));
+  const AdminJson totals = get_totals("handoff");
+  EXPECT_EQ(totals["count"], 1);
+  EXPECT_TRUE(held.unlock_all({}) && opened.get());
+  EXPECT_EQ(get_totals("handoff"), totals);
+  EXPECT_EQ(get_totals("lock")["count"], 1);
+}
+
 TEST_F(WaitsTest, NoticesAStoppedLockHolderLongBeforeItsRenewalIsDue) {
   const File file = clerk_->open("ledger", kCreate).value();
   call_command("recall", {{"path", "ledger"}, {"hold_seconds", 600}, {"wait_seconds", 60}});

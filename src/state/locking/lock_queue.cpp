@@ -142,6 +142,7 @@ bool wait_for_lock(Compound& compound, FileState& file, WaiterPosition position,
   LockWaiter& waiter = *position;
   waiter.uid = compound.caller.uid;
   if (waiter.parked_compound && waiter.parked_compound.get() != &compound) return false;
+  end_recall_wait(compound);
   const bool is_parked = try_park(compound);
   waiter.parked_compound = is_parked ? compound.shared_from_this() : nullptr;
   waiter.is_notified = false;

@@ -140,6 +140,13 @@ void continue_retried_wait(Compound& compound, FileState& file, FileUse use, Loc
   file.waits.erase(wait);
 }
 
+void end_recall_wait(Compound& compound) {
+  if (const auto kind = std::exchange(compound.wait_kind, std::nullopt)) {
+    compound.get_server().observer.record_wait(
+        *kind, std::max(compound.context->now - compound.arrival_time, Duration{}));
+  }
+}
+
 TimePoint take_lock_wait_start(const Compound& compound, FileState& file, std::string_view owner,
                                LockRange range) {
   return remove_local_wait(compound, file, owner, range).value_or(compound.arrival_time);

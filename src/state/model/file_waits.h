@@ -20,6 +20,9 @@ Status park_on_file(Compound& compound, FileState& file, Status retry_status, Fi
 /// request's wait, so that the wait counts once.
 void continue_retried_wait(Compound& compound, FileState& file, FileUse use, LockRange range);
 
+/// Counts the compound's wait for a recall, if it has one that is not counted yet.
+void end_recall_wait(Compound& compound);
+
 void record_local_wait(Compound& compound, FileState& file, const nfs::ReportLocalWaitArgs& args);
 
 /// When the compound's lock request began to wait: for a recall, for the grace period, or inside

@@ -167,10 +167,7 @@ void complete_compound(EventContext& context, Compound& compound) {
     compound.get_client().reserved_bytes -= compound.reserved_bytes;
     context.server.reserved_bytes -= compound.reserved_bytes;
   }
-  if (compound.wait_kind) {
-    context.server.observer.record_wait(*compound.wait_kind,
-                                        std::max(context.now - compound.arrival_time, Duration{}));
-  }
+  end_recall_wait(compound);
   send_reply(context.server, *compound.connection, compound.reply);
 }
 
