@@ -50,6 +50,10 @@ handoffs that were in flight, files whose one user had no delegation, and files 
 
 A client's first handoff still waits, for its wildcard record. That is 400 of 20,000, at the start of the storm.
 
+An independent review found two faults in the first version. A visitor could get a delegation before its entry was durable, if the
+desktop had downgraded its open during a stall of the disk. And a clerk without open files sent no probes, so after a failover the
+covered files would have waited 30 s for it. It now probes for 3 s after its last call, and 0.2.0 clients get no wildcard records.
+
 ## Checks
 
 `spec/recovery.pml` has 184,582 states, and fails without each of six safeguards. The simulator now answers 30% of these opens with a

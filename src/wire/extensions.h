@@ -3,6 +3,7 @@
 // Negotiation of the private operations (docs/protocol.md). A client sends one only after the
 // server has named its feature, and the server sends a private callback only to a client that has.
 
+#include <chrono>
 #include <string_view>
 
 #include "wire/opcodes.h"
@@ -26,6 +27,10 @@ inline constexpr Features kFeatureReplacedFiles = 1 << 10;
 inline constexpr Features kFeatureRanges = 1;
 /// The operations of handoff_types.h.
 inline constexpr Features kFeatureHandOver = 1 << 1;
+/// The server may keep a wildcard record for the client, which therefore watches for a failover
+/// until `kMaxWildcardRecordAge` after its last call.
+inline constexpr Features kFeatureWildcardRecords = 1 << 30;
+inline constexpr std::chrono::seconds kMaxWildcardRecordAge{3};
 /// LEASE_DIRECTORY (directory_lease_types.h).
 inline constexpr Features kFeatureDirectoryLeases = 1 << 12;
 /// CACHE_DIRECTORY and CB_RECALL_DIRECTORY (directory_lease_types.h).
@@ -65,7 +70,7 @@ inline constexpr Features kAllFeatures =
     kFeatureCallRecords | kFeatureResends | kFeatureDeathFence | kFeatureManyGroups |
     kFeatureProcesses | kFeatureReplacedFiles | kFeatureCancellation | kFeatureDirectoryLeases |
     kFeatureDirectoryCaches | kFeatureNameFlags | kFeatureReferralList | kFeatureChangeReports |
-    kFeatureAppendParts | kFeaturePrefetch | kFeatureCallAge;
+    kFeatureAppendParts | kFeaturePrefetch | kFeatureCallAge | kFeatureWildcardRecords;
 
 /// Sent once for each client ID.
 struct ExtensionsArgs {

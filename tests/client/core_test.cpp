@@ -144,7 +144,7 @@ class CoreTest : public ClientFixture, public CoreEffects {
   ClientCore core_{options_, *this};
 };
 
-TEST_F(CoreTest, ProbesSoonerWhileACallIsUnanswered) {
+TEST_F(CoreTest, ProbesSoonerWhileACallIsUnansweredAndUntilAWildcardRecordHasExpired) {
   options_.failover_timeout = 1400ms;
   options_.client_owner = "group client";
   ClientCore core{options_, *this};
@@ -161,6 +161,18 @@ TEST_F(CoreTest, ProbesSoonerWhileACallIsUnanswered) {
   EXPECT_EQ(core.get_next_deadline(), now_ + 350ms);
   while (!open.is_ready()) deliver_next_record();
   EXPECT_EQ(core.get_next_deadline(), now_ + 700ms);
+
+  PendingResult<void> close;
+  core.close(get_value(open.wait_for_result()), now_, close.make_callback());
+  while (!close.is_ready()) deliver_next_record();
+  for (const TimePoint end = now_ + nfs::kMaxWildcardRecordAge; now_ < end;) {
+    ASSERT_LE(core.get_next_deadline(), now_ + 700ms);
+    core.handle_timer(now_ += 700ms);
+    ASSERT_FALSE(output_.empty());
+    deliver_next_record();
+  }
+  core.handle_timer(now_ += 1s);
+  EXPECT_TRUE(output_.empty());
 }
 
 TEST_F(CoreTest, ConcurrentOpensOfOneOwnerDoNotDenyEachOther) {

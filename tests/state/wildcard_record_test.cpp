@@ -158,6 +158,19 @@ TEST_F(WildcardRecordTest, UnusedRecordExpires) {
   EXPECT_TRUE(is_served("ledger"));
 }
 
+TEST_F(WildcardRecordTest, DelegationWaitsForTheEntry) {
+  is_disk_stalled = true;
+  clerk_.open_file("ledger");
+  desktop_.return_delegation(ledger_);
+  desktop_.call_server(PutFhArgs{ledger_.filehandle},
+                       OpenDowngradeArgs{.stateid = ledger_.stateid, .share_access = kShareRead});
+  advance_time(5s, {&desktop_, &clerk_});
+  const uint32_t xid = clerk_.send_open("ledger");
+  EXPECT_FALSE(clerk_.has_reply(xid));
+  is_disk_stalled = false;
+  EXPECT_TRUE(clerk_.get_opened_file(xid).delegation);
+}
+
 TEST_F(WildcardRecordTest, OpenWaitsUntilItsUsersRecordIsDurable) {
   is_disk_stalled = true;
   clerk_.uid = 3000;

@@ -289,7 +289,10 @@ void Session::handle_slot_reply(uint32_t slot_index, Status status, Reply& reply
   if (slot.call_serial != 0) reply.skip_results(1);
   const auto deferred_actions = std::move(slot.deferred_actions);
   const std::shared_ptr<Request> request = release_slot(slot_index);
-  if (request->priority != Priority::kRecovery) last_activity_time_ = context_.now;
+  if (request->priority != Priority::kRecovery) {
+    last_activity_time_ = context_.now;
+    silence_.require_progress_after(context_.now + nfs::kMaxWildcardRecordAge);
+  }
   // A restarted server can still refuse a reclaim, so its replies do not extend the old locks.
   if (!needs_reclaim_) lease_.renew(request->send_time);
   if (is_transient(status) || status == Status::kDenied) check_for_dead_clients(*request);
@@ -404,9 +407,11 @@ void Session::update_lease_state() {
 TimePoint Session::get_probe_time() const {
   if (!is_ready() || silence_.is_probing() || is_destroying_) return TimePoint::max();
   const Duration failover_timeout = context_.options.failover_timeout;
-  // Without an open file or a call, nobody waits for this client to notice a failover.
+  // Without an open file, a call or a wildcard record, nobody waits for this client to notice a
+  // failover.
   if (failover_timeout <= Duration::zero() ||
-      !(listener_.has_open_files() || has_calls_in_flight())) {
+      !(listener_.has_open_files() || has_calls_in_flight() ||
+        silence_.awaits_required_progress())) {
     return lease_.get_next_renewal_time();
   }
   // A caller that waits should reach the successor as soon as that serves.

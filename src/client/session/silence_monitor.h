@@ -22,6 +22,10 @@ class SilenceMonitor {
   [[nodiscard]] TimePoint get_probe_time(Duration probe_interval) const {
     return std::max(last_receive_time_, idle_end_time_) + probe_interval;
   }
+  void require_progress_after(TimePoint time) { required_receive_time_ = time; }
+  [[nodiscard]] bool awaits_required_progress() const {
+    return last_receive_time_ < required_receive_time_;
+  }
   /// Since when calls have been in flight without any sign of the server.
   [[nodiscard]] TimePoint get_wait_start_time() const {
     return std::max(last_receive_time_, first_call_time_);
@@ -45,6 +49,7 @@ class SilenceMonitor {
   /// The first call after a silence without probes. The server's silence counts from it.
   TimePoint idle_end_time_;
   TimePoint first_call_time_;
+  TimePoint required_receive_time_;
   std::optional<TimePoint> probe_start_time_;
   int timeout_factor_ = 1;
 };

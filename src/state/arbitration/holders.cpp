@@ -78,7 +78,8 @@ NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file, const Fil
                  record_client_file(compound.get_server(), client, file.id, access));
   }
   if (is_new && try_cover_new_holder(compound, file)) {
-    holder->record_position = 0;
+    // A wildcard record does not authorize the reclaim of a delegation.
+    file.release_position = std::exchange(holder->record_position, 0);
     compound.add_statistic(&ServerStatistics::wildcard_opens);
   }
   holder->uid = compound.caller.uid;

@@ -157,7 +157,8 @@ struct FileState {
   /// By client serial. The inline entries save a cache miss on each request.
   boost::container::small_flat_map<uint64_t, std::unique_ptr<Holder>, 2> holders;
   std::optional<AdvanceRecord> advance_record;  ///< Only while there is no holder.
-  LogPosition release_position = 0;     ///< Of the last recovery record that a holder released.
+  /// Of the last entry in a recovery record that was erased, or that no reply has waited for.
+  LogPosition release_position = 0;
   LogPosition permission_position = 0;  ///< Of the last SETATTR.
   /// A write has had a deadline, so a lock on another server may have guarded it.
   bool has_remotely_guarded_write = false;

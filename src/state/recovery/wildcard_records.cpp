@@ -6,8 +6,8 @@
 namespace rangefs {
 namespace {
 
-/// A record is erased after a whole interval without use.
-constexpr Duration kUseCheckInterval = std::chrono::seconds{1};
+/// A record is erased after a whole interval without use, so within two. The third is for the sync.
+constexpr Duration kUseCheckInterval = nfs::kMaxWildcardRecordAge / 3;
 /// For each client. The opens of further users wait for their entries.
 constexpr size_t kMaxWildcardCount = 64;
 constexpr size_t kFilesPerList = 128;
@@ -133,8 +133,9 @@ void store_file_lists(ServerState& server, std::span<const StoredCoveredFile> fi
 bool try_cover_new_holder(Compound& compound, const FileState& file) {
   const ServerState& server = compound.get_server();
   Client& client = compound.get_client();
-  // Other clients can take a minute to notice a restart. A client rule depends on the file's path.
-  if (!client.is_write_through || !client.is_reclaim_complete || !compound.has_full_access ||
+  // A record cannot express a client rule, which depends on the file's path.
+  if ((client.features & nfs::kFeatureWildcardRecords) == 0 || !client.is_write_through ||
+      !client.is_reclaim_complete || !compound.has_full_access ||
       server.options.has_server_wide_grace || !is_durably_covered(server, file)) {
     return false;
   }
