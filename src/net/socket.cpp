@@ -35,14 +35,6 @@ void remove_stale_socket_file(const std::string& path, const SocketAddress& addr
   if (!probe && probe.error().error_number == ECONNREFUSED) unlink(path.c_str());
 }
 
-NetResult<UniqueFd> connect_to_address(const SocketAddress& address, TimePoint deadline) {
-  auto socket = start_connect(address);
-  if (!socket) return socket;
-  return wait_for_events(socket->get(), POLLOUT, deadline)
-      .and_then([&] { return finish_connect(socket->get()); })
-      .map([&] { return std::move(*socket); });
-}
-
 }  // namespace
 
 NetResult<UniqueFd> listen_on(const Endpoint& endpoint) {
@@ -73,17 +65,31 @@ NetResult<AcceptedSocket> accept_connection(int listener) {
   return accepted;
 }
 
+NetResult<UniqueFd> PendingConnection::wait_for_socket(TimePoint deadline) {
+  if (!addresses_) return tl::make_unexpected(addresses_.error());
+  int error_number = 0;
+  for (; address_index_ < addresses_->size(); ++address_index_) {
+    NetResult<UniqueFd> socket = std::exchange(socket_, {});
+    if (!*socket) socket = start_connect((*addresses_)[address_index_]);
+    if (!socket) {
+      error_number = socket.error().error_number;
+      continue;
+    }
+    if (const auto ready = wait_for_events(socket->get(), POLLOUT, deadline); !ready) {
+      error_number = ready.error().error_number;
+      socket_ = std::move(*socket);
+      break;
+    }
+    const NetResult<void> result = finish_connect(socket->get());
+    if (result) return socket;
+    error_number = result.error().error_number;
+  }
+  return make_system_error(error_number, "cannot connect to " + format_endpoint(endpoint_));
+}
+
 NetResult<UniqueFd> connect_to(const Endpoint& endpoint, Duration timeout) {
   const TimePoint deadline = BootClock::now() + timeout;
-  const auto addresses = resolve_endpoint(endpoint);
-  if (!addresses) return tl::make_unexpected(addresses.error());
-  int error_number = 0;
-  for (const SocketAddress& address : *addresses) {
-    auto socket = connect_to_address(address, deadline);
-    if (socket) return socket;
-    error_number = socket.error().error_number;
-  }
-  return make_system_error(error_number, "cannot connect to " + format_endpoint(endpoint));
+  return PendingConnection{endpoint}.wait_for_socket(deadline);
 }
 
 NetResult<UniqueFd> start_connect(const SocketAddress& address) {

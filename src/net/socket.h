@@ -21,6 +21,23 @@ struct AcceptedSocket {
 /// Fails with EAGAIN if no connection is pending.
 NetResult<AcceptedSocket> accept_connection(int listener);
 
+/// A connection to each address of an endpoint in turn, which proceeds between the calls.
+class PendingConnection {
+ public:
+  /// Blocks for DNS.
+  explicit PendingConnection(const Endpoint& endpoint)
+      : endpoint_(endpoint), addresses_(resolve_endpoint(endpoint)) {}
+
+  /// Fails with ETIMEDOUT at `deadline`, and can then be called again.
+  NetResult<UniqueFd> wait_for_socket(TimePoint deadline);
+
+ private:
+  Endpoint endpoint_;
+  NetResult<std::vector<SocketAddress>> addresses_;
+  size_t address_index_ = 0;
+  UniqueFd socket_;
+};
+
 /// Tries each address of `endpoint` in turn. Blocks for at most `timeout`, apart from DNS.
 NetResult<UniqueFd> connect_to(const Endpoint& endpoint, Duration timeout);
 

@@ -1,6 +1,7 @@
 #include <sys/wait.h>
 
 #include "client/client_fixture.h"
+#include "client/driver/connector.h"
 #include "net/socket.h"
 #include "support/certificates.h"
 #include "support/tcp_proxy.h"
@@ -74,6 +75,34 @@ TEST_F(ConnectionTest, SendsNoProbesWithoutFilesAndLeavesASilentAddressAtTheNext
   get_value(open_file(client).lock({}));
   EXPECT_GE(second.get_accepted_connection_count(), 1);
   clients_.clear();
+}
+
+TEST_F(ConnectionTest, TriesTheNextAddressWhileAHandshakeIsUnanswered) {
+  // A listener with a full queue drops each SYN, as a lost machine does.
+  const UniqueFd listener = listen_on({"127.0.0.1", 0}).value();
+  ASSERT_EQ(listen(listener.get(), 0), 0);
+  const Endpoint silent_endpoint = get_local_endpoint(listener.get());
+  const UniqueFd queued_socket = connect_to(silent_endpoint, kTestTimeout).value();
+  // This is less than the timeout of one attempt. Only a busy machine needs a second try.
+  EXPECT_TRUE(wait_until([&] {
+    return Client::connect({.addresses = {format_endpoint(silent_endpoint), server_.get_address()},
+                            .connect_timeout = 1s})
+        .has_value();
+  }));
+}
+
+TEST_F(ConnectionTest, ReconnectsToTheNextEndpointUnlessTheLastIsPreferred) {
+  const TcpProxy first{server_.get_address()};
+  const TcpProxy second{server_.get_address()};
+  Connector connector{
+      {parse_endpoint(first.get_address()).value(), parse_endpoint(second.get_address()).value()},
+      std::nullopt};
+  get_value(connector.connect(TimePoint::max(), false));
+  connector.prefer_last_endpoint();
+  get_value(connector.connect(TimePoint::max(), false));
+  EXPECT_EQ(first.get_accepted_connection_count(), 2);
+  get_value(connector.connect(TimePoint::max(), false));
+  EXPECT_EQ(second.get_accepted_connection_count(), 1);
 }
 
 TEST(ConnectTest, BacksOffFromAServerThatClosesConnections) {

@@ -1,6 +1,7 @@
 #include "client/driver/connector.h"
 
 #include <algorithm>
+#include <map>
 #include <random>
 #include <set>
 
@@ -20,10 +21,9 @@ constexpr Duration kMaxAttemptTimeout = 3200ms;
 constexpr int kOutageDivisor = 10;
 constexpr Duration kMinPause = 10ms;
 constexpr Duration kMaxPause = 250ms;
-/// A group is back either after a switchover's few milliseconds, or after a failover's second, in
-/// which all its clients poll each member. So with several endpoints, the pause soon reaches this
-/// value, and keeps it until the outage is long.
-constexpr Duration kFailoverPause = 80ms;
+/// After this long without a TCP handshake, the next endpoint is tried while that one continues.
+/// A slow or lost machine then hardly delays the connection to another.
+constexpr Duration kHandshakeWait = 20ms;
 /// Without state: the attempt outlasts one SYN retransmission, and the pause after a round in which
 /// a server was silent or closed the connection doubles between these bounds.
 constexpr Duration kMinStatelessAttemptTimeout = 1200ms;
@@ -32,6 +32,28 @@ constexpr Duration kMaxOverloadPause = 3s;
 /// Limits the rate of connections to a server that closes each one at once.
 constexpr Duration kMinConnectInterval = 20ms;
 constexpr Duration kLongOutage = 4s;
+
+/// The TCP handshakes of one `Connector::connect` that have not finished.
+class PendingHandshakes {
+ public:
+  /// Starts or continues the handshake with `endpoint`. Fails with EINPROGRESS at `wait_end_time`,
+  /// and with ETIMEDOUT at the `deadline` of the call that started it.
+  NetResult<UniqueFd> wait_for_socket(const Endpoint& endpoint, TimePoint wait_end_time,
+                                      TimePoint deadline) {
+    const auto entry = entries_.try_emplace(format_endpoint(endpoint), endpoint, deadline).first;
+    auto& [connection, first_deadline] = entry->second;
+    auto socket = connection.wait_for_socket(std::min(wait_end_time, first_deadline));
+    if (!socket && socket.error().error_number == ETIMEDOUT && wait_end_time < first_deadline) {
+      socket.error().error_number = EINPROGRESS;
+    } else {
+      entries_.erase(entry);
+    }
+    return socket;
+  }
+
+ private:
+  std::map<std::string, std::pair<PendingConnection, TimePoint>> entries_;
+};
 
 /// Returns nothing if the server rejects the procedure. That still shows that it runs, whereas the
 /// kernel of a paused server accepts connections too.
@@ -68,8 +90,8 @@ NetResult<std::optional<MemberList>> request_member_list(Stream& stream, TimePoi
 Connector::Connector(std::vector<Endpoint> endpoints, std::optional<TlsSettings> tls)
     : tls_(std::move(tls)), addresses_(std::move(endpoints)) {}
 
-NetResult<Stream> Connector::connect_once(const Endpoint& endpoint, TimePoint deadline) {
-  NetResult<UniqueFd> socket = connect_to(endpoint, deadline - BootClock::now());
+NetResult<Stream> Connector::open_stream(const Endpoint& endpoint, NetResult<UniqueFd> socket,
+                                         TimePoint deadline) {
   if (!socket) return tl::make_unexpected(socket.error());
   Stream stream{std::move(*socket)};
   NetResult<void> result;
@@ -110,7 +132,8 @@ Stream Connector::prefer_unix_socket(const Endpoint& endpoint, Stream stream) {
   const std::vector<Endpoint> configured = get_endpoints();
   const auto local = std::ranges::find_if(configured, &Endpoint::is_unix);
   if (local == configured.end() || std::ranges::count(configured, endpoint) > 0) return stream;
-  NetResult<Stream> local_stream = connect_once(*local, BootClock::now() + kMinAttemptTimeout);
+  NetResult<Stream> local_stream = open_stream(*local, connect_to(*local, kMinAttemptTimeout),
+                                               BootClock::now() + kMinAttemptTimeout);
   return std::move(local_stream ? *local_stream : stream);
 }
 
@@ -130,19 +153,24 @@ Result<Stream> Connector::connect(TimePoint deadline, bool has_state,
   Duration pause = last_connect_time_ + kMinConnectInterval - start_time;
   Error error{.code = ErrorCode::kConnectionFailed};
   std::set<std::string> reported_messages;
+  PendingHandshakes handshakes;
   for (size_t attempt_count = 1; sleep_for(pause); ++attempt_count) {
     const std::vector<Endpoint> endpoints = list_candidates();
-    if (endpoints[next_index_ % endpoints.size()] == last_endpoint_ &&
-        BootClock::now() < skip_end_time_.load()) {
+    if (next_index_ % endpoints.size() == last_index_ && BootClock::now() < skip_end_time_.load()) {
       ++next_index_;
     }
-    const Endpoint& endpoint = endpoints[next_index_++ % endpoints.size()];
+    const size_t index = next_index_++ % endpoints.size();
+    const Endpoint& endpoint = endpoints[index];
+    const TimePoint attempt_deadline = std::min(deadline, BootClock::now() + attempt_timeout);
+    const TimePoint wait_end_time =
+        endpoints.size() > 1 ? BootClock::now() + kHandshakeWait : attempt_deadline;
     NetResult<Stream> stream =
-        connect_once(endpoint, std::min(deadline, BootClock::now() + attempt_timeout));
+        open_stream(endpoint, handshakes.wait_for_socket(endpoint, wait_end_time, attempt_deadline),
+                    attempt_deadline);
     const TimePoint now = BootClock::now();
     if (stream) {
       last_connect_time_ = now;
-      last_endpoint_ = endpoint;
+      last_index_ = index;
       return prefer_unix_socket(endpoint, std::move(*stream));
     }
     const int error_number = stream.error().error_number;
@@ -163,10 +191,7 @@ Result<Stream> Connector::connect(TimePoint deadline, bool has_state,
       long_outage *= 2;
       on_long_outage();
     }
-    const Duration outage = now - start_time;
-    const Duration limit = endpoints.size() > 1 && outage < kLongOutage
-                               ? std::clamp(outage, kMinPause, kFailoverPause)
-                               : std::clamp(outage / kOutageDivisor, kMinPause, kMaxPause);
+    const Duration limit = std::clamp((now - start_time) / kOutageDivisor, kMinPause, kMaxPause);
     pause = draw_duration(limit / 2, limit);
     if (std::exchange(is_overloaded, false) && !has_state) {
       pause = draw_duration({}, overload_pause);

@@ -36,6 +36,9 @@ class Connector {
   /// Until `time`, `connect` tries only the other endpoints, if there are any. An attempt at a
   /// silent server would delay them by its whole timeout. Thread-safe.
   void skip_last_endpoint_until(TimePoint time) { skip_end_time_ = time; }
+  /// The next `connect` starts at the endpoint last connected, because that connection did not
+  /// fail. Must not be called during a `connect`.
+  void prefer_last_endpoint() { next_index_ = last_index_; }
   /// Whether the server of the last `connect` answered kListMembersProcedure.
   [[nodiscard]] bool is_server_group_member() const { return is_server_group_member_; }
   /// Thread-safe and final.
@@ -46,7 +49,8 @@ class Connector {
   void replace_endpoints(std::vector<Endpoint> endpoints);
 
  private:
-  NetResult<Stream> connect_once(const Endpoint& endpoint, TimePoint deadline);
+  NetResult<Stream> open_stream(const Endpoint& endpoint, NetResult<UniqueFd> socket,
+                                TimePoint deadline);
   /// Fails unless the server is the group's primary, or a server at a configured address that has
   /// no member list.
   NetResult<void> check_server(const Endpoint& endpoint, Stream& stream, TimePoint deadline);
@@ -59,7 +63,7 @@ class Connector {
   size_t next_index_ = 0;
   bool is_server_group_member_ = false;
   TimePoint last_connect_time_;
-  Endpoint last_endpoint_;
+  size_t last_index_ = 0;
   std::atomic<TimePoint> skip_end_time_;
 
   std::mutex mutex_;

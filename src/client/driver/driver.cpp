@@ -663,8 +663,12 @@ void Driver::apply_effects(Lock& lock) {
   if (is_stopping_) return;
   TimePoint deadline = TimePoint::max();
   for (const auto& channel : channels_) {
-    if (!channel->connection && !channel->is_connecting && channel->core.needs_connection()) {
-      start_reconnect(*channel);
+    if (!channel->connection && !channel->is_connecting) {
+      if (channel->core.needs_connection()) {
+        start_reconnect(*channel);
+      } else {
+        channel->connector.prefer_last_endpoint();
+      }
     }
     deadline = std::min(deadline, channel->core.get_next_deadline());
   }
