@@ -15,6 +15,10 @@ Each of the last three blocked a bystander for as long as the holder was stopped
 The session's 1,024 slots are shared too. With a tenth of the desktops paused, up to 1,920 threads waited, and
 could park on all but 64. A handoff of another file then could not park, and polled. Long waits now stop at three quarters.
 
+Writes have only half of the slots, so that limit did nothing for them. With 1,500 unlocked writes to a stopped holder's files,
+an update of another file took 5.3 s. A limit on long waits of writes alone still left 2.1 s, because each new write first
+parked for a second. Parked writes now stop at three quarters of their half from the start.
+
 Two first attempts failed. One `ESTALE` from the LOOKUP did nothing: during a revalidation the kernel takes any
 error as "invalid", and looks the name up again, so that one must fail too. And a queue for each unlocking thread
 grew the mount to 47 threads, so those tasks share three.

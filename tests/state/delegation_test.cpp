@@ -190,6 +190,19 @@ TEST_F(DelegationTest, LongWaitsLeaveSlotsForOtherHandoffs) {
   EXPECT_FALSE(mount.has_reply(mount.send_open("other")));
 }
 
+TEST_F(DelegationTest, WaitingWritesLeaveSlotsForOtherWrites) {
+  const OpenFile slow_file = add_client("holder").open_file("slow");
+  TestClient& mount = add_client("mount", 1000, /*is_library=*/true);
+  // The library uses at most half of a session's 16 slots for writes.
+  int parked_count = 0;
+  for (int count = 0; count < 8; ++count) {
+    const uint32_t xid =
+        mount.send_request(PutFhArgs{slow_file.filehandle}, WriteArgs{.data = "x"});
+    parked_count += mount.has_reply(xid) ? 0 : 1;
+  }
+  EXPECT_EQ(parked_count, 6);
+}
+
 TEST_F(DelegationTest, EveryConflictingOperationRecalls) {
   TestClient& holder = add_client("holder");
   TestClient& clerk = add_client("clerk");

@@ -51,15 +51,20 @@ void handle_file_timer(EventContext& context, FileState& file) {
 }
 
 /// A quarter of a session's slots is kept from the waits that can last a lease, so that the users
-/// of one slow file cannot take the slots of a mount's other callers.
-bool has_slot_for_wait(Compound& compound, WaitCause cause) {
+/// of one slow file cannot take the slots of a mount's other callers. The library limits its writes
+/// to half of the slots, and a quarter of those is kept from all waits.
+bool has_slot_for_wait(Compound& compound, WaitCause cause, FileUse use) {
   const bool is_long =
       cause == WaitCause::kGrace || compound.context->now - compound.arrival_time >
                                         compound.get_server().options.park_timeout / 2;
-  if (!is_long || compound.park_deadline != kNever) return true;
+  // A write that extends the file is a use of its metadata.
+  const bool is_limited_write = (use == FileUse::kWrite || use == FileUse::kMetadata) &&
+                                compound.get_client().is_write_through;
+  if (!(is_long || is_limited_write) || compound.park_deadline != kNever) return true;
   const Session& session = *compound.session;
   const std::scoped_lock lock{session.client->mutex};
-  return 4 * session.parked_count < size_t{3} * session.fore_channel.max_requests;
+  const size_t slot_count = session.fore_channel.max_requests / (is_limited_write ? 2 : 1);
+  return 4 * session.parked_count < 3 * slot_count;
 }
 
 /// Removes the client's report that `owner` waits for `range`, and returns when that wait began.
@@ -98,7 +103,7 @@ Status park_on_file(Compound& compound, FileState& file, Status retry_status, Fi
                 .start_time = compound.arrival_time,
                 .call_start_time = compound.call_start_time};
   if ((compound.name_flags & nfs::kNameNoFileWait) != 0 ||
-      !has_slot_for_wait(compound, wait.cause) || !try_park(compound)) {
+      !has_slot_for_wait(compound, wait.cause, use) || !try_park(compound)) {
     if (file.waits.size() < kMaxWaitCount) {
       wait.kind = std::exchange(compound.wait_kind, std::nullopt);
       keep_wait(compound, file, std::move(wait));
