@@ -42,18 +42,15 @@ ConnectionSet::ConnectionSet(TransportContext& context, UniqueFd epoll, UniqueFd
     : context_(context), epoll_(std::move(epoll)), wakeup_(std::move(wakeup)) {}
 
 void ConnectionSet::add_connection(AcceptedSocket accepted) {
-  const auto entry = std::make_shared<Entry>();
+  const uint64_t id = ++last_connection_id_;
+  const auto entry = std::make_shared<Entry>(std::move(accepted), context_, *this, id);
   const std::lock_guard input_lock(entry->input_mutex);
   std::unique_lock lock(mutex_);
-  const uint64_t id = ++last_connection_id_;
-  auto connection = std::make_shared<SocketConnection>(std::move(accepted), context_, *this, id);
-  entry->connection = connection.get();
-  entry->handle = std::move(connection);
   entries_[id] = entry;
   ++connection_count_;
   lock.unlock();
   epoll_event event{.events = EPOLLIN, .data = {.u64 = id}};
-  if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, entry->connection->get_descriptor(), &event) != 0) {
+  if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, entry->get_descriptor(), &event) != 0) {
     disconnect_entry(*entry);
   }
 }
@@ -153,6 +150,7 @@ bool ConnectionSet::handle_events(std::span<const epoll_event> events, InputBuff
   std::unique_lock lock(mutex_);
   for (const epoll_event& event : events) {
     if (const auto found = entries_.find(uint64_t{event.data.u64}); found != entries_.end()) {
+      prefetch_object(*found->second);
       ready_entries.emplace_back(found->second, uint32_t{event.events});
     }
   }
@@ -172,8 +170,8 @@ bool ConnectionSet::handle_events(std::span<const epoll_event> events, InputBuff
 bool ConnectionSet::handle_event(Entry& entry, uint32_t events, InputBuffers& buffers) {
   const std::unique_lock input_lock(entry.input_mutex, std::try_to_lock);
   if (!input_lock || entry.is_disconnected) return false;
-  if ((events & EPOLLOUT) != 0 && take_blocked_write(entry)) entry.connection->write_output();
-  const bool is_readable = (events & EPOLLIN) != 0 && !entry.is_input_paused;
+  if ((events & EPOLLOUT) != 0 && take_blocked_write(entry)) entry.write_output();
+  const bool is_readable = (events & EPOLLIN) != 0 && entry.is_input_watched;
   finish_input(entry,
                is_readable ? read_input(entry, buffers) : (events & (EPOLLHUP | EPOLLERR)) == 0);
   return true;
@@ -182,38 +180,39 @@ bool ConnectionSet::handle_event(Entry& entry, uint32_t events, InputBuffers& bu
 void ConnectionSet::resume_input(Entry& entry) {
   const std::lock_guard input_lock(entry.input_mutex);
   if (entry.is_disconnected) return;
-  finish_input(entry, entry.connection->resume_input(entry.handle, BootClock::now()));
+  finish_input(entry, entry.resume_input(BootClock::now()));
 }
 
 bool ConnectionSet::read_input(Entry& entry, InputBuffers& buffers) {
   std::vector<char>& buffer = buffers.received;
-  SocketConnection& connection = *entry.connection;
   const size_t size = entry.has_large_input ? buffer.size() : kReadSize;
-  const ssize_t byte_count = recv(connection.get_descriptor(), buffer.data(), size, 0);
+  // These loads overlap with the system call.
+  for (const MemoryRegion region : entry.session_regions) prefetch_region(region);
+  const ssize_t byte_count = recv(entry.get_descriptor(), buffer.data(), size, 0);
   if (byte_count == 0) return !flush_final_output(entry);
   if (byte_count < 0) return errno == EAGAIN || errno == EINTR;
   entry.has_large_input = static_cast<size_t>(byte_count) >= kReadSize;
   if (idle_check_count_.load(std::memory_order_relaxed) != 0) idle_check_count_ = 0;
-  return connection.handle_input(entry.handle, {buffer.data(), static_cast<size_t>(byte_count)},
-                                 buffers.plaintext, BootClock::now());
+  return entry.handle_input({buffer.data(), static_cast<size_t>(byte_count)}, buffers.plaintext,
+                            BootClock::now());
 }
 
 /// Returns false while another loop holds the write token. A peer that has only
 /// shut down its output still reads those replies, and epoll reports its end of stream again.
 bool ConnectionSet::flush_final_output(Entry& entry) {
-  entry.connection->write_queued_output();
-  if (!entry.connection->is_write_token_held()) return true;
+  entry.write_queued_output();
+  if (!entry.is_write_token_held()) return true;
   const std::lock_guard lock(mutex_);
   return entry.is_write_blocked;
 }
 
 void ConnectionSet::finish_input(Entry& entry, bool is_open) {
   // Output that only waits in a queue must not count against `max_buffered_bytes`.
-  if (entry.connection->has_large_output()) entry.connection->write_queued_output();
-  if (!is_open || !entry.connection->charge_buffers()) return disconnect_entry(entry);
-  if (entry.is_input_paused == entry.connection->is_input_paused()) return;
+  if (entry.has_large_output()) entry.write_queued_output();
+  if (!is_open || !entry.charge_buffers()) return disconnect_entry(entry);
+  if (entry.is_input_watched != entry.is_input_paused()) return;
   const std::lock_guard lock(mutex_);
-  entry.is_input_paused = !entry.is_input_paused;
+  entry.is_input_watched = !entry.is_input_watched;
   update_events(entry);
 }
 
@@ -243,16 +242,16 @@ bool ConnectionSet::take_blocked_write(Entry& entry) {
 
 void ConnectionSet::update_events(const Entry& entry) {
   epoll_event event{
-      .events = (entry.is_input_paused ? 0U : EPOLLIN) | (entry.is_write_blocked ? EPOLLOUT : 0U),
-      .data = {.u64 = entry.connection->get_id()}};
-  epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, entry.connection->get_descriptor(), &event);
+      .events = (entry.is_input_watched ? EPOLLIN : 0U) | (entry.is_write_blocked ? EPOLLOUT : 0U),
+      .data = {.u64 = entry.get_id()}};
+  epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, entry.get_descriptor(), &event);
 }
 
 void ConnectionSet::check_timeouts(TimePoint now) {
   ++idle_check_count_;
   for (const auto& entry : list_entries()) {
     const std::unique_lock input_lock(entry->input_mutex, std::try_to_lock);
-    if (input_lock && !entry->is_disconnected && !entry->connection->check_timeouts(now)) {
+    if (input_lock && !entry->is_disconnected && !entry->check_timeouts(now)) {
       disconnect_entry(*entry);
     }
   }
@@ -263,20 +262,19 @@ void ConnectionSet::disconnect_all() {
 }
 
 void ConnectionSet::disconnect_entry(Entry& entry) {
-  SocketConnection& connection = *entry.connection;
-  connection.write_queued_output();
+  entry.write_queued_output();
   // First, so that a writer that no longer finds the entry has no more output.
-  connection.close_connection();
+  entry.close_connection();
   std::unique_lock lock(mutex_);
   entry.is_disconnected = true;
   const bool has_write_token = entry.is_write_blocked;
-  entries_.erase(connection.get_id());
+  entries_.erase(entry.get_id());
   --connection_count_;
   lock.unlock();
-  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, connection.get_descriptor(), nullptr);
-  connection.disconnect();
-  if (has_write_token) connection.write_output();
-  context_.handler.handle_disconnect(entry.handle);
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, entry.get_descriptor(), nullptr);
+  entry.disconnect();
+  if (has_write_token) entry.write_output();
+  context_.handler.handle_disconnect(entry.shared_from_this());
 }
 
 }  // namespace rangefs

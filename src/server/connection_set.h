@@ -50,13 +50,13 @@ class ConnectionSet final : public ConnectionScheduler {
   void disconnect_all();
 
  private:
-  struct Entry {
-    std::shared_ptr<Connection> handle;
-    SocketConnection* connection = nullptr;
+  struct Entry final : SocketConnection {
+    using SocketConnection::SocketConnection;
+
     /// Held for calls that the connection reserves for its reader. Taken before `mutex_`.
     std::mutex input_mutex;
     /// Changed under both mutexes.
-    bool is_input_paused = false;
+    bool is_input_watched = true;
     bool is_disconnected = false;
     bool has_large_input = false;   ///< Guarded by `input_mutex`.
     bool is_write_blocked = false;  ///< This entry holds the write token. Guarded by `mutex_`.
@@ -86,13 +86,13 @@ class ConnectionSet final : public ConnectionScheduler {
   const UniqueFd epoll_;
   const UniqueFd wakeup_;
   std::atomic<size_t> idle_check_count_ = 2;
+  std::atomic<uint64_t> last_connection_id_ = 0;
 
   // Changed under `mutex_`.
   alignas(64) std::mutex mutex_;
   std::atomic<size_t> connection_count_ = 0;
   std::atomic<size_t> job_count_ = 0;
   std::atomic<bool> is_waiting_ = false;
-  uint64_t last_connection_id_ = 0;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Entry>> entries_;
   std::deque<std::shared_ptr<SocketConnection>> write_queue_;
   std::deque<std::function<void()>> task_queue_;

@@ -129,18 +129,17 @@ void SocketConnection::write_output(std::unique_lock<std::mutex>& lock) {
   }
 }
 
-bool SocketConnection::handle_input(const std::shared_ptr<Connection>& handle,
-                                    std::string_view input, std::string& plaintext, TimePoint now) {
-  if (!tls_) return deliver_records(handle, input, now);
+bool SocketConnection::handle_input(std::string_view input, std::string& plaintext, TimePoint now) {
+  if (!tls_) return deliver_records(input, now);
   plaintext.clear();
-  return decrypt_input(input, plaintext) && deliver_records(handle, plaintext, now);
+  return decrypt_input(input, plaintext) && deliver_records(plaintext, now);
 }
 
-bool SocketConnection::resume_input(const std::shared_ptr<Connection>& handle, TimePoint now) {
+bool SocketConnection::resume_input(TimePoint now) {
   is_input_paused_ = false;
   if (is_admitted_) progress_time_ = now;
   const std::string input = std::exchange(paused_input_, {});
-  return deliver_records(handle, input, now);
+  return deliver_records(input, now);
 }
 
 bool SocketConnection::decrypt_input(std::string_view ciphertext, std::string& plaintext) {
@@ -156,8 +155,7 @@ bool SocketConnection::decrypt_input(std::string_view ciphertext, std::string& p
   return report_drop(result.error().message);
 }
 
-bool SocketConnection::deliver_records(const std::shared_ptr<Connection>& handle,
-                                       std::string_view input, TimePoint now) {
+bool SocketConnection::deliver_records(std::string_view input, TimePoint now) {
   while (true) {
     if (is_input_paused_ ||
         (output_size_.load(std::memory_order_relaxed) > kPauseOutputSize && pause_input())) {
@@ -184,7 +182,7 @@ bool SocketConnection::deliver_records(const std::shared_ptr<Connection>& handle
       is_admitted_ = true;
     }
     progress_time_ = now;
-    context_.handler.handle_record(handle, record, now);
+    context_.handler.handle_record(shared_from_this(), record, now);
   }
 }
 

@@ -38,8 +38,7 @@ struct InputBuffers {
 ///
 /// Input is handled by one event loop at a time, the reader. Output waits in the queue of any set,
 /// and is written by whichever loop claims the connection's write token.
-class SocketConnection final : public Connection,
-                               public std::enable_shared_from_this<SocketConnection> {
+class SocketConnection : public Connection, public std::enable_shared_from_this<SocketConnection> {
  public:
   /// Input pauses while more than this is waiting to be sent.
   static constexpr size_t kPauseOutputSize = 256 << 10;
@@ -53,6 +52,7 @@ class SocketConnection final : public Connection,
                    ConnectionScheduler& scheduler, uint64_t id);
 
   void send_record(std::string_view record) override;
+  void prefetch_output() const override { prefetch_object(*this); }
   void close_connection() override;
   void run_task(std::function<void()>&& task) override {
     scheduler_.schedule_task(std::move(task));
@@ -73,11 +73,10 @@ class SocketConnection final : public Connection,
 
   // For the reader. A result of false means that the caller must call `disconnect`.
 
-  /// Delivers the complete records. `handle` must point to this object. If the input pauses, the
+  /// Delivers the complete records. If the input pauses, the
   /// rest is kept, and the reader is later told to call `resume_input`.
-  bool handle_input(const std::shared_ptr<Connection>& handle, std::string_view input,
-                    std::string& plaintext, TimePoint now);
-  bool resume_input(const std::shared_ptr<Connection>& handle, TimePoint now);
+  bool handle_input(std::string_view input, std::string& plaintext, TimePoint now);
+  bool resume_input(TimePoint now);
   [[nodiscard]] bool is_input_paused() const { return is_input_paused_; }
   /// Updates this connection's share of `max_buffered_bytes`.
   bool charge_buffers();
@@ -92,8 +91,7 @@ class SocketConnection final : public Connection,
     std::string plaintext_output;
   };
 
-  bool deliver_records(const std::shared_ptr<Connection>& handle, std::string_view input,
-                       TimePoint now);
+  bool deliver_records(std::string_view input, TimePoint now);
   bool decrypt_input(std::string_view ciphertext, std::string& plaintext);
   bool answer_before_admission(std::string_view record);
   bool pause_input();

@@ -36,6 +36,7 @@ Status wait_for_recall(Compound& compound, FileState& file, FileUse use, LockRan
   const LeaseTime now = context.server.get_lease_time();
   LeaseTime deadline = kNever;
   for (const Delegation* delegation : file.delegations.find_conflicts(client, use, range)) {
+    prefetch_object(*delegation->client);
     if (delegation->client != &client &&
         drop_holder_if_expired(context, file, *delegation->holder)) {
       continue;

@@ -39,6 +39,9 @@ Duration get_silence_margin(const ServerState& server) {
 bool is_call_executing(Client& client, const GrantingCall& granting_call) {
   const std::scoped_lock lock{client.mutex};
   return std::any_of(client.sessions.begin(), client.sessions.end(), [&](const auto& session) {
+    // The recall that follows needs both.
+    prefetch_object(*session);
+    if (session->backchannel) session->backchannel->prefetch_output();
     if (session->id != granting_call.session_id) return false;
     const Slot& slot = session->slots[granting_call.call.slot_id];
     return slot.is_executing && slot.sequence_id == granting_call.call.sequence_id;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <functional>
 #include <memory>
@@ -8,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "state/model/client_access.h"
 
 namespace rangefs {
@@ -23,6 +25,8 @@ class Connection {
   /// Queues a complete RPC record, marker included. Called from any thread, possibly with core
   /// mutexes held: it must not block or call the core. Does nothing after a disconnect.
   virtual void send_record(std::string_view record) = 0;
+  /// Prefetches what `send_record` accesses.
+  virtual void prefetch_output() const {}
   /// Starts closing the connection. Has the same restrictions as `send_record`.
   virtual void close_connection() = 0;
   /// Runs `task`, which continues one of the connection's requests, now or soon on another thread.
@@ -38,6 +42,9 @@ class Connection {
   ClientAccess access;
   /// Set before the connection is closed because `access` no longer applies.
   std::atomic<bool> is_access_outdated = false;
+  /// The state that the next record probably needs, for the transport to prefetch. Set while a
+  /// record is delivered.
+  std::array<MemoryRegion, 5> session_regions;
 
   /// Used only by the core.
   struct CoreState {

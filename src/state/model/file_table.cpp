@@ -1,6 +1,18 @@
 #include "state/model/file_table.h"
 
 namespace rangefs {
+namespace {
+
+void prefetch_holders(const FileState& file) {
+  constexpr size_t kMaxHolderCount = 3;
+  if (file.holders.size() > kMaxHolderCount) return;
+  for (const auto& [client_serial, holder] : file.holders) prefetch_object(*holder);
+  for (const Delegation* delegation : file.delegations.list_delegations()) {
+    prefetch_object(*delegation);
+  }
+}
+
+}  // namespace
 
 LockedFile::~LockedFile() {
   if (!file_) return;
@@ -15,6 +27,7 @@ LockedFile FileTable::find_and_lock(FileId file_id, bool may_create) {
     {
       const std::scoped_lock lock{shard.mutex};
       if (const auto iterator = shard.files.find(file_id); iterator != shard.files.end()) {
+        prefetch_object(*iterator->second);
         file = iterator->second;
       } else if (may_create) {
         file = std::make_shared<FileState>();
@@ -25,7 +38,10 @@ LockedFile FileTable::find_and_lock(FileId file_id, bool may_create) {
       }
     }
     file->mutex.lock();
-    if (!file->is_removed) return {*this, std::move(file)};
+    if (!file->is_removed) {
+      prefetch_holders(*file);
+      return {*this, std::move(file)};
+    }
     file->mutex.unlock();
   }
 }

@@ -62,6 +62,12 @@ Status execute_operation(Compound& compound, const nfs::SequenceArgs& args) {
   RANGEFS_RETURN_IF_ERROR(check_channel_limits(compound, *session, args));
   if (args.slot_id >= session->slots.size()) session->slots.resize(args.slot_id + 1);
   Slot& slot = session->slots[args.slot_id];
+  compound.connection->session_regions = {
+      get_memory_region(*session), get_memory_region(client), get_memory_region(slot),
+      std::as_bytes(std::span{session->callback_slots.data(),
+                              std::min<size_t>(session->callback_slots.size(), 1)}),
+      std::as_bytes(std::span{slot.cached_results.data(),
+                              std::min(slot.cached_results.size(), kAlwaysCachedSize)})};
 
   const bool is_replay = slot.is_used && args.sequence_id == slot.sequence_id;
   if (!is_replay && args.sequence_id != slot.sequence_id + 1) return Status::kSeqMisordered;
