@@ -10,8 +10,10 @@ namespace {
 /// that fills it gets the whole buffer next: it has large records, or is a mount with many
 /// programs.
 constexpr size_t kReadSize = 32 << 10;
-/// A loop with this many queued jobs gets none for other loops' connections.
-constexpr size_t kMaxSharedQueueSize = 8;
+/// A set with this many queued jobs has a backlog, and gets none for other sets' connections.
+constexpr size_t kBacklogJobCount = 8;
+/// A backlog of this size wakes the mount's loop, which then does some of the writes.
+constexpr size_t kOverloadJobCount = 32;
 constexpr size_t kMaxEventCount = 64;
 /// In an epoll event, instead of a connection's ID.
 constexpr uint64_t kWakeupId = 0;
@@ -22,6 +24,11 @@ std::span<const epoll_event> receive_events(const UniqueFd& epoll, std::span<epo
                                             int timeout_ms) {
   const int count = epoll_wait(epoll.get(), buffer.data(), buffer.size(), timeout_ms);
   return buffer.first(std::max(count, 0));
+}
+
+void run_job(const std::function<void()>& task) { task(); }
+void run_job(const std::shared_ptr<SocketConnection>& connection) {
+  connection->write_queued_output();
 }
 
 }  // namespace
@@ -66,17 +73,12 @@ std::vector<std::shared_ptr<ConnectionSet::Entry>> ConnectionSet::list_entries()
 void ConnectionSet::bind_to_thread() { own_set = this; }
 
 bool ConnectionSet::can_work_soon() const {
-  return !is_waiting() && job_count_.load(std::memory_order_relaxed) < kMaxSharedQueueSize;
+  return !is_waiting() && job_count_.load(std::memory_order_relaxed) < kBacklogJobCount;
 }
 
 /// Waking a loop costs more than a job, so any loop that is awake is preferred.
 ConnectionSet& ConnectionSet::select_worker() {
   if (own_set != nullptr && own_set->can_work_soon()) return *own_set;
-  if (own_set == this) {
-    // Writes are most of a loop's work, so a backlog is worth waking a loop that has no other.
-    ConnectionSet& reserved = *context_.reserved_set;
-    return reserved.is_unused() && reserved.job_count_ < kMaxSharedQueueSize ? reserved : *this;
-  }
   if (!is_waiting()) return *this;
   const auto awake = std::ranges::find_if(context_.shared_sets, &ConnectionSet::can_work_soon);
   return awake == context_.shared_sets.end() ? *this : **awake;
@@ -86,22 +88,26 @@ template <typename Job>
 void ConnectionSet::push_job(std::deque<Job> ConnectionSet::*queue, Job job) {
   std::unique_lock lock(mutex_);
   (this->*queue).push_back(std::move(job));
-  job_count_.store(job_count_ + 1, std::memory_order_relaxed);
+  const size_t job_count = job_count_ + 1;
+  job_count_.store(job_count, std::memory_order_relaxed);
   lock.unlock();
   wake_if_waiting();
+  if (job_count == kOverloadJobCount) context_.reserved_set->wake_if_waiting();
 }
 
 /// Runs only as many as are queued now. They leave one at a time, so that a takeover gets the rest.
 template <typename Job>
-void ConnectionSet::run_jobs(std::deque<Job>& queue, const auto& run_job) {
+bool ConnectionSet::run_jobs(std::deque<Job>& queue, size_t max_count) {
   std::unique_lock lock(mutex_);
-  for (size_t count = queue.size(); count > 0 && !queue.empty(); --count, lock.lock()) {
+  const size_t initial_count = std::min(queue.size(), max_count);
+  for (size_t count = initial_count; count > 0 && !queue.empty(); --count, lock.lock()) {
     const Job job = std::move(queue.front());
     queue.pop_front();
     job_count_.store(job_count_ - 1, std::memory_order_relaxed);
     lock.unlock();
     run_job(job);
   }
+  return initial_count > 0;
 }
 
 void ConnectionSet::schedule_write(std::shared_ptr<SocketConnection> connection) {
@@ -192,7 +198,6 @@ bool ConnectionSet::read_input(Entry& entry, InputBuffers& buffers) {
   if (byte_count == 0) return !flush_final_output(entry);
   if (byte_count < 0) return errno == EAGAIN || errno == EINTR;
   entry.has_large_input = static_cast<size_t>(byte_count) >= kReadSize;
-  if (idle_check_count_.load(std::memory_order_relaxed) != 0) idle_check_count_ = 0;
   return entry.handle_input({buffer.data(), static_cast<size_t>(byte_count)}, buffers.plaintext,
                             BootClock::now());
 }
@@ -218,9 +223,14 @@ void ConnectionSet::finish_input(Entry& entry, bool is_open) {
 
 bool ConnectionSet::run_queued_jobs() {
   if (job_count_ == 0) return false;
-  run_jobs(task_queue_, [](const auto& task) { task(); });
-  run_jobs(write_queue_, [](const auto& connection) { connection->write_queued_output(); });
+  run_jobs(task_queue_);
+  run_jobs(write_queue_);
   return true;
+}
+
+bool ConnectionSet::write_from_backlog() {
+  return job_count_.load(std::memory_order_relaxed) >= kBacklogJobCount &&
+         run_jobs(write_queue_, 1);
 }
 
 bool ConnectionSet::wait_until_writable(const SocketConnection& connection) {
@@ -248,7 +258,6 @@ void ConnectionSet::update_events(const Entry& entry) {
 }
 
 void ConnectionSet::check_timeouts(TimePoint now) {
-  ++idle_check_count_;
   for (const auto& entry : list_entries()) {
     const std::unique_lock input_lock(entry->input_mutex, std::try_to_lock);
     if (input_lock && !entry->is_disconnected && !entry->check_timeouts(now)) {

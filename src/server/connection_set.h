@@ -39,10 +39,8 @@ class ConnectionSet final : public ConnectionScheduler {
   void wait_for_input(InputBuffers& buffers);
   /// Runs the queued tasks, then the queued writes. Returns whether there were any.
   bool run_queued_jobs();
-  /// Whether the set had no input between the last two calls of `check_timeouts`, or since.
-  [[nodiscard]] bool is_unused() const {
-    return idle_check_count_.load(std::memory_order_relaxed) >= 2;
-  }
+  /// Does the oldest queued write if the set has a backlog. Returns whether it did.
+  bool write_from_backlog();
   [[nodiscard]] bool is_waiting() const { return is_waiting_.load(std::memory_order_relaxed); }
   void check_timeouts(TimePoint now);
   void wake_up();
@@ -69,7 +67,7 @@ class ConnectionSet final : public ConnectionScheduler {
   template <typename Job>
   void push_job(std::deque<Job> ConnectionSet::*queue, Job job);
   template <typename Job>
-  void run_jobs(std::deque<Job>& queue, const auto& run_job);
+  bool run_jobs(std::deque<Job>& queue, size_t max_count = SIZE_MAX);
   [[nodiscard]] bool can_work_soon() const;
   void wake_if_waiting();
   bool handle_events(std::span<const epoll_event> events, InputBuffers& buffers);
@@ -85,7 +83,6 @@ class ConnectionSet final : public ConnectionScheduler {
   TransportContext& context_;
   const UniqueFd epoll_;
   const UniqueFd wakeup_;
-  std::atomic<size_t> idle_check_count_ = 2;
   std::atomic<uint64_t> last_connection_id_ = 0;
 
   // Changed under `mutex_`.

@@ -43,9 +43,18 @@ void EventLoop::run_loop(Group loops, size_t index) {
 
     const TimePoint now = BootClock::now();
     progress_time_.store(now, std::memory_order_relaxed);
-    has_served_other_loop = (!is_reserved || connections_->is_unused()) &&
-                            loops[other_index_++ % loops.size()]->serve_if_stalled(now, buffers);
+    has_served_other_loop =
+        is_reserved ? write_for_other_loop(loops)
+                    : loops[other_index_++ % loops.size()]->serve_if_stalled(now, buffers);
   }
+}
+
+/// One write at a time, so that the mount's next request waits for no more than that.
+bool EventLoop::write_for_other_loop(Group loops) {
+  for (size_t count = 0; count < loops.size(); ++count) {
+    if (loops[other_index_++ % loops.size()]->connections_->write_from_backlog()) return true;
+  }
+  return false;
 }
 
 bool EventLoop::is_stalled(TimePoint now) const {

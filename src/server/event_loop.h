@@ -28,6 +28,7 @@ class EventLoop {
 
  private:
   void run_loop(Group loops, size_t index);
+  bool write_for_other_loop(Group loops);
   /// For the threads of other loops. Returns whether there was work.
   bool serve_if_stalled(TimePoint now, InputBuffers& buffers);
 

@@ -119,8 +119,8 @@ void Transport::check_loops(size_t tick_count, TimePoint now) {
     }
     // Only a loop that is awake notices a stall by itself.
     if (!loops_[index]->get_connections().is_waiting() && loops_[index]->is_stalled(now)) {
-      loops_[(index + 1 + tick_count % (loops_.size() - 1)) % loops_.size()]->request_takeover(
-          index);
+      const size_t other_index = tick_count % context_.options.thread_count;
+      if (other_index != index) loops_[other_index]->request_takeover(index);
     }
   }
 }

@@ -50,6 +50,31 @@ TEST_F(WorkSharingTest, AnIdleLoopServesTheConnectionsOfAStalledOne) {
   }
 }
 
+TEST_F(WorkSharingTest, TheLoopOfAnActiveMountWritesForALoopWithABacklog) {
+  options_.thread_count = 1;
+  start_transport();
+  std::vector<Stream> clients;
+  std::vector<std::shared_ptr<Connection>> connections;
+  while (clients.size() < 40) {
+    ASSERT_EQ(exchange_record(clients.emplace_back(connect_client()), "subscribe"), "subscribe");
+    connections.push_back(get_subscriber());
+  }
+  Stream blocker = connect_client();
+  ASSERT_TRUE(blocker.write_all(make_record("block"), get_deadline()));
+  const absl::Cleanup unblock = [this] { unblocked_.release(); };
+  ASSERT_TRUE(wait_until([&] { return record_count_ == 41; }));
+
+  Stream mount = connect_client(/*endpoint_index=*/1);
+  ASSERT_EQ(exchange_record(mount, "request"), "request");
+  const std::jthread mount_thread([&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) ASSERT_EQ(exchange_record(mount, "request"), "request");
+  });
+  for (const auto& connection : connections) connection->send_record(make_record("durable"));
+  for (size_t index = 0; index < 20; ++index) {
+    ASSERT_EQ(read_record(clients[index]).value_or("timed out"), "durable");
+  }
+}
+
 TEST_F(WorkSharingTest, AnswersAHalfClosedConnectionWhoseWriteTokenIsQueued) {
   options_.thread_count = 1;
   start_transport();
