@@ -10,7 +10,7 @@
 namespace rangefs {
 
 /// The reserve's target is half of the allocated memory, up to this size.
-inline constexpr size_t kMaxHeapReserveSize = size_t{128} << 20;
+inline constexpr size_t kMaxHeapReserveSize = size_t{64} << 20;
 
 /// Refills the reserve, and returns free memory to the kernel if there is far more than the target.
 /// With `is_busy`, it does nothing while a quarter of the target remains. From the first call on,
