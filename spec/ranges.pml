@@ -6,7 +6,9 @@
  * The holder has one lock owner. It has at most one lock request, one numbered request (RANGE_GET,
  * FILE_GET, HAND_OVER, or LOCK_TRANSFER with RANGE_RETURN), one earlier attempt of such a request,
  * one READ of record 0 and one callback reply of each kind in flight, and they arrive in any order.
- * The reply with a handoff may also be lost or repeated. A recall may arrive at any time,
+ * The reply with a handoff may also be lost or repeated. A RANGE_GET or FILE_GET may be sent at any
+ * time, in the compound of another request, whose reply the server may not have cached.
+ * A recall may arrive at any time,
  * which covers recalls that are early, late or repeated. Sequence numbers appear only as the fact
  * that a later request has overtaken a message.
  *
@@ -106,14 +108,18 @@ inline clear_lock_slot() {
   lock_mask = 0
 }
 
-inline clear_range_slot() {
-  range_request = NONE;
-  range_status = NONE;
-  returned_mask = 0;
+inline clear_range_result() {
   remove_modes(range_payload, ALL);
   is_change_listed = false;
   is_file_granted = false;
   is_changed_since_listing = false
+}
+
+inline clear_range_slot() {
+  range_request = NONE;
+  range_status = NONE;
+  returned_mask = 0;
+  clear_range_result()
 }
 
 inline clear_old_request() {
@@ -597,6 +603,15 @@ proctype run_environment() {
               end_session();
               may_holder_reclaim = !is_revoked;
               may_visitor_reclaim = true }
+  /* A grant shared its compound, and its result is lost or cannot be found in the reply. */
+  :: d_step { range_status == GRANTED && range_request != RETURN ->
+#ifdef WITHOUT_REPETITION_OF_COMBINED_REQUEST
+              clear_range_slot()
+#else
+              clear_range_result();
+              range_status = SENT
+#endif
+            }
   /* The holder repeats a numbered request in a new session. The first attempt may still arrive. */
   :: d_step { has_session && range_status == SENT && old_request == NONE ->
               old_request = range_request;

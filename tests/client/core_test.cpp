@@ -121,8 +121,13 @@ class CoreTest : public ClientFixture, public CoreEffects {
   }
 
   /// Returns a file of which the core has every byte but record 1. Its visitor has left.
-  OpenReference open_visited_ledger() {
+  OpenReference open_visited_ledger(bool reads_record = false) {
     OpenReference file = open_ledger();
+    if (std::array<std::byte, 1> byte{}; reads_record) {
+      PendingResult<size_t> read;
+      core_.read(file, kRecordSize, byte, now_, read.make_callback());
+      get_value(run_until_done(read));
+    }
     for (int count = 0; count < 16; ++count) lock_record(file, 0);
     EXPECT_TRUE(ClientCore::try_local_unlock(*file, get_record(0), {}, now_));
     const File visited = open_undelegated();
@@ -376,6 +381,28 @@ TEST_F(CoreTest, DiscardsTheDataOfAGrantThatItsOwnWriteOvertook) {
   deliver_record(grant);
   get_value(run_until_done(read));
   EXPECT_EQ(record, "new");
+}
+
+TEST_F(CoreTest, RepeatsAPiggybackedGrantWhoseReplyWasNotCached) {
+  const File writer = open_undelegated();
+  get_value(write_text(writer, 0, std::string(8 * kRecordSize, '.')));
+  get_value(writer.close());
+  const OpenReference file = open_visited_ledger(/*reads_record=*/true);
+  now_ += 25ms;
+  std::string text(3, '?');
+  PendingResult<size_t> read;
+  core_.read(file, 5 * kRecordSize, std::as_writable_bytes(std::span{text}), now_,
+             read.make_callback());
+  EXPECT_THAT(receive_reply(), testing::HasSubstr("old"));  // The reply is lost.
+  core_.handle_disconnect(now_);
+  start_connection();
+  get_value(run_until_done(read));
+  EXPECT_EQ(text, "...");
+  PendingResult<LockedRead> locked_read;
+  core_.lock_and_read({}, file, {get_record(1)}, std::as_writable_bytes(std::span{text}), now_,
+                      locked_read.make_callback());
+  EXPECT_EQ(get_value(run_until_done(locked_read)).grantor, Grantor::kLocal);
+  EXPECT_EQ(text, "old");
 }
 
 TEST_F(CoreTest, ResumesARecallOnlyAfterTheDelegationIsReclaimed) {

@@ -103,6 +103,66 @@ TEST_F(HandoffTest, AVisitedRecordComesBackWithItsDataInOneRequest) {
   EXPECT_EQ(count_callbacks(), 2);
 }
 
+TEST_F(HandoffTest, VisitedRecordsComeBackWithAWriteOrReadOfAnotherFile) {
+  const File other = open_file(desktop_, "other");
+  get_value(write_text(other, kRecordCount * kRecordSize, "end"));
+  const File visited = open_undelegated();
+  for (const bool is_write : {true, false}) {
+    const std::string text = is_write ? "one!" : "two!";
+    for (const uint64_t index : {3, 7}) {
+      read_record(ledger_, 0);
+      get_value(visited.lock({get_record(index)}));
+      write_and_unlock(visited, index, text);
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds{25});
+    const auto continue_work = [&] {
+      is_write ? get_value(write_text(other, 0, "text"))
+               : static_cast<void>(read_text(other, 9 * kRecordSize, 4));
+      for (const uint64_t index : {3, 7}) EXPECT_EQ(read_record(ledger_, index), text);
+    };
+    EXPECT_EQ(count_requests(desktop_, continue_work), 1) << "is_write=" << is_write;
+  }
+}
+
+TEST_F(HandoffTest, ClosesAndUpgradesOfManyFilesShareRequests) {
+  constexpr size_t kFileCount = 64;
+  std::vector<File> held_files;
+  std::vector<File> visited_files;
+  const auto use_files = [&] {
+    for (const File& file : held_files) read_record(file, 0);
+    return std::ranges::all_of(held_files, &File::is_delegated);
+  };
+  for (size_t index = 0; index < kFileCount; ++index) {
+    const File& file = held_files.emplace_back(open_file(desktop_, std::to_string(index)));
+    get_value(write_text(file, 0, std::string(kRecordSize, '.')));
+    for (int count = 0; count < 8; ++count) use_files();
+    get_value(visited_files.emplace_back(open_file(clerk_, std::to_string(index)))
+                  .test_lock({get_record(1)}));
+  }
+  const auto close_files = [&] {
+    for (const File& file : visited_files) get_value(file.close());
+    ASSERT_TRUE(wait_until(use_files));
+  };
+  uint64_t close_count = 0;
+  EXPECT_LT(count_requests(desktop_, [&] { close_count = count_requests(clerk_, close_files); }),
+            kFileCount / 2);
+  EXPECT_LT(close_count, kFileCount / 2);
+}
+
+TEST_F(HandoffTest, ACloseAmongManyReleasesItsLocksBeforeItReturns) {
+  std::vector<std::pair<File, File>> files;
+  Client& visitor = connect_client({.use_delegations = false});
+  for (size_t index = 0; index < 8; ++index) {
+    const File file = open_file(visitor, std::to_string(index));
+    get_value(file.lock({get_record(0)}));
+    files.emplace_back(file, open_file(clerk_, std::to_string(index)));
+  }
+  for (const auto& [locked, other] : files) {
+    get_value(locked.close());
+    EXPECT_FALSE(get_value(other.test_lock({get_record(0)})));
+  }
+}
+
 TEST_F(HandoffTest, TheFormerHolderSeesAnAppend) {
   EXPECT_EQ(get_value(ledger_.get_attributes()).size, kRecordCount * kRecordSize);
   get_value(write_text(open_file(clerk_), (kRecordCount + 1) * kRecordSize, "end"));

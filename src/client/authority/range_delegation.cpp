@@ -17,6 +17,7 @@ using namespace std::chrono_literals;
 constexpr Duration kMissRetryTime = 20ms;
 /// The reply to a RANGE_GET is cached, so it must fit the session's limit of 32 KiB.
 constexpr uint64_t kMaxPrefetchSize = 16 << 10;
+constexpr size_t kMaxVisitedRecordCount = 4;
 
 /// False during a handoff, whose last compound may ask for ranges.
 bool has_file_delegation(const FileState& file) {
@@ -29,16 +30,21 @@ std::vector<nfs::ByteRange> encode_ranges(std::span<const LockRange> ranges) {
   return encoded;
 }
 
-/// RANGE_GET, after a WANT_DELEGATION if one is due. With `prefetches`, it also fills the cache
-/// with the data of `range`.
+/// RANGE_GET, after a WANT_DELEGATION if one is due. It also fills the cache with the visited
+/// records, and with `prefetches`, with the data of `range`.
 class GrantRequest final : public DelegationRequest {
  public:
-  GrantRequest(CoreState& core, FileState& file, LockRange range, LockKind kind, bool prefetches)
-      : DelegationRequest(core, file),
-        needed_range_(range),
-        needed_kind_(kind),
-        prefetches_(prefetches) {
+  GrantRequest(CoreState& core, FileState& file, std::optional<LockRange> range, LockKind kind,
+               bool prefetches)
+      : DelegationRequest(core, file), needed_range_(range), needed_kind_(kind) {
     priority = Priority::kNormal;
+    if (prefetches) read_ranges_.push_back(*range);
+    uint64_t read_size = prefetches ? range->get_length() : 0;
+    for (const LockRange record : std::exchange(file.ranges.visited_records, {})) {
+      if ((prefetches && range->contains(record)) || file.uncommitted.resend_offset) continue;
+      read_size += record.get_length();
+      if (read_size <= kMaxPrefetchSize) read_ranges_.push_back(record);
+    }
   }
 
  private:
@@ -47,36 +53,39 @@ class GrantRequest final : public DelegationRequest {
     if (is_file_requested_) request_delegation(core_, *file_, builder);
     encode_range_request(core_, *file_, needed_kind_, builder);
     request_changes(core_, *file_, builder);
-    if (!prefetches_) return;
     cache_version_ = file_->cache.get_version();
-    builder.add_operations(nfs::RangeReadArgs{{file_->open_stateid, needed_range_.first,
-                                               static_cast<uint32_t>(needed_range_.get_length())}});
+    for (const LockRange range : read_ranges_) {
+      builder.add_operations(nfs::RangeReadArgs{
+          {file_->open_stateid, range.first, static_cast<uint32_t>(range.get_length())}});
+    }
   }
 
   void handle_results(Reply& reply) override {
     finish();
-    // This client's own write may have overtaken the read.
-    const bool may_store_data = prefetches_ && cache_version_ == file_->cache.get_version();
+    // This client's own write may have overtaken the reads.
+    const bool may_store_data = cache_version_ == file_->cache.get_version();
     if (is_file_requested_) handle_delegation_result(core_, *file_, reply);
     if (!apply_range_grant(core_, *file_, reply, may_have_executed)) return;
-    if (!file_->locks.get_delegated_bytes().may_grant(needed_range_, needed_kind_)) {
+    if (needed_range_ &&
+        !file_->locks.get_delegated_bytes().may_grant(*needed_range_, needed_kind_)) {
       file_->ranges.next_request_time = core_.now + kMissRetryTime;
-    } else if (may_store_data) {
-      store_data(reply);
     }
+    if (may_store_data) store_data(reply);
   }
 
   void store_data(Reply& reply) {
-    nfs::ReadResult result;
-    if (!reply.take_result(result) || result.data.size() > needed_range_.get_length()) return;
-    PendingIo io;
-    file_->cache.track_io(io, needed_range_.first, result.data.size());
-    store_read_result(core_, *file_, io, needed_range_.first, result, AccessPattern::kRandom);
+    for (const LockRange range : read_ranges_) {
+      nfs::ReadResult result;
+      if (!reply.take_result(result) || result.data.size() > range.get_length()) return;
+      PendingIo io;
+      file_->cache.track_io(io, range.first, result.data.size());
+      store_read_result(core_, *file_, io, range.first, result, AccessPattern::kRandom);
+    }
   }
 
-  LockRange needed_range_;
+  std::optional<LockRange> needed_range_;
   LockKind needed_kind_;
-  bool prefetches_;
+  std::vector<LockRange> read_ranges_;
   bool is_file_requested_ = false;
   uint64_t cache_version_ = 0;
 };
@@ -148,6 +157,23 @@ bool request_ranges(CoreState& core, FileState& file, LockRange range, LockKind 
 
 }  // namespace
 
+void note_visited_record(CoreState& core, FileState& file, LockRange record) {
+  if (!should_prefetch(core, file, record, false)) return;
+  std::vector<LockRange>& records = file.ranges.visited_records;
+  std::erase(records, record);
+  if (records.size() == kMaxVisitedRecordCount) records.erase(records.begin());
+  records.push_back(record);
+  core.piggyback_queue.add_request(
+      file, core.now + kMissRetryTime, [&core](FileState& visited) -> std::shared_ptr<Request> {
+        if (visited.ranges.visited_records.empty() || !may_request_all_ranges(core, visited) ||
+            !visited.locks.get_delegated_bytes().has_ranges()) {
+          return nullptr;
+        }
+        return std::make_shared<GrantRequest>(core, visited, std::nullopt, LockKind::kShared,
+                                              false);
+      });
+}
+
 bool may_request_ranges(const CoreState& core, const FileState& file) {
   return file.ranges.is_wanted && !core.shared->is_suspended &&
          core.session.has_feature(nfs::kFeatureRanges) && !file.delegation.is_held() &&
@@ -197,6 +223,7 @@ nfs::CallbackRecallRangeResult recall_ranges(CoreState& core,
       needs_request = true;
     }
     give_up_range(*file, range);
+    note_visited_record(core, *file, {first, last});
   }
   if (!needs_request) result.returned = encode_ranges(std::exchange(state.recalled, {}));
   return result;

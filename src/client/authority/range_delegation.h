@@ -26,6 +26,10 @@ namespace rangefs::client {
 bool request_ranges_for_lock(CoreState& core, FileState& file, LockRange range, LockKind kind,
                              bool will_read);
 
+/// If the recalled `record` is cached, arranges to get it back, with its new data, in the compound
+/// of a later read or write.
+void note_visited_record(CoreState& core, FileState& file, LockRange record);
+
 /// Handles CB_RECALL_RANGE. Idempotent.
 nfs::CallbackRecallRangeResult recall_ranges(CoreState& core,
                                              const nfs::CallbackRecallRangeArgs& args);

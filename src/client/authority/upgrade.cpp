@@ -34,6 +34,8 @@ class UpgradeRequest final : public DelegationRequest {
       file_->delegation.accept_grant(make_unversioned(*stateid));
       file_->delegation.mark_active();
       ++core_.statistics.delegation_count;
+    } else {
+      skip_changes(core_, reply);
     }
     finish();
     if (recalled) recall_delegation(core_, file_->handle, *recalled, {});
@@ -59,7 +61,7 @@ void advance_upgrade(CoreState& core, FileState& file) {
       file.open_epoch != core.session.get_epoch()) {
     return;
   }
-  core.session.submit(std::make_shared<UpgradeRequest>(core, file));
+  core.upgrade_batcher.submit(std::make_shared<UpgradeRequest>(core, file));
 }
 
 }  // namespace rangefs::client

@@ -105,6 +105,25 @@ bool must_commit_for_close(CoreState& core, FileState& file) {
          get_pending_changes(core).has_guarded_change({&core, file.shared_from_this()});
 }
 
+/// Counts a close. Returns true if the program seems to be closing many files.
+bool extend_close_run(CoreState& core) {
+  constexpr size_t kMinRunLength = 3;
+  constexpr Duration kMaxGap = std::chrono::milliseconds{200};
+  CoreState::CloseRun& run = core.close_run;
+  const bool is_same_run =
+      core.files.size() == run.remaining_file_count && core.now - run.last_time < kMaxGap;
+  run = {is_same_run ? run.length + 1 : 1, core.files.size() - 1, core.now};
+  return run.length >= kMinRunLength;
+}
+
+/// Whether no other client's lock or write can wait for the CLOSE of `file`.
+bool may_defer_close(const CoreState& core, FileState& file) {
+  return core.session.has_feature(nfs::kFeatureHandOver) && !core.final_error &&
+         !file.locks.has_locks() && !file.delegation.is_held() &&
+         file.delegation.get_unconfirmed_handoff() == nullptr &&
+         !file.locks.get_delegated_bytes().has_ranges() && file.ranges.recalled.empty();
+}
+
 void close_unused_file(CoreState& core, FileState& file) {
   if (must_commit_for_close(core, file)) {
     file.has_committed_for_close = true;
@@ -117,7 +136,14 @@ void close_unused_file(CoreState& core, FileState& file) {
   if (!file.uncommitted.is_clean()) return start_commit(core, file);
 
   auto callbacks = std::exchange(file.close_callbacks, {});
+  const bool is_deferred = extend_close_run(core) && may_defer_close(core, file);
   retire_file(core, file, {.code = ErrorCode::kBadFile, .detail = "the file is closed"});
+  if (is_deferred) {
+    core.close_batcher.submit(
+        std::make_shared<CloseRequest>(core, file.shared_from_this(), nullptr));
+    for (const auto& callback : callbacks) callback({});
+    return;
+  }
   close_at_server(core, file.shared_from_this(),
                   [callbacks = std::move(callbacks)](const Result<void>& result) {
                     for (const auto& callback : callbacks) callback(result);

@@ -45,6 +45,7 @@ class ReadStream final : public TransferStream {
       file_.cache.track_io(io_, offset - prefix_size_, request_size_);
     }
     builder.add_operations(nfs::ReadArgs{file_.open_stateid, offset - prefix_size_, request_size_});
+    encode_piggyback(builder, LockKind::kShared);
   }
 
   std::optional<size_t> decode_chunk(Reply& reply, size_t position, uint32_t size) override {

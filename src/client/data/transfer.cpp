@@ -12,6 +12,7 @@ TransferStream::TransferStream(CoreState& core, Transfer& transfer)
 }
 
 bool TransferStream::encode(nfs::CompoundBuilder& builder) {
+  piggyback_.resubmit_requests(core_.session);
   end_attempt();
   if (file_.final_error) transfer_.error = file_.final_error;
   if (defer_during_recovery(core_, &file_, *this)) return false;
@@ -30,6 +31,8 @@ void TransferStream::handle_reply(Reply& reply) {
   reply.skip_results(1);
   const std::optional<size_t> count = decode_chunk(reply, position_, attempt_size_);
   end_attempt();
+  if (count || reply.get_status() != nfs::Status::kOk)
+    piggyback_.handle_reply(core_.session, reply);
   if (count) return advance_stream(*count);
   if (is_transient(reply.get_status())) return core_.session.retry_later(shared_from_this());
   handle_failure(reply.get_status() != nfs::Status::kOk
@@ -41,6 +44,19 @@ void TransferStream::handle_failure(const Error& error) {
   end_attempt();
   transfer_.error = error;
   finish_stream();
+}
+
+void TransferStream::encode_piggyback(nfs::CompoundBuilder& builder, LockKind access) {
+  constexpr uint32_t kMaxCarrierSize = 64 << 10;
+  const uint64_t offset = transfer_.offset + position_;
+  // Outside the client's delegated bytes, the chunk may wait for a recall.
+  if (attempt_size_ > kMaxCarrierSize ||
+      !file_.locks.get_delegated_bytes().may_grant({offset, offset + attempt_size_ - 1}, access)) {
+    return;
+  }
+  auto request = core_.piggyback_queue.take_request(
+      core_.now, *credentials, access == LockKind::kExclusive ? &file_ : nullptr);
+  if (request) piggyback_.encode_request(std::move(request), builder);
 }
 
 void TransferStream::advance_stream(size_t size) {
@@ -60,6 +76,7 @@ bool TransferStream::select_chunk() {
 }
 
 void TransferStream::finish_stream() {
+  piggyback_.resubmit_requests(core_.session);
   if (--transfer_.stream_count > 0) return;
   transfer_.pin.release();
   complete_transfer();

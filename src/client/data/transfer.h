@@ -49,6 +49,9 @@ class TransferStream : public Request {
   /// Called on the stream that ends last.
   virtual void complete_transfer() = 0;
 
+  /// For the end of `encode_chunk`, whose `decode_chunk` must then read all its results. Appends a
+  /// request of the PiggybackQueue, unless the chunk could delay it for long.
+  void encode_piggyback(nfs::CompoundBuilder& builder, LockKind access);
   /// Continues after `size` bytes of the current chunk.
   void advance_stream(size_t size);
   [[nodiscard]] size_t get_position() const { return position_; }
@@ -63,6 +66,7 @@ class TransferStream : public Request {
   void finish_stream();
 
   Transfer& transfer_;
+  CombinedRequests piggyback_;
   size_t position_ = 0;
   size_t end_position_ = 0;
   uint32_t attempt_size_ = 0;

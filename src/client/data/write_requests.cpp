@@ -59,6 +59,7 @@ class WriteStream final : public TransferStream {
     builder.add_operations(nfs::WriteArgs{file_.open_stateid, offset, convert_stability(*attempt_),
                                           view_data(call_->data.subspan(position, size))});
     encode_write_version(core_, *attempt_, builder);
+    if (attempt_ == Stability::kStable) encode_piggyback(builder, LockKind::kExclusive);
   }
 
   std::optional<size_t> decode_chunk(Reply& reply, size_t position, uint32_t size) override {

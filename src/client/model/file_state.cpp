@@ -15,6 +15,12 @@ bool may_have_locks(const CoreState& core, TimePoint now) {
                                  std::ranges::any_of(core.files, has_locks));
 }
 
+/// It differs between clients, so that those which close their files at one instant take turns.
+Duration select_close_interval(const CoreOptions& options) {
+  return std::chrono::microseconds{15'000 +
+                                   std::hash<std::string>{}(options.client_owner) % 20'000};
+}
+
 void publish_deadlines(const SharedState& shared) {
   CoreState* earliest = std::ranges::min(shared.cores, {}, &CoreState::fencing_deadline);
   TimePoint second_deadline = TimePoint::max();
@@ -59,7 +65,8 @@ void Interruption::disarm(CoreState& core) {
 CoreState::CoreState(CoreOptions core_options, CoreEffects& core_effects)
     : CoreContext{std::move(core_options), core_effects},
       shared(options.shared_state ? options.shared_state : std::make_shared<SharedState>()),
-      session(*this, *this) {
+      session(*this, *this),
+      close_batcher(*this, session, select_close_interval(options)) {
   shared->cores.push_back(this);
   publish_deadlines(*shared);
 }

@@ -10,9 +10,11 @@
 #include "client/model/file_delegation.h"
 #include "client/model/local_locks.h"
 #include "client/model/location.h"
+#include "client/model/piggyback_queue.h"
 #include "client/model/prefetch_state.h"
 #include "client/model/range_state.h"
 #include "client/model/shared_state.h"
+#include "client/session/combined_requests.h"
 #include "client/session/session.h"
 
 namespace rangefs::client {
@@ -230,6 +232,15 @@ struct CoreState : CoreContext, SessionListener {
   /// The files with an unstable write, acknowledged or in flight, by serial.
   absl::btree_map<uint64_t, FileState*> unstable_files;
   Session session;
+  PiggybackQueue piggyback_queue;
+  RequestBatcher upgrade_batcher{*this, session, {}};
+  RequestBatcher close_batcher;
+  /// Closes of files in quick succession, with no open between them.
+  struct CloseRun {
+    size_t length = 0;
+    size_t remaining_file_count = 0;
+    TimePoint last_time;
+  } close_run;
   absl::btree_map<std::string, FileReference> files;
   std::vector<FileReference> files_to_advance;
   absl::flat_hash_map<RequestId, std::function<void(Error)>> cancellable_requests;

@@ -15,7 +15,7 @@ class RangeCredit {
  public:
   /// `use_count` is the client's running count of uses of the file.
   [[nodiscard]] int64_t get_balance(uint64_t use_count) const {
-    return balance_ + static_cast<int64_t>(use_count - settled_use_count_);
+    return balance_ + kUseValue * static_cast<int64_t>(use_count - settled_use_count_);
   }
   /// How many foreign accesses the balance covers.
   [[nodiscard]] uint32_t get_affordable_count(uint64_t use_count) const {
@@ -28,13 +28,14 @@ class RangeCredit {
   }
 
  private:
-  /// A recall and the request that gets its range back are as many messages as one use saves. The
-  /// cost is twice that, so that two equally busy clients both lock at the server.
-  static constexpr int64_t kForeignAccessCost = 2;
-  static constexpr int64_t kMinBalance = -32;
-  static constexpr int64_t kMaxBalance = 12;
+  static constexpr int64_t kUseValue = 4;
+  /// A recall and getting its range back are at most as many messages as one use saves. The cost is
+  /// higher, so that two equally busy clients both lock at the server.
+  static constexpr int64_t kForeignAccessCost = 5;
+  static constexpr int64_t kMinBalance = -32 * kUseValue;
+  static constexpr int64_t kMaxBalance = 8 * kForeignAccessCost - 1;
 
-  int64_t balance_ = -4;  // A visitor that updates a record or two never asks.
+  int64_t balance_ = -4 * kUseValue;  // A visitor that updates a record or two never asks.
   uint64_t settled_use_count_ = 0;
 };
 
@@ -50,6 +51,9 @@ struct RangeState {
   uint64_t unstable_write_count = 0;
   uint64_t missed_write_count = 0;  ///< Those since the last commit that had to be stable.
   std::optional<LockRange> missed_write;
+
+  /// Cached records that other clients have recalled, oldest first. The next grant reads them.
+  std::vector<LockRange> visited_records;
 
   /// Given up locally, and not yet in a RANGE_RETURN.
   std::vector<LockRange> recalled;

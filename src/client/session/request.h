@@ -20,6 +20,7 @@ class Reply {
   template <typename... Results>
   bool take_result(Results&... results) {
     if (status_ != nfs::Status::kOk) return false;
+    ++result_count_;
     status_ = reader_.read_value<nfs::ResultHeader>().status;
     if (status_ == nfs::Status::kOk && !reader_(results...)) status_ = nfs::Status::kBadXdr;
     return status_ == nfs::Status::kOk;
@@ -32,6 +33,8 @@ class Reply {
   /// The status of the first failed operation that was read.
   [[nodiscard]] nfs::Status get_status() const { return status_; }
   [[nodiscard]] XdrReader& get_reader() { return reader_; }
+  /// How many results have been read.
+  [[nodiscard]] uint32_t get_result_count() const { return result_count_; }
 
   /// True if this may be a cached reply that describes state as it was long ago.
   bool is_retransmitted = false;
@@ -39,6 +42,7 @@ class Reply {
  private:
   XdrReader reader_;
   nfs::Status status_ = nfs::Status::kOk;
+  uint32_t result_count_ = 0;
 };
 
 struct CallCredentials {

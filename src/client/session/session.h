@@ -72,6 +72,10 @@ class Session {
 
   /// Queues `request`. Only `dispatch_requests` calls into it.
   void submit(std::shared_ptr<Request> request);
+  /// Submits `request` at `time`, or when the session is to be destroyed.
+  void submit_at(std::shared_ptr<Request> request, TimePoint time) {
+    queue_.delay_request(std::move(request), time);
+  }
   /// Submits `request` again after NFS4ERR_DELAY or NFS4ERR_GRACE, with backoff.
   void retry_later(std::shared_ptr<Request> request);
   /// Makes the server answer the selected requests in flight without waiting for other clients.

@@ -248,6 +248,7 @@ void Session::enter_ready_state() {
 void Session::destroy_when_idle(std::function<void()> on_done) {
   if (abort_error_) return on_done();
   on_destroyed_ = std::move(on_done);
+  queue_.end_delays();
 }
 
 bool Session::has_requests() const {

@@ -13,32 +13,63 @@ namespace rangefs {
 namespace {
 
 /// When the close ends, all its files lose their second user at once. Their holders keep locking
-/// locally meanwhile, so the upgrades beyond this rate are spread over kMaxUpgradeDelayTicks.
-constexpr size_t kMaxUpgradesPerTick = 80;
+/// locally meanwhile, so the upgrades beyond these rates are spread over kMaxUpgradeDelayTicks.
+constexpr size_t kMaxOfferCallbacksPerTick = 4;
+constexpr size_t kMaxUpgradeRecallsPerTick = 80;
 constexpr uint64_t kMaxUpgradeDelayTicks = 199;
+constexpr size_t kMaxOffersPerCallback = 16;
 /// An offer that has not led to an upgrade is repeated after this time.
 constexpr Duration kOfferInterval = std::chrono::seconds{1};
+
+/// Counts a callback. Returns 0 unless the rate is exceeded. `key` spreads the delays.
+Duration get_upgrade_delay(ServerState& server, uint64_t key, size_t max_count_per_tick) {
+  if (++server.upgrade_count <= max_count_per_tick) return {};
+  return static_cast<int>(1 + key % kMaxUpgradeDelayTicks) * kTickInterval;
+}
 
 void handle_offer_reply(EventContext& context, const Client& /*client*/, const Callback& callback,
                         XdrReader* /*reader*/) {
   ServerState& server = context.server;
-  if (const LockedFile file = server.files.lock_file_if_present(callback.file_id)) {
-    schedule_file_check(server, *file, server.get_lease_time() + kOfferInterval);
+  for (const FileId file_id : callback.batched_file_ids) {
+    if (const LockedFile file = server.files.lock_file_if_present(file_id)) {
+      schedule_file_check(server, *file, server.get_lease_time() + kOfferInterval);
+    }
   }
 }
 
-void send_offer(ServerState& server, FileState& file, Delegation& delegation) {
-  auto callback = std::make_shared<Callback>();
-  callback->op = nfs::CallbackOp::kOfferFile;
-  callback->file_id = file.id;
-  callback->handle_reply = handle_offer_reply;
-  callback->arguments =
+void send_offers(EventContext& context, const std::shared_ptr<Client>& client,
+                 const std::shared_ptr<Callback>& callback) {
+  if (const std::scoped_lock lock{client->mutex}; client->unsent_offers.lock() == callback) {
+    client->unsent_offers.reset();
+  }
+  if (!send_callback(context.server, *client, callback)) {
+    handle_offer_reply(context, *client, *callback, nullptr);
+  }
+}
+
+void add_offer(ServerState& server, const FileState& file, Delegation& delegation) {
+  Client& client = *delegation.client;
+  const std::scoped_lock lock{client.mutex};
+  std::shared_ptr<Callback> callback = client.unsent_offers.lock();
+  if (callback && callback->batched_file_ids.size() < kMaxOffersPerCallback) {
+    callback->arguments += encode_xdr(callback->op);
+  } else {
+    client.unsent_offers = callback = std::make_shared<Callback>();
+    callback->op = nfs::CallbackOp::kOfferFile;
+    callback->handle_reply = handle_offer_reply;
+    server.timers.add_timer(
+        server.get_lease_time() +
+            get_upgrade_delay(server, client.serial, kMaxOfferCallbacksPerTick),
+        delegation.holder->client,
+        [callback](EventContext& context, const std::shared_ptr<Client>& receiver) {
+          send_offers(context, receiver, callback);
+        });
+  }
+  callback->arguments +=
       encode_xdr(nfs::CallbackOfferFileArgs{encode_filehandle(server, file.id, file.generation)});
+  callback->batched_file_ids.push_back(file.id);
   delegation.offer = callback;
   delegation.next_offer_time = server.get_lease_time() + kOfferInterval;
-  if (!send_callback(server, *delegation.client, std::move(callback))) {
-    schedule_file_check(server, file, delegation.next_offer_time);
-  }
 }
 
 }  // namespace
@@ -56,14 +87,12 @@ void check_range_upgrade(EventContext& context, FileState& file) {
        delegation.next_offer_time});
   if (server.get_lease_time() < start_time) return schedule_file_check(server, file, start_time);
   if (is_contended(server, file, *delegation.client)) return;
-  if (++server.upgrade_count > kMaxUpgradesPerTick) {
-    const auto tick_count = static_cast<int>(1 + file.id % kMaxUpgradeDelayTicks);
-    return schedule_file_check(server, file, server.get_lease_time() + tick_count * kTickInterval);
+  if ((delegation.client->features & nfs::kFeatureHandOver) != 0) {
+    return add_offer(server, file, edit_delegation(file, delegation));
   }
-  if ((delegation.client->features & nfs::kFeatureHandOver) == 0) {
-    return recall_ranges_for_file(context, file, delegation);
-  }
-  send_offer(server, file, edit_delegation(file, delegation));
+  const Duration delay = get_upgrade_delay(server, file.id, kMaxUpgradeRecallsPerTick);
+  if (delay > Duration{}) return schedule_file_check(server, file, server.get_lease_time() + delay);
+  recall_ranges_for_file(context, file, delegation);
 }
 
 std::optional<nfs::Stateid> find_earlier_upgrade(Compound& compound, const FileState& file,

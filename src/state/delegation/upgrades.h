@@ -7,7 +7,7 @@
 namespace rangefs {
 
 /// Offers the file to a client with ranges that could have all of it, or arranges to check again
-/// when the hold-off ends.
+/// when the hold-off ends. The offers of one tick, or under load of up to 2 s, share a callback.
 void check_range_upgrade(EventContext& context, FileState& file);
 
 /// The write delegation that a FILE_GET through `open` has been granted, if the client has it.

@@ -33,6 +33,9 @@ struct Callback {
   nfs::CallbackOp op = nfs::CallbackOp::kRecall;
   FileId file_id = 0;
   std::string arguments;  ///< Encoded.
+  /// If not empty, the compound has one `op` for each of these files, and `arguments` includes the
+  /// operation numbers from the second on.
+  std::vector<FileId> batched_file_ids;
   std::optional<GrantingCall> granting_call;
   std::shared_ptr<AttributeQuery> query;
   /// `reader` is at the result, or null if the callback failed. No mutex is held. May be null.
@@ -154,8 +157,9 @@ struct Client {
   size_t executing_count = 0;
   std::vector<std::shared_ptr<Session>> sessions;
   std::list<std::shared_ptr<Callback>> callback_queue;
-  FileAccessMap files;     ///< Files with a Holder for this client.
-  uint64_t record_id = 0;  ///< 0 until the client has a recovery record.
+  std::weak_ptr<Callback> unsent_offers;  ///< See state/delegation/upgrades.h.
+  FileAccessMap files;                    ///< Files with a Holder for this client.
+  uint64_t record_id = 0;                 ///< 0 until the client has a recovery record.
   /// Silent for so long that its recovery record is erased. Its state remains in memory.
   bool is_dormant = false;
   LeaseTime reclaim_time{};  ///< Of its return after a restart, or of its latest reclaim.

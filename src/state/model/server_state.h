@@ -84,7 +84,7 @@ struct ServerState {
   std::atomic<uint64_t> next_record_id = 1;
   std::atomic<size_t> reserved_bytes = 0;
   std::atomic<size_t> guarded_extent_count = 0;
-  /// Recalls of ranges in exchange for the whole file, since the last tick.
+  /// Callbacks that offer whole files in exchange for ranges, since the last tick.
   std::atomic<size_t> upgrade_count = 0;
   TimerQueue timers;
   ShardedStatistics statistics;

@@ -66,6 +66,7 @@ void reassign_callbacks(Session& session) {
     auto copy = std::make_shared<Callback>();
     copy->op = slot.callback->op;
     copy->arguments = slot.callback->arguments;
+    copy->batched_file_ids = slot.callback->batched_file_ids;
     copy->granting_call = slot.callback->granting_call;
     copy->file_id = slot.callback->file_id;
     if (has_return_in_reply(copy->op)) copy->handle_reply = slot.callback->handle_reply;
@@ -86,12 +87,14 @@ void transmit_callback(ServerState& server, Session& session, uint32_t slot_id) 
         {callback.granting_call->session_id, {callback.granting_call->call}});
   }
   slot.needs_transmission = false;
+  const auto operation_count = 1 + std::max<uint32_t>(callback.batched_file_ids.size(), 1);
   XdrWriter writer;
   begin_record(writer, slot.xid, MessageType::kCall);
   writer(CallHeader{.program = session.callback_program,
                     .version = kCallbackVersion,
                     .credential = {session.callback_flavor, session.callback_credential}},
-         nfs::CallbackHeader{.minor_version = session.minor_version, .operation_count = 2},
+         nfs::CallbackHeader{.minor_version = session.minor_version,
+                             .operation_count = operation_count},
          nfs::CallbackOp::kSequence, sequence, callback.op);
   writer.append_bytes(callback.arguments);
   session.backchannel->send_record(finish_record(writer));

@@ -115,14 +115,15 @@ class Frontend::SimulatedConnection final
     }
     ClientActivity& activity = frontend_.activities_[client_index_];
     --activity.unanswered_call_count;
-    // A late request of an earlier process renews nothing for its successor.
-    if (!reply.renews_lease || client_host_.get_process_number() != client_process_number_) return;
-    activity.renewal_time = frontend_.get_serving_time();
+    if (!reply.renews_lease) return;
     World& world = frontend_.world_;
-    if (activity.renewal_time > activity.arrival_time &&
-        world.scheduler.get_time() < world.clients[client_index_].fault_end) {
+    const bool has_exited = client_host_.get_process_number() != client_process_number_;
+    if (frontend_.get_serving_time() > activity.arrival_time &&
+        (has_exited || world.scheduler.get_time() < world.clients[client_index_].fault_end)) {
       world.late_renewal_times.push_back(world.scheduler.get_time());
     }
+    // A late request of an earlier process renews nothing for its successor.
+    if (!has_exited) activity.renewal_time = frontend_.get_serving_time();
   }
 
   void trace_record(std::string_view record, bool is_from_server) const {

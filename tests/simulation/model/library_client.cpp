@@ -5,6 +5,7 @@
 #include "simulation/model/appender.h"
 #include "simulation/model/application.h"
 #include "simulation/model/clients.h"
+#include "simulation/model/mass_closer.h"
 #include "simulation/model/messages.h"
 
 namespace rangefs::simulation {
@@ -47,6 +48,7 @@ class LibraryClient final : public ClientHost {
       return host_.get_name() + " is not running";
     std::string description = administrator_ ? administrator_->describe_pending_work() : "";
     if (appender_) description += appender_->describe_pending_work();
+    if (mass_closer_ && !mass_closer_->is_finished()) description += "a mass close is pending; ";
     for (const Application& application : applications_) {
       const std::string work = application.describe_pending_work();
       if (!work.empty()) description += work + "; ";
@@ -143,6 +145,7 @@ class LibraryClient final : public ClientHost {
       applications_.emplace_back(context_, holders_[index], ApplicationOptions{role, owner_id});
     }
     if (administrator_) administrator_->start_thread();
+    if (world_.parameters.features[kMassCloses]) mass_closer_.emplace(context_);
     if (world_.parameters.features[kAppends]) {
       appender_.emplace(context_, journal_holder_, role_ == Role::kAuditor);
     }
@@ -184,6 +187,7 @@ class LibraryClient final : public ClientHost {
     context_.cores.clear();
     applications_.clear();
     appender_.reset();
+    mass_closer_.reset();
     context_.shared_state.reset();
     context_.is_shutting_down = false;
     status_.lock_call_count = 0;
@@ -237,6 +241,7 @@ class LibraryClient final : public ClientHost {
   std::optional<Administrator> administrator_;
   Holder& journal_holder_ = world_.oracle.add_holder(host_.get_name() + "/journal", client_index_);
   std::optional<Appender> appender_;
+  std::optional<MassCloser> mass_closer_;
   ProcessContext context_{world_, host_, status_, {}, [this] { finish_core_call(); }};
   Time timer_time_ = Time::max();
 };

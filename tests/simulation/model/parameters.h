@@ -20,6 +20,7 @@ enum Feature : uint8_t {
   kLateCallbackReplies,  ///< Client 0 takes about half a lease to answer each callback.
   kTruncatingOpens,      ///< Opens that truncate, which can time out or be cancelled.
   kScans,                ///< Shared locks and reads of one record after another.
+  kMassCloses,  ///< A thread of each client opens all files, and closes them in succession.
   kFeatureCount
 };
 inline constexpr std::array<std::string_view, kFeatureCount> kFeatureNames = {
@@ -33,7 +34,8 @@ inline constexpr std::array<std::string_view, kFeatureCount> kFeatureNames = {
     "refusals",
     "late_callback_replies",
     "truncating_opens",
-    "scans"};
+    "scans",
+    "mass_closes"};
 using FeatureSet = std::bitset<kFeatureCount>;
 
 /// How the library clients share the files.
