@@ -66,6 +66,23 @@ TEST_P(GroupMemberTest, AnUpgradedMemberLetsAnEarlierVersionServe) {
   EXPECT_LT(wait_until_intact(), 2s);
 }
 
+TEST(MixedVersionTest, IgnoresTheStateOfAnEarlierVersionThatIsNotInSync) {
+  GroupMember member(
+      {.name = "a", .members = {"a", "b", "c"}, .process_id = 1, .protocol_version = 2}, {});
+  Heartbeat heartbeat{
+      .sender = "c",
+      .recipient = "a",
+      .process_id = 3,
+      .state = GroupState{.version = 1, .epoch = 1, .in_sync = {{"a", 1}, {"b", 2}}},
+      .disk = {.disk_id = 3}};
+  member.receive_heartbeat(heartbeat, {});
+  EXPECT_EQ(member.get_state(), std::nullopt);
+  ++heartbeat.sequence;
+  heartbeat.state->in_sync.push_back({"c", 3});
+  member.receive_heartbeat(heartbeat, {});
+  EXPECT_EQ(member.get_state(), heartbeat.state);
+}
+
 TEST(SingleCopyTest, ServesAloneOnlyUntilTheFirstStandbyHasJoined) {
   SimulatedGroup group(1, 3);
   Node& server = group.nodes[1];
