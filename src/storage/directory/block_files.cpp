@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -17,7 +18,8 @@ constexpr uint64_t kPreparedSize = 8 << 20;
 constexpr uint64_t kPreparationStepSize = 512 << 10;
 /// A burst is an eighth of the pool, up to what a close writes before checkpoints free any blocks.
 constexpr uint64_t kMaxBurstSize = 640 << 20;
-constexpr std::chrono::milliseconds kQuietDuration{100};
+/// Longer than a burst whose writes stay in memory.
+constexpr std::chrono::milliseconds kQuietDuration{2000};
 
 }  // namespace
 
@@ -70,6 +72,18 @@ IoResult<BlockFiles::File*> BlockFiles::open_file(uint64_t index) {
                                   std::min<uint64_t>(size, hole_offset), std::move(*mapping)};
 }
 
+bool BlockFiles::is_uncached(const File& file, DataExtent range) {
+  constexpr long kCachestatNumber = 451;  // Since Linux 6.5. glibc 2.36 does not declare it.
+  static const uint64_t page_size = sysconf(_SC_PAGESIZE);
+  const std::array<uint64_t, 2> request = {range.offset, range.length};
+  std::array<uint64_t, 5> page_counts{};  // The first is of the cached ones.
+  if (syscall(kCachestatNumber, file.descriptor.get(), request.data(), page_counts.data(), 0) != 0)
+    return false;
+  if (page_counts[0] > 0 && !reports_cached_pages_) reports_cached_pages_ = true;
+  return reports_cached_pages_ &&
+         page_counts[0] * page_size < range.offset % page_size + range.length;
+}
+
 IoResult<> BlockFiles::read_file_part(uint64_t offset, std::span<char> output, ReadMode mode) {
   const File* file = find_file(offset);
   if (file == nullptr) {
@@ -89,7 +103,13 @@ IoResult<> BlockFiles::read_file_part(uint64_t offset, std::span<char> output, R
   const auto read_file = [&](ReadMode file_mode) {
     return read_exactly(file->descriptor.get(), offset % kFileSize, output, file_mode, file->path);
   };
-  if (!file->mapping) return read_file(mode);
+  if (!file->mapping) {
+    // On a miss, RWF_NOWAIT starts the read, and for that waits until the device's queue has room.
+    if (mode == ReadMode::kCachedOnly && is_uncached(*file, {offset % kFileSize, output.size()})) {
+      return tl::make_unexpected(IoError{IoErrorKind::kWouldBlock});
+    }
+    return read_file(mode);
+  }
   if (ResidencyReader::is_resident(file->mapping.get() + offset % kFileSize, output.size())) {
     return read_file(ReadMode::kBlocking);
   }
@@ -139,7 +159,7 @@ void BlockFiles::track_growth(DataExtent extent) {
   growth_end_offset_ = extent.offset + extent.length;
   const uint64_t old_size = std::exchange(growth_size_, growth_size_ + extent.length);
   if (old_size < kPreparedSize && growth_size_ >= kPreparedSize) {
-    growth_worker_.start("store-prepare", {.max_pause = 2 * kQuietDuration},
+    growth_worker_.start("store-prepare", {.max_pause = kQuietDuration / 4},
                          [this] { return prepare_growth() || prepare_burst(); });
   }
   if (old_size / kPreparationStepSize != growth_size_ / kPreparationStepSize) {

@@ -42,6 +42,8 @@ class BlockFiles {
   /// Null if the file that holds `offset` does not exist.
   [[nodiscard]] File* find_file(uint64_t offset) const;
   IoResult<File*> open_file(uint64_t index);
+  /// Whether a page of `range` is known to be absent from the page cache. Starts no I/O.
+  bool is_uncached(const File& file, DataExtent range);
   IoResult<> read_file_part(uint64_t offset, std::span<char> output, ReadMode mode);
   void write_back_range(DataExtent range);
   /// Notes a write that has extended a file. Hold `mutex_`.
@@ -56,6 +58,8 @@ class BlockFiles {
   std::filesystem::path path_;
   std::string prefix_;
   std::array<std::atomic<File*>, kMaxFileCount> files_{};  ///< Owned.
+  /// On overlayfs or with DAX, cachestat(2) never finds a page.
+  std::atomic<bool> reports_cached_pages_ = false;
   ResidencyReader residency_reader_;
   std::mutex mutex_;
   std::vector<DataExtent> dirty_ranges_;
