@@ -166,6 +166,8 @@ class ConfigLoader {
     config.store.scrub_bytes_per_second = settings_.scrub_mib_per_second << 20;
     config.store.write_buffer_bytes =
         std::min(config.store.write_buffer_bytes, config.store.log_bytes / 4);
+    // With more cores, the memory gains nothing.
+    if (count_usable_cpus() < 8) config.store.max_burst_bytes = 4 * config.store.write_buffer_bytes;
     if (!settings_.mount.empty()) config.mountpoint = fs::absolute(settings_.mount);
     if (!settings_.monitor.empty()) {
       config.monitor = unwrap("monitor", parse_endpoint(settings_.monitor));

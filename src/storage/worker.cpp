@@ -1,6 +1,8 @@
 #include "storage/worker.h"
 
 #include <pthread.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <utility>
 
@@ -36,6 +38,12 @@ void Worker::sleep_for(Duration duration) {
   condition_.wait_for(lock, duration, [&] { return is_stopping_.load(); });
 }
 
+void Worker::set_urgent(bool is_urgent) {
+  if (std::exchange(is_urgent_, is_urgent) == is_urgent) return;
+  // On Linux, each thread has its own nice value.
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, getpid()) - (is_urgent ? 5 : 0));
+}
+
 void Worker::request_stop() {
   const std::lock_guard lock{mutex_};
   is_stopping_ = true;
@@ -59,7 +67,6 @@ void TaskQueue::queue_task(std::function<void()> task) {
   std::unique_lock lock{mutex_};
   if (is_stopping_) return;
   tasks_.push_back(std::move(task));
-  ++task_count_;
   lock.unlock();
   condition_.notify_one();
 }
@@ -83,7 +90,6 @@ bool TaskQueue::run_task(std::unique_lock<std::mutex>& lock) {
   lock.unlock();
   std::exchange(task, nullptr)();
   lock.lock();
-  --task_count_;
   return true;
 }
 

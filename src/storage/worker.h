@@ -28,6 +28,9 @@ class Worker {
   void wake();
   /// For a step: sleeps for `duration`, or until `request_stop`.
   void sleep_for(Duration duration);
+  /// For a step: gives the thread three times the usual share of a busy CPU, or the usual one.
+  /// Does nothing without the privilege to lower its nice value.
+  void set_urgent(bool is_urgent);
   void request_stop();
   /// Waits for the current step. Not from a step.
   void stop();
@@ -38,6 +41,7 @@ class Worker {
   std::atomic<bool> is_woken_ = false;
   std::atomic<bool> is_stopping_ = false;
   bool is_idle_ = false;
+  bool is_urgent_ = false;
   std::jthread thread_;
 };
 
@@ -51,8 +55,6 @@ class TaskQueue {
   void queue_task(std::function<void()> task);
   /// Returns false if there is none.
   bool run_task();
-  /// Queued or running.
-  [[nodiscard]] size_t get_task_count() const { return task_count_; }
   /// Waits for the running tasks, and destroys the others and all later ones.
   void stop();
 
@@ -66,7 +68,6 @@ class TaskQueue {
   std::mutex mutex_;
   std::condition_variable condition_;
   std::deque<std::function<void()>> tasks_;
-  std::atomic<size_t> task_count_ = 0;
   size_t idle_thread_count_ = 0;
   bool is_stopping_ = false;
   std::vector<std::jthread> threads_;

@@ -58,8 +58,9 @@ TEST(GroupCommitTest, MutationsThatNobodyAwaitsShareASyncAndStillBecomeDurable) 
 
 TEST(BurstTest, WritesThatWaitInMemoryAreReadableAndReachThePoolWithoutFurtherLoad) {
   constexpr FileId kEndFileId = 2000;
-  const auto store = unwrap(LogStore::open(std::make_shared<MemoryDisk>(),
-                                           {.log_bytes = 32 << 20, .write_buffer_bytes = 1 << 20}));
+  const auto store = unwrap(LogStore::open(
+      std::make_shared<MemoryDisk>(),
+      {.log_bytes = 32 << 20, .write_buffer_bytes = 1 << 20, .max_burst_bytes = 8 << 20}));
   const auto make_record = [](FileId file_id, int pass) {
     return fmt::format("{:4095}{}", file_id, pass);
   };
@@ -73,6 +74,36 @@ TEST(BurstTest, WritesThatWaitInMemoryAreReadableAndReachThePoolWithoutFurtherLo
     }
     EXPECT_TRUE(wait_until([&] { return store->get_statistics().buffered_bytes == 0; }));
   }
+}
+
+TEST(PrefetchTest, ARepairDelaysNoOtherColdRead) {
+  constexpr uint64_t kRecordCount = 400;
+  const auto disk = std::make_shared<MemoryDisk>();
+  const auto store = unwrap(LogStore::open(disk, {.log_bytes = 8 << 20}));
+  const FileId file_id = create_file(*store, "ledger");
+  const auto make_record = [](uint64_t index) { return fmt::format("<record {:3}>", index); };
+  for (uint64_t index = 0; index < kRecordCount; ++index) {
+    write_blocking(*store, file_id, index * kBlockSize, make_record(index));
+  }
+  unwrap(store->write_checkpoint());
+  disk->replace_block(disk->find_blocks(make_record(7)).at(0), std::string(kBlockSize, '#'));
+  disk->evict_cache();
+  std::atomic<uint64_t> intact_count = 0;
+  std::atomic<uint64_t> failed_count = 0;
+  store->set_repair_source([&](std::string_view) -> IoResult<std::string> {
+    EXPECT_TRUE(wait_until([&] { return intact_count == kRecordCount - 1; }));
+    return make_io_error(IoErrorKind::kIo, "timeout");
+  });
+  for (uint64_t index = 0; index < kRecordCount; ++index) {
+    store->prefetch_range(file_id, index * kBlockSize, make_record(index).size(), [&, index] {
+      std::string data(make_record(index).size(), '?');
+      const auto read = store->read_file(file_id, index * kBlockSize, data);
+      intact_count += read && data == make_record(index);
+      failed_count += get_error(read) == StoreError::kIo;
+    });
+  }
+  EXPECT_TRUE(wait_until([&] { return failed_count == 1; }));
+  store->stop();
 }
 
 TEST(ScrubTest, FindsDamageInTheBackgroundOnceAPassIsDue) {

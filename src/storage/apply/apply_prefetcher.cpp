@@ -1,5 +1,7 @@
 #include "storage/apply/apply_prefetcher.h"
 
+#include "storage/blocks/path_loader.h"
+
 namespace rangefs {
 namespace {
 
@@ -7,47 +9,10 @@ namespace {
 constexpr size_t kThreadCount = 8;
 constexpr size_t kPathsPerTask = 32;
 constexpr size_t kLookaheadBytes = 4 * kMaxBatchBytes;
+/// A batch of cached data grows to this many frames. A larger one changes more of each block map.
+constexpr size_t kMaxBatchFactor = 4;
 /// How much of the log is prefetched after a cold read.
 constexpr uint64_t kActiveBytes = uint64_t{64} << 20;
-
-/// What remains of the path from a file's root to one of its blocks.
-struct TreePath {
-  BlockPointer pointer;
-  uint32_t level = 0;
-  uint64_t block_index = 0;
-  bool includes_data = false;
-};
-
-/// Requests one level of all paths at a time. Paths through one node must be consecutive. Returns
-/// whether any block was not cached.
-bool load_paths(Disk& disk, std::vector<TreePath> paths) {
-  const BlockSource source{disk, ReadMode::kBlocking};
-  bool is_cold = false;
-  IndexNode node;
-  uint64_t node_address = BlockPointer::kHole;
-  // Continues a path for as long as `mode` allows. Returns whether the path has ended.
-  const auto follow_path = [&](TreePath& path, ReadMode mode) {
-    for (; path.pointer.is_stored(); mode = ReadMode::kCachedOnly) {
-      if (std::exchange(node_address, path.pointer.address) != path.pointer.address &&
-          !BlockSource{disk, mode}.read_block(path.pointer, node.get_bytes())) {
-        node_address = BlockPointer::kHole;
-        return mode == ReadMode::kBlocking;
-      }
-      if (path.level == (path.includes_data ? 0 : 1)) break;
-      path.pointer =
-          node.get_child(path.block_index / get_level_span(--path.level) % IndexNode::kChildCount);
-    }
-    return true;
-  };
-  for (ReadMode mode = ReadMode::kCachedOnly; !paths.empty(); mode = ReadMode::kBlocking) {
-    for (TreePath& path : std::exchange(paths, {})) {
-      if (follow_path(path, mode)) continue;
-      source.read_ahead(paths.emplace_back(path).pointer.address, 1);
-      is_cold = true;
-    }
-  }
-  return is_cold;
-}
 
 /// By block index, whether the old contents of the block are needed.
 using ChangedBlocks = absl::btree_map<uint64_t, bool>;
@@ -92,7 +57,11 @@ size_t ApplyPrefetcher::prefetch_batch() {
   }
   start_offset_ = std::max(start_offset_, progress.applied_offset);
   if (start_offset_ < end_offset_) start_reads();
-  if (start_offset_ == progress.applied_offset) return max_size;
+  if (start_offset_ == progress.applied_offset) {
+    const bool is_behind = progress.synced_offset - progress.applied_offset > max_size;
+    batch_factor_ = is_behind ? std::min(batch_factor_ + 1, kMaxBatchFactor) : 0;
+    return std::max<size_t>(batch_factor_, 1) * max_size;
+  }
   for (; !tasks_.empty() && tasks_.front().first < progress.applied_offset + max_size;
        tasks_.pop_front()) {
     if (tasks_.front().second.get()) end_offset_ = progress.applied_offset + kActiveBytes;

@@ -28,6 +28,7 @@ class ApplyPrefetcher {
   LogWriter& log_;
   const bool has_threads_;
   uint64_t cold_read_count_ = 0;
+  size_t batch_factor_ = 0;
   /// Log offsets: the frames between them are to be prefetched.
   uint64_t start_offset_ = 0;
   uint64_t end_offset_ = 0;

@@ -100,8 +100,11 @@ IoResult<> LogStoreImpl::recover() {
   }
   pipeline_ = std::make_unique<StorePipeline>(
       *applied_, state_, options_,
-      StorePipeline::Hooks{.on_damage = std::bind_front(&LogStoreImpl::report_damage, this),
-                           .get_time_seconds = [this] { return get_current_time().seconds; }});
+      StorePipeline::Hooks{
+          .on_damage = std::bind_front(&LogStoreImpl::report_damage, this),
+          .get_time_seconds = [this] { return get_current_time().seconds; },
+          .load_range = [this](FileId file_id, uint64_t offset,
+                               size_t length) { reader_->load_range(file_id, offset, length); }});
   log_ = &pipeline_->get_log();
   reader_ = std::make_unique<DataReader>(state_.files, *applied_, pipeline_->get_repairer());
   return pipeline_->start();
@@ -132,10 +135,7 @@ SpaceUsage LogStoreImpl::get_space_usage() const {
 
 void LogStoreImpl::prefetch_range(FileId file_id, uint64_t offset, size_t length,
                                   std::function<void()> callback) {
-  pipeline_->queue_prefetch([this, file_id, offset, length, callback = std::move(callback)] {
-    reader_->load_range(file_id, offset, length);
-    callback();
-  });
+  pipeline_->prefetch_range({file_id, {offset, length}, std::move(callback)});
 }
 
 StoreResult<std::vector<DataExtent>> LogStoreImpl::list_changed_ranges(FileId file_id,

@@ -9,8 +9,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// The queue depth of cold reads.
-constexpr size_t kMaxPrefetchThreadCount = 64;
 /// The apply thread polls at this interval while frames arrive, which spares commits a wake-up.
 constexpr Worker::Schedule kApplySchedule{2ms, 500ms};
 constexpr uint64_t kMinApplyBatchBytes = 64 << 10;
@@ -67,7 +65,7 @@ StorePipeline::StorePipeline(AppliedState& applied, StoreState& state, const Sto
       repairer_(applied, {hooks_.on_damage, [this] { request_checkpoint(); },
                           [this] { return check_writable(); }}),
       scrub_schedule_(applied, repairer_, options),
-      prefetch_queue_("store-prefetch", options.has_threads ? kMaxPrefetchThreadCount : 0) {}
+      read_prefetcher_(applied, hooks_.load_range, options.has_threads) {}
 
 StorePipeline::~StorePipeline() {
   stop();
@@ -119,7 +117,7 @@ void StorePipeline::stop() {
     worker->request_stop();
   }
   log_.stop_threads();
-  prefetch_queue_.stop();
+  read_prefetcher_.stop();
   scrub_worker_.stop();
   mark_worker_.stop();
   if (std::exchange(is_running_, false)) {
@@ -206,10 +204,10 @@ std::optional<Duration> StorePipeline::run_archive_slice() {
   return kArchivePauseFactor * std::min<Duration>(BootClock::now() - start_time, kMaintenanceSlice);
 }
 
-void StorePipeline::queue_prefetch(std::function<void()> task) {
+void StorePipeline::prefetch_range(ReadPrefetcher::Read read) {
   if (options_.has_threads)
-    load_.report_cold_reads(BootClock::now(), prefetch_queue_.get_task_count());
-  prefetch_queue_.queue_task(std::move(task));
+    load_.report_cold_reads(BootClock::now(), read_prefetcher_.get_read_count());
+  read_prefetcher_.queue_read(std::move(read));
 }
 
 void StorePipeline::yield_to_requests() const {
@@ -223,10 +221,15 @@ bool StorePipeline::prepare_burst() {
   // A store that is hardly written keeps little memory.
   return progress.end_offset - progress.replay_end_offset >= options_.write_buffer_bytes / 4 &&
          log_.extend_write_buffer(
-             std::min(state_.files.get_file_count() * kBlockSize, options_.log_bytes / 4));
+             std::min(state_.files.get_file_count() * kBlockSize, options_.max_burst_bytes));
+}
+
+bool StorePipeline::are_writes_about_to_wait() {
+  return log_.get_write_headroom() < options_.write_buffer_bytes / 4 * 3;
 }
 
 bool StorePipeline::run_apply_step() {
+  apply_worker_.set_urgent(are_writes_about_to_wait());
   // The writes of a burst stay in memory while the usual write buffer remains free.
   if (load_.detect_burst(BootClock::now(), log_.get_progress().end_offset) && waiter_count_ == 0 &&
       log_.get_write_headroom() > options_.write_buffer_bytes) {
@@ -244,6 +247,7 @@ bool StorePipeline::run_apply_step() {
 }
 
 bool StorePipeline::run_checkpoint_step() {
+  checkpoint_worker_.set_urgent(are_writes_about_to_wait());
   const uint64_t checkpoint_count = applied_.counters.committed_checkpoint_count;
   if (checkpointer_->run_step()) {
     if (applied_.counters.committed_checkpoint_count == checkpoint_count) return true;
@@ -330,7 +334,7 @@ bool StorePipeline::run_task(StoreTask task) {
     case StoreTask::kCallbacks:
       return log_.run_callbacks();
     case StoreTask::kPrefetch:
-      return prefetch_queue_.run_task();
+      return read_prefetcher_.run_task();
     case StoreTask::kApply:
       write_log_mark();
       return apply_frames();

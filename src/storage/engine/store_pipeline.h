@@ -5,6 +5,7 @@
 #include "storage/checkpoint/checkpointer.h"
 #include "storage/checkpoint/log_growth.h"
 #include "storage/engine/load_monitor.h"
+#include "storage/engine/read_prefetcher.h"
 #include "storage/engine/store_state.h"
 #include "storage/integrity/scrub_schedule.h"
 #include "storage/migration/data_migrator.h"
@@ -21,6 +22,7 @@ class StorePipeline {
   struct Hooks {
     DamageListener on_damage;
     std::function<int64_t()> get_time_seconds;
+    ReadPrefetcher::RangeLoader load_range;
   };
 
   /// The references must outlive the pipeline. `state` holds the checkpoint that `applied` holds.
@@ -34,8 +36,7 @@ class StorePipeline {
   IoResult<> write_checkpoint();
   /// Blocks until every earlier mutation is applied. Without threads, runs the necessary tasks.
   IoResult<> wait_until_applied();
-  /// Runs `task`, which may wait for the disk, on a prefetch thread.
-  void queue_prefetch(std::function<void()> task);
+  void prefetch_range(ReadPrefetcher::Read read);
   void yield_to_requests() const;
   [[nodiscard]] StoreStatistics get_statistics();
   IoResult<> scrub_data(absl::FunctionRef<void(uint64_t byte_count)> on_progress);
@@ -62,6 +63,7 @@ class StorePipeline {
   std::optional<Duration> run_archive_slice();
   /// Allocates part of the memory that holds the writes of a burst. Returns whether it did.
   bool prepare_burst();
+  [[nodiscard]] bool are_writes_about_to_wait();
   bool run_apply_step();
   bool run_checkpoint_step();
   bool run_maintenance_step();
@@ -95,7 +97,7 @@ class StorePipeline {
   std::mutex apply_turnstile_;
   std::mutex stop_mutex_;
   bool is_running_ = false;
-  TaskQueue prefetch_queue_;
+  ReadPrefetcher read_prefetcher_;
   Worker mark_worker_;
   Worker scrub_worker_;
   /// These may be inside a long sync, for which `stop`, and with it a switchover, does not wait.
