@@ -136,13 +136,18 @@ NetResult<void> wait_for_events(int descriptor, short events, TimePoint deadline
   }
 }
 
+size_t get_send_backlog_size(int socket) {
+  int size = 0;
+  ioctl(socket, SIOCOUTQ, &size);
+  return size;
+}
+
 bool is_draining_backlog(int socket, Duration interval) {
   // The kernel of a stopped process also acknowledges small requests.
-  constexpr int kMinBacklogSize = 8192;
-  int backlog_size = 0;
+  constexpr size_t kMinBacklogSize = 8192;
   tcp_info info{};
   socklen_t info_size = sizeof info;
-  return ioctl(socket, SIOCOUTQ, &backlog_size) == 0 && backlog_size >= kMinBacklogSize &&
+  return get_send_backlog_size(socket) >= kMinBacklogSize &&
          getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &info_size) == 0 &&
          std::chrono::milliseconds{std::max(info.tcpi_last_data_sent, info.tcpi_last_ack_recv)} <
              interval;

@@ -51,6 +51,9 @@ Endpoint get_local_endpoint(int socket);
 /// Blocks until poll(2) reports one of `events` or an error. Fails with ETIMEDOUT at `deadline`.
 NetResult<void> wait_for_events(int descriptor, short events, TimePoint deadline);
 
+/// The bytes written to `socket` that the peer's kernel has not acknowledged.
+size_t get_send_backlog_size(int socket);
+
 /// True if the TCP `socket` has a backlog of output, and has both sent data and received an
 /// acknowledgement within `interval`: the link is slow, but the peer is reading.
 bool is_draining_backlog(int socket, Duration interval);

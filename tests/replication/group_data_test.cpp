@@ -95,6 +95,20 @@ class GroupDataTest : public testing::Test {
   std::vector<uint64_t> ledger_ = make_ledger(kFirstValue);
 };
 
+TEST_F(GroupDataTest, BulkWritesReachAStandbyOverSeveralConnections) {
+  const size_t primary = group_.start_all();
+  const size_t standby = (primary + 1) % TestGroup::kMemberCount;
+  TcpProxy& proxy = group_.get_proxy(standby, primary);
+  proxy.cut_connections();
+  uint64_t first_value = kFirstValue;
+  ASSERT_TRUE(wait_until([&] {
+    write_ledger("ledger", make_ledger(++first_value));
+    return proxy.count_busy_connections(kLedgerSize / 64) >= 4;
+  }));
+  make_primary(standby);
+  expect_ledger(make_ledger(first_value));
+}
+
 TEST_F(GroupDataTest, DamageIsRepairedFromAnotherMemberAndNeverCopied) {
   group_.start_all();
   write_ledger("ledger", ledger_);

@@ -78,6 +78,8 @@ class TestGroup {
   void limit_rate(size_t index, size_t bytes_per_second);
   [[nodiscard]] size_t count_received_bytes(size_t index) const;
 
+  /// The proxy of the connections that member `index` opens to member `peer`.
+  TcpProxy& get_proxy(size_t index, size_t peer) { return members_[index].peer_proxies.at(peer); }
   TestEtcd& get_etcd() { return etcd_; }
   ChildProcess& get_process(size_t index) { return *members_[index].process; }
   [[nodiscard]] static std::string get_name(size_t index) {

@@ -49,6 +49,16 @@ TEST(UpgradeTest, ReadsTheMessagesOfVersion1AndOnlyExtendsThem) {
   EXPECT_TRUE(writer.get_bytes().starts_with(bytes));
 }
 
+TEST(UpgradeTest, ReadsABatchOfVersion3AsAStreamWithOneChannel) {
+  const std::string bytes = absl::HexStringToBytes("00000000000000070000000261620000");
+  const StreamBatch batch = decode_batch(bytes).value();
+  EXPECT_EQ(std::tie(batch.commit_position, batch.bytes, batch.stream_id, batch.next_channel_index),
+            std::tuple(7, "ab", 0, 0));
+  XdrWriter writer;
+  writer(batch);
+  EXPECT_TRUE(writer.get_bytes().starts_with(bytes));
+}
+
 TEST(UpgradeTest, SwapsAStateThatALaterVersionEncodedDifferently) {
   const TestEtcd etcd;
   const EtcdOptions options{.endpoints = {"http://" + etcd.get_address()}};

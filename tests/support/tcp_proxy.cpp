@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <poll.h>
 
+#include <algorithm>
 #include <deque>
 #include <vector>
 
@@ -52,6 +53,7 @@ struct TcpProxy::Link {
   std::array<Queue, 2> queues;
   std::string header;
   size_t unread_record_size = 0;
+  size_t forwarded_byte_count = 0;
 };
 
 TcpProxy::TcpProxy(const std::string& server_address, const std::string& listen_address)
@@ -138,6 +140,12 @@ size_t TcpProxy::get_forwarded_byte_count(Direction direction) const {
   return directions_[get_index(direction)].forwarded_byte_count;
 }
 
+size_t TcpProxy::count_busy_connections(size_t byte_count) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::count_if(
+      links_, [&](const Link& link) { return link.forwarded_byte_count >= byte_count; });
+}
+
 size_t TcpProxy::get_call_count() const {
   const std::lock_guard lock(mutex_);
   return call_count_;
@@ -212,6 +220,7 @@ bool TcpProxy::forward_data(Link& link, size_t direction_index) {
     const size_t byte_count =
         link.sources[1 - direction_index].write_some(data).value_or(data.size());
     state.forwarded_byte_count += byte_count;
+    link.forwarded_byte_count += byte_count;
     if (bytes_per_second_ > 0) {
       state.next_send_time = now + Duration{std::chrono::seconds{byte_count}} / bytes_per_second_;
     }

@@ -46,6 +46,8 @@ class TcpProxy {
 
   [[nodiscard]] size_t get_buffered_byte_count(Direction direction) const;
   [[nodiscard]] size_t get_forwarded_byte_count(Direction direction) const;
+  /// The current connections that have forwarded at least `byte_count` bytes.
+  [[nodiscard]] size_t count_busy_connections(size_t byte_count) const;
   /// The RPC calls that clients have sent. Precondition: they do not use TLS.
   [[nodiscard]] size_t get_call_count() const;
   /// The same, but calls with no data forwarded to a client between them count as one.

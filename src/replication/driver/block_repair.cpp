@@ -31,7 +31,8 @@ NetResult<std::string> RepairClient::ask_member(const std::string& name, std::st
     std::unique_lock lock(mutex_);
     const auto idle = idle_channels_.extract(name);
     lock.unlock();
-    const auto channel = idle ? idle.mapped() : network_.open_channel(name, kRepairEpoch, 0);
+    const auto channel =
+        idle ? idle.mapped() : network_.open_channel({.recipient = name, .epoch = kRepairEpoch});
     RANGEFS_RETURN_IF_ERROR(channel);
     const auto reply = (*channel)
                            ->send_message(PeerMessageType::kRepairRequest, request, kRepairTimeout)

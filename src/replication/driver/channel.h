@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "net/socket.h"
 #include "net/stream.h"
 #include "replication/driver/messages.h"
 #include "wire/xdr.h"
@@ -48,6 +49,9 @@ class Channel {
 
   [[nodiscard]] static tl::unexpected<NetError> reject(const Message& message);
   [[nodiscard]] SegmentCounts get_segment_counts() const;
+  [[nodiscard]] size_t get_backlog_size() const {
+    return get_send_backlog_size(stream_.get_descriptor());
+  }
   void shut_down() { stream_.shut_down(); }
 
  private:

@@ -4,6 +4,8 @@
 
 #include <future>
 
+#include "replication/driver/striped_stream.h"
+
 namespace rangefs {
 namespace {
 
@@ -19,31 +21,53 @@ IoResult<LogPosition> append_batch(LogStore& store, std::string_view bytes) {
   }
 }
 
-/// Returns the position to rewind to, or nothing if a snapshot is required.
-NetResult<std::optional<LogPosition>> receive_log(const std::shared_ptr<Channel>& channel,
-                                                  LogStore& store, bool can_rewind,
-                                                  Duration timeout) {
+/// After a failure, `stream` continues with the channels that it has.
+void open_further_channels(const std::stop_token& stop_token, const PeerNetwork& network,
+                           Hello hello, StripedStream& stream) {
+  while (!stop_token.stop_requested() && ++hello.channel_index < StripedStream::kChannelCount) {
+    const auto channel = network.open_channel(hello);
+    if (!channel || !stream.add_channel(hello.channel_index, *channel)) return;
+  }
+}
+
+/// `channel` was opened with `hello`. Returns the position to rewind to, or nothing if a snapshot
+/// is required.
+NetResult<std::optional<LogPosition>> receive_log(const LogReceiver& receiver, Hello hello,
+                                                  const std::shared_ptr<Channel>& channel,
+                                                  bool can_rewind,
+                                                  const std::stop_token& stop_token) {
+  LogStore& store = *receiver.disk.get_store();
+  const Duration timeout = 2 * receiver.timing.lease;
+  StripedStream stream(channel);
+  const std::stop_callback on_stop(stop_token, [&] { stream.shut_down(); });
+  std::jthread connector;
   const LogRequest request{store.get_last_cursor(), can_rewind};
   RANGEFS_RETURN_IF_ERROR(channel->send_value(PeerMessageType::kLogRequest, request, timeout));
   // One sync can cover several batches, and then needs only one acknowledgement.
   const auto acknowledged_position = std::make_shared<std::atomic<LogPosition>>(0);
   LogPosition position = request.cursor.position;
+  uint32_t channel_index = 0;
   while (true) {
-    const auto message = channel->receive_message(timeout);
+    const auto message = stream.receive_message(channel_index, timeout);
     RANGEFS_RETURN_IF_ERROR(message);
     XdrReader reader(message->payload);
     if (message->type == PeerMessageType::kSnapshotRequired) return std::nullopt;
     if (message->type == PeerMessageType::kRewind && reader(position)) return position;
-    StreamBatch batch;
-    if (message->type != PeerMessageType::kBatch || !reader(batch))
-      return Channel::reject(*message);
-    const bool is_keepalive = batch.bytes.empty();
+    const std::optional<StreamBatch> batch = decode_batch(message->payload);
+    if (message->type != PeerMessageType::kBatch || !batch) return Channel::reject(*message);
+    channel_index = batch->next_channel_index;
+    if (!connector.joinable() && batch->stream_id != 0) {
+      hello.stream_id = batch->stream_id;
+      connector =
+          std::jthread(open_further_channels, std::cref(receiver.network), hello, std::ref(stream));
+    }
+    const bool is_keepalive = batch->bytes.empty();
     if (!is_keepalive) {
-      const IoResult<LogPosition> appended = append_batch(store, batch.bytes);
+      const IoResult<LogPosition> appended = append_batch(store, batch->bytes);
       if (!appended) return make_net_error(EIO, appended.error().message);
       position = *appended;
     }
-    store.set_replicated_position(batch.commit_position);
+    store.set_replicated_position(batch->commit_position);
     store.call_when_durable(position, [=, &store] {
       const LogPosition durable = store.get_local_durable_position();
       if (acknowledged_position->exchange(durable) == durable && !is_keepalive) return;
@@ -96,14 +120,17 @@ IoResult<> LogReceiver::follow_primary(const Role& role, const std::stop_token& 
   Duration retry_delay = kMinRetryDelay;
   while (!stop_token.stop_requested()) {
     const TimePoint start_time = BootClock::now();
-    const auto channel = network.open_channel(role.primary, role.epoch, disk.get_state().disk_id);
+    const Hello hello{.sender = {.disk_id = disk.get_state().disk_id},
+                      .recipient = role.primary,
+                      .epoch = role.epoch};
+    const auto channel = network.open_channel(hello);
     NetResult<void> result = channel.map([](const auto&) {});
     if (channel) {
       const std::stop_callback on_stop(stop_token, [&] { (*channel)->shut_down(); });
       coordinator.watch_stream(role.primary, *channel);
       // An empty store has its own store ID, so the log alone cannot make it a copy.
       for (bool can_rewind = true; !disk.get_state().is_empty();) {
-        const auto fork = receive_log(*channel, *disk.get_store(), can_rewind, 2 * timing.lease);
+        const auto fork = receive_log(*this, hello, *channel, can_rewind, stop_token);
         if (!fork) result = tl::make_unexpected(fork.error());
         if (!fork || !*fork) break;
         const IoResult<bool> is_rewound = disk.rewind_log(**fork);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 namespace rangefs {
 namespace {
 
@@ -53,16 +55,38 @@ void LogSender::publish_batch(const LogBatch& batch) {
 
 void LogSender::close_subscriber(Subscriber& subscriber) {
   subscriber.is_closed = true;
-  subscriber.channel->shut_down();
+  subscriber.stream.shut_down();
   subscriber.condition.notify_one();
   progress_condition_.notify_all();
 }
 
+void LogSender::serve_further_channel(const std::shared_ptr<Channel>& channel, const Hello& hello) {
+  const auto find_subscriber = [&] {
+    return std::ranges::find(subscribers_, hello.stream_id, &Subscriber::stream_id);
+  };
+  std::unique_lock lock(mutex_);
+  auto subscriber = find_subscriber();
+  if (subscriber == subscribers_.end() || subscriber->replica != hello.sender ||
+      !subscriber->stream.add_channel(hello.channel_index, channel)) {
+    return;
+  }
+  lock.unlock();
+  // The standby sends nothing here, so this waits for the end of the connection.
+  for (bool is_open = true; is_open;) {
+    const auto message = channel->receive_message(kTransferTimeout);
+    is_open = !message && message.error().error_number == ETIMEDOUT;
+  }
+  lock.lock();
+  subscriber = find_subscriber();
+  if (subscriber != subscribers_.end()) close_subscriber(*subscriber);
+}
+
 void LogSender::serve_standby(const std::shared_ptr<Channel>& channel, const Hello& hello) {
+  if (hello.epoch != epoch_) return;
+  if (hello.stream_id != 0) return serve_further_channel(channel, hello);
   const std::string& name = hello.sender.name;
   const auto is_same_standby = [&](const Subscriber& other) { return other.replica.name == name; };
   std::unique_lock lock(mutex_);
-  if (hello.epoch != epoch_) return;
   // One stream at a time keeps a standby's acknowledgements and failures in order.
   for (Subscriber& other : subscribers_) {
     if (is_same_standby(other)) close_subscriber(other);
@@ -71,10 +95,8 @@ void LogSender::serve_standby(const std::shared_ptr<Channel>& channel, const Hel
     return std::none_of(subscribers_.begin(), subscribers_.end(), is_same_standby);
   });
   if (is_stopped_) return;
-  const auto subscriber = subscribers_.emplace(subscribers_.end());
-  subscriber->replica = hello.sender;
-  subscriber->protocol_version = hello.protocol_version;
-  subscriber->channel = channel;
+  const auto subscriber =
+      subscribers_.emplace(subscribers_.end(), hello, ++last_stream_id_, channel);
   lock.unlock();
 
   coordinator_.watch_stream(name, channel);
@@ -150,8 +172,8 @@ NetResult<void> LogSender::send_log(Subscriber& subscriber, LogBatch batch) {
   while (result) {
     const LogPosition commit_position =
         std::min(coordinator_.get_commit_position(), store_.get_local_durable_position());
-    result = subscriber.channel->send_value(
-        PeerMessageType::kBatch, StreamBatch{commit_position, batch.bytes}, kTransferTimeout);
+    result = subscriber.stream.send_batch({commit_position, batch.bytes, subscriber.stream_id},
+                                          BootClock::now());
     if (!result) break;
     IoResult<LogBatch> next = wait_for_batch(subscriber, batch.last);
     if (next) {
@@ -160,7 +182,7 @@ NetResult<void> LogSender::send_log(Subscriber& subscriber, LogBatch batch) {
       result = convert_error(next.error());
     }
   }
-  subscriber.channel->shut_down();
+  subscriber.stream.shut_down();
   return result;
 }
 

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "replication/driver/coordinator.h"
+#include "replication/driver/striped_stream.h"
 
 namespace rangefs {
 
@@ -30,9 +31,17 @@ class LogSender {
 
  private:
   struct Subscriber {
+    Subscriber(const Hello& hello, uint64_t id, std::shared_ptr<Channel> first_channel)
+        : replica(hello.sender),
+          protocol_version(hello.protocol_version),
+          stream_id(id),
+          channel(std::move(first_channel)) {}
+
     Replica replica;
-    uint32_t protocol_version = 0;
+    uint32_t protocol_version;
+    uint64_t stream_id;
     std::shared_ptr<Channel> channel;
+    StripedStream stream{channel};
     std::deque<LogBatch> recent_batches;
     std::condition_variable condition;
     bool is_caught_up = false;
@@ -42,6 +51,7 @@ class LogSender {
 
   void publish_batch(const LogBatch& batch);
   void commit_single_copy(const std::stop_token& stop_token);
+  void serve_further_channel(const std::shared_ptr<Channel>& channel, const Hello& hello);
   void close_subscriber(Subscriber& subscriber);
   NetResult<void> answer_requests(Subscriber& subscriber);
   NetResult<void> send_snapshot(Subscriber& subscriber, std::string_view manifest);
@@ -56,6 +66,7 @@ class LogSender {
   std::mutex mutex_;
   std::condition_variable progress_condition_;
   std::list<Subscriber> subscribers_;
+  uint64_t last_stream_id_ = 0;
   LogPosition last_position_ = 0;
   bool is_stopped_ = false;
   std::condition_variable_any batch_condition_;

@@ -88,7 +88,16 @@ std::optional<Hello> decode_hello(std::string_view bytes) {
   Hello hello{.protocol_version = 1};
   reader(hello.format_version, hello.group, hello.sender, hello.recipient, hello.epoch);
   if (!reader.get_remaining().empty()) reader(hello.protocol_version);
+  if (!reader.get_remaining().empty()) reader(hello.stream_id, hello.channel_index);
   return reader.is_valid() ? std::optional{hello} : std::nullopt;
+}
+
+std::optional<StreamBatch> decode_batch(std::string_view bytes) {
+  XdrReader reader(bytes);
+  StreamBatch batch;
+  reader(batch.commit_position, batch.bytes);
+  if (!reader.get_remaining().empty()) reader(batch.stream_id, batch.next_channel_index);
+  return reader.is_valid() ? std::optional{batch} : std::nullopt;
 }
 
 std::string encode_heartbeat(const Heartbeat& heartbeat) { return encode_json(heartbeat); }

@@ -51,6 +51,10 @@ struct Hello {
   std::string recipient;
   Epoch epoch = 0;  ///< If not 0, the sender is a standby that follows the primary of this epoch.
   uint32_t protocol_version = kProtocolVersion;  ///< Absent in version 1.
+  /// If not 0, the connection becomes a further channel of that stream. Both are absent before
+  /// version 4.
+  uint64_t stream_id = 0;
+  uint32_t channel_index = 0;
 };
 
 struct LogRequest {
@@ -61,6 +65,9 @@ struct LogRequest {
 struct StreamBatch {
   LogPosition commit_position = 0;
   std::string_view bytes;  ///< Empty in a keepalive.
+  /// Unique in an epoch. Both are absent before version 4. See StripedStream.
+  uint64_t stream_id = 0;
+  uint32_t next_channel_index = 0;
 };
 
 struct SnapshotMessage {
@@ -69,6 +76,7 @@ struct SnapshotMessage {
 };
 
 std::optional<Hello> decode_hello(std::string_view bytes);
+std::optional<StreamBatch> decode_batch(std::string_view bytes);
 
 std::string encode_heartbeat(const Heartbeat& heartbeat);
 std::optional<Heartbeat> decode_heartbeat(std::string_view text);

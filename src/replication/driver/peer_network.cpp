@@ -46,23 +46,22 @@ void PeerNetwork::post_heartbeat(Heartbeat heartbeat) {
   outbox.condition.notify_one();
 }
 
-NetResult<std::shared_ptr<Channel>> PeerNetwork::open_channel(const std::string& recipient,
-                                                              Epoch epoch, uint64_t disk_id) const {
-  const MemberConfig* member = config_.find_member(recipient);
+NetResult<std::shared_ptr<Channel>> PeerNetwork::open_channel(Hello hello) const {
+  hello.group = config_.name;
+  hello.sender.name = name_;
+  const MemberConfig* member = config_.find_member(hello.recipient);
   if (member == nullptr) {
-    return make_net_error(EINVAL, fmt::format("the group configuration lacks {}", recipient));
+    return make_net_error(EINVAL, fmt::format("the group configuration lacks {}", hello.recipient));
   }
   const Duration timeout = config_.timing.standby_timeout;
   auto socket = connect_to(member->address, timeout);
   if (!socket) return tl::make_unexpected(socket.error());
   // After a partition, a new connection is much faster than TCP's retransmission backoff.
   const unsigned user_timeout = config_.timing.lease / std::chrono::milliseconds{1};
-  if (epoch == 0) {
+  if (hello.epoch == 0) {
     setsockopt(socket->get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &user_timeout, sizeof(user_timeout));
   }
   auto channel = std::make_shared<Channel>(std::move(*socket));
-  const Hello hello{
-      .group = config_.name, .sender = {name_, disk_id}, .recipient = recipient, .epoch = epoch};
   return channel->start_tls(client_context_, timeout)
       .and_then([&] { return channel->send_value(PeerMessageType::kHello, hello, timeout); })
       .map([&] { return channel; });
@@ -76,7 +75,7 @@ void PeerNetwork::send_heartbeats(const std::stop_token& stop_token, const std::
   while (outbox.condition.wait(lock, stop_token, [&] { return outbox.heartbeat.has_value(); })) {
     if (!channel) {
       lock.unlock();
-      channel = open_channel(recipient, 0, 0);
+      channel = open_channel({.recipient = recipient});
       lock.lock();
     }
     const Heartbeat heartbeat = *std::exchange(outbox.heartbeat, std::nullopt);

@@ -31,9 +31,8 @@ class PeerNetwork {
 
   /// Does not block. Replaces a heartbeat for the same recipient that is not yet sent.
   void post_heartbeat(Heartbeat heartbeat);
-  /// Connects, authenticates and sends a Hello.
-  NetResult<std::shared_ptr<Channel>> open_channel(const std::string& recipient, Epoch epoch,
-                                                   uint64_t disk_id) const;
+  /// Connects, authenticates and sends `hello` with the names of this group and member.
+  NetResult<std::shared_ptr<Channel>> open_channel(Hello hello) const;
 
  private:
   struct Outbox {
