@@ -2,6 +2,7 @@
 
 #include <cerrno>
 
+#include "base/experiment.h"
 #include "client/session/errors.h"
 #include "wire/change_types.h"
 
@@ -406,7 +407,7 @@ TimePoint Session::get_probe_time() const {
   const Duration failover_timeout = context_.options.failover_timeout;
   // Without an open file or a call, nobody waits for this client to notice a failover.
   if (failover_timeout <= Duration::zero() ||
-      !(listener_.has_open_files() || has_calls_in_flight())) {
+      !((listener_.has_open_files() && !is_variant("p")) || has_calls_in_flight())) {
     return lease_.get_next_renewal_time();
   }
   return std::min(lease_.get_next_renewal_time(), silence_.get_probe_time(failover_timeout / 2));

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/experiment.h"
 #include "replication/core/group_member.h"
 
 namespace rangefs {
@@ -273,7 +274,8 @@ std::pair<uint64_t, TimePoint> GroupMember::get_standby_minimum(const GroupState
     lease_expiry = std::min(lease_expiry, standby->lease_expiry);
   }
   // Until its log is durable, a new primary may itself be the replica that lags.
-  const bool may_one_lag = state.uses_quorum_commit && is_epoch_record_durable();
+  const bool may_one_lag =
+      is_variant("qA") && state.in_sync.size() > 2 && is_epoch_record_durable();
   return {may_one_lag ? quorum_position : least_position, lease_expiry};
 }
 

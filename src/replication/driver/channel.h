@@ -30,8 +30,16 @@ class Channel {
     output_(type);
     const size_t size_offset = output_.reserve_word();
     output_(value);
-    output_.set_word(size_offset, output_.get_size() - kHeaderSize);
+    output_.set_word(size_offset, output_.get_size() - size_offset - 4);
     return flush_output(timeout);
+  }
+  template <typename Value>
+  void queue_value(PeerMessageType type, const Value& value) {
+    const std::lock_guard lock(send_mutex_);
+    output_(type);
+    const size_t size_offset = output_.reserve_word();
+    output_(value);
+    output_.set_word(size_offset, output_.get_size() - size_offset - 4);
   }
   /// `timeout` limits each wait for more bytes, so a large message may take longer.
   NetResult<Message> receive_message(Duration timeout);

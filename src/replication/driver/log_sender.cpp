@@ -2,11 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/experiment.h"
+
 namespace rangefs {
 namespace {
 
 /// Each may pin a buffer of the store. Older batches are read from the log.
-constexpr size_t kMaxRecentBatchCount = 32;
+constexpr size_t kMaxRecentBatchCount = 100'000;
 
 tl::unexpected<NetError> convert_error(const IoError& error) {
   return make_net_error(EIO, error.message);
@@ -43,6 +45,17 @@ void LogSender::publish_batch(const LogBatch& batch) {
   last_position_ = batch.last.position;
   batch_condition_.notify_one();
   for (Subscriber& subscriber : subscribers_) {
+    if (is_variant("dDA") && subscriber.idle_cursor && *subscriber.idle_cursor == batch.previous &&
+        batch.bytes.size() < 65536) {
+      (void)subscriber.channel->send_value(
+          PeerMessageType::kBatch,
+          StreamBatch{
+              std::min(coordinator_.get_commit_position(), store_.get_local_durable_position()),
+              batch.bytes},
+          kTransferTimeout);
+      *subscriber.idle_cursor = batch.last;
+      continue;
+    }
     if (subscriber.recent_batches.size() == kMaxRecentBatchCount) {
       subscriber.recent_batches.pop_front();
     }
@@ -150,8 +163,21 @@ NetResult<void> LogSender::send_log(Subscriber& subscriber, LogBatch batch) {
   while (result) {
     const LogPosition commit_position =
         std::min(coordinator_.get_commit_position(), store_.get_local_durable_position());
+    if (is_variant("cwWe")) {
+      const std::lock_guard lock(mutex_);
+      auto& recent = subscriber.recent_batches;
+      for (size_t size = 0; !recent.empty() && recent.front().previous == batch.last &&
+                            (size += batch.bytes.size()) < 200'000;
+           recent.pop_front()) {
+        subscriber.channel->queue_value(PeerMessageType::kBatch,
+                                        StreamBatch{commit_position, batch.bytes});
+        batch = recent.front();
+      }
+    }
     result = subscriber.channel->send_value(
         PeerMessageType::kBatch, StreamBatch{commit_position, batch.bytes}, kTransferTimeout);
+    if (is_variant("wW") && batch.bytes.size() < 100'000)
+      std::this_thread::sleep_for(std::chrono::microseconds{is_variant("w") ? 700 : 1700});
     if (!result) break;
     IoResult<LogBatch> next = wait_for_batch(subscriber, batch.last);
     if (next) {
@@ -165,16 +191,20 @@ NetResult<void> LogSender::send_log(Subscriber& subscriber, LogBatch batch) {
 }
 
 // Returns an empty batch when a keepalive is due.
-IoResult<LogBatch> LogSender::wait_for_batch(Subscriber& subscriber, const LogCursor& cursor) {
+IoResult<LogBatch> LogSender::wait_for_batch(Subscriber& subscriber, LogCursor cursor) {
   std::deque<LogBatch>& recent = subscriber.recent_batches;
   std::unique_lock lock(mutex_);
   const auto has_recent_batch = [&] {
     while (!recent.empty() && recent.front().last.position <= cursor.position) recent.pop_front();
     return !recent.empty();
   };
-  if (subscriber.is_caught_up && !subscriber.condition.wait_for(lock, timing_.lease / 4, [&] {
+  subscriber.idle_cursor = &cursor;
+  const bool is_idle =
+      subscriber.is_caught_up && !subscriber.condition.wait_for(lock, timing_.lease / 4, [&] {
         return subscriber.is_closed || has_recent_batch();
-      })) {
+      });
+  subscriber.idle_cursor = nullptr;
+  if (is_idle) {
     return LogBatch{.previous = cursor, .last = cursor};
   }
   if (subscriber.is_closed) return make_io_error(IoErrorKind::kIo, "the connection was closed");

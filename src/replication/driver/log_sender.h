@@ -37,6 +37,7 @@ class LogSender {
     std::condition_variable condition;
     bool is_caught_up = false;
     bool is_closed = false;
+    LogCursor* idle_cursor = nullptr;
     LogPosition acknowledged_position = 0;
   };
 
@@ -46,7 +47,7 @@ class LogSender {
   NetResult<void> answer_requests(Subscriber& subscriber);
   NetResult<void> send_snapshot(Subscriber& subscriber, std::string_view manifest);
   NetResult<void> send_log(Subscriber& subscriber, LogBatch batch);
-  IoResult<LogBatch> wait_for_batch(Subscriber& subscriber, const LogCursor& cursor);
+  IoResult<LogBatch> wait_for_batch(Subscriber& subscriber, LogCursor cursor);
   void receive_acknowledgements(Subscriber& subscriber);
 
   const Epoch epoch_;

@@ -6,6 +6,7 @@
 #include <boost/smart_ptr/detail/sp_thread_pause.hpp>
 
 #include "base/check.h"
+#include "base/experiment.h"
 #include "base/scheduling.h"
 
 namespace rangefs {
@@ -228,7 +229,19 @@ LogPosition LogWriter::append_mutation(Lock& lock, LogPosition position,
                                        std::string_view operations) {
   char* output = extend_open_frame(lock, kMutationHeaderSize + operations.size());
   RANGEFS_CHECK(publish_mutation(encode_mutation(last_cursor_, position, operations, output)));
+  if (is_variant("e") && unwritten_frames_.size() == 1) {
+    const std::lock_guard listener_lock{listener_mutex_};
+    if (batch_listener_) batch_listener_(take_unstreamed(unwritten_frames_.back()));
+  }
   return position;
+}
+
+LogBatch LogWriter::take_unstreamed(const Frame& frame) {
+  LogBatch batch = make_batch(frame);
+  while (!batch.bytes.empty() && batch.previous.position < streamed_position_)
+    batch.previous = take_mutation(batch.bytes)->cursor;
+  streamed_position_ = batch.last.position;
+  return batch;
 }
 
 IoResult<> LogWriter::begin_epoch(Lock& lock, uint64_t epoch, uint64_t min_index) {
@@ -307,6 +320,8 @@ void LogWriter::set_replicated_position(LogPosition position) {
   replicated_position_ = std::max(replicated_position_, position);
   progress_.committed_position = std::max(progress_.committed_position, position);
   advance_durable_position();
+  if (is_variant("iDA") && writability_callbacks_.empty() && is_primary_)
+    run_callbacks(lock.guard_);
   lock.wakes_commit_thread_ = can_run_callbacks();
 }
 
@@ -394,11 +409,12 @@ bool LogWriter::write_frame(Guard& guard) {
   const Frame frame = std::move(unwritten_frames_.front());
   unwritten_frames_.pop_front();
   unsynced_frame_ = frame;
-  guard.unlock();
-  reader_.add_frame(frame);
-  if (frame.payload_size > 0) {
+  {
+    const LogBatch batch = take_unstreamed(frame);
     const std::lock_guard lock{listener_mutex_};
-    if (batch_listener_) batch_listener_(make_batch(frame));
+    guard.unlock();
+    reader_.add_frame(frame);
+    if (batch_listener_ && !batch.bytes.empty()) batch_listener_(batch);
   }
   const auto written = file_.write_frame(frame);
   lock_with_spinning(guard);

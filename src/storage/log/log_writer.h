@@ -197,6 +197,8 @@ class LogWriter {
   std::deque<Callback> writability_callbacks_;
   bool is_running_callbacks_ = false;
 
+  LogPosition streamed_position_ = 0;
+  LogBatch take_unstreamed(const Frame& frame);
   std::mutex listener_mutex_;
   std::function<void(const LogBatch&)> batch_listener_;
 
