@@ -19,12 +19,13 @@ void LockIndex::SubtreeSummary::add_summary(const SubtreeSummary& other) {
 }
 
 void LockIndex::insert_lock(const HeldLock& lock) {
-  by_owner_.insert(lock);
+  // A transfer adds its locks in ascending order, so the last position is tried before a search.
+  by_owner_.insert(by_owner_.end(), lock);
   if (lock.kind == LockKind::kShared) {
     shared_.insert(lock);
     return;
   }
-  const auto entry = exclusive_.emplace(lock.range.last, lock).first;
+  const auto entry = exclusive_.insert(exclusive_.end(), {lock.range.last, lock});
   update_run_start(entry);
   update_run_start(std::next(entry));
 }
@@ -49,6 +50,7 @@ void LockIndex::update_run_start(DisjointLocks::const_iterator entry) {
 }
 
 std::optional<HeldLock> LockIndex::find_exclusive_conflict(const HeldLock& lock) const {
+  if (exclusive_.empty() || exclusive_.rbegin()->first < lock.range.first) return std::nullopt;
   const auto first = exclusive_.lower_bound(lock.range.first);
   if (first == exclusive_.end() || !first->second.range.overlaps(lock.range)) return std::nullopt;
   if (first->second.owner != lock.owner) return first->second;
@@ -103,7 +105,9 @@ std::vector<HeldLock> LockIndex::list_overlapping_locks(LockRange range) const {
 }
 
 std::optional<HeldLock> LockIndex::find_first_lock(OwnerId owner, LockRange range) const {
-  const auto held = by_owner_.lower_bound({owner, {range.first, range.first}});
+  const HeldLock key{owner, {range.first, range.first}};
+  if (by_owner_.empty() || OwnerOrder{}(*by_owner_.rbegin(), key)) return std::nullopt;
+  const auto held = by_owner_.lower_bound(key);
   if (held == by_owner_.end() || held->owner != owner || !held->range.overlaps(range)) {
     return std::nullopt;
   }
