@@ -3,16 +3,6 @@
 #include "simulation/model/messages.h"
 
 namespace rangefs::simulation {
-namespace {
-
-void count_combined_requests(Scheduler& scheduler, const CompoundSummary& compound) {
-  if (compound.count_operations(nfs::Op::kPutFh) < 2) return;
-  scheduler.count_event("piggybacked_grants", compound.count_operations(nfs::Op::kRangeGet));
-  scheduler.count_event("batched_upgrades", compound.count_operations(nfs::Op::kFileGet));
-  scheduler.count_event("batched_closes", compound.count_operations(nfs::Op::kClose));
-}
-
-}  // namespace
 
 ClientConnection::ClientConnection(World& world, Host& host, size_t client_index,
                                    size_t volume_index, Handlers handlers)
@@ -111,7 +101,6 @@ void ClientConnection::transmit_record(std::string_view record) {
   if (!send_to_server_) return;
   // Later messages can overtake this one, as they do on a server with several threads.
   const bool is_call = summarize_message(record, false).is_call;
-  if (is_call) count_combined_requests(scheduler_, summarize_compound(record));
   Duration delay =
       is_call ? Duration{} : std::max(answer_delay_end_ - scheduler_.get_time(), Duration{});
   // An overtaken reply costs a second callback, for which a slow client has no time in one lease.

@@ -52,6 +52,11 @@ void ClientHost::block_volume(size_t volume_index, Duration duration) {
   connections_[volume_index].block_servers(duration);
 }
 
+void ClientHost::reset_connection(size_t volume_index) {
+  extend_fault({});
+  connections_[volume_index].reset_link(std::nullopt);
+}
+
 void ClientHost::end_process_after(Duration delay) {
   host_.schedule(delay, [this] {
     const Duration downtime = scheduler_.draw_skewed_duration(500ms);

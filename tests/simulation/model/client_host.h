@@ -17,6 +17,8 @@ class ClientHost {
   void delay_output(size_t volume_index, Duration duration);
   /// The same for both directions.
   void block_volume(size_t volume_index, Duration duration);
+  /// Loses the messages in flight.
+  void reset_connection(size_t volume_index);
   /// Kills the process or shuts it down, and starts the next one soon.
   void end_process_after(Duration delay);
   /// Injects one random fault, whose cause ends after `duration`.

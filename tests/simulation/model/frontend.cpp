@@ -61,6 +61,7 @@ class Frontend::SimulatedConnection final
       const CompoundSummary compound = summarize_compound(record);
       has_open = compound.count_operations(nfs::Op::kOpen) > 0;
       activity.is_reclaim_complete |= compound.count_operations(nfs::Op::kReclaimComplete) > 0;
+      if (compound.count_operations(nfs::Op::kPutFh) > 1) record_combined_requests(compound);
       if (compound.asks_for_new_lock) lock_xids_.insert(message.xid);
     }
     frontend_.server_->handle_record(shared_from_this(), record, frontend_.host_.read_clock());
@@ -104,6 +105,18 @@ class Frontend::SimulatedConnection final
         world.get_fault_end(client_index_) < world.scheduler.get_time()) {
       world.scheduler.report_violation(
           "cancellation: c{} is granted a lock after its call has returned", client_index_);
+    }
+  }
+
+  void record_combined_requests(const CompoundSummary& compound) const {
+    World& world = frontend_.world_;
+    const size_t grant_count = compound.count_operations(nfs::Op::kRangeGet);
+    const size_t upgrade_count = compound.count_operations(nfs::Op::kFileGet);
+    world.scheduler.count_event("piggybacked_grants", grant_count);
+    world.scheduler.count_event("batched_upgrades", upgrade_count);
+    world.scheduler.count_event("batched_closes", compound.count_operations(nfs::Op::kClose));
+    if (grant_count + upgrade_count > 0) {
+      world.on_combined_grant(client_index_, frontend_.address_.volume_index);
     }
   }
 

@@ -30,6 +30,12 @@ class Schedule {
       if (scheduler_.draw_index(1000) >= 3 * world_.parameters.request_fault_permille) return;
       scheduler_.schedule({}, [=, this] { lose_unstable_writes(client_index, volume_index); });
     };
+    world_.on_combined_grant = [this](size_t client_index, size_t volume_index) {
+      scheduler_.schedule({}, [=, this] {
+        if (are_faults_enabled_ && scheduler_.draw_percent(20))
+          clients_[client_index]->reset_connection(volume_index);
+      });
+    };
     world_.on_guarded_write = [this](size_t client_index, size_t volume_index) {
       if (are_faults_enabled_ && scheduler_.draw_percent(7))
         disturb_guarded_write(client_index, volume_index);

@@ -46,6 +46,8 @@ struct World {
   std::function<void(size_t permille)> invite_fault;
   /// A write to `volume_index` is about to be sent, under a lock in another file.
   std::function<void(size_t client_index, size_t volume_index)> on_guarded_write;
+  /// `volume_index` has executed a grant that shared its compound with another request.
+  std::function<void(size_t client_index, size_t volume_index)> on_combined_grant;
   /// An open is answered although its entry in the recovery record may not be durable.
   std::function<void(size_t volume_index)> on_wildcard_open;
 
