@@ -3,6 +3,8 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "client/core/change_requests.h"
 #include "client/core/directory_lease_request.h"
 #include "client/core/namespace_requests.h"
@@ -25,6 +27,7 @@ struct Target {
 Target parse_path(std::string_view path) {
   if (path.size() >= PATH_MAX) return {tl::make_unexpected(make_errno_error(ENAMETOOLONG)), "path"};
   Location location;
+  location.components.reserve(std::ranges::count(path, '/') + 1);
   for (const absl::string_view component :
        absl::StrSplit(absl::string_view{path.data(), path.size()}, '/', absl::SkipEmpty{})) {
     if (component == "..") {
@@ -105,7 +108,7 @@ void start_open(Driver& driver, TimePoint now, RequestId id, Result<Location> ta
   if (options.first_lock && options.first_lock->timeout > kNoWait) {
     timeout = std::min(timeout, options.first_lock->timeout);
   }
-  const RoutedCall<OpenReference>::Attempt attempt =
+  RoutedCall<OpenReference>::Attempt attempt =
       [id, options](CoreState& core, const Location& location, Timeout remaining,
                     Callback<OpenReference> done) {
         OpenOptions attempt_options = options;
@@ -115,7 +118,8 @@ void start_open(Driver& driver, TimePoint now, RequestId id, Result<Location> ta
   driver.referrals.apply_known_referrals(*target);
   driver.referrals.record_open(now, target->base.group_index);
   RoutedCall<OpenReference>::start(
-      driver, now, {std::move(*target), options.caller, id, timeout, attempt, std::move(callback)});
+      driver, now,
+      {std::move(*target), options.caller, id, timeout, std::move(attempt), std::move(callback)});
 }
 
 Result<File> make_file(const std::shared_ptr<Driver>& driver, Result<OpenReference> open,

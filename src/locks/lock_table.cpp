@@ -208,8 +208,9 @@ std::vector<LockRange> LockTable::list_gaps(OwnerId owner, LockRange range) cons
 std::vector<HeldLock> LockTable::list_overlapping_locks(LockRange range) const {
   std::vector<HeldLock> locks;
   if (index_) locks = index_->list_overlapping_locks(range);
-  std::ranges::copy_if(array_, std::back_inserter(locks),
-                       [&](const HeldLock& held) { return held.range.overlaps(range); });
+  const auto overlaps = [&](const HeldLock& held) { return held.range.overlaps(range); };
+  locks.reserve(locks.size() + std::ranges::count_if(array_, overlaps));
+  std::ranges::copy_if(array_, std::back_inserter(locks), overlaps);
   return locks;
 }
 

@@ -236,11 +236,12 @@ TlsContext TlsContext::create_with_shared_secret(TlsRole role, std::string_view 
 void TlsSession::SslDeleter::operator()(ssl_st* ssl) const { SSL_free(ssl); }
 
 TlsSession::TlsSession(const TlsContext& context, const std::string& server_name)
-    : context_(context), ssl_(SSL_new(context.state_->context.get())) {
-  BIO* bio = BIO_new(get_buffer_method());
-  RANGEFS_CHECK(ssl_ != nullptr && bio != nullptr);
-  BIO_set_init(bio, 1);
-  SSL_set_bio(ssl_.get(), bio, bio);
+    : context_(context),
+      ssl_(SSL_new(context.state_->context.get())),
+      bio_(BIO_new(get_buffer_method())) {
+  RANGEFS_CHECK(ssl_ != nullptr && bio_ != nullptr);
+  BIO_set_init(bio_, 1);
+  SSL_set_bio(ssl_.get(), bio_, bio_);
   // Otherwise OpenSSL reads each record's header and its body separately.
   SSL_set_read_ahead(ssl_.get(), 1);
   if ((SSL_get_mode(ssl_.get()) & SSL_MODE_RELEASE_BUFFERS) == 0) {
@@ -259,11 +260,10 @@ TlsSession::TlsSession(const TlsContext& context, const std::string& server_name
 NetResult<size_t> TlsSession::call_openssl(CiphertextSource source, std::string& ciphertext_output,
                                            absl::FunctionRef<int()> call) {
   Buffers buffers{source, &ciphertext_output};
-  BIO* bio = SSL_get_rbio(ssl_.get());
-  BIO_set_data(bio, &buffers);
+  BIO_set_data(bio_, &buffers);
   if (const int result = call(); result > 0) return result;
   // SSL_get_error would require an empty error queue before every call.
-  if (SSL_want_read(ssl_.get()) && BIO_should_retry(bio)) return 0;
+  if (SSL_want_read(ssl_.get()) && BIO_should_retry(bio_)) return 0;
   return make_session_error();
 }
 

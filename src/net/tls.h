@@ -9,6 +9,7 @@
 
 #include "net/certificates.h"
 
+struct bio_st;
 struct ssl_ctx_st;
 struct ssl_st;
 
@@ -94,6 +95,7 @@ class TlsSession {
 
   TlsContext context_;
   std::unique_ptr<ssl_st, SslDeleter> ssl_;
+  bio_st* bio_;  // Owned by `ssl_`.
 };
 
 }  // namespace rangefs

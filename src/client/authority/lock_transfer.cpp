@@ -14,10 +14,11 @@ constexpr size_t kMaxOwnerCount = 512;
 
 void LockTransfer::select_locks(FileState& file, std::span<const LockRange> ranges) {
   for (const LockRange range : ranges) {
-    for (const HeldLock& lock : file.locks.take_contents().table.list_overlapping_locks(range)) {
-      locks_.push_back({lock.owner, lock.range.clip_to(range), lock.kind});
-    }
+    std::vector<HeldLock> locks = file.locks.take_contents().table.list_overlapping_locks(range);
+    for (HeldLock& lock : locks) lock.range = lock.range.clip_to(range);
+    locks_.insert(locks_.end(), locks.begin(), locks.end());
   }
+  if (std::ranges::is_sorted(locks_, {}, &HeldLock::owner)) return;  // The sort always allocates.
   std::ranges::stable_sort(locks_, {}, &HeldLock::owner);
 }
 
@@ -31,6 +32,9 @@ nfs::LockTransferArgs LockTransfer::take_next_locks(CoreState& core, FileState& 
       if (encoded_owners_.size() == kMaxOwnerCount) break;
       encoded_owners_.push_back(lock.owner);
       args.owners.push_back({get_or_add_owner(core, file, lock.owner).name});
+      const auto remaining = std::span{locks_}.first(max_end_index).subspan(end_index_);
+      args.owners.back().locks.reserve(
+          std::ranges::equal_range(remaining, lock.owner, {}, &HeldLock::owner).size());
     }
     args.owners.back().locks.push_back(
         {{lock.range.first, lock.range.last}, lock.kind == LockKind::kExclusive});

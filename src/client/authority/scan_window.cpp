@@ -94,8 +94,7 @@ class WindowRequest final : public DelegationRequest {
 };
 
 void give_up_window(CoreState& core, FileState& file, const Scan& scan) {
-  if (!scan.window ||
-      file.locks.get_delegated_bytes().list_gaps(*scan.window) == std::vector{*scan.window}) {
+  if (!scan.window || !file.locks.get_delegated_bytes().overlaps(*scan.window)) {
     return;
   }
   give_up_range(file, *scan.window);

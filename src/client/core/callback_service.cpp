@@ -115,7 +115,7 @@ class CallbackCompound {
 
 }  // namespace
 
-void handle_callback(CoreState& core, uint32_t xid, XdrReader& reader) {
+void handle_callback(CoreState& core, uint32_t xid, XdrReader& reader, XdrWriter& writer) {
   ReplyHeader reply_header;
   CallHeader call;
   if (!reader(call)) {
@@ -125,7 +125,6 @@ void handle_callback(CoreState& core, uint32_t xid, XdrReader& reader) {
   } else if (call.procedure > kCompoundProcedure) {
     reply_header.accept_status = AcceptStatus::kProcedureUnavailable;
   }
-  XdrWriter writer;
   begin_record(writer, xid, MessageType::kReply);
   writer(reply_header);
   if (reply_header.is_success() && call.procedure == kCompoundProcedure) {

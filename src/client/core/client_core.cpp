@@ -43,18 +43,6 @@ struct Core final : CoreState {
   }
 };
 
-/// Prefetches the first three cache lines of each object, if it is that large.
-void prefetch_objects(const auto&... objects) {
-  constexpr size_t kLineSize = 64;
-  const auto prefetch = [](const void* object, size_t size) {
-    const auto* bytes = static_cast<const char*>(object);
-    __builtin_prefetch(bytes);
-    if (size >= kLineSize) __builtin_prefetch(bytes + kLineSize);
-    if (size >= 2 * kLineSize) __builtin_prefetch(bytes + 2 * kLineSize);
-  };
-  (prefetch(&objects, sizeof(objects)), ...);
-}
-
 /// Whether a lock on `range` may guard a pending change, so that the fast path must not end it.
 bool may_guard_change(const FileState& file, const LocalLocks::Contents& contents,
                       LockRange range) {
@@ -112,7 +100,9 @@ void ClientCore::handle_record(std::span<const std::byte> record, TimePoint now)
     MessagePrefix prefix;
     if (!reader(prefix) || prefix.type > MessageType::kReply) return core.session.drop_connection();
     core.session.note_received_record();
-    if (prefix.type == MessageType::kCall) return handle_callback(core, prefix.xid, reader);
+    if (prefix.type == MessageType::kCall) {
+      return handle_callback(core, prefix.xid, reader, callback_writer_);
+    }
     core.session.handle_reply(prefix.xid, reader);
   });
 }
@@ -295,12 +285,7 @@ const Node& ClientCore::get_node(const OpenInstance& file) { return file.node; }
 bool ClientCore::is_delegated(const OpenInstance& file) { return file.file->is_delegated; }
 
 bool ClientCore::may_lock_locally(const OpenInstance& file) {
-  const FileState& state = *file.file;
-  // The clock and the atomic operations that follow each wait for the preceding loads, so the cache
-  // misses of a process that has just woken would otherwise be serial.
-  prefetch_objects(file.private_owner, state.locks, state.cache, state.read_ahead,
-                   state.is_delegated);
-  return state.locks.is_fast_path_enabled();
+  return file.file->locks.is_fast_path_enabled();
 }
 
 bool ClientCore::is_lost(const OpenInstance& file) { return file.file->is_lost; }

@@ -10,6 +10,7 @@
 
 #include "client/model/location.h"
 #include "client/session/core_effects.h"
+#include "wire/xdr.h"
 
 namespace rangefs::client {
 
@@ -108,6 +109,7 @@ class ClientCore {
 
  private:
   std::unique_ptr<CoreState> state_;
+  XdrWriter callback_writer_;
 };
 
 }  // namespace rangefs::client

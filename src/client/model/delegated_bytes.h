@@ -25,6 +25,9 @@ class DelegatedBytes {
     return get_authority(range) >=
            (kind == LockKind::kShared ? Authority::kShared : Authority::kExclusive);
   }
+  [[nodiscard]] bool overlaps(LockRange range) const {
+    return is_whole_file_ || extents_.find_first_lock(kOwner, range).has_value();
+  }
   /// The parts of `range` without authority, in ascending order.
   [[nodiscard]] std::vector<LockRange> list_gaps(LockRange range) const {
     return is_whole_file_ ? std::vector<LockRange>{} : extents_.list_gaps(kOwner, range);
