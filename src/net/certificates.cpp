@@ -13,6 +13,41 @@ namespace rangefs {
 namespace {
 
 using UniqueBio = std::unique_ptr<BIO, decltype(&BIO_free)>;
+using UniqueStoreContext = std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)>;
+
+/// 112 bits of security: RSA keys have at least 2,048 bits, and no signature uses SHA-1.
+constexpr int kAuthenticationLevel = 2;
+
+UniqueStoreContext create_store_context(X509_STORE* store, const Certificate& certificate,
+                                        STACK_OF(X509) * intermediates = nullptr) {
+  UniqueStoreContext context{X509_STORE_CTX_new(), X509_STORE_CTX_free};
+  RANGEFS_CHECK(X509_STORE_CTX_init(context.get(), store, certificate.get(), intermediates) == 1);
+  return context;
+}
+
+CertificateRejection::Cause get_rejection_cause(int error) {
+  switch (error) {
+    case X509_V_ERR_CERT_REVOKED:
+      return CertificateRejection::Cause::kRevoked;
+    case X509_V_ERR_CERT_HAS_EXPIRED:
+      return CertificateRejection::Cause::kExpired;
+    case X509_V_ERR_DEPTH_ZERO_SELF_SIGNED_CERT:
+    case X509_V_ERR_SELF_SIGNED_CERT_IN_CHAIN:
+    case X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT:
+    case X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY:
+      return CertificateRejection::Cause::kUnknownAuthority;
+    case X509_V_ERR_INVALID_PURPOSE:
+      return CertificateRejection::Cause::kWrongUsage;
+    default:
+      return CertificateRejection::Cause::kOther;
+  }
+}
+
+tl::unexpected<CertificateRejection> make_rejection(int error) {
+  ERR_clear_error();
+  return tl::make_unexpected(
+      CertificateRejection{get_rejection_cause(error), X509_verify_cert_error_string(error)});
+}
 
 std::string get_text(const UniqueBio& memory) {
   char* data = nullptr;
@@ -170,10 +205,34 @@ bool TrustStore::verify_peer(X509_STORE_CTX* context, TlsRole peer_role) const {
   return error == X509_V_OK;
 }
 
+tl::expected<Certificate, CertificateRejection> TrustStore::verify_handshake(
+    std::span<const std::span<const unsigned char>> chain, TlsRole peer_role,
+    const std::string& peer_name) const {
+  const std::shared_ptr<STACK_OF(X509)> certificates{
+      sk_X509_new_null(), [](STACK_OF(X509) * stack) { sk_X509_pop_free(stack, X509_free); }};
+  for (const std::span<const unsigned char> encoding : chain) {
+    const unsigned char* bytes = encoding.data();
+    X509* certificate = d2i_X509(nullptr, &bytes, std::ssize(encoding));
+    if (certificate == nullptr)
+      return tl::make_unexpected(CertificateRejection{.reason = take_openssl_error()});
+    RANGEFS_CHECK(sk_X509_push(certificates.get(), certificate) > 0);
+  }
+  if (chain.empty()) return tl::make_unexpected(CertificateRejection{.reason = "no certificate"});
+  Certificate certificate{sk_X509_value(certificates.get(), 0)};
+  const UniqueStoreContext context = create_store_context(get(), certificate, certificates.get());
+  X509_VERIFY_PARAM* parameters = X509_STORE_CTX_get0_param(context.get());
+  X509_VERIFY_PARAM_set_auth_level(parameters, kAuthenticationLevel);
+  // RFC 9289 section 5.2.1 forbids wildcard names.
+  X509_VERIFY_PARAM_set_hostflags(parameters, X509_CHECK_FLAG_NO_WILDCARDS);
+  if (!peer_name.empty() && X509_VERIFY_PARAM_set1_ip_asc(parameters, peer_name.c_str()) != 1) {
+    RANGEFS_CHECK(X509_VERIFY_PARAM_set1_host(parameters, peer_name.c_str(), 0) == 1);
+  }
+  if (verify_peer(context.get(), peer_role)) return certificate;
+  return make_rejection(X509_STORE_CTX_get_error(context.get()));
+}
+
 NetResult<CalendarTime> TrustStore::verify_client(const Certificate& certificate) const {
-  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> context{
-      X509_STORE_CTX_new(), X509_STORE_CTX_free};
-  RANGEFS_CHECK(X509_STORE_CTX_init(context.get(), get(), certificate.get(), nullptr) == 1);
+  const UniqueStoreContext context = create_store_context(get(), certificate);
   if (!verify_peer(context.get(), TlsRole::kClient)) {
     ERR_clear_error();
     return make_net_error(EPROTO,

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -57,6 +58,13 @@ struct PemObjects {
   static NetResult<PemObjects> parse(std::string_view text);
 };
 
+struct CertificateRejection {
+  enum class Cause : uint8_t { kRevoked, kExpired, kUnknownAuthority, kWrongUsage, kOther };
+
+  Cause cause = Cause::kOther;
+  std::string reason;
+};
+
 /// Decides which peers' certificates are valid. Thread-safe.
 ///
 /// Every authority is a trust anchor, an intermediate too. A revocation list applies even after its
@@ -66,15 +74,20 @@ class TrustStore {
   /// Fails if a revocation list names one of the authorities but lacks its signature.
   static NetResult<TrustStore> create(PemObjects objects);
 
-  [[nodiscard]] x509_store_st* get() const { return store_.get(); }
-  /// Verifies the peer of a handshake, or sets the error of `context`. A client's issuer must be
-  /// one of the authorities: otherwise the client could supply an intermediate that was removed.
-  bool verify_peer(x509_store_ctx_st* context, TlsRole peer_role) const;
+  /// Verifies the DER certificates that a peer has sent, and returns the first, which must name
+  /// `peer_name` unless that is empty. A client's issuer must be one of the authorities: otherwise
+  /// the client could supply an intermediate that was removed.
+  [[nodiscard]] tl::expected<Certificate, CertificateRejection> verify_handshake(
+      std::span<const std::span<const unsigned char>> chain, TlsRole peer_role,
+      const std::string& peer_name) const;
   /// Verifies a client's certificate again. Returns when it or its issuer expires.
   [[nodiscard]] NetResult<CalendarTime> verify_client(const Certificate& certificate) const;
   [[nodiscard]] std::vector<Expiry> list_expiries() const;
 
  private:
+  [[nodiscard]] x509_store_st* get() const { return store_.get(); }
+  /// On failure, sets the error of `context`.
+  bool verify_peer(x509_store_ctx_st* context, TlsRole peer_role) const;
   [[nodiscard]] bool is_revoked(x509_st* certificate) const;
   void remove_revoked_authorities();
 

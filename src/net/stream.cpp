@@ -3,12 +3,14 @@
 #include <arpa/inet.h>
 #include <poll.h>
 
-#include <functional>
+#include <array>
 #include <mutex>
 
 #include "net/socket.h"
 
 namespace rangefs {
+
+constexpr size_t kTlsChunkSize = 64 * 1024;
 
 struct Stream::TlsState {
   TlsState(const TlsContext& context, const std::string& server_name)
@@ -17,11 +19,11 @@ struct Stream::TlsState {
   std::mutex mutex;
   TlsSession session;
   std::string ciphertext_output;
+  std::string_view ciphertext_input;  // In `receive_buffer`.
+  std::array<char, kTlsChunkSize> receive_buffer;
 };
 
 namespace {
-
-constexpr size_t kTlsChunkSize = 64 * 1024;
 
 NetResult<size_t> receive_bytes(int socket, std::span<char> output) {
   const ssize_t byte_count = recv(socket, output.data(), output.size(), MSG_DONTWAIT);
@@ -37,20 +39,6 @@ NetResult<size_t> send_bytes(int socket, std::string_view data) {
   if (errno == EAGAIN || errno == EINTR) return 0;
   return make_system_error(errno, "send");
 }
-
-/// A TlsSession::CiphertextSource that reads a socket until its first short read.
-struct SocketReader {
-  size_t operator()(std::span<char> buffer) {
-    if (is_drained) return 0;
-    result = receive_bytes(socket, buffer);
-    is_drained = result.value_or(0) < buffer.size();
-    return result.value_or(0);
-  }
-
-  int socket = -1;
-  bool is_drained = false;
-  NetResult<size_t> result;
-};
 
 std::string encode_words(std::initializer_list<uint32_t> words) {
   std::string bytes;
@@ -72,12 +60,14 @@ NetResult<void> Stream::start_tls(const TlsContext& context, const std::string& 
                                   TimePoint deadline) {
   tls_ = std::make_unique<TlsState>(context, server_name);
   while (true) {
-    SocketReader reader{socket_.get()};
-    auto result = tls_->session.advance_handshake(std::ref(reader), tls_->ciphertext_output);
+    auto result = tls_->session.advance_handshake(tls_->ciphertext_input, tls_->ciphertext_output);
     if (!result) static_cast<void>(flush_ciphertext());  // The alert tells the peer the cause.
-    if (result) result = reader.result.and_then([&](size_t) { return write_all({}, deadline); });
+    if (result) result = write_all({}, deadline);
     if (!result || tls_->session.is_established()) return result;
-    if (auto ready = wait_for_events(socket_.get(), POLLIN, deadline); !ready) return ready;
+    const auto received = wait_for_events(socket_.get(), POLLIN, deadline).and_then([this] {
+      return receive_ciphertext();
+    });
+    if (!received) return tl::make_unexpected(received.error());
   }
 }
 
@@ -110,21 +100,27 @@ std::string Stream::get_peer_subject() const {
   return tls_->session.get_peer_certificate().get_identity();
 }
 
+NetResult<size_t> Stream::receive_ciphertext() {
+  auto byte_count = receive_bytes(socket_.get(), tls_->receive_buffer);
+  tls_->ciphertext_input = {tls_->receive_buffer.data(), byte_count.value_or(0)};
+  return byte_count;
+}
+
 NetResult<size_t> Stream::read_plaintext(std::span<char> output) {
   const std::lock_guard lock(tls_->mutex);
-  TlsSession& session = tls_->session;
-  SocketReader reader{socket_.get()};
   NetResult<size_t> result;
   size_t size = 0;
-  while (size < output.size() && (!reader.is_drained || session.has_buffered_input())) {
-    result =
-        session.read_plaintext(std::ref(reader), output.subspan(size), tls_->ciphertext_output);
-    if (result.value_or(0) == 0) break;
-    size += *result;
+  for (bool is_drained = false; result && size < output.size();) {
+    result = tls_->session.read_plaintext(tls_->ciphertext_input, output.subspan(size),
+                                          tls_->ciphertext_output);
+    if (!result) static_cast<void>(flush_ciphertext());  // The alert tells the peer the cause.
+    size += result.value_or(0);
+    if (result != 0U) continue;
+    if (is_drained) break;
+    result = receive_ciphertext();
+    is_drained = result != kTlsChunkSize;
   }
-  if (!result) static_cast<void>(flush_ciphertext());  // The alert tells the peer the cause.
-  if (size > 0) return size;                           // The next call fails again.
-  return reader.result ? result : reader.result;
+  return result || size > 0 ? size : result;  // After an error, the next call fails again.
 }
 
 NetResult<void> Stream::flush_ciphertext() {

@@ -54,6 +54,7 @@ class Stream {
  private:
   struct TlsState;
 
+  NetResult<size_t> receive_ciphertext();
   NetResult<size_t> read_plaintext(std::span<char> output);
   NetResult<void> flush_ciphertext();
 

@@ -1,13 +1,12 @@
 #include "net/tls.h"
 
-#include <openssl/err.h>
-#include <openssl/sha.h>
-#include <openssl/ssl.h>
-#include <openssl/x509v3.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <gnutls/crypto.h>
+#include <gnutls/gnutls.h>
 
 #include <algorithm>
 #include <array>
-#include <cstring>
 #include <filesystem>
 #include <fstream>
 #include <sstream>
@@ -17,19 +16,53 @@
 namespace rangefs {
 
 struct TlsContext::State {
-  std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context{nullptr, SSL_CTX_free};
   TlsRole role = TlsRole::kClient;
-  std::basic_string<unsigned char> alpn_list;
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> shared_key{};
+  std::shared_ptr<gnutls_priority_st> priorities;
+  gnutls_credentials_type_t credentials_type = GNUTLS_CRD_CERTIFICATE;
+  std::shared_ptr<void> credentials;
+  std::string alpn_protocol;
+  std::array<unsigned char, 32> shared_key{};
   TlsFiles files;  ///< Absolute paths, because the process may change its directory.
   std::string file_contents;
   TrustStore trust;
   Expiry own_expiry;
 };
 
+/// The transport pointer of a GnuTLS session, during one call of the library.
+struct TlsSession::Call {
+  Call(TlsSession& tls_session, std::string_view& ciphertext, std::string& ciphertext_output)
+      : session(tls_session), input(ciphertext), output(ciphertext_output) {
+    gnutls_transport_set_ptr(session.session_.get(), this);
+  }
+
+  TlsSession& session;
+  std::string_view& input;
+  std::string& output;
+  bool needs_input = false;
+  std::optional<CertificateRejection> rejection;
+};
+
 namespace {
 
-constexpr size_t kRetainedReadBufferSize = 128 << 10;
+constexpr const char* kCertificatePriorities =
+    "NORMAL:-VERS-ALL:+VERS-TLS1.3:-GROUP-ALL:+GROUP-X25519:+GROUP-SECP256R1:+GROUP-SECP384R1:+"
+    "GROUP-SECP521R1:+GROUP-X448";
+constexpr const char* kSharedSecretPriorities =
+    "NORMAL:-VERS-ALL:+VERS-TLS1.3:-GROUP-ALL:+GROUP-X25519:-CIPHER-ALL:+AES-128-GCM:-KX-ALL:+"
+    "ECDHE-PSK";
+constexpr size_t kMaxPlaintextSize = 16384;
+
+std::shared_ptr<gnutls_priority_st> parse_priorities(const char* text) {
+  gnutls_priority_t priorities = nullptr;
+  RANGEFS_CHECK(gnutls_priority_init(&priorities, text, nullptr) == 0);
+  return {priorities, gnutls_priority_deinit};
+}
+
+/// GnuTLS only reads the result.
+gnutls_datum_t make_datum(std::string_view bytes) {
+  return {reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data())),
+          static_cast<unsigned>(bytes.size())};
+}
 
 /// Caught by `TlsContext::create`.
 struct LoadError : std::runtime_error {
@@ -55,10 +88,14 @@ std::string concatenate_files(const TlsFiles& files) {
   return text;
 }
 
-PemObjects load_objects(std::string_view description, const std::string& path) {
-  const auto text = read_file(path);
+std::string load_text(std::string_view description, const std::string& path) {
+  auto text = read_file(path);
   if (!text) throw LoadError(description, path, std::generic_category().message(errno));
-  auto objects = PemObjects::parse(*text);
+  return std::move(*text);
+}
+
+PemObjects load_objects(std::string_view description, const std::string& path) {
+  auto objects = PemObjects::parse(load_text(description, path));
   if (!objects) throw LoadError(description, path, objects.error().message);
   return std::move(*objects);
 }
@@ -83,60 +120,34 @@ TrustStore load_trust_store(const TlsFiles& files) {
 }
 
 /// Returns the first expiry in the chain.
-Expiry load_own_certificate(SSL_CTX* context, const TlsFiles& files) {
+Expiry load_own_certificate(gnutls_certificate_credentials_t credentials, const TlsFiles& files) {
   const auto chain = load_certificates("certificate", files.certificate_file).certificates;
-  for (const Certificate& certificate : chain) {
-    if ((&certificate == &chain.front()
-             ? SSL_CTX_use_certificate(context, certificate.get())
-             : SSL_CTX_add1_chain_cert(context, certificate.get())) != 1) {
-      throw LoadError("certificate", files.certificate_file, take_openssl_error());
-    }
-  }
-  if (SSL_CTX_use_PrivateKey_file(context, files.key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
-      SSL_CTX_check_private_key(context) != 1) {
-    throw LoadError("private key", files.key_file, take_openssl_error());
+  const std::string chain_text = load_text("certificate", files.certificate_file);
+  const std::string key_text = load_text("private key", files.key_file);
+  const gnutls_datum_t chain_datum = make_datum(chain_text);
+  const gnutls_datum_t key_datum = make_datum(key_text);
+  if (const int code = gnutls_certificate_set_x509_key_mem(credentials, &chain_datum, &key_datum,
+                                                           GNUTLS_X509_FMT_PEM);
+      code < 0) {
+    throw LoadError("private key", files.key_file, gnutls_strerror(code));
   }
   const Certificate& first = *std::ranges::min_element(chain, {}, &Certificate::get_expiry);
   return {Expiry::Kind::kOwnCertificate, first.get_identity(), first.get_expiry()};
 }
 
-int select_alpn_protocol(SSL*, const unsigned char** selected, unsigned char* selected_length,
-                         const unsigned char* offered, unsigned offered_length, void* argument) {
-  const auto& supported = *static_cast<const std::basic_string<unsigned char>*>(argument);
-  return SSL_select_next_proto(const_cast<unsigned char**>(selected), selected_length,
-                               supported.data(), supported.size(), offered,
-                               offered_length) == OPENSSL_NPN_NEGOTIATED
-             ? SSL_TLSEXT_ERR_OK
-             : SSL_TLSEXT_ERR_ALERT_FATAL;
+gnutls_alert_description_t select_alert(CertificateRejection::Cause cause) {
+  using Cause = CertificateRejection::Cause;
+  if (cause == Cause::kRevoked) return GNUTLS_A_CERTIFICATE_REVOKED;
+  if (cause == Cause::kExpired) return GNUTLS_A_CERTIFICATE_EXPIRED;
+  if (cause == Cause::kWrongUsage) return GNUTLS_A_UNSUPPORTED_CERTIFICATE;
+  return cause == Cause::kUnknownAuthority ? GNUTLS_A_UNKNOWN_CA : GNUTLS_A_BAD_CERTIFICATE;
 }
 
-/// The data of a session's BIO, valid during one call of OpenSSL.
-struct Buffers {
-  TlsSession::CiphertextSource source;
-  std::string* output;
-};
-
-/// A BIO that reads from and appends to the caller's buffers, so that an idle session holds none.
-const BIO_METHOD* get_buffer_method() {
-  static const BIO_METHOD* const shared_method = [] {
-    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "buffers");
-    BIO_meth_set_write(method, [](BIO* bio, const char* data, int size) {
-      static_cast<Buffers*>(BIO_get_data(bio))->output->append(data, size);
-      return size;
-    });
-    BIO_meth_set_read(method, [](BIO* bio, char* data, int size) {
-      const size_t byte_count =
-          static_cast<Buffers*>(BIO_get_data(bio))->source({data, static_cast<size_t>(size)});
-      BIO_clear_retry_flags(bio);
-      if (byte_count > 0) return static_cast<int>(byte_count);
-      BIO_set_retry_read(bio);
-      return -1;
-    });
-    BIO_meth_set_ctrl(
-        method, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
-    return method;
-  }();
-  return shared_method;
+/// The name in RFC 8446 section 6, with spaces.
+std::string format_alert(gnutls_alert_description_t alert) {
+  const char* name = gnutls_alert_get_strname(alert);
+  if (name == nullptr) return std::to_string(alert);
+  return absl::AsciiStrToLower(absl::StrReplaceAll(name, {{"GNUTLS_A_", ""}, {"_", " "}}));
 }
 
 }  // namespace
@@ -145,21 +156,11 @@ NetResult<TlsContext> TlsContext::create(TlsRole role, const TlsFiles& files,
                                          std::string_view alpn_protocol) {
   auto state = std::make_shared<State>();
   state->role = role;
-  state->alpn_list.push_back(alpn_protocol.size());
-  state->alpn_list.append(alpn_protocol.begin(), alpn_protocol.end());
-  state->context.reset(SSL_CTX_new(TLS_method()));
-  SSL_CTX* context = state->context.get();
-  RANGEFS_CHECK(context != nullptr);
-
-  SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
-  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
-  if (role == TlsRole::kServer) SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  // Without resumption, every connection is checked against the current certificates.
-  SSL_CTX_set_num_tickets(context, 0);
-  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  // An encrypted key fails to load instead of prompting on the terminal.
-  SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });
+  state->alpn_protocol = alpn_protocol;
+  state->priorities = parse_priorities(kCertificatePriorities);
+  gnutls_certificate_credentials_t credentials = nullptr;
+  RANGEFS_CHECK(gnutls_certificate_allocate_credentials(&credentials) == 0);
+  state->credentials.reset(credentials, gnutls_certificate_free_credentials);
   state->files = files;
   for (auto* path : {&state->files.certificate_file, &state->files.key_file, &state->files.ca_file,
                      &state->files.crl_file}) {
@@ -168,24 +169,10 @@ NetResult<TlsContext> TlsContext::create(TlsRole role, const TlsFiles& files,
   // Read first, so that `reload_files` notices a change during the loading.
   state->file_contents = concatenate_files(files);
   try {
-    state->own_expiry = load_own_certificate(context, files);
+    state->own_expiry = load_own_certificate(credentials, files);
     state->trust = load_trust_store(files);
   } catch (const LoadError& error) {
     return make_net_error(EINVAL, error.what());
-  }
-  SSL_CTX_set1_cert_store(context, state->trust.get());
-  SSL_CTX_set_cert_verify_callback(
-      context,
-      [](X509_STORE_CTX* verification, void* argument) -> int {
-        const auto& self = *static_cast<const State*>(argument);
-        return self.trust.verify_peer(
-            verification, self.role == TlsRole::kServer ? TlsRole::kClient : TlsRole::kServer);
-      },
-      state.get());
-  if (role == TlsRole::kServer) {
-    SSL_CTX_set_alpn_select_cb(context, select_alpn_protocol, &state->alpn_list);
-  } else {
-    SSL_CTX_set_alpn_protos(context, state->alpn_list.data(), state->alpn_list.size());
   }
   TlsContext result;
   result.state_ = std::move(state);
@@ -194,8 +181,7 @@ NetResult<TlsContext> TlsContext::create(TlsRole role, const TlsFiles& files,
 
 NetResult<TlsContext> TlsContext::reload_files() const {
   if (concatenate_files(state_->files) == state_->file_contents) return *this;
-  const std::string protocol{state_->alpn_list.begin() + 1, state_->alpn_list.end()};
-  return create(state_->role, state_->files, protocol);
+  return create(state_->role, state_->files, state_->alpn_protocol);
 }
 
 const TrustStore& TlsContext::get_trust_store() const { return state_->trust; }
@@ -205,124 +191,175 @@ const Expiry& TlsContext::get_own_expiry() const { return state_->own_expiry; }
 TlsContext TlsContext::create_with_shared_secret(TlsRole role, std::string_view secret) {
   auto state = std::make_shared<State>();
   state->role = role;
-  SHA256(reinterpret_cast<const unsigned char*>(secret.data()), secret.size(),
-         state->shared_key.data());
-  state->context.reset(SSL_CTX_new(TLS_method()));
-  SSL_CTX* context = state->context.get();
-  RANGEFS_CHECK(context != nullptr);
-  SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
-  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
-  SSL_CTX_set_num_tickets(context, 0);
-  // A server has no certificate, and a client trusts no authority, so only the key can succeed.
-  if (role == TlsRole::kClient) SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
-  SSL_CTX_set_app_data(context, state.get());
-  static constexpr auto copy_key = [](SSL* ssl, const char*, unsigned char* output, unsigned) {
-    const auto& key = static_cast<State*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)))->shared_key;
-    std::memcpy(output, key.data(), key.size());
-    return static_cast<unsigned>(key.size());
-  };
-  SSL_CTX_set_psk_server_callback(context, copy_key);
-  SSL_CTX_set_psk_client_callback(
-      context, [](SSL* ssl, const char*, char* identity, unsigned max_identity_length,
-                  unsigned char* output, unsigned max_key_length) {
-        std::strncpy(identity, "rangefs", max_identity_length);
-        return copy_key(ssl, identity, output, max_key_length);
-      });
+  state->priorities = parse_priorities(kSharedSecretPriorities);
+  // A session has no credentials for certificates, so only the key can succeed.
+  state->credentials_type = GNUTLS_CRD_PSK;
+  RANGEFS_CHECK(gnutls_hash_fast(GNUTLS_DIG_SHA256, secret.data(), secret.size(),
+                                 state->shared_key.data()) == 0);
+  if (role == TlsRole::kClient) {
+    gnutls_psk_client_credentials_t credentials = nullptr;
+    RANGEFS_CHECK(gnutls_psk_allocate_client_credentials(&credentials) == 0);
+    state->credentials.reset(credentials, gnutls_psk_free_client_credentials);
+    const gnutls_datum_t key{state->shared_key.data(), sizeof(State::shared_key)};
+    RANGEFS_CHECK(
+        gnutls_psk_set_client_credentials(credentials, "rangefs", &key, GNUTLS_PSK_KEY_RAW) == 0);
+  } else {
+    gnutls_psk_server_credentials_t credentials = nullptr;
+    RANGEFS_CHECK(gnutls_psk_allocate_server_credentials(&credentials) == 0);
+    state->credentials.reset(credentials, gnutls_psk_free_server_credentials);
+    gnutls_psk_set_server_credentials_function(
+        credentials, [](gnutls_session_t session, const char*, gnutls_datum_t* output) {
+          const auto& key = static_cast<const State*>(gnutls_session_get_ptr(session))->shared_key;
+          *output = {static_cast<unsigned char*>(gnutls_malloc(sizeof(key))), sizeof(key)};
+          std::ranges::copy(key, output->data);
+          return 0;
+        });
+  }
   TlsContext result;
   result.state_ = std::move(state);
   return result;
 }
 
-void TlsSession::SslDeleter::operator()(ssl_st* ssl) const { SSL_free(ssl); }
+gnutls_session_t TlsContext::create_session() const {
+  const bool is_server = state_->role == TlsRole::kServer;
+  gnutls_session_t session = nullptr;
+  // Without tickets, every connection is checked against the current certificates.
+  RANGEFS_CHECK(gnutls_init(&session, GNUTLS_NONBLOCK | GNUTLS_NO_TICKETS |
+                                          (is_server ? GNUTLS_SERVER
+                                                     : GNUTLS_CLIENT | GNUTLS_FORCE_CLIENT_CERT |
+                                                           GNUTLS_KEY_SHARE_TOP)) == 0);
+  gnutls_session_set_ptr(session, const_cast<State*>(state_.get()));
+  gnutls_handshake_set_timeout(session, 0);
+  RANGEFS_CHECK(gnutls_priority_set(session, state_->priorities.get()) == 0);
+  RANGEFS_CHECK(
+      gnutls_credentials_set(session, state_->credentials_type, state_->credentials.get()) == 0);
+  if (has_shared_secret()) return session;
+  const gnutls_datum_t protocol = make_datum(state_->alpn_protocol);
+  RANGEFS_CHECK(gnutls_alpn_set_protocols(session, &protocol, 1, GNUTLS_ALPN_MANDATORY) == 0);
+  if (is_server) gnutls_certificate_server_set_request(session, GNUTLS_CERT_REQUIRE);
+  return session;
+}
+
+TlsRole TlsContext::get_peer_role() const {
+  return state_->role == TlsRole::kServer ? TlsRole::kClient : TlsRole::kServer;
+}
+
+bool TlsContext::has_shared_secret() const { return state_->credentials_type == GNUTLS_CRD_PSK; }
+
+void TlsSession::SessionDeleter::operator()(gnutls_session_t session) const {
+  gnutls_deinit(session);
+}
 
 TlsSession::TlsSession(const TlsContext& context, const std::string& server_name)
     : context_(context),
-      ssl_(SSL_new(context.state_->context.get())),
-      bio_(BIO_new(get_buffer_method())) {
-  RANGEFS_CHECK(ssl_ != nullptr && bio_ != nullptr);
-  BIO_set_init(bio_, 1);
-  SSL_set_bio(ssl_.get(), bio_, bio_);
-  // Otherwise OpenSSL reads each record's header and its body separately.
-  SSL_set_read_ahead(ssl_.get(), 1);
-  if ((SSL_get_mode(ssl_.get()) & SSL_MODE_RELEASE_BUFFERS) == 0) {
-    SSL_set_default_read_buffer_len(ssl_.get(), kRetainedReadBufferSize);
-  }
-  if (context.state_->role == TlsRole::kServer) {
-    SSL_set_accept_state(ssl_.get());
-    return;
-  }
-  SSL_set_connect_state(ssl_.get());
-  // RFC 9289 section 5.2.1 forbids wildcard names.
-  SSL_set_hostflags(ssl_.get(), X509_CHECK_FLAG_NO_WILDCARDS);
-  if (!server_name.empty()) RANGEFS_CHECK(SSL_set1_host(ssl_.get(), server_name.c_str()) == 1);
+      session_(context.create_session()),
+      server_name_(context.get_peer_role() == TlsRole::kServer ? server_name : "") {
+  gnutls_transport_set_push_function(
+      session_.get(), [](void* call, const void* data, size_t size) -> ssize_t {
+        static_cast<Call*>(call)->output.append(static_cast<const char*>(data), size);
+        return static_cast<ssize_t>(size);
+      });
+  gnutls_transport_set_pull_function(
+      session_.get(), [](void* pointer, void* data, size_t size) -> ssize_t {
+        Call& call = *static_cast<Call*>(pointer);
+        if (call.input.empty()) {
+          call.needs_input = true;
+          errno = EAGAIN;
+          return -1;
+        }
+        const size_t byte_count = call.input.copy(static_cast<char*>(data), size);
+        call.input.remove_prefix(byte_count);
+        return static_cast<ssize_t>(byte_count);
+      });
+  gnutls_session_set_verify_function(session_.get(), [](gnutls_session_t session) {
+    Call& call = *static_cast<Call*>(gnutls_transport_get_ptr(session));
+    call.session.verify_peer(call);
+    return call.rejection ? GNUTLS_E_CERTIFICATE_ERROR : 0;
+  });
 }
 
-NetResult<size_t> TlsSession::call_openssl(CiphertextSource source, std::string& ciphertext_output,
-                                           absl::FunctionRef<int()> call) {
-  Buffers buffers{source, &ciphertext_output};
-  BIO_set_data(bio_, &buffers);
-  if (const int result = call(); result > 0) return result;
-  // SSL_get_error would require an empty error queue before every call.
-  if (SSL_want_read(ssl_.get()) && BIO_should_retry(bio_)) return 0;
-  return make_session_error();
+void TlsSession::verify_peer(Call& call) {
+  unsigned count = 0;
+  const gnutls_datum_t* certificates = gnutls_certificate_get_peers(session_.get(), &count);
+  std::vector<std::span<const unsigned char>> chain;
+  for (const auto& [data, size] : std::span{certificates, count}) chain.emplace_back(data, size);
+  auto result =
+      context_.get_trust_store().verify_handshake(chain, context_.get_peer_role(), server_name_);
+  if (result) {
+    peer_certificate_ = std::move(*result);
+  } else {
+    call.rejection = std::move(result.error());
+  }
 }
 
-NetResult<void> TlsSession::advance_handshake(CiphertextSource source,
+NetResult<void> TlsSession::advance_handshake(std::string_view& ciphertext,
                                               std::string& ciphertext_output) {
-  const auto call = [this] { return SSL_do_handshake(ssl_.get()); };
-  return call_openssl(source, ciphertext_output, call).map([](size_t) {});
-}
-
-NetResult<size_t> TlsSession::read_plaintext(CiphertextSource source, std::span<char> output,
-                                             std::string& ciphertext_output) {
-  const auto size = static_cast<int>(std::min<size_t>(output.size(), SSL3_RT_MAX_PLAIN_LENGTH));
-  return call_openssl(source, ciphertext_output,
-                      [&] { return SSL_read(ssl_.get(), output.data(), size); });
-}
-
-bool TlsSession::has_buffered_input() const { return SSL_has_pending(ssl_.get()) == 1; }
-
-NetResult<void> TlsSession::decrypt(std::string_view ciphertext, std::string& plaintext_output,
-                                    std::string& ciphertext_output) {
-  const auto take_ciphertext = [&](std::span<char> buffer) {
-    const size_t byte_count = ciphertext.copy(buffer.data(), buffer.size());
-    ciphertext.remove_prefix(byte_count);
-    return byte_count;
-  };
-  std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
-  while (!ciphertext.empty() || has_buffered_input()) {
-    const NetResult<size_t> byte_count = read_plaintext(take_ciphertext, record, ciphertext_output);
-    if (!byte_count) return tl::make_unexpected(byte_count.error());
-    if (*byte_count == 0) break;
-    plaintext_output.append(record.data(), *byte_count);
+  if (has_failed_) return make_net_error(ECONNRESET, "the TLS session has ended");
+  while (!is_established_) {
+    Call call{*this, ciphertext, ciphertext_output};
+    const int code = gnutls_handshake(session_.get());
+    if (code < 0 && code != GNUTLS_E_AGAIN) return fail_session(call, code);
+    if (code == 0 && !context_.has_shared_secret() && !peer_certificate_) {
+      return fail_session(call, GNUTLS_E_CERTIFICATE_REQUIRED);
+    }
+    is_established_ = code == 0;
+    if (call.needs_input) break;
   }
   return {};
 }
 
-NetResult<void> TlsSession::encrypt(std::string_view plaintext, std::string& ciphertext_output) {
-  if (plaintext.empty()) return {};
-  size_t byte_count = 0;
-  const NetResult<size_t> result = call_openssl(
-      [](std::span<char>) { return size_t{0}; }, ciphertext_output,
-      [&] { return SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &byte_count); });
-  // OpenSSL cannot write while it has received only a part of a handshake message.
-  if (result == 0U) return make_net_error(EPROTO, "TLS: a handshake message is incomplete");
-  return result.map([](size_t) {});
-}
-
-bool TlsSession::is_established() const { return SSL_is_init_finished(ssl_.get()) == 1; }
-
-Certificate TlsSession::get_peer_certificate() const {
-  return Certificate{SSL_get0_peer_certificate(ssl_.get())};
-}
-
-tl::unexpected<NetError> TlsSession::make_session_error() const {
-  if (ERR_peek_error() == 0) return make_net_error(ECONNRESET, "connection closed by the peer");
-  std::string message = "TLS: " + take_openssl_error();
-  if (const long result = SSL_get_verify_result(ssl_.get()); result != X509_V_OK) {
-    message += fmt::format(" ({})", X509_verify_cert_error_string(result));
+NetResult<size_t> TlsSession::read_plaintext(std::string_view& ciphertext, std::span<char> output,
+                                             std::string& ciphertext_output) {
+  if (auto result = advance_handshake(ciphertext, ciphertext_output); !result) {
+    return tl::make_unexpected(std::move(result.error()));
   }
-  return make_net_error(EPROTO, std::move(message));
+  // GNUTLS_E_AGAIN also follows a record without application data.
+  while (std::exchange(may_have_plaintext_, false) || !ciphertext.empty()) {
+    Call call{*this, ciphertext, ciphertext_output};
+    const ssize_t result = gnutls_record_recv(session_.get(), output.data(), output.size());
+    may_have_plaintext_ = result == std::ssize(output);
+    if (result > 0) return result;
+    if (result != GNUTLS_E_AGAIN) return fail_session(call, static_cast<int>(result));
+  }
+  return 0;
+}
+
+NetResult<void> TlsSession::decrypt(std::string_view ciphertext, std::string& plaintext_output,
+                                    std::string& ciphertext_output) {
+  std::array<char, kMaxPlaintextSize> record;
+  while (true) {
+    const NetResult<size_t> byte_count = read_plaintext(ciphertext, record, ciphertext_output);
+    if (!byte_count) return tl::make_unexpected(byte_count.error());
+    if (*byte_count == 0) return {};
+    plaintext_output.append(record.data(), *byte_count);
+  }
+}
+
+NetResult<void> TlsSession::encrypt(std::string_view plaintext, std::string& ciphertext_output) {
+  if (has_failed_) return make_net_error(ECONNRESET, "the TLS session has ended");
+  std::string_view no_input;
+  Call call{*this, no_input, ciphertext_output};
+  while (!plaintext.empty()) {
+    const ssize_t result = gnutls_record_send(session_.get(), plaintext.data(), plaintext.size());
+    if (result < 0) return fail_session(call, static_cast<int>(result));
+    plaintext.remove_prefix(result);
+  }
+  return {};
+}
+
+tl::unexpected<NetError> TlsSession::fail_session(const Call& call, int code) {
+  has_failed_ = true;
+  if (code == 0) return make_net_error(ECONNRESET, "connection closed by the peer");
+  if (code == GNUTLS_E_FATAL_ALERT_RECEIVED) {
+    return make_net_error(EPROTO, "TLS: alert " + format_alert(gnutls_alert_get(session_.get())));
+  }
+  if (call.rejection) {
+    gnutls_alert_send(session_.get(), GNUTLS_AL_FATAL, select_alert(call.rejection->cause));
+    return make_net_error(
+        EPROTO, fmt::format("TLS: certificate verify failed ({})", call.rejection->reason));
+  }
+  gnutls_alert_send_appropriate(session_.get(), code);
+  return make_net_error(EPROTO, fmt::format("TLS: {}", gnutls_strerror(code)));
 }
 
 }  // namespace rangefs

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
+// GnuTLS implements the protocol: with cold caches, its records cost a third less than OpenSSL's.
+// OpenSSL verifies the certificates (net/certificates.h).
 
 #include <memory>
 #include <span>
@@ -9,9 +10,7 @@
 
 #include "net/certificates.h"
 
-struct bio_st;
-struct ssl_ctx_st;
-struct ssl_st;
+struct gnutls_session_int;
 
 namespace rangefs {
 
@@ -27,7 +26,7 @@ struct TlsFiles {
 inline constexpr std::string_view kRpcAlpnProtocol = "sunrpc";
 
 /// Settings for TLS 1.3 in which both sides must present a certificate. Thread-safe; copies share
-/// one OpenSSL context.
+/// one state.
 class TlsContext {
  public:
   /// A client offers `alpn_protocol`; a server rejects a client that offers only others.
@@ -48,6 +47,12 @@ class TlsContext {
  private:
   friend class TlsSession;
   struct State;
+
+  /// The caller owns the result, which must not outlive this context.
+  [[nodiscard]] gnutls_session_int* create_session() const;
+  [[nodiscard]] TlsRole get_peer_role() const;
+  [[nodiscard]] bool has_shared_secret() const;
+
   std::shared_ptr<const State> state_;
 };
 
@@ -59,43 +64,42 @@ class TlsSession {
   /// If that is empty, and on a server, any certificate of the authorities is accepted.
   explicit TlsSession(const TlsContext& context, const std::string& server_name = {});
 
-  /// Fills the start of its argument with ciphertext, and returns the size of that: 0 if there is
-  /// none yet.
-  using CiphertextSource = absl::FunctionRef<size_t(std::span<char>)>;
-
-  /// Returns when the session is established or `source` has no ciphertext.
-  NetResult<void> advance_handshake(CiphertextSource source, std::string& ciphertext_output);
+  /// Removes bytes from the start of `ciphertext` until the session is established. A client starts
+  /// the handshake with empty `ciphertext`.
+  NetResult<void> advance_handshake(std::string_view& ciphertext, std::string& ciphertext_output);
   /// Advances the handshake, and reads from one record into `output`, which must not be empty.
-  /// Returns the number of bytes: 0 once `source` has no ciphertext and no complete record is left.
-  NetResult<size_t> read_plaintext(CiphertextSource source, std::span<char> output,
+  /// Returns the number of bytes: 0 once `ciphertext` is empty and no plaintext is left.
+  NetResult<size_t> read_plaintext(std::string_view& ciphertext, std::span<char> output,
                                    std::string& ciphertext_output);
-  /// If false, `read_plaintext` needs more ciphertext.
-  [[nodiscard]] bool has_buffered_input() const;
-  /// Consumes all of `ciphertext`, advances the handshake and appends the application data to
-  /// `plaintext_output`.
+  /// Consumes all of `ciphertext`, and appends the application data to `plaintext_output`.
   NetResult<void> decrypt(std::string_view ciphertext, std::string& plaintext_output,
                           std::string& ciphertext_output);
   /// Precondition: `is_established()`.
   NetResult<void> encrypt(std::string_view plaintext, std::string& ciphertext_output);
 
-  [[nodiscard]] bool is_established() const;
+  [[nodiscard]] bool is_established() const { return is_established_; }
   /// Precondition: `is_established()`.
-  [[nodiscard]] Certificate get_peer_certificate() const;
+  [[nodiscard]] Certificate get_peer_certificate() const { return peer_certificate_.value(); }
   [[nodiscard]] const TlsContext& get_context() const { return context_; }
 
  private:
-  struct SslDeleter {
-    void operator()(ssl_st* ssl) const;
+  struct Call;
+  struct SessionDeleter {
+    void operator()(gnutls_session_int* session) const;
   };
 
-  /// Returns the positive result of `call`, or 0 if it needs more ciphertext.
-  NetResult<size_t> call_openssl(CiphertextSource source, std::string& ciphertext_output,
-                                 absl::FunctionRef<int()> call);
-  [[nodiscard]] tl::unexpected<NetError> make_session_error() const;
+  /// Sets either `peer_certificate_` or `call.rejection`.
+  void verify_peer(Call& call);
+  /// Appends the alert for the GnuTLS error `code`, and makes all later calls fail.
+  tl::unexpected<NetError> fail_session(const Call& call, int code);
 
   TlsContext context_;
-  std::unique_ptr<ssl_st, SslDeleter> ssl_;
-  bio_st* bio_;  // Owned by `ssl_`.
+  std::unique_ptr<gnutls_session_int, SessionDeleter> session_;
+  bool is_established_ = false;
+  bool has_failed_ = false;
+  bool may_have_plaintext_ = false;  // Left over from a record.
+  std::string server_name_;
+  std::optional<Certificate> peer_certificate_;
 };
 
 }  // namespace rangefs

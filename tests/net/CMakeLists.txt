@@ -1,1 +1,2 @@
-rangefs_add_test(net rangefs_test_support)
+find_package(OpenSSL REQUIRED)
+rangefs_add_test(net rangefs_test_support OpenSSL::SSL)

@@ -136,28 +136,6 @@ TEST_F(TlsStreamTest, FailsAtACorruptRecordThatFollowsAValidOne) {
               HasSubstr("bad record mac"));
 }
 
-TEST(TlsSessionTest, DecryptsRecordsThatAreSplitAtAnyByte) {
-  TlsSession client{TlsContext::create_with_shared_secret(TlsRole::kClient, "secret")};
-  TlsSession server{TlsContext::create_with_shared_secret(TlsRole::kServer, "secret")};
-  std::string to_server;
-  std::string to_client;
-  std::string plaintext;
-  ASSERT_TRUE(client.advance_handshake([](std::span<char>) { return size_t{0}; }, to_server));
-  while (!to_server.empty()) {
-    ASSERT_TRUE(server.decrypt(std::exchange(to_server, {}), plaintext, to_client));
-    ASSERT_TRUE(client.decrypt(std::exchange(to_client, {}), plaintext, to_server));
-  }
-  ASSERT_TRUE(client.is_established() && server.is_established());
-
-  for (size_t offset = 0; offset <= to_server.size(); ++offset) {
-    to_server.clear();
-    ASSERT_TRUE(client.encrypt("first", to_server) && client.encrypt("second", to_server));
-    ASSERT_TRUE(server.decrypt(to_server.substr(0, offset), plaintext, to_client));
-    ASSERT_TRUE(server.decrypt(to_server.substr(offset), plaintext, to_client));
-    ASSERT_EQ(std::exchange(plaintext, {}), "firstsecond") << "offset=" << offset;
-  }
-}
-
 TEST_F(TlsStreamTest, IdentifiesACertificateWithoutSubjectByItsAlternativeNames) {
   run_handshake(authority_.issue_certificate("", "DNS:desktop.example"), "localhost");
   ASSERT_TRUE(client_result_ && server_result_);
