@@ -20,6 +20,15 @@ client::Access get_access(int flags) {
   return is_read_only ? client::Access::kRead : client::Access::kReadWrite;
 }
 
+void OpenPredictor::History::record_open(client::Access open_access) {
+  if (std::exchange(access, open_access) != open_access && confidence != 0) return record_miss();
+  confidence = std::min(confidence + 1, kMaxConfidence);
+}
+
+void OpenPredictor::History::record_miss() {
+  confidence = std::max(confidence - kMissPenalty, -kMaxConfidence);
+}
+
 OpenPredictor::History& OpenPredictor::get_history(Thread thread) {
   if (history_by_process_id_.size() >= kMaxEntryCount) history_by_process_id_.clear();
   return history_by_process_id_[thread.process_id];
@@ -27,13 +36,10 @@ OpenPredictor::History& OpenPredictor::get_history(Thread thread) {
 
 std::optional<client::Access> OpenPredictor::predict_open(Thread thread) {
   if (lookup_by_thread_id_.erase(thread.thread_id) > 0) record_miss(thread);
-  const auto history = history_by_process_id_.find(thread.process_id);
+  const History& history = has_history(thread) ? get_history(thread) : first_lookup_history_;
   // All threads outside the mount's PID namespace have the ID 0.
-  if (thread.thread_id == 0 || history == history_by_process_id_.end() ||
-      history->second.confidence <= 0) {
-    return std::nullopt;
-  }
-  return history->second.access;
+  if (thread.thread_id == 0 || history.confidence <= 0) return std::nullopt;
+  return history.access;
 }
 
 void OpenPredictor::record_lookup(Thread thread, std::optional<PreparedOpen> prepared) {
@@ -53,20 +59,16 @@ const client::Node* OpenPredictor::find_prepared_node(Thread thread) const {
 }
 
 void OpenPredictor::record_miss(Thread thread) {
-  int& confidence = get_history(thread).confidence;
-  confidence = std::max(confidence - kMissPenalty, -kMaxConfidence);
+  if (!has_history(thread)) first_lookup_history_.record_miss();
+  get_history(thread).record_miss();
 }
 
 std::optional<OpenPredictor::PreparedOpen> OpenPredictor::take_open(Thread thread,
                                                                     client::Access access) {
   auto lookup = lookup_by_thread_id_.extract(thread.thread_id);
   if (!lookup) return std::nullopt;
-  History& history = get_history(thread);
-  if (std::exchange(history.access, access) != access && history.confidence != 0) {
-    record_miss(thread);
-  } else {
-    history.confidence = std::min(history.confidence + 1, kMaxConfidence);
-  }
+  if (!has_history(thread)) first_lookup_history_.record_open(access);
+  get_history(thread).record_open(access);
   return std::move(lookup.mapped().prepared);
 }
 

@@ -55,6 +55,9 @@ class OpenPredictor {
   struct History {
     int confidence = 0;
     client::Access access = client::Access::kRead;
+
+    void record_open(client::Access open_access);
+    void record_miss();
   };
   /// A LOOKUP that no OPEN has followed yet.
   struct PendingLookup {
@@ -68,6 +71,7 @@ class OpenPredictor {
 
   client::Client& client_;
   absl::flat_hash_map<pid_t, History> history_by_process_id_;
+  History first_lookup_history_;  // Of all processes. It predicts for one without a history.
   absl::flat_hash_map<pid_t, PendingLookup> lookup_by_thread_id_;
   absl::flat_hash_map<size_t, client::Handle> file_by_name_hash_;
   bool is_cleanup_scheduled_ = false;

@@ -107,6 +107,22 @@ TEST_F(DirectoryCacheTest, SecondOpenOfAFileTakesOneRequestAndFindsAReplacement)
   EXPECT_EQ(job.read_text(open_file(job, holder_ / "file", O_RDWR).descriptor), "new");
 }
 
+TEST_F(DirectoryCacheTest, FirstOpenOfANewProcessTakesOneRequest) {
+  constexpr int kFileCount = 10;
+  for (int index = 0; index < kFileCount; ++index)
+    write_text_file(changer_ / fmt::format("file{}", index), "");
+  std::this_thread::sleep_for(kLongerThanLease);
+  size_t call_count = SIZE_MAX;
+  for (int index = 0; index < kFileCount; ++index) {
+    Agent& job = start_agent();
+    ASSERT_TRUE(fs::exists(holder_));  // Renews the lease.
+    const size_t start_count = proxy_->get_call_count();
+    open_file(job, holder_ / fmt::format("file{}", index), O_RDWR);
+    call_count = std::min(call_count, proxy_->get_call_count() - start_count);
+  }
+  EXPECT_EQ(call_count, 1);
+}
+
 TEST_F(DirectoryCacheTest, StatAfterManyOpensRecallsNothingAndKeepsNothingOpen) {
   ASSERT_EQ(open_file(holder_ / "delegated").try_lock(0), 0);
   for (const char* name : {"opened", "unused"}) write_text_file(changer_ / name, "");
