@@ -11,7 +11,6 @@ namespace {
 
 /// A larger read counts as a scan by itself, and is efficient without read-ahead.
 constexpr size_t kMaxSmallReadSize = 128 << 10;
-constexpr size_t kMaxSmallFileSize = 32 << 10;
 
 struct ReadCall : Transfer {
   std::byte* destination = nullptr;

@@ -4,6 +4,9 @@
 
 namespace rangefs::client {
 
+/// The first read at offset 0 of a file up to this size fetches all of it.
+inline constexpr size_t kMaxSmallFileSize = 32 << 10;
+
 void read_file(CoreState& core, const OpenReference& open, uint64_t offset,
                std::span<std::byte> buffer, Callback<size_t> callback);
 
