@@ -41,25 +41,26 @@ ReplyWriter::~ReplyWriter() {
 }
 
 void ReplyWriter::begin_batch() {
-  is_in_batch = !helpers_.empty();
+  is_in_batch = true;
   batch_reply_count_ = 0;
 }
 
 void ReplyWriter::end_batch(TimePoint now) {
   is_in_batch = false;
   if (batch_reply_count_ >= kBacklogReplyCount) backlog_end_time_ = now + kBacklogDuration;
-  has_backlog_ = now < backlog_end_time_;
-  if (batch_.empty()) return;
-  // Waking a helper costs as much as writing one reply.
-  if (batch_.size() > 1 || active_helper_count_ > 0) return submit_batch();
-  write_queued_reply(batch_.front());
-  batch_.clear();
+  has_backlog_ = now < backlog_end_time_.load();
+  if (!batch_.empty()) submit_batch();
 }
 
-ssize_t ReplyWriter::write_reply(std::span<const iovec> parts) {
+ssize_t ReplyWriter::write_reply(uint64_t unique_id, std::span<const iovec> parts) {
   size_t size = 0;
   for (const iovec& part : parts) size += part.iov_len;
-  if (!is_in_batch || size > kMaximumQueuedSize ||
+  const bool may_queue = is_in_batch && size <= kMaximumQueuedSize;
+  if (may_queue && !has_backlog_ &&
+      colocated_writer_.try_submit_reply(unique_id, parts, BootClock::now())) {
+    return static_cast<ssize_t>(size);
+  }
+  if (!may_queue || helpers_.empty() ||
       (++batch_reply_count_ < kBacklogReplyCount && !has_backlog_)) {
     return writev(descriptor_, parts.data(), static_cast<int>(parts.size()));
   }
@@ -69,7 +70,8 @@ ssize_t ReplyWriter::write_reply(std::span<const iovec> parts) {
     const char* const bytes = static_cast<const char*>(part.iov_base);
     reply.insert(reply.end(), bytes, bytes + part.iov_len);
   }
-  if (batch_.size() >= kBacklogReplyCount) submit_batch();
+  const bool has_idle_helper = active_helper_count_ > 0 && !has_replies_;
+  if (has_idle_helper || batch_.size() >= kBacklogReplyCount) submit_batch();
   return static_cast<ssize_t>(size);
 }
 
@@ -88,11 +90,6 @@ void ReplyWriter::submit_batch() {
   if (needs_helper) reply_queued_.notify_one();
 }
 
-void ReplyWriter::write_queued_reply(const Reply& reply) const {
-  // It fails only if the kernel has already ended the request.
-  [[maybe_unused]] const ssize_t size = write(descriptor_, reply.data(), reply.size());
-}
-
 bool ReplyWriter::write_next_reply() {
   if (!has_replies_.load(std::memory_order_relaxed)) return false;
   std::unique_lock lock(mutex_);
@@ -101,13 +98,16 @@ bool ReplyWriter::write_next_reply() {
   replies_.pop_front();
   has_replies_.store(!replies_.empty(), std::memory_order_relaxed);
   lock.unlock();
-  write_queued_reply(reply);
+  // It fails only if the kernel has already ended the request.
+  [[maybe_unused]] const ssize_t size = write(descriptor_, reply.data(), reply.size());
   return true;
 }
 
 void ReplyWriter::drain_queue(PollPolicy& poll_policy) {
   for (TimePoint deadline = BootClock::now() + kHelperPollDuration;;) {
     const TimePoint now = BootClock::now();
+    // Waking a helper costs the loop as much as writing a reply, so the last one stays awake.
+    if (active_helper_count_ == 1) deadline = std::max(deadline, backlog_end_time_.load());
     if (write_next_reply()) {
       poll_policy.record_work(now);
       deadline = BootClock::now() + kHelperPollDuration;

@@ -11,14 +11,16 @@
 #include <thread>
 #include <vector>
 
+#include "mount/colocated_writer.h"
 #include "mount/poll_policy.h"
 
 namespace rangefs::mount {
 
 /// Writes replies to /dev/fuse. Each write wakes a process, which costs more than the rest of the
 /// request, and is the only part that need not keep the kernel's order. So the request loop writes
-/// its replies itself until it has a backlog, and then passes them to helper threads. Replies may
-/// therefore be reordered. Thread-safe.
+/// its replies itself until it has a backlog, and then passes them to helper threads. Those for a
+/// thread in a tight loop go to the ColocatedWriter. Replies may therefore be reordered.
+/// Thread-safe.
 class ReplyWriter {
  public:
   explicit ReplyWriter(int descriptor);
@@ -26,7 +28,7 @@ class ReplyWriter {
   ~ReplyWriter();
 
   /// As writev. A queued reply counts as written.
-  ssize_t write_reply(std::span<const iovec> parts);
+  ssize_t write_reply(uint64_t unique_id, std::span<const iovec> parts);
 
   /// The rest is for the request loop. Only the replies that it writes between `begin_batch` and
   /// `end_batch`, which enclose each of its iterations, can be queued.
@@ -35,6 +37,7 @@ class ReplyWriter {
   /// Call when idle, because a helper may be waiting for a CPU. Returns false if no reply is
   /// queued.
   bool write_next_reply();
+  ColocatedWriter& get_colocated_writer() { return colocated_writer_; }
 
  private:
   /// Most replies fit without an allocation, which another thread would have to free.
@@ -42,7 +45,6 @@ class ReplyWriter {
 
   /// Passes `batch_` to the helpers.
   void submit_batch();
-  void write_queued_reply(const Reply& reply) const;
   void run_helper();
   /// Returns when the queue has stayed empty for a moment.
   void drain_queue(PollPolicy& poll_policy);
@@ -51,13 +53,14 @@ class ReplyWriter {
   // For the request loop only.
   size_t batch_reply_count_ = 0;
   std::vector<Reply> batch_;
-  TimePoint backlog_end_time_;
   bool has_backlog_ = false;
+  ColocatedWriter colocated_writer_{descriptor_};
 
   std::mutex mutex_;
   std::condition_variable reply_queued_;
   std::deque<Reply> replies_;  // At most one for each blocked caller.
-  // The two atomics may be read without the mutex.
+  // The atomics may be read without the mutex.
+  std::atomic<TimePoint> backlog_end_time_;  // Written by the request loop.
   std::atomic<bool> has_replies_ = false;
   std::atomic<size_t> active_helper_count_ = 0;
   size_t wakeup_count_ = 0;  // Helpers that are counted as active but have not run yet.

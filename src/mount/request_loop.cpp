@@ -62,6 +62,7 @@ void RequestLoop::run_thread() {
   fuse_buf buffer{};
   for (bool is_mounted = true, may_block = true; is_mounted && !is_stopping_;) {
     const TimePoint start_time = BootClock::now();
+    replies_.get_colocated_writer().write_late_replies(may_block ? TimePoint::max() : start_time);
     replies_.begin_batch();
     const auto [has_request, has_client_event] = client_loop_.handle_events(may_block);
     if (has_request) is_mounted = handle_requests(buffer);
@@ -80,6 +81,7 @@ void RequestLoop::run_thread() {
       if (!may_block) std::this_thread::yield();
     }
   }
+  replies_.get_colocated_writer().write_late_replies(TimePoint::max());
   client_loop_.detach_thread();
   std::free(buffer.mem);
   eventfd_write(stop_event_.get(), 1);
