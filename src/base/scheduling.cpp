@@ -82,16 +82,27 @@ size_t count_usable_cpus() {
   return static_cast<size_t>(std::min(cpu_count, std::ceil(read_cpu_quota().value_or(cpu_count))));
 }
 
+void restrict_to_cpus(std::span<const int> cpus) {
+  CpuSet set{};
+  for (const int cpu : cpus) CPU_SET_S(cpu, sizeof(set), set);
+  sched_setaffinity(0, sizeof(set), set);
+}
+
 void restrict_to_cpu_share(size_t index, size_t count) {
   const std::vector<int> cpus = list_available_cpus();
   if (index >= count || count > cpus.size()) return;
-  CpuSet set{};
-  for (; index < cpus.size(); index += count) CPU_SET_S(cpus[index], sizeof(set), set);
-  sched_setaffinity(0, sizeof(set), set);
+  std::vector<int> share;
+  for (; index < cpus.size(); index += count) share.push_back(cpus[index]);
+  restrict_to_cpus(share);
 }
 
 void request_short_time_slice() { set_policy_with_short_slice(SCHED_OTHER); }
 
 void request_background_scheduling() { set_policy_with_short_slice(SCHED_BATCH); }
+
+bool request_idle_scheduling() {
+  const sched_param parameters{};
+  return sched_setscheduler(0, SCHED_IDLE, &parameters) == 0;
+}
 
 }  // namespace rangefs

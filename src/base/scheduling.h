@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <filesystem>
 #include <optional>
+#include <span>
 #include <vector>
 
 namespace rangefs {
@@ -17,6 +18,9 @@ std::optional<double> read_cpu_quota(const std::filesystem::path& root = "/");
 /// How many threads can run continuously: the available CPUs, limited by the quota. At least 1.
 size_t count_usable_cpus();
 
+/// Restricts the calling thread to `cpus`, and moves it there.
+void restrict_to_cpus(std::span<const int> cpus);
+
 /// Restricts the calling thread to share `index` of `count` disjoint shares of its CPUs, so that
 /// threads with different indexes never wait for each other. Does nothing unless
 /// `index < count <= list_available_cpus().size()`.
@@ -29,5 +33,8 @@ void request_short_time_slice();
 /// Keeps the calling thread from preempting another on waking, and shortens its turns on a CPU that
 /// it shares. Its share of the CPU does not change.
 void request_background_scheduling();
+
+/// Lets every other thread preempt the calling one. Returns false if the kernel refuses that.
+[[nodiscard]] bool request_idle_scheduling();
 
 }  // namespace rangefs

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/check.h"
+#include "mount/experiment.h"  // X_
 
 namespace rangefs::mount {
 namespace {
@@ -33,14 +34,19 @@ KernelChannel::~KernelChannel() { instance = nullptr; }
 ssize_t KernelChannel::read_request(int descriptor, void* buffer, size_t size,
                                     void* /*user_data*/) {
   const ssize_t read_size = read(descriptor, buffer, size);
+  if (read_size <= 0) return read_size;
   const auto* header = static_cast<const fuse_in_header*>(buffer);
-  if (read_size > 0 && header->opcode == FUSE_INIT) {
+  if (read_size > 0) trace.add(0, header->unique, header->opcode, header->pid);  // X_
+  if (!is_reader)  // X_
+  instance->writer_.get_colocated_writer().record_request(
+      header->unique, static_cast<pid_t>(header->pid), BootClock::now());
+  if (header->opcode == FUSE_INIT) {
     instance->kernel_minor_version_ = reinterpret_cast<const fuse_init_in*>(header + 1)->minor;
   }
-  if (read_size > 0 && !instance->filter_.admit_request(*header)) {
+  if (!instance->filter_.admit_request(*header)) {
     fuse_out_header reply{.len = sizeof reply, .error = -EIO, .unique = header->unique};
     iovec part{&reply, sizeof reply};
-    instance->writer_.write_reply({&part, 1});
+    instance->writer_.write_reply(reply.unique, {&part, 1});
     errno = EAGAIN;
     return -1;
   }
@@ -50,10 +56,10 @@ ssize_t KernelChannel::read_request(int descriptor, void* buffer, size_t size,
 ssize_t KernelChannel::write_reply(int descriptor, iovec* parts, int part_count,
                                    void* /*user_data*/) {
   // A notification has taken effect when its write returns, so it is never queued.
-  if (static_cast<const fuse_out_header*>(parts[0].iov_base)->unique == 0) {
-    return writev(descriptor, parts, part_count);
-  }
-  instance->filter_.finish_request(static_cast<const fuse_out_header*>(parts[0].iov_base)->unique);
+  const uint64_t unique_id = static_cast<const fuse_out_header*>(parts[0].iov_base)->unique;
+  if (unique_id == 0) return writev(descriptor, parts, part_count);
+  instance->filter_.finish_request(unique_id);
+  trace.add(1, static_cast<const fuse_out_header*>(parts[0].iov_base)->unique);  // X_
   const iovec& last_part = parts[part_count - 1];
   // The kernel sends no other request before it has the INIT reply.
   if (!instance->has_sent_init_reply_) {
@@ -69,7 +75,7 @@ ssize_t KernelChannel::write_reply(int descriptor, iovec* parts, int part_count,
     char* end = static_cast<char*>(last_part.iov_base) + last_part.iov_len;
     (reinterpret_cast<fuse_open_out*>(end) - 1)->open_flags |= additional_open_flags;
   }
-  return instance->writer_.write_reply({parts, static_cast<size_t>(part_count)});
+  return instance->writer_.write_reply(unique_id, {parts, static_cast<size_t>(part_count)});
 }
 
 void KernelChannel::reply_open(fuse_req_t request, uint64_t file_handle,

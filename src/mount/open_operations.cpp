@@ -1,9 +1,24 @@
 // The FileSystem handlers that open and create regular files.
 
+#include "client/data/read_requests.h"
 #include "mount/file_system.h"
 #include "mount/kernel_channel.h"
 
+#include "mount/experiment.h"  // X_
 namespace rangefs::mount {
+namespace {
+
+/// The library fetches all of a small file at its first read. Starting that now overlaps the round
+/// trip with the program's next calls. Under a delegation it delays no other client.
+void prefetch_small_file(const client::File& file) {
+  const uint64_t size = file.get_node().attributes.size;
+  if (!X_SWITCH(PREFETCH, 1)) return;  // X_
+  if (size == 0 || size > 32768 || !file.is_delegated()) return;
+  const auto buffer = std::make_shared<std::byte>();
+  file.read_async(0, {buffer.get(), 1}, [buffer](const client::Result<size_t>& /*size*/) {});
+}
+
+}  // namespace
 
 /// One OPEN or CREATE request.
 struct FileSystem::Open {
@@ -78,7 +93,10 @@ void FileSystem::finish_open(const Open& open, client::File file, uint64_t open_
                                : fuse_entry_param{.ino = open.node_id};
   Inode& inode = inodes_.get_inode(entry.ino);
   if (open.options.truncate) record_truncation(inode, 0);
-  if (inode.open_count++ == 0) inode.kernel_size.record_first_open();
+  if (inode.open_count++ == 0) {
+    inode.kernel_size.record_first_open();
+    if (handle.access == client::Access::kReadWrite) prefetch_small_file(handle.file);
+  }
   inodes_.revoke_attribute_timeout(inode);
   revalidator_.add_handle(handle, inode, handle.file.get_node().attributes.size, open_token);
   if (handle.access != client::Access::kRead) inode.writable_files.add_file(handle.file);

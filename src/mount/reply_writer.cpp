@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/scheduling.h"
+#include "mount/experiment.h"  // X_
 
 namespace rangefs::mount {
 namespace {
@@ -29,6 +30,7 @@ ReplyWriter::ReplyWriter(int descriptor) : descriptor_(descriptor) {
   // The loop and the callers need a CPU each.
   const size_t cpu_count = count_usable_cpus();
   const size_t count = cpu_count < 3 ? 0 : std::min(cpu_count / 2, kMaximumHelperCount);
+  if (X_SWITCH(HELPERS, 1))  // X_
   while (helpers_.size() < count) helpers_.emplace_back(&ReplyWriter::run_helper, this);
 }
 
@@ -41,7 +43,7 @@ ReplyWriter::~ReplyWriter() {
 }
 
 void ReplyWriter::begin_batch() {
-  is_in_batch = !helpers_.empty();
+  is_in_batch = true;
   batch_reply_count_ = 0;
 }
 
@@ -56,10 +58,15 @@ void ReplyWriter::end_batch(TimePoint now) {
   batch_.clear();
 }
 
-ssize_t ReplyWriter::write_reply(std::span<const iovec> parts) {
+ssize_t ReplyWriter::write_reply(uint64_t unique_id, std::span<const iovec> parts) {
   size_t size = 0;
   for (const iovec& part : parts) size += part.iov_len;
-  if (!is_in_batch || size > kMaximumQueuedSize ||
+  if (is_reader) { auto& r = reader_replies.emplace_back(); for (auto& p : parts) r.append((char*)p.iov_base, p.iov_len); return size; }  // X_
+  const bool may_queue = is_in_batch && size <= kMaximumQueuedSize;
+  if (may_queue && !has_backlog_ && colocated_writer_.try_submit_reply(unique_id, parts)) {
+    return static_cast<ssize_t>(size);
+  }
+  if (!may_queue || helpers_.empty() ||
       (++batch_reply_count_ < kBacklogReplyCount && !has_backlog_)) {
     return writev(descriptor_, parts.data(), static_cast<int>(parts.size()));
   }
@@ -108,9 +115,11 @@ bool ReplyWriter::write_next_reply() {
 void ReplyWriter::drain_queue(PollPolicy& poll_policy) {
   for (TimePoint deadline = BootClock::now() + kHelperPollDuration;;) {
     const TimePoint now = BootClock::now();
+    if (X_SWITCH(READERS, 0) && !has_replies_ && serve_request()) { poll_policy.record_work(now); deadline = BootClock::now() + kHelperPollDuration; continue; }  // X_
     if (write_next_reply()) {
       poll_policy.record_work(now);
       deadline = BootClock::now() + kHelperPollDuration;
+    } else if (!X_SWITCH(HPOLL, 1)) { return;  // X_
     } else if (poll_policy.should_poll(now, deadline)) {
       std::this_thread::yield();
     } else {
@@ -122,6 +131,8 @@ void ReplyWriter::drain_queue(PollPolicy& poll_policy) {
 void ReplyWriter::run_helper() {
   pthread_setname_np(pthread_self(), "rangefs-reply");
   PollPolicy poll_policy;
+  if (X_SWITCH(HIDLE, 0)) (void)request_idle_scheduling();  // X_
+  if (X_SWITCH(HNICE, 0)) setpriority(PRIO_PROCESS, 0, 0);  // X_
   std::unique_lock lock(mutex_);
   while (true) {
     reply_queued_.wait(lock, [this] { return wakeup_count_ > 0 || is_stopping_; });

@@ -11,6 +11,7 @@
 #include <thread>
 #include <vector>
 
+#include "mount/colocated_writer.h"
 #include "mount/poll_policy.h"
 
 namespace rangefs::mount {
@@ -26,7 +27,7 @@ class ReplyWriter {
   ~ReplyWriter();
 
   /// As writev. A queued reply counts as written.
-  ssize_t write_reply(std::span<const iovec> parts);
+  ssize_t write_reply(uint64_t unique_id, std::span<const iovec> parts);
 
   /// The rest is for the request loop. Only the replies that it writes between `begin_batch` and
   /// `end_batch`, which enclose each of its iterations, can be queued.
@@ -35,6 +36,7 @@ class ReplyWriter {
   /// Call when idle, because a helper may be waiting for a CPU. Returns false if no reply is
   /// queued.
   bool write_next_reply();
+  ColocatedWriter& get_colocated_writer() { return colocated_writer_; }
 
  private:
   /// Most replies fit without an allocation, which another thread would have to free.
@@ -53,6 +55,7 @@ class ReplyWriter {
   std::vector<Reply> batch_;
   TimePoint backlog_end_time_;
   bool has_backlog_ = false;
+  ColocatedWriter colocated_writer_{descriptor_};
 
   std::mutex mutex_;
   std::condition_variable reply_queued_;

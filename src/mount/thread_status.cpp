@@ -107,6 +107,18 @@ bool is_rename(int system_call_number) {
   return system_call_number == SYS_renameat || system_call_number == SYS_renameat2;
 }
 
+/// `index` counts the fields of the thread's stat file after its name.
+std::optional<int64_t> read_stat_field(pid_t thread_id, size_t index) {
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{0}/task/{0}/stat", thread_id)), text, '\0');
+  size_t position = text.rfind(')');
+  for (size_t count = 0; count <= index && position != std::string::npos; ++count) {
+    position = text.find(' ', position + 1);
+  }
+  if (position == std::string::npos) return std::nullopt;
+  return std::strtoll(&text[position], nullptr, 10);
+}
+
 struct MemoryMapping {
   std::string address_range;
   bool is_shared = false;
@@ -199,14 +211,15 @@ std::optional<WriteCall> read_write_call(pid_t thread_id, uint64_t offset, bool 
 }
 
 TimePoint read_start_time(pid_t thread_id) {
-  constexpr int kStartTimeIndex = 19;  // Among the fields after the name.
-  std::ostringstream text;
-  text << std::ifstream(fmt::format("/proc/{}/stat", thread_id)).rdbuf();
-  std::istringstream fields(text.str().substr(text.view().rfind(')') + 1));
-  const std::vector<std::string> values{std::istream_iterator<std::string>(fields), {}};
-  if (values.size() <= kStartTimeIndex) return TimePoint::max();
-  const int64_t tick_count = std::stoll(values[kStartTimeIndex]) + 1;
-  return TimePoint{tick_count * (Duration{std::chrono::seconds{1}} / sysconf(_SC_CLK_TCK))};
+  constexpr size_t kStartTimeIndex = 19;
+  const std::optional<int64_t> tick_count = read_stat_field(thread_id, kStartTimeIndex);
+  if (!tick_count) return TimePoint::max();
+  return TimePoint{(*tick_count + 1) * (Duration{std::chrono::seconds{1}} / sysconf(_SC_CLK_TCK))};
+}
+
+std::optional<int> read_last_cpu(pid_t thread_id) {
+  constexpr size_t kProcessorIndex = 36;
+  return read_stat_field(thread_id, kProcessorIndex);
 }
 
 std::optional<OpenCall> read_open_call(pid_t thread_id) {

@@ -33,6 +33,9 @@ void EventLoop::run_loop(Group loops, size_t index) {
   bool has_served_other_loop = false;
   InputBuffers buffers;
   while (!is_stopping_) {
+    static const int poll_us = getenv("X_SPOLL") ? atoi(getenv("X_SPOLL")) : 0; bool has_polled = false;  // X_
+    if (is_reserved && poll_us) for (auto end = BootClock::now() + poll_us * 1us; !has_polled && BootClock::now() < end; sched_yield()) has_polled = connections_->handle_ready_input(buffers) || connections_->run_queued_jobs();  // X_
+    if (has_polled) {} else  // X_
     if (has_served_other_loop) {
       connections_->handle_ready_input(buffers);
     } else {
