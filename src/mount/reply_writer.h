@@ -11,8 +11,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/poll_policy.h"
 #include "mount/colocated_writer.h"
-#include "mount/poll_policy.h"
 
 namespace rangefs::mount {
 

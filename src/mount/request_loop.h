@@ -5,10 +5,10 @@
 #include <atomic>
 #include <thread>
 
+#include "base/poll_policy.h"
 #include "base/time.h"
 #include "base/unique_fd.h"
 #include "client/driver/event_loop.h"
-#include "mount/poll_policy.h"
 #include "mount/reply_writer.h"
 
 namespace rangefs::mount {

@@ -9,6 +9,8 @@ using namespace std::chrono_literals;
 
 /// Other loops serve the connections of one that has made no progress for this long.
 constexpr auto kStallTimeout = 1ms;
+/// A job that works through many files sends its next request within this time.
+constexpr auto kPollDuration = 300us;
 
 }  // namespace
 
@@ -35,7 +37,7 @@ void EventLoop::run_loop(Group loops, size_t index) {
   while (!is_stopping_) {
     if (has_served_other_loop) {
       connections_->handle_ready_input(buffers);
-    } else {
+    } else if (!is_reserved || !poll_for_input(loops, buffers)) {
       connections_->wait_for_input(buffers);
     }
     progress_time_.store(BootClock::now(), std::memory_order_relaxed);
@@ -53,6 +55,23 @@ void EventLoop::run_loop(Group loops, size_t index) {
 bool EventLoop::write_for_other_loop(Group loops) {
   for (size_t count = 0; count < loops.size(); ++count) {
     if (loops[other_index_++ % loops.size()]->connections_->write_from_backlog()) return true;
+  }
+  return false;
+}
+
+bool EventLoop::poll_for_input(Group loops, InputBuffers& buffers) {
+  const size_t busy_count = std::ranges::count_if(loops, [this](const auto& loop) {
+    return loop.get() != this && !loop->connections_->is_waiting();
+  });
+  if (4 * busy_count >= loops.size() - 1) return false;
+  const TimePoint deadline = BootClock::now() + kPollDuration;
+  while (poll_policy_.should_poll(BootClock::now(), deadline)) {
+    std::this_thread::yield();
+    const TimePoint now = BootClock::now();
+    if (connections_->handle_ready_input(buffers) || connections_->run_queued_jobs()) {
+      poll_policy_.record_work(now);
+      return true;
+    }
   }
   return false;
 }

@@ -3,6 +3,7 @@
 #include <span>
 #include <thread>
 
+#include "base/poll_policy.h"
 #include "server/connection_set.h"
 
 namespace rangefs {
@@ -28,6 +29,8 @@ class EventLoop {
 
  private:
   void run_loop(Group loops, size_t index);
+  /// Saves the mount a wakeup while the server has CPUs to spare. Returns whether there was work.
+  bool poll_for_input(Group loops, InputBuffers& buffers);
   bool write_for_other_loop(Group loops);
   /// For the threads of other loops. Returns whether there was work.
   bool serve_if_stalled(TimePoint now, InputBuffers& buffers);
@@ -36,6 +39,7 @@ class EventLoop {
   std::atomic<bool> is_stopping_ = false;
   std::atomic<size_t> other_index_ = 0;  ///< Of the loop to examine next, modulo their count.
   std::thread thread_;
+  PollPolicy poll_policy_;
   /// When this loop last made progress, or another loop found nothing to do for it.
   alignas(64) std::atomic<TimePoint> progress_time_;
 };

@@ -2,7 +2,7 @@
 
 #include "base/time.h"
 
-namespace rangefs::mount {
+namespace rangefs {
 
 /// Decides whether a thread without work polls for more, which saves a wakeup, or sleeps. It
 /// suspends polling while too little work arrives in time, or while a busy thread shares the CPU.
@@ -27,4 +27,4 @@ class PollPolicy {
   int score_ = kMaxScore;  // Each poll that finds work adds 1.
 };
 
-}  // namespace rangefs::mount
+}  // namespace rangefs

@@ -1,9 +1,9 @@
-#include "mount/poll_policy.h"
+#include "base/poll_policy.h"
 
 #include <algorithm>
 #include <utility>
 
-namespace rangefs::mount {
+namespace rangefs {
 namespace {
 
 using namespace std::chrono_literals;
@@ -42,4 +42,4 @@ void PollPolicy::record_work(TimePoint now) {
   if (end_poll(now)) score_ = std::min(score_ + 1, kMaxScore);
 }
 
-}  // namespace rangefs::mount
+}  // namespace rangefs
