@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 /// The apply thread polls at this interval while frames arrive, which spares commits a wake-up.
 constexpr Worker::Schedule kApplySchedule{2ms, 500ms};
 constexpr uint64_t kMinApplyBatchBytes = 64 << 10;
+constexpr size_t kCatchUpBatchBytes = 1 << 20;
+constexpr auto kMaxCatchUpDuration = 3s;
 constexpr Worker::Schedule kMarkSchedule{25ms, 10s};
 /// Also the interval at which free space is queried.
 constexpr Worker::Schedule kCheckpointSchedule{0ms, 500ms};
@@ -230,20 +232,25 @@ bool StorePipeline::are_writes_about_to_wait() {
 
 bool StorePipeline::run_apply_step() {
   apply_worker_.set_urgent(are_writes_about_to_wait());
-  // The writes of a burst stay in memory while the usual write buffer remains free.
-  if (load_.detect_burst(BootClock::now(), log_.get_progress().end_offset) && waiter_count_ == 0 &&
-      log_.get_write_headroom() > options_.write_buffer_bytes) {
+  // While the usual write buffer remains free, the writes of a burst stay in memory, and are then
+  // applied with pauses.
+  const TimePoint now = BootClock::now();
+  const bool is_burst = load_.detect_burst(now, log_.get_progress().end_offset);
+  if (is_burst) catch_up_deadline_ = now + kMaxCatchUpDuration;
+  const bool may_lag = now < catch_up_deadline_ && waiter_count_ == 0 &&
+                       log_.get_write_headroom() > options_.write_buffer_bytes;
+  if (is_burst && may_lag) {
     apply_worker_.wake();
     return false;
   }
   { const std::lock_guard turnstile{apply_turnstile_}; }
-  const bool has_applied = apply_frames();
+  const bool has_applied = apply_frames(may_lag ? kCatchUpBatchBytes : SIZE_MAX);
   if (has_applied && checkpointer_->has_work()) checkpoint_worker_.wake();
   // Small batches would rewrite a block, or a file's block map, for each change.
   const LogProgress progress = log_.get_progress();
   const uint64_t backlog_size = progress.synced_offset - progress.applied_offset;
   if (has_applied && backlog_size > 0) apply_worker_.wake();
-  return has_applied && backlog_size >= kMinApplyBatchBytes;
+  return has_applied && !may_lag && backlog_size >= kMinApplyBatchBytes;
 }
 
 bool StorePipeline::run_checkpoint_step() {

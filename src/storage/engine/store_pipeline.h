@@ -53,7 +53,9 @@ class StorePipeline {
   IoResult<> wait_until(absl::FunctionRef<bool()> is_done);
   IoResult<> check_writable();
   void write_log_mark();
-  bool apply_frames() { return applier_.apply_frames(apply_prefetcher_.prefetch_batch()); }
+  bool apply_frames(size_t max_size = SIZE_MAX) {
+    return applier_.apply_frames(std::min(max_size, apply_prefetcher_.prefetch_batch()));
+  }
   /// Log growth, the deletion of old versions, and the return of free space.
   bool reclaim_or_grow();
   bool sweep_history();
@@ -88,6 +90,7 @@ class StorePipeline {
 
   std::atomic<size_t> waiter_count_ = 0;  ///< In `wait_until`.
   uint64_t marked_offset_ = 0;
+  TimePoint catch_up_deadline_;
   TimePoint checkpoint_deadline_;
   std::atomic<uint64_t> scrubbed_bytes_ = 0;
   uint64_t checkpointed_scrub_bytes_ = 0;
