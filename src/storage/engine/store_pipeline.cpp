@@ -28,6 +28,8 @@ constexpr uint64_t kMaxBacklogRatio = 2;
 constexpr auto kUrgentArchiveSlice = 4ms;
 /// Otherwise it pauses this long whenever the apply thread is behind.
 constexpr auto kArchiveBackoff = 20ms;
+/// With less, a burst may need the space of deleted files and snapshots.
+constexpr uint64_t kMinSpareBytesToPause = uint64_t{4} << 30;
 constexpr auto kPollInterval = 1ms;
 /// What a step of the scrub or of the migration counts for at least.
 constexpr uint64_t kMinStepBytes = 2 * kBlockSize;
@@ -197,7 +199,6 @@ std::optional<Duration> StorePipeline::run_archive_slice() {
     return kUrgentArchiveSlice;
   }
   const TimePoint start_time = BootClock::now();
-  if (const Duration pause = load_.get_pause(start_time); pause > Duration{}) return pause;
   if (!archive_versions()) return std::nullopt;
   const LogProgress progress = log_.get_progress();
   if (progress.synced_offset - progress.applied_offset > options_.write_buffer_bytes / 8)
@@ -216,6 +217,12 @@ void StorePipeline::yield_to_requests() const {
   for (Duration pause; (pause = load_.get_pause(BootClock::now())) > Duration{};) {
     std::this_thread::sleep_for(pause);
   }
+}
+
+bool StorePipeline::pause_for_requests(Worker& worker) const {
+  const Duration pause = load_.get_pause(BootClock::now());
+  worker.sleep_for(pause);
+  return pause > Duration{};
 }
 
 bool StorePipeline::prepare_burst() {
@@ -278,6 +285,9 @@ bool StorePipeline::run_checkpoint_step() {
 bool StorePipeline::run_maintenance_step() {
   if (log_.get_failure()) return false;
   if (prepare_burst()) return true;
+  const bool is_urgent = archiver_.get_backlog_ratio() >= kMaxBacklogRatio ||
+                         space_.get_spare_bytes() < kMinSpareBytesToPause;
+  if (!is_urgent && pause_for_requests(maintenance_worker_)) return true;
   const TimePoint start_time = BootClock::now();
   bool has_worked = false;
   while ((!has_worked || BootClock::now() < start_time + kMaintenanceSlice) && reclaim_or_grow()) {
@@ -304,11 +314,8 @@ bool StorePipeline::run_maintenance_step() {
 }
 
 bool StorePipeline::run_scrub_step() {
+  if (pause_for_requests(scrub_worker_)) return true;
   const TimePoint start_time = BootClock::now();
-  if (const Duration pause = load_.get_pause(start_time); pause > Duration{}) {
-    scrub_worker_.sleep_for(pause);
-    return true;
-  }
   const auto byte_count = scrub_schedule_.run_step(start_time, hooks_.get_time_seconds());
   if (!byte_count) return false;
   scrubbed_bytes_ += *byte_count;

@@ -63,6 +63,8 @@ class StorePipeline {
   /// Archives for a short time. Returns the pause that must follow, or nothing if there was no
   /// work.
   std::optional<Duration> run_archive_slice();
+  /// Sleeps briefly if requests need the device, and returns whether it did.
+  bool pause_for_requests(Worker& worker) const;
   /// Allocates part of the memory that holds the writes of a burst. Returns whether it did.
   bool prepare_burst();
   [[nodiscard]] bool are_writes_about_to_wait();
