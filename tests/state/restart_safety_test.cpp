@@ -2,6 +2,7 @@
 
 #include "state/protocol_fixture.h"
 #include "wire/call_types.h"
+#include "wire/extensions.h"
 
 namespace rangefs::nfs {
 namespace {
@@ -41,6 +42,25 @@ TEST_F(RestartSafetyTest, ReadWaitsForAHolderThatMayStillResend) {
   const uint32_t xid = reader.send_request(PutFhArgs{file.filehandle}, read);
   EXPECT_FALSE(reader.has_reply(xid));
   EXPECT_EQ(holder.return_delegation(reclaimed), Status::kOk);
+  EXPECT_EQ(reader.get_reply(xid).status, Status::kOk);
+}
+
+TEST_F(RestartSafetyTest, ReadRecallsNothingFromAHolderThatHasResent) {
+  TestClient holder{*this, "holder"};
+  holder.is_library = true;
+  holder.establish_session();
+  holder.complete_reclaims();
+  const OpenFile file = holder.open_file("ledger");
+
+  restart_server();
+  holder.establish_session();
+  ASSERT_EQ(holder.call_server(ExtensionsArgs{kFeatureResends}).status, Status::kOk);
+  holder.get_opened_file(holder.send_reclaim(file));
+  holder.complete_reclaims();
+  TestClient& reader = add_client("reader");
+  const uint32_t xid =
+      reader.send_request(PutFhArgs{file.filehandle}, ReadArgs{kAnonymousStateid, 0, 1});
+  ASSERT_TRUE(reader.has_reply(xid));
   EXPECT_EQ(reader.get_reply(xid).status, Status::kOk);
 }
 

@@ -1,9 +1,18 @@
 #include "state/model/delegation_table.h"
 
 #include "base/check.h"
+#include "state/model/client_state.h"
+#include "wire/extensions.h"
 
 namespace rangefs {
 namespace {
+
+/// A client with kFeatureResends restores its unstable writes before RECLAIM_COMPLETE.
+bool may_resend_writes(const Delegation& delegation) {
+  const Client& client = *delegation.client;
+  return delegation.is_reclaimed &&
+         !(client.is_reclaim_complete && (client.features & nfs::kFeatureResends) != 0);
+}
 
 OwnerId get_extent_owner(const Client& client) { return OwnerId{client.serial}; }
 
@@ -32,7 +41,8 @@ bool DelegationTable::is_conflict(const Delegation& delegation, const Client& cl
   if (delegation.client == &client) return is_lock && has_extent(delegation, range);
   if (delegation.kind == DelegationKind::kWrite) {
     // A holder that writes through has no data that a reader would miss, unless it is resending.
-    return !(use == FileUse::kRead && writer_->client->is_write_through && !writer_->is_reclaimed);
+    return !(use == FileUse::kRead && writer_->client->is_write_through &&
+             !may_resend_writes(*writer_));
   }
   if (use == FileUse::kRead) return false;
   const auto conflicts_with_request = [&](const HeldLock& extent) {
