@@ -1,4 +1,7 @@
+#include <sys/resource.h>
 #include <sys/wait.h>
+
+#include <future>
 
 #include "client/client_fixture.h"
 #include "client/driver/connector.h"
@@ -12,6 +15,24 @@ namespace {
 using namespace std::chrono_literals;
 using testing::HasSubstr;
 using ConnectionTest = ClientFixture;
+
+TEST_F(ConnectionTest, LongWaitIsNotWokenByTheRepliesToAnotherThread) {
+  constexpr int kCallCount = 1000;
+  const File holder = open_undelegated();
+  get_value(holder.lock({}));
+  Client& client = connect_client({.use_delegations = false});
+  const File file = open_file(client);
+  auto switch_count = std::async(std::launch::async, [&] {
+    get_value(file.lock({}));
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_nvcsw;
+  });
+  ASSERT_TRUE(wait_until([&] { return client.get_statistics().lock_message_count > 0; }));
+  for (int index = 0; index < kCallCount; ++index) get_value(client.resolve_path("ledger"));
+  get_value(holder.unlock({}));
+  EXPECT_LT(switch_count.get(), kCallCount / 4);
+}
 
 TEST_F(ConnectionTest, ConnectsThroughAUnixSocket) {
   get_value(write_text(open_file(connect_client({{server_.get_unix_address()}})), 0, "text"));

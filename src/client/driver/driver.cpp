@@ -34,6 +34,7 @@ constexpr size_t kMaxReceiveSize = kReceiveBufferSize / 2;
 constexpr size_t kMaxNameSize = 256;
 /// Keeps a steady stream of callbacks from capturing an application's thread.
 constexpr int kMaxCallerBatchCount = 4;
+constexpr uint64_t kMaxOvertakingCount = 2;
 
 /// Returns the size of the complete fragments at the start of `input`. An oversized one counts as
 /// complete, so that the assembler rejects it.
@@ -494,22 +495,30 @@ void Driver::wait_for_completion(Lock& lock, Waiter& waiter) {
                 "a callback must not make a blocking call");
   apply_effects(lock);
   if (waiter.is_done) return;
-  if (polling_waiter_ != nullptr) {
-    std::condition_variable condition;
-    waiter.condition = &condition;
-    condition.wait(lock, [&] { return waiter.is_done; });
-    return;
+  if (polling_waiter_ == nullptr) {
+    polling_waiter_ = &waiter;
+    polling_thread_ = std::this_thread::get_id();
+    // A long wait leaves the sockets to later calls, whose replies would otherwise wake two
+    // threads. With an event loop, this may be the only thread that receives.
+    while (!waiter.is_done && (waiter.overtaking_count < kMaxOvertakingCount || is_loop_thread())) {
+      poll_events(lock, caller_epoll_.get());
+    }
+    polling_waiter_ = nullptr;
+    if (waiter.is_done) return;
   }
-  polling_waiter_ = &waiter;
-  polling_thread_ = std::this_thread::get_id();
-  while (!waiter.is_done) poll_events(lock, caller_epoll_.get());
-  polling_waiter_ = nullptr;
+  std::condition_variable condition;
+  waiter.condition = &condition;
+  ++sleeping_waiter_count_;
+  condition.wait(lock, [&] { return waiter.is_done; });
 }
 
 void Driver::wake_waiter(Waiter& waiter) {
   waiter.is_done = true;
   if (waiter.condition != nullptr) {
     waiter.condition->notify_one();
+    if (--sleeping_waiter_count_ == 0 && polling_waiter_ != nullptr) {
+      ++polling_waiter_->overtaking_count;
+    }
   } else if (&waiter == polling_waiter_ && polling_thread_ != std::this_thread::get_id()) {
     eventfd_write(caller_wakeup_.get(), 1);
   }

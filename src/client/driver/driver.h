@@ -153,6 +153,8 @@ class Driver final : private GroupSet {
 
   struct Waiter {
     bool is_done = false;
+    /// How often all other blocking calls have completed while it polls.
+    uint64_t overtaking_count = 0;
     std::condition_variable* condition = nullptr;  ///< Set while it waits without the sockets.
   };
 
@@ -222,6 +224,7 @@ class Driver final : private GroupSet {
   std::optional<LoopLink> loop_;
   Waiter* polling_waiter_ = nullptr;
   std::thread::id polling_thread_;
+  size_t sleeping_waiter_count_ = 0;  // Pending waiters with a `condition`.
   TimePoint timer_deadline_ = TimePoint::max();
   TimePoint last_receive_time_;
   std::condition_variable progress_;
