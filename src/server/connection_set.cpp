@@ -15,6 +15,9 @@ constexpr size_t kBacklogJobCount = 8;
 /// A backlog of this size wakes the mount's loop, which then does some of the writes.
 constexpr size_t kOverloadJobCount = 32;
 constexpr size_t kMaxEventCount = 64;
+/// Writes between two polls for input. Under overload the backlog is therefore in the write queue,
+/// where a connection's messages merge into one write.
+constexpr size_t kMaxWriteCount = 4;
 /// In an epoll event, instead of a connection's ID.
 constexpr uint64_t kWakeupId = 0;
 
@@ -224,7 +227,7 @@ void ConnectionSet::finish_input(Entry& entry, bool is_open) {
 bool ConnectionSet::run_queued_jobs() {
   if (job_count_ == 0) return false;
   run_jobs(task_queue_);
-  run_jobs(write_queue_);
+  run_jobs(write_queue_, kMaxWriteCount);
   return true;
 }
 

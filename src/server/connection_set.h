@@ -37,11 +37,13 @@ class ConnectionSet final : public ConnectionScheduler {
   bool handle_ready_input(InputBuffers& buffers);
   /// The same, after waiting for input, `wake_up` or a queued write. Only for the set's own loop.
   void wait_for_input(InputBuffers& buffers);
-  /// Runs the queued tasks, then the queued writes. Returns whether there were any.
+  /// Runs the queued tasks, then the oldest few writes. Returns whether there were any.
   bool run_queued_jobs();
   /// Does the oldest queued write if the set has a backlog. Returns whether it did.
   bool write_from_backlog();
   [[nodiscard]] bool is_waiting() const { return is_waiting_.load(std::memory_order_relaxed); }
+  /// Whether the set's loop is awake and has no backlog.
+  [[nodiscard]] bool can_work_soon() const;
   void check_timeouts(TimePoint now);
   void wake_up();
   /// Precondition: no loop is running.
@@ -68,7 +70,6 @@ class ConnectionSet final : public ConnectionScheduler {
   void push_job(std::deque<Job> ConnectionSet::*queue, Job job);
   template <typename Job>
   bool run_jobs(std::deque<Job>& queue, size_t max_count = SIZE_MAX);
-  [[nodiscard]] bool can_work_soon() const;
   void wake_if_waiting();
   bool handle_events(std::span<const epoll_event> events, InputBuffers& buffers);
   bool handle_event(Entry& entry, uint32_t events, InputBuffers& buffers);

@@ -44,15 +44,15 @@ void EventLoop::run_loop(Group loops, size_t index) {
     const TimePoint now = BootClock::now();
     progress_time_.store(now, std::memory_order_relaxed);
     has_served_other_loop =
-        is_reserved ? write_for_other_loop(loops)
-                    : loops[other_index_++ % loops.size()]->serve_if_stalled(now, buffers);
+        (!is_reserved && loops[other_index_++ % loops.size()]->serve_if_stalled(now, buffers)) ||
+        (connections_->can_work_soon() && write_for_other_loop(loops));
   }
 }
 
-/// One write at a time, so that the mount's next request waits for no more than that.
+/// One write at a time, so that this loop's next request waits for no more than that.
 bool EventLoop::write_for_other_loop(Group loops) {
   for (size_t count = 0; count < loops.size(); ++count) {
-    if (loops[other_index_++ % loops.size()]->connections_->write_from_backlog()) return true;
+    if (loops[backlog_index_++ % loops.size()]->connections_->write_from_backlog()) return true;
   }
   return false;
 }

@@ -7,8 +7,8 @@
 
 namespace rangefs {
 
-/// One thread that serves a set of connections. It also serves the set of a loop that has stalled.
-/// See journal/loop-takeover.md.
+/// One thread that serves a set of connections. It also serves the set of a loop that has stalled,
+/// and writes for one that has a backlog.
 class EventLoop {
  public:
   using Group = std::span<const std::unique_ptr<EventLoop>>;
@@ -35,6 +35,7 @@ class EventLoop {
   const std::unique_ptr<ConnectionSet> connections_;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<size_t> other_index_ = 0;  ///< Of the loop to examine next, modulo their count.
+  size_t backlog_index_ = 0;             ///< The same for `write_for_other_loop`.
   std::thread thread_;
   /// When this loop last made progress, or another loop found nothing to do for it.
   alignas(64) std::atomic<TimePoint> progress_time_;
