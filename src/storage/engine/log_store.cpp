@@ -227,10 +227,11 @@ RecoveryRecords LogStoreImpl::get_recovery_records() const {
   const Lock lock{*log_};
   RecoveryRecords records{state_.lease_seconds};
   for (const auto& [record_id, client] : state_.clients) {
-    if (record_id >= CallRecord::kIdFlag) break;
+    if (record_id >= CallRecord::kIdFlag) continue;
     records.clients.push_back(
         {record_id, client.identity, {client.file_ids.begin(), client.file_ids.end()}});
   }
+  std::ranges::sort(records.clients, {}, &ClientRecord::record_id);
   return records;
 }
 
@@ -280,8 +281,8 @@ std::optional<CallRecord> LogStoreImpl::find_call_record(uint64_t record_id) con
 size_t LogStoreImpl::erase_call_records_before(int64_t time_seconds, size_t max_count) {
   Lock lock{*log_};
   size_t count = 0;
-  for (auto row = state_.clients.lower_bound(CallRecord::kIdFlag);
-       row != state_.clients.end() && count < max_count; ++row) {
+  for (auto row = state_.clients.begin(); row != state_.clients.end() && count < max_count; ++row) {
+    if (row->first < CallRecord::kIdFlag) continue;
     CallRecord call;
     if (decode_value(row->second.identity, call) && call.time_seconds >= time_seconds) continue;
     operations_.erase_row(make_client_key(row->first));

@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_set.h>
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "storage/engine/file_index.h"
 
 namespace rangefs {
@@ -25,7 +27,8 @@ struct StoreState {
   std::array<uint8_t, 16> store_id{};  ///< Constant once the store is open.
   FileId next_file_id = kRootFileId + 1;
   uint32_t lease_seconds = 0;
-  absl::btree_map<uint64_t, Client> clients;
+  /// Also the call records, one of which changes with most writes.
+  boost::unordered_flat_map<uint64_t, Client> clients;
   absl::btree_map<LogPosition, NamedSnapshot> snapshots;
 };
 
