@@ -5,7 +5,23 @@
 namespace rangefs {
 namespace {
 
-using WorkSharingTest = TransportFixture;
+class WorkSharingTest : public TransportFixture {
+ protected:
+  void connect_subscribers(size_t count) {
+    while (subscribers_.size() < count) {
+      ASSERT_EQ(exchange_record(subscribers_.emplace_back(connect_client()), "subscribe"),
+                "subscribe");
+      subscriber_connections_.push_back(get_subscriber());
+    }
+  }
+  void send_to_subscribers(std::string_view body) {
+    for (const auto& connection : subscriber_connections_)
+      connection->send_record(make_record(body));
+  }
+
+  std::vector<Stream> subscribers_;
+  std::vector<std::shared_ptr<Connection>> subscriber_connections_;
+};
 
 TEST_F(WorkSharingTest, ABusyLoopServesTheConnectionsOfAStalledOne) {
   start_transport();
@@ -53,12 +69,7 @@ TEST_F(WorkSharingTest, AnIdleLoopServesTheConnectionsOfAStalledOne) {
 TEST_F(WorkSharingTest, TheLoopOfAnActiveMountWritesForALoopWithABacklog) {
   options_.thread_count = 1;
   start_transport();
-  std::vector<Stream> clients;
-  std::vector<std::shared_ptr<Connection>> connections;
-  while (clients.size() < 40) {
-    ASSERT_EQ(exchange_record(clients.emplace_back(connect_client()), "subscribe"), "subscribe");
-    connections.push_back(get_subscriber());
-  }
+  connect_subscribers(40);
   Stream blocker = connect_client();
   ASSERT_TRUE(blocker.write_all(make_record("block"), get_deadline()));
   const absl::Cleanup unblock = [this] { unblocked_.release(); };
@@ -69,9 +80,19 @@ TEST_F(WorkSharingTest, TheLoopOfAnActiveMountWritesForALoopWithABacklog) {
   const std::jthread mount_thread([&](const std::stop_token& stop_token) {
     while (!stop_token.stop_requested()) ASSERT_EQ(exchange_record(mount, "request"), "request");
   });
-  for (const auto& connection : connections) connection->send_record(make_record("durable"));
+  send_to_subscribers("durable");
   for (size_t index = 0; index < 20; ++index) {
-    ASSERT_EQ(read_record(clients[index]).value_or("timed out"), "durable");
+    ASSERT_EQ(read_record(subscribers_[index]).value_or("timed out"), "durable");
+  }
+}
+
+TEST_F(WorkSharingTest, WritesAWholeBacklogWithoutFurtherInput) {
+  start_transport();
+  connect_subscribers(200);
+  for (int round = 0; round < 20; ++round) {
+    send_to_subscribers("durable");
+    for (Stream& client : subscribers_)
+      ASSERT_EQ(read_record(client).value_or("timed out"), "durable");
   }
 }
 
