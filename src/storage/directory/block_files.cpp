@@ -20,6 +20,15 @@ constexpr uint64_t kPreparationStepSize = 512 << 10;
 constexpr uint64_t kMaxBurstSize = 640 << 20;
 /// Longer than a burst whose writes stay in memory.
 constexpr std::chrono::milliseconds kQuietDuration{2000};
+/// If the pages of a step take less, the writer allocates them more cheaply itself, as large
+/// folios.
+constexpr std::chrono::microseconds kMinSlowStepTime{700};
+
+Duration read_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds{time.tv_sec} + std::chrono::nanoseconds{time.tv_nsec};
+}
 
 }  // namespace
 
@@ -179,7 +188,11 @@ bool BlockFiles::prepare_growth() {
     return false;
   }
   prepared_end_offset_ = offset + kPreparationStepSize;
+  if (offset < next_sample_offset_) return true;
+  const Duration start_time = read_thread_cpu_time();
   read_ahead({offset, kPreparationStepSize});
+  if (read_thread_cpu_time() - start_time < kMinSlowStepTime)
+    next_sample_offset_ = offset + kPreparedSize / 2;
   return true;
 }
 
