@@ -26,6 +26,7 @@ constexpr int kArchivePauseFactor = 9;
 /// From this many old versions for each current one, archiving takes turns with the apply thread.
 constexpr uint64_t kMaxBacklogRatio = 2;
 constexpr auto kUrgentArchiveSlice = 4ms;
+constexpr auto kMaxArchiveExtension = 40ms;
 /// Otherwise it pauses this long whenever the apply thread is behind.
 constexpr auto kArchiveBackoff = 20ms;
 /// With less, a burst may need the space of deleted files and snapshots.
@@ -190,15 +191,18 @@ bool StorePipeline::archive_versions() {
 }
 
 std::optional<Duration> StorePipeline::run_archive_slice() {
+  const TimePoint start_time = BootClock::now();
   if (archiver_.get_backlog_ratio() >= kMaxBacklogRatio) {
     const std::lock_guard turnstile{apply_turnstile_};
     if (!archive_versions()) return std::nullopt;
-    const TimePoint end_time = BootClock::now() + kUrgentArchiveSlice;
+    // The apply thread's turn was the pause, and the rest of its batch.
+    const TimePoint now = BootClock::now();
+    const TimePoint end_time =
+        now + kUrgentArchiveSlice + std::min<Duration>(now - start_time, kMaxArchiveExtension);
     while (BootClock::now() < end_time && archive_versions()) {
     }
     return kUrgentArchiveSlice;
   }
-  const TimePoint start_time = BootClock::now();
   if (!archive_versions()) return std::nullopt;
   const LogProgress progress = log_.get_progress();
   if (progress.synced_offset - progress.applied_offset > options_.write_buffer_bytes / 8)

@@ -60,8 +60,10 @@ bool VersionArchiver::archive_versions() {
   if (next_file_id_ == UINT64_MAX) {
     const uint64_t count =
         state_.rows.get_preserved_count() + state_.files.get_maps().get_preserved_count();
-    backlog_ratio_ = 0;
-    if (count - preserved_count_ < threshold_) return false;
+    if (count - preserved_count_ < threshold_) {
+      backlog_ratio_ = 0;
+      return false;
+    }
     preserved_count_ = count;
     next_file_id_ = 0;
   }
