@@ -16,7 +16,7 @@ MemoryRegion get_memory_region(const auto& object) { return std::as_bytes(std::s
 [[gnu::always_inline]] inline void prefetch_line(const std::byte* address) {
 #ifdef __x86_64__
   // Without -mprfchw, the builtin prefetches only for reading.
-  asm volatile("prefetchw %a0" : : "p"(address));
+  asm volatile("prefetchw (%0)" : : "r"(address));
 #else
   __builtin_prefetch(address, /*rw=*/1);
 #endif
