@@ -1,5 +1,7 @@
 #include "storage/blocks/path_loader.h"
 
+#include <algorithm>
+
 #include "storage/blocks/block_source.h"
 
 namespace rangefs {
@@ -42,6 +44,8 @@ bool load_paths(Disk& disk, std::span<TreePath> paths) {
       source.read_ahead(open_paths.emplace_back(path)->pointer.address, 1);
       is_cold = true;
     }
+    // One wait for the last request usually covers the others.
+    std::ranges::reverse(open_paths);
   }
   return is_cold;
 }
