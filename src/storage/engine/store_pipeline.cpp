@@ -25,8 +25,8 @@ constexpr auto kMaintenanceSlice = 1ms;
 constexpr int kArchivePauseFactor = 9;
 /// From this many old versions for each current one, archiving takes turns with the apply thread.
 constexpr uint64_t kMaxBacklogRatio = 2;
-constexpr auto kUrgentArchiveSlice = 4ms;
-constexpr auto kMaxArchiveExtension = 40ms;
+constexpr auto kUrgentArchivePause = 4ms;
+constexpr auto kMaxArchiveTurn = 40ms;
 /// Otherwise it pauses this long whenever the apply thread is behind.
 constexpr auto kArchiveBackoff = 20ms;
 /// With less, a burst may need the space of deleted files and snapshots.
@@ -195,13 +195,14 @@ std::optional<Duration> StorePipeline::run_archive_slice() {
   if (archiver_.get_backlog_ratio() >= kMaxBacklogRatio) {
     const std::lock_guard turnstile{apply_turnstile_};
     if (!archive_versions()) return std::nullopt;
-    // The apply thread's turn was the pause, and the rest of its batch.
     const TimePoint now = BootClock::now();
+    const Duration apply_turn = kUrgentArchivePause + (now - start_time);
     const TimePoint end_time =
-        now + kUrgentArchiveSlice + std::min<Duration>(now - start_time, kMaxArchiveExtension);
+        now + std::min<Duration>(apply_turn * archiver_.get_backlog_ratio() / kMaxBacklogRatio,
+                                 kMaxArchiveTurn);
     while (BootClock::now() < end_time && archive_versions()) {
     }
-    return kUrgentArchiveSlice;
+    return kUrgentArchivePause;
   }
   if (!archive_versions()) return std::nullopt;
   const LogProgress progress = log_.get_progress();
@@ -291,7 +292,10 @@ bool StorePipeline::run_maintenance_step() {
   if (prepare_burst()) return true;
   const bool is_urgent = archiver_.get_backlog_ratio() >= kMaxBacklogRatio ||
                          space_.get_spare_bytes() < kMinSpareBytesToPause;
-  if (!is_urgent && pause_for_requests(maintenance_worker_)) return true;
+  if (!is_urgent && pause_for_requests(maintenance_worker_)) {
+    archive_versions();  // One step, which updates the backlog ratio.
+    return true;
+  }
   const TimePoint start_time = BootClock::now();
   bool has_worked = false;
   while ((!has_worked || BootClock::now() < start_time + kMaintenanceSlice) && reclaim_or_grow()) {
