@@ -34,6 +34,7 @@ byte caught_up[3];     /* The standbys that have acknowledged the primary's whol
 byte joining[3];
 byte awaited[3];       /* The standbys that may not lag in a state that has been proposed. */
 byte restarted;        /* These may be older images of their disks. */
+byte released_epochs;
 byte has_entry;
 byte lost_disks;
 bool is_committed;
@@ -181,8 +182,18 @@ proctype run_replica(byte self) {
 #ifndef WITHOUT_COMPARING_LOGS
               has_enough_witnesses &&
 #endif
-              view[self].primary == self ->
+              view[self].primary == self && !contains(released_epochs, view[self].epoch) ->
               is_primary[self] = true }
+  /* A primary, or a candidate whose promise has expired, gives up its epoch. One suffices. */
+  :: d_step { is_up(self) && view[self].primary == self &&
+#ifndef WITHOUT_WAIT_BEFORE_RELEASE
+              !is_promising[self] &&
+#endif
+              released_epochs == 0 && etcd.version < MAX_VERSION ->
+              released_epochs = single(view[self].epoch);
+              demote() }
+  :: d_step { is_promising[self] && contains(released_epochs, view[self].epoch) ->
+              is_promising[self] = false }
   /* The primary's copy of a lease ends no later than the standby's. */
   :: d_step { is_promising[self] ->
               is_promising[self] = false;

@@ -204,6 +204,19 @@ TEST_P(SlowMemberTest, ASlowPrimaryHandsOverOnceAndDelaysNoFurtherCommit) {
   EXPECT_LT(group_.measure_write_stall(), kDelay);
 }
 
+TEST_F(SlowMemberTest, ASuccessorThatIsOvertakenYieldsWithoutWaitingALease) {
+  ASSERT_NO_FATAL_FAILURE(make_lag(standby_));
+  std::swap(standby_.send_delay, primary_.send_delay);
+  ASSERT_LT(group_.run_until([&] { return group_.etcd_state->epoch == 2; }, 5s), kNever);
+  ASSERT_NE(group_.etcd_state->primary, primary_.name);
+  // The last batches of the slow primary arrive late, and only at the other standby.
+  Node& overtaking = group_.etcd_state->primary == standby_.name ? other_standby_ : standby_;
+  primary_.disk.log.push_back(primary_.disk.log.back() + 1);
+  overtaking.disk.log = primary_.disk.log;
+  EXPECT_LT(group_.measure_write_stall(), 500ms);
+  EXPECT_EQ(group_.find_serving_node(), &overtaking);
+}
+
 TEST_F(SlowMemberTest, APrimaryThatIsSlowedByLargeWritesStays) {
   group_.entry_size = 64 << 10;
   group_.run_for(1s);

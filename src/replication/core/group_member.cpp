@@ -42,6 +42,7 @@ GroupEffects GroupMember::run_timers(const DiskState& disk, TimePoint now) {
   }
 
   if (may_promote(now)) promote(now);
+  yield_to_longer_log(now);
   std::optional<GroupState> desired;
   if (primary_) {
     desired = run_primary_timers(now);

@@ -197,6 +197,9 @@ class GroupMember {
 
   // group_member_election.cpp
   [[nodiscard]] std::optional<GroupState> plan_bootstrap(TimePoint now) const;
+  /// The in-sync standby with the longest log, if that is longer than this one. Otherwise null.
+  [[nodiscard]] const Heartbeat* find_longer_log(TimePoint now) const;
+  void yield_to_longer_log(TimePoint now);
   [[nodiscard]] std::optional<GroupState> plan_claim(TimePoint now) const;
   [[nodiscard]] bool is_log_confirmed_by_peer(TimePoint now) const;
   /// Whether a log that ends at `tail` has every committed entry despite quorum commits, judging by
@@ -208,6 +211,7 @@ class GroupMember {
 
   // group_member_primary.cpp
   void promote(TimePoint now);
+  void release_epoch(const std::string& successor, TimePoint now);
   [[nodiscard]] uint32_t get_protocol_version(const std::string& name) const;
   [[nodiscard]] bool has_older_standby() const;
   [[nodiscard]] bool is_disk_behind_standbys(TimePoint now) const;

@@ -46,6 +46,27 @@ std::optional<GroupState> GroupMember::plan_bootstrap(TimePoint now) const {
                     .is_single_copy = disk_.is_standalone};
 }
 
+const Heartbeat* GroupMember::find_longer_log(TimePoint now) const {
+  const Heartbeat* longest = nullptr;
+  for (const Replica& replica : state_->in_sync) {
+    const Heartbeat* peer = find_reachable_peer(replica.name, now);
+    // A primary that has just handed over as slow must not get the role back.
+    if (peer != nullptr && is_in_sync(replica.name, peer->disk) && !peer->is_primary &&
+        std::ranges::count(peer->slow_members, replica.name) == 0 &&
+        peer->disk.tail > (longest != nullptr ? longest->disk : disk_).tail) {
+      longest = peer;
+    }
+  }
+  return longest;
+}
+
+// The last batches of a primary can arrive after the claim. The previous primary is fenced once the
+// promise of this member has expired, so the release is as safe as that of a primary.
+void GroupMember::yield_to_longer_log(TimePoint now) {
+  if (primary_ || !is_elected() || now < election_not_before_) return;
+  if (const Heartbeat* longest = find_longer_log(now)) release_epoch(longest->sender, now);
+}
+
 std::optional<GroupState> GroupMember::plan_claim(TimePoint now) const {
   if (now < election_not_before_ || !is_state_usable() || !is_in_sync(options_.name, disk_) ||
       !(is_disk_verified_ || is_log_confirmed_by_peer(now))) {
@@ -54,22 +75,20 @@ std::optional<GroupState> GroupMember::plan_claim(TimePoint now) const {
   std::vector<Replica> in_sync = {{options_.name, disk_.disk_id}};
   bool has_reachable_peer = false;
   bool is_preferred = true;
-  const Heartbeat* longest = nullptr;  // Among the logs that are longer than this one.
+  const Heartbeat* longest = find_longer_log(now);
   for (const std::string& name : options_.members) {
     const Heartbeat* peer = find_reachable_peer(name, now);
     if (peer == nullptr) continue;
     has_reachable_peer = true;
     if (!is_in_sync(name, peer->disk) || peer->is_primary) continue;
     in_sync.push_back({name, peer->disk.disk_id});
-    if (peer->disk.tail > (longest != nullptr ? longest->disk : disk_).tail) longest = peer;
     if (peer->disk.tail == disk_.tail && name < options_.name) is_preferred = false;
   }
   if (released_epoch_ == state_->epoch) is_preferred = successor_ == options_.name;
   const Duration delay =
       is_preferred && longest == nullptr ? Duration{} : options_.timing.lease / 4;
   if ((!has_reachable_peer && !state_->is_single_copy) ||
-      now < std::max(election_not_before_ + delay, claim_not_before_) ||
-      (is_elected() && longest == nullptr)) {
+      now < std::max(election_not_before_ + delay, claim_not_before_) || is_elected()) {
     return std::nullopt;
   }
 

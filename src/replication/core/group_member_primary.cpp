@@ -141,6 +141,10 @@ void GroupMember::step_down(const std::string& successor, TimePoint now) {
   if (!primary_) return;
   if (!primary_->planned_successor.empty()) slow_handover_time_ = now;
   primary_.reset();
+  release_epoch(successor, now);
+}
+
+void GroupMember::release_epoch(const std::string& successor, TimePoint now) {
   released_epoch_ = own_released_epoch_ = state_->epoch;
   successor_ = successor;
   election_not_before_ = now + options_.timing.lease;  // Lets the other members claim first.
