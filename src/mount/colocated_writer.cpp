@@ -31,6 +31,7 @@ ColocatedWriter::~ColocatedWriter() {
 }
 
 void ColocatedWriter::record_request(uint64_t unique_id, pid_t thread_id, TimePoint now) {
+  is_reply_latest_ = false;
   // Background requests, and all threads outside the mount's PID namespace, have the ID 0.
   if (thread_id == 0) return;
   const bool has_paused = now > poll_deadline_.load(std::memory_order_relaxed);
@@ -59,6 +60,7 @@ bool ColocatedWriter::try_submit_reply(uint64_t unique_id, std::span<const iovec
     slot.append(static_cast<const char*>(part.iov_base), part.iov_len);
   submitted_count_.store(serial + 1, std::memory_order_release);
   late_time_ = now + kLateReplyDelay;
+  is_reply_latest_ = true;
   return true;
 }
 

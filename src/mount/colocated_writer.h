@@ -33,6 +33,10 @@ class ColocatedWriter {
   /// Returns false if the caller must write the reply.
   [[nodiscard]] bool try_submit_reply(uint64_t unique_id, std::span<const iovec> parts,
                                       TimePoint now);
+  /// Whether the latest request has just been answered here, so that the next one is imminent.
+  [[nodiscard]] bool expects_request(TimePoint now) const {
+    return is_reply_latest_ && now < late_time_;
+  }
   /// Repeats the replies that are late at `now`. Call in each iteration, and with TimePoint::max()
   /// before blocking.
   void write_late_replies(TimePoint now);
@@ -51,6 +55,7 @@ class ColocatedWriter {
   // For the request loop only.
   uint64_t pending_id_ = 0;  // Of the followed thread's latest request.
   uint32_t request_count_ = 0;
+  bool is_reply_latest_ = false;  // No request has arrived since the latest submitted reply.
   TimePoint late_time_ = TimePoint::max();  // Of the replies that may be unwritten.
 
   // The loop writes these.

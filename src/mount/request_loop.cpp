@@ -16,6 +16,9 @@ namespace {
 constexpr std::chrono::microseconds kPollDuration{200};
 /// It polls for the server's reply too, for about as long as a log sync takes.
 constexpr std::chrono::microseconds kReplyPollDuration{1000};
+/// Reading the device again finds an imminent request sooner than epoll does. The sockets wait for
+/// up to this long.
+constexpr std::chrono::microseconds kDevicePollDuration{100};
 
 constexpr size_t kMaximumBatchSize = 32;
 
@@ -38,12 +41,22 @@ void RequestLoop::join_thread() {
 }
 
 bool RequestLoop::handle_requests(fuse_buf& buffer) {
-  is_busy_ = BootClock::now() < last_request_time_ + kReplyPollDuration;
+  const TimePoint start_time = BootClock::now();
+  is_busy_ = start_time < last_request_time_ + kReplyPollDuration;
   int result = 0;
-  for (size_t count = 0; count < kMaximumBatchSize; ++count) {
+  for (size_t count = 0; count < kMaximumBatchSize;) {
     result = fuse_session_receive_buf(session_, &buffer);
-    if (result <= 0) break;
-    fuse_session_process_buf(session_, &buffer);
+    if (result > 0) {
+      fuse_session_process_buf(session_, &buffer);
+      ++count;
+      continue;
+    }
+    const TimePoint now = BootClock::now();
+    if (result != -EAGAIN || count == 0 || now > start_time + kDevicePollDuration ||
+        !replies_.get_colocated_writer().expects_request(now)) {
+      break;
+    }
+    client_loop_.flush_calls();
   }
   client_loop_.flush_calls();
   return result > 0 || result == -EAGAIN || result == -EINTR;
