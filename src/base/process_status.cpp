@@ -34,6 +34,17 @@ class RecentValues {
 thread_local RecentValues<std::optional<ProcessStatus>, 1000> recent_statuses;
 thread_local RecentValues<std::string, 100> recent_names;
 
+std::string read_proc_file(pid_t thread_id, std::string_view name) {
+  const UniqueFd file{
+      open(fmt::format("/proc/{}/{}", thread_id, name).c_str(), O_RDONLY | O_CLOEXEC)};
+  std::string text;
+  std::array<char, 4096> buffer;
+  for (ssize_t size = 0; (size = read(file.get(), buffer.data(), buffer.size())) > 0;) {
+    text.append(buffer.data(), size);
+  }
+  return text;
+}
+
 std::vector<uint32_t> parse_numbers(const std::string& text) {
   std::vector<uint32_t> numbers;
   char* end = nullptr;
@@ -45,17 +56,6 @@ std::vector<uint32_t> parse_numbers(const std::string& text) {
 }
 
 }  // namespace
-
-std::string read_proc_file(pid_t thread_id, std::string_view name) {
-  const UniqueFd file{
-      open(fmt::format("/proc/{}/{}", thread_id, name).c_str(), O_RDONLY | O_CLOEXEC)};
-  std::string text;
-  std::array<char, 4096> buffer;
-  for (ssize_t size = 0; (size = read(file.get(), buffer.data(), buffer.size())) > 0;) {
-    text.append(buffer.data(), size);
-  }
-  return text;
-}
 
 StatusFile::StatusFile(pid_t thread_id) : text_(read_proc_file(thread_id, "status")) {}
 

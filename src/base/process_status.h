@@ -9,9 +9,6 @@
 
 namespace rangefs {
 
-/// The contents of /proc/TID/`name`. Empty if it cannot be read.
-std::string read_proc_file(pid_t thread_id, std::string_view name);
-
 /// The contents of /proc/TID/status. Reading it does not wait for that thread.
 class StatusFile {
  public:

@@ -11,6 +11,7 @@
 #include <array>
 #include <climits>
 #include <csignal>
+#include <cstring>
 #include <filesystem>
 #include <fstream>
 #include <sstream>
@@ -107,15 +108,19 @@ bool is_rename(int system_call_number) {
   return system_call_number == SYS_renameat || system_call_number == SYS_renameat2;
 }
 
-/// `index` counts the fields of the thread's stat file after its name.
+/// `index` counts the fields of the thread's stat file after its name. Allocates no memory.
 std::optional<int64_t> read_stat_field(pid_t thread_id, size_t index) {
-  const std::string text = read_proc_file(thread_id, fmt::format("task/{}/stat", thread_id));
-  size_t position = text.rfind(')');
-  for (size_t count = 0; count <= index && position != std::string::npos; ++count) {
-    position = text.find(' ', position + 1);
+  std::array<char, 64> path{};
+  fmt::format_to_n(path.data(), path.size() - 1, "/proc/{0}/task/{0}/stat", thread_id);
+  const UniqueFd file(open(path.data(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 2048> text{};
+  if (read(file.get(), text.data(), text.size() - 1) <= 0) return std::nullopt;
+  const char* field = std::strrchr(text.data(), ')');
+  for (size_t count = 0; count <= index && field != nullptr; ++count) {
+    field = std::strchr(field + 1, ' ');
   }
-  if (position == std::string::npos) return std::nullopt;
-  return std::strtoll(&text[position], nullptr, 10);
+  if (field == nullptr) return std::nullopt;
+  return std::strtoll(field, nullptr, 10);
 }
 
 struct MemoryMapping {

@@ -34,7 +34,7 @@ struct WriteCall {
 /// An upper bound on the time at which the thread was created.
 [[nodiscard]] TimePoint read_start_time(pid_t thread_id);
 
-/// The CPU on which the thread runs, or ran last.
+/// The CPU on which the thread runs, or ran last. Takes no lock, not even the allocator's.
 [[nodiscard]] std::optional<int> read_last_cpu(pid_t thread_id);
 
 struct OpenCall {
