@@ -14,6 +14,8 @@
 
 #include "base/check.h"
 
+#include "base/experiment.h"
+
 namespace rangefs {
 
 struct TlsContext::State {
@@ -238,6 +240,7 @@ TlsSession::TlsSession(const TlsContext& context, const std::string& server_name
   RANGEFS_CHECK(ssl_ != nullptr && bio != nullptr);
   BIO_set_data(bio, buffers_.get());
   BIO_set_init(bio, 1);
+  if (is_switch_on(7)) SSL_clear_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);
   SSL_set_bio(ssl_.get(), bio, bio);
   if (context.state_->role == TlsRole::kServer) {
     SSL_set_accept_state(ssl_.get());

@@ -205,6 +205,12 @@ class Controller {
   void run_schedule() {
     const auto spinners =
         start_spinners(options_.spins_client_cpus ? options_.client_cpus : std::vector<int>{});
+    if (getenv("PIN") != nullptr) {
+      cpu_set_t set;
+      CPU_ZERO(&set);
+      for (const int cpu : options_.client_cpus) CPU_SET(cpu, &set);
+      sched_setaffinity(0, sizeof(set), &set);
+    }
     start_time_ = choose_start_time();
     shared_.get_totals().start_time = start_time_;
     context_->start_gate.open();

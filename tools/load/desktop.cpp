@@ -4,6 +4,8 @@
 
 #include "load/worker.h"
 
+#include "base/experiment.h"
+
 namespace rangefs::load {
 namespace {
 
@@ -119,6 +121,7 @@ class Desktop {
   }
 
   uint32_t take_request_count() {
+    if (is_switch_on(4)) return 0;
     const uint64_t previous_count = std::exchange(message_count_, worker_.get_message_count());
     return message_count_ - previous_count;
   }

@@ -1,5 +1,7 @@
 #include "load/record.h"
 
+#include "base/experiment.h"
+
 namespace rangefs::load {
 namespace {
 
@@ -15,6 +17,13 @@ uint64_t compute_step(RecordLocation location, RecordWords words) {
     step ^= step >> 29;
   }
   return step | 1;
+}
+
+[[gnu::target_clones("avx2", "default"), gnu::optimize("O3")]] uint64_t compare_body(const uint64_t* words, uint64_t step) {
+  uint64_t expected = 0;
+  uint64_t difference = 0;
+  for (size_t index = 2; index < 512; ++index) difference |= words[index] ^ (expected += step);
+  return difference;
 }
 
 }  // namespace
@@ -33,7 +42,8 @@ history::RecordVersion decode_record(RecordLocation location, uint32_t run_id, R
   const uint64_t step = is_hole ? 0 : compute_step(location, words);
   uint64_t expected = 0;
   uint64_t difference = 0;
-  for (const uint64_t word : words.subspan<kHeaderWordCount>()) {
+  if (is_switch_on(5)) difference = compare_body(words.data(), step);
+  else for (const uint64_t word : words.subspan<kHeaderWordCount>()) {
     difference |= word ^ (expected += step);
   }
   if (difference != 0) return {history::kCorruptVersion, 0};

@@ -6,6 +6,8 @@
 #include <bit>
 #include <system_error>
 
+#include "base/experiment.h"
+
 namespace rangefs::load {
 namespace {
 
@@ -72,7 +74,7 @@ void SharedState::prefault_samples() const {
 
 void SharedState::add_samples(Metric metric, Duration scheduled_at, Duration completed_at,
                               Duration latency, uint32_t count) const {
-  if (scheduled_at < Duration{}) return;
+  if (scheduled_at < Duration{} || (is_switch_on(6) && metric <= Metric::kDesktopWrite)) return;
   const auto get_samples_at = [&](Duration time) -> IntervalSamples& {
     return get_samples(metric)[std::min<size_t>(time / interval_, interval_count_ - 1)];
   };

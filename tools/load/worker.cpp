@@ -1,12 +1,16 @@
 #include "load/worker.h"
 
 #include <fmt/format.h>
+#include <malloc.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 
 #include <list>
 
 #include "load/record.h"
 #include "load/relay.h"
+
+#include "base/experiment.h"
 
 namespace rangefs::load {
 namespace {
@@ -65,6 +69,14 @@ Worker::Worker(const RunContext& context, const Process& process, std::unique_pt
 
 void Worker::wait_for_start() {
   get_shared().prefault_samples();
+  if (is_switch_on(10)) {
+    const size_t size = process_.role == Role::kClerk ? 512 << 10 : 128 << 10;
+    mallopt(M_TRIM_THRESHOLD, 4 << 20);
+    mallopt(M_MMAP_THRESHOLD, 2 << 20);
+    void* block = malloc(size);
+    explicit_bzero(block, size);
+    free(block);
+  }
   ++get_shared().get_totals().ready_count;
   context_.start_gate.wait_until_open();
   start_time_ = get_shared().get_totals().start_time;
@@ -292,6 +304,28 @@ void run_process(RunContext& context, const Process& process) {
   prctl(PR_SET_NAME, process.role == Role::kClerk && process.interface == Interface::kMount
                          ? "batch-job"
                          : role_name);
+  if (const char* list = getenv("SWITCHES"); list != nullptr && process.role <= Role::kClerk &&
+      process.interface == Interface::kLibrary) {
+    // The columns of a fractional factorial design in 16 processes.
+    constexpr unsigned kColumns[] = {1, 2, 4, 8, 7, 11, 13, 14};
+    for (int column = 0; list[column] != 0; ++column) {
+      experiment_switches |= (std::popcount(process.index & kColumns[column]) & 1) << (list[column] - 'a');
+    }
+    prctl(PR_SET_NAME, fmt::format("{}={:x}", role_name, experiment_switches).c_str());
+  }
+  for (const char* list = getenv("ALWAYS"); list != nullptr && *list != 0; ++list) experiment_switches |= 1 << (*list - 'a');
+  if (is_switch_on(0)) mallopt(M_ARENA_MAX, 1);
+  if (is_switch_on(1)) {
+    mallopt(M_TRIM_THRESHOLD, -1);
+    mallopt(M_MMAP_THRESHOLD, 1 << 20);
+    mallopt(M_TOP_PAD, 8 << 20);
+    char* start = reinterpret_cast<char*>((reinterpret_cast<uintptr_t>(sbrk(0)) + (3 << 20)) & -(2UL << 20));
+    for (size_t size : {1 << 16, 1 << 12, 1 << 9, 64, 16}) {
+      for (char* volatile block = nullptr; (block = static_cast<char*>(malloc(size))) < start;) {
+        if (size == 1 << 16) madvise(start, 4 << 20, MADV_HUGEPAGE);
+      }
+    }
+  }
   context.client_options.name = fmt::format("{}-{}", role_name, process.index);
   context.client_options.cache_size = size_t{context.plan.get_workload().cache_mib} << 20;
   context.client_options.on_event = [&shared = context.shared](const client::Event& event) {

@@ -6,6 +6,8 @@
 #include <memory>
 #include <utility>
 
+#include "base/experiment.h"
+
 namespace rangefs::client {
 namespace {
 
@@ -103,7 +105,7 @@ void BlockPool::add_slab() {
   size_t size = Slab::kMappingSize;
   void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (address == MAP_FAILED) return;
-  madvise(address, size, slabs_.size() < kSmallPageSlabCount ? MADV_NOHUGEPAGE : MADV_HUGEPAGE);
+  madvise(address, size, slabs_.size() < kSmallPageSlabCount && !(is_switch_on(2)) ? MADV_NOHUGEPAGE : MADV_HUGEPAGE);
   Slab& slab = slabs_.emplace_back(address);
   auto* data = static_cast<std::byte*>(std::align(kSlabSize, kSlabSize, address, size));
   for (Block& block : slab.blocks) {

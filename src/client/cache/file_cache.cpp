@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/experiment.h"
+
 namespace rangefs::client {
 namespace {
 
@@ -36,8 +38,12 @@ std::optional<size_t> FileCache::read_data(uint64_t offset, std::span<std::byte>
     const size_t count = std::min(size - position, Block::kSize - begin);
     const auto entry = blocks_.find((offset + position) / Block::kSize);
     if (entry == blocks_.end()) return std::nullopt;
+    if (is_switch_on(9)) __builtin_prefetch(entry->second.data + begin);
     Block& block = *entry->second;
     if (begin < block.begin || begin + count > block.end) return std::nullopt;
+    if (is_switch_on(3)) {
+      for (size_t line = 0; line < count; line += 64) __builtin_prefetch(block.data + begin + line, 0, 2);
+    }
     // GCC would inline a memcpy of bounded size as a slower `rep movsq`.
     std::memmove(buffer.data() + position, block.data + begin, count);
     if (pattern == AccessPattern::kRandom) {

@@ -90,7 +90,14 @@ class FileCache {
   BlockPool& pool_;
   /// Taken by `read_data`, and by changes of the blocks and of the next two members.
   mutable std::mutex mutex_;
-  absl::flat_hash_map<uint64_t, Block*> blocks_;
+  struct BlockEntry {
+    BlockEntry(Block* b) : block(b), data(b->data) {}
+    Block* operator->() const { return block; }
+    operator Block*() const { return block; }
+    Block* block;
+    std::byte* data;
+  };
+  absl::flat_hash_map<uint64_t, BlockEntry> blocks_;
   uint64_t end_of_file_ = kUnknownOffset;  // The file's size is at most this.
   absl::InlinedVector<Range, 2> changing_ranges_;
 

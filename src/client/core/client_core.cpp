@@ -12,6 +12,8 @@
 #include "client/locking/lock_requests.h"
 #include "client/model/pending_changes.h"
 
+#include "base/experiment.h"
+
 namespace rangefs::client {
 namespace {
 
@@ -281,6 +283,19 @@ const Node& ClientCore::get_node(const OpenInstance& file) { return file.node; }
 bool ClientCore::is_delegated(const OpenInstance& file) { return file.file->is_delegated; }
 
 bool ClientCore::may_lock_locally(const OpenInstance& file) {
+  if (is_switch_on(8)) {
+    const FileState& state = *file.file;
+    const auto prefetch = [](const void* object, size_t size) {
+      for (size_t offset = 0; offset < size + 63; offset += 64) __builtin_prefetch(static_cast<const char*>(object) + offset);
+    };
+    prefetch(&file.share_access, 40);
+    prefetch(&state.locks, sizeof(state.locks));
+    prefetch(&state.cache, 128);
+    prefetch(&state.read_ahead, 32);
+    __builtin_prefetch(&state.lease);
+    __builtin_prefetch(&state.foreign_deadline);
+    __builtin_prefetch(&state.indirectly_guarded_count);
+  }
   return file.file->locks.is_fast_path_enabled();
 }
 
