@@ -15,9 +15,6 @@ constexpr size_t kBacklogJobCount = 8;
 /// A backlog of this size wakes the mount's loop, which then does some of the writes.
 constexpr size_t kOverloadJobCount = 32;
 constexpr size_t kMaxEventCount = 64;
-/// Writes between two polls for input. Under overload the backlog is therefore in the write queue,
-/// where a connection's messages merge into one write.
-constexpr size_t kMaxWriteCount = 4;
 /// In an epoll event, instead of a connection's ID.
 constexpr uint64_t kWakeupId = 0;
 
@@ -27,11 +24,6 @@ std::span<const epoll_event> receive_events(const UniqueFd& epoll, std::span<epo
                                             int timeout_ms) {
   const int count = epoll_wait(epoll.get(), buffer.data(), buffer.size(), timeout_ms);
   return buffer.first(std::max(count, 0));
-}
-
-void run_job(const std::function<void()>& task) { task(); }
-void run_job(const std::shared_ptr<SocketConnection>& connection) {
-  connection->write_queued_output();
 }
 
 }  // namespace
@@ -98,23 +90,26 @@ void ConnectionSet::push_job(std::deque<Job> ConnectionSet::*queue, Job job) {
   if (job_count == kOverloadJobCount) context_.reserved_set->wake_if_waiting();
 }
 
-/// Runs only as many as are queued now. They leave one at a time, so that a takeover gets the rest.
+/// Runs the jobs that are queued now, while `is_due(index, job)`, and returns whether it ran any.
+/// They leave one at a time, so that other loops can take the rest.
 template <typename Job>
-bool ConnectionSet::run_jobs(std::deque<Job>& queue, size_t max_count) {
+bool ConnectionSet::run_jobs(std::deque<Job>& queue, const auto& is_due) {
   std::unique_lock lock(mutex_);
-  const size_t initial_count = std::min(queue.size(), max_count);
-  for (size_t count = initial_count; count > 0 && !queue.empty(); --count, lock.lock()) {
+  const size_t count = queue.size();
+  size_t index = 0;
+  for (; index < count && !queue.empty() && is_due(index, queue.front()); ++index, lock.lock()) {
     const Job job = std::move(queue.front());
     queue.pop_front();
     job_count_.store(job_count_ - 1, std::memory_order_relaxed);
     lock.unlock();
-    run_job(job);
+    job();
   }
-  return initial_count > 0;
+  return index > 0;
 }
 
 void ConnectionSet::schedule_write(std::shared_ptr<SocketConnection> connection) {
-  select_worker().push_job(&ConnectionSet::write_queue_, std::move(connection));
+  select_worker().push_job(&ConnectionSet::write_queue_,
+                           QueuedWrite{std::move(connection), BootClock::now()});
 }
 
 void ConnectionSet::schedule_task(std::function<void()> task) {
@@ -224,16 +219,18 @@ void ConnectionSet::finish_input(Entry& entry, bool is_open) {
   update_events(entry);
 }
 
-bool ConnectionSet::run_queued_jobs() {
+bool ConnectionSet::run_queued_jobs(size_t write_count, TimePoint overdue_time) {
   if (job_count_ == 0) return false;
-  run_jobs(task_queue_);
-  run_jobs(write_queue_, kMaxWriteCount);
+  run_jobs(task_queue_, [](size_t, const auto&) { return true; });
+  run_jobs(write_queue_, [&](size_t index, const QueuedWrite& write) {
+    return index < write_count || write.queue_time <= overdue_time;
+  });
   return true;
 }
 
 bool ConnectionSet::write_from_backlog() {
   return job_count_.load(std::memory_order_relaxed) >= kBacklogJobCount &&
-         run_jobs(write_queue_, 1);
+         run_jobs(write_queue_, [](size_t index, const auto&) { return index == 0; });
 }
 
 bool ConnectionSet::wait_until_writable(const SocketConnection& connection) {

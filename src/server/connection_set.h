@@ -37,8 +37,9 @@ class ConnectionSet final : public ConnectionScheduler {
   bool handle_ready_input(InputBuffers& buffers);
   /// The same, after waiting for input, `wake_up` or a queued write. Only for the set's own loop.
   void wait_for_input(InputBuffers& buffers);
-  /// Runs the queued tasks, then the oldest few writes. Returns whether there were any.
-  bool run_queued_jobs();
+  /// Runs the queued tasks, then the oldest `write_count` writes and all that were queued by
+  /// `overdue_time`. Returns whether there were any.
+  bool run_queued_jobs(size_t write_count = SIZE_MAX, TimePoint overdue_time = {});
   /// Does the oldest queued write if the set has a backlog. Returns whether it did.
   bool write_from_backlog();
   [[nodiscard]] bool is_waiting() const { return is_waiting_.load(std::memory_order_relaxed); }
@@ -62,6 +63,13 @@ class ConnectionSet final : public ConnectionScheduler {
     bool is_write_blocked = false;  ///< This entry holds the write token. Guarded by `mutex_`.
   };
 
+  struct QueuedWrite {
+    std::shared_ptr<SocketConnection> connection;
+    TimePoint queue_time;
+
+    void operator()() const { connection->write_queued_output(); }
+  };
+
   ConnectionSet(TransportContext& context, UniqueFd epoll, UniqueFd wakeup);
 
   std::vector<std::shared_ptr<Entry>> list_entries();
@@ -69,7 +77,7 @@ class ConnectionSet final : public ConnectionScheduler {
   template <typename Job>
   void push_job(std::deque<Job> ConnectionSet::*queue, Job job);
   template <typename Job>
-  bool run_jobs(std::deque<Job>& queue, size_t max_count = SIZE_MAX);
+  bool run_jobs(std::deque<Job>& queue, const auto& is_due);
   void wake_if_waiting();
   bool handle_events(std::span<const epoll_event> events, InputBuffers& buffers);
   bool handle_event(Entry& entry, uint32_t events, InputBuffers& buffers);
@@ -92,7 +100,7 @@ class ConnectionSet final : public ConnectionScheduler {
   std::atomic<size_t> job_count_ = 0;
   std::atomic<bool> is_waiting_ = false;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Entry>> entries_;
-  std::deque<std::shared_ptr<SocketConnection>> write_queue_;
+  std::deque<QueuedWrite> write_queue_;
   std::deque<std::function<void()>> task_queue_;
   std::vector<std::shared_ptr<Entry>> resumed_entries_;
 };

@@ -9,6 +9,11 @@ using namespace std::chrono_literals;
 
 /// Other loops serve the connections of one that has made no progress for this long.
 constexpr auto kStallTimeout = 1ms;
+/// Writes between two polls for input. Under overload the backlog is therefore in the write queue,
+/// where a connection's messages merge into one write.
+constexpr size_t kWriteBatchSize = 4;
+/// An older write precedes all further input, so that expensive requests cannot starve replies.
+constexpr auto kMaxWriteDelay = 8ms;
 
 }  // namespace
 
@@ -38,8 +43,9 @@ void EventLoop::run_loop(Group loops, size_t index) {
     } else {
       connections_->wait_for_input(buffers);
     }
-    progress_time_.store(BootClock::now(), std::memory_order_relaxed);
-    connections_->run_queued_jobs();
+    const TimePoint input_end_time = BootClock::now();
+    progress_time_.store(input_end_time, std::memory_order_relaxed);
+    connections_->run_queued_jobs(kWriteBatchSize, input_end_time - kMaxWriteDelay);
 
     const TimePoint now = BootClock::now();
     progress_time_.store(now, std::memory_order_relaxed);

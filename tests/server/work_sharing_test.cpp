@@ -96,6 +96,25 @@ TEST_F(WorkSharingTest, WritesAWholeBacklogWithoutFurtherInput) {
   }
 }
 
+TEST_F(WorkSharingTest, OverdueWritesPrecedeFurtherInput) {
+  options_.thread_count = 1;
+  start_transport();
+  connect_subscribers(7);  // More than one batch of writes, and too few for another loop to help.
+  Stream blocker = connect_client();
+  ASSERT_TRUE(blocker.write_all(make_record("block"), get_deadline()));
+  const absl::Cleanup unblock = [this] { unblocked_.release(); };
+  ASSERT_TRUE(wait_until([&] { return record_count_ == 8; }));
+  send_to_subscribers("durable");
+  ASSERT_TRUE(blocker.write_all(make_record("block"), get_deadline()));
+  std::this_thread::sleep_for(std::chrono::milliseconds{10});
+
+  unblocked_.release();
+  ASSERT_TRUE(wait_until([&] { return record_count_ == 9; }));
+  for (Stream& client : subscribers_) {
+    ASSERT_EQ(read_record(client).value_or("timed out"), "durable");
+  }
+}
+
 TEST_F(WorkSharingTest, AnswersAHalfClosedConnectionWhoseWriteTokenIsQueued) {
   options_.thread_count = 1;
   start_transport();
