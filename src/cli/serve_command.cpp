@@ -61,7 +61,7 @@ tl::expected<void, std::string> run_server(const ServeConfigParser& parser) {
   sigaddset(&awaited_signals, SIGHUP);
   pthread_sigmask(SIG_BLOCK, &awaited_signals, nullptr);
 
-  const std::jthread heap_reserve_thread = start_heap_reserve_thread();
+  const std::jthread heap_reserve_thread = SWITCH(NO_RESERVE) ? std::jthread{} : start_heap_reserve_thread();
   ServerDaemon daemon(std::move(*config), [&parser] { return parser.load_config(); });
   if (auto started = daemon.start(); !started) return started;
   notify_service_manager("READY=1");

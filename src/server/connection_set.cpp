@@ -78,6 +78,7 @@ bool ConnectionSet::can_work_soon() const {
 
 /// Waking a loop costs more than a job, so any loop that is awake is preferred.
 ConnectionSet& ConnectionSet::select_worker() {
+  if (SWITCH(OWNER_WRITES)) return *this;
   if (own_set != nullptr && own_set->can_work_soon()) return *own_set;
   if (!is_waiting()) return *this;
   const auto awake = std::ranges::find_if(context_.shared_sets, &ConnectionSet::can_work_soon);
@@ -92,7 +93,7 @@ void ConnectionSet::push_job(std::deque<Job> ConnectionSet::*queue, Job job) {
   job_count_.store(job_count, std::memory_order_relaxed);
   lock.unlock();
   wake_if_waiting();
-  if (job_count == kOverloadJobCount) context_.reserved_set->wake_if_waiting();
+  if (job_count == kOverloadJobCount && !SWITCH(NO_HELP) && !SWITCH(NO_MOUNT_LOOP)) context_.reserved_set->wake_if_waiting();
 }
 
 /// Runs only as many as are queued now. They leave one at a time, so that a takeover gets the rest.
@@ -229,6 +230,7 @@ bool ConnectionSet::run_queued_jobs() {
 }
 
 bool ConnectionSet::write_from_backlog() {
+  if (SWITCH(NO_HELP)) return false;
   return job_count_.load(std::memory_order_relaxed) >= kBacklogJobCount &&
          run_jobs(write_queue_, 1);
 }

@@ -26,10 +26,10 @@ void EventLoop::stop() {
 void EventLoop::run_loop(Group loops, size_t index) {
   pthread_setname_np(pthread_self(), "rangefs-loop");
   // Otherwise the scheduler often wakes a loop behind a running one, for a whole time slice.
-  restrict_to_cpu_share(index, loops.size());
+  if (!SWITCH(NO_SHARES)) restrict_to_cpu_share(index, loops.size());
   connections_->bind_to_thread();
   // The last loop is reserved for the mount, which would wait while it served an overloaded one.
-  const bool is_reserved = index + 1 == loops.size();
+  const bool is_reserved = !SWITCH(NO_MOUNT_LOOP) && index + 1 == loops.size();
   bool has_served_other_loop = false;
   InputBuffers buffers;
   while (!is_stopping_) {
@@ -58,7 +58,7 @@ bool EventLoop::write_for_other_loop(Group loops) {
 }
 
 bool EventLoop::is_stalled(TimePoint now) const {
-  return now - progress_time_.load(std::memory_order_relaxed) >= kStallTimeout;
+  return !SWITCH(NO_TAKEOVER) && now - progress_time_.load(std::memory_order_relaxed) >= kStallTimeout;
 }
 
 void EventLoop::request_takeover(size_t stalled_index) {

@@ -129,12 +129,12 @@ void Transport::check_loops(size_t tick_count, TimePoint now) {
 /// A fair share of a loop that also serves hundreds of desktops would starve it.
 ConnectionSet& Transport::select_set(const AcceptedSocket& accepted) {
   ConnectionSet& reserved = loops_.back()->get_connections();
-  if (accepted.peer_address.storage.ss_family == AF_UNIX &&
+  if (!SWITCH(NO_MOUNT_LOOP) && accepted.peer_address.storage.ss_family == AF_UNIX &&
       reserved.get_connection_count() < kReservedLoopConnectionCount) {
     return reserved;
   }
   const auto loop = std::ranges::min_element(
-      loops_.begin(), loops_.begin() + context_.options.thread_count, {},
+      loops_.begin(), loops_.begin() + context_.options.thread_count + SWITCH(NO_MOUNT_LOOP), {},
       [](auto& other) { return other->get_connections().get_connection_count(); });
   return (*loop)->get_connections();
 }

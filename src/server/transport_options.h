@@ -14,6 +14,8 @@
 #include "state/model/connection.h"
 #include "wire/member_list.h"
 
+#define SWITCH(name) ([] { static const bool is_set = getenv(#name) != nullptr; return is_set; }())
+
 namespace rangefs {
 
 /// Receives the events of a transport. The contracts are those of the NfsServer methods.
