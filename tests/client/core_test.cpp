@@ -405,6 +405,20 @@ TEST_F(CoreTest, RepeatsAPiggybackedGrantWhoseReplyWasNotCached) {
   EXPECT_EQ(text, "old");
 }
 
+TEST_F(CoreTest, TheFirstLockAfterARestartAsksForTheFormerRanges) {
+  const OpenReference file = open_visited_ledger();
+  clients_.clear();
+  server_.restart();
+  now_ += 3s;
+  core_.handle_disconnect(now_);
+  connect_core();
+  // It keeps the file shared, and returns when the grace period has ended.
+  const File visited = open_undelegated();
+  PendingResult<Grantor> lock;
+  core_.lock({}, file, {get_record(2)}, now_, lock.make_callback());
+  EXPECT_EQ(get_value(run_until_done(lock)), Grantor::kLocal);
+}
+
 TEST_F(CoreTest, ResumesARecallOnlyAfterTheDelegationIsReclaimed) {
   const OpenReference file = open_ledger({.want_delegation = false});
   lock_record(file, 0);

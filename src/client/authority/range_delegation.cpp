@@ -163,15 +163,17 @@ void note_visited_record(CoreState& core, FileState& file, LockRange record) {
   std::erase(records, record);
   if (records.size() == kMaxVisitedRecordCount) records.erase(records.begin());
   records.push_back(record);
-  core.piggyback_queue.add_request(
-      file, core.now + kMissRetryTime, [&core](FileState& visited) -> std::shared_ptr<Request> {
-        if (visited.ranges.visited_records.empty() || !may_request_all_ranges(core, visited) ||
-            !visited.locks.get_delegated_bytes().has_ranges()) {
-          return nullptr;
-        }
-        return std::make_shared<GrantRequest>(core, visited, std::nullopt, LockKind::kShared,
-                                              false);
-      });
+  const auto make_request = [&core, weak = file.weak_from_this()]() -> std::shared_ptr<Request> {
+    const FileReference visited = weak.lock();
+    if (!visited || visited->ranges.visited_records.empty() ||
+        !visited->locks.get_delegated_bytes().has_ranges() ||
+        !may_request_all_ranges(core, *visited)) {
+      return nullptr;
+    }
+    return std::make_shared<GrantRequest>(core, *visited, std::nullopt, LockKind::kShared, false);
+  };
+  core.piggyback_queue.add_request(file.serial, file.credentials, core.now + kMissRetryTime,
+                                   make_request);
 }
 
 bool may_request_ranges(const CoreState& core, const FileState& file) {

@@ -177,6 +177,8 @@ class ReclaimBatch final : public Request {
 
 void forget_file_state(CoreState& core, FileState& file) {
   forget_delegation_requests(file);
+  // A file with ranges is in use, so its next lock asks for them again.
+  if (file.locks.get_delegated_bytes().has_ranges()) file.ranges.last_use_time = core.now;
   forget_ranges(file);
   for (auto& [owner, state] : file.owners) state.stateid.reset();
   resend_uncommitted_writes(core, file);

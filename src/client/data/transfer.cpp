@@ -55,7 +55,7 @@ void TransferStream::encode_piggyback(nfs::CompoundBuilder& builder, LockKind ac
     return;
   }
   auto request = core_.piggyback_queue.take_request(
-      core_.now, *credentials, access == LockKind::kExclusive ? &file_ : nullptr);
+      core_.now, *credentials, access == LockKind::kExclusive ? file_.serial : 0);
   if (request) piggyback_.encode_request(std::move(request), builder);
 }
 

@@ -7,25 +7,25 @@
 
 namespace rangefs::client {
 
-struct FileState;
-
 /// Optional requests that are not worth a round trip. Each waits for a READ or WRITE whose compound
 /// can carry it. Not thread-safe.
 class PiggybackQueue {
  public:
   /// Returns null if the request is no longer needed, or not permitted now.
-  using RequestFactory = std::function<std::shared_ptr<Request>(FileState&)>;
+  using RequestFactory = std::function<std::shared_ptr<Request>()>;
 
   /// `earliest_time` must not decrease between calls. A full queue drops its oldest entry.
-  void add_request(FileState& file, TimePoint earliest_time, RequestFactory make_request);
+  void add_request(uint64_t file_serial, EncodedCredentials credentials, TimePoint earliest_time,
+                   RequestFactory make_request);
   /// Removes and returns the first request for a compound with `credentials`, or null. That
-  /// compound changes `written_file`, which may be null.
+  /// compound changes the file with `written_file_serial`, or none if that is 0.
   std::shared_ptr<Request> take_request(TimePoint now, const CallCredentials& credentials,
-                                        const FileState* written_file);
+                                        uint64_t written_file_serial);
 
  private:
   struct Entry {
-    std::weak_ptr<FileState> file;
+    uint64_t file_serial = 0;
+    EncodedCredentials credentials;
     TimePoint earliest_time;
     RequestFactory make_request;
   };

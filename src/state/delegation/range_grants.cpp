@@ -30,6 +30,8 @@ std::optional<Duration> find_refusal(const ServerState& server, const FileState&
   const LeaseTime now = server.get_lease_time();
   const Delegation* own = file.delegations.find_delegation(client);
   if (const LeaseTime end = client.range_holdoff_end; now < end) return end - now;
+  // The client's next lock waits for the end of the grace period, and it then asks again.
+  if (file.grace_count > 0) return kShortRetryTime;
   if (!may_receive_ranges(server, file, client) || file.delegations.get_writer() != nullptr ||
       has_other_exclusive_holder(file, client)) {
     return kLongRetryTime;
