@@ -30,3 +30,9 @@ those waits are not for a recall.
 It allowed a lease plus 1.5 s, with leases of 4 to 8 s. Now it allows the documented margins, the schedule's own latencies, and the
 parking time only if the server did owe a reply to a client with a fault. With the shortest latencies that is 0.3 s. It also checks unlocks that
 nobody waits for, and opens with a non-blocking lock.
+
+The stricter check first reported one schedule in 8,000, wrongly: it had missed the reply that the server owed to a killed process.
+
+Successive recalls stay rare in random schedules. Without either half of the fix, 8,000 seeds passed, so both mutations have directed tests.
+
+Not covered: the kernel gives the mount a large write, or a write-back of several pages, as separate requests. Each has its own bound.
