@@ -12,6 +12,11 @@ namespace {
 constexpr size_t kMaximumHelperCount = 4;
 /// Another helper starts when the queue exceeds this length for each active one.
 constexpr size_t kRepliesPerHelper = 8;
+/// About what the loop spends on the rest of a request. A write that takes less gains nothing from
+/// a helper, and one that takes N times as long keeps N of them busy.
+constexpr std::chrono::microseconds kWriteDurationPerHelper{3};
+/// A longer write was preempted.
+constexpr Duration kMaximumWriteDuration = std::chrono::microseconds{30};
 /// Copying a larger reply costs more than the wakeup.
 constexpr size_t kMaximumQueuedSize = 16 << 10;
 /// An iteration of the request loop with this many replies shows a backlog, which a lone caller
@@ -25,7 +30,8 @@ thread_local bool is_in_batch = false;
 
 }  // namespace
 
-ReplyWriter::ReplyWriter(int descriptor) : descriptor_(descriptor) {
+ReplyWriter::ReplyWriter(int descriptor)
+    : descriptor_(descriptor), write_duration_(kMaximumHelperCount * kWriteDurationPerHelper) {
   // The loop and the callers need a CPU each.
   const size_t cpu_count = count_usable_cpus();
   const size_t count = cpu_count < 3 ? 0 : std::min(cpu_count / 2, kMaximumHelperCount);
@@ -60,9 +66,9 @@ ssize_t ReplyWriter::write_reply(uint64_t unique_id, std::span<const iovec> part
       colocated_writer_.try_submit_reply(unique_id, parts, BootClock::now())) {
     return static_cast<ssize_t>(size);
   }
-  if (!may_queue || helpers_.empty() ||
-      (++batch_reply_count_ < kBacklogReplyCount && !has_backlog_)) {
-    return writev(descriptor_, parts.data(), static_cast<int>(parts.size()));
+  if (!may_queue || (++batch_reply_count_ < kBacklogReplyCount && !has_backlog_) ||
+      get_helper_limit() == 0) {
+    return write_to_device(parts);
   }
   Reply& reply = batch_.emplace_back();
   reply.reserve(size);
@@ -75,12 +81,27 @@ ssize_t ReplyWriter::write_reply(uint64_t unique_id, std::span<const iovec> part
   return static_cast<ssize_t>(size);
 }
 
+ssize_t ReplyWriter::write_to_device(std::span<const iovec> parts) {
+  constexpr int kSampleCount = 64;
+  const TimePoint start_time = BootClock::now();
+  const ssize_t size = writev(descriptor_, parts.data(), static_cast<int>(parts.size()));
+  const Duration sample = std::min(BootClock::now() - start_time, kMaximumWriteDuration);
+  const Duration average = write_duration_.load(std::memory_order_relaxed);
+  write_duration_.store(average + (sample - average) / kSampleCount, std::memory_order_relaxed);
+  return size;
+}
+
+size_t ReplyWriter::get_helper_limit() const {
+  return std::min<size_t>(write_duration_.load(std::memory_order_relaxed) / kWriteDurationPerHelper,
+                          helpers_.size());
+}
+
 void ReplyWriter::submit_batch() {
   std::unique_lock lock(mutex_);
   std::ranges::move(batch_, std::back_inserter(replies_));
   batch_.clear();
   const bool needs_helper = replies_.size() > active_helper_count_ * kRepliesPerHelper &&
-                            active_helper_count_ < helpers_.size();
+                            active_helper_count_ < std::max<size_t>(get_helper_limit(), 1);
   if (needs_helper) {
     ++active_helper_count_;
     ++wakeup_count_;
@@ -94,12 +115,13 @@ bool ReplyWriter::write_next_reply() {
   if (!has_replies_.load(std::memory_order_relaxed)) return false;
   std::unique_lock lock(mutex_);
   if (replies_.empty()) return false;
-  const Reply reply = std::move(replies_.front());
+  Reply reply = std::move(replies_.front());
   replies_.pop_front();
   has_replies_.store(!replies_.empty(), std::memory_order_relaxed);
   lock.unlock();
   // It fails only if the kernel has already ended the request.
-  [[maybe_unused]] const ssize_t size = write(descriptor_, reply.data(), reply.size());
+  const iovec part{reply.data(), reply.size()};
+  write_to_device({&part, 1});
   return true;
 }
 

@@ -16,10 +16,10 @@
 
 namespace rangefs::mount {
 
-/// Writes replies to /dev/fuse. Each write wakes a process, which costs more than the rest of the
-/// request, and is the only part that need not keep the kernel's order. So the request loop writes
-/// its replies itself until it has a backlog, and then passes them to helper threads. Those for a
-/// thread in a tight loop go to the ColocatedWriter. Replies may therefore be reordered.
+/// Writes replies to /dev/fuse. Each write wakes a process, which can cost more than the rest of
+/// the request, and is the only part that need not keep the kernel's order. So the request loop
+/// writes its replies itself until it has a backlog, and then passes them to helper threads. Those
+/// for a thread in a tight loop go to the ColocatedWriter. Replies may therefore be reordered.
 /// Thread-safe.
 class ReplyWriter {
  public:
@@ -43,6 +43,8 @@ class ReplyWriter {
   /// Most replies fit without an allocation, which another thread would have to free.
   using Reply = boost::container::small_vector<char, 32>;
 
+  ssize_t write_to_device(std::span<const iovec> parts);
+  [[nodiscard]] size_t get_helper_limit() const;
   /// Passes `batch_` to the helpers.
   void submit_batch();
   void run_helper();
@@ -61,6 +63,7 @@ class ReplyWriter {
   std::deque<Reply> replies_;  // At most one for each blocked caller.
   // The atomics may be read without the mutex.
   std::atomic<TimePoint> backlog_end_time_;  // Written by the request loop.
+  std::atomic<Duration> write_duration_;     // A moving average.
   std::atomic<bool> has_replies_ = false;
   std::atomic<size_t> active_helper_count_ = 0;
   size_t wakeup_count_ = 0;  // Helpers that are counted as active but have not run yet.
