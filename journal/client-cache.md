@@ -37,7 +37,7 @@ to supply fresh pages of any size. A first read of 128 MiB in calls of 1 MiB too
 129 ms without a cache. Two changes followed. Scans of files above 64 MiB reuse 8 MiB or bypass the cache, and free
 slabs are kept for 2 s. A first read of 50 MiB now takes 49 to 68 ms against 31 to 42 ms, and one of 256 MiB takes
 256 to 277 ms against 149 to 248 ms; the server, which now verifies checksums, is part of both. The first four slabs
-use small pages, so 3,000 small caches occupy only what they hold.
+used small pages, so that 3,000 small caches occupied only what they held. [Later](client-message-cost.md) that became 256 KiB.
 
 **A cached read during the client's own write.** I reasoned that the old value is a valid answer while the write is
 in flight. It is not once another client has read the new one, and the simulator found that in 1 of 18,000
