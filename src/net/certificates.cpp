@@ -1,5 +1,6 @@
 #include "net/certificates.h"
 
+#include <openssl/core_names.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
@@ -119,6 +120,32 @@ std::string Certificate::get_identity() const {
 }
 
 CalendarTime Certificate::get_expiry() const { return convert_time(X509_get0_notAfter(get())); }
+
+std::string Certificate::encode_pem() const {
+  const UniqueBio text{BIO_new(BIO_s_mem()), BIO_free};
+  PEM_write_bio_X509(text.get(), get());
+  return get_text(text);
+}
+
+NetResult<std::string> normalize_private_key(std::string_view text) {
+  const UniqueBio input{BIO_new_mem_buf(text.data(), text.size()), BIO_free};
+  // An encrypted key fails to load instead of prompting on the terminal.
+  const auto refuse_password = [](char*, int, int, void*) { return -1; };
+  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key{
+      PEM_read_bio_PrivateKey(input.get(), nullptr, refuse_password, nullptr), EVP_PKEY_free};
+  ERR_clear_error();
+  if (!key) return make_net_error(EINVAL, "it has no unencrypted PEM key");
+  // Keys of other types ignore these parameters.
+  EVP_PKEY_set_int_param(key.get(), OSSL_PKEY_PARAM_EC_INCLUDE_PUBLIC, 1);
+  EVP_PKEY_set_utf8_string_param(key.get(), OSSL_PKEY_PARAM_EC_POINT_CONVERSION_FORMAT,
+                                 "uncompressed");
+  const UniqueBio output{BIO_new(BIO_s_mem()), BIO_free};
+  if (PEM_write_bio_PrivateKey(output.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr) !=
+      1) {
+    return make_net_error(EINVAL, take_openssl_error());
+  }
+  return get_text(output);
+}
 
 NetResult<PemObjects> PemObjects::parse(std::string_view text) {
   const UniqueBio input{BIO_new_mem_buf(text.data(), text.size()), BIO_free};

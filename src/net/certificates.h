@@ -35,6 +35,7 @@ class Certificate {
   /// The RFC 2253 subject or, if that is empty, the alternative names.
   [[nodiscard]] std::string get_identity() const;
   [[nodiscard]] CalendarTime get_expiry() const;
+  [[nodiscard]] std::string encode_pem() const;
 
  private:
   std::shared_ptr<x509_st> certificate_;
@@ -57,6 +58,9 @@ struct PemObjects {
   /// Fails if any object is damaged or truncated.
   static NetResult<PemObjects> parse(std::string_view text);
 };
+
+/// Converts any unencrypted PEM key to PKCS #8. An EC key gets its uncompressed public point.
+NetResult<std::string> normalize_private_key(std::string_view text);
 
 struct CertificateRejection {
   enum class Cause : uint8_t { kRevoked, kExpired, kUnknownAuthority, kWrongUsage, kOther };

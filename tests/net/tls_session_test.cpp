@@ -148,6 +148,23 @@ TEST_P(TlsSessionTest, UsesRsaKeys) {
   expect_round_trip();
 }
 
+TEST_P(TlsSessionTest, LoadsUncommonEncodingsOfItsKeyAndCertificate) {
+  const TlsFiles files = authority_.issue_certificate("session");
+  const auto convert_file = [&](const char* command, const std::string& path, const char* option) {
+    std::string output_path = directory_.get_path(option);
+    EXPECT_EQ(run_command({"openssl", command, "-in", path, option, "-out", output_path}).exit_code,
+              0);
+    return output_path;
+  };
+  for (const char* option : {"-no_public", "-conv_form=compressed"}) {
+    const std::string key_file = convert_file("ec", files.key_file, option);
+    EXPECT_TRUE(TlsContext::create(GetParam(), {files.certificate_file, key_file, files.ca_file}))
+        << option;
+  }
+  const std::string trusted_file = convert_file("x509", files.certificate_file, "-trustout");
+  EXPECT_TRUE(TlsContext::create(GetParam(), {trusted_file, files.key_file, files.ca_file}));
+}
+
 TEST_P(TlsSessionTest, RejectsAWeakKey) {
   const TlsFiles files = create_self_signed_certificate("rsa:1024");
   peer_.use_certificate(files);

@@ -33,8 +33,8 @@ nfs::LockTransferArgs LockTransfer::take_next_locks(CoreState& core, FileState& 
       encoded_owners_.push_back(lock.owner);
       args.owners.push_back({get_or_add_owner(core, file, lock.owner).name});
       const auto remaining = std::span{locks_}.first(max_end_index).subspan(end_index_);
-      args.owners.back().locks.reserve(
-          std::ranges::equal_range(remaining, lock.owner, {}, &HeldLock::owner).size());
+      const auto end = std::ranges::upper_bound(remaining, lock.owner, {}, &HeldLock::owner);
+      args.owners.back().locks.reserve(end - remaining.begin());
     }
     args.owners.back().locks.push_back(
         {{lock.range.first, lock.range.last}, lock.kind == LockKind::kExclusive});
