@@ -23,6 +23,8 @@ constexpr std::chrono::milliseconds kQuietDuration{2000};
 /// If the pages of a step take less, the writer allocates them more cheaply itself, as large
 /// folios.
 constexpr std::chrono::microseconds kMinSlowStepTime{700};
+/// Slow pages are mixed with fast ones, so this much is prepared after a slow step.
+constexpr uint64_t kSlowRangeSize = 128 << 20;
 
 Duration read_thread_cpu_time() {
   timespec time{};
@@ -191,8 +193,9 @@ bool BlockFiles::prepare_growth() {
   if (offset < next_sample_offset_) return true;
   const Duration start_time = read_thread_cpu_time();
   read_ahead({offset, kPreparationStepSize});
-  if (read_thread_cpu_time() - start_time < kMinSlowStepTime)
-    next_sample_offset_ = offset + kPreparedSize / 2;
+  if (read_thread_cpu_time() - start_time >= kMinSlowStepTime)
+    slow_end_offset_ = offset + kSlowRangeSize;
+  if (offset >= slow_end_offset_) next_sample_offset_ = offset + kPreparedSize / 2;
   return true;
 }
 

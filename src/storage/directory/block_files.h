@@ -70,6 +70,7 @@ class BlockFiles {
   std::atomic<uint64_t> growth_end_offset_ = 0;  ///< Of the writes that have extended a file.
   uint64_t growth_size_ = 0;
   std::atomic<uint64_t> prepared_end_offset_ = 0;
+  uint64_t slow_end_offset_ = 0;
   uint64_t next_sample_offset_ = 0;  ///< `prepare_growth` allocates no page before it.
   uint64_t cached_end_offset_ = 0;   ///< Of the pages that `prepare_burst` has allocated.
   /// When the pool last grew by one step.
