@@ -68,7 +68,7 @@ of the threads' kernel stacks showed none: in the first 2 s the apply thread ran
 a fifth of it for the mutex, which the archiver held. The archiver was mostly idle from 2 to 6 s on. The same
 stores, opened cold again, had a p99 of 1.3 to 6.9 ms. Daily snapshots should not build such a backlog, but a
 snapshot just before the storm does start one pass over the files. Letting the archiver wait while the log has a
-backlog is the next thing to try.
+backlog came next: see [peaks-of-load.md](peaks-of-load.md).
 
 These figures of 0.2.0, with `--files 40000 --records 64` and skewed reads, were not measured again:
 
