@@ -93,7 +93,7 @@ size_t ApplyPrefetcher::prefetch_batch() {
   }
   start_offset_ = std::max(start_offset_, progress.applied_offset);
   if (start_offset_ < end_offset_ ||
-      progress.synced_offset > start_offset_ + kMaxUnprefetchedBytes) {
+      (SWITCH("PF", 1) && progress.synced_offset > start_offset_ + kMaxUnprefetchedBytes)) {
     start_reads();
   }
   if (start_offset_ == progress.applied_offset) return max_size;

@@ -1,5 +1,5 @@
 #include "storage/blocks/tree_editor.h"
-
+#include "storage/diag.h"
 namespace rangefs {
 
 TreeEditor::TreeEditor(BlockWriter& writer, BlockMap& map,
@@ -56,7 +56,7 @@ void TreeEditor::put_entries(std::span<const BlockEntry> entries) {
       release_if_unshared({std::exchange(old->pointer, entry.pointer), 0, entry.index});
     }
   }
-  if (recent_entries.size() > BlockMap::kMaxRecentCount) merge_recent_entries();
+  if (std::ssize(recent_entries) > SWITCH("RECENT", 32)) merge_recent_entries();
 }
 
 void TreeEditor::merge_recent_entries() {
