@@ -42,17 +42,27 @@ IoResult<> zero_log(Disk& disk, DataExtent extent) {
 
 std::shared_ptr<char> LogBufferPool::take_buffer() {
   const std::lock_guard lock{mutex_};
-  if (spare_buffers_.empty()) spare_buffers_.push_back(allocate_aligned_buffer(buffer_size_));
+  if (spare_buffers_.empty()) {
+    spare_buffers_.push_back(allocate_aligned_buffer(buffer_size_));
+    ++buffer_count_;
+  }
   std::shared_ptr<char> buffer = std::move(spare_buffers_.back());
   spare_buffers_.pop_back();
   char* data = buffer.get();
   return {data, [pool = shared_from_this(), buffer = std::move(buffer)](char*) mutable {
             const std::lock_guard pool_lock{pool->mutex_};
-            if (pool->spare_buffers_.size() < kMaxSpareCount) {
-              pool->spare_buffers_.push_back(buffer);
-            }
-            buffer.reset();  // A weak reference keeps this deleter alive.
+            pool->spare_buffers_.push_back(std::move(buffer));
           }};
+}
+
+bool LogBufferPool::add_spare_buffer(uint64_t byte_count) {
+  if (buffer_count_ * buffer_size_ >= byte_count) return false;
+  std::shared_ptr<char> buffer = allocate_aligned_buffer(buffer_size_);
+  std::fill_n(buffer.get(), buffer_size_, '\0');
+  const std::lock_guard lock{mutex_};
+  spare_buffers_.insert(spare_buffers_.begin(), std::move(buffer));
+  ++buffer_count_;
+  return true;
 }
 
 /// Serves ascending reads from large sequential ones.

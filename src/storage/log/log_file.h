@@ -23,14 +23,15 @@ class LogBufferPool : public std::enable_shared_from_this<LogBufferPool> {
   explicit LogBufferPool(size_t buffer_size) : buffer_size_(buffer_size) {}
   /// The buffer returns to the pool with its last reference.
   std::shared_ptr<char> take_buffer();
+  /// Adds one spare buffer whose pages are resident, unless the pool has `byte_count` in all.
+  /// Returns whether it did.
+  bool add_spare_buffer(uint64_t byte_count);
 
  private:
-  /// Enough for the pause of the apply thread at a checkpoint.
-  static constexpr size_t kMaxSpareCount = 12;
-
   size_t buffer_size_;
   std::mutex mutex_;
   std::vector<std::shared_ptr<char>> spare_buffers_;
+  std::atomic<size_t> buffer_count_ = 0;  ///< Including those in use.
 };
 
 /// The unit of group commit: a header, mutations and zero padding to a block boundary, so that a

@@ -3,17 +3,13 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
-#include <boost/smart_ptr/detail/sp_thread_pause.hpp>
-
 #include "base/check.h"
 #include "base/scheduling.h"
+#include "storage/log/spinning_lock.h"
 
 namespace rangefs {
 namespace {
 
-/// The mutex is held for a few microseconds. A thread that sleeps costs its waker ten or more, and
-/// can lose its CPU for milliseconds.
-constexpr std::chrono::microseconds kMaxSpinDuration{50};
 /// A frame that nobody waits for is written after this time, or at this size.
 constexpr std::chrono::milliseconds kMaxSyncDelay{5};
 constexpr size_t kMaxDelayedSize = 256 << 10;
@@ -24,16 +20,6 @@ constexpr size_t kWriterBatchSize = 16;
 /// the third. A member's copy that is served alone therefore shares no new position with its group.
 constexpr uint64_t kFirstIndexCount = uint64_t{1} << (kEpochShift - 2);
 constexpr uint64_t kMinStandaloneIndex = 2 * kFirstIndexCount;
-
-void lock_with_spinning(std::unique_lock<std::mutex>& guard) {
-  if (guard.try_lock()) return;
-  const TimePoint deadline = BootClock::now() + kMaxSpinDuration;
-  while (BootClock::now() < deadline) {
-    for (int count = 0; count < 8; ++count) boost::detail::sp_thread_pause();
-    if (guard.try_lock()) return;
-  }
-  guard.lock();
-}
 
 }  // namespace
 
@@ -133,7 +119,7 @@ void LogWriter::start_threads() {
 void LogWriter::stop_threads() {
   Guard guard{mutex_};
   is_stopping_ = true;
-  const auto durability_callbacks = std::exchange(durability_callbacks_, {});
+  const auto durability_callbacks = waiters_.close();
   const auto writability_callbacks = std::exchange(writability_callbacks_, {});
   guard.unlock();
   commit_condition_.notify_all();
@@ -150,9 +136,25 @@ tl::unexpected<IoError> LogWriter::make_halt_error() const {
   return tl::make_unexpected(failure_.value_or(IoError{IoErrorKind::kIo, "the store is stopped"}));
 }
 
-bool LogWriter::is_writable() const {
-  return get_buffered_size() < options_.write_buffer_bytes &&
-         progress_.end_offset < write_limit_offset_ && !hooks_.is_pool_overcommitted();
+uint64_t LogWriter::compute_write_headroom() const {
+  const uint64_t buffer_end_offset = progress_.end_offset - get_buffered_size() +
+                                     options_.write_buffer_bytes + buffer_extension_bytes_;
+  const uint64_t limit_offset = std::min(buffer_end_offset, write_limit_offset_);
+  if (progress_.end_offset >= limit_offset || hooks_.is_pool_overcommitted()) return 0;
+  return limit_offset - progress_.end_offset;
+}
+
+uint64_t LogWriter::get_write_headroom() {
+  const Lock lock{*this};
+  return compute_write_headroom();
+}
+
+bool LogWriter::extend_write_buffer(uint64_t byte_count) {
+  if (buffer_pool_->add_spare_buffer(options_.write_buffer_bytes + byte_count)) return true;
+  Lock lock{*this};
+  buffer_extension_bytes_ = byte_count;
+  lock.wakes_commit_thread_ = can_run_callbacks();
+  return false;
 }
 
 void LogWriter::open_frame(size_t payload_size) {
@@ -267,7 +269,7 @@ IoResult<LogPosition> LogWriter::append_batch(std::string_view bytes) {
   }
   // A standby may use most of the log's last quarter: the batch may be a recovery record that the
   // primary accepted while it refused writes.
-  if (get_buffered_size() >= 2 * options_.write_buffer_bytes ||
+  if (get_buffered_size() >= 2 * options_.write_buffer_bytes + buffer_extension_bytes_ ||
       progress_.end_offset - progress_.checkpoint_offset >= file_.get_capacity() / 8 * 7) {
     return make_io_error(IoErrorKind::kWouldBlock, "the write buffer is full");
   }
@@ -311,10 +313,9 @@ void LogWriter::set_replicated_position(LogPosition position) {
 }
 
 void LogWriter::call_when_durable(LogPosition position, std::function<void()> callback) {
+  waiters_.add_callback(position, last_position_, std::move(callback));
+  if (is_syncing_ && position > durable_position_) return;
   Lock lock{*this};
-  if (is_halted()) return;
-  durability_callbacks_.insert(durability_callbacks_.end(), {position, std::move(callback)});
-  requested_position_ = std::max(requested_position_, std::min(position, last_cursor_.position));
   lock.wakes_commit_thread_ = position <= durable_position_ || can_write_frame();
 }
 
@@ -369,9 +370,10 @@ bool LogWriter::can_write_frame() const {
 
 bool LogWriter::is_sync_due(TimePoint now) const {
   const Frame& frame = unwritten_frames_.front();
-  return requested_position_ > frame.previous.position || now >= sync_deadline_ || is_stopping_ ||
-         unwritten_frames_.size() > 1 || frame.payload_size >= kMaxDelayedSize ||
-         !writability_callbacks_.empty();
+  return std::max(requested_position_, waiters_.get_requested_position()) >
+             frame.previous.position ||
+         now >= sync_deadline_ || is_stopping_ || unwritten_frames_.size() > 1 ||
+         frame.payload_size >= kMaxDelayedSize || !writability_callbacks_.empty();
 }
 
 bool LogWriter::write_frame() {
@@ -394,6 +396,7 @@ bool LogWriter::write_frame(Guard& guard) {
   const Frame frame = std::move(unwritten_frames_.front());
   unwritten_frames_.pop_front();
   unsynced_frame_ = frame;
+  is_syncing_ = true;
   guard.unlock();
   reader_.add_frame(frame);
   if (frame.payload_size > 0) {
@@ -416,6 +419,7 @@ bool LogWriter::sync_frame(Guard& guard) {
     return true;
   }
   Frame frame = *std::exchange(unsynced_frame_, std::nullopt);
+  is_syncing_ = false;
   ++statistics_.log_sync_count;
   statistics_.log_written_bytes += frame.get_size();
   synced_position_ = frame.last.position;
@@ -428,19 +432,13 @@ bool LogWriter::sync_frame(Guard& guard) {
 
 bool LogWriter::can_run_callbacks() const {
   if (is_halted() || is_running_callbacks_) return false;
-  return (!durability_callbacks_.empty() &&
-          durability_callbacks_.begin()->first <= durable_position_) ||
+  return waiters_.get_first_position() <= durable_position_ ||
          (!writability_callbacks_.empty() && (is_writable() || statistics_.is_out_of_space));
 }
 
 bool LogWriter::run_callbacks(Guard& guard) {
   if (!can_run_callbacks()) return false;
   std::vector<Callback> callbacks;
-  const auto due_end = durability_callbacks_.upper_bound(durable_position_.load());
-  for (auto entry = durability_callbacks_.begin(); entry != due_end; ++entry) {
-    callbacks.push_back(std::move(entry->second));
-  }
-  durability_callbacks_.erase(durability_callbacks_.begin(), due_end);
   if (is_writable() || statistics_.is_out_of_space) {
     const auto batch_end =
         writability_callbacks_.begin() + std::min(writability_callbacks_.size(), kWriterBatchSize);
@@ -451,6 +449,7 @@ bool LogWriter::run_callbacks(Guard& guard) {
   const bool wakes_other_thread = can_write_frame();
   guard.unlock();
   if (wakes_other_thread) commit_condition_.notify_one();
+  for (const Callback& callback : waiters_.take_callbacks(durable_position_)) callback();
   for (const Callback& callback : callbacks) callback();
   callbacks.clear();
   lock_with_spinning(guard);

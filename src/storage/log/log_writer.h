@@ -7,6 +7,7 @@
 
 #include "base/time.h"
 #include "storage/epoch_history.h"
+#include "storage/log/durability_waiters.h"
 #include "storage/log/log_reader.h"
 
 namespace rangefs {
@@ -98,6 +99,11 @@ class LogWriter {
   void set_checkpoint_offset(uint64_t offset);
   /// Writes are refused while the log reaches this offset.
   void set_write_limit(uint64_t offset);
+  /// Takes one step towards a write buffer that is `byte_count` larger than the options' and has
+  /// resident memory. Returns whether more remain. One call at a time.
+  bool extend_write_buffer(uint64_t byte_count);
+  /// How much more can be logged before writes wait for the write buffer or the log.
+  [[nodiscard]] uint64_t get_write_headroom();
   void set_out_of_space(bool is_out_of_space);
   /// See `LogFile::begin_growth`.
   void begin_growth(uint64_t capacity);
@@ -140,7 +146,8 @@ class LogWriter {
   [[nodiscard]] uint64_t get_buffered_size() const {
     return progress_.end_offset - std::max(progress_.applied_offset, progress_.replay_end_offset);
   }
-  [[nodiscard]] bool is_writable() const;
+  [[nodiscard]] uint64_t compute_write_headroom() const;
+  [[nodiscard]] bool is_writable() const { return compute_write_headroom() > 0; }
   char* extend_open_frame(Lock& lock, size_t size);
   void open_frame(size_t payload_size);
   void advance_last_cursor(const LogCursor& cursor);
@@ -169,6 +176,9 @@ class LogWriter {
   std::atomic<LogPosition> epoch_start_position_ = UINT64_MAX;
   alignas(64) std::atomic<LogPosition> durable_position_ = 0;
   std::atomic<LogPosition> synced_position_ = 0;
+  /// While it is set, a commit thread is going to check `waiters_` without a wake-up.
+  std::atomic<bool> is_syncing_ = false;
+  DurabilityWaiters waiters_;
 
   alignas(64) std::mutex mutex_;
   alignas(64) bool is_primary_ = false;  // Threads that spin take the mutex's cache line.
@@ -179,6 +189,7 @@ class LogWriter {
 
   LogProgress progress_;
   uint64_t write_limit_offset_ = 0;
+  uint64_t buffer_extension_bytes_ = 0;
   LogCursor last_cursor_;
   LogPosition replicated_position_ = UINT64_MAX;
   EpochHistory epochs_;
@@ -188,12 +199,11 @@ class LogWriter {
   std::shared_ptr<char> buffer_;  ///< New frames are consecutive parts of it.
   size_t buffer_used_size_ = 0;
   std::deque<Frame> unwritten_frames_;  ///< The last one is open: it takes new mutations.
-  LogPosition requested_position_ = 0;
-  TimePoint sync_deadline_;  ///< Of the first unwritten frame.
+  LogPosition requested_position_ = 0;  ///< By `Lock::request_sync`.
+  TimePoint sync_deadline_;             ///< Of the first unwritten frame.
   std::optional<Frame> unsynced_frame_;
   std::deque<Frame> unapplied_frames_;
 
-  absl::btree_multimap<LogPosition, Callback> durability_callbacks_;
   std::deque<Callback> writability_callbacks_;
   bool is_running_callbacks_ = false;
 
