@@ -1,6 +1,7 @@
 #include "storage/directory/checkpoint_file.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include "storage/format.h"
 
@@ -14,6 +15,7 @@ constexpr uint32_t kMinVersion = 2;
 constexpr size_t kRecordHeaderSize = 16;
 /// A log sync waits behind one such part of a record.
 constexpr size_t kWriteSize = 512 << 10;
+constexpr off_t kDiscardSize = 1 << 20;
 
 struct FileHeader {
   uint32_t magic = kMagic;
@@ -32,6 +34,15 @@ tl::expected<void, int> write_paced(int descriptor, uint64_t offset, std::string
                                             SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER));
   }
   return write_fully(descriptor, offset, bytes);
+}
+
+/// Frees a replaced file in parts. The device may serve no log write while it discards one.
+void shrink_unlinked_file(int descriptor) {
+  struct stat status {};
+  if (fstat(descriptor, &status) != 0 || status.st_nlink > 0) return;
+  for (off_t size = status.st_size;
+       (size -= kDiscardSize) > 0 && ftruncate(descriptor, size) == 0;) {
+  }
 }
 
 }  // namespace
@@ -130,6 +141,7 @@ IoResult<> CheckpointFile::replace_records(std::string_view record) {
   if (rename(temporary_path.c_str(), path_.c_str()) != 0 || fsync(directory->get()) != 0) {
     return make_system_error(errno, "replace", path_.native());
   }
+  if (descriptor_) shrink_unlinked_file(descriptor_.get());
   descriptor_ = std::move(*descriptor);
   tail_ = *tail;
   return {};
