@@ -48,6 +48,8 @@ struct StoreOptions {
   /// The log doubles while it has less than 8 KiB for each file, but not beyond this size.
   uint64_t max_log_bytes = 0;
   /// Writes get kWouldBlock while this many logged bytes have not reached the block pool.
+  /// A store with threads adds 4 KiB for each file, up to a quarter of `log_bytes`, to absorb
+  /// bursts.
   uint64_t write_buffer_bytes = uint64_t{32} << 20;
   /// The pace at which a store with threads verifies its data on the device; 0 for never.
   uint64_t scrub_bytes_per_second = uint64_t{16} << 20;
@@ -57,6 +59,9 @@ struct StoreOptions {
   uint64_t migration_bytes_per_second = uint64_t{100} << 20;
   /// After this many new old versions, those that snapshots need move to the history files.
   uint64_t archive_threshold = 4096;
+  /// The files share this many block pointers that wait in memory before they enter an index node.
+  /// Each gets 32 to 256. More of them mean fewer nodes to write for scattered updates.
+  size_t recent_entry_budget = size_t{1} << 20;
   /// For salvage: recovery stops at a corrupt frame instead of failing. Only for a standby without
   /// threads whose tasks never run, so that the disk stays as it is.
   bool ignores_log_corruption = false;
@@ -150,6 +155,9 @@ class LogStore : public Store {
   /// The first range at or after `offset` that may hold data; its length is 0 if there is none.
   /// Waits for the disk.
   virtual IoResult<DataExtent> find_data_extent(FileId file_id, uint64_t offset) = 0;
+  /// For bulk readers, between their reads: blocks while requests need the device. In the long run
+  /// that is at most half of the time.
+  virtual void yield_to_requests() const = 0;
 
   /// Only without threads. Runs one step, and returns whether there was anything to do.
   virtual bool run_task(StoreTask task) = 0;

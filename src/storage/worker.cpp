@@ -59,6 +59,7 @@ void TaskQueue::queue_task(std::function<void()> task) {
   std::unique_lock lock{mutex_};
   if (is_stopping_) return;
   tasks_.push_back(std::move(task));
+  ++task_count_;
   lock.unlock();
   condition_.notify_one();
 }
@@ -82,6 +83,7 @@ bool TaskQueue::run_task(std::unique_lock<std::mutex>& lock) {
   lock.unlock();
   std::exchange(task, nullptr)();
   lock.lock();
+  --task_count_;
   return true;
 }
 

@@ -51,6 +51,8 @@ class TaskQueue {
   void queue_task(std::function<void()> task);
   /// Returns false if there is none.
   bool run_task();
+  /// Queued or running.
+  [[nodiscard]] size_t get_task_count() const { return task_count_; }
   /// Waits for the running tasks, and destroys the others and all later ones.
   void stop();
 
@@ -64,6 +66,7 @@ class TaskQueue {
   std::mutex mutex_;
   std::condition_variable condition_;
   std::deque<std::function<void()>> tasks_;
+  std::atomic<size_t> task_count_ = 0;
   size_t idle_thread_count_ = 0;
   bool is_stopping_ = false;
   std::vector<std::jthread> threads_;

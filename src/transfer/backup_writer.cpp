@@ -166,6 +166,7 @@ class BackupWriter {
   /// Starts reading the planned ranges, and writes frames until at most `pending_count` remain.
   IoResult<> start_frame(size_t pending_count) {
     if (!planned_ranges_.empty()) {
+      store_.yield_to_requests();
       pending_frames_.push_back(std::async(std::launch::async, &BackupWriter::read_frame, this,
                                            std::exchange(planned_ranges_, {}), next_seed_++));
       pacer_.wait_after_frame(std::exchange(planned_size_, 0));

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "storage/store_fixture.h"
+#include "support/wait.h"
 
 namespace rangefs {
 namespace {
@@ -53,6 +54,25 @@ TEST(GroupCommitTest, MutationsThatNobodyAwaitsShareASyncAndStillBecomeDurable) 
   const auto delay_count =
       (std::chrono::steady_clock::now() - start_time) / std::chrono::milliseconds{5};
   EXPECT_LE(store->get_statistics().log_sync_count - first_sync_count, delay_count + 1);
+}
+
+TEST(BurstTest, WritesThatWaitInMemoryAreReadableAndReachThePoolWithoutFurtherLoad) {
+  constexpr FileId kEndFileId = 2000;
+  const auto store = unwrap(LogStore::open(std::make_shared<MemoryDisk>(),
+                                           {.log_bytes = 32 << 20, .write_buffer_bytes = 1 << 20}));
+  const auto make_record = [](FileId file_id, int pass) {
+    return fmt::format("{:4095}{}", file_id, pass);
+  };
+  for (int pass = 0; pass < 3; ++pass) {
+    for (FileId file_id = kRootFileId + 1; file_id < kEndFileId; ++file_id) {
+      if (pass == 0) create_file(*store, std::to_string(file_id));
+      write_blocking(*store, file_id, 0, make_record(file_id, pass));
+    }
+    for (FileId file_id = kRootFileId + 1; file_id < kEndFileId; ++file_id) {
+      ASSERT_TRUE(read_all(*store, file_id) == make_record(file_id, pass));
+    }
+    EXPECT_TRUE(wait_until([&] { return store->get_statistics().buffered_bytes == 0; }));
+  }
 }
 
 TEST(ScrubTest, FindsDamageInTheBackgroundOnceAPassIsDue) {

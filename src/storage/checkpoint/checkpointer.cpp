@@ -4,7 +4,7 @@ namespace rangefs {
 namespace {
 
 /// Keeps a restart short. The rest of a larger log absorbs bursts that outrun the device.
-constexpr uint64_t kMaxCheckpointIntervalBytes = uint64_t{128} << 20;
+constexpr uint64_t kMaxCheckpointIntervalBytes = uint64_t{64} << 20;
 /// Deletions release much and log little.
 constexpr uint64_t kMaxReleasedBytes = uint64_t{1} << 30;
 constexpr uint64_t kWriteBackIntervalBytes = uint64_t{1} << 20;

@@ -1,5 +1,7 @@
 #include "storage/engine/store_pipeline.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/check.h"
 
 namespace rangefs {
@@ -24,6 +26,8 @@ constexpr int kArchivePauseFactor = 9;
 /// From this many old versions for each current one, archiving takes turns with the apply thread.
 constexpr uint64_t kMaxBacklogRatio = 2;
 constexpr auto kUrgentArchiveSlice = 4ms;
+/// Otherwise it pauses this long whenever the apply thread is behind.
+constexpr auto kArchiveBackoff = 20ms;
 constexpr auto kPollInterval = 1ms;
 /// What a step of the scrub or of the migration counts for at least.
 constexpr uint64_t kMinStepBytes = 2 * kBlockSize;
@@ -97,16 +101,7 @@ void StorePipeline::start_threads() {
     write_log_mark();
     return false;
   });
-  apply_worker_.start("store-apply", kApplySchedule, [this] {
-    { const std::lock_guard turnstile{apply_turnstile_}; }
-    const bool has_applied = apply_frames();
-    if (has_applied && checkpointer_->has_work()) checkpoint_worker_.wake();
-    // Small batches would rewrite a block, or a file's block map, for each change.
-    const LogProgress progress = log_.get_progress();
-    const uint64_t backlog_size = progress.synced_offset - progress.applied_offset;
-    if (has_applied && backlog_size > 0) apply_worker_.wake();
-    return has_applied && backlog_size >= kMinApplyBatchBytes;
-  });
+  apply_worker_.start("store-apply", kApplySchedule, [this] { return run_apply_step(); });
   checkpoint_worker_.start("store-checkpt", kCheckpointSchedule,
                            [this] { return run_checkpoint_step(); });
   maintenance_worker_.start("store-maintain", kMaintenanceSchedule,
@@ -202,9 +197,50 @@ std::optional<Duration> StorePipeline::run_archive_slice() {
     return kUrgentArchiveSlice;
   }
   const TimePoint start_time = BootClock::now();
+  if (const Duration pause = load_.get_pause(start_time); pause > Duration{}) return pause;
   if (!archive_versions()) return std::nullopt;
+  const LogProgress progress = log_.get_progress();
+  if (progress.synced_offset - progress.applied_offset > options_.write_buffer_bytes / 8)
+    return kArchiveBackoff;
   if (archiver_.get_backlog_ratio() > 0) return Duration{};
   return kArchivePauseFactor * std::min<Duration>(BootClock::now() - start_time, kMaintenanceSlice);
+}
+
+void StorePipeline::queue_prefetch(std::function<void()> task) {
+  if (options_.has_threads)
+    load_.report_cold_reads(BootClock::now(), prefetch_queue_.get_task_count());
+  prefetch_queue_.queue_task(std::move(task));
+}
+
+void StorePipeline::yield_to_requests() const {
+  for (Duration pause; (pause = load_.get_pause(BootClock::now())) > Duration{};) {
+    std::this_thread::sleep_for(pause);
+  }
+}
+
+bool StorePipeline::prepare_burst() {
+  const LogProgress progress = log_.get_progress();
+  // A store that is hardly written keeps little memory.
+  return progress.end_offset - progress.replay_end_offset >= options_.write_buffer_bytes / 4 &&
+         log_.extend_write_buffer(
+             std::min(state_.files.get_file_count() * kBlockSize, options_.log_bytes / 4));
+}
+
+bool StorePipeline::run_apply_step() {
+  // The writes of a burst stay in memory while the usual write buffer remains free.
+  if (load_.detect_burst(BootClock::now(), log_.get_progress().end_offset) && waiter_count_ == 0 &&
+      log_.get_write_headroom() > options_.write_buffer_bytes) {
+    apply_worker_.wake();
+    return false;
+  }
+  { const std::lock_guard turnstile{apply_turnstile_}; }
+  const bool has_applied = apply_frames();
+  if (has_applied && checkpointer_->has_work()) checkpoint_worker_.wake();
+  // Small batches would rewrite a block, or a file's block map, for each change.
+  const LogProgress progress = log_.get_progress();
+  const uint64_t backlog_size = progress.synced_offset - progress.applied_offset;
+  if (has_applied && backlog_size > 0) apply_worker_.wake();
+  return has_applied && backlog_size >= kMinApplyBatchBytes;
 }
 
 bool StorePipeline::run_checkpoint_step() {
@@ -230,6 +266,7 @@ bool StorePipeline::run_checkpoint_step() {
 
 bool StorePipeline::run_maintenance_step() {
   if (log_.get_failure()) return false;
+  if (prepare_burst()) return true;
   const TimePoint start_time = BootClock::now();
   bool has_worked = false;
   while ((!has_worked || BootClock::now() < start_time + kMaintenanceSlice) && reclaim_or_grow()) {
@@ -257,6 +294,10 @@ bool StorePipeline::run_maintenance_step() {
 
 bool StorePipeline::run_scrub_step() {
   const TimePoint start_time = BootClock::now();
+  if (const Duration pause = load_.get_pause(start_time); pause > Duration{}) {
+    scrub_worker_.sleep_for(pause);
+    return true;
+  }
   const auto byte_count = scrub_schedule_.run_step(start_time, hooks_.get_time_seconds());
   if (!byte_count) return false;
   scrubbed_bytes_ += *byte_count;
@@ -317,6 +358,8 @@ IoResult<> StorePipeline::run_tasks_until(absl::FunctionRef<bool()> is_done) {
 
 IoResult<> StorePipeline::wait_until(absl::FunctionRef<bool()> is_done) {
   if (!options_.has_threads) return run_tasks_until(is_done);
+  ++waiter_count_;
+  const absl::Cleanup end_wait = [this] { --waiter_count_; };
   checkpoint_worker_.wake();
   while (!is_done()) {
     RANGEFS_RETURN_IF_ERROR(log_.check_running());

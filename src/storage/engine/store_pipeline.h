@@ -4,6 +4,7 @@
 #include "storage/apply/log_applier.h"
 #include "storage/checkpoint/checkpointer.h"
 #include "storage/checkpoint/log_growth.h"
+#include "storage/engine/load_monitor.h"
 #include "storage/engine/store_state.h"
 #include "storage/integrity/scrub_schedule.h"
 #include "storage/migration/data_migrator.h"
@@ -34,7 +35,8 @@ class StorePipeline {
   /// Blocks until every earlier mutation is applied. Without threads, runs the necessary tasks.
   IoResult<> wait_until_applied();
   /// Runs `task`, which may wait for the disk, on a prefetch thread.
-  void queue_prefetch(std::function<void()> task) { prefetch_queue_.queue_task(std::move(task)); }
+  void queue_prefetch(std::function<void()> task);
+  void yield_to_requests() const;
   [[nodiscard]] StoreStatistics get_statistics();
   IoResult<> scrub_data(absl::FunctionRef<void(uint64_t byte_count)> on_progress);
 
@@ -58,6 +60,9 @@ class StorePipeline {
   /// Archives for a short time. Returns the pause that must follow, or nothing if there was no
   /// work.
   std::optional<Duration> run_archive_slice();
+  /// Allocates part of the memory that holds the writes of a burst. Returns whether it did.
+  bool prepare_burst();
+  bool run_apply_step();
   bool run_checkpoint_step();
   bool run_maintenance_step();
   bool run_scrub_step();
@@ -77,7 +82,9 @@ class StorePipeline {
   DataMigrator migrator_;
   Repairer repairer_;
   ScrubSchedule scrub_schedule_;
+  LoadMonitor load_;
 
+  std::atomic<size_t> waiter_count_ = 0;  ///< In `wait_until`.
   uint64_t marked_offset_ = 0;
   TimePoint checkpoint_deadline_;
   std::atomic<uint64_t> scrubbed_bytes_ = 0;

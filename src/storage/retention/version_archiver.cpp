@@ -69,8 +69,11 @@ bool VersionArchiver::archive_versions() {
     return table.get_old_keys().size() /
            (table.get_versions().size() - table.get_old_keys().size() + 1);
   };
-  backlog_ratio_ = std::max(get_ratio(state_.rows), get_ratio(state_.files.get_maps()));
+  const uint64_t ratio = std::max(get_ratio(state_.rows), get_ratio(state_.files.get_maps()));
   const PinnedPositions pins = state_.get_named_pins();
+  const LogPosition position = pins.snapshots.empty() ? 0 : *pins.snapshots.rbegin();
+  const bool has_new_snapshot = std::exchange(snapshot_position_, position) != position;
+  backlog_ratio_ = has_new_snapshot ? ratio : std::min(backlog_ratio_, ratio);
   std::vector<Move> moves = plan_moves(pins);
   lock.unlock();
 

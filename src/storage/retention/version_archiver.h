@@ -17,6 +17,7 @@ class VersionArchiver {
   /// Takes the versions that no named snapshot needs out of one file's history.
   bool sweep_history();
   /// Old versions in memory for each current one, rounded down, as of the last `archive_versions`.
+  /// It rises only after a new snapshot: without one, the backlog is bounded.
   [[nodiscard]] uint64_t get_backlog_ratio() const { return backlog_ratio_; }
 
  private:
@@ -37,6 +38,7 @@ class VersionArchiver {
   FileId next_file_id_ = UINT64_MAX;  ///< UINT64_MAX between passes.
   uint64_t preserved_count_ = 0;      ///< At the start of the latest pass.
   uint64_t backlog_ratio_ = 0;
+  LogPosition snapshot_position_ = 0;  ///< Of the newest snapshot at the latest step.
 };
 
 }  // namespace rangefs
