@@ -199,6 +199,17 @@ TEST_F(BlockStoreTest, OverwritesReuseSpaceAndDeletionsReturnIt) {
   EXPECT_THAT(unwrap(store_->check_allocation()), IsEmpty());
 }
 
+TEST_F(BlockStoreTest, ScatteredUpdatesOfFewFilesShareTheirIndexNodes) {
+  constexpr uint64_t kUpdateCount = 2000;
+  options_.recent_entry_budget = StoreOptions{}.recent_entry_budget;
+  commit_log();
+  restart_after_power_loss();
+  std::mt19937_64 random{1};
+  for (uint64_t count = 0; count < kUpdateCount; ++count) write_blocks(random() % 12'800, 1, 'a');
+  EXPECT_LT(disk_->get_read_count(), kUpdateCount / 3);
+  EXPECT_THAT(unwrap(store_->check_allocation()), IsEmpty());
+}
+
 TEST_F(BlockStoreTest, ColdBlocksAndNodesAreRequestedBeforeTheirWritesAreApplied) {
   write_blocks(0, 1000, 'a');
   std::string expected(1000 * kBlockSize, 'a');

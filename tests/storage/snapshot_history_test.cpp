@@ -77,6 +77,28 @@ TEST_F(SnapshotHistoryTest, TheMostSnapshotsAddNoWorkToUpdatesCheckpointsOrAStar
   model_.expect_store(*store_);
 }
 
+TEST_F(SnapshotHistoryTest, UpdatesFreeTheirNodesWithoutReadingTheHistory) {
+  // The only change of the first leaf precedes the snapshot, and enters the tree after it.
+  const auto write_blocks = [&](uint64_t first_index, uint64_t count) {
+    for (uint64_t index = first_index; index < first_index + count; ++index) {
+      store_->write_file(file_id_, index * kBlockSize, "record").value();
+      store_->run_pending_tasks();
+    }
+  };
+  for (int index = 0; index < 4; ++index) {
+    write_blocks(index, 1);
+    create_snapshot(*store_, model_);
+  }
+  write_blocks(200, 40);
+  const uint64_t history_offset = disk_->find_blocks("", true).back();
+  std::string history(kBlockSize, '\0');
+  unwrap(disk_->read_blocks(history_offset, history, ReadMode::kBlocking));
+  disk_->replace_block(history_offset, std::string(kBlockSize, '#'));
+  write_blocks(0, 40);
+  disk_->replace_block(history_offset, history);
+  EXPECT_THAT(unwrap(store_->check_allocation()), IsEmpty());
+}
+
 TEST_F(SnapshotHistoryTest, KeepsTheNamesOfALargeDirectoryThatWasDeleted) {
   const FileId directory_id = create_file(*store_, "books", FileType::kDirectory);
   const std::string target(4001, 't');

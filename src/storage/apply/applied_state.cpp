@@ -12,13 +12,13 @@ constexpr size_t kMaxStoredDamageCount = 4096;
 
 }  // namespace
 
-AppliedState::AppliedState(Disk& disk, uint64_t min_slack_bytes)
+AppliedState::AppliedState(Disk& disk, uint64_t min_slack_bytes, size_t recent_entry_budget)
     : disk(disk),
       allocator(min_slack_bytes / kBlockSize),
       writer(disk, allocator),
       archive(disk),
       files(
-          writer, archive, pins,
+          writer, archive, pins, recent_entry_budget,
           [this](FileId file_id, BlockRange range) { damage.add_damage({file_id}, range, false); },
           std::bind_front(&AppliedState::find_file_size, this)) {}
 
@@ -194,7 +194,8 @@ IoResult<AppliedState::Checkpoint> AppliedState::encode_checkpoint(
   auto damage_entries = damage.list_entries();
   damage_entries.resize(std::min(damage_entries.size(), kMaxStoredDamageCount));
   record(header, damage_entries);
-  rows.encode_checkpoint(record, checkpoint.is_full, std::ref(record));
+  rows.encode_checkpoint(record, checkpoint.is_full, std::ref(record),
+                         [](const std::string& row) { return std::span{row}; });
   files.encode_checkpoint(record, checkpoint.is_full);
   allocator.encode_checkpoint(record, checkpoint.is_full);
   archive.encode_checkpoint(record, checkpoint.is_full);

@@ -50,8 +50,9 @@ class AppliedState {
     LogAnchor anchor;
   };
 
-  /// `disk` must outlive the state. See BlockAllocator for the slack.
-  AppliedState(Disk& disk, uint64_t min_slack_bytes);
+  /// `disk` must outlive the state. See BlockAllocator for the slack, and StoreOptions for the
+  /// budget.
+  AppliedState(Disk& disk, uint64_t min_slack_bytes, size_t recent_entry_budget);
 
   /// Loads the disk's checkpoint. The phase stays kEmpty if there is none.
   IoResult<> load_checkpoint();

@@ -7,8 +7,6 @@ namespace {
 constexpr size_t kThreadCount = 8;
 constexpr size_t kPathsPerTask = 32;
 constexpr size_t kLookaheadBytes = 4 * kMaxBatchBytes;
-/// Bounds the reads for which the apply thread waits in turn when data turns out to be cold.
-constexpr uint64_t kMaxUnprefetchedBytes = 512 << 10;
 /// How much of the log is prefetched after a cold read.
 constexpr uint64_t kActiveBytes = uint64_t{64} << 20;
 
@@ -54,7 +52,8 @@ bool load_paths(Disk& disk, std::vector<TreePath> paths) {
 /// By block index, whether the old contents of the block are needed.
 using ChangedBlocks = absl::btree_map<uint64_t, bool>;
 
-void add_paths(const BlockMap& map, ChangedBlocks& blocks, std::vector<TreePath>& paths) {
+void add_paths(const BlockMap& map, size_t max_recent_count, ChangedBlocks& blocks,
+               std::vector<TreePath>& paths) {
   size_t entry_count = map.recent_entries.size();
   for (auto& [index, is_needed] : blocks) {
     const auto entry = map.find_recent_entry(index);
@@ -65,7 +64,7 @@ void add_paths(const BlockMap& map, ChangedBlocks& blocks, std::vector<TreePath>
     }
   }
   if (!map.root.is_stored()) return;
-  const bool is_merged = entry_count > BlockMap::kMaxRecentCount;
+  const bool is_merged = map.is_merge_due(entry_count, max_recent_count);
   if (is_merged) {
     for (const BlockEntry& entry : map.recent_entries) blocks.try_emplace(entry.index);
   }
@@ -92,10 +91,7 @@ size_t ApplyPrefetcher::prefetch_batch() {
     end_offset_ = progress.applied_offset + kActiveBytes;
   }
   start_offset_ = std::max(start_offset_, progress.applied_offset);
-  if (start_offset_ < end_offset_ ||
-      progress.synced_offset > start_offset_ + kMaxUnprefetchedBytes) {
-    start_reads();
-  }
+  if (start_offset_ < end_offset_) start_reads();
   if (start_offset_ == progress.applied_offset) return max_size;
   for (; !tasks_.empty() && tasks_.front().first < progress.applied_offset + max_size;
        tasks_.pop_front()) {
@@ -133,7 +129,8 @@ void ApplyPrefetcher::start_reads() {
     if (!has_threads_) queue_.run_task();
   };
   for (const FileId file_id : new_file_ids) {
-    add_paths(*state_.files.find_published_map(file_id), files[file_id], paths);
+    add_paths(*state_.files.find_published_map(file_id), state_.files.get_max_recent_count(),
+              files[file_id], paths);
     if (paths.size() >= kPathsPerTask) queue_paths();
   }
   if (!paths.empty()) queue_paths();

@@ -17,8 +17,7 @@ class ApplyPrefetcher {
   ApplyPrefetcher(AppliedState& state, LogWriter& log, bool has_threads);
 
   /// Starts the reads for the next unapplied frames, and waits for those of the next batch. Returns
-  /// the size of that batch. Reads nothing while batches are small and the apply thread has not
-  /// recently waited for the device.
+  /// the size of that batch. Reads nothing unless a read has recently waited for the device.
   size_t prefetch_batch();
 
  private:

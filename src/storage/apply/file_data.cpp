@@ -55,7 +55,11 @@ FileData::Edit& FileData::open_edit(FileId file_id, LogPosition position) {
   const auto [entry, is_new] = edits_.try_emplace(file_id);
   if (is_new) {
     const auto* version = maps_.preserve_version(make_file_key(file_id), position, pins_);
-    if (version != nullptr) entry->second.map = *version->value;
+    if (version != nullptr) {
+      // Most edits add an entry or two.
+      entry->second.map.recent_entries.reserve(version->value->recent_entries.size() + 2);
+      entry->second.map = *version->value;
+    }
   }
   entry->second.position = position;
   return entry->second;
@@ -166,7 +170,7 @@ void FileData::fill_blocks(FileId file_id, BlockRange range, uint64_t address,
                           edit.dirty_blocks.lower_bound(range.end));
   TreeEditor editor = make_editor({make_file_key(file_id)}, edit.map);
   const BlockPointer value{.address = address, .change = position};
-  if (range.get_count() > BlockMap::kMaxRecentCount) {
+  if (range.get_count() > BlockMap::kMinRecentLimit) {
     return editor.fill_range(range, value, FillScope::kAll);
   }
   for (uint64_t index = range.first; index < range.end; ++index) {
@@ -183,12 +187,15 @@ void FileData::finish_edit(FileId file_id, Edit& edit) {
                                   : BlockPointer{BlockPointer::kLost, 0, block.change}});
   }
   const VersionKey key{make_file_key(file_id)};
-  make_editor(key, edit.map).put_entries(entries);
+  make_editor(key, edit.map).put_entries(entries, max_recent_count_);
   maps_.put_version(key, {edit.position, std::make_shared<BlockMap>(std::move(edit.map))});
   unpublished_file_ids_.insert(unpublished_file_ids_.end(), file_id);
 }
 
 void FileData::finish_edits() {
+  const size_t file_count = maps_.get_versions().size() - maps_.get_old_keys().size();
+  max_recent_count_ = std::clamp(recent_entry_budget_ / (file_count + 1), BlockMap::kMinRecentLimit,
+                                 BlockMap::kMaxRecentLimit);
   for (auto& [file_id, edit] : edits_) finish_edit(file_id, edit);
   edits_.clear();
 }
@@ -285,7 +292,9 @@ SharedBlockMap FileData::find_published_map(FileId file_id) const {
 }
 
 void FileData::encode_checkpoint(XdrWriter& writer, bool is_full) {
-  maps_.encode_checkpoint(writer, is_full, [&](const SharedBlockMap& map) { writer(*map); });
+  maps_.encode_checkpoint(
+      writer, is_full, [&](const SharedBlockMap& map) { writer(*map); },
+      [](const SharedBlockMap& map) { return std::span{map->recent_entries}; });
 }
 
 void FileData::decode_checkpoint(XdrReader& reader) {
@@ -295,7 +304,7 @@ void FileData::decode_checkpoint(XdrReader& reader) {
     XdrReader preview = reader;
     preview(map->root_level, map->root);
     map->recent_entries.reserve(
-        std::min<size_t>(preview.read_value<uint32_t>(), BlockMap::kMaxRecentCount));
+        std::min<size_t>(preview.read_value<uint32_t>(), BlockMap::kMaxRecentLimit));
     if (!reader(*map) || !map->is_valid()) reader.fail();
     return map;
   });

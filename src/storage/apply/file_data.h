@@ -21,11 +21,13 @@ class FileData {
   /// The size of a file before the operation that is being applied; nothing if it is unknown.
   using SizeSource = std::function<std::optional<uint64_t>(FileId)>;
 
+  /// See `StoreOptions::recent_entry_budget`.
   FileData(BlockWriter& writer, VersionArchive& archive, const PinnedPositions& pins,
-           LossHandler on_lost, SizeSource get_file_size)
+           size_t recent_entry_budget, LossHandler on_lost, SizeSource get_file_size)
       : writer_(writer),
         archive_(archive),
         pins_(pins),
+        recent_entry_budget_(recent_entry_budget),
         on_lost_(std::move(on_lost)),
         get_file_size_(std::move(get_file_size)) {}
 
@@ -78,6 +80,8 @@ class FileData {
 
   /// The current version, as of the last `publish_edits`. Never null. Thread-safe.
   [[nodiscard]] SharedBlockMap find_published_map(FileId file_id) const;
+  /// The limit on the recent entries of one block map. Thread-safe.
+  [[nodiscard]] size_t get_max_recent_count() const { return max_recent_count_; }
 
  private:
   /// The new contents of a block.
@@ -114,6 +118,8 @@ class FileData {
   BlockWriter& writer_;
   VersionArchive& archive_;
   const PinnedPositions& pins_;
+  const size_t recent_entry_budget_;
+  std::atomic<size_t> max_recent_count_ = BlockMap::kMinRecentLimit;
   const LossHandler on_lost_;
   const SizeSource get_file_size_;
   Maps maps_;

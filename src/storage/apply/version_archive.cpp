@@ -174,7 +174,9 @@ void VersionArchive::discard_rows() {
 
 void VersionArchive::encode_checkpoint(XdrWriter& record, bool is_full) {
   record(sweep);
-  heads_.encode_checkpoint(record, is_full, [&](const SharedHistoryHead& head) { record(*head); });
+  heads_.encode_checkpoint(
+      record, is_full, [&](const SharedHistoryHead& head) { record(*head); },
+      [](const SharedHistoryHead& head) { return std::span{head->blocks.recent_entries}; });
   allocator.encode_checkpoint(record, is_full);
 }
 

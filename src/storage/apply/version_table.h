@@ -64,7 +64,7 @@ class VersionTable {
   struct Version {
     LogPosition start_position = 0;
     Value value;
-    bool is_changed = false;  ///< Since the last checkpoint.
+    size_t change_number = 0;  ///< 1 + its index in `changes_`, or 0.
   };
   /// Its iterators stay valid, so that a hash table can index the current versions.
   using Versions = std::map<VersionKey, Version>;
@@ -110,15 +110,21 @@ class VersionTable {
 
   void put_version(const VersionKey& key, Version version) {
     Version& stored = insert_entry(key);
-    if (!stored.is_changed) changed_keys_.push_back(key);
-    stored = std::move(version);
-    stored.is_changed = true;
+    stored.start_position = version.start_position;
+    stored.value = std::move(version.value);
+    if (stored.change_number != 0) return;
+    changes_.push_back({key, &stored});
+    stored.change_number = changes_.size();
   }
 
   void erase_version(VersionKey key) {
     const auto entry = find_entry(key);
     if (entry == versions_.end()) return;
-    if (!entry->second.is_changed) changed_keys_.push_back(key);
+    if (const size_t number = entry->second.change_number) {
+      changes_[number - 1].version = nullptr;
+    } else {
+      changes_.push_back({key});
+    }
     versions_.erase(entry);
     if (key.is_current()) {
       current_entries_.erase(get_hash_key(key.key));
@@ -139,24 +145,40 @@ class VersionTable {
     return &current->second;
   }
 
-  /// Encodes the versions that have changed since the previous call, or all.
-  template <typename Encoder>
-  void encode_checkpoint(XdrWriter& writer, bool is_full, const Encoder& encode) {
-    const auto encode_version = [&](const VersionKey& key, Version& version) {
-      writer(RecordKind::kVersion, key, version.start_position);
-      encode(version.value);
-      version.is_changed = false;
-    };
+  /// Encodes the versions that have changed since the previous call, or all. `get_contents` returns
+  /// the memory, besides the value's own, that `encode` is going to read.
+  template <typename Encoder, typename ContentsGetter>
+  void encode_checkpoint(XdrWriter& writer, bool is_full, const Encoder& encode,
+                         const ContentsGetter& get_contents) {
     if (is_full) {
-      for (auto& [key, version] : versions_) encode_version(key, version);
-    } else {
-      // A key that was erased and put again is listed twice, which is harmless.
-      for (const VersionKey& key : changed_keys_) {
-        const bool exists = find_entry(key) != versions_.end();
-        exists ? encode_version(key, insert_entry(key)) : writer(RecordKind::kErasure, key);
+      changes_.clear();
+      for (auto& [key, version] : versions_) changes_.push_back({key, &version});
+    }
+    // The apply thread waits meanwhile. In batches, the cache misses of the versions overlap.
+    constexpr size_t kBatchSize = 32;
+    for (std::span<const Change> rest = changes_; !rest.empty();) {
+      const auto batch = rest.first(std::min(rest.size(), kBatchSize));
+      rest = rest.subspan(batch.size());
+      std::array<std::span<const std::byte>, kBatchSize> contents;
+      for (size_t index = 0; index < batch.size(); ++index) {
+        if (const Version* version = batch[index].version)
+          contents[index] = std::as_bytes(get_contents(version->value));
+      }
+      for (const auto bytes : contents) {
+        for (size_t offset = 0; offset < bytes.size(); offset += 64)
+          __builtin_prefetch(&bytes[offset]);
+      }
+      for (const auto& [key, version] : batch) {
+        if (version == nullptr) {
+          writer(RecordKind::kErasure, key);
+          continue;
+        }
+        writer(RecordKind::kVersion, key, version->start_position);
+        encode(version->value);
+        version->change_number = 0;
       }
     }
-    changed_keys_.clear();
+    changes_.clear();
     writer(RecordKind::kEnd);
   }
 
@@ -171,11 +193,15 @@ class VersionTable {
       const auto start_position = reader.read_value<LogPosition>();
       insert_entry(key) = {start_position, decode()};
     }
-    changed_keys_.clear();
+    changes_.clear();
   }
 
  private:
   enum class RecordKind : uint32_t { kEnd, kVersion, kErasure };
+  struct Change {
+    VersionKey key;
+    Version* version = nullptr;  ///< Null if it was erased.
+  };
   using HashKey = std::tuple<MetadataTable, uint64_t, uint64_t>;
 
   static HashKey get_hash_key(const MetadataKey& key) { return {key.table, key.id, key.child_id}; }
@@ -202,7 +228,8 @@ class VersionTable {
   Versions versions_;
   absl::flat_hash_map<HashKey, typename Versions::iterator> current_entries_;
   absl::btree_set<VersionKey> old_keys_;  ///< Of the versions that are not current.
-  std::vector<VersionKey> changed_keys_;
+  /// Since the last checkpoint. A key that was erased and put again has both changes, in order.
+  std::vector<Change> changes_;
   uint64_t preserved_count_ = 0;
 };
 

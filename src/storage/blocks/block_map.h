@@ -94,8 +94,10 @@ struct BlockEntry {
 static_assert(kAllBlocks.end <= UINT32_MAX);
 
 struct BlockMap {
-  /// More entries than this move into the tree together, which shares the cost of its nodes.
-  static constexpr size_t kMaxRecentCount = 32;
+  /// Recent entries move into the tree together, which shares the cost of its nodes. These are
+  /// the bounds of the limit on their number.
+  static constexpr size_t kMinRecentLimit = 32;
+  static constexpr size_t kMaxRecentLimit = 256;
 
   uint32_t root_level = 1;
   BlockPointer root;
@@ -108,6 +110,15 @@ struct BlockMap {
   [[nodiscard]] auto find_recent_entry(uint64_t first_index) const {
     return std::partition_point(recent_entries.begin(), recent_entries.end(),
                                 [&](const BlockEntry& entry) { return entry.index < first_index; });
+  }
+  /// Whether `entry_count` recent entries are too many, or already share their leaves well enough.
+  [[nodiscard]] bool is_merge_due(size_t entry_count, size_t max_count) const {
+    constexpr size_t kEntriesPerLeaf = 4;
+    const size_t leaf_count =
+        recent_entries.empty()
+            ? 0
+            : (recent_entries.back().index - recent_entries.front().index) / IndexNode::kChildCount;
+    return entry_count > std::clamp(kEntriesPerLeaf * leaf_count, kMinRecentLimit, max_count);
   }
   [[nodiscard]] bool is_valid() const {
     return root_level >= 1 && root_level <= kMaxTreeLevel && legacy_size <= Store::kMaxFileSize;

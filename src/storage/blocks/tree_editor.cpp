@@ -45,7 +45,7 @@ bool TreeEditor::release_if_unshared(const LocatedBlock& block) {
   return false;
 }
 
-void TreeEditor::put_entries(std::span<const BlockEntry> entries) {
+void TreeEditor::put_entries(std::span<const BlockEntry> entries, size_t max_recent_count) {
   std::vector<BlockEntry>& recent_entries = map_.recent_entries;
   recent_entries.reserve(recent_entries.size() + entries.size());
   for (const BlockEntry& entry : entries) {
@@ -56,7 +56,7 @@ void TreeEditor::put_entries(std::span<const BlockEntry> entries) {
       release_if_unshared({std::exchange(old->pointer, entry.pointer), 0, entry.index});
     }
   }
-  if (recent_entries.size() > BlockMap::kMaxRecentCount) merge_recent_entries();
+  if (map_.is_merge_due(recent_entries.size(), max_recent_count)) merge_recent_entries();
 }
 
 void TreeEditor::merge_recent_entries() {
@@ -98,7 +98,7 @@ BlockPointer TreeEditor::merge_subtree(const LocatedBlock& old, bool is_shared,
     node.set_child(index, merge_subtree({node.get_child(index), level - 1, first + index * span},
                                         is_shared, child_entries, change));
   });
-  return store_node(node);
+  return store_node(node, change);
 }
 
 void TreeEditor::fill_range(BlockRange range, const BlockPointer& value, FillScope scope) {

@@ -17,8 +17,9 @@ class TreeEditor {
   TreeEditor(BlockWriter& writer, BlockMap& map, std::function<bool(const LocatedBlock&)> is_shared,
              std::function<void(BlockRange)> on_lost);
 
-  /// `entries` must be ascending.
-  void put_entries(std::span<const BlockEntry> entries);
+  /// `entries` must be ascending. See `BlockMap::is_merge_due` for `max_recent_count`.
+  void put_entries(std::span<const BlockEntry> entries,
+                   size_t max_recent_count = BlockMap::kMinRecentLimit);
   /// Moves the recent entries into the tree.
   void merge_recent_entries();
   /// `value` is a hole or lost.

@@ -30,7 +30,8 @@ bool needs_legacy_files(const AppliedState& state) {
 }  // namespace
 
 std::unique_ptr<AppliedState> make_empty_state(Disk& disk, const StoreOptions& options) {
-  return std::make_unique<AppliedState>(disk, kMinSlackFactor * options.write_buffer_bytes);
+  return std::make_unique<AppliedState>(disk, kMinSlackFactor * options.write_buffer_bytes,
+                                        options.recent_entry_budget);
 }
 
 IoResult<std::unique_ptr<AppliedState>> load_applied_state(Disk& disk,

@@ -116,7 +116,7 @@ void Repairer::repair_past_end(FileId file_id, uint64_t end_index) {
   if (entry == nullptr || first >= end_index) return;
   // An unreadable node may recover, so it stays while the file needs it. Recent entries cannot
   // override all of these blocks.
-  const BlockRange last_blocks{first - std::min(first, BlockMap::kMaxRecentCount + 1), first};
+  const BlockRange last_blocks{first - std::min(first, BlockMap::kMaxRecentLimit + 1), first};
   TreeWalker walker{state_.writer, *entry->second.value};
   BlockPointer needed_node;
   walker.visit_runs(last_blocks, std::nullopt, [&](const BlockRun& run) {

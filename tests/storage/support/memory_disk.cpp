@@ -322,6 +322,7 @@ StoreOptions make_stepped_options(uint64_t seed) {
           .log_bytes = uint64_t{1} << 20,
           .write_buffer_bytes = uint64_t{256} << 10,
           .archive_threshold = 1 + seed % 3 * 3,
+          .recent_entry_budget = seed % 4 == 0 ? size_t{1024} : 0,
           .random_seed = seed,
           .wall_clock = [microseconds = std::make_shared<std::atomic<int64_t>>(0)] {
             const int64_t now = ++*microseconds;
