@@ -10,7 +10,7 @@ namespace rangefs {
 
 void Worker::start(const char* thread_name, Schedule schedule, std::function<bool()> run_step) {
   thread_ = std::jthread{[this, schedule, run_step = std::move(run_step)] {
-    request_background_scheduling();  // A preempted event loop may hold the log's mutex.
+    if (SWITCH("BG", 1)) request_background_scheduling();  // A preempted event loop may hold the log's mutex.
     while (!is_stopping_) {
       is_woken_ = false;
       if (run_step()) continue;

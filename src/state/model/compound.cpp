@@ -70,6 +70,8 @@ void continue_when_durable(Compound& compound, std::function<void()> callback) {
 }
 
 std::function<void()> make_wake_callback(Compound& compound) {
+  static const bool on_loop = std::getenv("WAKE");
+  if (on_loop) return [connection = compound.connection.get(), callback = compound.get_server().make_store_callback([waiting = compound.shared_from_this()](EventContext& context) { wake_compound(context, waiting); })]() mutable { connection->run_task(std::move(callback)); };
   return compound.get_server().make_store_callback(
       [waiting = compound.shared_from_this()](EventContext& context) {
         wake_compound(context, waiting);

@@ -84,7 +84,7 @@ ApplyPrefetcher::ApplyPrefetcher(AppliedState& state, LogWriter& log, bool has_t
       queue_("store-preload", has_threads ? kThreadCount : 0) {}
 
 size_t ApplyPrefetcher::prefetch_batch() {
-  const size_t max_size = log_.get_file().get_max_frame_size();
+  const size_t max_size = SWITCH("BATCH", 1) * log_.get_file().get_max_frame_size();
   const LogProgress progress = log_.get_progress();
   const uint64_t cold_read_count = state_.writer.get_cold_read_count();
   if (std::exchange(cold_read_count_, cold_read_count) != cold_read_count) {

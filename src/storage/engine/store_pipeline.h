@@ -96,6 +96,7 @@ class StorePipeline {
   std::mutex stop_mutex_;
   bool is_running_ = false;
   TaskQueue prefetch_queue_;
+  Worker diag_worker_;
   Worker mark_worker_;
   Worker scrub_worker_;
   /// These may be inside a long sync, for which `stop`, and with it a switchover, does not wait.
