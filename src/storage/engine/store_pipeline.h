@@ -89,6 +89,7 @@ class StorePipeline {
   std::atomic<size_t> waiter_count_ = 0;  ///< In `wait_until`.
   uint64_t marked_offset_ = 0;
   TimePoint checkpoint_deadline_;
+  Worker diag_worker_;
   std::atomic<uint64_t> scrubbed_bytes_ = 0;
   uint64_t checkpointed_scrub_bytes_ = 0;
 
