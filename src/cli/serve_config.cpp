@@ -13,7 +13,7 @@
 #include "access/rule_parser.h"
 #include "base/scheduling.h"
 #include "cli/serve_settings.h"
-
+#include "storage/diag.h"
 namespace rangefs {
 namespace {
 
@@ -167,7 +167,7 @@ class ConfigLoader {
     config.store.write_buffer_bytes =
         std::min(config.store.write_buffer_bytes, config.store.log_bytes / 4);
     // With more cores, the memory gains nothing.
-    if (count_usable_cpus() < 8) config.store.max_burst_bytes = 4 * config.store.write_buffer_bytes;
+    if (SWITCH("DEFER", count_usable_cpus() < 8)) config.store.max_burst_bytes = 4 * config.store.write_buffer_bytes;
     if (!settings_.mount.empty()) config.mountpoint = fs::absolute(settings_.mount);
     if (!settings_.monitor.empty()) {
       config.monitor = unwrap("monitor", parse_endpoint(settings_.monitor));

@@ -12,7 +12,7 @@ namespace rangefs {
 
 void Worker::start(const char* thread_name, Schedule schedule, std::function<bool()> run_step) {
   thread_ = std::jthread{[this, schedule, run_step = std::move(run_step)] {
-    request_background_scheduling();  // A preempted event loop may hold the log's mutex.
+    if (SWITCH("BG", 1)) request_background_scheduling();  // A preempted event loop may hold the log's mutex.
     while (!is_stopping_) {
       is_woken_ = false;
       if (run_step()) continue;
@@ -41,7 +41,7 @@ void Worker::sleep_for(Duration duration) {
 void Worker::set_urgent(bool is_urgent) {
   if (std::exchange(is_urgent_, is_urgent) == is_urgent) return;
   // On Linux, each thread has its own nice value.
-  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, getpid()) - (is_urgent ? 5 : 0));
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, getpid()) - (is_urgent ? SWITCH("NICE", 5) : 0));
 }
 
 void Worker::request_stop() {

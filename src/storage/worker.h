@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/time.h"
+#include "storage/diag.h"
 
 namespace rangefs {
 

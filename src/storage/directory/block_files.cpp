@@ -169,7 +169,7 @@ void BlockFiles::track_growth(DataExtent extent) {
   const uint64_t old_size = std::exchange(growth_size_, growth_size_ + extent.length);
   if (old_size < kPreparedSize && growth_size_ >= kPreparedSize) {
     growth_worker_.start("store-prepare", {.max_pause = kQuietDuration / 4},
-                         [this] { return prepare_growth() || prepare_burst(); });
+                         [this] { return SWITCH("PREP", 1) && (prepare_growth() || prepare_burst()); });
   }
   if (old_size / kPreparationStepSize != growth_size_ / kPreparationStepSize) {
     growth_time_ = BootClock::now();

@@ -22,7 +22,7 @@ ReadPrefetcher::ReadPrefetcher(AppliedState& state, RangeLoader load_range, bool
 
 void ReadPrefetcher::queue_read(Read read) {
   ++read_count_;
-  if (!has_threads_ || read.extent.length > kMaxBatchedReadSize) {
+  if (!has_threads_ || !SWITCH("BR", 1) || read.extent.length > kMaxBatchedReadSize) {
     return queue_single_read(std::move(read));
   }
   std::unique_lock lock{mutex_};

@@ -100,6 +100,22 @@ void StorePipeline::start_threads() {
   is_running_ = true;
   checkpoint_deadline_ = BootClock::now() + kMaxCheckpointInterval;
   log_.start_threads();
+  if (const char* path = std::getenv("DIAG")) diag_worker_.start("diag", {0ms, 250ms}, [this, path] {
+    const auto s = get_statistics();
+    std::map<std::string, std::array<double, 2>> times;
+    std::error_code error;
+    for (const auto& task : std::filesystem::directory_iterator{"/proc/self/task", error}) {
+      std::string name; double run = 0, wait = 0;
+      std::ifstream{task.path() / "comm"} >> name;
+      std::ifstream{task.path() / "schedstat"} >> run >> wait;
+      times[name][0] += run; times[name][1] += wait;
+    }
+    std::string line = fmt::format(R"({{"t":{},"pos":{},"syncs":{},"sync_ns":{},"max":{},"blocked":{},"buf":{},"log":{},"bytes":{},"ck":{},"pool":{},"th":{{"":[0,0])", BootClock::now().time_since_epoch().count(), log_.get_last_position(), s.log_sync_count, s.log_sync_nanoseconds, max_sync_ns.exchange(0), s.blocked_write_count, s.buffered_bytes, s.log_used_bytes, s.log_written_bytes, s.checkpoint_count, s.pool_used_bytes + s.pool_free_bytes);
+    for (auto& [name, t] : times) line += fmt::format(R"(,"{}":[{},{}])", name, t[0], t[1]);
+    std::string disk; std::getline(std::ifstream{"/sys/block/vda/stat"}, disk);
+    std::ofstream{path, std::ios::app} << line << "},\"disk\":\"" << disk << "\"}\n";
+    return false;
+  });
   mark_worker_.start("store-mark", kMarkSchedule, [this] {
     write_log_mark();
     return false;

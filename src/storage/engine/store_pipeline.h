@@ -89,6 +89,7 @@ class StorePipeline {
   Repairer repairer_;
   ScrubSchedule scrub_schedule_;
   LoadMonitor load_;
+  Worker diag_worker_;
 
   std::atomic<size_t> waiter_count_ = 0;  ///< In `wait_until`.
   uint64_t marked_offset_ = 0;

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
+#include "storage/diag.h"
 #include "base/scheduling.h"
 #include "storage/log/spinning_lock.h"
 
@@ -470,6 +471,7 @@ void LogWriter::run_commit_thread() {
       commit_condition_.wait_for(guard, sync_deadline_ - start_time);
     } else if (write_frame(guard)) {
       sync_frame(guard);
+      { const long d = (BootClock::now() - start_time).count(); if (d > max_sync_ns) max_sync_ns = d; }
       statistics_.log_sync_nanoseconds += (BootClock::now() - start_time).count();
     } else if (is_stopping_) {
       return;
