@@ -22,7 +22,7 @@ class StripedStreamTest : public testing::Test {
       EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()), 0);
       const auto sending = std::make_shared<Channel>(UniqueFd{sockets[0]});
       receiving_channels_.push_back(std::make_shared<Channel>(UniqueFd{sockets[1]}));
-      if (index == 0) sender_.emplace(sending);
+      if (index == 0) sender_.emplace(first_sending_channel_ = sending);
       EXPECT_EQ(sender_->add_channel(index, sending), index > 0);
     }
     receiver_.emplace(receiving_channels_[0]);
@@ -34,6 +34,11 @@ class StripedStreamTest : public testing::Test {
     }
   }
 
+  NetResult<StreamBatch> receive_batch() {
+    return receiver_->receive_message(kTimeout).and_then(
+        [this](const Message& message) { return receiver_->complete_batch(message, kTimeout); });
+  }
+
   /// Sends all batches before it receives any. Returns their channel indexes.
   std::vector<uint32_t> transfer_batches(LogPosition count, size_t size) {
     const std::string bytes(size, 'x');
@@ -42,8 +47,7 @@ class StripedStreamTest : public testing::Test {
     }
     std::vector<uint32_t> indexes;
     for (LogPosition position = 1; position <= count; ++position) {
-      const StreamBatch batch =
-          decode_batch(receiver_->receive_message(index_, kTimeout).value().payload).value();
+      const StreamBatch batch = receive_batch().value();
       EXPECT_EQ(batch.commit_position, position);
       EXPECT_EQ(batch.bytes, bytes);
       indexes.push_back(std::exchange(index_, batch.next_channel_index));
@@ -51,6 +55,7 @@ class StripedStreamTest : public testing::Test {
     return indexes;
   }
 
+  std::shared_ptr<Channel> first_sending_channel_;
   std::vector<std::shared_ptr<Channel>> receiving_channels_;
   std::optional<StripedStream> sender_;
   std::optional<StripedStream> receiver_;
@@ -79,18 +84,40 @@ TEST_F(StripedStreamTest, WaitsForAChannelThatOnlyTheSenderHasAdded) {
   EXPECT_THAT(indexes.get(), ElementsAre(0, 1));
 }
 
+TEST_F(StripedStreamTest, SplitsALargeBatchOverTheChannels) {
+  std::string bytes;
+  while (bytes.size() < 300'000) bytes += std::to_string(bytes.size());
+  ASSERT_TRUE(sender_->send_batch({1, bytes}, now_));
+  add_receiving_channels();
+  const StreamBatch batch = receive_batch().value();
+  EXPECT_EQ(batch.bytes, bytes);
+  EXPECT_EQ(batch.next_channel_index, 3);
+}
+
+TEST_F(StripedStreamTest, SendsWholeBatchesToAStandbyThatAddsNoChannel) {
+  StripedStream sender(first_sending_channel_);
+  const std::string bytes(300'000, 'x');
+  auto result = std::async(std::launch::async, [&] { return sender.send_batch({1, bytes}, now_); });
+  const Message message = receiving_channels_[0]->receive_message(kTimeout).value();
+  EXPECT_EQ(decode_batch(message.payload).value().bytes.size(), bytes.size());
+  EXPECT_TRUE(result.get());
+}
+
 TEST_F(StripedStreamTest, ShutdownEndsAReceiveOnAnyChannel) {
   EXPECT_TRUE(receiver_->add_channel(1, receiving_channels_[1]));
-  auto message =
-      std::async(std::launch::async, [this] { return receiver_->receive_message(1, kTimeout); });
+  transfer_batches(1, 80'000);
+  ASSERT_EQ(index_, 1);
+  auto batch = std::async(std::launch::async, [this] { return receive_batch(); });
   receiver_->shut_down();
-  EXPECT_EQ(message.get().error().error_number, ECONNRESET);
+  EXPECT_EQ(batch.get().error().error_number, ECONNRESET);
   EXPECT_FALSE(receiver_->add_channel(2, receiving_channels_[2]));
 }
 
 TEST_F(StripedStreamTest, RejectsAnIndexThatIsOutOfRange) {
   EXPECT_FALSE(receiver_->add_channel(StripedStream::kChannelCount, receiving_channels_[1]));
-  EXPECT_FALSE(receiver_->receive_message(StripedStream::kChannelCount, {}));
+  const StreamBatch batch{.next_channel_index = StripedStream::kChannelCount};
+  ASSERT_TRUE(first_sending_channel_->send_value(PeerMessageType::kBatch, batch, kTimeout));
+  EXPECT_EQ(receive_batch().error().error_number, EPROTO);
 }
 
 }  // namespace

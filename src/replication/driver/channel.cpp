@@ -66,6 +66,11 @@ SegmentCounts Channel::get_segment_counts() const {
   return {info.tcpi_data_segs_out, info.tcpi_total_retrans};
 }
 
+void Channel::limit_backlog_size(int size) {
+  const int buffer_size = size / 2;  // The kernel doubles it.
+  setsockopt(stream_.get_descriptor(), SOL_SOCKET, SO_SNDBUF, &buffer_size, sizeof(buffer_size));
+}
+
 tl::unexpected<NetError> Channel::reject(const Message& message) {
   return make_net_error(EPROTO, fmt::format("unexpected or malformed message of type {}",
                                             static_cast<uint32_t>(message.type)));

@@ -52,6 +52,8 @@ class Channel {
   [[nodiscard]] size_t get_backlog_size() const {
     return get_send_backlog_size(stream_.get_descriptor());
   }
+  /// A send then blocks while the kernel holds about `size` bytes.
+  void limit_backlog_size(int size);
   void shut_down() { stream_.shut_down(); }
 
  private:

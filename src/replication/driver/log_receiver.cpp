@@ -46,16 +46,14 @@ NetResult<std::optional<LogPosition>> receive_log(const LogReceiver& receiver, H
   // One sync can cover several batches, and then needs only one acknowledgement.
   const auto acknowledged_position = std::make_shared<std::atomic<LogPosition>>(0);
   LogPosition position = request.cursor.position;
-  uint32_t channel_index = 0;
   while (true) {
-    const auto message = stream.receive_message(channel_index, timeout);
+    const auto message = stream.receive_message(timeout);
     RANGEFS_RETURN_IF_ERROR(message);
     XdrReader reader(message->payload);
     if (message->type == PeerMessageType::kSnapshotRequired) return std::nullopt;
     if (message->type == PeerMessageType::kRewind && reader(position)) return position;
-    const std::optional<StreamBatch> batch = decode_batch(message->payload);
-    if (message->type != PeerMessageType::kBatch || !batch) return Channel::reject(*message);
-    channel_index = batch->next_channel_index;
+    const auto batch = stream.complete_batch(*message, timeout);
+    RANGEFS_RETURN_IF_ERROR(batch);
     if (!connector.joinable() && batch->stream_id != 0) {
       hello.stream_id = batch->stream_id;
       connector =

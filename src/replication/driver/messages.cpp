@@ -96,7 +96,9 @@ std::optional<StreamBatch> decode_batch(std::string_view bytes) {
   XdrReader reader(bytes);
   StreamBatch batch;
   reader(batch.commit_position, batch.bytes);
-  if (!reader.get_remaining().empty()) reader(batch.stream_id, batch.next_channel_index);
+  if (!reader.get_remaining().empty()) {
+    reader(batch.stream_id, batch.next_channel_index, batch.is_incomplete);
+  }
   return reader.is_valid() ? std::optional{batch} : std::nullopt;
 }
 

@@ -65,9 +65,10 @@ struct LogRequest {
 struct StreamBatch {
   LogPosition commit_position = 0;
   std::string_view bytes;  ///< Empty in a keepalive.
-  /// Unique in an epoch. Both are absent before version 4. See StripedStream.
+  /// Unique in an epoch. Absent before version 4, like the members below. See StripedStream.
   uint64_t stream_id = 0;
   uint32_t next_channel_index = 0;
+  bool is_incomplete = false;  ///< The next message continues `bytes`.
 };
 
 struct SnapshotMessage {

@@ -6,12 +6,18 @@ namespace {
 /// Channel 0 is preferred until its backlog exceeds another's by this much, because the standby's
 /// messages on it carry the TCP acknowledgements.
 constexpr size_t kMinBacklogDifference = size_t{64} << 10;
+/// The channels share the link, so a large message on one would take kChannelCount times as long as
+/// on a single connection, and the standby would seem to stall.
+constexpr size_t kMaxMessageSize = size_t{112} << 10;
+/// All channels together queue no more in front of the heartbeats than one connection would.
+constexpr int kMaxChannelBacklogSize = 400 << 10;
 
 }  // namespace
 
 bool StripedStream::add_channel(uint32_t index, std::shared_ptr<Channel> channel) {
   const std::lock_guard lock(mutex_);
   if (is_shut_down_ || index >= kChannelCount || channels_[index]) return false;
+  channel->limit_backlog_size(kMaxChannelBacklogSize);
   channels_[index] = std::move(channel);
   condition_.notify_one();
   return true;
@@ -26,9 +32,9 @@ void StripedStream::shut_down() {
   condition_.notify_one();
 }
 
-uint32_t StripedStream::choose_next_index(size_t batch_size, TimePoint now) const {
+uint32_t StripedStream::choose_next_index(size_t message_size, TimePoint now) const {
   const auto get_backlog_size = [&](uint32_t index) {
-    return channels_[index]->get_backlog_size() + (index == send_index_ ? batch_size : 0);
+    return channels_[index]->get_backlog_size() + (index == next_index_ ? message_size : 0);
   };
   uint32_t best_index = 0;
   size_t best_cost = get_backlog_size(0);
@@ -45,24 +51,52 @@ uint32_t StripedStream::choose_next_index(size_t batch_size, TimePoint now) cons
 }
 
 NetResult<void> StripedStream::send_batch(StreamBatch batch, TimePoint now) {
-  std::unique_lock lock(mutex_);
-  send_times_[send_index_] = now;
-  batch.next_channel_index = choose_next_index(batch.bytes.size(), now);
-  Channel& channel = *channels_[std::exchange(send_index_, batch.next_channel_index)];
-  lock.unlock();
-  return channel.send_value(PeerMessageType::kBatch, batch, kTransferTimeout);
+  std::string_view rest = batch.bytes;
+  do {
+    std::unique_lock lock(mutex_);
+    // A standby before version 4 adds no channel, and needs whole batches.
+    batch.bytes = channels_[1] ? rest.substr(0, kMaxMessageSize) : rest;
+    rest.remove_prefix(batch.bytes.size());
+    batch.is_incomplete = !rest.empty();
+    send_times_[next_index_] = now;
+    batch.next_channel_index = choose_next_index(batch.bytes.size(), now);
+    Channel& channel = *channels_[std::exchange(next_index_, batch.next_channel_index)];
+    lock.unlock();
+    RANGEFS_RETURN_IF_ERROR(channel.send_value(PeerMessageType::kBatch, batch, kTransferTimeout));
+  } while (batch.is_incomplete);
+  return {};
 }
 
-NetResult<Message> StripedStream::receive_message(uint32_t index, Duration timeout) {
+NetResult<Message> StripedStream::receive_message(Duration timeout) {
   std::unique_lock lock(mutex_);
-  const auto has_channel = [&] { return index < kChannelCount && channels_[index]; };
-  condition_.wait_for(lock, timeout, [&] { return is_shut_down_ || has_channel(); });
-  if (!has_channel()) {
+  const std::shared_ptr<Channel>& channel = channels_[next_index_];
+  // The sender can add a channel before the receiver does.
+  condition_.wait_for(lock, timeout, [&] { return is_shut_down_ || channel; });
+  if (!channel) {
     return make_net_error(ENOTCONN,
-                          fmt::format("channel {} of the stream is not connected", index));
+                          fmt::format("channel {} of the stream is not connected", next_index_));
   }
   lock.unlock();
-  return channels_[index]->receive_message(timeout);
+  return channel->receive_message(timeout);
+}
+
+NetResult<StreamBatch> StripedStream::complete_batch(Message message, Duration timeout) {
+  assembled_bytes_.clear();
+  while (true) {
+    std::optional<StreamBatch> batch = decode_batch(message.payload);
+    if (message.type != PeerMessageType::kBatch || !batch ||
+        batch->next_channel_index >= kChannelCount || assembled_bytes_.size() > kMaxBatchBytes) {
+      return Channel::reject(message);
+    }
+    next_index_ = batch->next_channel_index;
+    if (batch->is_incomplete || !assembled_bytes_.empty()) {
+      batch->bytes = assembled_bytes_.append(batch->bytes);
+    }
+    if (!batch->is_incomplete) return *batch;
+    const auto next_message = receive_message(timeout);
+    RANGEFS_RETURN_IF_ERROR(next_message);
+    message = *next_message;
+  }
 }
 
 }  // namespace rangefs

@@ -10,14 +10,14 @@ namespace rangefs {
 /// Either end of a log stream over several connections. Bonded links and virtual networks limit
 /// each connection to a part of their bandwidth.
 ///
-/// Each batch names the channel of the next one, so the receiver reads them in order. The sender
+/// Each message names the channel of the next one, so the receiver reads them in order. The sender
 /// uses channel 0 unless that has a backlog. Any thread may add a channel or shut down; one thread
 /// sends or receives.
 class StripedStream {
  public:
   /// A hash puts all of them on the same one of two paths with a probability of 1/128.
   static constexpr uint32_t kChannelCount = 8;
-  /// A channel that has been idle for this long gets a batch, so that no firewall expires it.
+  /// A channel that has been idle for this long gets a message, so that no firewall expires it.
   static constexpr std::chrono::seconds kMaxIdleTime{10};
 
   explicit StripedStream(std::shared_ptr<Channel> first_channel)
@@ -28,22 +28,24 @@ class StripedStream {
   /// Makes current and later calls fail.
   void shut_down();
 
-  /// Sets `batch.next_channel_index`.
+  /// Sends a large batch as several messages. Ignores the last two members of `batch`.
   NetResult<void> send_batch(StreamBatch batch, TimePoint now);
-  /// `index` is the previous batch's `next_channel_index`, or 0 at first. Waits for that channel to
-  /// be added, for `timeout` at most.
-  NetResult<Message> receive_message(uint32_t index, Duration timeout);
+  NetResult<Message> receive_message(Duration timeout);
+  /// Decodes `message`, the last one received, and receives the rest of its batch. The result is
+  /// valid until the next call of either function.
+  NetResult<StreamBatch> complete_batch(Message message, Duration timeout);
 
  private:
   /// Precondition: `mutex_` is held.
-  [[nodiscard]] uint32_t choose_next_index(size_t batch_size, TimePoint now) const;
+  [[nodiscard]] uint32_t choose_next_index(size_t message_size, TimePoint now) const;
 
   std::mutex mutex_;
   std::condition_variable condition_;
   /// An element never changes once it is set.
   std::array<std::shared_ptr<Channel>, kChannelCount> channels_;
   bool is_shut_down_ = false;
-  uint32_t send_index_ = 0;
+  uint32_t next_index_ = 0;
+  std::string assembled_bytes_;
   std::array<TimePoint, kChannelCount> send_times_{};
 };
 
