@@ -39,3 +39,19 @@ One second after the kill, the jobs' p99 was 872, 7 and 319 ms against the clerk
 
 Still shared: the first LOOKUP of a volume whose group is down holds the parent's lock in shared mode, and a rename
 between directories that is in flight when its group fails holds the mount's rename lock.
+
+## With 1,500 waiting threads
+
+One process updates other files 200 times a second, open loop, from 1.5 s after the threads have blocked. Its p99 in ms,
+with the data in memory, one run each:
+
+| The threads wait for | Before | Meanwhile |
+|---|---|---|
+| Locks of a stopped holder's files | 2.1 | 2.5 |
+| Writes to them | 1.3 | 1.7 |
+| Locks of files in grace | 1.5 | 1.9 |
+| Writes to them | 1.3 | 1.7 |
+| A group whose members are all stopped | 1.7 | 1.8 |
+
+Over a whole close with a restart and 2% of 300 desktops paused, the jobs' p99 was 97, 151 and 151 ms against the clerks' 88, 134 and
+134 ms, and their p90 was 0.7 ms. Both p99s are the outage itself. At this size 0.2.0 had 130 against 101 ms.
