@@ -125,3 +125,5 @@ comparisons on a loaded machine were within their noise. Version 0.1.0 was not r
 Loops no longer wake every 250 ms to check timeouts; the timer thread does that. It also wakes a loop when another has
 stalled, because an idle loop otherwise never noticed. The stall timeout rose from 0.3 to 1 ms for the batches, and all
 the figures above have that value, so it stayed.
+
+[server-roofline.md](server-roofline.md) continues from here, with a measured roofline.
