@@ -136,10 +136,12 @@ void SimulatedGroup::tick_node(Node& node) {
   }
   // Only a service logs entries that an earlier version cannot read. Version 1 needs no service.
   if (node.promoted_epoch != 0 && (node.protocol_version == 1 || node.member->may_serve())) {
-    log.push_back(log.back() + 1);
-    node.sent_byte_count += entry_size;
-    entry_versions_[log.back()] = node.protocol_version;
-    write_times_[log.back()] = now_;
+    for (int count = 0; count < entries_per_tick; ++count) {
+      log.push_back(log.back() + 1);
+      node.sent_byte_count += entry_size;
+      entry_versions_[log.back()] = node.protocol_version;
+      write_times_[log.back()] = now_;
+    }
   }
   advance_node(node);
   if (const Role role = node.member->get_role();

@@ -77,6 +77,7 @@ class SimulatedGroup {
   uint64_t disorder_percent = 0;
   Duration etcd_request_delay{};
   uint64_t entry_size = 4096;
+  int entries_per_tick = 1;
   uint64_t epoch_count = 0;  ///< How many epochs etcd has recorded.
   std::string violation;     ///< The first one.
 

@@ -259,6 +259,13 @@ TEST_P(SlowMemberTest, APrimaryThatIsSlowedByASurgeOfRequestsStays) {
   EXPECT_EQ(count_state_changes(5s), 0);
 }
 
+TEST_F(SlowMemberTest, APrimaryWhoseLinkIsSaturatedByASurgeOfWritesStays) {
+  primary_.used_core_count = 0.5;
+  group_.entries_per_tick = 60;  // 20 MB/s.
+  primary_.send_delay = kDelay;
+  EXPECT_EQ(count_state_changes(2s), 0);
+}
+
 TEST_F(SlowMemberTest, APrimaryWhoseCpuIsTakenHandsOverButNotForOnePause) {
   primary_.is_paused = true;
   group_.run_for(600ms);

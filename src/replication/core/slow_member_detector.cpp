@@ -12,6 +12,7 @@ using Seconds = std::chrono::duration<double>;
 /// One pause of this process counts for at most this long.
 constexpr Duration kMaxSampleDuration = 100ms;
 constexpr double kMinSurgeCoreCount = 1;
+constexpr double kMinSurgeBytesPerSecond = 8 << 20;
 constexpr double kMinSurgeFactor = 1.25;
 
 /// Keeps a few retransmissions on a quiet connection from counting as heavy loss.
@@ -123,6 +124,7 @@ void SlowMemberDetector::judge_members(std::span<const StandbySample> standbys,
   progress.sent = std::max(progress.sent, disk.sent_position.value_or(disk.tail.position));
   sent_entry_rate_.add_count(progress.sent, elapsed);
   sent_byte_rate_.add_count(disk.sent_byte_count, elapsed);
+  usual_byte_rate_.add_count(disk.sent_byte_count, elapsed);
   const Duration latency = get_lag(&Progress::sent, progress.on_half_of_standbys, now);
   latency_nanoseconds_.add_sample(static_cast<double>(latency.count()), elapsed);
   judge_primary(standbys, disk.durable_position, load, elapsed, now);
@@ -186,7 +188,7 @@ void SlowMemberDetector::judge_primary(std::span<const StandbySample> standbys,
                            return is_much_longer(standby.round_trip, standby.peer_round_trip) ||
                                   standby.loss_fraction > kSlowLossFraction;
                          });
-  const bool is_loaded = has_large_entries() || load.has_surged();
+  const bool is_loaded = has_large_entries() || has_write_surge() || load.has_surged();
   primary_late_fraction_.add_sample(is_behind && !is_loaded ? 1 : 0, elapsed);
   is_primary_suspect_ = is_behind || primary_late_fraction_.value > kSlowStandbyFraction ||
                         is_stalled_beyond(kSlowStandbyFraction);
@@ -213,6 +215,12 @@ void SlowMemberDetector::record_slow_predecessor(const std::string& name,
 bool SlowMemberDetector::has_large_entries() const {
   return sent_byte_rate_.average.value >
          kMinBulkEntrySize * std::max(sent_entry_rate_.average.value, 1.0);
+}
+
+// Writes can saturate a link while the process uses little CPU time.
+bool SlowMemberDetector::has_write_surge() const {
+  return sent_byte_rate_.average.value >
+         std::max(kMinSurgeBytesPerSecond, kMinSurgeFactor * usual_byte_rate_.average.value);
 }
 
 bool SlowMemberDetector::is_absorbing_bulk_writes(const std::string& name) const {

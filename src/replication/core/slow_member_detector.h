@@ -104,6 +104,7 @@ class SlowMemberDetector {
   [[nodiscard]] bool is_much_longer(Duration duration, Duration reference) const;
   [[nodiscard]] bool is_late(uint64_t Progress::*field, uint64_t position, TimePoint now) const;
   [[nodiscard]] bool has_large_entries() const;
+  [[nodiscard]] bool has_write_surge() const;
   Progress& open_history_entry(TimePoint now);
   void judge_standby(const StandbySample& standby, std::span<const StandbySample> standbys,
                      Duration elapsed, TimePoint now);
@@ -117,6 +118,7 @@ class SlowMemberDetector {
   MovingAverage latency_nanoseconds_{std::chrono::milliseconds{500}};
   MovingRate sent_entry_rate_{{std::chrono::seconds{1}}};
   MovingRate sent_byte_rate_{{std::chrono::seconds{1}}};
+  MovingRate usual_byte_rate_{{std::chrono::seconds{10}}};
   std::map<std::string, StandbyRecord> standbys_;
   TimePoint quorum_deadline_ = TimePoint::min();
   MovingAverage primary_late_fraction_{std::chrono::seconds{2}};
