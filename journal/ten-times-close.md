@@ -165,3 +165,31 @@ should measure these offsets itself.
 - With the starts spread over 3 s instead of 5 to 15, the root group reached its 11,000 connections, and processes on
   about half of the machines timed out after 30 s. The root is out of the close, but not out of the start.
 - The first update run on several volumes did not finish its set-up while the root's primary was on a 2-core machine.
+
+# Again, with 0.3.0
+
+**Set-up.** e267cc7 with the [striped stream](replication-data-path.md) in its final form. 64 groups with primaries of 6 cores; 64 standby machines
+of 3 cores, each in two groups; 72 client machines of 6 cores; one for etcd. Volumes, skew and files are as above. Of 241 machines, those with the least
+stolen time under an echo load became primaries, and the 40 worst stayed idle. Both histories passed, with 72 million holds and 1.56 million updates each.
+
+| Handoff p50 | p99 | Library p99 | Mount p50 | Desktops' p99: quiet | Worst | Echo p50 / p99 in the storm |
+|---|---|---|---|---|---|---|
+| 167 | 2,727 | 674 | 1,057 | 185 | 3,892 | 41 / 152 |
+| 166 | 3,133 | 1,414 | 907 | 28 | 5,906 | 35 / 143 |
+
+The echo ran from each client machine to one primary; these are the medians over the machines. Before the storm it took 3 / 8 ms. So the network is
+saturated, and the target of 50 ms plus idle round trips is missed by a factor of 50. The median primary's server used 1.2 cores.
+
+We had expected 64 groups to be enough, because each carries 0.16 of a close, and groups of the smaller cluster carried 0.25. But the limit is the
+packets of the tunnels, which merge what goes to one peer. With eight client machines a primary received 39,000 packets in 13,000 of theirs. With 72 it
+received 23,000 in the same 13,000. The storm needs about 28,000 for each of 64 groups, so about 80 groups would just carry it, and the sizing rule
+asks for 160. The close's later seconds also ran at that limit, with 24,500, and a third of that is idle probes. So removing the probes would shorten
+this overload, although it changed no wait within capacity.
+
+Five primaries handed over during the two closes. Three had 1.4 to 2.1 cores stolen. Two had none: their own storm filled their links, while they used
+about one core, too little to count as a surge. A surge of the log's bytes now counts too. That change has a simulated test, but no run at this size.
+
+With one client machine and one volume for each group, all 64 made 1,438,538 lock pairs a second. Three of them made 75,834 alone and 81,666 then.
+
+**A run without figures.** One of 80 client machines lost its speed after the ranking, and had not finished its set-up 30 s after the others.
+We started again without it. An error in that restart cost the time that was meant for the scaling on several volumes, and for a close at half this size.
