@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/scheduling.h"
+#include "mount/experiment.h"
 #include "mount/thread_status.h"
 
 namespace rangefs::mount {
@@ -39,6 +40,7 @@ void ColocatedWriter::record_request(uint64_t unique_id, pid_t thread_id, TimePo
   if (has_paused) {
     thread_id_ = thread_id;
     request_count_ = 0;
+    trace.add(3, 0, 1);
   }
   request_count_ = std::min(request_count_ + 1, kMinRequestCount);
   pending_id_ = unique_id;
@@ -47,7 +49,7 @@ void ColocatedWriter::record_request(uint64_t unique_id, pid_t thread_id, TimePo
 
 bool ColocatedWriter::try_submit_reply(uint64_t unique_id, std::span<const iovec> parts,
                                        TimePoint now) {
-  if (unique_id != pending_id_) return false;
+  if (unique_id != pending_id_ || !X_SWITCH(COLO, 1)) return false;
   poll_deadline_.store(now + kMaxPause, std::memory_order_relaxed);
   if (request_count_ < kMinRequestCount) return false;
   const State state = state_;
@@ -59,6 +61,7 @@ bool ColocatedWriter::try_submit_reply(uint64_t unique_id, std::span<const iovec
   for (const iovec& part : parts)
     slot.append(static_cast<const char*>(part.iov_base), part.iov_len);
   submitted_count_.store(serial + 1, std::memory_order_release);
+  trace.add(3, 0, 0);
   late_time_ = now + kLateReplyDelay;
   is_reply_latest_ = true;
   return true;
@@ -67,6 +70,7 @@ bool ColocatedWriter::try_submit_reply(uint64_t unique_id, std::span<const iovec
 void ColocatedWriter::write_late_replies(TimePoint now) {
   if (now <= late_time_) return;
   late_time_ = TimePoint::max();
+  if (started_count_ != submitted_count_) trace.add(3, 0, 2);
   if (started_count_ != submitted_count_) request_count_ = 0;  // Another thread uses the CPU.
   for (uint64_t serial = finished_count_; serial < submitted_count_; ++serial) write_slot(serial);
 }

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/check.h"
+#include "mount/experiment.h"
 
 namespace rangefs::mount {
 namespace {
@@ -37,6 +38,7 @@ ssize_t KernelChannel::read_request(int descriptor, void* buffer, size_t size,
   const auto* header = static_cast<const fuse_in_header*>(buffer);
   instance->writer_.get_colocated_writer().record_request(
       header->unique, static_cast<pid_t>(header->pid), BootClock::now());
+  trace.add(0, header->unique, header->opcode, header->pid);
   if (header->opcode == FUSE_INIT) {
     instance->kernel_minor_version_ = reinterpret_cast<const fuse_init_in*>(header + 1)->minor;
   }
@@ -56,6 +58,7 @@ ssize_t KernelChannel::write_reply(int descriptor, iovec* parts, int part_count,
   const uint64_t unique_id = static_cast<const fuse_out_header*>(parts[0].iov_base)->unique;
   if (unique_id == 0) return writev(descriptor, parts, part_count);
   instance->filter_.finish_request(unique_id);
+  trace.add(1, unique_id);
   const iovec& last_part = parts[part_count - 1];
   // The kernel sends no other request before it has the INIT reply.
   if (!instance->has_sent_init_reply_) {

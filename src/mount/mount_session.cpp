@@ -164,6 +164,7 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     // A running invalidation ends only when the loop has answered its requests.
     if (invalidator.request_stop()) client.shut_down();
     invalidator.join_threads();
+    if (getenv("X_COUNT")) { FILE* f = fopen(getenv("X_COUNT"), "w"); fprintf(f, "compounds %lu\n", client.get_statistics().message_count); fclose(f); }
     loop.join_thread();
     client.shut_down();  // Answers the pending requests.
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/scheduling.h"
+#include "mount/experiment.h"
 
 namespace rangefs::mount {
 namespace {
@@ -86,13 +87,14 @@ ssize_t ReplyWriter::write_to_device(std::span<const iovec> parts) {
   const TimePoint start_time = BootClock::now();
   const ssize_t size = writev(descriptor_, parts.data(), static_cast<int>(parts.size()));
   const Duration sample = std::min(BootClock::now() - start_time, kMaximumWriteDuration);
+  trace.add(2, sample.count(), 1);
   const Duration average = write_duration_.load(std::memory_order_relaxed);
   write_duration_.store(average + (sample - average) / kSampleCount, std::memory_order_relaxed);
   return size;
 }
 
 size_t ReplyWriter::get_helper_limit() const {
-  return std::min<size_t>(write_duration_.load(std::memory_order_relaxed) / kWriteDurationPerHelper,
+  return std::min<size_t>(write_duration_.load(std::memory_order_relaxed) / Duration{X_SWITCH(NS, 3000)},
                           helpers_.size());
 }
 
@@ -129,7 +131,7 @@ void ReplyWriter::drain_queue(PollPolicy& poll_policy) {
   for (TimePoint deadline = BootClock::now() + kHelperPollDuration;;) {
     const TimePoint now = BootClock::now();
     // Waking a helper costs the loop as much as writing a reply, so the last one stays awake.
-    if (active_helper_count_ == 1) deadline = std::max(deadline, backlog_end_time_.load());
+    if (X_SWITCH(HOT, 1) && active_helper_count_ == 1) deadline = std::max(deadline, backlog_end_time_.load());
     if (write_next_reply()) {
       poll_policy.record_work(now);
       deadline = BootClock::now() + kHelperPollDuration;

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/time.h"
+#include "mount/experiment.h"
 
 namespace rangefs::mount {
 namespace {
@@ -49,6 +50,7 @@ bool RequestLoop::handle_requests(fuse_buf& buffer) {
     if (result > 0) {
       fuse_session_process_buf(session_, &buffer);
       ++count;
+ for (auto end = BootClock::now() + Duration{X_SWITCH(SLOW, 0) * 1000}; X_SWITCH(SLOW, 0) && BootClock::now() < end;) {}
       continue;
     }
     const TimePoint now = BootClock::now();
@@ -96,6 +98,7 @@ void RequestLoop::run_thread() {
   }
   replies_.get_colocated_writer().write_late_replies(TimePoint::max());
   client_loop_.detach_thread();
+  trace.dump();
   std::free(buffer.mem);
   eventfd_write(stop_event_.get(), 1);
 }
