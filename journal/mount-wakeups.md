@@ -42,6 +42,12 @@ Before these changes the scans were 2.1 times as fast as 0.2.0 on this machine, 
 carry over. **A post cannot reach 3x:** its sync alone, as the local disk shows, takes almost a third of 0.2.0's time. Of 417 us in a trace,
 the durable write had 240, the nine FUSE requests 80, the open 52 and the read 39.
 
+**A second run on EPYC showed almost no gain:** 3.5, 2.6 and 2.0 s with the writer, against 3.5, 2.7 and 2.5 s without. The trace
+showed that it had served only 23% of the replies. One was late about every 2 ms, the interval at which the writer read its
+caller's CPU from `/proc`, and each late reply stopped it for 256 requests. Adding 70 us to that read on the Xeon had the same effect:
+scans of 1.37 and 1.15 s instead of 1.04 and 0.81 s. A late reply now costs only 16 requests of credit, which gave 1.10 and 0.88 s. That
+change was not timed on EPYC.
+
 ## Sixty jobs: more cores
 
 All 60 jobs and their 2,600 handoffs on four cores, beside a twentieth of the desktops, with the data in memory. The mount's
@@ -62,6 +68,9 @@ and a job's thread is 0.6 ms late at p99 before it has made a call.
 
 - Without scans and with slow wakeups, the awake helper cut 0.75 / 1.6 to 0.64 / 1.1. Before, the loop woke a helper for most batches, at the
   price of a reply. With fast wakeups it only cost 0.35 cores, so the number of helpers now follows the measured duration of a write.
+- The same close on EPYC (`e8ca6d3`), where a write took 8 us, confirmed that. In three alternating runs the mount's p99 fell from 2.2, 3.3 and 3.2 ms
+  to 1.8, 1.7 and 2.6 ms, beside the library's 0.9 ms, for 1.6 cores instead of 1.2. With scans it went from 4.0, 5.0 and 10.7 ms to 4.6, 3.8 and 5.3 ms, for
+  1.9 cores instead of 1.6.
 - FUSE over io_uring has a queue for each CPU, but it is off unless an administrator sets a module parameter. Not tried.
 - An idle-priority thread on each of the four CPUs gained nothing here, for two more cores. In a full close on EPYC with 7 to 11 cores stolen, a caller's
   next request followed a reply after 1.5 instead of 11.5 ms at the median, in one run each. That is a case for the guest's `haltpoll` idle driver.

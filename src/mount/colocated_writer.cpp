@@ -18,7 +18,12 @@ constexpr Duration kMaxPause = 200us;
 constexpr Duration kMaxReplyWait = 1ms;
 /// About the cost of a wakeup from another CPU.
 constexpr Duration kLateReplyDelay = 50us;
-constexpr Duration kCpuCheckInterval = 2ms;
+/// A check can take long enough to make a reply late, so one late reply must not stop the writer.
+constexpr Duration kCpuCheckInterval = 4ms;
+/// About the number of replies whose gain each of these events costs.
+constexpr uint32_t kPausePenalty = 128;
+constexpr uint32_t kLateReplyPenalty = 16;
+constexpr uint32_t kMaxCredit = 2 * ColocatedWriter::kMinRequestCount;
 /// After the followed thread was found on a CPU that the mount may not use.
 constexpr Duration kRetryDelay = 20ms;
 
@@ -37,10 +42,10 @@ void ColocatedWriter::record_request(uint64_t unique_id, pid_t thread_id, TimePo
   const bool has_paused = now > poll_deadline_.load(std::memory_order_relaxed);
   if (thread_id != thread_id_ && !has_paused) return;
   if (has_paused) {
+    credit_ -= thread_id == thread_id_ ? std::min(credit_, kPausePenalty) : credit_;
     thread_id_ = thread_id;
-    request_count_ = 0;
   }
-  request_count_ = std::min(request_count_ + 1, kMinRequestCount);
+  credit_ = std::min(credit_ + 1, kMaxCredit);
   pending_id_ = unique_id;
   poll_deadline_.store(now + kMaxReplyWait, std::memory_order_relaxed);
 }
@@ -49,7 +54,7 @@ bool ColocatedWriter::try_submit_reply(uint64_t unique_id, std::span<const iovec
                                        TimePoint now) {
   if (unique_id != pending_id_) return false;
   poll_deadline_.store(now + kMaxPause, std::memory_order_relaxed);
-  if (request_count_ < kMinRequestCount) return false;
+  if (credit_ < kMinRequestCount) return false;
   const State state = state_;
   if (state == State::kSleeping) start_polling();
   const uint64_t serial = submitted_count_;
@@ -67,7 +72,7 @@ bool ColocatedWriter::try_submit_reply(uint64_t unique_id, std::span<const iovec
 void ColocatedWriter::write_late_replies(TimePoint now) {
   if (now <= late_time_) return;
   late_time_ = TimePoint::max();
-  if (started_count_ != submitted_count_) request_count_ = 0;  // Another thread uses the CPU.
+  if (started_count_ != submitted_count_) credit_ -= std::min(credit_, kLateReplyPenalty);
   for (uint64_t serial = finished_count_; serial < submitted_count_; ++serial) write_slot(serial);
 }
 

@@ -53,8 +53,8 @@ class ColocatedWriter {
 
   int descriptor_;
   // For the request loop only.
-  uint64_t pending_id_ = 0;  // Of the followed thread's latest request.
-  uint32_t request_count_ = 0;
+  uint64_t pending_id_ = 0;       // Of the followed thread's latest request.
+  uint32_t credit_ = 0;           // Each request adds 1. Pauses and late replies subtract.
   bool is_reply_latest_ = false;  // No request has arrived since the latest submitted reply.
   TimePoint late_time_ = TimePoint::max();  // Of the replies that may be unwritten.
 

@@ -115,12 +115,13 @@ class ColocatedWriterTest : public ReplyWriterTest {
   std::optional<ColocatedWriter> writer_;
 };
 
-TEST_F(ColocatedWriterTest, ServesOneThreadUntilItPauses) {
+TEST_F(ColocatedWriterTest, ServesOneThreadUntilItKeepsPausing) {
   EXPECT_TRUE(receive_reply(0));
   EXPECT_FALSE(try_answer_request(getppid()));
   EXPECT_TRUE(try_answer_request(gettid()));
   EXPECT_TRUE(receive_reply(0));
-  now_ += 1ms;
+  for (int count = 0; count < 3; ++count)
+    writer_->record_request(++unique_id_, gettid(), now_ += 2ms);
   EXPECT_FALSE(try_answer_request(gettid()));
 }
 
@@ -128,6 +129,12 @@ TEST_F(ColocatedWriterTest, ReplyDoesNotWaitForABusyCpu) {
   // This thread has not slept since the reply, and so keeps the writer from running.
   writer_->write_late_replies(now_ + 1ms);
   EXPECT_TRUE(receive_reply(MSG_DONTWAIT));
+}
+
+TEST_F(ColocatedWriterTest, ContinuesAfterOneLateReply) {
+  for (int count = 0; count < 100; ++count) writer_->record_request(++unique_id_, gettid(), now_);
+  writer_->write_late_replies(now_ + 1ms);
+  EXPECT_TRUE(try_answer_request(gettid()));
 }
 
 }  // namespace
