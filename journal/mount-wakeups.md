@@ -30,16 +30,18 @@ program would starve the thread that holds the client's mutex. The writer holds 
 | The fetch starts at the LOOKUP instead | Nothing measurable. Not adopted. |
 | The server's loop for the mount polls (`39c337a`) | Scans 15 to 25% faster, but in a close the server's time for a later update rose from 113 to 226 us. Not adopted. |
 
-The machine's speed drifted between rows. On its disk, which other work shared, three alternating runs, in seconds:
+The machine's speed drifted between rows. All changes together, on a disk that other work shared, in three alternating runs, in seconds:
 
-| | 0.2.0 | Now | Medians | Fastest runs | Local disk |
-|---|---|---|---|---|---|
-| Scan, read-only | 4.54, 5.16, 2.60 | 0.98, 1.02, 0.96 | 4.6x | 2.7x | 0.05 |
-| Scan, read-write | 2.36, 3.33, 2.30 | 0.72, 1.05, 0.83 | 2.8x | 3.2x | 0.04 |
-| Post | 1.52, 1.67, 1.77 | 1.04, 1.35, 0.83 | 1.6x | 1.8x | 0.51 |
+| | 0.2.0 | `228309f` | Gain of the median | In an earlier series, with slower syncs |
+|---|---|---|---|---|
+| Scan, read-only | 2.77, 3.07, 3.02 | 1.03, 1.06, 1.05 | 2.9x | 4.6x |
+| Scan, read-write | 2.57, 2.53, 2.43 | 1.02, 0.85, 1.00 | 2.5x | 2.8x |
+| Post | 1.22, 1.26, 1.53 | 1.00, 0.84, 1.61 | 1.3x | 1.6x |
+| 200 SQLite commits | 0.40, 0.40, 0.44 | 0.35, 0.38, 0.68 | 1.1x | 1.1x |
+| `cp -a` | 1.26, 1.42, 1.48 | 1.14, 1.14, 1.56 | 1.2x | 0.5x; 1.1x when repeated at once |
 
-Before these changes the scans were 2.1 times as fast as 0.2.0 on this machine, and 1.5 times on EPYC, so the ratios do not
-carry over. **A post cannot reach 3x:** its sync alone, as the local disk shows, takes almost a third of 0.2.0's time. Of 417 us in a trace,
+**The target of 3x is missed.** Before these changes the scans were 2.1 times as fast as 0.2.0 on this machine, and 1.5 times on EPYC, so the
+ratios do not carry over. A post cannot reach it: its sync alone, as the local disk shows, takes about a third of 0.2.0's time. Of 417 us in a trace,
 the durable write had 240, the nine FUSE requests 80, the open 52 and the read 39.
 
 **A second run on EPYC showed almost no gain:** 3.5, 2.6 and 2.0 s with the writer, against 3.5, 2.7 and 2.5 s without. The trace
