@@ -38,3 +38,35 @@ The generator reported 5.1 s of the 7 s for which the disk was blocked; we did n
 
 A primary logs each wait for a commit above 200 ms with the members that it waited for, and any member
 logs a pause of its own process. A stall with neither line is not in replication.
+
+# Where a failover's time goes
+
+A lost primary had stopped locks for 1.47 to 1.56 s, of which 0.1 to 0.5 s were untraced. These runs have a tenth of the
+close on each group, on separate machines with a round trip of 2 to 4 ms. The times come from the members' logs and the
+generator's timeline, for a primary that was cut off in the storm.
+
+| Until | Before, s | After, s |
+|---|---|---|
+| The promises expire and etcd has the new epoch | 0.97 to 0.99 | 0.95 to 1.00 |
+| The successor serves | 1.00 to 1.05 | 1.00 to 1.03 |
+| A busy client has its next lock | 1.46 to 1.51 | 1.10 to 1.12 |
+| The desktops' p99 is below 60 ms for good | 2.5 to 2.9 | 1.9 to 2.1 |
+
+So the server was not the cause. A client probed after 0.7 s of silence and gave up 0.7 s later, whatever the group
+did. It now probes after 0.35 s if a call is unanswered. Idle clients send no more probes than before. A client that leaves
+just before the successor serves would then have spent 0.4 s on the silent address, so it skips that one for 0.35 s. The two
+changes were measured together.
+
+What remains is the lease. The second after it is the backlog: desktops catch up at up to five times their rate, and their
+cold reads stay at 1% of their operations, so nothing is read again. Each held lock is reclaimed once.
+
+**A wrong guess:** that polling delays the takeover. Each client tries each member about 40 times in that second. Halving
+that gave gaps of 1.13, 1.25 and 1.21 s after a kill, against 1.06, 1.08 and 1.14 s without it, and the successor served no
+sooner. It was undone (`7ff9bca`, `8f05aa5`).
+
+## Stalls that these runs found
+
+| Stall | Cause | Change |
+|---|---|---|
+| 2.6 s for a mount's first connection to a group whose first member lost packets; 0.14 s with a delayed standby | Addresses were tried one at a time, each for up to 1.2 s, and an idle session resumed at the address after the primary's | The next address is tried after 20 ms while the handshake continues, and an idle session resumes where it was |
+| 1.8 s in one handover of 40, by a primary that lost packets in the storm | Its last batches reached the other standby after the claim. The successor then claimed for the longest log, which was the slow primary's, and that waited a lease | The successor releases its epoch, and a slow predecessor is no candidate. In virtual time 1.25 s became less than 0.5 |

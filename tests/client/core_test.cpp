@@ -21,7 +21,9 @@ class CoreTest : public ClientFixture, public CoreEffects {
   void send_record(std::span<const std::byte> record) override {
     output_.append(reinterpret_cast<const char*>(record.data()), record.size());
   }
-  void drop_connection() override { ADD_FAILURE() << "the core dropped its connection"; }
+  void drop_connection() override {
+    EXPECT_TRUE(may_drop_connection_) << "the core dropped its connection";
+  }
   void report_event(const Event& /*event*/) override {}
 
   void connect_core() {
@@ -142,12 +144,25 @@ class CoreTest : public ClientFixture, public CoreEffects {
   }
 
   TimePoint now_{1h};
+  bool may_drop_connection_ = false;
   std::string output_;
   std::optional<Stream> stream_;
   CoreOptions options_{
       .client_owner = "core test", .machine_name = "test", .credentials = {geteuid(), getegid()}};
   ClientCore core_{options_, *this};
 };
+
+TEST_F(CoreTest, AShutdownThatMeetsARestartEndsOnTheNewServer) {
+  PendingResult<void> shutdown;
+  core_.shut_down(now_, shutdown.make_callback());
+  server_.restart();
+  core_.handle_disconnect(now_);
+  ASSERT_FALSE(shutdown.is_ready());
+  may_drop_connection_ = true;
+  start_connection();
+  get_value(run_until_done(shutdown));
+  EXPECT_EQ(core_.get_statistics().recovery_count, 1);
+}
 
 TEST_F(CoreTest, ProbesSoonerWhileACallIsUnansweredAndUntilAWildcardRecordHasExpired) {
   options_.failover_timeout = 1400ms;

@@ -91,11 +91,15 @@ void Session::handle_connect() {
 void Session::handle_disconnect() {
   if (phase_ == Phase::kAborted) return;
   phase_ = Phase::kDisconnected;
-  setup_handler_ = nullptr;
+  const bool was_setup_call_pending = std::exchange(setup_handler_, nullptr) != nullptr;
   silence_.end_probe();
   context_.timers.cancel_timer(setup_timer_);
   for (Slot& slot : slots_) context_.timers.cancel_timer(slot.resend_timer);
-  if (is_destroying_) return finish_destruction();
+  if (is_destroying_) {
+    if (!on_destroyed_ || !was_setup_call_pending) return finish_destruction();
+    is_destroying_ = false;  // `destroy_if_idle` decides whether to try again.
+    return discard_session();
+  }
   if (was_ever_ready_ && !std::exchange(is_outage_reported_, true)) {
     context_.report_event(EventType::kDisconnected);
   }

@@ -13,6 +13,8 @@ using nfs::Attr;
 using nfs::Status;
 
 constexpr Duration kSetupRetryDelay = 50ms;
+/// A server erases a wildcard record sooner than this after its last use.
+constexpr Duration kMaxWildcardRecordAge = 5s;
 constexpr uint32_t kMaxOperationCount = 1024;
 constexpr uint32_t kMaxCachedReplySize = 32768;
 constexpr uint32_t kMaxCallbackSize = 16384;
@@ -269,9 +271,11 @@ TimePoint Session::get_idle_deadline() const {
 
 void Session::destroy_if_idle() {
   if (!on_destroyed_ || is_destroying_ || has_requests()) return;
-  // Without a connection, the client ID is left to expire: it holds no state.
-  if (!is_ready()) return std::exchange(on_destroyed_, nullptr)();
-  start_destruction();
+  if (is_ready()) return start_destruction();
+  // A restarted server would hold other clients' files for the owner of a wildcard record.
+  if (was_ever_ready_ && context_.now < last_activity_time_ + kMaxWildcardRecordAge) return;
+  // The client ID is left to expire: it holds no state.
+  std::exchange(on_destroyed_, nullptr)();
 }
 
 void Session::start_destruction() {
