@@ -126,7 +126,7 @@ TEST_P(GroupMemberTest, KeepsThePrimaryThroughAStallOfEveryDisk) {
 
 TEST_P(GroupMemberTest, ReplacesAPrimaryWhoseDiskStalls) {
   primary_.is_disk_stalled = true;
-  EXPECT_LT(group_.measure_write_stall(), 1500ms);
+  EXPECT_LT(group_.measure_write_stall(), 1200ms);
 }
 
 TEST_P(GroupMemberTest, RecoversWhenThePrimaryLosesEtcdAndAStandby) {

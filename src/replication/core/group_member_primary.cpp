@@ -141,6 +141,8 @@ void GroupMember::step_down(const std::string& successor, TimePoint now) {
   if (!primary_) return;
   if (!primary_->planned_successor.empty()) slow_handover_time_ = now;
   primary_.reset();
+  // Otherwise the successor would keep this member in sync, and wait for its store to reopen.
+  if (disk_.is_promoted) disk_.is_ready = false;
   release_epoch(successor, now);
 }
 
