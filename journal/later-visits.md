@@ -58,7 +58,13 @@ all their files, each as fast as the server answers. The same full-size build, w
 | Each close waits | 7.6, 7.3, 3.0 and 8.9, 10.0, 3.3 | 1.4 and 1.3 s | 0.80 and 0.73 s |
 | Batched | 7.1, 1.8, 1.6 and 7.1, 1.8, 1.4 | 1.3 and 1.3 s | 0.76 and 1.07 s |
 
-So the spike is real, and has nothing to do with the restart. Other changes had already brought it down to the limit.
+So the spike is real, and has nothing to do with the restart.
+
+Batching seemed to be enough, but three runs at b58010e each had 12 ms in the first interval, and so 7 s again. Their last reclaims
+were at 0.63, 0.63 and 0.72 s; the 1.07 s above is unexplained. In a profile at scale 0.4, the server was far from busy in that interval. The clerks
+filled the cores that they share with the desktops, because their closes no longer blocked. So every 16th close now waits for the server.
+At scale 0.4, with the store in memory, that lowered the first interval from 8.9 to 6.0 ms in two pairs of runs, and raised the p99 of
+the whole second from 1.1 to 2.7 ms.
 
 A close returns early only if nobody can wait for it, and only from the third in a row, so that a program that uses one file at a time
 behaves as before. Batches of 16 are 15 to 35 ms apart, because nothing else would pace them.
@@ -81,7 +87,8 @@ Asking for ranges at once removed 15,000 of 54,000 lock requests at scale 0.4.
 | Returns to a record before a carrier came | 0.2 |
 | Reads and the rest | 0.4 |
 
-With batch jobs on the library and no stopped desktop, it is 6.7. The two scales differ mostly by the resumed desktops.
+With batch jobs on the library and no stopped desktop, it is 6.7, and 6.4 at full size, with 7.8 context switches and 203 us of the server.
+The full close has 9.7, 14.5 and 218 us. The two small scales differ mostly by the resumed desktops.
 
 ## A file with 10,000 locks
 

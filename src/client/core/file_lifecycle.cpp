@@ -105,15 +105,18 @@ bool must_commit_for_close(CoreState& core, FileState& file) {
          get_pending_changes(core).has_guarded_change({&core, file.shared_from_this()});
 }
 
-/// Counts a close. Returns true if the program seems to be closing many files.
+/// Counts a close. Returns true if it is one of many, and need not wait for the server.
 bool extend_close_run(CoreState& core) {
   constexpr size_t kMinRunLength = 3;
+  // A program that never blocks keeps its core for the whole run, ahead of the host's other
+  // clients.
+  constexpr size_t kSynchronousPeriod = 16;
   constexpr Duration kMaxGap = std::chrono::milliseconds{200};
   CoreState::CloseRun& run = core.close_run;
   const bool is_same_run =
       core.files.size() == run.remaining_file_count && core.now - run.last_time < kMaxGap;
   run = {is_same_run ? run.length + 1 : 1, core.files.size() - 1, core.now};
-  return run.length >= kMinRunLength;
+  return run.length >= kMinRunLength && run.length % kSynchronousPeriod != 0;
 }
 
 /// Whether no other client's lock or write can wait for the CLOSE of `file`.
