@@ -54,6 +54,17 @@ An independent review found two faults in the first version. A visitor could get
 desktop had downgraded its open during a stall of the disk. And a clerk without open files sent no probes, so after a failover the
 covered files would have waited 30 s for it. It now probes for 3 s after its last call, and 0.2.0 clients get no wildcard records.
 
+## 3,839 of 4,000 files waited for one client
+
+That was a switchover on real machines, during an audit that visits every file and closes it again. One auditor exited in the
+outage and never returned. I had counted "files whose one user had no delegation" as few. But every file is in that state from its visitor's close
+until its new delegation, so a close whose clerks use one file at a time has thousands, and a mount that dies with the primary
+would have blocked them for 90 s. No check noticed, because nothing was unsafe.
+
+The last visitor's close now logs a mark in the holder's record, and a new delegation erases it. A marked file is not covered,
+so the erasure must be durable before the next open may skip its wait. The cost is two small log entries for each visited file, which
+no reply waits for.
+
 ## Checks
 
 `spec/recovery.pml` has 184,582 states, and fails without each of six safeguards. The simulator now answers 30% of these opens with a

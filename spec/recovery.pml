@@ -17,17 +17,18 @@
 #define ENTRIES 7
 #define WILDCARDS 56
 #define FILE_IS_LISTED 64
+#define UNDELEGATED_MARK 128
 #define IS_SINGLE(bits) ((bits) == 1 || (bits) == 2 || (bits) == 4)
 
 /* Client 0 starts with the delegation. */
 byte records = 1, durable_records = 1;
-chan unsynced = [12] of { byte }; /* `records` after each mutation that is not durable. */
+chan unsynced = [20] of { byte }; /* `records` after each mutation that is not durable. */
 
 /* The server's memory. A position is the number of syncs until it is durable. */
 byte holders = 1, writer = 0, lock_owner = NOBODY;
 byte unresolved; /* Records of the previous instance. */
 bool is_covered, may_have_locks;
-byte release_position, wildcard_position[CLIENT_COUNT], reply_position[CLIENT_COUNT];
+byte release_position, mark_position, wildcard_position[CLIENT_COUNT], reply_position[CLIENT_COUNT];
 byte awaits_open, awaits_delegation;
 
 /* What the clients believe, one bit each. */
@@ -65,6 +66,7 @@ inline advance_position(position) { position = (position > 0 -> position - 1 : 0
 inline sync_mutation() {
   unsynced?durable_records;
   advance_position(release_position);
+  advance_position(mark_position);
   for (index : 0 .. CLIENT_COUNT - 1) {
     advance_position(wildcard_position[index]);
     advance_position(reply_position[index])
@@ -120,7 +122,8 @@ inline open_file(c) {
   change_records(ENTRY(c), 0);
   reply_position[c] = len(unsynced);
   if
-  :: writer != NOBODY && !is_covered && HAS_ONE_HOLDER && IS_RELEASE_DURABLE ->
+  :: writer != NOBODY && !is_covered && HAS_ONE_HOLDER && IS_RELEASE_DURABLE &&
+     mark_position == 0 ->
      if
      :: (records & WILDCARD(c)) == 0 ->
         change_records(WILDCARD(c), 0);
@@ -180,6 +183,14 @@ end:
        IS_READY(c) && holders == ENTRY(c) && writer == NOBODY && lock_owner == NOBODY &&
        !IS_IN_GRACE ->
        writer = c;
+       if
+       :: (records & UNDELEGATED_MARK) != 0 ->
+          change_records(0, UNDELEGATED_MARK);
+#ifndef WITHOUT_DURABLE_MARK_ERASURE
+          mark_position = len(unsynced)
+#endif
+       :: else
+       fi;
        reply_position[c] = release_position;
        awaits_delegation = awaits_delegation | ENTRY(c)
      }
@@ -197,7 +208,9 @@ end:
        IS_READY(c) && (holders & ENTRY(c)) != 0 -> /* CLOSE */
        drop_state(c);
        change_records(0, ENTRY(c));
-       release_position = len(unsynced)
+       release_position = len(unsynced);
+       change_records((IS_SINGLE(holders) && writer == NOBODY -> UNDELEGATED_MARK : 0), 0);
+       skip
      }
   :: d_step { (records & ~unresolved & WILDCARD(c)) != 0 -> change_records(0, WILDCARD(c)); skip }
   :: d_step { (must_reclaim & has_open & ~holders & ENTRY(c)) != 0 -> reclaim_state(c); skip }
@@ -225,9 +238,10 @@ end:
        durable_records = records;
        holders = 0; writer = NOBODY; lock_owner = NOBODY; awaits_open = 0; awaits_delegation = 0;
        must_reclaim = ENTRIES & (records | records >> CLIENT_COUNT | has_open);
-       unresolved = records & ~FILE_IS_LISTED;
+       unresolved = records & (ENTRIES | WILDCARDS);
        is_covered = (records & WILDCARDS) != 0 &&
-                    (IS_SINGLE(records & ENTRIES) || (records & FILE_IS_LISTED) != 0);
+                    (IS_SINGLE(records & (ENTRIES | UNDELEGATED_MARK)) ||
+                     (records & FILE_IS_LISTED) != 0);
        may_have_locks = is_covered;
 #ifdef WITHOUT_GRACE_FOR_COVERED_FILES
        may_have_locks = false;
@@ -235,6 +249,10 @@ end:
 #ifndef WITHOUT_STORED_FILE_LIST
        change_records((is_covered -> FILE_IS_LISTED : 0), (is_covered -> 0 : FILE_IS_LISTED));
 #endif
+       if
+       :: (records & UNDELEGATED_MARK) != 0 -> change_records(0, UNDELEGATED_MARK); raise_barrier()
+       :: else
+       fi;
        skip
      }
   od

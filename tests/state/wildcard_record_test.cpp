@@ -54,6 +54,20 @@ class WildcardRecordTest : public ProtocolTest {
     restart_server();
     return file;
   }
+  /// Leaves the desktop as the only holder of "ledger", without its delegation.
+  void visit_ledger() {
+    const OpenFile file = clerk_.open_file("ledger");
+    desktop_.return_delegation(ledger_);
+    ledger_.delegation.reset();
+    close_file(clerk_, file);
+    desktop_.open_file("later");  // Syncs the log.
+  }
+  /// Waits for the end of the hold-off, and gives the clerk a new wildcard record.
+  void prepare_next_visit() {
+    advance_time(5s, {&desktop_, &clerk_});
+    desktop_.open_file("second");
+    clerk_.open_file("second");
+  }
   void recover_desktop(std::initializer_list<OpenFile*> files) {
     desktop_.establish_session();
     for (OpenFile* file : files) *file = desktop_.get_opened_file(desktop_.send_reclaim(*file));
@@ -148,6 +162,45 @@ TEST_F(WildcardRecordTest, FileOfAnotherKindOfClientDoesNotWaitForTheClerk) {
   ASSERT_EQ(reclaim_open(kernel_client, file), Status::kOk);
   kernel_client.complete_reclaims();
   EXPECT_TRUE(is_served("own"));
+}
+
+TEST_F(WildcardRecordTest, FileThatItsVisitorsHaveLeftDoesNotWaitForTheClerk) {
+  visit_ledger();
+  restart_server();
+  recover_desktop({&ledger_});
+  EXPECT_TRUE(is_served("ledger"));
+  EXPECT_FALSE(is_served("untouched"));
+}
+
+TEST_F(WildcardRecordTest, VisitedFileIsCoveredOnceItIsDelegatedAgain) {
+  visit_ledger();
+  prepare_next_visit();
+  ledger_ = desktop_.open_file("ledger");
+  const OpenFile file = hand_over_and_lose_power();
+  recover_desktop({&ledger_});
+  expect_reclaimed_lock(file);
+}
+
+TEST_F(WildcardRecordTest, VisitedFileIsCoveredOnceItIsDelegatedAfterARestart) {
+  visit_ledger();
+  restart_server();
+  recover_desktop({&ledger_});
+  clerk_.establish_session();
+  clerk_.call_server(ExtensionsArgs{});
+  clerk_.complete_reclaims();
+  prepare_next_visit();
+  ledger_ = desktop_.open_file("ledger");
+  const OpenFile file = hand_over_and_lose_power();
+  recover_desktop({&ledger_});
+  expect_reclaimed_lock(file);
+}
+
+TEST_F(WildcardRecordTest, OpenWaitsIfTheErasureOfTheMarkIsNotDurable) {
+  visit_ledger();
+  prepare_next_visit();
+  is_disk_stalled = true;
+  ASSERT_TRUE(desktop_.open_file("ledger").delegation);
+  EXPECT_FALSE(is_open_answered_without_sync(clerk_));
 }
 
 TEST_F(WildcardRecordTest, UnusedRecordExpires) {

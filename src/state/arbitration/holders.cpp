@@ -91,12 +91,16 @@ void release_holder_if_unused(EventContext& context, FileState& file, Holder& ho
   const std::shared_ptr<Client> client = holder.client;
   if (!holder.opens.empty() || file.delegations.has_delegation(*client)) return;
   end_stale_page_guard(context.server, file, client->record_id);
+  mark_as_undelegated(context.server, file, holder, false);
   {
     const std::scoped_lock lock{client->mutex};
     file.release_position =
         std::max(file.release_position, erase_client_file(context.server, *client, file.id));
   }
   file.holders.erase(client->serial);
+  if (file.holders.size() == 1 && file.delegations.get_writer() == nullptr) {
+    mark_as_undelegated(context.server, file, *file.holders.begin()->second, true);
+  }
   if (!file.holders.empty()) file.contention_time = context.server.get_lease_time();
   remove_lock_waiters(context, file, *client);
   if (!file.holders.empty()) return check_range_upgrade(context, file);

@@ -89,7 +89,7 @@ Status execute_operation(Compound& compound, const nfs::SetAttrArgs& args) {
   RANGEFS_ASSIGN_OR_RETURN(position,
                            store.update_metadata(file->id, update, compound.get_call_record()));
   record_update(compound, metadata, update);
-  file->permission_position = position;
+  file->coverage_position = position;
   compound.require_durable(position);
   compound.reply(args.attributes.mask);
   return Status::kOk;

@@ -49,10 +49,10 @@ std::optional<Stored> decode_identity(const ClientRecord& record) {
 bool is_durably_covered(const ServerState& server, const FileState& file) {
   const Delegation* writer = file.delegations.get_writer();
   if (writer == nullptr || !writer->client->is_write_through || file.holders.size() != 2 ||
-      file.grace_count > 0 || file.coverage) {
+      file.grace_count > 0 || file.coverage || writer->holder->has_undelegated_mark) {
     return false;
   }
-  if (std::max({writer->holder->record_position, file.release_position, file.permission_position}) >
+  if (std::max({writer->holder->record_position, file.release_position, file.coverage_position}) >
       server.store.get_durable_position()) {
     return false;
   }
@@ -102,12 +102,14 @@ void cover_file(ServerState& server, FileState& file, const FilePermissions& per
   server.covered_files.file_ids.push_back(file.id);
 }
 
-/// Covers the files with one entry that no stored list has, and returns them.
-std::vector<StoredCoveredFile> cover_unlisted_files(ServerState& server) {
+/// Covers the files with one entry that have no mark and that no stored list has, and returns them.
+std::vector<StoredCoveredFile> cover_unlisted_files(ServerState& server,
+                                                    const absl::btree_set<FileId>& marked_ids) {
   std::vector<StoredCoveredFile> files;
   for (const auto& [key, recovery] : server.absent_clients) {
     for (const auto& [file_id, access] : recovery->files) {
       if (access != nfs::kShareBoth) continue;  // As for every write delegation.
+      if (marked_ids.contains(file_id)) continue;
       const LockedFile file = server.files.lock_file(file_id);
       const auto metadata = server.store.get_metadata(file_id);
       if (file->grace_count != 1 || !metadata) continue;
@@ -150,6 +152,15 @@ bool try_cover_new_holder(Compound& compound, const FileState& file) {
   return wildcard->position <= server.store.get_durable_position();
 }
 
+void mark_as_undelegated(ServerState& server, FileState& file, Holder& holder, bool is_marked) {
+  if (!holder.client->is_write_through || holder.recorded_access != nfs::kShareBoth ||
+      std::exchange(holder.has_undelegated_mark, is_marked) == is_marked) {
+    return;
+  }
+  file.coverage_position =
+      set_undelegated_mark(server, holder.client->record_id, file.id, is_marked);
+}
+
 std::map<uint64_t, std::vector<WildcardRecord>> load_wildcard_records(
     const RecoveryRecords& records) {
   std::map<uint64_t, std::vector<WildcardRecord>> wildcards;
@@ -165,6 +176,7 @@ std::map<uint64_t, std::vector<WildcardRecord>> load_wildcard_records(
 
 absl::btree_set<uint64_t> load_covered_files(ServerState& server, const RecoveryRecords& records) {
   CoveredFiles& covered = server.covered_files;
+  const absl::btree_set<FileId> marked_ids = take_undelegated_marks(server, records);
   absl::btree_set<uint64_t> record_ids;
   for (const auto& [key, recovery] : server.absent_clients) {
     if (!recovery->wildcards.empty()) ++covered.unresolved_client_count;
@@ -180,7 +192,7 @@ absl::btree_set<uint64_t> load_covered_files(ServerState& server, const Recovery
       cover_file(server, *server.files.lock_file(file_id), permissions);
     }
   }
-  store_file_lists(server, cover_unlisted_files(server));
+  store_file_lists(server, cover_unlisted_files(server, marked_ids));
   return record_ids;
 }
 

@@ -9,6 +9,9 @@
 // After a restart, a covered file is in grace until the clients with wildcard records are resolved,
 // or until its holder reclaims the delegation, which proves that nobody else got a lock.
 //
+// A file that its visitors have left has one entry again, but no delegation to reclaim. Until it is
+// delegated, a mark in its holder's record therefore excludes it from the covered files.
+//
 // A function that takes a FileState requires its mutex. No client's mutex may be held.
 
 #include "state/model/compound.h"
@@ -18,6 +21,9 @@ namespace rangefs {
 /// Whether a durable wildcard record covers the client's new holder of `file`, whose entry must be
 /// in the log already. Logs a wildcard record for later opens if only that is missing.
 bool try_cover_new_holder(Compound& compound, const FileState& file);
+
+/// Sets or clears the mark in the record of `holder`.
+void mark_as_undelegated(ServerState& server, FileState& file, Holder& holder, bool is_marked);
 
 /// Returns the wildcard records, by the ID of their client's recovery record.
 std::map<uint64_t, std::vector<WildcardRecord>> load_wildcard_records(

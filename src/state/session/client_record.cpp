@@ -8,6 +8,8 @@ namespace {
 /// An entry is a file ID with the kShare* bits that were not granted above it. Version 0.1.0 stored
 /// plain file IDs, which therefore authorize both reading and writing. Part of the on-disk format.
 constexpr int kMissingAccessShift = 48;
+/// With a file ID, an entry that only marks the file as not delegated. Part of the on-disk format.
+constexpr uint64_t kUndelegatedMark = uint64_t{1} << 50;
 
 uint64_t encode_entry(FileId file_id, uint32_t access) {
   return file_id | uint64_t{nfs::kShareBoth & ~access} << kMissingAccessShift;
@@ -68,6 +70,25 @@ LogPosition erase_recorded_file(ServerState& server, uint64_t record_id, FileId 
   return server.store.remove_client_file(record_id, encode_entry(file_id, access));
 }
 
+LogPosition set_undelegated_mark(ServerState& server, uint64_t record_id, FileId file_id,
+                                 bool is_set) {
+  return is_set ? server.store.add_client_file(record_id, file_id | kUndelegatedMark)
+                : server.store.remove_client_file(record_id, file_id | kUndelegatedMark);
+}
+
+absl::btree_set<FileId> take_undelegated_marks(ServerState& server,
+                                               const RecoveryRecords& records) {
+  absl::btree_set<FileId> file_ids;
+  for (const ClientRecord& record : records.clients) {
+    for (const uint64_t entry : record.file_ids) {
+      if ((entry & kUndelegatedMark) == 0) continue;
+      file_ids.insert(entry & ~kUndelegatedMark);
+      server.raise_barrier(server.store.remove_client_file(record.record_id, entry));
+    }
+  }
+  return file_ids;
+}
+
 LogPosition restore_client_record(ServerState& server, Client& client) {
   LogPosition position = put_identity(server, client);
   for (const auto& [file_id, access] : client.files) {
@@ -81,6 +102,7 @@ FileAccessMap load_recorded_files(ServerState& server, const ClientRecord& recor
   std::ranges::sort(entries);  // An entry with full access precedes the one that it supersedes.
   FileAccessMap files;
   for (const uint64_t entry : entries) {
+    if ((entry & kUndelegatedMark) != 0) continue;
     const FileId file_id = entry & ((uint64_t{1} << kMissingAccessShift) - 1);
     const uint32_t access = nfs::kShareBoth & ~static_cast<uint32_t>(entry >> kMissingAccessShift);
     if (!files.emplace(file_id, access).second) {
