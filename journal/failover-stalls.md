@@ -70,3 +70,21 @@ sooner. It was undone (`7ff9bca`, `8f05aa5`).
 |---|---|---|
 | 2.6 s for a mount's first connection to a group whose first member lost packets; 0.14 s with a delayed standby | Addresses were tried one at a time, each for up to 1.2 s, and an idle session resumed at the address after the primary's | The next address is tried after 20 ms while the handshake continues, and an idle session resumes where it was |
 | 1.8 s in one handover of 40, by a primary that lost packets in the storm | Its last batches reached the other standby after the claim. The successor then claimed for the longest log, which was the slow primary's, and that waited a lease | The successor releases its epoch, and a slow predecessor is no candidate. In virtual time 1.25 s became less than 0.5 |
+| 0.4 s more in a handover by a primary whose disk was too slow to drain | Its last heartbeat still showed a usable store, so the successor kept it in sync until the timeout | It reports the store as not ready when it steps down. In virtual time 1.42 s became less than 1.2 |
+| 90 s for 3,839 of 4,000 files, after a switchover during an audit | They waited for one client. The evidence fits a client that exited in the switchover's 30 ms and left its wildcard record behind; its logs were not kept | A recently active client finishes its shutdown on the new primary. One that crashes at that moment still has this effect |
+
+The last three changes have tests, and were not measured on separate machines.
+
+## The older stalls
+
+| Stall | Status |
+|---|---|
+| 1.29 s with etcd's leader and a standby | Removed, by asking all endpoints at once. Seven such runs stopped writes for 0.12 to 0.60 s: at most one request is lost in etcd's election, and times out after 0.4 s. |
+| 7.6 s without writes after a failover | Did not recur in 28 failovers in a storm, whose longest gap in writes was 1.11 s. A full log gave the same symptom for 7.9 s and was fixed ([write-throttling.md](write-throttling.md)), so that remains the likely cause. |
+| 3.3 to 3.6 s in two runs on one host | Not reproduced. Two groups shared a virtual machine's disk with a process that wrote and synced 6 GB. Their longest gap was 0.05 s, and that of an unrelated `fdatasync` 0.03 s. That it ended in two unrelated runs at once still points to the host. |
+
+## The root group
+
+A mount checks the permissions of `/` for each path, under a lease of 0.5 s from the root group. So that group's failover stops
+the batch jobs' opens on every volume. A lease longer than a failover would remove this, and make each change of `/` wait as
+long for a silent mount. It was not built.

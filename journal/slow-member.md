@@ -137,3 +137,30 @@ own load. Bulk writes excused it only above 16 MiB/s, which a sanitizer build on
 compared its late timers with the standbys' by ratio, although a process with more runnable threads is late more often on
 the same host. Now the delay is measured before the mutex, large entries excuse a primary at any rate, and a successor
 must have late timers for under 5% of the time. The test runs with the default tolerance again.
+
+## On separate machines
+
+The promise check with seed 105 then passed on a host with a load average near 100, and the test passed six times under
+ThreadSanitizer. [docs/replication.md](../docs/replication.md#a-member-slows-down) has the closes. A slow standby was harmless at once. A
+slow primary was not, although it had handed over 2 s before the storm:
+
+| Slow primary | Runs within 1.5 times | Median handoff p99 for each kind of fault, ms | Undisturbed |
+|---|---|---|---|
+| At first | 5 of 20 | 26 to 36 | 16 |
+| With `5f381e8`, on other machines | 10 of 13 | 10 to 18 | 14 |
+
+We suspected the successors' machines, but closes that began on them had 11 to 27 ms. Counting the server's operations found
+it: the storm had 13,200 compounds instead of 8,400. An open recalled the whole of any *reclaimed* delegation, in case its
+holder was still resending writes, so no desktop kept a range, and the mount needed a lookup more for each file. That lasted as long as the delegation,
+after every restart too. Only the library of 0.2.0 resends that late. The earlier 17 of 24 may have had this cause too.
+
+Three of four runs with a delayed primary still miss the factor, with handoff p99s of 17, 19 and 45 ms. So do four of 17 undisturbed
+runs, against their own median. Seven more runs with a slow primary have no figures: in six the set-up ended after the start, and one audit timed out
+([failover-stalls.md](failover-stalls.md)).
+
+A standby that loses 10% of its packets still times out once in most runs, since the primary needs its lease. That
+delays nobody, and it returns after 10 s without a timeout.
+
+**Always on?** Alternating the two rules every 0.5 s on healthy groups, quorum commit cut a durable write's median and p99 by
+16%, and the desktops' p99 by 13%. That is a gain which the first comparison had missed. We still prefer that a healthy group
+restarts with two members after a power loss.
