@@ -64,7 +64,7 @@ Batching seemed to be enough, but three runs at b58010e each had 12 ms in the fi
 were at 0.63, 0.63 and 0.72 s; the 1.07 s above is unexplained. In a profile at scale 0.4, the server was far from busy in that interval. The clerks
 filled the cores that they share with the desktops, because their closes no longer blocked. So every 16th close now waits for the server.
 At scale 0.4, with the store in memory, that lowered the first interval from 8.9 to 6.0 ms in two pairs of runs, and raised the p99 of
-the whole second from 1.1 to 2.7 ms.
+the whole second from 1.1 to 2.7 ms. It costs 0.4 messages for each handoff.
 
 A close returns early only if nobody can wait for it, and only from the third in a row, so that a program that uses one file at a time
 behaves as before. Batches of 16 are 15 to 35 ms apart, because nothing else would pace them.
