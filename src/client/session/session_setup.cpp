@@ -13,8 +13,6 @@ using nfs::Attr;
 using nfs::Status;
 
 constexpr Duration kSetupRetryDelay = 50ms;
-/// A server erases a wildcard record sooner than this after its last use.
-constexpr Duration kMaxWildcardRecordAge = 5s;
 constexpr uint32_t kMaxOperationCount = 1024;
 constexpr uint32_t kMaxCachedReplySize = 32768;
 constexpr uint32_t kMaxCallbackSize = 16384;
@@ -273,7 +271,7 @@ void Session::destroy_if_idle() {
   if (!on_destroyed_ || is_destroying_ || has_requests()) return;
   if (is_ready()) return start_destruction();
   // A restarted server would hold other clients' files for the owner of a wildcard record.
-  if (was_ever_ready_ && context_.now < last_activity_time_ + kMaxWildcardRecordAge) return;
+  if (was_ever_ready_ && context_.now < last_activity_time_ + nfs::kMaxWildcardRecordAge) return;
   // The client ID is left to expire: it holds no state.
   std::exchange(on_destroyed_, nullptr)();
 }

@@ -1,1 +1,1 @@
-rangefs_add_library(state_delegation rangefs_state_linux_compat rangefs_state_locking)
+rangefs_add_library(state_delegation rangefs_state_locking rangefs_state_recovery)
