@@ -63,6 +63,9 @@ class Frontend::SimulatedConnection final
       activity.is_reclaim_complete |= compound.count_operations(nfs::Op::kReclaimComplete) > 0;
       if (compound.count_operations(nfs::Op::kPutFh) > 1) record_combined_requests(compound);
       if (compound.asks_for_new_lock) lock_xids_.insert(message.xid);
+      if (access.subtrees[""] == AccessLevel::kRead) {
+        activity.read_only_call_times[message.xid] = frontend_.world_.scheduler.get_time();
+      }
     }
     frontend_.server_->handle_record(shared_from_this(), record, frontend_.host_.read_clock());
     if (has_open) frontend_.report_wildcard_opens();
@@ -120,12 +123,21 @@ class Frontend::SimulatedConnection final
     }
   }
 
+  /// A cached refusal can be replayed on a connection that has write access again.
+  void record_read_only_refusal(uint32_t xid) {
+    World& world = frontend_.world_;
+    Time& refusal_time = world.clients[client_index_].read_only_refusal_time;
+    const auto& call_times = frontend_.activities_[client_index_].read_only_call_times;
+    if (access.subtrees[""] == AccessLevel::kRead) {
+      refusal_time = world.scheduler.get_time();
+    } else if (const auto call = call_times.find(xid); call != call_times.end()) {
+      refusal_time = std::max(refusal_time, call->second);
+    }
+  }
+
   void record_reply(const MessageSummary& reply) {
     if (lock_xids_.erase(reply.xid) > 0 && reply.status == nfs::Status::kOk) check_grant();
-    if (World& world = frontend_.world_;
-        reply.status == nfs::Status::kRoFs && access.subtrees[""] == AccessLevel::kRead) {
-      world.clients[client_index_].read_only_refusal_time = world.scheduler.get_time();
-    }
+    if (reply.status == nfs::Status::kRoFs) record_read_only_refusal(reply.xid);
     ClientActivity& activity = frontend_.activities_[client_index_];
     --activity.unanswered_call_count;
     if (!reply.renews_lease) return;

@@ -31,6 +31,7 @@ class Frontend final : private ServerObserver {
     Time arrival_time{};  ///< Of the latest record.
     size_t unanswered_call_count = 0;
     bool is_reclaim_complete = false;
+    std::map<uint32_t, Time> read_only_call_times;  ///< Arrivals on read-only connections, by XID.
   };
 
   void record_revocation(const Revocation& revocation) override;
