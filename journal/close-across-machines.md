@@ -241,3 +241,37 @@ clients reconnect. A restarted group granted a lock 1.4 to 1.6 s after its last 
 Every history passed, with 12.8 million holds, and each audit read back over 240,000 records without a failed call. So
 the read-back that once timed out after a power loss did not recur in these ten, and stays unexplained. `rangefs check`
 passed on all twelve stores after each of the two series.
+
+# With the striped stream
+
+[replication-data-path.md](replication-data-path.md) excludes the regression, and has the changes since the runs above. These are all runs of
+3b98ed3, in order, on 24 machines of 6 cores and 13 of 3. Before each row the machines were ranked again by their stolen time under an echo load.
+Every history passed, with 7.3 million holds, or 6.1 million in the last.
+
+| Groups | Client machines | Handoff p99 | Library p99 | Mount p50 | Mount p99 | Desktops' p99 | Echo p99 in the storm |
+|---|---|---|---|---|---|---|---|
+| 8 | 8 | 88, 88, 98 | 37, 42, 45 | 29, 44, 39 | 183, 165, 162 | 24, 36, 36 | 17, 23, 16 |
+| 8 | 14 | 72, 36, 54 | 58, 21, 31 | 35, 24, 30 | 98, 46, 84 | 42, 22, 26 | 10, 11, 15 |
+| 4 | 14 | 948, 488, 1,479 | 300, 195, 591 | 415, 158, 941 | 1,124, 618, 1,692 | 671, 520, 1,275 | 21, 43, 14 |
+| 2 | 14 | 6,537 | 2,864 | 5,490 | 6,665 | 5,369 | |
+
+- **The first row was limited by its client machines.** Their threads woke 7 to 10 ms late at the p99, against 2 ms with 14 machines.
+- **The target of about 14 ms is missed.** In the two runs of the second row without a handover, the library's p99 was twice the echo's, and a handoff is two
+  round trips. The mount's median is 2.6 to 4.2 times the library's; we did not trace that here.
+- **Four groups were much worse than the 88 to 124 ms of the comparison of streams.** One group decided it. Its primary carried 99 of 128 MB, with an echo
+  median of 248 ms to its standby; the other three primaries sent 113 to 128. The ranking had put that machine fourth of 24, so stolen time does not predict everything.
+- **Five primaries handed over during a set-up**, 8 to 32 s before the timed work: in the first run of the second row, the first and third of the next, and both
+  of the last. Their successors had 3 cores. The set-up saturates the links, last with the desktops' first reads, and the detector recognizes only surges of writes and
+  of CPU time. We did not trace each one. This is not fixed. None handed over in the timed work.
+- **Beyond capacity**, two groups completed 11,797, 12,708, 12,519, 9,851, 11,050, 12,165, 10,939, 11,824 and 13,330 writes in the run's nine seconds. The fourth is the storm.
+
+## Scaling
+
+| Eight groups | Each alone | Sum | Together | Each process on any volumes |
+|---|---|---|---|---|
+| Lock pairs/s | 17,374 to 27,649 | 184,912 | 191,610 | 135,711; 136,102 |
+| Durable updates/s | 9,152 to 18,651 | 103,606 | 86,263 in six groups, which had 77,979 alone | 81,168 |
+
+We stopped the other two groups' generators during their audits by mistake, so they have no figure. The last column's second lock run and its update run came
+seven to ten minutes after the others, on the same machines. It has 73 to 78% of linear, below the target of 80%. Eight times the slowest group is 139,000 lock pairs
+and 73,000 updates. A primary also received 1.3 packets for each reply, because an idle connection acknowledges its last reply separately.
