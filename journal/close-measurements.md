@@ -1,9 +1,75 @@
-# The close of 0.3.0 against 0.2.0
+# The close of 0.3.0 against earlier versions
 
-[Performance](../docs/performance.md) has the method and every run of `b622f7e` and `dfe68e4`. This entry compares them with
-0.2.0 (`1838a70`). Each version ran its own load generator and library. Files held 1 MiB, and waits are p99 in ms.
+[Performance](../docs/performance.md) has the method and the current figures, which are of `75c97a3`. Waits are p99 in ms, and
+the desktops' is that of their worst phase. Every history passed.
 
-## The close
+## Against 0.2.0, 0.1.0 and the baseline
+
+One machine, runs of 12 s in this order, with 256 KiB in each file so that two stores fit. The generator includes the library, and its own
+work [became cheaper](client-message-cost.md) after 0.2.0. So the first six rows compare whole versions, and the last three only servers and mounts.
+
+| Server and mount | Generator | Data | Handoff | Library | Mount | Desktops | Server cores in the storm | MiB | Stolen cores: storm, peak |
+|---|---|---|---|---|---|---|---|---|---|
+| `8890a1c` | `8890a1c` | Fresh | 127 | 112 | 161 | 80 | 5.9 | 406 | 5.9, 9.9 |
+| 0.2.0 (`1838a70`) | Its own | Fresh | 243 | 56 | 337 | 38 | 8.2 | 267 | 0.3, 10.3 |
+| `8890a1c` | `8890a1c` | Kept | 54 | 48 | 69 | 570 | 6.3 | 377 | 5.2, 11.1 |
+| 0.2.0 | Its own | Kept | 597 | 77 | 692 | 65 | 7.1 | 327 | 4.0, 6.1 |
+| `8890a1c` | `8890a1c` | Kept | **2.9** | 2.7 | 3.5 | **2.8** | 6.9 | 365 | 0.3, 0.3 |
+| 0.2.0 | Its own | Kept | **72** | 4.3 | 118 | **3.2** | 7.9 | 300 | 0.1, 0.1 |
+| 0.2.0 | `8890a1c` | Kept | 19 | 4.1 | 31 | 3.2 | 7.8 | 272 | 0.0, 0.0 |
+| 0.1.0 (`2369f76`) | `8890a1c` | Fresh | 5.0 | 3.6 | 10.4 | 7,516 | 8.6 | 189 | 0.0, 0.1 |
+| Baseline (`02c81de`) | `8890a1c` | Fresh | 8,629 | 82 | 9,144 | 6,711 | 8.7 | 174 | 0.1, 0.2 |
+
+Only one of the three pairs was quiet. In it, nearly all of the gain is the mount's. The desktops' 570 ms was after the close; in the storm they had 25.
+With the same generator, a handoff in the storm fell from 9.6 to 6.4 messages, but only from 223 to 207 us of server time. Over the whole run it fell
+from 22.2 to 7.6 messages and from 429 to 266 us. So the aim of halving the storm's work was not reached.
+
+## Midway: `b622f7e` and `dfe68e4`
+
+These figures precede [wildcard records](wildcard-records.md), the [heap reserve](heap-reserve.md) and the store's
+[changes for peaks](peaks-of-load.md). Each version ran its own load generator and library, for 12 s, and files held 1 MiB.
+
+† The hypervisor took over 1.2 cores. ‡ The first run after populating the files.
+
+| Figure | Target | Series 1 (`b622f7e`) | Series 2 (`dfe68e4`) | Result |
+|---|---|---|---|---|
+| **Close: handoff / desktops** | 5 / 10 | 84 / 34 †‡, 32 / 3.0, 4.97 / 2.6 | **7.2 / 3.7 ‡, 10.3 / 4.2, 6.8 / 3.5, 6.6 / 3.0** | Handoff **missed**; desktops met on a quiet host |
+| Handoff p50 | | 15 †, 1.4, 1.6 | 2.0, 1.8, 1.5, 1.5 | |
+| Handoff p99 of clerks (library) | | 73 †, 31, 3.5 | 6.3, 8.8, 6.2, 5.9 | |
+| Handoff p99 of batch jobs (mount) | 1.5 times the clerks' | 98 †, 37, 6.7 | 9.4, 26, 10.1, 8.6 | **Missed** in three runs |
+| Later locks, p99 of clerks | 10 | 63 †, 34, 3.5 | 6.8, 10.5, 7.3, 4.5 | **Missed** in three runs |
+| Later locks, p99 of batch jobs | 10 | 109 †, 38, 7.1 | 9.4, 32, 10.5, 6.0 | **Missed** in four runs |
+| Bystanders' p99 in the storm, as a multiple of before | 2 | 24 †, 11, 1.8 | 2.1, 2.0, 2.6, 1.8 | **Missed** in four runs |
+| Server cores at the peak | 5 | 7.2 †, 6.5, 6.9 | 6.9, 6.9, 6.4, 6.4 | **Missed** |
+| Server memory without page cache, MiB | | 290 †, 298, 293 | 283, 298, 322, 354 | |
+| Requests per operation on contended files | 0.076 | 0.046 in each | 0.046 in each | Met |
+| Normal day before the close: desktops' p99 | 10 | 2.0 †, 1.4, 1.5 | 1.6, 2.0, 1.5, 1.6 | Met |
+| Batch jobs scan: handoff / desktops | 10 / 10 | 83 / 21 †, 5.3 / 2.4, 6.3 / 2.6 | 9.2 / 3.2, 10.9 / 3.4, 7.0 / 2.9 | **Missed** in two runs |
+| Scans: handoff p99 of batch jobs | 10 | 108 †, 7.5, 7.8 | 13.9, 14.2, 10.5 | **Missed** |
+| Scans: p99 of a scanned record | 50 | 537 †, 4.2, 4.7 | 16, 34, 21 | Met on a quiet host |
+| 5% writes: handoff / desktops | 10 / 10 | | 5.5 / 6.0 | Within the target, but only one run |
+| TLS: handoff / desktops | 10 / 10 | 127 / 50, 81 / 36 | 104 / 36 | **Missed** |
+| Server on 5 cores: handoff / desktops | 25 / 25 | | 101 / 76, 197 / 201, 131 / 126 | **Missed** |
+| All 20,000 at once: seconds until handed over | 0.3 | | 0.54, 0.45, 0.64 | **Missed** |
+| All at once: handoff / desktops | | | 411 / 84, 424 / 71, 564 / 168 | |
+| Restart at the peak: seconds to the last reclaim | 0.88 | 0.75, 0.69 | 0.93 | **Missed** in one run |
+| Restart: seconds until the desktops' p99 stays within 10 ms | 1.6 | 6.9, 7.1 | 7.0 | **Missed** |
+| Delegated lock and unlock without a read, p50 in ns | | 71, 71 | 71, 71, 71 | |
+| Server-arbitrated lock pairs, thousands a second | 7 times NFS-Ganesha | 145 †, 169, 153 | 142, 165 | **Missed**: 4.9 times |
+| The same of NFS-Ganesha | | 30.9, 31.3, 33.0 | | |
+| Locked durable updates, thousands a second | 8 times NFS-Ganesha | 48.8, 54.7, 57.2 | 49.7, 53.4 | **Missed**: 4.2 times |
+| The same of NFS-Ganesha | | 13.0, 12.2, 14.7 | | |
+
+The costs in series 2:
+
+| | Messages | Callbacks | Packets | Context switches | Server, us | Mount, us | Clients, us |
+|---|---|---|---|---|---|---|---|
+| Roofline | 6 | 1 | 6 | | | | |
+| A handoff in the storm | 6.4 to 6.5 | 1.0 | 6.8 to 6.9 | 6.4 to 6.6 | 180 to 197 | 31 to 32 | 300 to 323 |
+| With the close of the file and its new delegation | 15.0 to 15.2 | 1.9 | 15.6 to 15.7 | 11 to 13 | 349 to 448 | 54 to 60 | 562 to 771 |
+| A later update | 10.2 to 10.5 | 0.8 | 8.7 to 9.0 | 14 to 15 | 255 to 302 | 170 to 172 | 467 to 554 |
+
+### The close
 
 One machine. Its disk holds one populated store, so the versions did not alternate: 0.2.0 ran first. Other variants of
 the close ran between the last three runs of `dfe68e4`.
@@ -34,7 +100,7 @@ desktops, and the stolen cores in parentheses.
 From `ca6725b` to `dfe68e4`, a handoff in the storm fell from 8.2 to 6.4 messages, but only from 211 to 180-197 us of
 server time. The best runs did not improve.
 
-## Throughput
+### Throughput
 
 The versions alternated on the machine of the first table, with the server on 8 cores.
 
@@ -46,17 +112,17 @@ The versions alternated on the machine of the first table, with the server on 8 
 | Their p99; server cores | 18, 14; 7.0 to 7.2 | 21, 19; 6.1 to 6.2 |
 | Delegated lock and unlock, p50 in ns | 71, 71, 71 | 71, 71, 71 |
 
-**Durable updates are a quarter slower than in 0.2.0,** with a core less in use. The cause was not found.
+**Durable updates are a quarter slower than in 0.2.0,** with a core less in use. The cause was [found later](durable-update-rate.md).
 [One run of `4967122`](server-message-cost.md) on another machine still had 63,900, and `b622f7e` had 48,800 to 57,200, so
 a bisection should start between them. Lock pairs use 0.9 core more for no clear gain.
 
-## The restart
+### The restart
 
 The desktops' p99 stayed within 10 ms only from 6.9 to 7.1 s after the restart. The manual of 0.2.0 gave 1.6 s, with 256 KiB in
 each file; that version was not run again. The workload's close ends 7 s after the kill, so the last slow interval is probably
 caused by the clerks' CLOSE requests and not by the recovery. The timelines were not kept, so this is unconfirmed.
 
-## Not measured
+### Not measured
 
 `close-after-a-year.toml`, a restart with snapshots, the delegated lock with a cached read, and the closes without writes
 and with one file at a time. The close with 5% writes has one run instead of three.
