@@ -27,6 +27,8 @@ A wait between two programs under one delegation is listed while it lasts, but i
 - In Chromium at 1280 and 390 px, the page named the holder of a lock on another mount, of one on the same mount, and a stopped mount.
   Its commands ended the two waits on which they were tried, and the revoked program got `EIO`.
 - A restore that was interrupted with 5,852 files locked delayed the next lock for 1 s, until its death was proven.
+- The four packages installed into an overlay of Debian 12 without the checkout. The manual's close passed there, and the server ran
+  with the shipped configuration. The unit was not started, since that system had no running systemd.
 - A project that follows the FetchContent recipe builds only the library.
 
 ## Gaps in the checks

@@ -14,13 +14,14 @@ none of the product. It uses only the Python package, `fcntl`, `flock` and the `
 | The next holder reads the previous holder's writes, also unstable ones | guarantees 1 | `read` |
 | A lock stays until release or a full lease of silence; server outages do not count | guarantees 2 | `exclusion`, `retention` |
 | After revocation every access with the old state fails; opening again works | guarantees 2, mount | `fencing`, `retention` |
-| A wait for a recall ends within about one lease, and a silent holder's waiter continues | guarantees 3 | `wait`, `retention` |
+| A call's wait for all its recalls ends within about one lease, and a silent holder's waiter continues | guarantees 3 | `wait`, `retention` |
 | A try-lock is refused only for a conflict or during grace | client-api, mount | `refusal` |
 | A stable write survives crashes and the loss of one disk | guarantees 4, storage, replication | `durability` |
 | An unstable write is lost only if both its client and its server fail | guarantees 4, client-api | `durability` |
-| Locks are reclaimed, also after a kill during grace; a client that missed grace is refused | guarantees 5 | `exclusion`, `retention`, `fencing` |
+| Locks are reclaimed, also after a kill during a handoff or grace; a client that missed grace is refused | guarantees 5 | `exclusion`, `retention`, `fencing` |
 | A killed mount's locks stay for a lease, and it can be started again | mount | `exclusion`, `wait` |
 | A standby takes over; the group serves without etcd or one standby; an empty member catches up | replication | `availability`, `durability` |
+| A write that a slow standby lacks survives the loss of the primary's disk, or a crash of all members | replication | `durability` |
 | A fault in one group affects only its volumes, and lookups if it is the root | cluster | `availability`, `wait` |
 
 Each write stores the version that it read plus one, and its own ID. Every durable write must be an
@@ -28,8 +29,9 @@ ancestor of the value that a new client reads after a last crash. A revocation i
 lease after the stopped client *sent* its last acknowledged write. Time limits have a tolerance of
 2.5 s, with a lease of 5 s.
 
-Not covered here: network partitions, power loss, old disk images, disk errors, file size changes,
-administrative revocation, TLS and the kernel client. Other tests and the simulator have those.
+Not covered here: power loss, old disk images, disk errors, file size changes, the order of a write and
+the end of its lock in another file, administrative revocation, backups, TLS and the kernel client.
+Other tests and the simulator have those.
 
 ## Can the checker fail?
 
@@ -318,5 +320,38 @@ likely cause is that version's failure to detach a killed mount, which 4adb52e f
 With seed 105, beside a full CI run on the same machine, one server and a group passed. The cluster run ended after two
 minutes, because one group did not have three members in sync within 60 s. Its primary had removed standby b as slow
 four times in 28 s, although all three members shared the saturated machine, and each removal lasted longer than the one
-before. This is a defect of the detector, which should remove nobody when all are equally loaded. It is not fixed, and the
-run was not repeated.
+before. This is a defect of the detector, which should remove nobody when all are equally loaded. The run was not repeated at
+that commit.
+
+## Version 0.3.0
+
+A model that had written none of them read every change to the product from 1566de1 to 5d7017b. It found no schedule
+in which wildcard records or quorum commit lose a lock or a write, and no changed test that was weaker than before.
+
+| Finding | Fix |
+|---|---|
+| With wildcard records, an idle clerk could delay the end of grace, and a holder could fail to reclaim its delegation. | 16dd8fa |
+| A thread of the mount allocated memory at idle priority, so it could be starved while it held the allocator's lock. | 3e18038 |
+| GnuTLS refused three of 25 forms of keys and certificates, which 0.2.0 had loaded. | 02612e9 |
+
+All faults, on a shared 32-core machine, with no check relaxed. Every full run is listed. In both `single` runs,
+`--test-checker` detected all corruptions. The product at 5d7017b differs from 75c97a3 in one timeout of the client's shutdown.
+
+| Commit | Topology | Seed | Calls | Granted locks | Checked writes | Checked reads | Revoked locks | Result |
+|---|---|---|---|---|---|---|---|---|
+| 8111ea6 | `cluster` | 105 | 4,448,006 | 976,766 | 480,751 | 1,895,445 | 62 | Passed |
+| 797eaa1 | `group` | 106 | 2,490,770 | 522,780 | 367,951 | 995,285 | 22 | Passed |
+| 3d8d5ef | `single` | 107 | 705,884 | 152,862 | 87,142 | 286,577 | 22 | Passed |
+| 75c97a3 | `cluster` | 105 | 4,108,143 | 900,030 | 454,820 | 1,749,929 | 50 | Failed: three late locks |
+| 75c97a3 | `group` | 108 | 2,164,027 | 458,131 | 306,731 | 866,900 | 25 | Passed |
+| 75c97a3 | `single` | 108 | 1,149,391 | 241,421 | 168,415 | 460,730 | 24 | Passed |
+| 5d7017b | `cluster` | 105 | 4,714,134 | 1,024,730 | 568,836 | 1,986,025 | 47 | Passed |
+| 5d7017b | `cluster` | 108 | 4,744,338 | 1,030,468 | 570,958 | 2,001,682 | 53 | Passed |
+
+In the failed run, three blocking locks on healthy volumes took 2.5 to 2.9 s, against a limit of 2.5 s. It ran beside CI, and after
+three minutes I also started a stress test of backup and restore, and three more servers, on the same disk. From that second on,
+the median stable write rose from 1 or 2 ms, and during those waits it was about 100 to 150 ms in every serving group. Each of the three
+locks waited while 7 to 15 others were granted on its records. No member was removed as slow, although three were named as slow.
+
+To test that explanation, the seed ran once more without that load. An unrelated `fdatasync` then had a p99 of 1.5 ms, and the
+run passed. The failed run had no such measurement below the harness's own threshold, so the disk is the likely cause, not a proven one.

@@ -183,3 +183,15 @@ a local one.
 | 1700694004, 1700770856 | An unstable write overlapped a stable one in flight. Its reply came first, and the stable write's reply then discarded the copy kept for a resend. A power loss lost the acknowledged write. | Product: such a write is sent as stable. |
 | 1700271336, 1700380490 | An owner read its own unacknowledged write, and the model inferred a file size from it. A power loss then undid the write, as it may. | Model: no size is inferred from such a value. |
 | Group 1800093630 | A simulated connection used its frontend after that member had stopped being primary. | Harness. |
+
+## Two runs of a million for 0.3.0
+
+| Commit | First seed | One server | `--group` | Failures |
+|---|---|---|---|---|
+| 75c97a3 | 2520000000 | 857,500 | 148,750 | 15, all with `--group` |
+| 5d7017b | 2530000000 | 743,750 | 262,500 | 0 |
+
+The 15 were an error of the stricter check of `EROFS`, as in seed 2520434308. A read-only connection refused a request, and the
+end of the rule closed it before the reply was sent. The retransmission got the cached refusal, as RFC 8881 requires, on a
+connection with write access. The check now accepts that if the same XID arrived on a read-only connection during the call.
+Its author made the correction, and nobody reviewed it.
