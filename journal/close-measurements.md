@@ -1,7 +1,35 @@
 # The close of 0.3.0 against earlier versions
 
-[Performance](../docs/performance.md) has the method and the current figures, which are of `75c97a3`. Waits are p99 in ms, and
+[Performance](../docs/performance.md) has the method and the current figures, which are of `75c97a3` and `5142aa7`. Waits are p99 in ms, and
 the desktops' is that of their worst phase. Every history passed.
+
+## The final runs
+
+The two commits differ in the product only by `3b98ed3`, and each ran on its own machine. The cases took turns, and a case with fewer than three quiet
+runs was repeated while time remained. Each cell has the stolen cores in the storm's second / in the worst second, in the order of the runs.
+
+| Case | `75c97a3` | `5142aa7` |
+|---|---|---|
+| Close | 0.1 / 0.1 (`scripts/close`), 4.8 / 8.0 (fresh), 3.7 / 5.5, 1.1 / 1.1, 0 / 0, 0.1 / 0.1 | 0 / 0 (`scripts/close`), 0.3 / 0.3 (fresh), 0.1 / 0.1, 3.9 / 7.1 |
+| TLS | 4.3 / 5.7, 2.1 / 3.3, 0.1 / 0.1, 0.1 / 0.1 | 0.2 / 0.2 |
+| 5% writes | 3.3 / 3.8, 1.5 / 1.5, 0.1 / 0.1, 0.1 / 0.1 | 0 / 0 |
+| Scans | 2.3 / 2.3, 1.19 / 1.19, 0 / 0, 0.1 / 0.1 | 0.6 / 0.6 |
+| Five cores | 0.8 / 0.8, 0.1 / 0.1, 0 / 0 | 0 / 3.3 |
+| At once | 0.2 / 0.2, 0.3 / 0.3, 0 / 0 | |
+| Restart | 1.7 / 1.7, 1.0 / 1.0, 0 / 0 | 0 / 6.5 |
+| After a year | | 0.5 / 14.4, 4.1 / 7.7, 1.7 / 2.2 |
+| Restart with snapshots | | 2.0 / 6.8 |
+
+**The first run after populating.** Two earlier such runs had 6.6 and 8.8 ms, and then `scripts/close` had 12.2 ms on a quiet host. Its handoff p99 for each
+100 ms of the storm was 20, 19, 2.5, 3.0, 3.1, 2.9, 2.6, 2.5, 12 and 17, and that of durable writes 7 to 23 throughout. The bystanders had 10 ms instead
+of 4 even before the storm. I concluded that syncs are slow after writing 40 GiB, and sampled the device on the second machine. There the two
+fresh runs had 3.7 and 2.8 ms, and a mean flush took 64 to 97 us in every second, against 64 to 83 on a kept store. So populating alone does not cause it. One of those
+two still had a durable write p99 of 19 ms, which the averages for each second do not explain. A trace of each sync is the next step.
+
+**Five cores** had met their target in [four runs](server-roofline.md) with 256 KiB in each file. With 1 MiB, two of three quiet runs missed it. Those two ran
+between contended runs, and their clients also took 9 to 16% more CPU time than in the third, so the host may be slow without stealing time. The two causes were not separated.
+
+**NFS-Ganesha** was 14% faster at locks and 24% faster at updates than in the midway series, on another machine. That is why the ratio of lock pairs fell from 4.9 to 4.4.
 
 ## Against 0.2.0, 0.1.0 and the baseline
 
