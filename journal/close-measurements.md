@@ -198,3 +198,15 @@ Without ranges, the full close would send about 600,000 requests a second, twice
 
 One restart at 7178ab7 on the development machine, with 256 KiB in each file, had its last reclaim after 0.64 s and waits
 back on target after 1.1 s, with no later spike. That does not explain the 7 s of the runs with 1 MiB.
+
+## A second type of machine
+
+`5142aa7` also ran on 32 virtual Xeon cores, in three rounds of five variants on one store; the manual has those runs. The same code
+takes 4.4 server cores there instead of 6.5, and 15 of the machine's instead of 23. So the targets for cores depend on the machine
+more than on anything that we changed. Two closes with 256 KiB files gave 1.3 / 1.1 (fresh) and 1.5 / 1.0. Flushes took 0.03 ms in both.
+
+Two of the 15 runs had a handoff p99 of 151 and 83 ms, with a median of 0.3 to 0.4 ms and no stolen time. A stall of the log or of an event loop
+should have shown in the desktops' and the batch jobs' p99, which stayed under 10 ms. So the suspect is the clerks' own processes, perhaps in
+page faults on memory that the host had yet to provide. That is a guess: the runs were not traced.
+
+The race workloads passed their history checks there, with 7,900 hits a second for files and 1,800 for ranges, of 10,000 attempts for the latter.
