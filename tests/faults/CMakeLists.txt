@@ -1,0 +1,25 @@
+# The scripts load the library into Python, which cannot load one that was built with a sanitizer.
+if(RANGEFS_SANITIZERS)
+  return()
+endif()
+
+# The cases need the earlier releases, so CTest runs them only with -C faults or -C slow-faults.
+file(GLOB case_files CONFIGURE_DEPENDS cases/*.txt)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${case_files})
+foreach(case_file IN LISTS case_files)
+  file(STRINGS ${case_file} cases REGEX "^[^#]")
+  foreach(case IN LISTS cases)
+    if(NOT case MATCHES "^([0-9.]+) (open|fixed) (slow )?(.+)$")
+      message(FATAL_ERROR "${case_file}: '${case}' is not 'ID open|fixed [slow] SCRIPT [OPTION...]'")
+    endif()
+    set(configuration faults)
+    if(CMAKE_MATCH_3)
+      set(configuration slow-faults)
+    endif()
+    string(REPLACE " " "" name "faults.${CMAKE_MATCH_1}.${CMAKE_MATCH_4}")
+    add_test(NAME ${name} CONFIGURATIONS ${configuration}
+             COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run --verbose
+                     --build-directory ${PROJECT_BINARY_DIR} "${CMAKE_MATCH_4}")
+    set_tests_properties(${name} PROPERTIES LABELS faults)
+  endforeach()
+endforeach()

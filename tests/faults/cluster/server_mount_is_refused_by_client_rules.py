@@ -1,0 +1,53 @@
+#!/usr/bin/env python3
+"""The server's own mount needs no rule. But with client rules, that mount is
+refused.
+
+The root group's primary has `--mount` and one rule, for a desktop network. A program on that mount
+opens a file in group east. With --failover it instead holds a lock in the root group across a
+switchover. With --control there is no rule.
+"""
+
+import pathlib
+import signal
+import sys
+import time
+
+from cluster_harness import IS_CONTROL, run_scenario, wait_until
+
+
+def check_server_mount(cluster):
+    cluster.add_volume("/east", "east")
+    member = cluster.root.members[0]
+    mount_point = cluster.directory / "server-mount"
+    mount_point.mkdir()
+    cluster.mount_points.append(mount_point)
+    member.stop_server(signal.SIGTERM)
+    member.extra_arguments = [f"--mount={mount_point}"]
+    member.start_server()
+    cluster.root.move_primary(member)
+    wait_until(lambda: f" {mount_point} " in pathlib.Path("/proc/self/mounts").read_text())
+    cluster.other_pids.append(int((member.data_directory / "mount.lock").read_text().split()[0]))
+    if not IS_CONTROL:
+        member.settings_path.write_text('[[client]]\nnetwork = "127.9.0.0/16"\n')
+        member.run_admin("reload").check_returncode()
+    time.sleep(3)
+
+    program = cluster.start_agent("program")
+    program.run_source(
+        f"descriptor = os.open('{mount_point}/ledger', os.O_RDWR | os.O_CREAT, 0o666)"
+    )
+    program.run_source(
+        "fcntl.lockf(descriptor, fcntl.LOCK_EX); os.write(descriptor, b'record');"
+        " os.fsync(descriptor)"
+    )
+    if "--failover" in sys.argv:
+        cluster.root.move_primary(cluster.root.members[1])
+        actual = program.try_source("os.pwrite(descriptor, b'record', 0)", 20)
+    else:
+        actual = program.try_source(
+            f"os.write(os.open('{mount_point}/east/ledger', os.O_RDWR | os.O_CREAT), b'record')"
+        )
+    return actual == "6", "a write of 6 bytes", actual
+
+
+run_scenario(check_server_mount, ["main", "east"])

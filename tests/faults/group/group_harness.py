@@ -1,0 +1,366 @@
+"""Runs etcd and the members of a replica group as separate processes on loopback.
+
+The working directory is a product checkout. The caller provides private network and mount
+namespaces. Each member has its own group ID, by which nftables rules identify its connections.
+"""
+
+import contextlib
+import json
+import os
+import pathlib
+import secrets
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import traceback
+
+import rangefs
+
+# A finalizer would wait without a timeout for a group that does not serve.
+rangefs.File.__del__ = rangefs.Client.__del__ = lambda self: None
+
+PROGRAM = os.path.join(os.environ["RANGEFS_BUILD_DIRECTORY"], "rangefs")
+ETCD_ADDRESS = "127.0.1.100"
+ETCD_URL = f"http://{ETCD_ADDRESS}:2379"
+BASE_GROUP_ID = 61000
+IS_CONTROL = "--control" in sys.argv
+RECORD_SIZE = 4096
+
+
+class HarnessError(Exception):
+    """A step of the set-up failed, so the run says nothing about the product."""
+
+
+def get_index(name):
+    """Returns the index of a member. "client" has 0, the mark of an unmarked connection."""
+    return {"client": 0, "etcd": 100}.get(name, ord(name[0]) - ord("a") + 1)
+
+
+def get_address(name):
+    return f"127.0.1.{get_index(name)}"
+
+
+def poll_until(predicate, timeout):
+    """Returns the first true result of `predicate`, or its last result after `timeout` seconds."""
+    deadline = time.monotonic() + timeout
+    while not (result := predicate()) and time.monotonic() < deadline:
+        time.sleep(0.1)
+    return result
+
+
+def wait_until(predicate, description, timeout=40):
+    if not (result := poll_until(predicate, timeout)):
+        raise HarnessError(f"timeout of {timeout} s while waiting for {description}")
+    return result
+
+
+def call_with_timeout(function, timeout):
+    """Returns the result of `function`, its OSError, or a TimeoutError after `timeout` seconds."""
+    results = []
+
+    def run_function():
+        try:
+            results.append(function())
+        except OSError as error:
+            results.append(error)
+
+    thread = threading.Thread(target=run_function, daemon=True)
+    thread.start()
+    thread.join(timeout)
+    return results[0] if results else TimeoutError(f"no result within {timeout} s")
+
+
+def make_record(text):
+    return text.encode().ljust(RECORD_SIZE, b".")
+
+
+def parse_record(data):
+    return data.rstrip(b".").decode(errors="replace")[:80]
+
+
+class Group:
+    def __init__(self, directory):
+        self.directory = pathlib.Path(directory)
+        self.members = []
+        self.processes = {}
+        self.mountpoints = []
+        self.serve_options = []
+        self.group_settings = []
+        self.log_size_mib = 16
+        (self.directory / "group.key").touch(0o600)
+        (self.directory / "group.key").write_text(secrets.token_hex(32))
+        marks = "".join(
+            f"meta skgid {BASE_GROUP_ID + index} ct state new ct mark set {index}\n"
+            for index in range(1, 27)
+        )
+        self.run_nft(
+            "table ip faults {\nchain marks { type filter hook output priority 0;\n"
+            + marks
+            + "}\nchain drops { type filter hook input priority 0; }\n}\n"
+        )
+
+    @staticmethod
+    def run_nft(script):
+        subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True, timeout=20)
+
+    def drop_packets(self, senders, receivers, condition=""):
+        """Drops packets in one direction. A name is a member, "etcd" or "client"."""
+        rules = ""
+        for sender in senders:
+            for receiver in receivers:
+                for match in (
+                    f"{get_index(sender)} ct direction original ip daddr {get_address(receiver)}",
+                    f"{get_index(receiver)} ct direction reply ip saddr {get_address(sender)}",
+                ):
+                    rules += f"add rule ip faults drops ct mark {match} {condition} drop\n"
+        self.run_nft(rules)
+
+    def partition_network(self, first_names, second_names):
+        self.drop_packets(first_names, second_names)
+        self.drop_packets(second_names, first_names)
+
+    def restore_network(self):
+        self.run_nft("flush chain ip faults drops\n")
+
+    def write_config(self, members):
+        self.members = list(members)
+        lines = ["name = 'main'", "secret_file = 'group.key'", *self.group_settings]
+        lines.append(f"etcd.endpoints = ['{ETCD_URL}']")
+        for name in self.members:
+            lines += ["[[member]]", f"name = '{name}'", f"address = '{get_address(name)}'"]
+        (self.directory / "group.toml").write_text("\n".join(lines))
+
+    def start_process(self, name, command, **options):
+        with open(self.directory / f"{name}.log", "a") as log:
+            self.processes[name] = subprocess.Popen(
+                ["setpriv", "--pdeathsig=KILL", *command], stdout=log, stderr=log, **options
+            )
+
+    def run_etcdctl(self, *arguments):
+        return subprocess.run(
+            [shutil.which("etcdctl"), f"--endpoints={ETCD_URL}", *arguments],
+            capture_output=True,
+            text=True,
+            timeout=20,
+            env={"ETCDCTL_API": "3"},
+        )
+
+    def start_etcd(self):
+        self.start_process(
+            "etcd",
+            [
+                "etcd",
+                f"--data-dir={self.directory}/etcd",
+                f"--listen-client-urls={ETCD_URL}",
+                f"--advertise-client-urls={ETCD_URL}",
+                "--listen-peer-urls=http://127.0.0.1:2380",
+                "--heartbeat-interval=25",
+                "--election-timeout=250",
+            ],
+        )
+        wait_until(lambda: self.run_etcdctl("get", "key").returncode == 0, "etcd")
+
+    def delete_etcd_key(self):
+        if self.run_etcdctl("del", "/rangefs/groups/main").stdout.strip() != "1":
+            raise HarnessError("etcdctl did not delete /rangefs/groups/main")
+
+    def start_members(self, names, program=PROGRAM, is_single_server=False):
+        for name in names:
+            command = [program, "serve", f"--data-dir={self.directory / name}", "--threads=2"]
+            command += [f"--listen={get_address(name)}:2049", *self.serve_options]
+            if self.log_size_mib:
+                command.append(f"--log-size-mib={self.log_size_mib}")
+            if not is_single_server:
+                command += [f"--group-config={self.directory}/group.toml", f"--node={name}"]
+            environment = dict(os.environ)
+            if (self.directory / "shim.so").exists():
+                environment["LD_PRELOAD"] = f"{self.directory}/shim.so"
+                environment["DISK_FAULT_FILE"] = f"{self.directory}/{name}.fault"
+                environment["DISK_FAULT_DIRECTORY"] = f"{self.directory}/{name}"
+            self.start_process(
+                name, command, group=BASE_GROUP_ID + get_index(name), env=environment
+            )
+
+    def enable_disk_faults(self):
+        source_path = pathlib.Path(__file__).with_name("disk_fault_shim.c")
+        command = ["gcc", "-shared", "-fPIC", "-o", self.directory / "shim.so", source_path]
+        subprocess.run(command, check=True, timeout=60)
+
+    def set_disk_fault(self, name, fault):
+        """`fault` is as in disk_fault_shim.c, or None."""
+        path = self.directory / f"{name}.fault"
+        path.write_text(fault) if fault else path.unlink(missing_ok=True)
+
+    def start_group(self, members, primary="a"):
+        self.write_config(members)
+        self.start_etcd()
+        self.start_members(members)
+        self.move_primary(primary)
+
+    def send_signal(self, names, signal_number):
+        for name in names:
+            self.processes[name].send_signal(signal_number)
+
+    def kill_processes(self, names):
+        self.send_signal(names, signal.SIGSTOP)
+        self.send_signal(names, signal.SIGKILL)
+        for name in names:
+            self.processes.pop(name).wait(60)
+
+    def stop_members(self, names):
+        for name in names:
+            self.processes[name].terminate()
+            self.processes[name].wait(30)
+            del self.processes[name]
+
+    def delete_data(self, names):
+        for name in names:
+            shutil.rmtree(self.directory / name)
+
+    def copy_data(self, source_name, target_name):
+        shutil.rmtree(self.directory / target_name, ignore_errors=True)
+        paths = [self.directory / source_name, self.directory / target_name]
+        subprocess.run(["cp", "-a", "--sparse=always", *paths], check=True, timeout=60)
+
+    def run_command(self, name, *arguments, timeout=60):
+        command = [PROGRAM, *map(str, arguments), f"--data-dir={self.directory / name}"]
+        try:
+            return subprocess.run(command, capture_output=True, text=True, timeout=timeout)
+        except subprocess.TimeoutExpired:
+            return subprocess.CompletedProcess(command, 124, "", f"timeout of {timeout} s")
+
+    def check_command(self, name, *arguments):
+        if (result := self.run_command(name, *arguments)).returncode != 0:
+            raise HarnessError(f"command failed: {result}")
+        return result
+
+    def get_status(self, name):
+        result = self.run_command(name, "admin", "--json", "group", timeout=2)
+        return json.loads(result.stdout) if result.returncode == 0 else {}
+
+    def find_primary(self, in_sync=(), candidates=None):
+        """Returns the serving member, if all of `in_sync` are reachable and in sync."""
+        for name in candidates or self.list_running_members():
+            status = self.get_status(name)
+            if status.get("serving"):
+                members = status["members"]
+                if set(in_sync) <= {m["name"] for m in members if m["in_sync"] and m["reachable"]}:
+                    return name
+        return None
+
+    def list_running_members(self):
+        return [name for name in self.processes if len(name) == 1]
+
+    def wait_for_primary(self, in_sync=None, timeout=40):
+        in_sync = self.list_running_members() if in_sync is None else in_sync
+        description = f"a primary with {list(in_sync)} in sync"
+        return wait_until(lambda: self.find_primary(in_sync, in_sync), description, timeout)
+
+    def wait_for_full_commit(self, primary):
+        """Waits until `primary` serves with all members in sync and without quorum commit."""
+
+        def is_ready():
+            self.move_primary(primary)
+            return self.get_status(primary).get("quorum_commit") is False
+
+        wait_until(is_ready, "the end of quorum commit", 60)
+
+    def move_primary(self, name):
+        def is_moved():
+            primary = self.wait_for_primary()
+            if primary != name:
+                self.run_command(primary, "admin", "switchover", f"--to={name}")
+            return primary == name
+
+        wait_until(is_moved, f"the switchover to {name}")
+
+    def connect_client(self, names=None, **options):
+        return rangefs.Client([get_address(name) for name in names or self.members], **options)
+
+    def mount_export(self, name, members=None):
+        mountpoint = self.directory / name
+        mountpoint.mkdir()
+        addresses = ",".join(get_address(member) for member in members or self.members)
+        self.start_process(name, [PROGRAM, "mount", addresses, mountpoint])
+        self.mountpoints.append(mountpoint)
+        wait_until(lambda: os.path.ismount(mountpoint), f"the mount {name}")
+        return mountpoint
+
+    def mount_tmpfs(self, name, size_mib):
+        mountpoint = self.directory / name
+        mountpoint.mkdir()
+        command = ["mount", "-t", "tmpfs", "-o", f"size={size_mib}m,mode=700", "tmpfs", mountpoint]
+        subprocess.run(command, check=True, timeout=20)
+        self.mountpoints.append(mountpoint)
+
+    def read_log(self, name):
+        return (self.directory / f"{name}.log").read_text(errors="replace")
+
+    def describe_member(self, name):
+        status = self.get_status(name)
+        keys = ("epoch", "primary", "serving", "quorum_commit", "unavailability_reason")
+        in_sync = [member["name"] for member in status.get("members", []) if member["in_sync"]]
+        return f"{name}: { {key: status[key] for key in keys if key in status} } in_sync={in_sync}"
+
+    def print_logs(self, line_count=15):
+        for path in sorted(self.directory.glob("*.log")):
+            if path.stem != "etcd":
+                lines = self.read_log(path.stem).splitlines()[-line_count:]
+                print(f"--- {path.name}", *lines, sep="\n")
+
+    def kill_host_mounts(self):
+        """Ends the processes of `serve --mount`, which outlive their servers."""
+        for path in self.directory.glob("?/mount.lock"):
+            with contextlib.suppress(OSError, ValueError, IndexError):
+                process_id = int(path.read_text().split()[0])
+                if self.directory.name in pathlib.Path(f"/proc/{process_id}/cmdline").read_text():
+                    os.kill(process_id, signal.SIGKILL)
+
+    def clean_up(self):
+        for process in self.processes.values():
+            process.kill()
+        self.kill_host_mounts()
+        for mountpoint in reversed(self.mountpoints):
+            subprocess.run(
+                ["umount", "-c", "-f", "-l", mountpoint], capture_output=True, timeout=20
+            )
+        for process in self.processes.values():
+            process.wait(60)
+        shutil.rmtree(self.directory, ignore_errors=True)
+
+
+def run_scenario(scenario, timeout=180):
+    """Runs `scenario(group)`, which returns (is_correct, expected, actual), and exits."""
+
+    def raise_timeout(*_):
+        raise HarnessError(f"the scenario was terminated or exceeded timeout={timeout} s")
+
+    signal.signal(signal.SIGALRM, raise_timeout)
+    signal.signal(signal.SIGTERM, raise_timeout)
+    signal.alarm(timeout)
+    sys.stdout.reconfigure(line_buffering=True)
+    exit_status = 2
+    group = None
+    try:
+        group = Group(tempfile.mkdtemp(prefix="group-"))
+        is_correct, expected, actual = scenario(group)
+        if "--verbose" in sys.argv:
+            group.print_logs(40)
+        print(f"expected: {expected}\nactual:   {actual}")
+        exit_status = 0 if is_correct else 1
+    except BaseException:
+        if group:
+            group.print_logs()
+        traceback.print_exc()
+    finally:
+        signal.alarm(0)
+        try:
+            if group:
+                group.clean_up()
+        finally:
+            # Clients of a stopped group would wait in the interpreter's exit handlers.
+            os._exit(exit_status)

@@ -1,0 +1,53 @@
+#!/usr/bin/env python3
+"""A healthy primary hands over when readers saturate its link.
+
+Each member's outgoing traffic is limited to 200 Mbit/s on the namespace's loopback device, and
+eight clients read for 20 s. --control paces the readers below that rate.
+"""
+
+import os
+import subprocess
+import threading
+import time
+
+from group_harness import BASE_GROUP_ID, IS_CONTROL, get_index, run_scenario
+
+
+def limit_member_links(group):
+    commands = ["qdisc add dev lo root handle 1: htb"]
+    for index in map(get_index, group.members):
+        commands.append(
+            f"class add dev lo parent 1: classid 1:{index} htb rate 200mbit quantum 65536"
+        )
+        group.run_nft(
+            f"add rule ip faults marks meta skgid {BASE_GROUP_ID + index} meta priority set"
+            f" 1:{index}\n"
+        )
+    subprocess.run(
+        ["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True, timeout=20
+    )
+
+
+def run_test(group):
+    group.start_group("abc")
+    with group.connect_client() as client, client.open("ledger", "c+") as ledger:
+        ledger.write(0, os.urandom(1 << 20))
+    limit_member_links(group)
+    time.sleep(10)
+    first_epoch = group.get_status(group.wait_for_primary())["epoch"]
+    deadline = time.monotonic() + 20
+
+    def read_ledger():
+        ledger = group.connect_client(delegations=False).open("ledger", "r")
+        while time.monotonic() < deadline:
+            ledger.read(0, 1 << 15 if IS_CONTROL else 1 << 19)
+            time.sleep(0.1 if IS_CONTROL else 0)
+
+    for _ in range(8):
+        threading.Thread(target=read_ledger, daemon=True).start()
+    time.sleep(21)
+    handover_count = group.get_status(group.wait_for_primary())["epoch"] - first_epoch
+    return handover_count == 0, "0 changes of the primary", f"{handover_count} changes"
+
+
+run_scenario(run_test)

@@ -1,0 +1,32 @@
+#!/usr/bin/env python3
+"""After a power loss during quorum commit, two of three members do not serve.
+
+c's syncs take 60 ms, which starts quorum commit. All members are killed, and the primary and the
+fast standby return. --control leaves out the slow disk.
+"""
+
+from group_harness import IS_CONTROL, make_record, poll_until, run_scenario, wait_until
+
+
+def run_test(group):
+    group.enable_disk_faults()
+    group.start_group("abc")
+    ledger = group.connect_client().open("ledger", "c+")
+
+    def has_quorum_commit():
+        for _ in range(10):
+            ledger.write(0, make_record("posted"))
+        return group.get_status("a").get("quorum_commit")
+
+    if IS_CONTROL:
+        group.wait_for_full_commit("a")
+    else:
+        group.set_disk_fault("c", "60 log")
+        wait_until(has_quorum_commit, "quorum commit")
+    group.kill_processes("abc")
+    group.start_members("ab")
+    primary = poll_until(group.find_primary, 20)
+    return primary is not None, "a and b serve", group.describe_member(primary or "a")
+
+
+run_scenario(run_test)

@@ -1,0 +1,60 @@
+#!/usr/bin/env python3
+"""The last surviving copy is listed as in sync, but lacks acknowledged writes.
+
+c's syncs take 60 ms, which starts quorum commit. a and b are then lost just after their log stream
+to c has stalled. --control sets lag_tolerance_milliseconds so that quorum commit never starts.
+"""
+
+import itertools
+import json
+import threading
+import time
+
+from group_harness import IS_CONTROL, HarnessError, run_scenario, wait_until
+
+
+def run_test(group):
+    if IS_CONTROL:
+        group.group_settings = ["lag_tolerance_milliseconds = 60000"]
+    group.enable_disk_faults()
+    group.start_group("abc")
+    ledger = group.connect_client().open("ledger", "c+")
+    acknowledged_counts = [0]
+
+    def write_counts():
+        for count in itertools.count(1):
+            ledger.write(0, b"%12d" % count)
+            acknowledged_counts.append(count)
+
+    def is_ready():
+        has_quorum_commit = group.get_status("a").get("quorum_commit")
+        return group.find_primary("abc") == "a" and (IS_CONTROL or has_quorum_commit)
+
+    group.set_disk_fault("c", "60 log")
+    threading.Thread(target=write_counts, daemon=True).start()
+    time.sleep(1)
+    wait_until(is_ready, "quorum commit with c in sync")
+    group.drop_packets("a", "c")
+    time.sleep(0.08)
+    group.kill_processes("abc")
+    group.restore_network()
+    group.partition_network(["client"], "abc")
+    state = json.loads(
+        group.run_etcdctl("get", "--print-value-only", "/rangefs/groups/main").stdout
+    )
+    if "c" not in [replica["name"] for replica in state["in_sync"]]:
+        raise HarnessError("c left the in-sync set before the loss")
+
+    group.set_disk_fault("c", None)
+    group.delete_data("ab")
+    group.delete_etcd_key()
+    group.start_members("abc")
+    group.wait_for_primary()
+    group.stop_members("abc")
+    group.check_command("c", "export", group.directory / "exported")
+    count = int((group.directory / "exported/ledger").read_bytes())
+    expected = f"c, which was listed as in sync, has write {acknowledged_counts[-1]}"
+    return count >= acknowledged_counts[-1], expected, f"its last write is {count}"
+
+
+run_scenario(run_test)

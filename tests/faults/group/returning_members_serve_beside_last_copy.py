@@ -1,0 +1,47 @@
+#!/usr/bin/env python3
+"""After "delete replica.json and serve it alone", returning members serve the same store too.
+
+All members lose power, and only c boots. It continues alone as the manual says, which leaves the
+etcd key. Then a and b boot too. Both clients have all three addresses.
+--control also deletes the etcd key.
+"""
+
+from group_harness import (
+    IS_CONTROL,
+    RECORD_SIZE,
+    make_record,
+    parse_record,
+    poll_until,
+    rangefs,
+    run_scenario,
+)
+
+
+def run_test(group):
+    group.start_group("abc")
+    with group.connect_client() as client, client.open("ledger", "c+") as ledger:
+        ledger.write(0, make_record("written in the group"))
+    group.wait_for_full_commit("c")
+    group.kill_processes("abc")
+    (group.directory / "c/replica.json").unlink()
+    if IS_CONTROL:
+        group.delete_etcd_key()
+    group.start_members("c", is_single_server=True)
+    first_ledger = group.connect_client().open("ledger")
+    first_lock = first_ledger.lock(0, RECORD_SIZE)
+    first_ledger.write(0, make_record("written on the last copy"))
+
+    group.start_members("ab")
+    poll_until(lambda: group.find_primary(candidates="ab"), 10)
+    second_ledger = group.connect_client().open("ledger")
+    expected = "the second client's lock conflicts"
+    try:
+        _, record = second_ledger.lock_and_read(0, RECORD_SIZE, timeout=3)
+    except rangefs.WaitTimeoutError:
+        return True, expected, "it conflicts"
+    first_ledger.write(0, make_record("written under the first lock"))
+    first_lock.release()
+    return False, expected, f"both clients hold the lock; the second reads {parse_record(record)!r}"
+
+
+run_scenario(run_test)

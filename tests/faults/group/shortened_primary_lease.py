@@ -1,0 +1,38 @@
+#!/usr/bin/env python3
+"""A standby that restarts with a shorter primary lease breaks its earlier promise.
+
+primary_lease_milliseconds is changed from 10000 to 1000 in group.toml. The primary is cut off just
+before the standbys restart. --control restarts them without the change.
+"""
+
+from group_harness import IS_CONTROL, call_with_timeout, make_record, run_scenario
+
+
+def run_test(group):
+    group.group_settings = ["primary_lease_milliseconds = 10000"]
+    group.start_group("abc")
+    with group.connect_client() as client, client.open("ledger", "c+") as ledger:
+        ledger.write(0, make_record("first"))
+    reader = group.connect_client()
+    reader.get_attributes("ledger")
+
+    group.partition_network("a", ["b", "c", "etcd"])
+    if not IS_CONTROL:
+        group.group_settings = ["primary_lease_milliseconds = 1000"]
+        group.write_config("abc")
+    for name in "bc":
+        group.stop_members(name)
+        group.start_members(name)
+    primary = group.wait_for_primary("bc")
+    with group.connect_client(primary) as client, client.open("ledger") as ledger:
+        ledger.append(make_record("second"))
+    serving = [name for name in (primary, "a") if group.get_status(name).get("serving")]
+    size = call_with_timeout(lambda: reader.get_attributes("ledger").size, 20)
+    return (
+        serving == [primary] and size == 8192,
+        "one member serves, and the size is 8192 after the acknowledged append",
+        f"serving: {serving}; size: {size}",
+    )
+
+
+run_scenario(run_test)

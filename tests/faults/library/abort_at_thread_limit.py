@@ -1,0 +1,33 @@
+#!/usr/bin/env python3
+"""A server restart aborts a client process that cannot start another thread.
+
+The process is at its RLIMIT_NPROC during the restart. With --control it has no such limit.
+"""
+
+import time
+
+from harness import IS_CONTROL, ClientProcess, Server, run_scenario
+
+
+def check_client_survives_restart():
+    server = Server()
+    program = ClientProcess()
+    program.run("from resource import *; limits = getrlimit(RLIMIT_NPROC)")
+    program.run(
+        "setrlimit(RLIMIT_CORE, (0, 0)); os.setuid(65534)"
+    )  # Root is exempt from the limit.
+    program.run(f"client = rangefs.Client({server.address!r})")
+    program.run("ledger = client.open('ledger', 'c+'); lock = ledger.lock()")
+    if not IS_CONTROL:
+        program.run("setrlimit(RLIMIT_NPROC, (2, limits[1]))")
+    server.restart()
+    time.sleep(2)
+    expected = "the process reconnects, at the latest when the limit is raised"
+    if program.process.exitcode is not None:
+        return False, expected, f"exitcode={program.process.exitcode}"
+    status, _ = program.try_run("setrlimit(RLIMIT_NPROC, limits); ledger.write(0, b'data')")
+    return status != "pending", expected, f"write: {status}"
+
+
+if __name__ == "__main__":
+    run_scenario(check_client_survives_restart)
