@@ -26,6 +26,26 @@ tl::expected<ClientReport, std::string> find_client(const NfsServer& server,
   return tl::make_unexpected(fmt::format("no client has client_id={}", text));
 }
 
+/// Waits until a restart or a failover would keep the revocation that `attached` has just made.
+tl::expected<void, std::string> wait_until_durable(const ServerSlot& slot,
+                                                   std::shared_ptr<AttachedServer> attached) {
+  constexpr auto kTimeout = 30s;
+  const LogPosition position = attached->store.get_last_position();
+  const std::weak_ptr<AttachedServer> instance = attached;
+  const TimePoint deadline = BootClock::now() + kTimeout;
+  while (attached->store.get_durable_position() < position) {
+    attached.reset();
+    std::this_thread::sleep_for(5ms);
+    attached = slot.get_server();
+    if (!attached || attached != instance.lock() || BootClock::now() >= deadline) {
+      return tl::make_unexpected(
+          "the revocation is not durable, so a restart or a failover can undo it: check `rangefs "
+          "admin health`, and repeat the command on the server that serves");
+    }
+  }
+  return {};
+}
+
 /// Waits for the release without holding the server between polls.
 AdminResult revoke_process(const ServerSlot& slot, const AdminRequest& request,
                            const ClientName& client) {
@@ -42,9 +62,15 @@ AdminResult revoke_process(const ServerSlot& slot, const AdminRequest& request,
     return tl::make_unexpected(
         "this client is not a mount of version 0.2 or later: omit --pid to revoke all its locks");
   }
+  if (const auto stored = wait_until_durable(slot, std::move(attached)); !stored) {
+    return tl::make_unexpected(stored.error());
+  }
+  attached = slot.get_server();
+  if (!attached) return tl::make_unexpected(kNotServingMessage);
   bool is_released = false;
   for (TimePoint next_report_time = BootClock::now() + 1s;;) {
-    is_released = attached->server.count_process_owners(client.client_id, process_id) == 0;
+    is_released = !attached->server.is_revocation_unconfirmed(client.client_id, process_id) &&
+                  attached->server.count_process_owners(client.client_id, process_id) == 0;
     if (is_released || BootClock::now() >= deadline) break;
     attached.reset();
     std::this_thread::sleep_for(50ms);
@@ -56,7 +82,7 @@ AdminResult revoke_process(const ServerSlot& slot, const AdminRequest& request,
     if (!attached) return tl::make_unexpected(kNotServingMessage);
   }
   const char* note = "the mount has stopped serving the process and has released its locks";
-  if (owner_count == 0) {
+  if (is_released && owner_count == 0) {
     note =
         "the process has no lock at the server; the mount was told to end any that it granted "
         "itself";
@@ -82,6 +108,9 @@ AdminResult revoke_locks(const ServerSlot& slot, const AdminRequest& request) {
   }
   if (!attached->server.revoke_client(client->name.client_id)) {
     return tl::make_unexpected("the client has gone");
+  }
+  if (const auto stored = wait_until_durable(slot, std::move(attached)); !stored) {
+    return tl::make_unexpected(stored.error());
   }
   return append_client_columns(
       {{"note",

@@ -9,6 +9,7 @@ using namespace std::chrono_literals;
 
 /// Other loops serve the connections of one that has made no progress for this long.
 constexpr auto kStallTimeout = 1ms;
+constexpr auto kBlockedTimeout = 500ms;
 /// Writes between two polls for input. Under overload the backlog is therefore in the write queue,
 /// where a connection's messages merge into one write.
 constexpr size_t kWriteBatchSize = 4;
@@ -49,6 +50,7 @@ void EventLoop::run_loop(Group loops, size_t index) {
 
     const TimePoint now = BootClock::now();
     progress_time_.store(now, std::memory_order_relaxed);
+    iteration_end_time_.store(now, std::memory_order_relaxed);
     has_served_other_loop =
         (!is_reserved && loops[other_index_++ % loops.size()]->serve_if_stalled(now, buffers)) ||
         (connections_->can_work_soon() && write_for_other_loop(loops));
@@ -65,6 +67,11 @@ bool EventLoop::write_for_other_loop(Group loops) {
 
 bool EventLoop::is_stalled(TimePoint now) const {
   return now - progress_time_.load(std::memory_order_relaxed) >= kStallTimeout;
+}
+
+bool EventLoop::is_blocked(TimePoint now) const {
+  return !connections_->is_waiting() &&
+         now - iteration_end_time_.load(std::memory_order_relaxed) >= kBlockedTimeout;
 }
 
 void EventLoop::request_takeover(size_t stalled_index) {

@@ -23,6 +23,8 @@ class EventLoop {
   [[nodiscard]] ConnectionSet& get_connections() const { return *connections_; }
   /// Also true for a loop that has been waiting for input.
   [[nodiscard]] bool is_stalled(TimePoint now) const;
+  /// Whether this loop has been in one iteration for so long that the server counts as paused.
+  [[nodiscard]] bool is_blocked(TimePoint now) const;
   /// Wakes this loop to serve `loops[stalled_index]`.
   void request_takeover(size_t stalled_index);
 
@@ -39,6 +41,7 @@ class EventLoop {
   std::thread thread_;
   /// When this loop last made progress, or another loop found nothing to do for it.
   alignas(64) std::atomic<TimePoint> progress_time_;
+  std::atomic<TimePoint> iteration_end_time_;
 };
 
 }  // namespace rangefs

@@ -1,5 +1,7 @@
 #include "server/socket_connection.h"
 
+#include <sys/ioctl.h>
+
 namespace rangefs {
 namespace {
 
@@ -78,6 +80,14 @@ bool SocketConnection::is_write_token_held() {
 
 size_t SocketConnection::get_output_size_locked() const {
   return output_.size() + sending_.size() + (tls_ ? tls_->plaintext_output.size() : 0);
+}
+
+bool SocketConnection::has_unread_input() {
+  const std::lock_guard lock(mutex_);
+  int byte_count = 0;
+  // Paused input waits for the client, which does not read its replies.
+  return !is_closing_ && !needs_resume_ && ioctl(socket_.get(), FIONREAD, &byte_count) == 0 &&
+         byte_count > 0;
 }
 
 void SocketConnection::close_connection() {

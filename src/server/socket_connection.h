@@ -53,6 +53,7 @@ class SocketConnection : public Connection, public std::enable_shared_from_this<
 
   void send_record(std::string_view record) override;
   void prefetch_output() const override { prefetch_object(*this); }
+  bool has_unread_input() override;
   void close_connection() override;
   void run_task(std::function<void()>&& task) override {
     scheduler_.schedule_task(std::move(task));

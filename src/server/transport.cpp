@@ -99,7 +99,11 @@ void Transport::run_acceptor(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     const TimePoint now = BootClock::now();
     if (now >= next_tick_time) {
-      context_.handler.advance_time(now);
+      // Any shared loop reads for all others. Without one, no client can connect or renew.
+      if (!std::all_of(loops_.begin(), loops_.end() - 1,
+                       [&](const auto& loop) { return loop->is_blocked(now); })) {
+        context_.handler.advance_time(now);
+      }
       next_tick_time = now + kTickInterval;
       check_loops(++tick_count, now);
     }

@@ -53,11 +53,15 @@ class NfsServer {
   bool recall_file(FileId file_id, Duration holdoff, TimePoint now);
   /// Refuses the client's further requests at once. Releases its state when its lease expires or
   /// when it acknowledges the loss, because until then it may grant locks locally.
+  /// Survives a restart once the store's last position is durable.
   /// Returns false if `client_id` is unknown.
   bool revoke_client(uint64_t client_id);
-  /// Asks a mount to end the locks of one of its processes. If some remain after one lease, calls
-  /// `revoke_client`. Returns false if the client is unknown or cannot do that.
+  /// Asks a mount to end the locks of one of its processes. If it has not after one lease, calls
+  /// `revoke_client`. A restart before its answer revokes it too. Returns false if the client is
+  /// unknown or cannot do that.
   bool revoke_process(uint64_t client_id, uint32_t process_id);
+  /// Whether the mount has yet to answer `revoke_process`.
+  [[nodiscard]] bool is_revocation_unconfirmed(uint64_t client_id, uint32_t process_id) const;
   /// Counts the process's lock owners that have locks at the server.
   [[nodiscard]] size_t count_process_owners(uint64_t client_id, uint32_t process_id) const;
 

@@ -3,6 +3,7 @@
 #include "state/locking/lock_queue.h"
 #include "state/nfs_server.h"
 #include "state/session/callbacks.h"
+#include "state/session/client_record.h"
 #include "state/session/leases.h"
 #include "wire/admin_types.h"
 #include "wire/extensions.h"
@@ -116,24 +117,49 @@ struct ProcessRevocation {
   uint32_t process_id = 0;
   LeaseTime deadline{};
   std::vector<std::pair<FileId, std::string>> owners;  ///< The process ID may be reused.
-  bool is_sent = false;
+  std::weak_ptr<Callback> callback;
 };
+
+std::shared_ptr<Client> find_client(ServerState& server, uint64_t client_id) {
+  const std::scoped_lock registry_lock{server.registry_mutex};
+  const auto entry = server.clients.find(client_id);
+  return entry == server.clients.end() ? nullptr : entry->second;
+}
+
+bool is_unconfirmed(Client& client, uint32_t process_id) {
+  const std::scoped_lock lock{client.mutex};
+  return client.unconfirmed_revocations.contains(process_id);
+}
+
+/// A mount that has answered ends the process's locks whatever happens to the server.
+void handle_revocation_reply(EventContext& context, const Client& sender, const Callback& callback,
+                             XdrReader* reader) {
+  const auto client = find_client(context.server, sender.name.client_id);
+  if (reader == nullptr || !client) return;
+  const auto args = XdrReader{callback.arguments}.read_value<nfs::CallbackRevokeProcessArgs>();
+  const std::scoped_lock lock{client->mutex};
+  if (client->unconfirmed_revocations.erase(args.process_id) > 0) {
+    record_fence_state(context.server, *client);
+  }
+}
 
 /// The server cannot tell the process's writes from those of the mount's other users, so it never
 /// releases the locks itself. If the mount does not, the whole mount is revoked.
 void advance_revocation(ServerState& server, const std::shared_ptr<Client>& client,
                         ProcessRevocation revocation) {
   if (client->is_revoked) return;
-  if (!revocation.is_sent) {
+  const bool is_confirmed = !is_unconfirmed(*client, revocation.process_id);
+  if (!is_confirmed && revocation.callback.expired()) {
     auto callback = std::make_shared<Callback>();
     callback->op = nfs::CallbackOp::kRevokeProcess;
     callback->arguments = encode_xdr(nfs::CallbackRevokeProcessArgs{revocation.process_id});
-    revocation.is_sent = send_callback(server, *client, std::move(callback));
+    callback->handle_reply = handle_revocation_reply;
+    revocation.callback = callback;
+    send_callback(server, *client, std::move(callback));
   }
   const LeaseTime now = server.get_lease_time();
   if (now < revocation.deadline) {
-    const LeaseTime time =
-        revocation.is_sent ? revocation.deadline : now + kRevocationResendInterval;
+    const LeaseTime time = is_confirmed ? revocation.deadline : now + kRevocationResendInterval;
     return server.timers.add_timer(time, client,
                                    [revocation](EventContext& context, const auto& alive) {
                                      advance_revocation(context.server, alive, revocation);
@@ -142,13 +168,7 @@ void advance_revocation(ServerState& server, const std::shared_ptr<Client>& clie
   const bool has_locks = std::ranges::any_of(
       list_process_owners(server, *client, revocation.process_id),
       [&](const auto& owner) { return std::ranges::binary_search(revocation.owners, owner); });
-  if (has_locks) fence_client(server, client);
-}
-
-std::shared_ptr<Client> find_client(ServerState& server, uint64_t client_id) {
-  const std::scoped_lock lock{server.registry_mutex};
-  const auto entry = server.clients.find(client_id);
-  return entry == server.clients.end() ? nullptr : entry->second;
+  if (has_locks || !is_confirmed) fence_client(server, client);
 }
 
 }  // namespace
@@ -179,9 +199,19 @@ size_t NfsServer::count_process_owners(uint64_t client_id, uint32_t process_id) 
   return client ? list_process_owners(*state_, *client, process_id).size() : 0;
 }
 
+bool NfsServer::is_revocation_unconfirmed(uint64_t client_id, uint32_t process_id) const {
+  const auto client = find_client(*state_, client_id);
+  return client && is_unconfirmed(*client, process_id);
+}
+
 bool NfsServer::revoke_process(uint64_t client_id, uint32_t process_id) {
   const auto client = find_client(*state_, client_id);
   if (!client || (client->features & nfs::kFeatureProcessRevocation) == 0) return false;
+  {
+    const std::scoped_lock lock{client->mutex};
+    client->unconfirmed_revocations.insert(process_id);
+    record_fence_state(*state_, *client);
+  }
   advance_revocation(*state_, client,
                      {.process_id = process_id,
                       .deadline = state_->get_lease_time() + state_->options.lease,

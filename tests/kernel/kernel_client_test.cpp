@@ -264,6 +264,33 @@ TEST_F(KernelDefaultsTest, ClientThatIsCutOffGrantsNoLock) {
   EXPECT_EQ(reader.agent.read_text(reader.descriptor), "new");
 }
 
+TEST_F(KernelDefaultsTest, RevokedClientNeitherResendsItsWritesNorReclaimsItsLock) {
+  start_guest(6);
+  MountProcess& mount = start_mount();
+  const AgentFile holder = open_in_guest();
+  const AgentFile journal = open_file(holder.agent, "/mnt/journal");
+  ASSERT_EQ(holder.try_lock(0), 0);
+  ASSERT_EQ(journal.agent.write_text(journal.descriptor, 0, "stale"), 5);
+  proxy_->hold_traffic();
+  const AgentFile successor = open_file(mount.get_path());
+  ASSERT_EQ(successor.wait_for_lock(0), 0);
+  const AgentFile new_journal = open_file(mount.get_path("journal"));
+  ASSERT_EQ(new_journal.agent.write_text(new_journal.descriptor, 0, "fresh"), 5);
+  ASSERT_EQ(successor.unlock_record(0), 0);
+
+  proxy_->release_traffic();
+  contact_server();
+  journal.agent.make_call(SYS_fsync, {journal.descriptor});
+  EXPECT_EQ(new_journal.agent.read_text(new_journal.descriptor), "fresh");
+  const AgentFile reopened = open_in_guest("journal");
+  EXPECT_EQ(reopened.agent.read_text(reopened.descriptor), "fresh");
+
+  server_->restart();
+  contact_server();
+  EXPECT_EQ(guest_->get_call_count("LOCK"), 1);
+  EXPECT_EQ(successor.wait_for_lock(0), 0);
+}
+
 TEST_F(KernelDefaultsTest, LocksOutlastAModeChangeAndARestart) {
   start_guest(90);
   const std::string path = start_mount().get_path();

@@ -75,8 +75,9 @@ TEST_F(RestartSafetyTest, CallIsNotReportedMissingWhileItCanStillExecute) {
   EXPECT_EQ(remover.call_server(query).status, Status::kDelay);
 
   EXPECT_EQ(holder.return_delegation(file), Status::kOk);
-  holder.call_server();  // Lets the removal become durable.
-  EXPECT_TRUE(remover.call_server(query).get_result<FindCallResult>(Op::kFindCall).is_found);
+  holder.call_server();  // Lets the removal end. It fails, because its client ID is fenced.
+  EXPECT_FALSE(remover.call_server(query).get_result<FindCallResult>(Op::kFindCall).is_found);
+  EXPECT_EQ(holder.call_server(PutRootFhArgs{}, LookupArgs{"ledger"}).status, Status::kOk);
 }
 
 TEST_F(RestartSafetyTest, OnlyAReclaimingWriterChoosesTheTimesOfItsWrites) {

@@ -96,7 +96,13 @@ class StalePageGuardTest : public ProtocolTest {
     }
   }
 
-  size_t count_records() { return store->get_recovery_records().clients.size(); }
+  /// Without the holder's record as a lock user, whose version is 0x50001.
+  size_t count_records() {
+    return std::ranges::count_if(
+        store->get_recovery_records().clients, [](const ClientRecord& record) {
+          return XdrReader{record.identity}.read_value<uint32_t>() != 0x50001;
+        });
+  }
 
   TestClient& holder_ = add_client("Linux NFSv4.1 holder");
   TestClient& neighbor_ = add_client("neighbor");

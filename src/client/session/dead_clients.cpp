@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A request that was refused after this long was parked behind another client.
+/// Refusals over this time, of one parked request or of several polls, suggest a dead holder.
 constexpr Duration kMinParkedTime = 500ms;
 constexpr Duration kMinCheckInterval = 900ms;
 
@@ -40,12 +40,14 @@ void Session::release_dead_clients(Reply& reply) {
 }
 
 void Session::check_for_dead_clients(const Request& refused_request) {
-  if (context_.now < refused_request.send_time + kMinParkedTime ||
+  if (!first_refusal_time_) first_refusal_time_ = refused_request.send_time;
+  if (context_.now < std::min(*first_refusal_time_, refused_request.send_time) + kMinParkedTime ||
       context_.now < last_death_check_time_ + kMinCheckInterval || !context_.options.prove_death ||
       !has_feature(nfs::kFeatureProcesses)) {
     return;
   }
   last_death_check_time_ = context_.now;
+  first_refusal_time_.reset();
   submit(std::make_shared<DeathCheck>(*this));
 }
 

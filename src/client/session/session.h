@@ -253,6 +253,7 @@ class Session {
   RequestQueue queue_{context_.timers};
   ServerClock server_clock_;
   TimePoint last_death_check_time_;
+  std::optional<TimePoint> first_refusal_time_;  ///< Since that check.
   std::deque<UnresolvedCall> unresolved_calls_;  // The latest first.
   uint64_t call_count_ = 0;
 

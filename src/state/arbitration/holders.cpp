@@ -3,6 +3,7 @@
 #include "state/delegation/delegations.h"
 #include "state/delegation/recalls.h"
 #include "state/delegation/upgrades.h"
+#include "state/linux_compat/downgrade_records.h"
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/locking/lock_queue.h"
 #include "state/locking/lock_states.h"
@@ -36,6 +37,7 @@ bool release_lock_owner(ServerState& server, FileState& file, Holder& holder, Ow
   --holder.client->stateid_count;
   LockOwner& owner = file.lock_owners.at(owner_id);
   if (--owner.stateid_count > 0) return false;
+  erase_downgrade(server, *holder.client, file.id, owner.name);
   holder.lock_owner_ids.erase(owner.name);
   file.lock_owners.erase(owner_id);
   if (file.stale_pages) file.stale_pages->unflushed_owners.erase(owner_id);

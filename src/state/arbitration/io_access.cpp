@@ -3,6 +3,7 @@
 #include "state/arbitration/conflicts.h"
 #include "state/arbitration/holders.h"
 #include "state/arbitration/record_leases.h"
+#include "state/linux_compat/resent_writes.h"
 #include "state/model/filehandles.h"
 #include "state/model/stateids.h"
 #include "state/recovery/grace.h"
@@ -43,7 +44,10 @@ Status wait_for_io_conflicts(Compound& compound, FileState& file, const FileMeta
                                               is_write ? LockKind::kExclusive : LockKind::kShared));
   RANGEFS_RETURN_IF_ERROR(ignores_grace ? wait_for_recall(compound, file, use, range)
                                         : wait_for_grace_and_recall(compound, file, use, range));
-  if (is_write) RANGEFS_RETURN_IF_ERROR(wait_for_record_leases(compound, file, range));
+  if (is_write) {
+    RANGEFS_RETURN_IF_ERROR(wait_for_record_leases(compound, file, range));
+    RANGEFS_RETURN_IF_ERROR(check_resent_write(file, holder, range));
+  }
   if (use == FileUse::kWrite && (holder == nullptr || holder->lock_states.empty())) {
     file.count_access(holder, LockKind::kExclusive);
   }
@@ -53,13 +57,17 @@ Status wait_for_io_conflicts(Compound& compound, FileState& file, const FileMeta
 
 }  // namespace
 
+Status check_write_deadline(const Compound& compound, FileState& file) {
+  if (compound.write_deadline == TimePoint::max()) return Status::kOk;
+  if (compound.is_past_write_deadline()) return Status::kDelay;
+  file.has_remotely_guarded_write = true;
+  return Status::kOk;
+}
+
 Status authorize_io(Compound& compound, FileState& file, const FileMetadata& metadata,
                     const nfs::Stateid& stateid, uint32_t access, LockRange range) {
   RANGEFS_RETURN_IF_ERROR(check_regular_file(metadata.type));
-  if (access == nfs::kShareWrite && compound.write_deadline != TimePoint::max()) {
-    if (compound.is_past_write_deadline()) return Status::kDelay;
-    file.has_remotely_guarded_write = true;
-  }
+  if (access == nfs::kShareWrite) RANGEFS_RETURN_IF_ERROR(check_write_deadline(compound, file));
   if (stateid == nfs::kAnonymousStateid || stateid == nfs::kBypassStateid) {
     RANGEFS_RETURN_IF_ERROR(check_io_permissions(compound.caller, metadata, access));
     RANGEFS_RETURN_IF_ERROR(

@@ -4,6 +4,9 @@
 
 namespace rangefs {
 
+/// Applies SET_DEADLINE to a change of the data of `file`, whose mutex must be held.
+Status check_write_deadline(const Compound& compound, FileState& file);
+
 /// Checks the stateid, permissions, share reservations, grace period and delegation for one READ,
 /// WRITE or size change (RFC 8881 section 9.1.2). `access` is kShareRead or kShareWrite, of
 /// `range`. The caller holds the file's mutex until the I/O is done, so no revocation can come

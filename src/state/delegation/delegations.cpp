@@ -23,7 +23,9 @@ bool only_reads(const Holder& holder) {
 
 bool has_writer(const FileState& file) {
   return file.delegations.get_writer() != nullptr || file.writing_open_count > 0 ||
-         file.denying_open_count > 0;
+         file.denying_open_count > 0 ||
+         // An exclusive lock outlasts an OPEN_DOWNGRADE.
+         file.locks.find_conflict({kUnknownOwner, {}, LockKind::kShared});
 }
 
 /// A client that writes through can share a file with opens that do not lock, because each of

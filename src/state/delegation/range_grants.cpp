@@ -115,6 +115,11 @@ std::optional<Duration> delegate_free_bytes(Compound& compound, FileState& file,
   if (extents.empty()) return kShortRetryTime;
   if (extents.size() > nfs::kMaxExtentCount / 2) return kLongRetryTime;
   const Delegation* delegation = file.delegations.find_delegation(client);
+  // Otherwise a series of grants could reach the size at which returns are refused.
+  if (delegation != nullptr &&
+      file.delegations.list_extents(*delegation).size() + extents.size() > nfs::kMaxExtentCount) {
+    return kLongRetryTime;
+  }
   if (delegation == nullptr) delegation = &add_range_delegation(server, file, holder);
   for (const HeldLock& extent : extents) {
     file.delegations.add_extent(kEditKey, edit_delegation(file, *delegation), extent.range, kind);

@@ -54,6 +54,12 @@ void notify_waiter(ServerState& server, FileState& file, LockWaiter& waiter) {
   send_callback(server, *waiter.client, std::move(callback));
 }
 
+bool has_expired_blocker(const FileState& file, const HeldLock& lock, LeaseTime now) {
+  const auto conflict = file.locks.find_conflict(lock);
+  return conflict &&
+         now >= file.lock_owners.at(conflict->owner).holder->client->lease_expiry.load();
+}
+
 /// Returns whether any waiter matched.
 bool erase_waiters(EventContext& context, FileState& file, auto matches) {
   const size_t previous_count = file.lock_waiters.size();
@@ -145,7 +151,7 @@ bool wait_for_lock(Compound& compound, FileState& file, WaiterPosition position,
   end_recall_wait(compound);
   const bool is_parked = try_park(compound);
   waiter.parked_compound = is_parked ? compound.shared_from_this() : nullptr;
-  waiter.is_notified = false;
+  waiter.is_notified = waiter.is_notified_of_expiry = false;
   waiter.awaits_probe = !is_parked;
   waiter.priority_end = (is_parked ? compound.park_deadline : now) + kPriorityDuration;
   waiter.expiry = now + kWaiterLifetime;
@@ -223,7 +229,13 @@ void check_lock_waiters(
     }
     const HeldLock lock = get_request(file, waiter).lock;
     waiter.yield_policy.observe_blocker(file.locks, lock, now - waiter.start_lease_time);
-    requests.emplace_back(waiter.client, lock);
+    if (waiter.parked_compound) {
+      requests.emplace_back(waiter.client, lock);
+    } else if (has_expired_blocker(file, lock, now) &&
+               !std::exchange(waiter.is_notified_of_expiry, true)) {
+      // Its program may be gone. If it is not, its next request revokes the blocker.
+      notify_waiter(context.server, file, waiter);
+    }
   }
   for (const auto& [client, lock] : requests) drop_expired_blockers(*client, lock);
   wake_lock_waiters(context, file, LockRange{});

@@ -7,6 +7,7 @@
 #include <list>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "state/model/changed_files.h"
 #include "state/model/connection.h"
@@ -113,6 +114,8 @@ struct Recovery {
   ClientName name;
   FileAccessMap files;
   std::vector<WildcardRecord> wildcards;
+  /// The client may not reclaim, but may grant locks until it learns that or its lease ends.
+  bool is_fenced = false;
 };
 
 /// Which delegations are recalled after a client's rights may have changed.
@@ -148,9 +151,12 @@ struct Client {
   // Written under `mutex`; atomic so that conflict checks can read them without it.
   std::atomic<LeaseTime> lease_expiry{};
   std::atomic<bool> is_revoked = false;
+  std::atomic<bool> is_fenced = false;
   std::atomic<bool> is_reclaim_complete = false;
   // Guarded by `mutex`.
-  bool is_fenced = false;
+  /// By process ID: the CB_REVOKE_PROCESS callbacks that the client has not answered.
+  std::set<uint32_t> unconfirmed_revocations;
+  std::weak_ptr<Connection> request_connection;  ///< The newest on which it has used a session.
   LeaseTime contact_time{};      ///< When the last message that renewed the lease arrived.
   LeaseTime renewal_time{};      ///< `contact_time`, or the time of a later reply.
   LeaseTime min_lease_expiry{};  ///< The lease from before a restart may be the longer one.
@@ -180,6 +186,8 @@ struct Client {
   std::atomic<bool> serves_other_processes = false;
   /// Open connections whose `latest_client` this is.
   std::atomic<int> own_connection_count = 0;
+  /// See state/linux_compat/resent_writes.h.
+  std::atomic<int> resend_window = 0;
   std::atomic<uint64_t> next_stateid_serial = 0;
   std::atomic<uint32_t> recorded_slot_count = 0;  ///< No higher slot has stored a call record.
   std::atomic<size_t> reserved_bytes = 0;

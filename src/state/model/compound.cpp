@@ -6,6 +6,24 @@ namespace {
 using RunState = Compound::RunState;
 
 constexpr size_t kUnreservedSize = 8192;
+/// Parked requests can wait for a lease, so they leave memory to those that wait only for the disk.
+constexpr size_t kParkedMemoryDivisor = 2;
+
+bool try_reserve_within(Compound& compound, size_t reply_growth, size_t max_server_bytes) {
+  const size_t size = compound.request_size + compound.reply.get_size() + reply_growth;
+  if (size <= std::max(kUnreservedSize, compound.reserved_bytes)) return true;
+  ServerState& server = compound.get_server();
+  Client& client = compound.get_client();
+  const size_t growth = size - compound.reserved_bytes;
+  if (client.reserved_bytes + growth > server.options.limits.max_waiting_bytes_per_client ||
+      server.reserved_bytes + growth > max_server_bytes) {
+    return false;
+  }
+  client.reserved_bytes += growth;
+  server.reserved_bytes += growth;
+  compound.reserved_bytes = size;
+  return true;
+}
 
 }  // namespace
 
@@ -26,7 +44,11 @@ bool try_park(Compound& compound) {
   const LeaseTime now = server.get_lease_time();
   if (compound.is_wait_cancelled) return false;
   if (compound.park_deadline != kNever) return now < compound.park_deadline;
-  if (server.options.park_timeout <= Duration{} || !try_reserve_memory(compound)) return false;
+  if (server.options.park_timeout <= Duration{} ||
+      !try_reserve_within(compound, 0,
+                          server.options.limits.max_waiting_bytes / kParkedMemoryDivisor)) {
+    return false;
+  }
   {
     Session& session = *compound.session;
     const std::scoped_lock lock{session.client->mutex};
@@ -45,19 +67,8 @@ bool try_park(Compound& compound) {
 }
 
 bool try_reserve_memory(Compound& compound, size_t reply_growth) {
-  const size_t size = compound.request_size + compound.reply.get_size() + reply_growth;
-  if (size <= std::max(kUnreservedSize, compound.reserved_bytes)) return true;
-  ServerState& server = compound.get_server();
-  Client& client = compound.get_client();
-  const size_t growth = size - compound.reserved_bytes;
-  if (client.reserved_bytes + growth > server.options.limits.max_waiting_bytes_per_client ||
-      server.reserved_bytes + growth > server.options.limits.max_waiting_bytes) {
-    return false;
-  }
-  client.reserved_bytes += growth;
-  server.reserved_bytes += growth;
-  compound.reserved_bytes = size;
-  return true;
+  return try_reserve_within(compound, reply_growth,
+                            compound.get_server().options.limits.max_waiting_bytes);
 }
 
 void continue_when_durable(Compound& compound, std::function<void()> callback) {

@@ -27,6 +27,10 @@ class Connection {
   virtual void send_record(std::string_view record) = 0;
   /// Prefetches what `send_record` accesses.
   virtual void prefetch_output() const {}
+  /// Whether input has arrived that waits only for the server. Has the same restrictions as
+  /// `send_record`.
+  virtual bool has_unread_input() { return false; }
+
   /// Starts closing the connection. Has the same restrictions as `send_record`.
   virtual void close_connection() = 0;
   /// Runs `task`, which continues one of the connection's requests, now or soon on another thread.

@@ -55,8 +55,9 @@ struct Holder {
   uint64_t range_sequence = 0;        ///< The highest of the client's range operations on the file.
   /// The part of the file's counts that is the client's own, or has been reported to it.
   std::optional<AccessCounts> known_access_counts;
-  uint32_t recorded_access = 0;  ///< The kShare* bits that the client may reclaim.
-  uint32_t uid = 0;              ///< Of the latest open, for administrators.
+  std::unique_ptr<LockTable> superseded_ranges;  ///< See state/linux_compat/resent_writes.h.
+  uint32_t recorded_access = 0;                  ///< The kShare* bits that the client may reclaim.
+  uint32_t uid = 0;                              ///< Of the latest open, for administrators.
 };
 
 /// One byte-range map, shared by all the owner's lock stateids (RFC 8881 section 9.5).
@@ -85,6 +86,7 @@ struct LockWaiter {
   bool is_notified = false;
   /// Denied, and not yet asked whether it still waits. It keeps its priority until it has been.
   bool awaits_probe = false;
+  bool is_notified_of_expiry = false;  ///< Of the lease of a client that blocks it.
   std::shared_ptr<Compound> parked_compound;
   uint32_t uid = 0;
 };

@@ -14,6 +14,8 @@ constexpr Duration kRetryReservation = 20s;
 constexpr Duration kOwnClientWaitTimeout = 1500ms;
 /// Further waits that are not parked are not shown, and each of their retries counts.
 constexpr size_t kMaxWaitCount = 4096;
+/// Each compound that leaves a file scans the others. Further ones get a retry reply at once.
+constexpr size_t kMaxParkedCount = 2048;
 
 void keep_wait(Compound& compound, FileState& file, FileWait wait) {
   ServerState& server = compound.get_server();
@@ -103,12 +105,15 @@ Status park_on_file(Compound& compound, FileState& file, Status retry_status, Fi
                 .start_time = compound.arrival_time,
                 .call_start_time = compound.call_start_time};
   if ((compound.name_flags & nfs::kNameNoFileWait) != 0 ||
+      file.parked_compounds.size() >= kMaxParkedCount ||
       !has_slot_for_wait(compound, wait.cause, use) || !try_park(compound)) {
     if (file.waits.size() < kMaxWaitCount) {
       wait.kind = std::exchange(compound.wait_kind, std::nullopt);
       keep_wait(compound, file, std::move(wait));
     }
-    reserve_file(compound.get_server(), file, compound.get_client().serial, kRetryReservation);
+    if (!compound.is_wait_cancelled) {
+      reserve_file(compound.get_server(), file, compound.get_client().serial, kRetryReservation);
+    }
     return retry_status;
   }
   wait.compound = &compound;

@@ -11,6 +11,7 @@
 #include "state/model/directory_cache_table.h"
 #include "state/model/directory_lease_table.h"
 #include "state/model/file_table.h"
+#include "state/model/linux_records.h"
 #include "state/model/server_options.h"
 #include "state/model/statistics.h"
 
@@ -90,6 +91,7 @@ struct ServerState {
   ShardedStatistics statistics;
   FileTable files;
   CoveredFiles covered_files;
+  LinuxRecords linux_records;
   /// Keeps a name bound to one file from its lookup to its removal or creation.
   std::mutex namespace_mutex;
   // Guarded by `namespace_mutex`.

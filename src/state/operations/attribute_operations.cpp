@@ -56,6 +56,7 @@ Status execute_operation(Compound& compound, const nfs::NVerifyArgs& args) {
 }
 
 Status execute_operation(Compound& compound, const nfs::SetAttrArgs& args) {
+  if (compound.is_past_write_deadline()) return Status::kDelay;
   Store& store = compound.get_store();
   RANGEFS_ASSIGN_OR_RETURN(requested, decode_update(store, args.attributes));
   // An empty update needs no permission, so it must not start a recall.
@@ -72,7 +73,9 @@ Status execute_operation(Compound& compound, const nfs::SetAttrArgs& args) {
   RANGEFS_RETURN_IF_ERROR(authorize_update(compound.caller, metadata, update));
   if ((update.access_time || update.modify_time) && !compound.caller.is_owner_of(metadata)) {
     if (requested.has_client_time) return Status::kPerm;
-    RANGEFS_RETURN_IF_ERROR(check_permissions(compound.caller, metadata, kMayWrite));
+    // The open that authorizes a truncation also authorizes the time that goes with it.
+    if (!update.size)
+      RANGEFS_RETURN_IF_ERROR(check_permissions(compound.caller, metadata, kMayWrite));
   }
   RANGEFS_RETURN_IF_ERROR(update.size ? authorize_io(compound, *file, metadata, args.stateid,
                                                      nfs::kShareWrite, {*update.size})

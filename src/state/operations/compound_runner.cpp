@@ -75,7 +75,7 @@ Status dispatch_operation(Compound& compound, Op op, XdrReader& reader) {
   RANGEFS_RETURN_IF_ERROR(check_position(compound, op));
   if (compound.is_replay) return Status::kRetryUncachedRep;
   // A request that was waiting when its client was revoked must not take effect afterwards.
-  if (compound.session && compound.get_client().is_revoked) {
+  if (compound.session && (compound.get_client().is_revoked || compound.get_client().is_fenced)) {
     return Status::kExpired;
   }
   // The retry has the client's new rights.

@@ -3,6 +3,9 @@
 #include "base/check.h"
 #include "state/arbitration/conflicts.h"
 #include "state/arbitration/holders.h"
+#include "state/linux_compat/downgrade_records.h"
+#include "state/linux_compat/lock_users.h"
+#include "state/linux_compat/resent_writes.h"
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/locking/lock_queue.h"
 #include "state/locking/lock_states.h"
@@ -55,8 +58,13 @@ Status arbitrate_lock(Compound& compound, FileState& file, const nfs::LockArgs& 
                       const LockRequest& request) {
   EventContext& context = *compound.context;
   Client& client = compound.get_client();
+  if (args.is_reclaim) {
+    for (const HeldLock& part : apply_downgrade(compound, request.owner, request.lock)) {
+      if (find_live_conflict(context, file, client, part)) return Status::kReclaimConflict;
+    }
+    return Status::kOk;
+  }
   const auto conflict = find_live_conflict(context, file, client, request.lock);
-  if (args.is_reclaim) return conflict ? Status::kReclaimConflict : Status::kOk;
 
   const auto position = find_lock_waiter(file, client, request);
   const bool is_queued = position != file.lock_waiters.end();
@@ -94,16 +102,35 @@ Status arbitrate_lock(Compound& compound, FileState& file, const nfs::LockArgs& 
   return Status::kDenied;
 }
 
-Status check_lock_limits(const Compound& compound, const FileState& file,
-                         const nfs::LockArgs& args) {
+Status check_lock_limits(const Compound& compound, const FileState& file, const nfs::LockArgs& args,
+                         const HeldLock& lock) {
   const Client& client = compound.get_client();
   const StateLimits& limits = compound.get_server().options.limits;
-  const bool is_transfer = args.is_reclaim || file.is_delegated_to(client);
+  // A downgrade gives something up, as an unlock does.
+  const bool is_transfer =
+      args.is_reclaim || file.is_delegated_to(client) ||
+      (lock.kind == LockKind::kShared && file.locks.find_covering_kind(lock.owner, lock.range));
   if (args.locker.is_new_owner) {
     RANGEFS_RETURN_IF_ERROR(
         check_client_limit(client.stateid_count, limits.max_stateids_per_client, is_transfer));
   }
   return check_client_limit(client.lock_count, limits.max_locks_per_client, is_transfer);
+}
+
+/// Enters a granted request in the file's table.
+void apply_lock(Compound& compound, FileState& file, const LockRequest& request, bool is_reclaim) {
+  const auto acquire_lock = [&](const HeldLock& lock) {
+    change_locks(compound.get_server(), file, compound.get_client(),
+                 [&](LockTable& locks) { RANGEFS_CHECK(locks.acquire_lock(lock).has_value()); });
+  };
+  record_lock_user(compound);
+  if (is_reclaim) {
+    std::ranges::for_each(apply_downgrade(compound, request.owner, request.lock), acquire_lock);
+    return;
+  }
+  end_resend_window(compound.get_client());
+  record_downgrade(compound, file, request.owner, request.lock);
+  acquire_lock(request.lock);
 }
 
 /// An unlock inside a range adds a lock. It has the limit of a transfer, so that a client at the
@@ -154,11 +181,11 @@ Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
     RANGEFS_RETURN_IF_ERROR(
         wait_for_grace_and_recall(compound, *file, get_lock_use(lock), lock.range));
   }
-  RANGEFS_RETURN_IF_ERROR(check_lock_limits(compound, *file, args));
 
   const bool is_new_owner = state.lock == nullptr;
   const std::string_view owner = is_new_owner ? args.locker.owner.name : state.lock->owner_name;
   lock.owner = is_new_owner ? find_owner_id(*file, client, owner) : state.lock->owner_id;
+  RANGEFS_RETURN_IF_ERROR(check_lock_limits(compound, *file, args, lock));
   const LockRequest request{owner, lock};
   RANGEFS_RETURN_IF_ERROR(arbitrate_lock(compound, *file, args, request));
 
@@ -174,8 +201,7 @@ Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
       may_unblock &&
       (file->locks.has_locks(lock.owner) ||
        has_unblocked_writer(*file, lock.range, find_remaining_reader(*file, lock.range)));
-  change_locks(server, *file, client,
-               [&](LockTable& locks) { RANGEFS_CHECK(locks.acquire_lock(lock).has_value()); });
+  apply_lock(compound, *file, {owner, lock}, args.is_reclaim);
   reply_stateid(compound, lock_state.version);
   if (file->stale_pages) record_lock_request(compound, *file, lock.owner, args.is_reclaim);
   if (!args.is_reclaim) file->count_access(state.holder, lock.kind);

@@ -3,9 +3,12 @@
 #include "state/access/access_events.h"
 #include "state/arbitration/conflicts.h"
 #include "state/arbitration/holders.h"
+#include "state/arbitration/io_access.h"
 #include "state/arbitration/record_leases.h"
 #include "state/delegation/delegations.h"
 #include "state/delegation/recalls.h"
+#include "state/linux_compat/lock_users.h"
+#include "state/linux_compat/resent_writes.h"
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/model/filehandles.h"
 #include "state/model/stateids.h"
@@ -215,13 +218,14 @@ Status open_file(Compound& compound, FileState& file, const FileMetadata& metada
                                   nfs::kOpenResultMayNotifyLock};
   FileMetadata opened = metadata;
   if (target.must_truncate) {
+    RANGEFS_RETURN_IF_ERROR(check_write_deadline(compound, file));
     RANGEFS_RETURN_IF_ERROR(guard_truncation(compound, file, metadata.size, 0));
     report_change(compound, file, /*may_resize=*/true);
     Store& store = compound.get_store();
     RANGEFS_ASSIGN_OR_RETURN(
-        position,
-        store.update_metadata(
-            file.id, {.mode = get_mode_after_write(compound.caller, metadata), .size = 0}));
+        position, store.update_metadata(
+                      file.id, {.mode = get_mode_after_write(compound.caller, metadata), .size = 0},
+                      compound.get_call_record()));
     compound.require_durable(position);
     record_update(compound, metadata, {.size = 0});
     opened = store.get_metadata(file.id).value_or(metadata);
@@ -237,6 +241,8 @@ Status open_file(Compound& compound, FileState& file, const FileMetadata& metada
     result.delegation = offer_delegation(compound, file, *holder, opened, access,
                                          args.share_access & nfs::kWantMask);
   } else if (is_reclaim) {
+    if (client.is_linux && is_lock_user(compound.get_server(), client))
+      begin_resend_window(*holder);
     result.delegation =
         reclaim_delegation(compound, file, *holder, opened, args.claim.previous_delegation);
   }

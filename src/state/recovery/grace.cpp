@@ -1,5 +1,7 @@
 #include "state/recovery/grace.h"
 
+#include "state/linux_compat/downgrade_records.h"
+#include "state/linux_compat/lock_users.h"
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/recovery/file_grace.h"
 #include "state/recovery/last_paths.h"
@@ -31,14 +33,26 @@ bool has_stopped_reclaiming(const ServerState& server, Client& client) {
           client.request_count_since_reclaim > kMaxRequestCountWithoutReclaim);
 }
 
-void fence_if_reclaiming(EventContext& context, const std::shared_ptr<Client>& client) {
+/// Checks a returning client every kMaxTickGap. `deadline` moves while its request waits for a log
+/// that has not advanced from `durable_position`, the position at the previous check.
+void fence_if_reclaiming(ServerState& server, const std::shared_ptr<Client>& client,
+                         LeaseTime deadline, LogPosition durable_position) {
   if (client->is_reclaim_complete || client->is_revoked) return;
-  ServerState& server = context.server;
   const LeaseTime now = server.get_lease_time();
-  if (now >= kMaxGracePeriodCount * server.grace_end || has_stopped_reclaiming(server, *client)) {
+  const LogPosition position = server.store.get_durable_position();
+  if (const std::scoped_lock lock{client->mutex}; client->executing_count > 0 &&
+                                                  position == durable_position &&
+                                                  position < server.store.get_last_position()) {
+    deadline += kMaxTickGap;
+    record_reclaim_progress(server, *client);
+  }
+  if (now >= deadline || (now >= server.grace_end && has_stopped_reclaiming(server, *client))) {
     return fence_client(server, client);
   }
-  server.timers.add_timer(now + kMaxTickGap, client, fence_if_reclaiming);
+  server.timers.add_timer(now + kMaxTickGap, client,
+                          [deadline, position](EventContext& context, const auto& alive) {
+                            fence_if_reclaiming(context.server, alive, deadline, position);
+                          });
 }
 
 /// Loads the records of the covered files, stale page guards and last paths, and erases those that
@@ -54,7 +68,8 @@ void load_file_records(ServerState& server, const RecoveryRecords& records) {
   const absl::btree_set<uint64_t> kept_ids = load_covered_files(server, records);
   for (const ClientRecord& record : records.clients) {
     if (!recoveries.contains(record.record_id) && !kept_ids.contains(record.record_id) &&
-        !load_guard_record(server, record, is_recorded) && !load_last_path(server, record)) {
+        !load_guard_record(server, record, is_recorded) && !load_last_path(server, record) &&
+        !load_lock_user(server, record) && !load_downgrade(server, record, is_recorded)) {
       server.store.erase_client_record(record.record_id);
     }
   }
@@ -77,9 +92,24 @@ void release_recovery(EventContext& context, const Recovery& recovery, Client* c
   server.completed_clients.erase(recovery.record_id);
   if (--server.unresolved_recovery_count == 0) {
     server.is_in_server_wide_grace = false;
-    server.store.put_lease_seconds(server.options.lease.count());
+    // A client that lost its last reply relies on the previous lease period until `grace_end`.
+    server.timers.add_timer(server.grace_end, [](EventContext& later) {
+      later.server.store.put_lease_seconds(later.server.options.lease.count());
+    });
     server.observer.record_grace_end(server.get_lease_time());
   }
+}
+
+/// Revokes the client ID that `client` had before the restart, if it was fenced.
+void revoke_absent_predecessor(EventContext& context, const Client& client) {
+  if (const std::scoped_lock lock{context.server.registry_mutex};
+      !context.server.absent_clients.contains({client.name.owner, client.principal})) {
+    return;
+  }
+  revoke_absent_clients(context, RevocationReason::kAdministrator,
+                        [&](const ClientName& name, const Principal& principal) {
+                          return name.owner == client.name.owner && principal == client.principal;
+                        });
 }
 
 /// Ends a server-wide grace period if no recorded client is absent or still reclaiming.
@@ -108,8 +138,9 @@ void start_grace(ServerState& server) {
   for (const ClientRecord& record : records.clients) {
     server.next_record_id = std::max(server.next_record_id.load(), record.record_id + 1);
     StoredIdentity identity;
-    const bool is_readable =
-        XdrReader{record.identity}(identity) && identity.version == StoredIdentity::kVersion;
+    const bool is_readable = XdrReader{record.identity}(identity) &&
+                             (identity.version == StoredIdentity::kVersion ||
+                              identity.version == StoredIdentity::kFencedVersion);
     if (record.file_ids.empty() && !wildcards.contains(record.record_id) &&
         !(is_readable && server.options.has_server_wide_grace)) {
       continue;
@@ -126,7 +157,8 @@ void start_grace(ServerState& server) {
             Recovery{record.record_id,
                      {.owner = identity.owner, .host = identity.host, .address = identity.address},
                      std::move(files),
-                     std::move(wildcards[record.record_id])}));
+                     std::move(wildcards[record.record_id]),
+                     identity.version == StoredIdentity::kFencedVersion}));
   }
   load_file_records(server, records);
   for (const FileId file_id : server.store.list_orphans()) {
@@ -149,15 +181,18 @@ void start_grace(ServerState& server) {
 }
 
 void adopt_recovery(ServerState& server, const std::shared_ptr<Client>& client) {
-  auto node = server.absent_clients.extract(std::pair{client->name.owner, client->principal});
-  if (!node) return;
+  const auto entry = server.absent_clients.find({client->name.owner, client->principal});
+  if (entry == server.absent_clients.end() || entry->second->is_fenced) return;
+  auto node = server.absent_clients.extract(entry);
   const std::scoped_lock lock{client->mutex};
   client->recovery = std::move(node.mapped());
   client->record_id = client->recovery->record_id;
   client->min_lease_expiry = server.grace_end;
   renew_lease(server, *client);
   client->reclaim_time = server.get_lease_time();
-  server.timers.add_timer(server.grace_end, client, fence_if_reclaiming);
+  server.timers.add_timer({}, client, [](EventContext& context, const auto& alive) {
+    fence_if_reclaiming(context.server, alive, kMaxGracePeriodCount * context.server.grace_end, 0);
+  });
 }
 
 void revoke_absent_clients(
@@ -208,7 +243,10 @@ Status authorize_open_reclaim(Compound& compound, FileState& file, uint32_t acce
     record_reclaim_progress(compound.get_server(), client);
     return Status::kOk;
   }
-  RANGEFS_RETURN_IF_ERROR(authorize_reclaim(compound, is_delegated ? nfs::kShareBoth : access));
+  if (const Status status = authorize_reclaim(compound, is_delegated ? nfs::kShareBoth : access);
+      status != Status::kOk) {
+    return is_lock_user(compound.get_server(), client) ? Status::kIo : status;
+  }
   if (is_delegated || !client.is_write_through) rule_out_unrecorded_locks(*compound.context, file);
   return Status::kOk;
 }
@@ -224,6 +262,7 @@ Status complete_reclaim(Compound& compound) {
   std::unique_ptr<Recovery> recovery;
   // First, so that the owner never has two recovery records.
   revoke_predecessor(*compound.context, client);
+  revoke_absent_predecessor(*compound.context, client);
   {
     std::unique_lock registry_lock{server.registry_mutex, std::defer_lock};
     if (server.options.has_server_wide_grace) registry_lock.lock();
@@ -238,6 +277,7 @@ Status complete_reclaim(Compound& compound) {
       compound.require_durable(create_client_record(server, client));
     }
   }
+  start_lock_user_expiry(server, compound.session->client);
   if (recovery) release_recovery(*compound.context, *recovery, &client);
   if (server.is_in_server_wide_grace) release_completed_clients(*compound.context);
   return Status::kOk;

@@ -38,13 +38,6 @@ struct StoredFileList {
   std::vector<StoredCoveredFile> files;
 };
 
-template <typename Stored>
-std::optional<Stored> decode_identity(const ClientRecord& record) {
-  Stored stored;
-  if (!XdrReader{record.identity}(stored) || stored.version != Stored::kVersion) return {};
-  return stored;
-}
-
 /// Whether a crash now would leave `file` covered, with its present permissions.
 bool is_durably_covered(const ServerState& server, const FileState& file) {
   const Delegation* writer = file.delegations.get_writer();

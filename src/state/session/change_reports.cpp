@@ -90,9 +90,9 @@ bool defer_until_acknowledged(EventContext& context, const TriggeredWatch& watch
     return false;
   }
   changes.waiters.push_back({watch.serial, deadline, std::move(action)});
+  // The timer owns the client, so that `action` runs even if the client is revoked first.
   context.server.timers.add_timer(
-      deadline, watch.client,
-      [](EventContext& later, const auto& client) { run_due_waiters(later, *client); });
+      deadline, [client = watch.client](EventContext& later) { run_due_waiters(later, *client); });
   return true;
 }
 

@@ -16,11 +16,15 @@ uint64_t encode_entry(FileId file_id, uint32_t access) {
 }
 
 LogPosition put_identity(ServerState& server, const Client& client) {
-  return server.store.put_client_record(client.record_id,
-                                        encode_xdr(StoredIdentity{.owner = client.name.owner,
-                                                                  .principal = client.principal,
-                                                                  .host = client.name.host,
-                                                                  .address = client.name.address}));
+  const bool may_reclaim = !client.is_fenced && client.unconfirmed_revocations.empty();
+  return server.store.put_client_record(
+      client.record_id,
+      encode_xdr(StoredIdentity{
+          .version = may_reclaim ? StoredIdentity::kVersion : StoredIdentity::kFencedVersion,
+          .owner = client.name.owner,
+          .principal = client.principal,
+          .host = client.name.host,
+          .address = client.name.address}));
 }
 
 /// The access that the client had on the file before the restart, or null.
@@ -31,6 +35,11 @@ uint32_t* find_recovered_access(Client& client, FileId file_id) {
 }
 
 }  // namespace
+
+void record_fence_state(ServerState& server, const Client& client) {
+  if (client.record_id == 0 || client.is_revoked || client.is_dormant) return;
+  server.raise_barrier(put_identity(server, client));
+}
 
 LogPosition create_client_record(ServerState& server, Client& client) {
   if (client.record_id != 0) return 0;

@@ -12,6 +12,9 @@ namespace rangefs {
 /// The `identity` of a ClientRecord. Part of the on-disk format.
 struct StoredIdentity {
   static constexpr uint32_t kVersion = 1;
+  /// The same fields, of a client that may not reclaim. Earlier releases take it for unreadable,
+  /// which has the same effect.
+  static constexpr uint32_t kFencedVersion = 2;
 
   uint32_t version = kVersion;
   std::string owner;
@@ -19,6 +22,18 @@ struct StoredIdentity {
   std::string host;
   std::string address;
 };
+
+/// Decodes an `identity` that begins with `Stored::kVersion`.
+template <typename Stored>
+std::optional<Stored> decode_identity(const ClientRecord& record) {
+  Stored stored;
+  if (!XdrReader{record.identity}(stored) || stored.version != Stored::kVersion) return {};
+  return stored;
+}
+
+/// Stores whether the client may reclaim. Call it after a change of `client.is_fenced` or of
+/// `client.unconfirmed_revocations`. Every later reply waits until that is durable.
+void record_fence_state(ServerState& server, const Client& client);
 
 /// Does nothing if the client has a record.
 LogPosition create_client_record(ServerState& server, Client& client);

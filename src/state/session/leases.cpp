@@ -50,6 +50,12 @@ void check_lease(EventContext& context, const std::shared_ptr<Client>& client) {
   start_lease_timer(server, client, std::max(check_time, now + kTickInterval));
 }
 
+/// A client whose requests wait for a busy server is not silent. `client.mutex` must be held.
+bool may_have_unread_renewal(const Client& client) {
+  const auto connection = client.request_connection.lock();
+  return !client.is_fenced && connection && connection->has_unread_input();
+}
+
 /// `client.mutex` must be held.
 RevocationReason get_expiry_reason(const Client& client) {
   if (!client.is_fenced) return RevocationReason::kLeaseExpired;
@@ -82,7 +88,7 @@ bool revoke_if_expired(EventContext& context, const std::shared_ptr<Client>& cli
   if (!client->is_revoked && has_expired()) {
     const std::scoped_lock lock{client->mutex};
     // RFC 8881 section 8.3: a lease does not expire while a request that renewed it executes.
-    if (has_expired() && client->executing_count == 0) {
+    if (has_expired() && client->executing_count == 0 && !may_have_unread_renewal(*client)) {
       mark_revoked(context, client, get_expiry_reason(*client));
     }
   }
@@ -105,7 +111,8 @@ void revoke_client(EventContext& context, const std::shared_ptr<Client>& client,
 void fence_client(ServerState& server, const std::shared_ptr<Client>& client) {
   {
     const std::scoped_lock lock{client->mutex};
-    if (std::exchange(client->is_fenced, true)) return;
+    if (client->is_fenced.exchange(true)) return;
+    record_fence_state(server, *client);
   }
   start_lease_timer(server, client, client->lease_expiry);
 }

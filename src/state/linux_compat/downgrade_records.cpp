@@ -1,0 +1,81 @@
+#include "state/linux_compat/downgrade_records.h"
+
+#include "state/session/client_record.h"
+
+namespace rangefs {
+namespace {
+
+/// The `identity` of a ClientRecord. Part of the on-disk format.
+struct StoredDowngrade {
+  static constexpr uint32_t kVersion = 0x60001;
+
+  uint32_t version = kVersion;
+  uint64_t client_record_id = 0;
+  FileId file_id = 0;
+  std::string owner;
+  uint64_t first_offset = 0;
+  uint64_t last_offset = 0;
+};
+
+}  // namespace
+
+void record_downgrade(Compound& compound, const FileState& file, std::string_view owner,
+                      const HeldLock& lock) {
+  const Client& client = compound.get_client();
+  if (!client.is_linux) return;
+  ServerState& server = compound.get_server();
+  if (lock.kind == LockKind::kExclusive) return erase_downgrade(server, client, file.id, owner);
+  if (std::ranges::none_of(file.locks.list_locks(lock.owner, lock.range), [](const HeldLock& held) {
+        return held.kind == LockKind::kExclusive;
+      })) {
+    return;
+  }
+  const StoredDowngrade stored{.client_record_id = client.record_id,
+                               .file_id = file.id,
+                               .owner = std::string{owner},
+                               .first_offset = lock.range.first,
+                               .last_offset = lock.range.last};
+  const std::scoped_lock records_lock{server.linux_records.mutex};
+  LinuxRecords::Downgrade& downgrade =
+      server.linux_records.downgrades[{client.record_id, file.id, stored.owner}];
+  if (downgrade.record_id == 0) downgrade.record_id = server.next_record_id++;
+  downgrade.range = lock.range;
+  server.raise_barrier(server.store.put_client_record(downgrade.record_id, encode_xdr(stored)));
+}
+
+void erase_downgrade(ServerState& server, const Client& client, FileId file_id,
+                     std::string_view owner) {
+  if (!client.is_linux) return;
+  const std::scoped_lock lock{server.linux_records.mutex};
+  if (const auto node = server.linux_records.downgrades.extract(
+          {client.record_id, file_id, std::string{owner}})) {
+    server.raise_barrier(server.store.erase_client_record(node.mapped().record_id));
+  }
+}
+
+std::vector<HeldLock> apply_downgrade(Compound& compound, std::string_view owner,
+                                      const HeldLock& lock) {
+  const Client& client = compound.get_client();
+  if (!client.is_linux) return {lock};
+  LinuxRecords& records = compound.get_server().linux_records;
+  const std::scoped_lock records_lock{records.mutex};
+  const auto entry =
+      records.downgrades.find({client.record_id, compound.current.file_id, std::string{owner}});
+  if (entry == records.downgrades.end() || !entry->second.range.overlaps(lock.range)) return {lock};
+  LockTable parts;
+  static_cast<void>(parts.acquire_lock(lock));
+  static_cast<void>(
+      parts.acquire_lock({lock.owner, lock.range.clip_to(entry->second.range), LockKind::kShared}));
+  return parts.list_locks();
+}
+
+bool load_downgrade(ServerState& server, const ClientRecord& record,
+                    const RecordedFilePredicate& is_recorded) {
+  const auto stored = decode_identity<StoredDowngrade>(record);
+  if (!stored || !is_recorded(stored->client_record_id, stored->file_id)) return false;
+  server.linux_records.downgrades[{stored->client_record_id, stored->file_id, stored->owner}] = {
+      record.record_id, {stored->first_offset, stored->last_offset}};
+  return true;
+}
+
+}  // namespace rangefs

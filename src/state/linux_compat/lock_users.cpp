@@ -1,0 +1,83 @@
+#include "state/linux_compat/lock_users.h"
+
+#include "state/session/client_record.h"
+
+namespace rangefs {
+namespace {
+
+/// The `identity` of a ClientRecord. Part of the on-disk format.
+struct StoredLockUser {
+  static constexpr uint32_t kVersion = 0x50001;
+
+  uint32_t version = kVersion;
+  std::string owner;
+  Principal principal;
+};
+
+/// A host that never returns leaves its record. Requires the records' mutex.
+void erase_oldest_lock_user(ServerState& server) {
+  auto& users = server.linux_records.lock_users;
+  const auto oldest = std::ranges::min_element(users, {}, [](const auto& entry) {
+    return std::pair{entry.second.lock_time, entry.second.record_id};
+  });
+  server.store.erase_client_record(oldest->second.record_id);
+  users.erase(oldest);
+}
+
+void expire_lock_user(EventContext& context, const std::shared_ptr<Client>& client) {
+  ServerState& server = context.server;
+  {
+    auto& users = server.linux_records.lock_users;
+    const std::scoped_lock lock{server.linux_records.mutex};
+    const bool has_locks = client->lock_count > 0;  // First: a revocation releases them.
+    if (client->is_revoked || client->is_fenced) return;
+    const auto entry = users.find({client->name.owner, client->principal});
+    if (entry != users.end() && has_locks) {
+      entry->second.lock_time = server.get_lease_time();
+    } else if (entry != users.end() &&
+               server.get_lease_time() > entry->second.lock_time + server.options.lease) {
+      server.store.erase_client_record(entry->second.record_id);
+      users.erase(entry);
+    }
+  }
+  start_lock_user_expiry(server, client);
+}
+
+}  // namespace
+
+void record_lock_user(Compound& compound) {
+  const Client& client = compound.get_client();
+  if (!client.is_linux) return;
+  ServerState& server = compound.get_server();
+  auto& users = server.linux_records.lock_users;
+  const std::scoped_lock lock{server.linux_records.mutex};
+  if (users.size() > 2 * server.options.limits.max_clients) erase_oldest_lock_user(server);
+  LinuxRecords::LockUser& user = users[{client.name.owner, client.principal}];
+  user.lock_time = server.get_lease_time();
+  if (user.record_id == 0) {
+    user.record_id = server.next_record_id++;
+    user.position = server.store.put_client_record(
+        user.record_id,
+        encode_xdr(StoredLockUser{.owner = client.name.owner, .principal = client.principal}));
+  }
+  compound.require_durable(user.position);
+}
+
+bool is_lock_user(ServerState& server, const Client& client) {
+  const std::scoped_lock lock{server.linux_records.mutex};
+  return server.linux_records.lock_users.contains({client.name.owner, client.principal});
+}
+
+void start_lock_user_expiry(ServerState& server, const std::shared_ptr<Client>& client) {
+  if (!client->is_linux) return;
+  server.timers.add_timer(server.get_lease_time() + server.options.lease, client, expire_lock_user);
+}
+
+bool load_lock_user(ServerState& server, const ClientRecord& record) {
+  const auto stored = decode_identity<StoredLockUser>(record);
+  if (!stored) return false;
+  server.linux_records.lock_users[{stored->owner, stored->principal}].record_id = record.record_id;
+  return true;
+}
+
+}  // namespace rangefs

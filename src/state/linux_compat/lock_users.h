@@ -1,0 +1,26 @@
+#pragma once
+
+// Linux takes the loss of its client ID for a restart, and reclaims its opens. After
+// NFS4ERR_NO_GRACE it opens the files again and resends their writes, even if a lost lock guarded
+// them. Only after an error such as NFS4ERR_IO does it give up an open, with its writes and locks.
+//
+// A *lock user* is a Linux client that may have had a lock. Its record outlives revocations and
+// restarts, and makes each refused reclaim of an open fail in that way.
+
+#include "state/model/compound.h"
+
+namespace rangefs {
+
+/// Call before the compound's client gets a lock. The reply waits for the record.
+void record_lock_user(Compound& compound);
+
+bool is_lock_user(ServerState& server, const Client& client);
+
+/// Call once the client has completed its reclaims. Erases its record whenever it has had no lock
+/// for a lease period.
+void start_lock_user_expiry(ServerState& server, const std::shared_ptr<Client>& client);
+
+/// Returns whether `record` is that of a lock user.
+bool load_lock_user(ServerState& server, const ClientRecord& record);
+
+}  // namespace rangefs
