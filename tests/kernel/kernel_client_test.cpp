@@ -226,7 +226,9 @@ TEST_F(KernelClientTest, FailsWritesAfterRevocation) {
   proxy_->release_traffic();
   for (const auto& [agent, descriptor] : holders) {
     const int64_t result = agent.write_text(descriptor, 0, "stale");
-    EXPECT_EQ(result < 0 ? result : agent.make_call(SYS_fsync, {descriptor}), -EIO);
+    // Once Linux has given up the open, it refuses a new buffered write with EBADF.
+    EXPECT_THAT(result < 0 ? result : agent.make_call(SYS_fsync, {descriptor}),
+                testing::AnyOf(-EIO, -EBADF));
   }
   for (const char* name : names) EXPECT_EQ(read_text_file(mount.get_path(name)), "new");
 }
