@@ -11,6 +11,7 @@
 #include "admin/http_routes.h"
 #include "admin/metrics.h"
 #include "admin/report_json.h"
+#include "admin/stall_monitor.h"
 #include "admin/state_commands.h"
 #include "admin/text_format.h"
 #include "admin/wait_monitor.h"
@@ -162,6 +163,7 @@ class AdminService::Implementation : public ServerObserver {
     for (const auto& source : copy_registered(&Registry::health_sources)) source(health);
     if (const auto attached = slot.get_server()) check_server_health(*attached, health);
     waits.check_health(health);
+    stalls.check_health(health);
     for (auto* messages : {&health.problems, &health.warnings}) {
       if (!may_see_names)
         std::ranges::fill(*messages, "`sudo rangefs admin health` has the details");
@@ -242,8 +244,10 @@ class AdminService::Implementation : public ServerObserver {
   uint16_t monitor_port = 0;
   ServerSlot slot;
   WaitMonitor waits;
+  StallMonitor stalls;
   std::jthread sampling_thread = start_periodic_thread([this] {
     waits.take_sample(slot.get_server().get());
+    stalls.take_sample(slot.get_server().get());
     // At the middle of each second of the clock, so that every second gets one sample.
     const auto now = std::chrono::system_clock::now().time_since_epoch();
     return WaitMonitor::kSampleInterval -
@@ -322,6 +326,29 @@ void AdminService::attach_server(NfsServer& server, Store& store, std::function<
 }
 
 void AdminService::detach_server() { implementation_->slot.detach_server(); }
+
+tl::expected<void, std::string> AdminService::wait_for_resent_writes(
+    const AdminRequest& request, const std::stop_token& stop_token) const {
+  const auto get_grace_report = [this] {
+    const auto attached = implementation_->slot.get_server();
+    return attached ? std::optional{attached->server.get_grace_report()} : std::nullopt;
+  };
+  TimePoint next_report_time = BootClock::now();
+  for (auto grace = get_grace_report();
+       grace && grace->is_active && grace->waiting_file_count > 0;) {
+    bool is_cancelled = stop_token.stop_requested() || implementation_->is_stopping;
+    if (BootClock::now() >= next_report_time) {
+      next_report_time = BootClock::now() + std::chrono::seconds{2};
+      is_cancelled |= !request.report_progress(fmt::format(
+          "waiting for {} clients that may resend writes; the grace period ends in {:.0f} s",
+          grace->missing_clients.size(), to_seconds(grace->remaining)));
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds{50});
+    grace = get_grace_report();
+    if (is_cancelled || !grace) return tl::make_unexpected("the server has stopped serving");
+  }
+  return {};
+}
 
 void AdminService::add_command(const std::string& name, AdminAccess access, AdminHandler handler) {
   const std::lock_guard lock{implementation_->registry_mutex};

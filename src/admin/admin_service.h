@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <string>
 #include <tl/expected.hpp>
 #include <utility>
@@ -52,6 +53,10 @@ class AdminService {
   /// Waits for the built-in commands that are using the server, which never block on I/O. May be
   /// called from a registered handler.
   void detach_server();
+  /// For a command that copies the store. After a restart, blocks until no client can still resend
+  /// an unstable write that others have seen. Returns at once if no server is attached.
+  [[nodiscard]] tl::expected<void, std::string> wait_for_resent_writes(
+      const AdminRequest& request, const std::stop_token& stop_token = {}) const;
 
   /// Adds or replaces a command. `add_admin_subcommand` declares its command line.
   void add_command(const std::string& name, AdminAccess access, AdminHandler handler);

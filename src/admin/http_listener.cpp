@@ -6,6 +6,8 @@
 
 #include <condition_variable>
 #include <cstring>
+#include <future>
+#include <list>
 #include <mutex>
 
 namespace rangefs {
@@ -37,6 +39,31 @@ class BoundedThreadPool : public httplib::ThreadPool {
   std::mutex mutex_;
   std::condition_variable task_finished_;
   size_t task_count_ = 0;
+};
+
+/// For the administration socket, whose commands may run for hours and must not delay others.
+class ThreadPerConnection : public httplib::TaskQueue {
+ public:
+  void enqueue(std::function<void()> task) override {
+    constexpr size_t kMaxConnectionCount = 128;
+    while (true) {
+      tasks_.remove_if([](const std::future<void>& running) {
+        return running.wait_for(std::chrono::seconds{0}) == std::future_status::ready;
+      });
+      if (tasks_.size() < kMaxConnectionCount) break;
+      tasks_.back().wait_for(std::chrono::milliseconds{20});
+    }
+    try {
+      tasks_.push_back(std::async(std::launch::async, task));
+    } catch (const std::system_error&) {
+      task();  // The process is at its thread limit.
+    }
+  }
+
+  void shutdown() override { tasks_.clear(); }
+
+ private:
+  std::list<std::future<void>> tasks_;
 };
 
 }  // namespace
@@ -86,6 +113,7 @@ tl::expected<void, std::string> HttpListener::bind_admin_socket(
   }
   socket_path_ = std::move(socket_path);
   svr_sock_ = listener.release();
+  new_task_queue = [] { return new ThreadPerConnection; };
   return {};
 }
 

@@ -14,7 +14,7 @@ inline constexpr const char* kNotServingMessage =
 
 struct AttachedServer {
   NfsServer& server;
-  const Store& store;
+  Store& store;
   std::function<bool()> may_reply;  ///< As in NfsServerOptions.
 
   [[nodiscard]] bool is_serving() const { return !may_reply || may_reply(); }
@@ -23,7 +23,7 @@ struct AttachedServer {
 /// The server instance that administration currently inspects, if any. Thread-safe.
 class ServerSlot {
  public:
-  void attach_server(NfsServer& server, const Store& store, std::function<bool()> may_reply = {}) {
+  void attach_server(NfsServer& server, Store& store, std::function<bool()> may_reply = {}) {
     detach_server();
     auto released = std::make_shared<std::promise<void>>();
     const std::lock_guard lock{mutex_};

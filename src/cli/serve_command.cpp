@@ -11,6 +11,7 @@
 #include "cli/server_daemon.h"
 #include "heap/heap_reserve.h"
 #include "net/socket.h"
+#include "transfer/server_priority.h"
 
 namespace rangefs {
 namespace {
@@ -52,6 +53,7 @@ tl::expected<void, std::string> run_server(const ServeConfigParser& parser) {
   prepare_descriptors(config->transport.limits);
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
+  const UniqueFd server_lock = preempt_offline_backup(config->data_directory);
   // Every thread inherits this mask.
   sigset_t stop_signals;
   sigemptyset(&stop_signals);

@@ -15,6 +15,8 @@
 #include "transfer/backup_ancestry.h"
 #include "transfer/backup_service.h"
 #include "transfer/backup_writer.h"
+#include "transfer/partial_file.h"
+#include "transfer/server_priority.h"
 #include "transfer/store_access.h"
 
 namespace rangefs {
@@ -26,13 +28,20 @@ constexpr size_t kWritebackSize = size_t{4} << 20;
 
 int keep_open(FILE* /*file*/) { return 0; }
 
+/// A device such as /dev/null may take both.
+bool is_standard_error(int descriptor) {
+  struct stat status {};
+  struct stat error_status {};
+  return fstat(descriptor, &status) == 0 && fstat(STDERR_FILENO, &error_status) == 0 &&
+         !S_ISCHR(status.st_mode) && status.st_dev == error_status.st_dev &&
+         status.st_ino == error_status.st_ino;
+}
+
 /// The destination of a backup. A regular file is written under a temporary name.
 class BackupOutput {
  public:
   BackupOutput(fs::path path, TransferReport& report) : path_(std::move(path)), report_(report) {}
-  ~BackupOutput() {
-    if (!temporary_path_.empty()) unlink(temporary_path_.c_str());
-  }
+  ~BackupOutput() { remove_partial_file(); }
 
   IoResult<> open_output() {
     std::error_code error;
@@ -46,14 +55,15 @@ class BackupOutput {
     } else {
       RANGEFS_RETURN_IF_ERROR(resolve_symlink());
       RANGEFS_RETURN_IF_ERROR(check_is_replaceable());
-      std::string pattern = path_.native() + ".partial-XXXXXX";
-      const int descriptor = mkostemp(pattern.data(), O_CLOEXEC);
-      if (descriptor >= 0) {
-        temporary_path_ = pattern;
-        file_.reset(fdopen(descriptor, "w"));
-      }
+      is_partial_file_ = true;
+      if (UniqueFd file = create_partial_file(path_)) file_.reset(fdopen(file.release(), "w"));
     }
     if (!file_) return make_system_error(errno, "create", path_.native());
+    if (is_standard_error(fileno(file_.get()))) {
+      return make_io_error(IoErrorKind::kInvalid,
+                           "standard error has the same destination as the backup, which its "
+                           "messages would damage");
+    }
     return {};
   }
 
@@ -78,10 +88,25 @@ class BackupOutput {
     return replaced_header_;
   }
 
+  [[nodiscard]] IoResult<> check_replaced_store(const StoreId& store_id) const {
+    if (replaced_store_id_.value_or(store_id) == store_id) return {};
+    return make_io_error(IoErrorKind::kInvalid,
+                         "{} is a backup of another store; remove it, or choose another name",
+                         path_.native());
+  }
+
+  [[nodiscard]] IoResult<> check_keeps_bases(const BackupAncestry& ancestry) const {
+    if (!replaced_header_ || !ancestry.includes(*replaced_header_)) return {};
+    return make_io_error(IoErrorKind::kInvalid,
+                         "an increment cannot replace its own base {}; choose another name, or "
+                         "omit --base",
+                         path_.native());
+  }
+
   /// If the destination holds a backup, changes it to another name.
   IoResult<> keep_existing_backup() {
     std::error_code error;
-    if (temporary_path_.empty() || !fs::exists(path_, error) || fs::is_empty(path_, error)) {
+    if (!is_partial_file_ || !fs::exists(path_, error) || fs::is_empty(path_, error)) {
       return {};
     }
     report_.print_note(fmt::format("{0} is kept; this backup is {0}.incomplete", path_.native()));
@@ -94,13 +119,11 @@ class BackupOutput {
     if (std::fflush(file_.get()) != 0 || (fsync(fileno(file_.get())) != 0 && errno != EINVAL)) {
       return make_system_error(errno, "write", path_.native());
     }
-    if (temporary_path_.empty()) return {};
+    if (!is_partial_file_) return {};
     const UniqueFd directory{open(fs::absolute(path_).parent_path().c_str(), O_RDONLY | O_CLOEXEC)};
-    if (rename(temporary_path_.c_str(), path_.c_str()) != 0 ||
-        (directory && fsync(directory.get()) != 0)) {
+    if (!rename_partial_file(path_) || (directory && fsync(directory.get()) != 0)) {
       return make_system_error(errno, "write", path_.native());
     }
-    temporary_path_.clear();
     return {};
   }
 
@@ -120,15 +143,19 @@ class BackupOutput {
     if (!file && errno != ENOENT) return make_system_error(errno, "open", path_.native());
     std::error_code error;
     if (!file || fs::is_empty(path_, error)) return {};
-    const auto backup = BackupFile::open(std::move(file), path_);
-    if (backup) replaced_header_ = backup->get_header();
+    auto backup = BackupFile::open(std::move(file), path_);
+    if (backup) {
+      replaced_header_ = backup->get_header();
+      replaced_store_id_ = backup->read_store_id();
+    }
     if (backup || backup.error().kind == IoErrorKind::kCorrupt) return {};
     return make_io_error(IoErrorKind::kInvalid, "{} exists and is not a rangefs backup",
                          path_.native());
   }
 
   fs::path path_;
-  fs::path temporary_path_;
+  bool is_partial_file_ = false;
+  std::optional<StoreId> replaced_store_id_;
   std::optional<BackupHeader> replaced_header_;
   TransferReport& report_;
   size_t unflushed_size_ = 0;
@@ -166,6 +193,7 @@ IoResult<> receive_from_server(const fs::path& data_directory, const BackupReque
   AdminJson arguments = {{"socket_id", socket_id}};
   if (request.snapshot_name) arguments["snapshot"] = *request.snapshot_name;
   if (request.base) arguments["base"] = absl::BytesToHexString(encode_value(*request.base));
+  if (request.base_epoch_start) arguments["base_epoch_start"] = *request.base_epoch_start;
   arguments["lineage"] = absl::BytesToHexString(encode_value(request.lineage));
   command = std::async(std::launch::async, [&, arguments] {
     return call_admin_command(data_directory, kBackupCommandName, arguments,
@@ -187,24 +215,20 @@ IoResult<> receive_from_server(const fs::path& data_directory, const BackupReque
 
 /// Gives `request` the base, unless the increment might then not restore. Returns the reason if so.
 IoResult<std::string> select_base(const BackupOptions& options, const BackupOutput& output,
-                                  BackupRequest& request) {
-  const auto base = BackupFile::open(options.base_path);
+                                  BackupRequest& request, BackupAncestry& ancestry) {
+  auto base = BackupFile::open(options.base_path);
   RANGEFS_RETURN_IF_ERROR(base);
   if (!base->get_header()) return "it has format version 1";
-  const BackupAncestry ancestry = trace_ancestry(*base);
-  if (const auto& replaced = output.get_replaced_header()) {
-    if (ancestry.includes(*replaced)) {
-      return make_io_error(IoErrorKind::kInvalid,
-                           "an increment cannot replace its own base {}; choose another name, or "
-                           "omit --base",
-                           options.backup_path.native());
-    }
-    if (ancestry.may_continue_with(*replaced)) {
-      return fmt::format("it may need the backup in {}", options.backup_path.native());
-    }
+  ancestry = trace_ancestry(*base);
+  RANGEFS_RETURN_IF_ERROR(output.check_keeps_bases(ancestry));
+  if (const auto& replaced = output.get_replaced_header();
+      replaced && ancestry.may_continue_with(*replaced)) {
+    return fmt::format("it may need the backup in {}", options.backup_path.native());
   }
+  if (ancestry.defect.empty()) ancestry.defect = find_defect(*base);
   if (!ancestry.defect.empty()) return ancestry.defect;
   request.base = base->get_header();
+  request.base_epoch_start = base->get_epoch_start();
   request.lineage.full_position = ancestry.reaches_full_backup()
                                       ? ancestry.headers.back().cursor.position
                                       : ancestry.lineage.full_position;
@@ -214,19 +238,38 @@ IoResult<std::string> select_base(const BackupOptions& options, const BackupOutp
   return "";
 }
 
+/// The store is as safe as after a crash.
+[[noreturn]] void exit_for_server() {
+  remove_partial_file();
+  TransferReport::print_message("the server is starting and needs its store; repeat the backup");
+  std::_Exit(1);
+}
+
+/// Fails with kLocked, before it calls `receive_backup`, if the store is in use.
+IoResult<> receive_from_directory(const fs::path& data_directory, const BackupRequest& request,
+                                  BackupReceiver receive_backup) {
+  const ServerStartWatcher watcher{data_directory, exit_for_server};
+  if (watcher.was_server_running())
+    return make_io_error(IoErrorKind::kLocked, "a server is running");
+  const auto offline = open_offline_store(data_directory);
+  RANGEFS_RETURN_IF_ERROR(offline);
+  return receive_from_store(*offline->store, request, receive_backup);
+}
+
 }  // namespace
 
 IoResult<> create_backup(const BackupOptions& options, TransferReport& report) {
-  const auto offline = open_offline_store(options.data_directory);
-  if (!offline && offline.error().kind != IoErrorKind::kLocked) RANGEFS_RETURN_IF_ERROR(offline);
   BackupOutput output{options.backup_path, report};
   RANGEFS_RETURN_IF_ERROR(output.open_output());
   BackupRequest request;
   if (!options.snapshot_name.empty()) request.snapshot_name = options.snapshot_name;
-  const auto base_defect = options.base_path.empty() ? "" : select_base(options, output, request);
+  BackupAncestry ancestry;
+  const auto base_defect =
+      options.base_path.empty() ? "" : select_base(options, output, request, ancestry);
   RANGEFS_RETURN_IF_ERROR(base_defect);
 
   BackupOmissions omissions;
+  std::optional<BackupHeader> header;
   IoResult<> written;  // Its error is the cause of any that the sender then reports.
   // Verifies the stream as it copies it.
   const auto receive_backup = [&](StdioFile input) -> IoResult<> {
@@ -237,13 +280,9 @@ IoResult<> create_backup(const BackupOptions& options, TransferReport& report) {
     if (!file->get_header() && request.snapshot_name) {
       return make_io_error(IoErrorKind::kInvalid, "the server has no snapshots");
     }
-    if (const auto& replaced = output.get_replaced_header();
-        replaced && file->get_header() && replaced->store_id != file->get_header()->store_id) {
-      return written =
-                 make_io_error(IoErrorKind::kInvalid,
-                               "{} is a backup of another store; remove it, or choose another name",
-                               options.backup_path.native());
-    }
+    header = file->get_header();
+    if (header) written = output.check_replaced_store(header->store_id);
+    RANGEFS_RETURN_IF_ERROR(written);
     if (!options.base_path.empty() &&
         file->get_header().value_or(BackupHeader{}).base_backup_id == 0) {
       report.print_note(fmt::format(
@@ -252,15 +291,21 @@ IoResult<> create_backup(const BackupOptions& options, TransferReport& report) {
     }
     return file->verify_contents(omissions);
   };
-  const auto received = offline
-                            ? receive_from_store(*offline->store, request, receive_backup)
-                            : receive_from_server(options.data_directory, request, receive_backup);
+  auto received = receive_from_directory(options.data_directory, request, receive_backup);
+  const bool is_online = !received && received.error().kind == IoErrorKind::kLocked;
+  if (is_online) received = receive_from_server(options.data_directory, request, receive_backup);
   RANGEFS_RETURN_IF_ERROR(written);
   RANGEFS_RETURN_IF_ERROR(received);
   omissions.report_lost_data(report);
   omissions.report_volumes(report);
-  // The existing backup may have the only intact copy of the lost data.
-  if (omissions.has_lost_data()) RANGEFS_RETURN_IF_ERROR(output.keep_existing_backup());
+  const auto staleness = is_online ? std::nullopt : describe_staleness(options.data_directory);
+  if (staleness) report.add_problem(*staleness);
+  // The existing backup may have the only copy of what this one lacks.
+  if (omissions.has_lost_data() || staleness) {
+    RANGEFS_RETURN_IF_ERROR(output.keep_existing_backup());
+    if (header) RANGEFS_RETURN_IF_ERROR(output.check_replaced_store(header->store_id));
+    if (request.base) RANGEFS_RETURN_IF_ERROR(output.check_keeps_bases(ancestry));
+  }
   return output.finish_output();
 }
 

@@ -55,6 +55,14 @@ bool BackupAncestry::may_continue_with(const BackupHeader& backup) const {
          backup.cursor.position <= headers.back().cursor.position;
 }
 
+std::string find_defect(BackupFile& backup) {
+  BackupOmissions omissions;
+  if (const auto verified = backup.verify_contents(omissions); !verified) {
+    return verified.error().message;
+  }
+  return omissions.has_lost_data() ? fmt::format("{} is incomplete", backup.get_name()) : "";
+}
+
 BackupAncestry trace_ancestry(const BackupFile& backup) {
   BackupAncestry ancestry;
   BaseFinder finder;
@@ -62,13 +70,11 @@ BackupAncestry trace_ancestry(const BackupFile& backup) {
   for (const BackupFile* file = &backup; file != nullptr; file = base ? &*base : nullptr) {
     const uint64_t base_id = ancestry.headers.emplace_back(*file->get_header()).base_backup_id;
     ancestry.lineage = file->get_lineage();
-    if (file->is_regular_file() && !file->has_complete_end()) {
-      ancestry.defect = fmt::format("{} is incomplete", file->get_name());
-    }
     const bool is_cycle =
         std::ranges::count(ancestry.headers, base_id, &BackupHeader::backup_id) > 0;
     if (ancestry.reaches_full_backup() || is_cycle) return ancestry;
     base = finder.find_base(*file);
+    if (base && ancestry.defect.empty()) ancestry.defect = find_defect(*base);
   }
   if (std::error_code error; fs::is_regular_file(ancestry.lineage.base_path, error)) {
     ancestry.defect = fmt::format("its base {} has been replaced", ancestry.lineage.base_path);

@@ -21,7 +21,11 @@ struct BackupAncestry {
 };
 
 /// Looks for each base at the path that its increment records, and then beside that increment.
-/// Reads only headers and ends. Precondition: `backup` has a header.
+/// Verifies the contents of the bases, up to the first defect, but not those of `backup`.
+/// Precondition: `backup` has a header.
 BackupAncestry trace_ancestry(const BackupFile& backup);
+
+/// Reads the rest of `backup`. Returns why it cannot be restored completely, or an empty string.
+std::string find_defect(BackupFile& backup);
 
 }  // namespace rangefs

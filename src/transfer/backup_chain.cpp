@@ -43,10 +43,14 @@ IoResult<BackupChain> BackupChain::open(const std::vector<std::filesystem::path>
     RANGEFS_RETURN_IF_ERROR(file);
     files.push_back(std::move(*file));
   }
-  return select_files(std::move(files));
+  auto chain = select_files(files);
+  RANGEFS_RETURN_IF_ERROR(chain);
+  // A newer backup could follow one that is not needed.
+  for (BackupFile& file : files) RANGEFS_RETURN_IF_ERROR(file.skip_contents());
+  return chain;
 }
 
-IoResult<BackupChain> BackupChain::select_files(std::vector<BackupFile> files) {
+IoResult<BackupChain> BackupChain::select_files(std::vector<BackupFile>& files) {
   auto next = std::max_element(files.begin(), files.end(), is_older);
   for (const BackupFile& file : files) {
     if (!next->get_header() && files.size() > 1) {
@@ -84,6 +88,12 @@ std::vector<std::string> BackupChain::list_names() const {
   names.reserve(files_.size());
   for (const BackupFile& file : files_) names.push_back(file.get_name());
   return names;
+}
+
+void BackupChain::report_damage(TransferReport& report) const {
+  for (const BackupFile& file : files_) {
+    if (!file.get_data_status()) report.print_note(file.get_data_status().error().message);
+  }
 }
 
 IoResult<> BackupChain::visit_rows(StoreView::RowVisitor visitor) {

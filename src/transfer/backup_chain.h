@@ -15,8 +15,8 @@ class BackupChain {
   static IoResult<BackupChain> open(const std::vector<std::filesystem::path>& paths,
                                     const BackupFile::Observer& observer = {});
 
-  /// The same for open files, which must not be empty.
-  static IoResult<BackupChain> select_files(std::vector<BackupFile> files);
+  /// The same for open files, which must not be empty. Those that are not needed stay in `files`.
+  static IoResult<BackupChain> select_files(std::vector<BackupFile>& files);
 
   /// The methods below require that it has a header.
   [[nodiscard]] BackupFile& get_newest() { return files_.front(); }
@@ -26,6 +26,8 @@ class BackupChain {
   /// Call each once, in this order. A null `file_ids` selects all files. Holes are not visited.
   IoResult<> visit_rows(StoreView::RowVisitor visitor);
   IoResult<> visit_data(const FileIdSet* file_ids, BackupFile::RangeVisitor visitor);
+  /// Names each backup in which `visit_data` has met a damaged frame.
+  void report_damage(TransferReport& report) const;
 
  private:
   IoResult<> limit_sizes(BackupFile& base);

@@ -47,12 +47,28 @@ bool BackupFile::is_regular_file() const {
   return fstat(fileno(input_.get()), &status) == 0 && S_ISREG(status.st_mode);
 }
 
-bool BackupFile::has_complete_end() const {
+std::string BackupFile::read_last_prefix() const {
   struct stat status {};
   std::string bytes(FramePrefix::kEncodedSize, '\0');
-  return fstat(fileno(input_.get()), &status) == 0 &&
-         read_fully(fileno(input_.get()), status.st_size - bytes.size(), bytes) &&
-         bytes.starts_with(encode_value(FramePrefix{.payload_checksum = compute_checksum({})}));
+  const bool is_read = fstat(fileno(input_.get()), &status) == 0 &&
+                       read_fully(fileno(input_.get()), status.st_size - bytes.size(), bytes);
+  return is_read ? bytes : "";
+}
+
+bool BackupFile::has_complete_end() const {
+  return read_last_prefix().starts_with(
+      encode_value(FramePrefix{.payload_checksum = compute_checksum({})}));
+}
+
+/// Other bytes may follow, such as a tape's padding.
+IoResult<> BackupFile::check_no_backup_follows() {
+  constexpr size_t kMaxPaddingSize = size_t{1} << 20;
+  std::string bytes(kMaxPaddingSize + kBackupSignature.size(), '\0');
+  bytes.resize(std::fread(bytes.data(), 1, bytes.size(), input_.get()));
+  if (bytes.find(kBackupSignaturePrefix) == std::string::npos) return {};
+  return make_io_error(IoErrorKind::kInvalid,
+                       "{} holds more than one backup; pass each in a file or pipe of its own",
+                       name_);
 }
 
 IoResult<> BackupFile::read_bytes(size_t size) {
@@ -68,17 +84,32 @@ tl::unexpected<IoError> BackupFile::make_damage_error() const {
   return make_io_error(IoErrorKind::kCorrupt, "{} is damaged in frame {}", name_, frame_count_);
 }
 
-IoResult<> BackupFile::read_prefix() {
-  const uint64_t seed = header_ ? header_->backup_id + frame_count_ : 0;
-  ++frame_count_;
-  RANGEFS_RETURN_IF_ERROR(read_bytes(FramePrefix::kEncodedSize));
+bool BackupFile::decode_prefix(std::string_view bytes, uint64_t frame_index) {
+  const uint64_t seed = header_ ? header_->backup_id + frame_index : 0;
   uint64_t checksum = 0;
-  XdrReader{buffer_}(prefix_, checksum);
-  buffer_.resize(buffer_.size() - sizeof(checksum));
-  if (checksum != compute_checksum(buffer_, seed) || prefix_.payload_size > kMaxFrameSize) {
-    return make_damage_error();
-  }
+  return XdrReader{bytes}(prefix_, checksum) && prefix_.payload_size <= kMaxFrameSize &&
+         checksum == compute_checksum(bytes.substr(0, bytes.size() - sizeof(checksum)), seed);
+}
+
+IoResult<> BackupFile::read_prefix() {
+  RANGEFS_RETURN_IF_ERROR(read_bytes(FramePrefix::kEncodedSize));
+  if (!decode_prefix(buffer_, frame_count_++)) return make_damage_error();
   return {};
+}
+
+IoResult<bool> BackupFile::read_next_intact_prefix() {
+  constexpr size_t kXdrAlignment = 4;
+  RANGEFS_RETURN_IF_ERROR(read_bytes(FramePrefix::kEncodedSize));
+  if (decode_prefix(buffer_, frame_count_++)) return true;
+  if (data_status_) data_status_ = make_damage_error();
+  std::string window = buffer_;
+  for (size_t size = 0; size < kMaxFrameSize && read_bytes(kXdrAlignment); size += kXdrAlignment) {
+    window.erase(0, kXdrAlignment).append(buffer_);
+    if (!decode_prefix(window, frame_count_)) continue;
+    ++frame_count_;
+    return false;
+  }
+  return make_damage_error();
 }
 
 IoResult<> BackupFile::read_payload() {
@@ -100,40 +131,124 @@ IoResult<> BackupFile::visit_rows(StoreView::RowVisitor visitor) {
     for (XdrReader reader{buffer_}; !reader.get_remaining().empty();) {
       BackupRow row;
       if (!reader(row)) return make_damage_error();
+      if (row.key == kEpochStartKey) {
+        if (!decode_value(row.value, epoch_start_.emplace())) return make_damage_error();
+        continue;
+      }
+      if (const auto file = decode_file_row(row.key, row.value);
+          file && file->type == FileType::kRegular) {
+        file_sizes_.emplace(file->file_id, file->size);
+      }
       RANGEFS_RETURN_IF_ERROR(visitor(row.key, row.value));
     }
   }
 }
 
+IoResult<> BackupFile::visit_payload_ranges(RangeVisitor visitor) {
+  for (XdrReader reader{buffer_}; !reader.get_remaining().empty();) {
+    BackupRange range;
+    if (!reader(range.file_id, range.offset, range.length, range.data) ||
+        (!is_version2_ && !reader(range.is_lost)) ||
+        (!range.data.empty() && range.data.size() != range.length) ||
+        range.offset > Store::kMaxFileSize ||
+        range.length > (range.is_lost ? kMaxFrameSize : Store::kMaxFileSize)) {
+      return make_damage_error();
+    }
+    RANGEFS_RETURN_IF_ERROR(visitor(range));
+  }
+  return {};
+}
+
+IoResult<> BackupFile::visit_lost_ranges(DataPosition start, DataPosition end,
+                                         RangeVisitor visitor) {
+  for (auto file = file_sizes_.lower_bound(start.first);
+       file != file_sizes_.end() && file->first <= end.first; ++file) {
+    const auto [file_id, size] = *file;
+    const uint64_t offset = file_id == start.first ? start.second : 0;
+    const uint64_t end_offset = file_id == end.first ? std::min(end.second, size) : size;
+    if (offset >= end_offset) continue;
+    RANGEFS_RETURN_IF_ERROR(visitor({file_id, offset, end_offset - offset, {}, true}));
+  }
+  return {};
+}
+
 IoResult<> BackupFile::visit_ranges(const FileIdSet* file_ids, RangeVisitor visitor) {
-  for (FileId first_file_id = 0; prefix_.kind == FrameKind::kData;) {
-    bool is_needed = true;
-    if (file_ids != nullptr) {
-      const auto next_file_id = file_ids->lower_bound(first_file_id);
-      if (next_file_id == file_ids->end()) return {};
-      is_needed = *next_file_id <= prefix_.last_file_id;
+  constexpr DataPosition kLastPosition{UINT64_MAX, UINT64_MAX};
+  const auto visit_if_selected = [&](const BackupRange& range) {
+    return file_ids == nullptr || file_ids->contains(range.file_id) ? visitor(range) : IoResult<>{};
+  };
+  // Ranges ascend, so those of a damaged frame lie between the intact ones around it.
+  DataPosition position;
+  DataPosition damage_end;
+  const auto finish_damage = [&](DataPosition next_position) {
+    return visit_lost_ranges(position, std::min(std::exchange(damage_end, {}), next_position),
+                             visit_if_selected);
+  };
+  while (prefix_.kind == FrameKind::kData) {
+    const DataPosition frame_end{prefix_.last_file_id, UINT64_MAX};
+    if (file_ids != nullptr && file_ids->lower_bound(position.first) == file_ids->end()) {
+      return skip_contents();
     }
-    RANGEFS_RETURN_IF_ERROR(is_needed ? read_payload() : skip_payload());
-    for (XdrReader reader{buffer_}; is_needed && !reader.get_remaining().empty();) {
-      BackupRange range;
-      if (!reader(range.file_id, range.offset, range.length, range.data) ||
-          (!is_version2_ && !reader(range.is_lost)) ||
-          (!range.data.empty() && range.data.size() != range.length) ||
-          range.offset > Store::kMaxFileSize ||
-          range.length > (range.is_lost ? kMaxFrameSize : Store::kMaxFileSize)) {
-        return make_damage_error();
-      }
-      if (file_ids == nullptr || file_ids->contains(range.file_id)) {
-        RANGEFS_RETURN_IF_ERROR(visitor(range));
+    if (file_ids != nullptr && *file_ids->lower_bound(position.first) > prefix_.last_file_id) {
+      RANGEFS_RETURN_IF_ERROR(skip_payload());
+      position = frame_end;
+      damage_end = {};
+    } else {
+      RANGEFS_RETURN_IF_ERROR(read_bytes(prefix_.payload_size));
+      if (compute_checksum(buffer_) == prefix_.payload_checksum) {
+        RANGEFS_RETURN_IF_ERROR(visit_payload_ranges([&](const BackupRange& range) -> IoResult<> {
+          RANGEFS_RETURN_IF_ERROR(finish_damage({range.file_id, range.offset}));
+          position = {range.file_id, range.offset + range.length};
+          return visit_if_selected(range);
+        }));
+      } else {
+        if (data_status_) data_status_ = make_damage_error();
+        damage_end = frame_end;
       }
     }
-    first_file_id = prefix_.last_file_id;
-    RANGEFS_RETURN_IF_ERROR(read_prefix());
+    const IoResult<bool> is_consecutive = read_next_intact_prefix();
+    RANGEFS_RETURN_IF_ERROR(is_consecutive);
+    if (!*is_consecutive) damage_end = kLastPosition;
   }
   if (prefix_.kind != FrameKind::kEnd && prefix_.kind != FrameKind::kEndWithLosses) {
     return make_damage_error();
   }
+  RANGEFS_RETURN_IF_ERROR(finish_damage(kLastPosition));
+  return check_no_backup_follows();
+}
+
+IoResult<> BackupFile::skip_contents() {
+  if (!header_) {
+    const IoResult<> read = visit_chunks([](const auto&...) { return IoResult<>{}; });
+    return !read && read.error().kind == IoErrorKind::kInvalid ? read : IoResult<>{};
+  }
+  const bool has_unread_payload = frame_count_ > 1;
+  if (has_unread_payload && !skip_payload()) return {};
+  if (struct stat status{}; fstat(fileno(input_.get()), &status) == 0 && S_ISREG(status.st_mode)) {
+    // Saves a seek for each frame, if the file ends with a frame of this backup.
+    const std::string last_prefix = read_last_prefix();
+    for (uint64_t index = 0; index < status.st_size / kTargetFrameSize + 8; ++index) {
+      if (decode_prefix(last_prefix, index)) return {};
+    }
+  }
+  while (read_prefix() && skip_payload()) {
+    if (prefix_.kind >= FrameKind::kEnd) return check_no_backup_follows();
+  }
   return {};
+}
+
+std::optional<StoreId> BackupFile::read_store_id() {
+  if (header_) return header_->store_id;
+  std::optional<StoreId> store_id;
+  static_cast<void>(visit_chunks([&](const OperationChunk& chunk, std::string_view) {
+    return visit_operations(chunk.operations, [&](const Operation& operation) -> IoResult<> {
+      StoreId value{};
+      if (operation.key != kStoreIdKey || !decode_value(operation.bytes, value)) return {};
+      store_id = value;
+      return tl::make_unexpected(IoError{});  // Ends the visit.
+    });
+  }));
+  return store_id;
 }
 
 IoResult<> BackupFile::visit_chunks(ChunkVisitor visitor) {
@@ -154,6 +269,7 @@ IoResult<> BackupFile::visit_chunks(ChunkVisitor visitor) {
         chunk.magic != OperationChunk::kMagic || chunk.index != frame_count_ - 1) {
       return make_damage_error();
     }
+    if (chunk.is_last) RANGEFS_RETURN_IF_ERROR(check_no_backup_follows());
     RANGEFS_RETURN_IF_ERROR(visitor(chunk, buffer_));
     if (chunk.is_last) return {};
   }
@@ -165,10 +281,11 @@ IoResult<> BackupFile::verify_contents(BackupOmissions& omissions) {
     omissions.add_row(key, value);
     return IoResult<>{};
   }));
-  return visit_ranges(nullptr, [&](const BackupRange& range) {
+  RANGEFS_RETURN_IF_ERROR(visit_ranges(nullptr, [&](const BackupRange& range) {
     omissions.add_range(range);
     return IoResult<>{};
-  });
+  }));
+  return data_status_;
 }
 
 }  // namespace rangefs

@@ -10,10 +10,12 @@
 namespace rangefs {
 
 using StdioFile = std::unique_ptr<FILE, int (*)(FILE*)>;
+using StoreId = decltype(BackupHeader::store_id);
 using FileIdSet = absl::btree_set<FileId>;
 
-/// Reads one backup from its start, and verifies each part before passing it on. A damaged or
-/// incomplete backup gives kCorrupt. Not thread-safe.
+/// Reads one backup from its start, and verifies each part before passing it on. Whatever a damaged
+/// data frame may have held becomes lost ranges. Other damage, or a missing end, gives kCorrupt. A
+/// second backup in the same input gives kInvalid. Not thread-safe.
 class BackupFile {
  public:
   /// Gets every byte that is read.
@@ -37,8 +39,18 @@ class BackupFile {
   /// Precondition: `is_regular_file()`.
   [[nodiscard]] bool has_complete_end() const;
 
-  /// Reads the rest of a backup of any version.
+  /// The error for the first damaged data frame that has been read.
+  [[nodiscard]] const IoResult<>& get_data_status() const { return data_status_; }
+  /// Known once the rows are read. Absent in a backup of 0.3.0 or earlier. See kEpochStartKey.
+  [[nodiscard]] std::optional<LogPosition> get_epoch_start() const { return epoch_start_; }
+
+  /// Each of these three consumes a backup of any version.
+  /// Fails at any damage.
   IoResult<> verify_contents(BackupOmissions& omissions);
+  /// Fails only if a second backup follows in the input.
+  IoResult<> skip_contents();
+  /// Absent if damage hides it.
+  std::optional<StoreId> read_store_id();
 
   /// From format version 2 on: call each once, in this order. If `file_ids` is not null, the data
   /// of other files is neither visited nor, where possible, read.
@@ -49,12 +61,21 @@ class BackupFile {
   IoResult<> visit_chunks(ChunkVisitor visitor);
 
  private:
+  using DataPosition = std::pair<FileId, uint64_t>;  ///< With an offset.
+
   BackupFile(StdioFile input, std::string name, Observer observer)
       : input_(std::move(input)), name_(std::move(name)), observer_(std::move(observer)) {}
 
   IoResult<> read_header();
   IoResult<> read_bytes(size_t size);
   IoResult<> read_prefix();
+  bool decode_prefix(std::string_view bytes, uint64_t frame_index);
+  /// Returns false if it has skipped a frame whose prefix is damaged.
+  IoResult<bool> read_next_intact_prefix();
+  [[nodiscard]] std::string read_last_prefix() const;
+  IoResult<> check_no_backup_follows();
+  IoResult<> visit_payload_ranges(RangeVisitor visitor);
+  IoResult<> visit_lost_ranges(DataPosition start, DataPosition end, RangeVisitor visitor);
   IoResult<> read_payload();
   IoResult<> skip_payload();
   [[nodiscard]] tl::unexpected<IoError> make_damage_error() const;
@@ -68,6 +89,9 @@ class BackupFile {
   std::string buffer_;
   FramePrefix prefix_;  ///< Of the frame whose payload is next.
   uint64_t frame_count_ = 0;
+  absl::btree_map<FileId, uint64_t> file_sizes_;  ///< Of the regular files.
+  std::optional<LogPosition> epoch_start_;
+  IoResult<> data_status_;
 };
 
 }  // namespace rangefs

@@ -7,9 +7,11 @@
 
 namespace rangefs {
 
+inline constexpr std::string_view kBackupSignaturePrefix = "rangefs backup ";
 inline constexpr std::string_view kBackupSignature = "rangefs backup 3\n";
 inline constexpr std::string_view kVersion2BackupSignature = "rangefs backup 2\n";
 inline constexpr std::string_view kVersion1BackupSignature = "rangefs backup 1\n";
+inline constexpr size_t kTargetFrameSize = size_t{1} << 20;
 inline constexpr size_t kMaxFrameSize = size_t{8} << 20;
 
 /// The frames of a backup follow each other in this order.
@@ -45,6 +47,11 @@ struct BackupLineage {
   std::string base_path;          ///< Absolute. Empty if the base was read from a pipe.
   LogPosition full_position = 0;  ///< No backup of the chain has an earlier position.
 };
+
+/// The row of the first position of the epoch of `BackupHeader::cursor`. That is random, so it
+/// distinguishes two histories that reach one position after a rollback. It is in a table that the
+/// restore of every version ignores.
+inline constexpr MetadataKey kEpochStartKey{MetadataTable::kSnapshots, 0};
 
 struct BackupRow {
   MetadataKey key;

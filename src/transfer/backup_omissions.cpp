@@ -29,7 +29,8 @@ std::string BackupOmissions::get_path(FileId file_id) const {
 void BackupOmissions::report_lost_data(TransferReport& report) const {
   for (const auto& [file_id, size] : lost_sizes_) {
     report.add_problem(
-        fmt::format("cannot read {}: the backup lacks {} bytes that were damaged in the store",
+        fmt::format("cannot read {}: the backup lacks {} bytes, because of damage in the store or "
+                    "in the backup",
                     get_path(file_id), size));
   }
 }

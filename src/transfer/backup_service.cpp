@@ -1,5 +1,6 @@
 #include "transfer/backup_service.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/escaping.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -11,10 +12,15 @@ namespace {
 
 constexpr int kCancellationPollMilliseconds = 20;
 constexpr std::chrono::seconds kProgressInterval{2};
+/// Each has a connection of the administration socket, and buffers, for as long as it is stalled.
+constexpr size_t kMaxBackupCount = 32;
 
 IoResult<BackupRequest> parse_request(const AdminJson& arguments) {
   BackupRequest request;
   if (arguments.contains("snapshot")) request.snapshot_name = arguments["snapshot"];
+  if (arguments.contains("base_epoch_start")) {
+    request.base_epoch_start = arguments["base_epoch_start"].get<LogPosition>();
+  }
   const auto decode_argument = [&](const char* name, auto& value) {
     return decode_value(absl::HexStringToBytes(arguments[name].get<std::string>()), value);
   };
@@ -77,15 +83,25 @@ std::string get_backup_socket_path(const AdminSocketPath& directory, uint64_t so
 
 void add_backup_command(AdminService& admin, const std::filesystem::path& data_directory,
                         CurrentStoreSource acquire_store) {
-  admin.add_command(kBackupCommandName, AdminAccess::kPrivileged,
-                    [data_directory, acquire_store = std::move(acquire_store)](
-                        const AdminRequest& request) -> AdminResult {
-                      const IoResult<> sent = acquire_store().and_then([&](const auto& reference) {
-                        return serve_backup(data_directory, *reference, request);
-                      });
-                      if (!sent) return tl::make_unexpected(sent.error().message);
-                      return AdminJson::object();
-                    });
+  const auto backup_count = std::make_shared<std::atomic<size_t>>(0);
+  admin.add_command(
+      kBackupCommandName, AdminAccess::kPrivileged,
+      [&admin, data_directory, backup_count,
+       acquire_store = std::move(acquire_store)](const AdminRequest& request) -> AdminResult {
+        const absl::Cleanup decrement_count = [&] { --*backup_count; };
+        if (++*backup_count > kMaxBackupCount) {
+          return tl::make_unexpected(
+              fmt::format("{} backups are running already", kMaxBackupCount));
+        }
+        if (!request.arguments.contains("snapshot")) {
+          RANGEFS_RETURN_IF_ERROR(admin.wait_for_resent_writes(request));
+        }
+        const IoResult<> sent = acquire_store().and_then([&](const auto& reference) {
+          return serve_backup(data_directory, *reference, request);
+        });
+        if (!sent) return tl::make_unexpected(sent.error().message);
+        return AdminJson::object();
+      });
 }
 
 }  // namespace rangefs

@@ -28,8 +28,7 @@ class BackupView final : public StoreView {
     return chain.visit_data(&*file_ids, [&](const BackupRange& range) {
       if (!range.is_lost) return write_region(range.file_id, range.offset, range.data);
       lost_offsets_[{range.file_id, range.offset + range.length}] = range.offset;
-      // Not zeros, which the file system may store as a hole: `find_data_extent` must report it.
-      return write_region(range.file_id, range.offset, std::string(range.length, '?'));
+      return IoResult<>{};
     });
   }
 
@@ -90,7 +89,15 @@ class BackupView final : public StoreView {
     const auto extent = seek_data_extent(spool_.get(), region.offset + offset);
     if (!extent) return make_system_error(extent.error(), "seek in", spool_name_);
     const uint64_t start = extent->offset - region.offset;
-    if (extent->length == 0 || start >= region.length) return DataExtent{};
+    const bool has_data = extent->length > 0 && start < region.length;
+    // A lost range counts as data, so that its reader gets an error.
+    if (const auto lost = lost_offsets_.upper_bound({file_id, offset});
+        lost != lost_offsets_.end() && lost->first.first == file_id &&
+        (!has_data || lost->second < start)) {
+      const uint64_t lost_start = std::max(lost->second, offset);
+      return DataExtent{lost_start, lost->first.second - lost_start};
+    }
+    if (!has_data) return DataExtent{};
     return DataExtent{start, std::min(extent->length, region.length - start)};
   }
 

@@ -13,7 +13,6 @@
 namespace rangefs {
 namespace {
 
-constexpr size_t kTargetFrameSize = size_t{1} << 20;
 constexpr size_t kRangeHeaderSize = 28;
 /// Frames are read in parallel: scattered records cost one round trip to the device each.
 constexpr size_t kMaxPendingFrameCount = 8;
@@ -62,7 +61,7 @@ class BackupWriter {
       : store_(store), view_(view), write_bytes_(write_bytes) {}
 
   IoResult<> write_backup(const BackupRequest& request) {
-    const auto& [snapshot_name, base, lineage] = request;
+    const auto& [snapshot_name, base, lineage, base_epoch_start] = request;
     BackupHeader header{.backup_id = generate_random_id(),
                         .store_id = view_.get_store_id(),
                         .cursor = view_.get_cursor(),
@@ -73,7 +72,8 @@ class BackupWriter {
     if (base && base->store_id != header.store_id) {
       return make_io_error(IoErrorKind::kInvalid, "the base is a backup of another store");
     }
-    if (base && view_.has_ancestor(base->cursor.position)) {
+    if (base && view_.has_ancestor(base->cursor.position) &&
+        (!base_epoch_start || *base_epoch_start == find_epoch_start(base->cursor.position))) {
       header.base_backup_id = base->backup_id;
       base_position_ = base->cursor.position;
     }
@@ -93,6 +93,17 @@ class BackupWriter {
   }
 
  private:
+  /// The first ancestor of the view in the epoch of `position`, which must be an ancestor.
+  [[nodiscard]] LogPosition find_epoch_start(LogPosition position) const {
+    for (uint64_t step = uint64_t{1} << (kEpochShift - 1); step > 0; step /= 2) {
+      const LogPosition earlier = position - step;
+      if (get_epoch(earlier) == get_epoch(position) && view_.has_ancestor(earlier)) {
+        position = earlier;
+      }
+    }
+    return position;
+  }
+
   static std::string encode_frame(FrameKind kind, std::string_view payload, uint64_t seed,
                                   FileId last_file_id = 0) {
     std::string frame = encode_value(FramePrefix{kind, static_cast<uint32_t>(payload.size()),
@@ -126,6 +137,7 @@ class BackupWriter {
       }
       return rows.get_size() < kTargetFrameSize ? IoResult<>{} : flush_rows();
     }));
+    rows(BackupRow{kEpochStartKey, encode_value(find_epoch_start(view_.get_cursor().position))});
     return flush_rows();
   }
 

@@ -8,6 +8,7 @@ struct BackupRequest {
   std::optional<std::string> snapshot_name;  ///< Absent: the current contents.
   std::optional<BackupHeader> base;          ///< Absent: a full backup.
   BackupLineage lineage;
+  std::optional<LogPosition> base_epoch_start;  ///< See kEpochStartKey.
 };
 
 using BackupSink =

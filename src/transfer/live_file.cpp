@@ -26,7 +26,8 @@ class DifferenceCopier {
       const uint64_t data_offset =
           extent->length > 0 ? std::min(extent->offset, end_offset) : end_offset;
       const uint64_t data_end = std::min(data_offset + extent->length, end_offset);
-      RANGEFS_RETURN_IF_ERROR(clear_range(offset, std::min(data_offset, target_size_)));
+      // Also past the former end of the target, which a damaged index node may cover.
+      RANGEFS_RETURN_IF_ERROR(clear_range(offset, data_offset));
       for (offset = data_offset; offset < data_end;) {
         const size_t length = std::min<uint64_t>(data_end - offset, kCopyBufferSize);
         RANGEFS_RETURN_IF_ERROR(
@@ -94,7 +95,7 @@ class DifferenceCopier {
   const StoreView& source_;
   FileId file_id_;
   const client::File& target_;
-  uint64_t target_size_;  ///< Before the restore. The target has only a hole from there on.
+  uint64_t target_size_;  ///< Before the restore.
   TransferReport& report_;
   uint64_t next_target_data_ = 0;  ///< The target has a hole from the last range up to here.
   bool has_written_ = false;

@@ -34,6 +34,10 @@ struct Entry {
   client::File unlinked_file;
   Entry* first_link =
       nullptr;  ///< An entry of the same source file that this one becomes a link to.
+
+  [[nodiscard]] const std::optional<client::Node>& get_named_node() const {
+    return node ? node : unlinked_node;
+  }
 };
 
 class LiveRestore {
@@ -57,6 +61,7 @@ class LiveRestore {
     }
     plan_links();
     if (report_.get_problem_count() == 0) run_in_parallel(&LiveRestore::lock_file);
+    if (report_.get_problem_count() == 0) run_in_parallel(&LiveRestore::check_plan);
     if (report_.get_problem_count() > 0) {
       run_in_parallel(&LiveRestore::close_file);
       return make_io_error(IoErrorKind::kInvalid, "nothing was restored");
@@ -125,8 +130,12 @@ class LiveRestore {
                          path);
   }
 
+  static bool is_remote_volume(const client::Node& node) {
+    return node.handle.bytes.empty() || node.handle.group_index != 0;
+  }
+
   static IoResult<> set_node(Entry& entry, const client::Node& node) {
-    if (node.handle.bytes.empty() || node.handle.group_index != 0) {
+    if (is_remote_volume(node)) {
       return make_volume_error(entry.path);
     }
     if (static_cast<FileType>(node.attributes.type) != entry.source.type) {
@@ -153,10 +162,11 @@ class LiveRestore {
     for (const StoredEntry& child : *children) {
       RANGEFS_RETURN_IF_ERROR(add_entry(&directory, child.name, child.file_id));
       Entry& entry = entries_.back();
-      if (is_referral(entry.source)) {
+      const auto node = nodes.find(child.name);
+      if (is_referral(entry.source) || (node != nodes.end() && is_remote_volume(node->second))) {
         report_.add_omitted_volume(entry.path);
         entries_.pop_back();
-      } else if (const auto node = nodes.find(child.name); node != nodes.end()) {
+      } else if (node != nodes.end()) {
         const auto matched = set_node(entry, node->second);
         if (!matched) report_.add_problem(matched.error().message);
       }
@@ -223,7 +233,7 @@ class LiveRestore {
   }
 
   IoResult<> lock_file(Entry& entry) {
-    const auto& node = entry.unlinked_node ? entry.unlinked_node : entry.node;
+    const auto& node = entry.get_named_node();
     if (entry.source.type != FileType::kRegular || !node ||
         (entry.node && entry.first_link != nullptr)) {
       return {};
@@ -236,6 +246,35 @@ class LiveRestore {
     return convert_result(file).map([&](const client::File& opened) {
       (entry.node ? entry.file : entry.unlinked_file) = opened;
     });
+  }
+
+  /// The current attributes of the file that the plan has for `entry`, if that still has its name.
+  IoResult<client::Attributes> check_name(const Entry& entry) {
+    const auto node = client_.lookup(entry.parent->node->handle, entry.name);
+    if (!node && get_errno(node.error()) != ENOENT) RANGEFS_RETURN_IF_ERROR(convert_result(node));
+    if (node && node->handle.bytes == entry.get_named_node()->handle.bytes) return node->attributes;
+    return make_io_error(IoErrorKind::kInvalid,
+                         "{} was renamed or removed during the restore; repeat it", entry.path);
+  }
+
+  /// Names are resolved before the files are locked, so a lock's holder may have changed them.
+  IoResult<> check_plan(Entry& entry) {
+    if (entry.parent == nullptr || !entry.get_named_node()) return {};
+    const auto attributes = check_name(entry);
+    RANGEFS_RETURN_IF_ERROR(attributes);
+    if (is_directory(entry) ||
+        attributes->link_count == entry.get_named_node()->attributes.link_count) {
+      return {};
+    }
+    return make_io_error(IoErrorKind::kInvalid, "its links changed during the restore; repeat it");
+  }
+
+  /// A lock does not prevent a rename, of the file or of a directory above it.
+  IoResult<> check_path(const Entry& entry) {
+    for (const Entry* part = &entry; part->parent != nullptr; part = part->parent) {
+      if (part->get_named_node()) RANGEFS_RETURN_IF_ERROR(check_name(*part));
+    }
+    return {};
   }
 
   IoResult<> unlink_file(const Entry& entry) {
@@ -255,11 +294,36 @@ class LiveRestore {
   }
 
   IoResult<> create_directory(Entry& entry) {
-    return is_directory(entry) && !entry.node ? create_node(entry) : IoResult<>{};
+    if (!is_directory(entry) || entry.node) return {};
+    RANGEFS_RETURN_IF_ERROR(check_path(entry));
+    return entry.is_ancestor ? create_ancestor(entry) : create_node(entry);
+  }
+
+  /// It gets its name after its owner and mode, because a repeated restore would not correct those.
+  IoResult<> create_ancestor(Entry& entry) {
+    const client::Handle& parent = entry.parent->node->handle;
+    const FileMetadata& source = entry.source;
+    const std::string name = fmt::format(".rangefs-restore-{}", source.file_id);
+    static_cast<void>(client_.remove(parent, name));
+    const auto node = convert_result(client_.create_node(parent, name, {.mode = 0700}));
+    RANGEFS_RETURN_IF_ERROR(node);
+    RANGEFS_RETURN_IF_ERROR(convert_result(client_.set_attributes(
+        node->handle, {.mode = source.mode, .uid = source.uid, .gid = source.gid})));
+    const auto renamed = std::make_shared<std::promise<client::Result<void>>>();
+    auto result = renamed->get_future();
+    client_.rename_async(
+        parent, name, parent, entry.name, {},
+        [renamed](const client::Result<void>& outcome) { renamed->set_value(outcome); },
+        {.no_replace = true});
+    RANGEFS_RETURN_IF_ERROR(convert_result(result.get()));
+    entry.node = *node;
+    entry.is_created = true;
+    return {};
   }
 
   IoResult<> restore_file(Entry& entry) {
     if (is_directory(entry) || entry.first_link != nullptr) return {};
+    RANGEFS_RETURN_IF_ERROR(check_path(entry));
     RANGEFS_RETURN_IF_ERROR(unlink_file(entry));
     const auto is_changed =
         entry.source.type == FileType::kRegular ? restore_data(entry) : restore_special_file(entry);
@@ -334,6 +398,7 @@ class LiveRestore {
       report_.add_unchanged_file();
       return {};
     }
+    RANGEFS_RETURN_IF_ERROR(check_path(entry));
     RANGEFS_RETURN_IF_ERROR(unlink_file(entry));
     return convert_result(client_.create_link(entry.first_link->node->handle,
                                               entry.parent->node->handle, entry.name))
@@ -342,6 +407,7 @@ class LiveRestore {
 
   IoResult<> finish_directory(Entry& entry) {
     if (!is_directory(entry) || !entry.node || (entry.is_ancestor && !entry.is_created)) return {};
+    RANGEFS_RETURN_IF_ERROR(check_path(entry));
     return restore_attributes(entry, false);
   }
 

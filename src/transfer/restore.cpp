@@ -80,6 +80,7 @@ IoResult<> install_chain(BackupChain& chain, SnapshotInstaller& installer, Trans
     }
     return install_if_full();
   }));
+  chain.report_damage(report);
   omissions.report_lost_data(report);
   chunk.is_last = true;
   return install_chunk();
@@ -108,7 +109,7 @@ IoResult<> verify_backups(const BackupPaths& backup_paths, TransferReport& repor
     // The bases of a backup that comes through a pipe are probably compressed too.
     if (ancestry.reaches_full_backup() || !files.front().is_regular_file()) return {};
   }
-  return BackupChain::select_files(std::move(files)).map([](const BackupChain&) {});
+  return BackupChain::select_files(files).map([](const BackupChain&) {});
 }
 
 IoResult<> restore_store(const BackupPaths& backup_paths,
@@ -134,6 +135,7 @@ IoResult<> restore_path_from_backup(const BackupPaths& backup_paths,
   RANGEFS_RETURN_IF_ERROR(chain);
   const auto view = load_backup_view(*chain, options.source_path);
   RANGEFS_RETURN_IF_ERROR(view);
+  chain->report_damage(report);
   return restore_live_tree(**view, options, report);
 }
 

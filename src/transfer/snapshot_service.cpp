@@ -61,7 +61,8 @@ AdminResult list_snapshots(const Reference& reference, const AdminRequest& /*req
   return AdminJson{{"snapshots", std::move(snapshots)}};
 }
 
-AdminResult create_snapshot(const Reference& reference, const AdminRequest& request) {
+AdminResult create_snapshot(const AdminService& admin, const Reference& reference,
+                            const AdminRequest& request) {
   const std::string name = request.arguments.at("name");
   if (!is_valid_name(name)) {
     return tl::make_unexpected(fmt::format(
@@ -69,6 +70,7 @@ AdminResult create_snapshot(const Reference& reference, const AdminRequest& requ
         "with '-'",
         kMaxNameLength));
   }
+  RANGEFS_RETURN_IF_ERROR(admin.wait_for_resent_writes(request, reference.stop_token));
   const auto snapshot = reference.store.create_named_snapshot(name);
   if (!snapshot) return describe_failure(snapshot.error(), name);
   return reply_when_durable(reference, snapshot->position, describe_snapshot(*snapshot));
@@ -130,7 +132,8 @@ void add_snapshot_commands(AdminService& admin, const std::filesystem::path& dat
         });
   };
   add_command("snapshots", AdminAccess::kReadOnly, list_snapshots);
-  add_command("create-snapshot", AdminAccess::kPrivileged, create_snapshot);
+  add_command("create-snapshot", AdminAccess::kPrivileged,
+              std::bind_front(create_snapshot, std::cref(admin)));
   add_command("delete-snapshot", AdminAccess::kPrivileged, delete_snapshot);
   add_command(kRestoreCommandName, AdminAccess::kPrivileged,
               std::bind_front(restore_from_snapshot, data_directory));

@@ -3,6 +3,8 @@
 #include <absl/strings/str_split.h>
 #include <sys/stat.h>
 
+#include "replication/driver/replica_disk.h"
+
 namespace rangefs {
 namespace {
 
@@ -27,6 +29,14 @@ IoResult<OfflineStore> open_offline_store(const std::filesystem::path& data_dire
                                       .ignores_log_corruption = ignores_log_corruption});
   RANGEFS_RETURN_IF_ERROR(store);
   return OfflineStore{*disk, std::move(*store)};
+}
+
+std::optional<std::string> describe_staleness(const std::filesystem::path& data_directory) {
+  if (check_not_group_member(data_directory)) return std::nullopt;
+  return fmt::format(
+      "{} belongs to a stopped member of a replica group, so this copy lacks any change that the "
+      "group made without it; for the current data, back up a running member",
+      data_directory.native());
 }
 
 IoResult<> create_empty_directory(const std::filesystem::path& path) {
@@ -92,16 +102,17 @@ IoResult<> visit_file_data(
   }
 }
 
+template <typename Source>
 IoResult<> visit_readable_parts(
-    const StoreView& view, FileId file_id, DataExtent extent, std::string& buffer,
+    Source& source, FileId file_id, DataExtent extent, std::string& buffer,
     absl::FunctionRef<IoResult<>(DataExtent part, std::string_view data)> visitor) {
   buffer.resize(extent.length);
-  if (view.read_file_blocking(file_id, extent.offset, buffer)) return visitor(extent, buffer);
+  if (source.read_file_blocking(file_id, extent.offset, buffer)) return visitor(extent, buffer);
   std::vector<std::pair<DataExtent, bool>> parts;  // With whether each is intact.
   for (size_t start = 0, size = 0; start < buffer.size(); start += size) {
     const uint64_t offset = extent.offset + start;
     size = std::min(buffer.size() - start, kBlockSize - offset % kBlockSize);
-    auto read = view.read_file_blocking(file_id, offset, {buffer.data() + start, size});
+    auto read = source.read_file_blocking(file_id, offset, {buffer.data() + start, size});
     if (!read && read.error().kind != IoErrorKind::kCorrupt &&
         read.error().kind != IoErrorKind::kIo) {
       return read;
@@ -117,6 +128,13 @@ IoResult<> visit_readable_parts(
   }
   return {};
 }
+
+template IoResult<> visit_readable_parts(
+    const StoreView&, FileId, DataExtent, std::string&,
+    absl::FunctionRef<IoResult<>(DataExtent, std::string_view)>);
+template IoResult<> visit_readable_parts(
+    LogStore&, FileId, DataExtent, std::string&,
+    absl::FunctionRef<IoResult<>(DataExtent, std::string_view)>);
 
 FileType get_file_type(mode_t mode) {
   for (const auto& [type, mode_type] : kFileTypes) {

@@ -20,6 +20,9 @@ struct OfflineStore {
 IoResult<OfflineStore> open_offline_store(const std::filesystem::path& data_directory,
                                           bool ignores_log_corruption = false);
 
+/// Why the store of a stopped server may lack acknowledged changes, if it may.
+std::optional<std::string> describe_staleness(const std::filesystem::path& data_directory);
+
 /// Creates `path` unless it exists. Fails if it has an entry other than lost+found.
 IoResult<> create_empty_directory(const std::filesystem::path& path);
 
@@ -37,8 +40,10 @@ IoResult<> visit_file_data(
 
 /// Reads a range of a file into `buffer`, and passes it to `visitor` in ascending parts that are
 /// each wholly intact or wholly damaged. The `data` of a damaged part is empty.
+/// `Source` is a const StoreView or a LogStore.
+template <typename Source>
 IoResult<> visit_readable_parts(
-    const StoreView& view, FileId file_id, DataExtent extent, std::string& buffer,
+    Source& source, FileId file_id, DataExtent extent, std::string& buffer,
     absl::FunctionRef<IoResult<>(DataExtent part, std::string_view data)> visitor);
 
 /// Conversions of the S_IFMT bits of a mode.

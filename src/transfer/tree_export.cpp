@@ -101,13 +101,7 @@ class TreeExporter {
     }
     const UniqueFd output{open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)};
     RANGEFS_RETURN_IF_ERROR(check_call(output.get(), "create", path));
-    const auto copied = visit_file_data(
-        store_, file.file_id, buffer_, [&](uint64_t offset, std::string_view data) -> IoResult<> {
-          const auto written = write_fully(output.get(), offset, data);
-          if (!written) return make_system_error(written.error(), "write", path.native());
-          report_.add_bytes(data.size());
-          return {};
-        });
+    const auto copied = copy_data(file.file_id, output.get(), path);
     if (!copied) {
       return make_io_error(copied.error().kind, "{} is incomplete: {}", path.native(),
                            copied.error().message);
@@ -115,9 +109,42 @@ class TreeExporter {
     return check_call(ftruncate(output.get(), file.size), "set the size of", path);
   }
 
+  IoResult<> copy_data(FileId file_id, int output, const fs::path& path) {
+    DataExtent damage;  // The first damaged byte, and the number of them.
+    const auto write_part = [&](DataExtent part, std::string_view data) -> IoResult<> {
+      if (data.empty()) {
+        damage = {damage.length == 0 ? part.offset : damage.offset, damage.length + part.length};
+        return {};
+      }
+      const auto written = write_fully(output, part.offset, data);
+      if (!written) return make_system_error(written.error(), "write", path.native());
+      report_.add_bytes(data.size());
+      return {};
+    };
+    for (DataExtent remaining;;) {
+      if (remaining.length == 0) {
+        const auto extent = store_.find_data_extent(file_id, remaining.offset);
+        RANGEFS_RETURN_IF_ERROR(extent);
+        if (extent->length == 0) break;
+        remaining = *extent;
+      }
+      const uint64_t length = std::min<uint64_t>(remaining.length, kCopyBufferSize);
+      RANGEFS_RETURN_IF_ERROR(
+          visit_readable_parts(store_, file_id, {remaining.offset, length}, buffer_, write_part));
+      remaining = {remaining.offset + length, remaining.length - length};
+    }
+    if (damage.length > 0) {
+      report_.add_problem(
+          fmt::format("{} is incomplete: {} bytes, the first at offset {}, are damaged and were "
+                      "exported as zeros",
+                      path.native(), damage.length, damage.offset));
+    }
+    return {};
+  }
+
   LogStore& store_;
   TransferReport& report_;
-  std::string buffer_ = std::string(kCopyBufferSize, '\0');
+  std::string buffer_;
   absl::flat_hash_map<FileId, std::string> linked_paths_;
 };
 
@@ -149,6 +176,9 @@ IoResult<> export_tree(const ExportOptions& options, TransferReport& report) {
   }
   RANGEFS_RETURN_IF_ERROR(
       TreeExporter(*offline->store, report).export_tree(*directory_id, fs::canonical(path)));
+  if (const auto staleness = describe_staleness(options.data_directory)) {
+    report.print_note(*staleness);
+  }
   return check_call(syncfs(directory.get()), "sync", path);
 }
 

@@ -107,6 +107,12 @@ MetadataUpdate make_metadata(const SourceFile& source) {
           .modify_time = make_timestamp(source.status.st_mtim)};
 }
 
+bool is_unchanged(const FileMetadata& file, const struct stat& status) {
+  return file.type == get_file_type(status.st_mode) &&
+         file.size == static_cast<uint64_t>(status.st_size) &&
+         file.modify_time == make_timestamp(status.st_mtim);
+}
+
 class TreeImporter {
  public:
   TreeImporter(const ImportOptions& options, TransferReport& report)
@@ -129,6 +135,7 @@ class TreeImporter {
       RANGEFS_RETURN_IF_ERROR(child_id);
       directory_id = *child_id;
     }
+    find_imported_links(source.path, directory_id, 0);
     auto imported = import_directory(source, directory_id, 0);
     RANGEFS_RETURN_IF_ERROR(store_->write_checkpoint());
     return imported;
@@ -200,6 +207,23 @@ class TreeImporter {
         .map([](const CreatedFile& created) { return created.metadata.file_id; });
   }
 
+  /// Finds the files with several links that an earlier import has stored, so that a new link joins
+  /// its file whichever name comes first. `import_directory` reports what cannot be read.
+  void find_imported_links(const fs::path& path, FileId directory_id, size_t depth) {
+    const auto entries = store_->list_directory(directory_id, 0, SIZE_MAX);
+    if (!entries || depth > kMaxDirectoryDepth) return;
+    for (const StoredEntry& entry : *entries) {
+      struct stat status {};
+      if (lstat((path / entry.name).c_str(), &status) != 0) continue;
+      if (S_ISDIR(status.st_mode)) {
+        find_imported_links(path / entry.name, entry.file_id, depth + 1);
+      } else if (status.st_nlink > 1 &&
+                 is_unchanged(store_->get_metadata(entry.file_id).value(), status)) {
+        linked_file_ids_.try_emplace(std::pair{status.st_dev, status.st_ino}, entry.file_id);
+      }
+    }
+  }
+
   IoResult<> import_directory(const SourceFile& source, FileId directory_id, size_t depth) {
     if (depth > kMaxDirectoryDepth) {
       return make_io_error(IoErrorKind::kInvalid, "{} is more than {} directories deep",
@@ -256,10 +280,9 @@ class TreeImporter {
     const auto existing_id = store_->lookup_name(directory_id, source.name);
     if (existing_id) {
       const FileMetadata existing = store_->get_metadata(*existing_id).value();
-      if (existing.type == get_file_type(status.st_mode) &&
-          existing.size == static_cast<uint64_t>(status.st_size) &&
-          existing.modify_time == make_timestamp(status.st_mtim)) {
-        if (status.st_nlink > 1) linked_file_ids_.try_emplace(inode, *existing_id);
+      if (is_unchanged(existing, status) &&
+          (status.st_nlink == 1 ||
+           linked_file_ids_.try_emplace(inode, *existing_id).first->second == *existing_id)) {
         report_.add_unchanged_file();
         return {};
       }

@@ -4,6 +4,7 @@
 #include "rangefs/client.h"
 #include "storage/random_workload.h"
 #include "support/server_process.h"
+#include "transfer/backup_format.h"
 #include "transfer/transfer_fixture.h"
 
 namespace rangefs {
@@ -110,7 +111,7 @@ TEST_F(BackupTest, AStalledBackupDoesNotDelayShutdownAndFails) {
   EXPECT_EQ(backup.wait_for_exit(), 1) << backup.get_output();
 }
 
-TEST_F(BackupTest, ADamagedOrTruncatedBackupGivesNoUsableStore) {
+TEST_F(BackupTest, ABackupWithDamagedRowsOrNoEndGivesNoUsableStore) {
   {
     const auto store = open_store();
     const FileId file_id = create_file(*store, "ledger");
@@ -122,7 +123,7 @@ TEST_F(BackupTest, ADamagedOrTruncatedBackupGivesNoUsableStore) {
   run_rangefs(0, {"check", "--backup", backup_});
   const std::string contents = read_text_file(backup_);
   std::string damaged_contents = contents;
-  damaged_contents[contents.size() * 3 / 4] ^= 1;
+  damaged_contents[contents.find("ledger")] ^= 1;
   const std::pair<std::string, const char*> test_cases[] = {
       {damaged_contents, "is damaged"},
       {contents.substr(0, contents.size() - 1), "is incomplete"},
@@ -228,6 +229,65 @@ TEST_F(BackupTest, ACommandThatLeavesOutAVolumeFailsUnlessToldToSkipIt) {
   EXPECT_THAT(run_rangefs(1, {"restore", backup_, "--path", "/clients/east", "--to", "/third",
                               "--data-dir", server.get_data_directory()}),
               HasSubstr("restore it there"));
+}
+
+TEST_F(BackupTest, RefusesAnOutputThatIsClosedOrAlsoStandardError) {
+  open_store();
+  for (const std::string redirection : {">&-", R"(>"$2" 2>&1)"}) {
+    const auto result = run_command({"sh", "-c", R"("$0" backup - --data-dir "$1" )" + redirection,
+                                     get_program_path(), data_, backup_});
+    EXPECT_EQ(result.exit_code, 1) << redirection;
+  }
+}
+
+TEST_F(BackupTest, ADamagedDataFrameLosesOnlyItsOwnRanges) {
+  constexpr int kFileCount = 20;
+  constexpr size_t kFileSize = 200'000;
+  const auto make_contents = [](int index) {
+    return std::string(kFileSize, static_cast<char>('A' + index));
+  };
+  {
+    const auto store = open_store();
+    for (int index = 0; index < kFileCount; ++index) {
+      write_blocking(*store, create_file(*store, std::to_string(index)), 0, make_contents(index));
+    }
+  }
+  run_rangefs(0, {"backup", backup_, "--data-dir", data_});
+  const std::string contents = read_text_file(backup_);
+  // The second data frame has files 6 to 11. A range's header has the size of 28 bytes.
+  const size_t data_offset = contents.find(make_contents(6));
+  for (const size_t offset : {data_offset + 100, data_offset - 28 - FramePrefix::kEncodedSize}) {
+    std::string damaged_contents = contents;
+    damaged_contents[offset] ^= 1;
+    write_text_file(backup_, damaged_contents);
+    fs::remove_all(restored_);
+    EXPECT_THAT(run_rangefs(1, {"check", "--backup", backup_}), HasSubstr("is damaged"));
+    const std::string output = run_rangefs(1, {"restore", backup_, "--data-dir", restored_});
+    const auto store = unwrap(LogStore::open(restored_));
+    for (int index = 0; index < kFileCount; ++index) {
+      const bool is_lost = index >= 6 && index < 12;
+      const std::string name = std::to_string(index);
+      std::string data(kFileSize, '?');
+      const auto read =
+          store->read_file_blocking(store->lookup_name(kRootFileId, name).value(), 0, data);
+      EXPECT_TRUE(is_lost ? !read : read && data == make_contents(index)) << name;
+      EXPECT_EQ(output.find("cannot read /" + name + ":") != std::string::npos, is_lost) << name;
+    }
+  }
+}
+
+TEST_F(BackupTest, RemovesThePartialFileOfAKilledBackupButNoOtherFile) {
+  open_store();
+  run_rangefs(0, {"backup", backup_, "--data-dir", data_});
+  const std::string contents = read_text_file(backup_);
+  const std::string prefix = backup_.native() + ".partial-";
+  write_text_file(prefix + "killed", contents.substr(0, contents.size() - 1));
+  write_text_file(prefix + "intact", contents);
+  write_text_file(prefix + "ledger", "not a backup");
+  run_rangefs(0, {"backup", backup_, "--data-dir", data_});
+  EXPECT_FALSE(fs::exists(prefix + "killed"));
+  EXPECT_TRUE(fs::exists(prefix + "intact"));
+  EXPECT_TRUE(fs::exists(prefix + "ledger"));
 }
 
 }  // namespace

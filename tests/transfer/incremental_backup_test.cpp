@@ -1,4 +1,5 @@
 #include "storage/random_workload.h"
+#include "transfer/backup_format.h"
 #include "transfer/transfer_fixture.h"
 
 namespace rangefs {
@@ -220,6 +221,58 @@ TEST_F(IncrementalBackupTest, EveryBackupOfARandomRotationThatSucceedsRestores) 
     if (step % 4 != 0) continue;
     ASSERT_EQ(restore_and_describe(names), expected) << "step=" << step;
   }
+}
+
+TEST_F(IncrementalBackupTest, DamageAnywhereInTheChainGivesAFullBackup) {
+  const FileId file_id = create_file(*open_store(), "ledger");
+  write_blocking(*open_store(), file_id, 0, "first record");
+  back_up("sunday");
+  back_up("monday", "sunday");
+  std::string contents = read_text_file(get_path("sunday"));
+  contents.at(contents.find("first record")) ^= 1;
+  write_text_file(get_path("sunday"), contents);
+  EXPECT_THAT(run_rangefs(1, {"check", "--backup", get_path("monday")}),
+              HasSubstr("sunday is damaged"));
+  EXPECT_THAT(back_up("tuesday", "monday"), HasSubstr("this is a full backup"));
+}
+
+TEST_F(IncrementalBackupTest, RefusesASecondBackupInOneFileButAcceptsPadding) {
+  for (const char* name : {"sunday", "monday", "tuesday"}) {
+    create_file(*open_store(), name);
+    back_up(name);
+  }
+  const std::string padded = read_text_file(get_path("sunday")) + std::string(10'240, '\0');
+  write_text_file(get_path("padded"), padded);
+  run_rangefs(0, {"check", "--backup", get_path("padded")});
+  write_text_file(get_path("both"), padded + read_text_file(get_path("tuesday")));
+  EXPECT_THAT(run_rangefs(1, {"check", "--backup", get_path("both")}),
+              HasSubstr("more than one backup"));
+  EXPECT_THAT(
+      run_rangefs(1, {"restore", get_path("both"), get_path("monday"), "--data-dir", output_}),
+      HasSubstr("more than one backup"));
+}
+
+// Two histories share a position only by chance, so the test assigns one to the abandoned base.
+TEST_F(IncrementalBackupTest, ABaseFromAnotherHistoryAtAnEqualPositionGivesAFullBackup) {
+  const FileId file_id = create_file(*open_store(), "ledger");
+  fs::copy(data_, get_path("copy"), fs::copy_options::recursive);
+  write_blocking(*open_store(), file_id, 0, "undone by the rollback");
+  back_up("monday");
+  fs::remove_all(data_);
+  fs::rename(get_path("copy"), data_);
+
+  std::string contents = read_text_file(get_path("monday"));
+  BackupHeader header;
+  ASSERT_TRUE(XdrReader{std::string_view{contents}.substr(kBackupSignature.size() +
+                                                          FramePrefix::kEncodedSize)}(header));
+  header.cursor.position = write_blocking(*open_store(), file_id, 10'000, "new");
+  const std::string payload = encode_xdr(header, BackupLineage{});
+  const std::string prefix = encode_value(FramePrefix{
+      FrameKind::kHeader, static_cast<uint32_t>(payload.size()), 0, compute_checksum(payload)});
+  const std::string frame = prefix + encode_value(compute_checksum(prefix)) + payload;
+  write_text_file(get_path("monday"),
+                  contents.replace(kBackupSignature.size(), frame.size(), frame));
+  EXPECT_THAT(back_up("tuesday", "monday"), HasSubstr("it is not an earlier state"));
 }
 
 }  // namespace

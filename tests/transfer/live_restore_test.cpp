@@ -224,6 +224,52 @@ TEST_P(LiveRestoreTest, ARestoreThatWaitsForARecallEndsWithTheServer) {
   EXPECT_THAT(output.get(), HasSubstr("the restore was interrupted"));
 }
 
+TEST_P(LiveRestoreTest, ChangesNothingIfADirectoryIsRenamedBeforeItsFilesAreLocked) {
+  ASSERT_TRUE(client_->create_node(get_node("/books").handle, "current", {}));
+  write_file("/books/current/index", "december");
+  save_state();
+  write_file("/books/current/index", "january!");
+  TcpProxy proxy{server_.get_address()};
+  const auto holder = client::Client::connect({.addresses = {proxy.get_address()}}).value();
+  const client::File file = holder->open("/books/ledger").value();
+  ASSERT_TRUE(wait_until([&] { return file.lock({}) && file.unlock({}) && file.is_delegated(); }));
+  proxy.hold_traffic();
+  auto output = std::async(std::launch::async, [&] { return restore(1, {"--path", "/books"}); });
+  EXPECT_TRUE(wait_until([&] {
+    return run_on_server(0, {"admin", "locks", "/books/current/index"}).find("restore") !=
+           std::string::npos;
+  }));
+  EXPECT_TRUE(
+      client_->rename(get_node("/books").handle, "current", get_node("/").handle, "archive"));
+  proxy.release_traffic();
+  EXPECT_THAT(output.get(), HasSubstr("nothing was restored"));
+  EXPECT_EQ(read_file("/archive/index"), "january!");
+}
+
+TEST_F(RunningServerTest, ABackupAndASnapshotWaitForAClientThatMayResendWrites) {
+  TcpProxy proxy{server_.get_address()};
+  const auto writer = client::Client::connect({.addresses = {proxy.get_address()}}).value();
+  const auto file = writer->open("/ledger", {.creation = client::Creation::kCreateNew}).value();
+  ASSERT_TRUE(file.lock({}));
+  const std::string_view record = "unstable record";
+  ASSERT_TRUE(file.write(0, std::as_bytes(std::span{record}), client::Stability::kUnstable));
+  proxy.hold_traffic();
+  server_.restart();
+  const std::string path = directory_.get_path("backup");
+  const std::string data_directory = server_.get_data_directory();
+  ChildProcess backup{{get_program_path(), "backup", path, "--data-dir", data_directory}};
+  ChildProcess snapshot{
+      {get_program_path(), "admin", "create-snapshot", "daily", "--data-dir", data_directory}};
+  for (ChildProcess* command : {&backup, &snapshot}) {
+    EXPECT_TRUE(
+        wait_until([&] { return command->get_output().find("may resend") != std::string::npos; }));
+  }
+  proxy.release_traffic();
+  EXPECT_EQ(snapshot.wait_for_exit(), 0) << snapshot.get_output();
+  ASSERT_EQ(backup.wait_for_exit(), 0) << backup.get_output();
+  EXPECT_NE(read_text_file(path).find(record), std::string::npos);
+}
+
 TEST_F(RunningServerTest, SnapshotsSurviveACrashUntilTheyAreDeleted) {
   write_file("/ledger", "before");
   run_on_server(0, {"admin", "create-snapshot", "2026-01"});
