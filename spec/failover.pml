@@ -5,6 +5,8 @@
  * Pauses and partitions need no events: any step, including a compare-and-swap, may be delayed
  * without bound. One disk may be lost, or be replaced by an older image.
  *
+ * Only primaries of version 0.3.0 set uses_quorum. Later versions must take over from them.
+ *
  * To clients a failover is a restart, which delegation.pml covers, provided that the properties
  * here hold: one primary serves at a time, and it has every committed entry.
  *

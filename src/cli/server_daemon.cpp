@@ -60,6 +60,9 @@ tl::expected<void, std::string> ServerDaemon::start() {
 
 tl::expected<void, std::string> ServerDaemon::start_single_server() {
   RANGEFS_RETURN_IF_ERROR(check_not_group_member(config_.data_directory));
+  if (const auto ended = end_membership(config_.data_directory); !ended) {
+    return tl::make_unexpected(ended.error().message);
+  }
   config_.store.on_failure = [](const IoError& error) { exit_after_failure(error.message); };
   auto store = LogStore::open(config_.data_directory, config_.store);
   if (!store) return tl::make_unexpected(store.error().message);

@@ -249,19 +249,8 @@ class FaultInjector:
         with self.record_server_fault("empty_primary_disk", FAILOVER_SECONDS):
             self.empty_disk(self.primary)
 
-    def start_quorum_commit(self):
-        """Pauses the standby repeatedly, each time for less than the standby timeout."""
-
-        def pause_standby():
-            with stop_processes(self.find_pid(self.standby)):
-                time.sleep(LAG_SECONDS)
-            return self.deployment.run_admin(self.primary, "group").get("quorum_commit")
-
-        wait_until(pause_standby)
-
     def kill_while_standby_lags(self, members):
-        """The standby is then in sync according to etcd, but lacks acknowledged writes."""
-        self.start_quorum_commit()
+        """The standby is then in sync according to etcd, but lacks the end of the log."""
         pids = list(map(self.find_pid, members))
         with self.network.drop_packets(self.get_hosts(self.primary), self.get_hosts(self.standby)):
             time.sleep(LAG_SECONDS)

@@ -241,6 +241,36 @@ TEST_P(GroupMemberTest, NeverPromotesAnOldImageOfAnInSyncDisk) {
   EXPECT_LT(group_.measure_write_stall(), 3s);
 }
 
+TEST_P(GroupMemberTest, AMajorityOfOldImagesWaitsForTheRecordedPosition) {
+  std::array old_images = {standby_.disk, other_standby_.disk};
+  group_.run_for(10s);
+  for (Node& node : group_.nodes) group_.crash_node(node);
+  for (const size_t index : {0, 1}) {
+    old_images[index].is_old_image = true;
+    group_.nodes[index + 1].disk = old_images[index];
+    group_.start_node(group_.nodes[index + 1]);
+  }
+  EXPECT_EQ(group_.measure_write_stall(), kNever);
+  EXPECT_THAT(group_.describe_nodes(), testing::HasSubstr("it is an older image"));
+  group_.start_node(primary_);
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+}
+
+TEST_P(GroupMemberTest, RecordsTheCommitPositionAtGrowingIntervals) {
+  const uint64_t version = group_.etcd_state->version;
+  group_.run_for(70s);
+  EXPECT_THAT(group_.etcd_state->version - version, testing::AnyOf(5, 6));
+}
+
+TEST_P(GroupMemberTest, AStandbyReportsAPrimaryWithoutItsLease) {
+  cut_etcd();
+  other_standby_.is_paused = true;
+  group_.run_for(3s);
+  const TimePoint now = group_.get_local_time(standby_);
+  EXPECT_EQ(standby_.member->describe_unavailability(now), "the primary a does not hold its lease");
+  EXPECT_EQ(standby_.member->find_primary_position(now - 500ms, now), std::nullopt);
+}
+
 TEST_P(GroupMemberTest, ARestartedStandbyDoesNotTrustAnEarlierPrimary) {
   other_standby_.is_paused = true;
   group_.run_for(1s);
@@ -351,7 +381,7 @@ class FaultInjector {
     }
   }
 
-  /// Makes one member slow, or none, which turns quorum commits on and off.
+  /// Makes one member slow, or none, which changes the in-sync set.
   void move_slowness() {
     end_slowness();
     const Duration delay = (20 + group_.draw_below(250)) * 1ms;
@@ -410,7 +440,7 @@ TEST_P(GroupScheduleTest, StaysSafeUnderRandomFaultsAndRecoversAfterThem) {
   const uint64_t first_seed = get_environment_number("RANGEFS_FIRST_SEED", 0);
   const uint64_t seed_count = get_environment_number("RANGEFS_SEED_COUNT", 100);
   Epoch epoch_count = 0;
-  uint64_t quorum_fault_count = 0;
+  uint64_t reduced_set_fault_count = 0;
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     SCOPED_TRACE("RANGEFS_FIRST_SEED=" + std::to_string(seed));
     SimulatedGroup group(seed, std::array{3, 3, 2, 5}[seed % 4]);
@@ -421,7 +451,8 @@ TEST_P(GroupScheduleTest, StaysSafeUnderRandomFaultsAndRecoversAfterThem) {
     for (int fault_index = 0; fault_index < 40; ++fault_index) {
       if (GetParam() && fault_index % 3 == 0) injector.move_slowness();
       group.run_for(group.draw_below(group.draw_below(2) == 0 ? 100 : 2500) * 1ms);
-      quorum_fault_count += group.etcd_state && group.etcd_state->uses_quorum_commit;
+      reduced_set_fault_count +=
+          group.etcd_state && group.etcd_state->in_sync.size() < group.nodes.size();
       injector.inject_fault();
       if (is_upgraded && fault_index >= 10 && fault_index % 6 == 4) {
         Node& node = group.nodes[fault_index / 6 % group.nodes.size()];
@@ -442,7 +473,7 @@ TEST_P(GroupScheduleTest, StaysSafeUnderRandomFaultsAndRecoversAfterThem) {
     epoch_count += group.epoch_count;
   }
   EXPECT_GT(epoch_count, 4 * seed_count);
-  EXPECT_GT(quorum_fault_count, seed_count);
+  EXPECT_GT(reduced_set_fault_count, seed_count);
 }
 
 }  // namespace

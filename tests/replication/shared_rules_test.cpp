@@ -109,6 +109,7 @@ TEST_F(SharedRulesTest, ApplyWhenTheLastCopyServesAlone) {
   publish_rules();
   kill_all_members();
   remove(group_.get_data_directory(2) / "replica.json");
+  erase_etcd_data();
   const ChildProcess server{group_.make_standalone_command(2)};
   expect_refusals();
 }

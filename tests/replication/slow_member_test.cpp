@@ -24,7 +24,6 @@ class SlowMemberTest : public testing::TestWithParam<Resource> {
     group_.run_for(5s);
     ASSERT_EQ(group_.find_serving_node(), &primary_);
     ASSERT_EQ(group_.etcd_state->in_sync.size(), 3);
-    ASSERT_FALSE(group_.etcd_state->uses_quorum_commit);
   }
   void TearDown() override { EXPECT_EQ(group_.violation, ""); }
 
@@ -43,15 +42,20 @@ class SlowMemberTest : public testing::TestWithParam<Resource> {
   Duration wait_for_removal(const Node& node) {
     return group_.run_until([&] { return !is_in_sync(node); }, 30s);
   }
-  Duration wait_for_quorum_commit(bool is_expected = true) {
-    return group_.run_until([&] { return group_.etcd_state->uses_quorum_commit == is_expected; },
-                            30s);
+  Duration wait_for_join(const Node& node) {
+    return group_.run_until([&] { return is_in_sync(node); }, 30s);
   }
-  /// Returns once `node` lacks an acknowledged entry.
-  void make_lag(Node& node) {
-    node.send_delay = kDelay;
-    ASSERT_LT(wait_for_quorum_commit(), kNever);
-    group_.run_for(500ms);
+  /// Crashes the primary in a state that protocol version 4 can leave: `node` is in sync, and lacks
+  /// an acknowledged entry.
+  void crash_primary_in_quorum_commit(Node& node) {
+    const SimulatedGroup::Disk lagging_disk = node.disk;
+    group_.run_for(300ms);
+    group_.crash_node(primary_);
+    group_.run_for(10ms);
+    node.disk = lagging_disk;
+    ++group_.etcd_state->version;
+    group_.etcd_state->uses_quorum_commit = true;
+    group_.etcd_state->min_commit_position = 0;
     ASSERT_TRUE(is_in_sync(node));
     ASSERT_FALSE(group_.is_intact(node));
   }
@@ -59,10 +63,21 @@ class SlowMemberTest : public testing::TestWithParam<Resource> {
     const Node* primary = group_.find_serving_node();
     return primary->member->list_slow_standbys(group_.get_local_time(*primary));
   }
+  /// Counts the changes of the epoch and of the in-sync set.
   uint64_t count_state_changes(Duration duration) {
-    const uint64_t version = group_.etcd_state->version;
-    group_.run_for(duration);
-    return group_.etcd_state->version - version;
+    uint64_t change_count = 0;
+    GroupState previous = *group_.etcd_state;
+    group_.run_until(
+        [&] {
+          const GroupState& state = *group_.etcd_state;
+          if (state.epoch != previous.epoch || state.in_sync != previous.in_sync) {
+            ++change_count;
+            previous = state;
+          }
+          return false;
+        },
+        duration);
+    return change_count;
   }
 
   SimulatedGroup group_{1, 3};
@@ -74,16 +89,14 @@ INSTANTIATE_TEST_SUITE_P(Resources, SlowMemberTest,
                          testing::Values(Resource::kNetwork, Resource::kDisk,
                                          Resource::kLossyNetwork));
 
-TEST_P(SlowMemberTest, ASlowStandbyStaysInSyncWithoutDelayingCommits) {
+TEST_P(SlowMemberTest, ASlowStandbyLeavesTheInSyncSetUntilItRecovers) {
   set_slow(standby_);
-  EXPECT_LT(wait_for_quorum_commit(), 600ms);
-  EXPECT_EQ(count_state_changes(2500ms), 0);
+  EXPECT_LT(wait_for_removal(standby_), 2500ms);
   EXPECT_THAT(list_slow_standbys(), testing::ElementsAre(standby_.name));
   EXPECT_EQ(count_state_changes(60s), 0);
-  EXPECT_TRUE(is_in_sync(standby_));
   EXPECT_LT(group_.measure_write_stall(), kDelay);
   set_slow(standby_, false);
-  EXPECT_LT(wait_for_quorum_commit(false), 20s);
+  EXPECT_LT(wait_for_join(standby_), 20s);
   EXPECT_THAT(list_slow_standbys(), testing::IsEmpty());
 }
 
@@ -112,7 +125,8 @@ TEST_F(SlowMemberTest, RandomPausesOfAllMembersCauseNoRemovalAndNoHandover) {
 
 TEST_F(SlowMemberTest, StandbysThatAreLateInTurnStayInSync) {
   for (int step = 0; step < 100; ++step) {
-    Node& node = group_.draw_below(2) == 0 ? standby_ : other_standby_;
+    // Three turns in a row would make a standby slow.
+    Node& node = step / 2 % 2 == 0 ? standby_ : other_standby_;
     node.sync_duration = kDelay;
     ASSERT_EQ(group_.run_until([&] { return !is_in_sync(node); }, 600ms), kNever);
     node.sync_duration = {};
@@ -130,13 +144,13 @@ TEST_F(SlowMemberTest, NothingChangesWhenAllMembersAreEquallySlow) {
 
 TEST_P(SlowMemberTest, ASlowStandbyHoldsTheSecondCopyWhenTheOtherFails) {
   set_slow(standby_);
-  ASSERT_LT(wait_for_quorum_commit(), kNever);
+  ASSERT_LT(wait_for_removal(standby_), kNever);
   group_.crash_node(other_standby_);
   EXPECT_LT(wait_for_removal(other_standby_), 1s);
   EXPECT_LT(group_.measure_write_stall(), 1s);
   EXPECT_TRUE(group_.is_intact(standby_));
   group_.start_node(other_standby_);
-  EXPECT_LT(wait_for_quorum_commit(), 3s);
+  EXPECT_LT(wait_for_removal(standby_), 3s);
 }
 
 TEST_P(SlowMemberTest, CommitsFollowWhicheverStandbyIsFaster) {
@@ -144,7 +158,8 @@ TEST_P(SlowMemberTest, CommitsFollowWhicheverStandbyIsFaster) {
   group_.run_for(20s);
   set_slow(standby_, false);
   set_slow(other_standby_);
-  EXPECT_EQ(count_state_changes(300ms), 0);
+  EXPECT_LT(wait_for_removal(other_standby_), 10s);
+  group_.run_for(kDelay);
   EXPECT_LT(group_.measure_write_stall(), kDelay);
   EXPECT_EQ(count_state_changes(10s), 0);
   EXPECT_THAT(list_slow_standbys(), testing::ElementsAre(other_standby_.name));
@@ -153,19 +168,19 @@ TEST_P(SlowMemberTest, CommitsFollowWhicheverStandbyIsFaster) {
 TEST_F(SlowMemberTest, ASlowStandbyThatKeepsTimingOutLeavesOnce) {
   standby_.sync_duration = kDelay;
   group_.run_for(3s);
+  ASSERT_FALSE(is_in_sync(standby_));
   uint64_t change_count = 0;
   for (int period = 0; period < 20; ++period) {
     standby_.is_disk_stalled = period % 2 == 0;
     change_count += count_state_changes(1s);
   }
-  EXPECT_EQ(change_count, 1);
-  EXPECT_LT(group_.run_until([&] { return is_in_sync(standby_); }, 30s), 11s);
+  EXPECT_EQ(change_count, 0);
+  standby_.sync_duration = {};
+  EXPECT_LT(wait_for_join(standby_), 11s);
 }
 
 TEST_F(SlowMemberTest, AFailoverAfterQuorumCommitsTakesOneLease) {
-  ASSERT_NO_FATAL_FAILURE(make_lag(standby_));
-  group_.crash_node(primary_);
-  standby_.send_delay = {};
+  ASSERT_NO_FATAL_FAILURE(crash_primary_in_quorum_commit(standby_));
   EXPECT_LT(group_.measure_write_stall(), 1200ms);
   EXPECT_EQ(group_.find_serving_node(), &other_standby_);
 }
@@ -173,8 +188,7 @@ TEST_F(SlowMemberTest, AFailoverAfterQuorumCommitsTakesOneLease) {
 TEST_F(SlowMemberTest, ALaggingStandbyAndAnOldOrEmptyDiskWaitForTheThirdMember) {
   SimulatedGroup::Disk old_image = other_standby_.disk;
   old_image.is_old_image = true;
-  ASSERT_NO_FATAL_FAILURE(make_lag(standby_));
-  group_.crash_node(primary_);
+  ASSERT_NO_FATAL_FAILURE(crash_primary_in_quorum_commit(standby_));
   for (const SimulatedGroup::Disk& disk : {old_image, group_.make_empty_disk()}) {
     group_.crash_node(other_standby_);
     other_standby_.disk = disk;
@@ -187,7 +201,7 @@ TEST_F(SlowMemberTest, ALaggingStandbyAndAnOldOrEmptyDiskWaitForTheThirdMember) 
 }
 
 TEST_F(SlowMemberTest, AfterAPowerLossInQuorumCommitsAnEmptyMemberReplacesALostOne) {
-  ASSERT_NO_FATAL_FAILURE(make_lag(standby_));
+  ASSERT_NO_FATAL_FAILURE(crash_primary_in_quorum_commit(standby_));
   for (Node& node : group_.nodes) group_.crash_node(node);
   primary_.disk = group_.make_empty_disk();
   for (Node& node : group_.nodes) group_.start_node(node);
@@ -200,13 +214,12 @@ TEST_P(SlowMemberTest, ASlowPrimaryHandsOverOnceAndDelaysNoFurtherCommit) {
   ASSERT_THAT(group_.find_serving_node(), testing::AnyOf(&standby_, &other_standby_));
   EXPECT_THAT(list_slow_standbys(), testing::ElementsAre(primary_.name));
   EXPECT_LE(count_state_changes(60s), 1);
-  EXPECT_TRUE(is_in_sync(primary_));
+  EXPECT_FALSE(is_in_sync(primary_));
   EXPECT_LT(group_.measure_write_stall(), kDelay);
 }
 
 TEST_F(SlowMemberTest, ASuccessorThatIsOvertakenYieldsWithoutWaitingALease) {
-  ASSERT_NO_FATAL_FAILURE(make_lag(standby_));
-  std::swap(standby_.send_delay, primary_.send_delay);
+  primary_.send_delay = kDelay;
   ASSERT_LT(group_.run_until([&] { return group_.etcd_state->epoch == 2; }, 5s), kNever);
   ASSERT_NE(group_.etcd_state->primary, primary_.name);
   // The last batches of the slow primary arrive late, and only at the other standby.

@@ -7,12 +7,24 @@
 #include "base/check.h"
 
 namespace rangefs {
+namespace {
+
+/// Empty if the disk has no data.
+const std::string& get_data_store_id(const DiskState& disk) {
+  return disk.is_empty() ? disk.damaged_store_id : disk.store_id;
+}
+
+bool holds_other_store(const DiskState& disk, const GroupState& state) {
+  return !get_data_store_id(disk).empty() && get_data_store_id(disk) != state.store_id;
+}
+
+}  // namespace
 
 GroupMember::GroupMember(GroupMemberOptions options, TimePoint now)
     : options_(std::move(options)),
       load_(options_.timing.lag_tolerance / 2),
       // The previous process may have granted a lease just before it ended.
-      election_not_before_(now + options_.timing.lease),
+      election_not_before_(now + std::max(options_.timing.lease, options_.previous_lease)),
       next_heartbeat_time_(now),
       timer_run_time_(now),
       resume_time_(now) {
@@ -85,7 +97,8 @@ std::vector<Heartbeat> GroupMember::make_heartbeats(TimePoint now) {
                       .successor = successor_,
                       .protocol_version = options_.protocol_version,
                       .stall_fraction = load_.get_stall_fraction(),
-                      .is_disk_verified = is_disk_verified_};
+                      .is_disk_verified = is_disk_verified_,
+                      .holds_lease = now < get_lease_deadline()};
   if (primary_) {
     heartbeat.slow_members = list_slow_standbys(now);
   } else if (now < slow_handover_time_ + options_.timing.lease) {
@@ -113,7 +126,7 @@ std::vector<Heartbeat> GroupMember::make_heartbeats(TimePoint now) {
 void GroupMember::receive_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
   const std::vector<std::string>& members = options_.members;
   if (heartbeat.recipient != options_.name || heartbeat.sender == options_.name ||
-      std::count(members.begin(), members.end(), heartbeat.sender) == 0) {
+      !is_configured(heartbeat.sender)) {
     return;
   }
   Heartbeat& latest = peers_[heartbeat.sender];
@@ -157,8 +170,13 @@ void GroupMember::receive_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
       advance_commit_position(now);
     }
   } else if (heartbeat.is_primary && heartbeat.state && heartbeat.state->epoch == state_->epoch) {
+    if (heartbeat.holds_lease) primary_lease_time_ = now;
     grant_lease(heartbeat, now);
   }
+}
+
+void GroupMember::postpone_election(TimePoint time) {
+  election_not_before_ = std::max(election_not_before_, time);
 }
 
 void GroupMember::grant_lease(const Heartbeat& heartbeat, TimePoint now) {
@@ -168,7 +186,7 @@ void GroupMember::grant_lease(const Heartbeat& heartbeat, TimePoint now) {
     return;
   }
   const Duration lease = options_.timing.lease;
-  election_not_before_ = now + lease;
+  postpone_election(now + lease);
   lease_epoch_ = state_->epoch;
   lease_expiry_ = heartbeat.send_time + lease * 9 / 10;
   next_heartbeat_time_ = now;
@@ -185,7 +203,14 @@ void GroupMember::receive_etcd_reply(const EtcdReply& reply, TimePoint now) {
   // A key that disappeared allows no change, like an outage.
   is_etcd_available_ = reply.is_available && (reply.state || !state_);
   is_state_confirmed_ |= is_etcd_available_;
-  if (is_etcd_available_ && reply.state) adopt_state(*reply.state, now);
+  is_etcd_key_missing_ = reply.is_available && !is_etcd_available_;
+  if (!is_etcd_available_ || !reply.state) return;
+  adopt_state(*reply.state, now);
+  // The same version may have come from a member that dropped the fields that it does not know.
+  if (reply.state->epoch == state_->epoch && reply.state->version == state_->version) {
+    state_->min_commit_position = reply.state->min_commit_position;
+    state_->log_protocol_version = reply.state->log_protocol_version;
+  }
 }
 
 void GroupMember::adopt_state(const GroupState& state, TimePoint now) {
@@ -196,8 +221,9 @@ void GroupMember::adopt_state(const GroupState& state, TimePoint now) {
   if (!state_ || state.epoch != state_->epoch) {
     primary_.reset();
     verification_target_.reset();
+    primary_lease_time_ = now;
     if (state.primary_process_id != options_.process_id) {
-      election_not_before_ = now + options_.timing.lease;
+      postpone_election(now + options_.timing.lease);
       if (state_) claim_not_before_ = now + options_.timing.lease * 5 / 4;
     }
   } else if (primary_) {
@@ -219,7 +245,9 @@ const Heartbeat* GroupMember::find_reachable_peer(const std::string& name, TimeP
 
 std::optional<uint64_t> GroupMember::find_primary_position(TimePoint time, TimePoint now) const {
   const Heartbeat* peer = state_ ? find_reachable_peer(state_->primary, now) : nullptr;
-  if (peer == nullptr || peer->echo_time < time) return std::nullopt;
+  if (peer == nullptr || peer->echo_time < time || !peer->is_primary || !peer->holds_lease) {
+    return std::nullopt;
+  }
   return peer->disk.durable_position;
 }
 
@@ -233,10 +261,14 @@ bool GroupMember::is_in_sync(const std::string& name, const DiskState& disk) con
          std::count(in_sync.begin(), in_sync.end(), Replica{name, disk.disk_id}) > 0;
 }
 
+bool GroupMember::is_configured(const std::string& name) const {
+  return std::ranges::count(options_.members, name) > 0;
+}
+
 bool GroupMember::is_state_usable() const {
   if (!state_ || !is_state_confirmed_ || state_->epoch < disk_.tail.epoch) return false;
   if (disk_.is_standalone) return is_in_sync(options_.name, disk_);
-  return disk_.is_empty() || disk_.store_id == state_->store_id;
+  return !holds_other_store(disk_, *state_);
 }
 
 Role GroupMember::get_role() const {
@@ -255,6 +287,11 @@ std::string GroupMember::describe_unavailability(TimePoint now) const {
       unreachable.push_back(name);
     } else if (!(peer != nullptr ? peer->disk : disk_).is_empty()) {
       with_store.push_back(name);
+    } else if (!state_ && (peer != nullptr ? peer->disk : disk_).is_damaged) {
+      return fmt::format(
+          "the store of member {} is damaged, and may be the last copy; stop that member, save its "
+          "files with `rangefs export --salvage`, and start it with an empty data directory",
+          name);
     }
   }
   if (!state_) {
@@ -270,15 +307,27 @@ std::string GroupMember::describe_unavailability(TimePoint now) const {
            "join the group, or, if the group's data is lost, stop all members and delete its etcd "
            "key to rebuild it from this directory";
   }
-  if (!disk_.is_empty() && disk_.store_id != state_->store_id) {
+  if (holds_other_store(disk_, *state_)) {
     return fmt::format("the data directory holds store {}, but the group has store {}",
-                       disk_.store_id, state_->store_id);
+                       get_data_store_id(disk_), state_->store_id);
   }
   if (state_->epoch < disk_.tail.epoch) {
     return fmt::format("etcd has epoch {}, but the log has epoch {}", state_->epoch,
                        disk_.tail.epoch);
   }
-  if (primary_ ? now < get_lease_deadline() : now < election_not_before_) return {};
+  const bool has_primary = !primary_ && now < election_not_before_;
+  if (now < get_lease_deadline() ||
+      (has_primary && now - primary_lease_time_ < options_.timing.lease)) {
+    return {};
+  }
+  if (is_etcd_key_missing_) {
+    return "the group's etcd key is missing; stop all members, and then start them";
+  }
+  if (has_primary) return fmt::format("the primary {} does not hold its lease", state_->primary);
+  if (is_in_sync(options_.name, disk_) && disk_.tail.position < state_->min_commit_position) {
+    return "this data directory lacks committed entries, so it is an older image; waiting for a "
+           "member that has them";
+  }
   for (const std::string& name : options_.members) {
     const Heartbeat* peer = find_reachable_peer(name, now);
     if (primary_ && peer != nullptr &&

@@ -32,6 +32,7 @@ struct GroupMemberOptions {
   /// A member can follow a primary of its own or of a lower version. See `may_serve`.
   uint32_t protocol_version = 1;
   GroupTiming timing;
+  Duration previous_lease{};  ///< The longest that an earlier process may still have outstanding.
 };
 
 /// What the driver must do with its store.
@@ -66,8 +67,8 @@ struct GroupEffects {
 /// epoch in etcd, but only after the lease that it granted has expired, and the primary needs a
 /// lease from all of them. Clock rates may differ by up to 10%.
 ///
-/// While a standby delays commits, the primary sets `GroupState::uses_quorum_commit`. One in-sync
-/// replica may then lack committed entries, so a successor must first compare logs.
+/// A standby that delays commits leaves the in-sync set. A primary of an earlier version sets
+/// `GroupState::uses_quorum_commit` instead, and its successor must first compare logs.
 class GroupMember {
  public:
   GroupMember(GroupMemberOptions options, TimePoint now);
@@ -134,7 +135,7 @@ class GroupMember {
   /// The latest heartbeat of `name`, or null unless messages currently pass in both directions.
   [[nodiscard]] const Heartbeat* find_reachable_peer(const std::string& name, TimePoint now) const;
   /// A position that covers every entry that was acknowledged before `time`. Absent until the
-  /// primary has reported since then.
+  /// primary has reported since then, while it held its lease.
   [[nodiscard]] std::optional<uint64_t> find_primary_position(TimePoint time, TimePoint now) const;
   /// Why the group cannot serve, as far as this member knows. Empty if it knows no reason.
   [[nodiscard]] std::string describe_unavailability(TimePoint now) const;
@@ -156,10 +157,7 @@ class GroupMember {
     TimePoint target_time;
     TimePoint bulk_write_time;  ///< Lag up to this time came from bulk writes, and does not count.
     Duration last_lag = Duration::max();
-    TimePoint unhealthy_time;  ///< When it was last not `is_healthy`.
     bool has_stream_failed = false;
-    /// Even a quorum commit waits for it, because bulk writes would outrun it without bound.
-    bool throttles_commits = false;
   };
 
   struct Link {
@@ -185,12 +183,18 @@ class GroupMember {
     TimePoint free_space_time;  ///< When this disk last had free space.
     std::string planned_successor;
     TimePoint handover_deadline = TimePoint::max();
+    TimePoint commit_time;  ///< When `commit_position` last advanced, or covered the durable log.
+    /// When `GroupState::min_commit_position` may next be raised, and the interval before that.
+    TimePoint position_record_time;
+    Duration position_record_interval{};
   };
 
   void adopt_state(const GroupState& state, TimePoint now);
+  void postpone_election(TimePoint time);
   void grant_lease(const Heartbeat& heartbeat, TimePoint now);
   [[nodiscard]] std::vector<Heartbeat> make_heartbeats(TimePoint now);
   [[nodiscard]] bool is_in_sync(const std::string& name, const DiskState& disk) const;
+  [[nodiscard]] bool is_configured(const std::string& name) const;
   [[nodiscard]] bool is_state_usable() const;
   /// Duration::max() if `name` is unreachable.
   [[nodiscard]] Duration get_round_trip(const std::string& name, TimePoint now) const;
@@ -217,6 +221,8 @@ class GroupMember {
   [[nodiscard]] bool is_disk_behind_standbys(TimePoint now) const;
   [[nodiscard]] bool has_free_space(const std::string& name) const;
   [[nodiscard]] bool needs_handover_for_space(TimePoint now) const;
+  /// An in-sync standby that could serve, and that the log stream has long failed to reach.
+  [[nodiscard]] std::optional<std::string> find_starved_standby(TimePoint now) const;
   [[nodiscard]] std::optional<std::string> plan_handover(TimePoint now) const;
   [[nodiscard]] std::optional<GroupState> run_primary_timers(TimePoint now);
   [[nodiscard]] uint64_t select_target_position(const std::string& name, TimePoint now) const;
@@ -260,13 +266,15 @@ class GroupMember {
   TimePoint claim_not_before_;
   Epoch lease_epoch_ = 0;
   TimePoint lease_expiry_;
-  Epoch released_epoch_ = 0;  ///< Released by any member.
+  TimePoint primary_lease_time_;  ///< When the epoch began, or its primary last held its lease.
+  Epoch released_epoch_ = 0;      ///< Released by any member.
   Epoch own_released_epoch_ = 0;
   TimePoint slow_handover_time_ = TimePoint::min();
   std::string successor_;
 
   bool is_etcd_request_pending_ = false;
   bool is_etcd_available_ = false;
+  bool is_etcd_key_missing_ = false;  ///< Although this member has a state.
   TimePoint etcd_reply_time_ = TimePoint::min();
 
   uint64_t heartbeat_sequence_ = 0;

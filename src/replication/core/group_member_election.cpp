@@ -25,7 +25,7 @@ std::optional<GroupState> GroupMember::plan_bootstrap(TimePoint now) const {
   for (const std::string& name : options_.members) {
     if (name == options_.name) continue;
     const Heartbeat* peer = find_reachable_peer(name, now);
-    if (peer == nullptr || !peer->disk.is_ready) return std::nullopt;
+    if (peer == nullptr || !peer->disk.is_ready || peer->disk.is_damaged) return std::nullopt;
     const DiskState& disk = peer->disk;
     if (disk.is_empty()) {
       if (disk_.is_empty() && name < options_.name) return std::nullopt;
@@ -43,7 +43,8 @@ std::optional<GroupState> GroupMember::plan_bootstrap(TimePoint now) const {
                     .primary_process_id = options_.process_id,
                     .store_id = disk_.store_id,
                     .in_sync = {{options_.name, disk_.disk_id}},
-                    .is_single_copy = disk_.is_standalone};
+                    .is_single_copy = disk_.is_standalone,
+                    .log_protocol_version = options_.protocol_version};
 }
 
 const Heartbeat* GroupMember::find_longer_log(TimePoint now) const {
@@ -93,6 +94,7 @@ std::optional<GroupState> GroupMember::plan_claim(TimePoint now) const {
   }
 
   const LogTail longest_tail = (longest != nullptr ? longest->disk : disk_).tail;
+  if (longest_tail.position < state_->min_commit_position) return std::nullopt;
   if (!covers_quorum_commits(longest_tail, TimePoint::min(), now)) return std::nullopt;
 
   // The claim is made on behalf of the longest log, whose member may be unable to reach etcd.
@@ -108,21 +110,24 @@ std::optional<GroupState> GroupMember::plan_claim(TimePoint now) const {
 }
 
 // A restarted process cannot tell whether its disk was restored from an older image. It compares
-// its log with another in-sync replica, as that was after the last commit could have happened.
+// its log with a verified replica, or with a majority of the in-sync set, as they were after the
+// last commit could have happened. A replica that is no longer configured counts as replaced.
 bool GroupMember::is_log_confirmed_by_peer(TimePoint now) const {
-  bool has_intact_peer = false;
+  size_t witness_count = 1;
+  bool has_verified_witness = false;
   bool have_all_reported = true;
   for (const Replica& replica : state_->in_sync) {
-    if (replica.name == options_.name) continue;
+    if (replica.name == options_.name || !is_configured(replica.name)) continue;
     const Heartbeat* peer = find_reachable_peer(replica.name, now);
     if (peer == nullptr || peer->echo_time < election_not_before_ || !peer->disk.is_ready) {
       have_all_reported = false;
     } else if (is_in_sync(replica.name, peer->disk)) {
       if (peer->disk.tail > disk_.tail) return false;
-      has_intact_peer = true;
+      ++witness_count;
+      has_verified_witness |= peer->is_disk_verified;
     }
   }
-  return has_intact_peer || have_all_reported;
+  return has_verified_witness || 2 * witness_count > state_->in_sync.size() || have_all_reported;
 }
 
 // One replica may lag, and one that is not verified may be an older image of its disk. So any two
@@ -135,6 +140,7 @@ bool GroupMember::covers_quorum_commits(LogTail tail, TimePoint min_report_time,
   size_t replaced_count = 0;
   for (const Replica& replica : state_->in_sync) {
     const Heartbeat* peer = find_reachable_peer(replica.name, now);
+    if (!is_configured(replica.name)) ++replaced_count;
     if (peer == nullptr || peer->echo_time < min_report_time || !peer->disk.is_ready) continue;
     if (!is_in_sync(replica.name, peer->disk)) {
       ++replaced_count;

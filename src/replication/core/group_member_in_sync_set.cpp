@@ -1,4 +1,4 @@
-// How a primary changes the in-sync set and the commit rule.
+// How a primary changes the in-sync set and the other fields of its state.
 
 #include <algorithm>
 
@@ -7,13 +7,14 @@
 namespace rangefs {
 namespace {
 
-/// A slow standby would otherwise alternate between timing out and joining.
-constexpr Duration kSlowStandbyJoinDelay = std::chrono::seconds{10};
+/// etcd keeps every value until it is compacted, so the interval doubles up to this limit.
+constexpr Duration kMaxPositionRecordInterval = std::chrono::minutes{10};
 
 }  // namespace
 
 bool GroupMember::may_join(const Replica& replica, TimePoint now) const {
   if (!is_etcd_available_ || !is_healthy(replica, now)) return false;
+  if (!may_stream_to(replica, get_protocol_version(replica.name))) return false;
   const std::optional<GroupState>& planned_state = primary_->planned_state;
   if (planned_state && std::ranges::count(planned_state->in_sync, replica) > 0) return true;
   const Standby& standby = *find_standby(replica);
@@ -21,16 +22,20 @@ bool GroupMember::may_join(const Replica& replica, TimePoint now) const {
     return false;
   }
   return !primary_->detector.is_standby_slow(replica.name) ||
-         now - standby.unhealthy_time >= kSlowStandbyJoinDelay ||
          std::ranges::none_of(state_->in_sync,
                               [&](const Replica& other) { return is_healthy(other, now); });
 }
 
 std::vector<Replica> GroupMember::select_in_sync_set(TimePoint now) const {
   const std::vector<Replica>& current = state_->in_sync;
+  const auto is_fast = [&](const Replica& replica) {
+    return is_healthy(replica, now) && !primary_->detector.is_standby_slow(replica.name);
+  };
+  const bool needs_slow_standby = std::ranges::none_of(current, is_fast);
   std::vector<Replica> in_sync;
   std::ranges::copy_if(current, std::back_inserter(in_sync), [&](const Replica& replica) {
-    return replica.name == options_.name || is_healthy(replica, now);
+    return replica.name == options_.name || is_fast(replica) ||
+           (needs_slow_standby && is_healthy(replica, now));
   });
   for (const auto& [name, standby] : primary_->standbys) {
     Replica replica{name, standby.disk_id};
@@ -52,32 +57,35 @@ std::vector<Replica> GroupMember::select_in_sync_set(TimePoint now) const {
 
 bool GroupMember::may_propose(const GroupState& state) const {
   const uint64_t required_position = std::max(primary_->commit_position, *primary_->epoch_start);
-  bool may_current_replica_lag = false;
-  int lagging_count = 0;
-  for (const Replica& replica : state.in_sync) {
-    if (replica.name == options_.name
-            ? is_epoch_record_durable()
-            : find_standby(replica) != nullptr &&
-                  find_standby(replica)->acknowledged_position >= required_position) {
-      continue;
-    }
-    if (std::ranges::count(state_->in_sync, replica) == 0) {
-      ++lagging_count;
-    } else {
-      may_current_replica_lag = state_->uses_quorum_commit;
-    }
-  }
-  if (may_current_replica_lag) ++lagging_count;
-  return lagging_count <= (state.uses_quorum_commit ? 1 : 0);
+  return std::ranges::all_of(state.in_sync, [&](const Replica& replica) {
+    if (!state_->uses_quorum_commit && std::ranges::count(state_->in_sync, replica) > 0)
+      return true;
+    if (replica.name == options_.name) return is_epoch_record_durable();
+    const Standby* standby = find_standby(replica);
+    return standby != nullptr && standby->acknowledged_position >= required_position;
+  });
 }
 
 std::optional<GroupState> GroupMember::plan_in_sync_change(TimePoint now) {
   GroupState state = *state_;
   state.in_sync = select_in_sync_set(now);
   state.is_single_copy &= state.in_sync.size() < 2;
-  // The detector runs only once this primary may serve, so every in-sync member knows the field.
-  state.uses_quorum_commit =
-      state.in_sync.size() > 2 && primary_->detector.needs_quorum_commit(now);
+  state.uses_quorum_commit = false;
+  if (is_established() && !has_older_standby()) {
+    state.log_protocol_version = std::max(state.log_protocol_version, options_.protocol_version);
+  }
+  Duration& interval = primary_->position_record_interval;
+  if (state != *state_) {
+    interval = {};
+    primary_->position_record_time = now;
+  }
+  const uint64_t position = std::min(primary_->commit_position, disk_.durable_position);
+  if (primary_->may_serve && is_etcd_available_ && position > state.min_commit_position &&
+      now >= primary_->position_record_time && !is_etcd_request_pending_) {
+    state.min_commit_position = position;
+    interval = std::min(std::max(2 * interval, options_.timing.lease), kMaxPositionRecordInterval);
+    primary_->position_record_time = now + interval;
+  }
   // Only a newer version settles a proposal whose outcome is unknown.
   const bool is_change_needed = state != *state_ || !primary_->proposed_states.empty();
   ++state.version;

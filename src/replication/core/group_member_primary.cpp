@@ -13,7 +13,8 @@ void GroupMember::promote(TimePoint now) {
                            .disk_progress_time = now,
                            .disk_parity_time = now,
                            .serving_time = now,
-                           .free_space_time = now});
+                           .free_space_time = now,
+                           .commit_time = now});
   for (const Replica& replica : state_->in_sync) {
     if (replica.name == options_.name) continue;
     // Such a replica leaves at once. Without quorum commits, the claim has already omitted it.
@@ -21,7 +22,6 @@ void GroupMember::promote(TimePoint now) {
     find_or_reset_standby(replica, now)->has_stream_failed =
         state_->uses_quorum_commit && (peer == nullptr || !peer->disk.is_ready);
   }
-  if (state_->uses_quorum_commit) primary_->detector.extend_quorum_commit(now);
   for (const auto& [name, peer] : peers_) {
     if (std::ranges::count(peer.slow_members, name) > 0) {
       primary_->detector.record_slow_predecessor(name, slow_handover_time_, now);
@@ -55,10 +55,9 @@ bool GroupMember::is_epoch_record_durable() const {
   return primary_->epoch_start && disk_.durable_position >= *primary_->epoch_start;
 }
 
-// No newer primary has served while an older replica was in sync, so the log has no newer entry.
 bool GroupMember::may_stream_to(const Replica& replica, uint32_t protocol_version) const {
   return protocol_version >= options_.protocol_version ||
-         (primary_ && !primary_->may_serve &&
+         (primary_ && protocol_version >= state_->log_protocol_version &&
           std::count(state_->in_sync.begin(), state_->in_sync.end(), replica) > 0);
 }
 
@@ -121,6 +120,28 @@ bool GroupMember::needs_handover_for_space(TimePoint now) const {
          std::count_if(state_->in_sync.begin(), state_->in_sync.end(), can_store_writes) >= 2;
 }
 
+// Heartbeats can pass where batches do not, as on a link that drops large packets.
+std::optional<std::string> GroupMember::find_starved_standby(TimePoint now) const {
+  if (!primary_->may_serve ||
+      now - std::max(primary_->commit_time, resume_time_) < options_.timing.disk_timeout) {
+    return std::nullopt;
+  }
+  std::optional<std::string> successor;
+  size_t starved_count = 0;
+  for (const std::string& name : options_.members) {
+    const Heartbeat* peer = find_reachable_peer(name, now);
+    if (peer == nullptr || peer->disk.is_empty() || peer->disk.is_out_of_space ||
+        peer->disk.durable_position < peer->disk.tail.position ||
+        peer->disk.tail.position >= disk_.durable_position) {
+      continue;
+    }
+    ++starved_count;
+    if (is_in_sync(name, peer->disk) && peer->is_disk_verified && peer->is_etcd_available)
+      successor = name;
+  }
+  return starved_count >= 2 ? successor : std::nullopt;
+}
+
 // Standbys keep renewing the lease of a primary that they can reach, even if it cannot serve.
 std::optional<std::string> GroupMember::plan_handover(TimePoint now) const {
   const GroupTiming& timing = options_.timing;
@@ -128,7 +149,7 @@ std::optional<std::string> GroupMember::plan_handover(TimePoint now) const {
       now - std::max(primary_->disk_progress_time, resume_time_) > timing.disk_timeout ||
       now - std::max(primary_->disk_parity_time, resume_time_) > timing.lease;
   const bool needs_etcd = !is_etcd_available_ && now - primary_->serving_time > timing.lease;
-  const bool is_too_new = is_established() && !primary_->may_serve;
+  const bool is_too_new = is_established() && !primary_->may_serve && has_older_standby();
   if (!is_disk_stalled && !needs_etcd && !is_too_new && !needs_handover_for_space(now) &&
       now < primary_->handover_deadline) {
     return std::nullopt;
@@ -149,7 +170,7 @@ void GroupMember::step_down(const std::string& successor, TimePoint now) {
 void GroupMember::release_epoch(const std::string& successor, TimePoint now) {
   released_epoch_ = own_released_epoch_ = state_->epoch;
   successor_ = successor;
-  election_not_before_ = now + options_.timing.lease;  // Lets the other members claim first.
+  postpone_election(now + options_.timing.lease);  // Lets the other members claim first.
   next_heartbeat_time_ = now;
 }
 
@@ -158,18 +179,20 @@ std::optional<GroupState> GroupMember::run_primary_timers(TimePoint now) {
   if (!is_disk_behind_standbys(now)) primary_->disk_parity_time = now;
   if (!disk_.is_out_of_space) primary_->free_space_time = now;
   record_local_position(state_->epoch, disk_.tail.position, now);
-  if (now < get_lease_deadline()) primary_->serving_time = now;
+  if (primary_->may_serve && now < get_lease_deadline()) primary_->serving_time = now;
+  if (primary_->commit_position >= disk_.durable_position) primary_->commit_time = now;
   if (primary_->may_serve) detect_slow_members(now);
   if (const std::optional<std::string> successor = plan_handover(now)) {
     step_down(*successor, now);
     return std::nullopt;
   }
+  if (const std::optional<std::string> successor = find_starved_standby(now)) {
+    slow_handover_time_ = now;  // Otherwise this longer log would be elected again.
+    step_down(*successor, now);
+    return std::nullopt;
+  }
   if (!primary_->epoch_start) return std::nullopt;
   for (auto& [name, standby] : primary_->standbys) {
-    const bool is_absorbing = primary_->detector.is_absorbing_bulk_writes(name);
-    if (is_absorbing) standby.bulk_write_time = now;
-    standby.throttles_commits = is_absorbing && !primary_->detector.is_standby_slow(name);
-    if (!is_healthy({name, standby.disk_id}, now)) standby.unhealthy_time = now;
     if (standby.acknowledged_position < standby.target_position) continue;
     // Reaching the initial target of 0 says nothing about the lag.
     if (standby.target_position != 0) standby.last_lag = now - standby.target_time;
@@ -224,10 +247,7 @@ std::vector<std::string> GroupMember::list_slow_standbys(TimePoint now) const {
 GroupMember::Standby* GroupMember::find_or_reset_standby(const Replica& replica, TimePoint now) {
   const auto [entry, is_new] = primary_->standbys.try_emplace(replica.name);
   if (is_new || entry->second.disk_id != replica.disk_id) {
-    entry->second = {.disk_id = replica.disk_id,
-                     .lease_renewal_time = now,
-                     .target_time = now,
-                     .unhealthy_time = now};
+    entry->second = {.disk_id = replica.disk_id, .lease_renewal_time = now, .target_time = now};
   }
   return &entry->second;
 }
@@ -265,22 +285,15 @@ std::pair<uint64_t, TimePoint> GroupMember::get_standby_minimum(const GroupState
   if (state.is_single_copy) return {primary_->local_position, TimePoint::max()};
   if (state.in_sync.size() < 2) return {0, TimePoint::min()};
   uint64_t least_position = UINT64_MAX;
-  uint64_t quorum_position = UINT64_MAX;  // The second least.
   TimePoint lease_expiry = TimePoint::max();
   for (const Replica& replica : state.in_sync) {
     if (replica.name == options_.name) continue;
     const Standby* standby = find_standby(replica);
     if (standby == nullptr) return {0, TimePoint::min()};
-    const uint64_t position = standby->acknowledged_position;
-    quorum_position =
-        std::min(quorum_position,
-                 standby->throttles_commits ? position : std::max(least_position, position));
-    least_position = std::min(least_position, position);
+    least_position = std::min(least_position, standby->acknowledged_position);
     lease_expiry = std::min(lease_expiry, standby->lease_expiry);
   }
-  // Until its log is durable, a new primary may itself be the replica that lags.
-  const bool may_one_lag = state.uses_quorum_commit && is_epoch_record_durable();
-  return {may_one_lag ? quorum_position : least_position, lease_expiry};
+  return {least_position, lease_expiry};
 }
 
 std::pair<uint64_t, TimePoint> GroupMember::get_standby_minimum() const {
@@ -300,8 +313,12 @@ void GroupMember::advance_commit_position(TimePoint now) {
   // logs of all earlier primaries. `is_log_confirmed_by_peer` relies on commits happening under the
   // lease.
   if (primary_->epoch_start && position >= *primary_->epoch_start && now < lease_expiry) {
+    if (position > primary_->commit_position) primary_->commit_time = now;
     primary_->commit_position = std::max(primary_->commit_position, position);
-    if (!primary_->may_serve) primary_->may_serve = !has_older_standby();
+    if (!primary_->may_serve) {
+      primary_->may_serve =
+          state_->log_protocol_version >= options_.protocol_version && !has_older_standby();
+    }
   }
 }
 
@@ -313,6 +330,10 @@ void GroupMember::record_acknowledgement(Epoch epoch, const Replica& replica, ui
                                          TimePoint now) {
   if (!primary_ || state_->epoch != epoch) return;
   Standby* standby = find_or_reset_standby(replica, now);
+  if (position > standby->acknowledged_position &&
+      primary_->detector.is_absorbing_bulk_writes(replica.name)) {
+    standby->bulk_write_time = now;
+  }
   standby->acknowledged_position = position;
   standby->has_stream_failed = false;
   advance_commit_position(now);

@@ -40,8 +40,13 @@ struct GroupState {
   /// The group began with the data of a single server, and no standby has joined yet. The primary
   /// serves alone meanwhile: its data has never had a second copy.
   bool is_single_copy = false;
-  /// Commits do not wait for the slowest standby. `in_sync` then has at least three replicas.
+  /// A primary of protocol version 4 or earlier has committed without the slowest standby.
+  /// `in_sync` then has at least three replicas. This version only clears the flag.
   bool uses_quorum_commit = false;
+  /// A lower bound of the commit position. A log that ends before it is an older disk image.
+  uint64_t min_commit_position = 0;
+  /// The log may have entries of this version. A primary raises it before it serves.
+  uint32_t log_protocol_version = 1;
   bool operator==(const GroupState&) const = default;
 };
 
@@ -54,6 +59,9 @@ struct DiskState {
   uint64_t durable_position = 0;  ///< On this disk, whether committed or not.
   bool is_promoted = false;       ///< The store accepts mutations, so its tail can still grow.
   bool is_out_of_space = false;
+  /// The store does not open, and counts as empty. Its files may still be the last copy.
+  bool is_damaged = false;
+  std::string damaged_store_id;  ///< Empty if unknown. Not in heartbeats.
   /// What this process has passed to its log streams as primary; not in heartbeats. The position
   /// defaults to that of `tail`.
   std::optional<uint64_t> sent_position;
@@ -100,6 +108,8 @@ struct Heartbeat {
   /// was slow, itself.
   std::vector<std::string> slow_members;
   bool is_disk_verified = false;  ///< The disk is known not to be an older image of itself.
+  /// The sender may reply to clients at `send_time`. Absent before protocol version 5.
+  bool holds_lease = true;
 };
 
 /// A linearizable read if `desired` is absent. Otherwise a compare-and-swap, in which an absent

@@ -23,10 +23,6 @@ constexpr double kSlowLossFraction = 0.02;
 constexpr Duration kHistoryResolution = 1ms;
 constexpr Duration kHistoryDuration = 2s;
 
-/// A standby reaches this fraction when it is late for 0.1 s.
-constexpr double kQuorumCommitFraction = 0.05;
-constexpr Duration kQuorumCommitDuration = 10s;
-
 /// A standby that is always late reaches this fraction after 0.2 s, and a primary after 0.7 s.
 constexpr double kSlowStandbyFraction = 0.1;
 constexpr double kSlowPrimaryFraction = 0.3;
@@ -131,10 +127,6 @@ void SlowMemberDetector::judge_members(std::span<const StandbySample> standbys,
   for (const StandbySample& standby : standbys) judge_standby(standby, standbys, elapsed, now);
 }
 
-void SlowMemberDetector::extend_quorum_commit(TimePoint now) {
-  quorum_deadline_ = now + kQuorumCommitDuration;
-}
-
 void SlowMemberDetector::judge_standby(const StandbySample& standby,
                                        std::span<const StandbySample> standbys, Duration elapsed,
                                        TimePoint now) {
@@ -164,10 +156,6 @@ void SlowMemberDetector::judge_standby(const StandbySample& standby,
   record.outlier_duration =
       is_outlier && !is_primary_suspect_ ? record.outlier_duration + elapsed : Duration{};
   record.is_slow = is_outlier && (record.is_slow || record.outlier_duration >= kMinOutlierDuration);
-  if (record.is_slow ||
-      record.late_fraction.value > kQuorumCommitFraction + kMinFractionRatio * other_fraction) {
-    extend_quorum_commit(now);
-  }
 }
 
 void SlowMemberDetector::judge_primary(std::span<const StandbySample> standbys,

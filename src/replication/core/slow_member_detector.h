@@ -70,11 +70,6 @@ class SlowMemberDetector {
   /// at `own_handover_time`.
   void record_slow_predecessor(const std::string& name, TimePoint own_handover_time, TimePoint now);
 
-  /// Makes `needs_quorum_commit` true for the next 10 s.
-  void extend_quorum_commit(TimePoint now);
-
-  /// Whether waiting for every standby has recently delayed commits, or would have.
-  [[nodiscard]] bool needs_quorum_commit(TimePoint now) const { return now < quorum_deadline_; }
   /// Whether the standby is persistently late while another is not.
   [[nodiscard]] bool is_standby_slow(const std::string& name) const;
   /// Whether large writes are streaming, and the standby stores them at least half as fast as they
@@ -120,7 +115,6 @@ class SlowMemberDetector {
   MovingRate sent_byte_rate_{{std::chrono::seconds{1}}};
   MovingRate usual_byte_rate_{{std::chrono::seconds{10}}};
   std::map<std::string, StandbyRecord> standbys_;
-  TimePoint quorum_deadline_ = TimePoint::min();
   MovingAverage primary_late_fraction_{std::chrono::seconds{2}};
   /// How much longer this primary must keep up before it can count as slow.
   Duration remaining_trial_duration_{};

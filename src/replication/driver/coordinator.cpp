@@ -10,11 +10,13 @@
 namespace rangefs {
 namespace {
 
-GroupMemberOptions make_member_options(const GroupConfig& config, const std::string& name) {
+GroupMemberOptions make_member_options(const GroupConfig& config, const std::string& name,
+                                       Duration previous_lease) {
   GroupMemberOptions options{.name = name,
                              .process_id = generate_random_id(),
                              .protocol_version = kProtocolVersion,
-                             .timing = config.timing};
+                             .timing = config.timing,
+                             .previous_lease = previous_lease};
   for (const MemberConfig& member : config.members) options.members.push_back(member.name);
   return options;
 }
@@ -25,11 +27,12 @@ Duration get_process_cpu_time() {
 
 }  // namespace
 
-Coordinator::Coordinator(const GroupConfig& config, std::string name, const ReplicaDisk& disk)
+Coordinator::Coordinator(const GroupConfig& config, std::string name, const ReplicaDisk& disk,
+                         Duration previous_lease)
     : config_(config),
       name_(std::move(name)),
       disk_(disk),
-      member_(make_member_options(config, name_), BootClock::now()) {
+      member_(make_member_options(config, name_, previous_lease), BootClock::now()) {
   const DiskState state = disk_.get_state();
   member_list_ = {false, state.store_id, state.tail.epoch, config_.list_nfs_addresses()};
 }
@@ -172,8 +175,10 @@ std::string Coordinator::describe_unavailability(TimePoint now) const {
 }
 
 void Coordinator::log_changes(TimePoint now) {
-  if (const auto& state = member_.get_state(); state && state->version != logged_version_) {
-    logged_version_ = state->version;
+  if (const auto& state = member_.get_state();
+      state && (state->epoch != logged_state_.epoch || state->in_sync != logged_state_.in_sync ||
+                state->uses_quorum_commit != logged_state_.uses_quorum_commit)) {
+    logged_state_ = *state;
     std::vector<std::string> names;
     for (const Replica& replica : state->in_sync) names.push_back(replica.name);
     spdlog::info("group {}: epoch {}, primary {}, in sync: {}{}", config_.name, state->epoch,

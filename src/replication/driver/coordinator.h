@@ -46,7 +46,8 @@ class Coordinator {
   using Predicate = absl::FunctionRef<bool(const GroupMember&)>;
 
   /// The arguments must outlive this object.
-  Coordinator(const GroupConfig& config, std::string name, const ReplicaDisk& disk);
+  Coordinator(const GroupConfig& config, std::string name, const ReplicaDisk& disk,
+              Duration previous_lease);
 
   /// Starts the threads. `network` must stay valid until `stop` returns.
   void start(PeerNetwork& network);
@@ -129,7 +130,7 @@ class Coordinator {
   MemberList member_list_;
   std::map<std::string, std::weak_ptr<Channel>> streams_;
   TimePoint next_catch_up_log_time_;
-  uint64_t logged_version_ = 0;
+  GroupState logged_state_;
   std::vector<std::string> logged_slow_members_;
   TimePoint update_time_ = TimePoint::max();
   LogPosition committed_position_ = 0;

@@ -32,7 +32,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogTail, epoch, position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Replica, name, disk_id)
 // An absent member has its default value, which is its meaning for the versions that lack it.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskState, is_ready, is_standalone, store_id,
-                                                disk_id, tail, durable_position, is_out_of_space)
+                                                disk_id, tail, durable_position, is_out_of_space,
+                                                is_damaged)
 
 void to_json(nlohmann::json& output, const GroupState& state) {
   output = {{"version", state.version},   {"epoch", state.epoch},
@@ -40,6 +41,8 @@ void to_json(nlohmann::json& output, const GroupState& state) {
             {"store_id", state.store_id}, {"in_sync", state.in_sync}};
   if (state.is_single_copy) output["is_single_copy"] = true;
   if (state.uses_quorum_commit) output["uses_quorum_commit"] = true;
+  if (state.min_commit_position != 0) output["min_commit_position"] = state.min_commit_position;
+  if (state.log_protocol_version != 1) output["log_protocol_version"] = state.log_protocol_version;
 }
 
 void from_json(const nlohmann::json& input, GroupState& state) {
@@ -50,7 +53,9 @@ void from_json(const nlohmann::json& input, GroupState& state) {
            input.at("store_id"),
            input.at("in_sync"),
            input.value("is_single_copy", false),
-           input.value("uses_quorum_commit", false)};
+           input.value("uses_quorum_commit", false),
+           input.value("min_commit_position", uint64_t{0}),
+           input.value("log_protocol_version", uint32_t{1})};
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Heartbeat, sender, recipient, process_id, sequence,
@@ -59,7 +64,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Heartbeat, sender, recipient, pr
                                                 lease_expiry, released_epoch, successor,
                                                 protocol_version, nfs_addresses, echo_delay,
                                                 peer_round_trip, stall_fraction, slow_members,
-                                                loss_fraction, is_disk_verified)
+                                                loss_fraction, is_disk_verified, holds_lease)
 
 namespace {
 

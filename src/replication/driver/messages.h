@@ -20,7 +20,7 @@ inline constexpr uint32_t kReplicationFormatVersion = 1;
 /// Increase it with each change of the log, of snapshots, of the log stream or of the commit rule
 /// that an earlier program cannot follow. A program must be able to follow primaries of all earlier
 /// versions.
-inline constexpr uint32_t kProtocolVersion = 4;
+inline constexpr uint32_t kProtocolVersion = 5;
 inline constexpr uint32_t kRepairProtocolVersion = 2;
 
 /// The epoch in the Hello of a connection for repair requests.

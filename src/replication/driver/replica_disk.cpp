@@ -46,7 +46,10 @@ IoResult<std::unique_ptr<ReplicaDisk>> ReplicaDisk::open(const std::filesystem::
     return make_io_error(IoErrorKind::kInvalid, "{} belongs to group {}, not to group {}",
                          directory.string(), identity->group, group);
   }
+  auto record = read_member_record(directory);
+  RANGEFS_RETURN_IF_ERROR(record);
   std::unique_ptr<ReplicaDisk> replica(new ReplicaDisk);
+  replica->record_ = std::move(*record);
   replica->directory_ = directory;
   replica->group_ = group;
   replica->options_ = std::move(options);
@@ -108,18 +111,43 @@ IoResult<> ReplicaDisk::reopen_store() {
   is_store_unusable_ = !store;
   // Without the mutex, which a running source takes.
   if (store) (*store)->set_repair_source(repair_source_);
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   state_ = {.is_ready = true, .disk_id = state_.disk_id};
   if (store) {
     store_ = std::move(*store);
     slot_.attach_store(*store_);
     state_.store_id = absl::BytesToHexString(std::string{view_bytes(store_->get_store_id())});
+  } else if (store.error().kind == IoErrorKind::kCorrupt) {
+    state_.is_damaged = true;
+    state_.damaged_store_id = record_.store_id;
   }
+  lock.unlock();
+  return has_joined_ && !get_state().is_empty() ? record_store_id() : IoResult<>{};
+}
+
+IoResult<> ReplicaDisk::record_store_id() {
+  MemberRecord record = record_;
+  record.store_id = state_.store_id;
+  return update_record(std::move(record));
+}
+
+IoResult<> ReplicaDisk::record_settings(const std::filesystem::path& group_config_path,
+                                        Duration lease) {
+  MemberRecord record = record_;
+  record.group_config_path = group_config_path;
+  record.lease_milliseconds = std::chrono::ceil<std::chrono::milliseconds>(lease).count();
+  return update_record(std::move(record));
+}
+
+IoResult<> ReplicaDisk::update_record(MemberRecord record) {
+  if (record != record_) RANGEFS_RETURN_IF_ERROR(write_member_record(directory_, record));
+  record_ = std::move(record);
   return {};
 }
 
 IoResult<> ReplicaDisk::promote_store(Epoch epoch) {
   if (!has_joined_) RANGEFS_RETURN_IF_ERROR(write_identity(state_.disk_id, true));
+  RANGEFS_RETURN_IF_ERROR(record_store_id());
   const std::lock_guard lock(mutex_);
   is_promoted_ = true;
   return store_->promote(epoch);
@@ -164,7 +192,8 @@ tl::expected<void, std::string> check_not_group_member(
   if (!identity->has_joined) return {};
   return tl::make_unexpected(fmt::format(
       "{} belongs to the replica group {}: pass --group-config and --node. To serve it alone "
-      "instead, stop the whole group, check that this copy was in sync, and delete {}",
+      "instead, stop the whole group, check that this copy was in sync, and delete the group's "
+      "etcd key and {}",
       data_directory.string(), identity->group, (data_directory / kIdentityFileName).string()));
 }
 

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "replication/core/group_types.h"
+#include "replication/driver/member_record.h"
 #include "replication/driver/store_slot.h"
 
 namespace rangefs {
@@ -44,10 +45,18 @@ class ReplicaDisk {
   /// Durably selects a new disk ID, so that no in-sync set includes this copy.
   IoResult<> discard_identity();
 
+  [[nodiscard]] Duration get_recorded_lease() const {
+    return std::chrono::milliseconds{record_.lease_milliseconds};
+  }
+  /// Durably sets these fields of the MemberRecord.
+  IoResult<> record_settings(const std::filesystem::path& group_config_path, Duration lease);
+
  private:
   ReplicaDisk() = default;
   void close_store();
   IoResult<> write_identity(uint64_t disk_id, bool has_joined);
+  IoResult<> record_store_id();
+  IoResult<> update_record(MemberRecord record);
 
   std::filesystem::path directory_;
   std::string group_;
@@ -58,6 +67,7 @@ class ReplicaDisk {
   StoreSlot slot_;
   RepairSource repair_source_;
   DiskState state_;  ///< Without the positions while `store_` is open.
+  MemberRecord record_;
   bool has_joined_ = false;
   bool is_promoted_ = false;
   bool is_store_unusable_ = false;

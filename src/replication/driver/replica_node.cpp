@@ -40,7 +40,14 @@ tl::expected<std::unique_ptr<ReplicaNode>, std::string> ReplicaNode::start(
   node->hooks_ = std::move(hooks);
   node->listener_ = std::move(*listener);
   node->disk_ = std::move(*disk);
-  node->coordinator_ = std::make_unique<Coordinator>(node->config_, node->name_, *node->disk_);
+  node->config_path_ = absolute(options.group_config_path);
+  const Duration previous_lease = node->disk_->get_recorded_lease();
+  node->previous_lease_expiry_ = BootClock::now() + previous_lease;
+  const auto recorded = node->disk_->record_settings(
+      node->config_path_, std::max(previous_lease, node->config_.timing.lease));
+  if (!recorded) return tl::make_unexpected(recorded.error().message);
+  node->coordinator_ =
+      std::make_unique<Coordinator>(node->config_, node->name_, *node->disk_, previous_lease);
   return node;
 }
 
@@ -69,6 +76,9 @@ void ReplicaNode::stop() {
   disk_->set_repair_source({});
   coordinator_->stop();
   network_.reset();
+  if (BootClock::now() < previous_lease_expiry_) return;
+  // After a failure, the next process only waits longer than necessary.
+  static_cast<void>(disk_->record_settings(config_path_, config_.timing.lease));
 }
 
 IoResult<std::shared_ptr<StoreSlot::Reference>> ReplicaNode::acquire_current_store() {
@@ -92,7 +102,8 @@ IoResult<> ReplicaNode::wait_for_acknowledged_entries() {
   std::optional<LogPosition> position;
   if (coordinator_->wait_until({}, 3 * config_.timing.lease, [&](const GroupMember& member) {
         if (!position) position = member.find_primary_position(start_time, BootClock::now());
-        return member.may_serve() || (position && disk_->get_state().durable_position >= *position);
+        return (member.may_serve() && BootClock::now() < member.get_lease_deadline()) ||
+               (position && disk_->get_state().durable_position >= *position);
       })) {
     return {};
   }

@@ -54,8 +54,8 @@ class ReplicaNode {
   [[nodiscard]] MemberList get_member_list() { return coordinator_->get_member_list(); }
   /// The store of the primary, or of a standby that is in sync and reaches the primary.
   [[nodiscard]] IoResult<std::shared_ptr<StoreSlot::Reference>> acquire_current_store();
-  /// Blocks until this member's log has every entry that was acknowledged before the call, which a
-  /// standby may lack during quorum commits. Fails after three leases.
+  /// Blocks until this member's log has every entry that was acknowledged before the call, as
+  /// confirmed by a primary that holds its lease. Fails after three leases.
   [[nodiscard]] IoResult<> wait_for_acknowledged_entries();
   [[nodiscard]] const GroupConfig& get_config() const { return config_; }
 
@@ -66,6 +66,8 @@ class ReplicaNode {
   void serve_standby(const std::shared_ptr<Channel>& channel, const Hello& hello);
 
   GroupConfig config_;
+  std::filesystem::path config_path_;
+  TimePoint previous_lease_expiry_;
   std::string name_;
   ReplicaNodeHooks hooks_;
   UniqueFd listener_;

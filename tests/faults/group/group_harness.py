@@ -260,6 +260,14 @@ class Group:
         description = f"a primary with {list(in_sync)} in sync"
         return wait_until(lambda: self.find_primary(in_sync, in_sync), description, timeout)
 
+    def commits_without(self, primary, name):
+        """Returns whether `primary` serves, and acknowledges writes that member `name` lacks."""
+        status = self.get_status(primary)
+        return status.get("serving") and (
+            status["quorum_commit"]
+            or not any(member["name"] == name and member["in_sync"] for member in status["members"])
+        )
+
     def wait_for_full_commit(self, primary):
         """Waits until `primary` serves with all members in sync and without quorum commit."""
 

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """After a power loss during quorum commit, two of three members do not serve.
 
-c's syncs take 60 ms, which starts quorum commit. All members are killed, and the primary and the
-fast standby return. --control leaves out the slow disk.
+c's syncs take 60 ms, so commits stop waiting for it. All members are killed, and the primary and
+the fast standby return. --control leaves out the slow disk.
 """
 
 from group_harness import IS_CONTROL, make_record, poll_until, run_scenario, wait_until
@@ -13,16 +13,16 @@ def run_test(group):
     group.start_group("abc")
     ledger = group.connect_client().open("ledger", "c+")
 
-    def has_quorum_commit():
+    def write_records():
         for _ in range(10):
             ledger.write(0, make_record("posted"))
-        return group.get_status("a").get("quorum_commit")
+        return group.commits_without("a", "c")
 
     if IS_CONTROL:
         group.wait_for_full_commit("a")
     else:
         group.set_disk_fault("c", "60 log")
-        wait_until(has_quorum_commit, "quorum commit")
+        wait_until(write_records, "commits without c")
     group.kill_processes("abc")
     group.start_members("ab")
     primary = poll_until(group.find_primary, 20)

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """After "delete replica.json and serve it alone", returning members serve the same store too.
 
-All members lose power, and only c boots. It continues alone as the manual says, which leaves the
-etcd key. Then a and b boot too. Both clients have all three addresses.
+All members lose power, and only c boots. It continues alone, and the etcd key is deleted only if c
+asks for that. Then a and b boot too. Both clients have all three addresses.
 --control also deletes the etcd key.
 """
 
@@ -14,6 +14,7 @@ from group_harness import (
     poll_until,
     rangefs,
     run_scenario,
+    wait_until,
 )
 
 
@@ -27,6 +28,16 @@ def run_test(group):
     if IS_CONTROL:
         group.delete_etcd_key()
     group.start_members("c", is_single_server=True)
+    wait_until(
+        lambda: group.processes["c"].poll() is not None
+        or group.run_command("c", "admin", "health").returncode == 0,
+        "the start of c, or its refusal",
+    )
+    if group.processes["c"].poll() is not None:
+        if "etcdctl del /rangefs/groups/main" not in group.read_log("c"):
+            return False, "a refusal that names the etcd key", group.read_log("c").splitlines()[-1]
+        group.delete_etcd_key()
+        group.start_members("c", is_single_server=True)
     first_ledger = group.connect_client().open("ledger")
     first_lock = first_ledger.lock(0, RECORD_SIZE)
     first_ledger.write(0, make_record("written on the last copy"))

@@ -130,14 +130,12 @@ void ReplicaHost::advance_member() {
 void ReplicaHost::check_in_sync_replicas() {
   const LogPosition commit_position = store_.get_store()->get_durable_position();
   if (group_.etcd_value->epoch != role_.epoch || get_epoch(commit_position) != role_.epoch) return;
-  bool may_one_lag = group_.etcd_value->uses_quorum_commit && group_.etcd_value->in_sync.size() > 2;
   for (const Replica& replica : group_.etcd_value->in_sync) {
     const ReplicaHost& peer = *group_.replicas.at(replica.name);
     const LogStore* store = peer.store_.get_store();
     if (store == nullptr || peer.disk_id_ != replica.disk_id ||
         peer.disk_id_ == peer.restored_disk_id_ ||
-        store->get_local_durable_position() >= commit_position ||
-        std::exchange(may_one_lag, false)) {
+        store->get_local_durable_position() >= commit_position) {
       continue;
     }
     scheduler_.report_violation("data: {} is in sync, but lacks committed position {}",
@@ -173,7 +171,6 @@ void ReplicaHost::request_etcd(const EtcdRequest& request) {
     std::optional<GroupState>& value = group_.etcd_value;
     if (request.desired && request.expected == value) {
       value = request.desired;
-      if (value->uses_quorum_commit) scheduler_.count_event("quorum_commit_states");
       world_.invite_fault(200);
       std::string names;
       for (const Replica& replica : value->in_sync) names += " " + replica.name;

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "storage/io_error.h"
+
+namespace rangefs {
+
+/// What later processes of a data directory must know about its membership. It is not part of
+/// replica.json, which an administrator deletes to serve the directory alone.
+struct MemberRecord {
+  uint32_t format_version = 1;
+  std::string group_config_path;
+  std::string store_id;  ///< Of the group. Empty until the directory holds a copy.
+  /// The longest primary lease that a process of this directory may have outstanding.
+  int64_t lease_milliseconds = 0;
+  bool operator==(const MemberRecord&) const = default;
+};
+
+/// The default record if the directory has none.
+IoResult<MemberRecord> read_member_record(const std::filesystem::path& data_directory);
+IoResult<> write_member_record(const std::filesystem::path& data_directory,
+                               const MemberRecord& record);
+
+/// Removes the record before a former member serves alone. Fails unless etcd confirms that the
+/// other members cannot elect a primary for the same store.
+IoResult<> end_membership(const std::filesystem::path& data_directory);
+
+}  // namespace rangefs
