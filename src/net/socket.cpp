@@ -10,9 +10,24 @@
 
 #include <algorithm>
 #include <climits>
+#include <span>
 
 namespace rangefs {
 namespace {
+
+constexpr Duration kNextAddressDelay = std::chrono::milliseconds{150};
+
+NetResult<void> poll_until(std::span<pollfd> entries, TimePoint deadline) {
+  while (true) {
+    const auto remaining =
+        std::chrono::ceil<std::chrono::milliseconds>(deadline - BootClock::now());
+    const int ready_count =
+        poll(entries.data(), entries.size(), std::clamp<int64_t>(remaining.count(), 0, INT_MAX));
+    if (ready_count > 0) return {};
+    if (ready_count == 0) return make_system_error(ETIMEDOUT, "poll");
+    if (errno != EINTR) return make_system_error(errno, "poll");
+  }
+}
 
 void enable_option(int socket, int level, int option) {
   const int value = 1;
@@ -65,26 +80,40 @@ NetResult<AcceptedSocket> accept_connection(int listener) {
   return accepted;
 }
 
-NetResult<UniqueFd> PendingConnection::wait_for_socket(TimePoint deadline) {
-  if (!addresses_) return tl::make_unexpected(addresses_.error());
-  int error_number = 0;
-  for (; address_index_ < addresses_->size(); ++address_index_) {
-    NetResult<UniqueFd> socket = std::exchange(socket_, {});
-    if (!*socket) socket = start_connect((*addresses_)[address_index_]);
+void PendingConnection::start_due_handshakes() {
+  while (address_index_ < addresses_->size() &&
+         (sockets_.empty() || BootClock::now() >= next_start_time_)) {
+    auto socket = start_connect((*addresses_)[address_index_++]);
     if (!socket) {
-      error_number = socket.error().error_number;
+      error_number_ = socket.error().error_number;
       continue;
     }
-    if (const auto ready = wait_for_events(socket->get(), POLLOUT, deadline); !ready) {
-      error_number = ready.error().error_number;
-      socket_ = std::move(*socket);
-      break;
+    sockets_.push_back(std::move(*socket));
+    next_start_time_ = BootClock::now() + kNextAddressDelay;
+  }
+}
+
+NetResult<UniqueFd> PendingConnection::wait_for_socket(TimePoint deadline) {
+  if (!addresses_) return tl::make_unexpected(addresses_.error());
+  for (start_due_handshakes(); !sockets_.empty(); start_due_handshakes()) {
+    std::vector<pollfd> entries;
+    entries.reserve(sockets_.size());
+    for (const UniqueFd& socket : sockets_) entries.push_back({socket.get(), POLLOUT, 0});
+    const TimePoint wake_time =
+        address_index_ < addresses_->size() ? std::min(deadline, next_start_time_) : deadline;
+    if (const auto ready = poll_until(entries, wake_time); !ready) {
+      error_number_ = ready.error().error_number;
+      if (wake_time == deadline) break;
+      continue;
     }
+    const auto index = std::ranges::find_if(entries, &pollfd::revents) - entries.begin();
+    NetResult<UniqueFd> socket = std::move(sockets_[index]);
+    sockets_.erase(sockets_.begin() + index);
     const NetResult<void> result = finish_connect(socket->get());
     if (result) return socket;
-    error_number = result.error().error_number;
+    error_number_ = result.error().error_number;
   }
-  return make_system_error(error_number, "cannot connect to " + format_endpoint(endpoint_));
+  return make_system_error(error_number_, "cannot connect to " + format_endpoint(endpoint_));
 }
 
 NetResult<UniqueFd> connect_to(const Endpoint& endpoint, Duration timeout) {
@@ -126,14 +155,7 @@ Endpoint get_local_endpoint(int socket) {
 
 NetResult<void> wait_for_events(int descriptor, short events, TimePoint deadline) {
   pollfd entry{.fd = descriptor, .events = events};
-  while (true) {
-    const auto remaining =
-        std::chrono::ceil<std::chrono::milliseconds>(deadline - BootClock::now());
-    const int ready_count = poll(&entry, 1, std::clamp<int64_t>(remaining.count(), 0, INT_MAX));
-    if (ready_count > 0) return {};
-    if (ready_count == 0) return make_system_error(ETIMEDOUT, "poll");
-    if (errno != EINTR) return make_system_error(errno, "poll");
-  }
+  return poll_until({&entry, 1}, deadline);
 }
 
 size_t get_send_backlog_size(int socket) {

@@ -21,7 +21,8 @@ struct AcceptedSocket {
 /// Fails with EAGAIN if no connection is pending.
 NetResult<AcceptedSocket> accept_connection(int listener);
 
-/// A connection to each address of an endpoint in turn, which proceeds between the calls.
+/// A connection to each address of an endpoint in turn, which proceeds between the calls. A silent
+/// address stays pending beside the next one (RFC 8305).
 class PendingConnection {
  public:
   /// Blocks for DNS.
@@ -32,10 +33,14 @@ class PendingConnection {
   NetResult<UniqueFd> wait_for_socket(TimePoint deadline);
 
  private:
+  void start_due_handshakes();
+
   Endpoint endpoint_;
   NetResult<std::vector<SocketAddress>> addresses_;
   size_t address_index_ = 0;
-  UniqueFd socket_;
+  std::vector<UniqueFd> sockets_;
+  TimePoint next_start_time_;
+  int error_number_ = 0;  ///< Of the latest failure.
 };
 
 /// Tries each address of `endpoint` in turn. Blocks for at most `timeout`, apart from DNS.
