@@ -18,6 +18,7 @@ class OpenFile;
 ///
 /// Calls wait while the server is unreachable, unless they have a timeout. Once the server has
 /// revoked the file's state, every call fails with kLockLost: no lock is ever reacquired silently.
+/// If it had a lock or an unstable write, so does every change by its Client, until it is closed.
 class File {
  public:
   /// A closed file: every call fails with kBadFile.
@@ -118,7 +119,8 @@ class File {
   [[nodiscard]] std::optional<uint64_t> get_change_notice_count() const;
   /// Whether any owner in this Client has a lock on the file. Not callable from a callback.
   [[nodiscard]] bool has_locks() const;
-  /// True once the server has revoked this file's state.
+  /// True once the server has revoked this file's state, or `Client::shut_down` has given up on the
+  /// commit of its writes.
   [[nodiscard]] bool is_lost() const;
   /// The CLOCK_BOOTTIME value until which this file's locks are certain to be held, unless an
   /// administrator revokes them. It advances with each renewal and stops when the file is lost.
@@ -254,6 +256,7 @@ class Client {
   [[nodiscard]] uint64_t get_message_count() const;
 
  private:
+  friend class ChangeScope;
   friend class EventLoop;
 
   explicit Client(std::shared_ptr<Driver> driver) : driver_(std::move(driver)) {}

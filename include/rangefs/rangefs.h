@@ -182,7 +182,9 @@ rangefs_status rangefs_find_data(rangefs_file* file, uint64_t offset, uint64_t* 
 rangefs_status rangefs_find_hole(rangefs_file* file, uint64_t offset, uint64_t* found_offset);
 /* 1 while the locks of this file are granted without a message, otherwise 0. */
 int rangefs_is_delegated(const rangefs_file* file);
-/* 1 once the server has revoked the locks of this file, otherwise 0. */
+/* 1 once the server has revoked the locks of this file, or rangefs_shut_down has given up on the
+ * commit of its writes; otherwise 0. While a lost file that had a lock or an unstable write is
+ * open, every change by its client fails with RANGEFS_LOCK_LOST. */
 int rangefs_is_lost(const rangefs_file* file);
 /* The CLOCK_BOOTTIME value, in nanoseconds, until which this file's locks are certain to be held,
  * unless an administrator revokes them. It advances with each renewal. 0 once they are lost. */

@@ -279,6 +279,7 @@ struct Event {
   /// For kDisconnected, which then repeats: why a server that answers cannot be used, such as an
   /// expired certificate.
   std::string detail;
+  std::vector<uint64_t> owner_ids;  ///< For kLocksLost: the owners of the lost locks, in order.
 };
 
 inline constexpr size_t kDefaultCacheSize = size_t{256} << 20;

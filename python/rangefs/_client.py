@@ -1,8 +1,10 @@
 """The connection to a server, and operations on names."""
 
 import atexit
+import contextlib
 import ctypes
 import dataclasses
+import errno
 import itertools
 import os
 import weakref
@@ -10,6 +12,7 @@ from collections.abc import Callable, Sequence
 from typing import Literal, Self
 
 from rangefs import _native
+from rangefs._errors import ClientClosedError
 from rangefs._file import File, Lock, convert_range
 from rangefs._native import check_status, check_unsigned, encode_text, library
 
@@ -32,8 +35,9 @@ _clients: "weakref.WeakSet[Client]" = weakref.WeakSet()
 @atexit.register
 def _close_clients() -> None:
     """Releases all locks at exit; otherwise other users would wait for the lease to expire."""
-    for client in list(_clients):
-        client.close()
+    with contextlib.ExitStack() as stack:
+        for client in list(_clients):
+            stack.callback(client.close)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -93,6 +97,7 @@ class Client:
         cache_size: int | None = None,
     ) -> None:
         self._handle = ctypes.c_void_p()
+        self._files: weakref.WeakValueDictionary[int, File] = weakref.WeakValueDictionary()
         options = _native.ClientOptions(
             flags=0 if delegations else _native.CLIENT_NO_DELEGATIONS,
             name=encode_text(name),
@@ -105,6 +110,11 @@ class Client:
         address_list = addresses if isinstance(addresses, str) else ",".join(addresses)
         check_status(library.rangefs_connect(encode_text(address_list), options, self._handle))
         _clients.add(self)
+
+    def _get_handle(self) -> ctypes.c_void_p:
+        if not self._handle:
+            raise ClientClosedError(errno.ESHUTDOWN, "the client is closed")
+        return self._handle
 
     def open(
         self,
@@ -168,10 +178,11 @@ class Client:
     ) -> None:
         if mode not in _OPEN_FLAGS:
             raise ValueError(f"mode={mode!r} must be one of {', '.join(_OPEN_FLAGS)}")
+        self._files[id(file)] = file
         request = ctypes.c_void_p()
         try:
             status = begin_call(
-                self._handle,
+                self._get_handle(),
                 encode_text(path),
                 _OPEN_FLAGS[mode] | (0 if delegation else _native.OPEN_NO_DELEGATION),
                 check_unsigned("permissions", permissions, _MAX_PERMISSIONS),
@@ -189,13 +200,17 @@ class Client:
 
     def get_attributes(self, path: PathLike) -> Attributes:
         attributes = _native.Attributes()
-        check_status(library.rangefs_get_attributes(self._handle, encode_text(path), attributes))
+        check_status(
+            library.rangefs_get_attributes(self._get_handle(), encode_text(path), attributes)
+        )
         return Attributes(**_get_members(attributes))
 
     def list_directory(self, path: PathLike = "/") -> list[str]:
         names = ctypes.POINTER(ctypes.c_char_p)()
         try:
-            check_status(library.rangefs_list_directory(self._handle, encode_text(path), names))
+            check_status(
+                library.rangefs_list_directory(self._get_handle(), encode_text(path), names)
+            )
             entries = (names[index] for index in itertools.count())
             return [os.fsdecode(name) for name in itertools.takewhile(bool, entries)]
         finally:
@@ -203,14 +218,18 @@ class Client:
 
     def make_directory(self, path: PathLike, permissions: int = 0o755) -> None:
         check_unsigned("permissions", permissions, _MAX_PERMISSIONS)
-        check_status(library.rangefs_make_directory(self._handle, encode_text(path), permissions))
+        check_status(
+            library.rangefs_make_directory(self._get_handle(), encode_text(path), permissions)
+        )
 
     def remove(self, path: PathLike) -> None:
         """Removes a file or an empty directory."""
-        check_status(library.rangefs_remove(self._handle, encode_text(path)))
+        check_status(library.rangefs_remove(self._get_handle(), encode_text(path)))
 
     def rename(self, source: PathLike, target: PathLike) -> None:
-        check_status(library.rangefs_rename(self._handle, encode_text(source), encode_text(target)))
+        check_status(
+            library.rangefs_rename(self._get_handle(), encode_text(source), encode_text(target))
+        )
 
     def prepare_for_suspend(self, timeout: float | None = 5) -> None:
         """Commits, returns all delegations, and takes none until `resume`, even if this raises.
@@ -219,19 +238,29 @@ class Client:
         the locks that nobody else requests.
         """
         timeout_ns = _native.convert_timeout(timeout)
-        check_status(library.rangefs_prepare_for_suspend(self._handle, timeout_ns))
+        check_status(library.rangefs_prepare_for_suspend(self._get_handle(), timeout_ns))
 
     def resume(self) -> None:
-        check_status(library.rangefs_resume(self._handle))
+        check_status(library.rangefs_resume(self._get_handle()))
 
     def get_statistics(self) -> Statistics:
         statistics = _native.Statistics()
-        check_status(library.rangefs_get_statistics(self._handle, statistics))
+        check_status(library.rangefs_get_statistics(self._get_handle(), statistics))
         return Statistics(**_get_members(statistics))
 
     def close(self) -> None:
-        """Closes all files, releases their locks and ends their waits. Idempotent."""
+        """Closes all files, releases their locks and ends their waits. Idempotent.
+
+        Raises ClientClosedError if the server did not confirm the commit of a write.
+        """
+        # Unlike an iteration, valuerefs is atomic while other threads open files.
+        files = [reference() for reference in self._files.valuerefs()]
+        intact_files = [file for file in files if file is not None and not file.is_lost]
         library.rangefs_shut_down(self._handle)
+        if any(file.is_lost for file in intact_files):
+            raise ClientClosedError(
+                errno.ESHUTDOWN, "the client is closed, but its uncommitted writes may be lost"
+            )
 
     def __enter__(self) -> Self:
         return self
@@ -240,4 +269,6 @@ class Client:
         self.close()
 
     def __del__(self) -> None:
-        library.rangefs_free_client(self._handle)
+        # Another finalizer may still use this object.
+        handle, self._handle = self._handle, ctypes.c_void_p()
+        library.rangefs_free_client(handle)

@@ -6,6 +6,7 @@ import dataclasses
 import errno
 import itertools
 import operator
+import os
 import threading
 import time
 from collections.abc import Callable
@@ -83,9 +84,12 @@ class Lock:
         except IndexError:
             raise RuntimeError("the lock has been released") from None
         file = self._file
-        status = library.rangefs_write_and_unlock(file._handle, owner, *self._range, *arguments)
-        (file._idle_owners if status == _native.OK else self._owners).append(owner)
-        check_status(status)
+        try:
+            file._call_library(library.rangefs_write_and_unlock, owner, *self._range, *arguments)
+        except BaseException:
+            self._owners.append(owner)
+            raise
+        file._idle_owners.append(owner)
 
     def __enter__(self) -> Self:
         return self
@@ -102,8 +106,24 @@ class File:
         self._handle = ctypes.c_void_p()
         self._owners: list[int] = []
         self._idle_owners: list[int] = []  # Reused, because each owner has state at the server.
-        self._locking_threads: list[int] = []
+        self._calling_threads: list[int] = []  # `close` releases no lock before their calls end.
+        self._process_id = os.getpid()
+        self._is_released = False
         self.closed = False
+
+    def _get_handle(self) -> ctypes.c_void_p:
+        if self.closed:
+            raise BadFileError(errno.EBADF, "the file is closed")
+        return self._handle
+
+    def _call_library(self, function: Callable[..., int], *arguments: object) -> None:
+        """Makes a call that a lock of this file may guard."""
+        thread_id = threading.get_ident()
+        try:
+            self._calling_threads.append(thread_id)
+            check_status(function(self._get_handle(), *arguments))
+        finally:
+            self._calling_threads.remove(thread_id)
 
     def lock(
         self,
@@ -156,12 +176,11 @@ class File:
         owner = self._take_owner()
         request = ctypes.c_void_p()
         thread_id = threading.get_ident()
-        self._locking_threads.append(thread_id)
         try:
-            if self.closed:
-                raise BadFileError(errno.EBADF, "the file is closed")
+            self._calling_threads.append(thread_id)
+            handle = self._get_handle()
             status = begin_call(
-                self._handle, owner, *byte_range, lock_type, timeout_ns, *read_arguments, request
+                handle, owner, *byte_range, lock_type, timeout_ns, *read_arguments, request
             )
             if status == _native.PENDING:
                 status = _native.wait_for_request(request, lambda: self.closed)
@@ -170,7 +189,7 @@ class File:
             library.rangefs_unlock_all(self._handle, owner)
             raise
         finally:
-            self._locking_threads.remove(thread_id)
+            self._calling_threads.remove(thread_id)
         if status != _native.OK:
             self._idle_owners.append(owner)
             check_status(status)
@@ -183,7 +202,8 @@ class File:
         conflict = _native.Conflict()
         lock_type = _native.SHARED if shared else _native.EXCLUSIVE
         byte_range = convert_range(offset, length)
-        check_status(library.rangefs_test_lock(self._handle, 0, *byte_range, lock_type, conflict))
+        handle = self._get_handle()
+        check_status(library.rangefs_test_lock(handle, 0, *byte_range, lock_type, conflict))
         if conflict.type == 0:
             return None
         return ConflictingLock(
@@ -199,7 +219,7 @@ class File:
         check_unsigned("offset", offset)
         buffer = ctypes.create_string_buffer(check_unsigned("length", length))
         read_size = ctypes.c_size_t()
-        check_status(library.rangefs_read(self._handle, offset, buffer, length, read_size))
+        self._call_library(library.rangefs_read, offset, buffer, length, read_size)
         return bytes(memoryview(buffer)[: read_size.value])
 
     def write(self, offset: int, data: Data, *, stable: bool = True) -> None:
@@ -209,33 +229,33 @@ class File:
         before another client can lock the range.
         """
         check_unsigned("offset", offset)
-        check_status(library.rangefs_write(self._handle, offset, *_convert_data(data, stable)))
+        self._call_library(library.rangefs_write, offset, *_convert_data(data, stable))
 
     def append(self, data: Data, *, stable: bool = True) -> int:
         """Writes up to 1 MiB at the end of the file, atomically, and returns its offset."""
         offset = ctypes.c_uint64()
-        check_status(library.rangefs_append(self._handle, *_convert_data(data, stable), offset))
+        self._call_library(library.rangefs_append, *_convert_data(data, stable), offset)
         return offset.value
 
     def commit(self) -> None:
         """Makes all completed writes stable."""
-        check_status(library.rangefs_commit(self._handle))
+        self._call_library(library.rangefs_commit)
 
     def get_size(self) -> int:
         size = ctypes.c_uint64()
-        check_status(library.rangefs_get_size(self._handle, size))
+        self._call_library(library.rangefs_get_size, size)
         return size.value
 
     def set_size(self, size: int) -> None:
-        check_status(library.rangefs_set_size(self._handle, check_unsigned("size", size)))
+        self._call_library(library.rangefs_set_size, check_unsigned("size", size))
 
     def allocate(self, offset: int, length: int) -> None:
         """Extends the file to include the range. Raises OSError if its holes do not fit now."""
-        check_status(library.rangefs_allocate(self._handle, *convert_range(offset, length)))
+        self._call_library(library.rangefs_allocate, *convert_range(offset, length))
 
     def deallocate(self, offset: int, length: int | None = None) -> None:
         """Makes the range a hole, which reads as zeros. The file's size does not change."""
-        check_status(library.rangefs_deallocate(self._handle, *convert_range(offset, length)))
+        self._call_library(library.rangefs_deallocate, *convert_range(offset, length))
 
     def find_data(self, offset: int = 0) -> int | None:
         """Returns the first offset from `offset` on that is not in a hole, if there is one."""
@@ -247,7 +267,7 @@ class File:
 
     def _find_offset(self, find: Callable[..., int], offset: int) -> int | None:
         found_offset = ctypes.c_uint64()
-        status = find(self._handle, check_unsigned("offset", offset), found_offset)
+        status = find(self._get_handle(), check_unsigned("offset", offset), found_offset)
         if status != _native.OK and library.rangefs_get_errno() == errno.ENXIO:
             return None
         check_status(status)
@@ -260,8 +280,8 @@ class File:
 
     @property
     def is_lost(self) -> bool:
-        """True once the server has revoked this file's locks."""
-        return bool(library.rangefs_is_lost(self._handle))
+        """True once the server has revoked this file's locks, or its writes may be lost."""
+        return bool(self._handle and library.rangefs_is_lost(self._handle))
 
     @property
     def lease_remaining(self) -> float:
@@ -276,18 +296,32 @@ class File:
 
     def close(self) -> None:
         """Commits, releases this file's locks and ends its waits. Idempotent."""
-        if self.closed or not self._handle:
+        if self._is_released or not self._handle:
             return
+        try:
+            self._release_file()
+        finally:
+            if not self._is_released:  # A signal handler has raised an exception.
+                self._release_file()
+
+    def _release_file(self) -> None:
         self.closed = True
-        # A lock that is granted after its owner is released would stay held. The other threads
-        # cancel their requests; after fork they do not exist, and the file is lost.
-        while set(self._locking_threads) - {threading.get_ident()} and not self.is_lost:
+        # A lock that is granted after its owner is released would stay held, and a read or write
+        # would be unguarded. After fork the other threads do not exist, and the file is lost.
+        while set(self._calling_threads) - {threading.get_ident()} and not self.is_lost:
             time.sleep(0.005)
         # A failure here is also the result of rangefs_close.
         for owner in self._owners:
             library.rangefs_unlock_all(self._handle, owner)
-        with contextlib.suppress(BadFileError, ClientClosedError):
-            check_status(library.rangefs_close(self._handle))
+        status = library.rangefs_close(self._handle)
+        self._is_released = True
+        try:
+            check_status(status)
+        except BadFileError:
+            pass
+        except ClientClosedError:
+            if self.is_lost and os.getpid() == self._process_id:
+                raise
 
     def __enter__(self) -> Self:
         return self
@@ -299,4 +333,6 @@ class File:
         if self._handle:
             with contextlib.suppress(Error):
                 self.close()
-            library.rangefs_free_file(self._handle)
+            # Another finalizer may still use this object.
+            handle, self._handle = self._handle, ctypes.c_void_p()
+            library.rangefs_free_file(handle)

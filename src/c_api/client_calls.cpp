@@ -7,6 +7,7 @@
 #include <array>
 
 #include "c_api/call_support.h"
+#include "client/driver/change_scope.h"
 
 using namespace rangefs::c_api;
 using namespace rangefs::client;
@@ -190,6 +191,7 @@ rangefs_status rangefs_get_attributes(rangefs_client* client, const char* path,
 
 rangefs_status rangefs_make_directory(rangefs_client* client, const char* path, uint32_t mode) {
   return run_call(client, [&] {
+    const ChangeScope scope{*client->client};
     const auto entry = resolve_parent(*client->client, path);
     if (!entry) return report_error(entry.error());
     return report_result(client->client->create_node(entry->directory, entry->name,
@@ -199,6 +201,7 @@ rangefs_status rangefs_make_directory(rangefs_client* client, const char* path, 
 
 rangefs_status rangefs_remove(rangefs_client* client, const char* path) {
   return run_call(client, [&] {
+    const ChangeScope scope{*client->client};
     const auto entry = resolve_parent(*client->client, path);
     if (!entry) return report_error(entry.error());
     return report_result(client->client->remove(entry->directory, entry->name));
@@ -208,6 +211,7 @@ rangefs_status rangefs_remove(rangefs_client* client, const char* path) {
 rangefs_status rangefs_rename(rangefs_client* client, const char* source_path,
                               const char* target_path) {
   return run_call(client, [&] {
+    const ChangeScope scope{*client->client};
     const auto source = resolve_parent(*client->client, source_path);
     if (!source) return report_error(source.error());
     const auto target = resolve_parent(*client->client, target_path);

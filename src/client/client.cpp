@@ -10,9 +10,11 @@
 #include "client/core/namespace_requests.h"
 #include "client/core/open_request.h"
 #include "client/core/suspension.h"
+#include "client/driver/change_scope.h"
 #include "client/driver/deadlock_detector.h"
 #include "client/driver/open_file.h"
 #include "client/driver/routed_call.h"
+#include "client/model/pending_changes.h"
 #include "client/session/errors.h"
 
 namespace rangefs::client {
@@ -72,11 +74,15 @@ void start_on_handle(Driver& driver, const Handle& handle, Callback<T> callback,
   });
 }
 
-/// As `call_on_handle`, for a call on the entry `name` of `directory`.
+/// As `call_on_handle`, for a change of the entry `name` of `directory`.
 template <typename T, typename Start>
 Result<T> call_on_entry(Driver& driver, const Handle& directory, std::string_view name,
                         const Start& start) {
-  return name_error(call_on_handle<T>(driver, directory, start), name);
+  const auto start_unless_fenced = [&](CoreState& core, Callback<T> done) {
+    if (!ChangeScope::permits_change()) return done(tl::make_unexpected(make_fence_error()));
+    start(core, std::move(done));
+  };
+  return name_error(call_on_handle<T>(driver, directory, start_unless_fenced), name);
 }
 
 void start_lookup(Driver& driver, TimePoint now, Result<Location> target, const Caller& caller,
@@ -108,14 +114,22 @@ void start_open(Driver& driver, TimePoint now, RequestId id, Result<Location> ta
   if (options.first_lock && options.first_lock->timeout > kNoWait) {
     timeout = std::min(timeout, options.first_lock->timeout);
   }
+  driver.referrals.apply_known_referrals(*target);
+  std::optional<FenceStamp> stamp;
+  driver.get_core(target->base.group_index).execute(now, [&](CoreState& core) {
+    stamp.emplace(*core.shared);
+    // A first lock guards the change itself, and may be waiting for the unlock that it would delay.
+    if ((options.truncate || options.creation == Creation::kCreateNew) && !options.first_lock) {
+      callback = get_pending_changes(core).track_call(core, std::move(callback));
+    }
+  });
   RoutedCall<OpenReference>::Attempt attempt =
-      [id, options](CoreState& core, const Location& location, Timeout remaining,
+      [id, options, stamp](CoreState& core, const Location& location, Timeout remaining,
                     Callback<OpenReference> done) {
         OpenOptions attempt_options = options;
         attempt_options.timeout = remaining;
-        open_file(core, id, location, attempt_options, std::move(done));
+        open_file(core, id, location, attempt_options, std::move(done), stamp);
       };
-  driver.referrals.apply_known_referrals(*target);
   driver.referrals.record_open(now, target->base.group_index);
   RoutedCall<OpenReference>::start(
       driver, now,

@@ -261,6 +261,9 @@ void Worker::end_hold(WorkFile& file, history::Hold hold, Outcome<void> result) 
     hold.is_lost = result.error().kind == Failure::Kind::kLockLost;
   }
 
+  // The client makes no change while a file with a lost lock is open.
+  if (hold.is_lost && process_.role != Role::kDesktop) file.handle.reset();
+
   // The owner may rely on a lock only until its lease deadline.
   if (lease_deadline) {
     hold.released_at = std::min(hold.released_at, get_timestamp(*lease_deadline));

@@ -1,7 +1,6 @@
 #include "client/core/combined_calls.h"
 
 #include "client/data/read_requests.h"
-#include "client/data/write_requests.h"
 #include "client/locking/lock_requests.h"
 #include "client/locking/lock_undo.h"
 #include "client/locking/write_and_unlock.h"
@@ -9,11 +8,6 @@
 
 namespace rangefs::client {
 namespace {
-
-void unlock_range(CoreState& core, const OpenReference& open, Range range, LockOwner owner,
-                  Callback<void> callback) {
-  release_locks(core, open, open->resolve_owner(owner), *convert_range(range), std::move(callback));
-}
 
 /// A lock, and a separate read unless the data came with the grant.
 class LockAndReadCall : public std::enable_shared_from_this<LockAndReadCall> {
@@ -23,7 +17,6 @@ class LockAndReadCall : public std::enable_shared_from_this<LockAndReadCall> {
       : core_(core),
         open_(open),
         lock_(lock),
-        lock_undo_(*open->file, lock),
         read_{buffer},
         callback_(std::move(callback)) {}
 
@@ -31,11 +24,12 @@ class LockAndReadCall : public std::enable_shared_from_this<LockAndReadCall> {
     id_ = id;
     timeout_ = request.timeout;
     const auto self = shared_from_this();
+    if (Interruption::is_needed(id_, timeout_)) lock_undo_ = std::make_shared<LockUndo>(lock_);
     const bool fits_reply = !read_.buffer.empty() && read_.buffer.size() <= kMaxAttachedReadSize;
     acquire_lock(
         core_, id, open_, request,
         [self](const Result<Grantor>& grantor) { self->handle_lock_result(grantor); },
-        fits_reply ? std::shared_ptr<AttachedRead>{self, &read_} : nullptr);
+        fits_reply ? std::shared_ptr<AttachedRead>{self, &read_} : nullptr, nullptr, lock_undo_);
   }
 
  private:
@@ -45,7 +39,7 @@ class LockAndReadCall : public std::enable_shared_from_this<LockAndReadCall> {
     grantor_ = *grantor;
     const auto self = shared_from_this();
     std::span<std::byte> destination = read_.buffer;
-    if (lock_undo_.is_possible() && Interruption::is_needed(id_, timeout_)) {
+    if (lock_undo_ && lock_undo_->is_possible()) {
       if (timeout_ > kNoWait && timeout_ != kWaitForever) {
         timeout_ = std::max(timeout_ - (core_.now - start_time_), Timeout{1});
       }
@@ -61,6 +55,7 @@ class LockAndReadCall : public std::enable_shared_from_this<LockAndReadCall> {
   void handle_read_result(const Result<size_t>& size) {
     if (is_interrupted_) return;
     interruption_.disarm(core_);
+    if (std::exchange(lock_undo_, nullptr)) core_.schedule_advance(*open_->file);
     if (!size) {
       return release_locks(
           core_, open_, lock_.owner, lock_.range,
@@ -74,7 +69,7 @@ class LockAndReadCall : public std::enable_shared_from_this<LockAndReadCall> {
     const std::function<void()> report = make_failure_report(error);
     is_interrupted_ = true;
     interruption_.disarm(core_);
-    lock_undo_.restore_locks(core_, open_, report);
+    std::exchange(lock_undo_, nullptr)->restore_locks(core_, open_, report);
     if (callback_) undo_timer_.start(core_, report);
   }
 
@@ -88,7 +83,7 @@ class LockAndReadCall : public std::enable_shared_from_this<LockAndReadCall> {
   CoreState& core_;
   OpenReference open_;
   HeldLock lock_;
-  LockUndo lock_undo_;
+  std::shared_ptr<LockUndo> lock_undo_;  // Set while the call can be interrupted.
   AttachedRead read_;
   Callback<LockedRead> callback_;
   RequestId id_{};
@@ -121,18 +116,7 @@ void write_and_unlock(CoreState& core, const OpenReference& open, Range range,
                       Callback<void> callback) {
   const Result<LockRange> lock_range = convert_range(range);
   if (!lock_range) return callback(tl::make_unexpected(lock_range.error()));
-  auto on_tried = [&core, open, range, data, stability, owner,
-                   callback = std::move(callback)](const Result<bool>& is_done) mutable {
-    if (!is_done || *is_done) return callback(is_done.map([](bool) {}));
-    write_file(
-        core, open, range.offset, data, stability,
-        [&core, open, range, owner, callback = std::move(callback)](Result<void> result) mutable {
-          if (!result) return callback(std::move(result));
-          unlock_range(core, open, range, owner, std::move(callback));
-        });
-  };
-  try_write_and_unlock(core, open, {open->resolve_owner(owner), *lock_range}, data,
-                       std::move(on_tried));
+  start_write_and_unlock(core, open, {open->resolve_owner(owner), *lock_range}, data, stability, std::move(callback));
 }
 
 }  // namespace rangefs::client

@@ -1,5 +1,7 @@
 #include "client/core/file_lifecycle.h"
 
+#include <set>
+
 #include "client/authority/delegation.h"
 #include "client/authority/lock_changes.h"
 #include "client/authority/range_delegation.h"
@@ -153,15 +155,27 @@ void close_unused_file(CoreState& core, FileState& file) {
                   });
 }
 
+std::vector<uint64_t> list_lock_owners(FileState& file) {
+  std::set<uint64_t> owner_ids;
+  for (const HeldLock& lock : file.locks.take_contents().table.list_locks()) {
+    owner_ids.insert(static_cast<uint64_t>(lock.owner));
+  }
+  return {owner_ids.begin(), owner_ids.end()};
+}
+
 void end_lost_file(CoreState& core, FileState& file, nfs::Status status) {
   if (file.final_error) return;
   const FileReference reference = file.shared_from_this();
   const size_t lock_count = file.locks.take_contents().table.get_lock_count();
+  file.holds_fence = !core.options.serves_other_processes &&
+                     (lock_count > 0 || !file.uncommitted.extents.empty());
+  if (file.holds_fence) core.shared->fence_reference_count += file.open_count;
   file.is_lost = true;
   core.statistics.lost_lock_count += lock_count;
   core.effects.report_event({.type = EventType::kLocksLost,
                              .file = {file.handle, core.options.group_index},
-                             .lock_count = lock_count});
+                             .lock_count = lock_count,
+.owner_ids = list_lock_owners(file)});
   retire_file(core, file,
               {.code = ErrorCode::kLockLost, .nfs_status = static_cast<uint32_t>(status)});
   close_at_server(core, reference, nullptr);
@@ -169,11 +183,19 @@ void end_lost_file(CoreState& core, FileState& file, nfs::Status status) {
 
 /// `losing_core` has lost a lock or a write.
 void fence_client(CoreState& losing_core, nfs::Status status) {
+  ++losing_core.shared->loss_count;
   // First, so that no core sends a CLOSE before another one has been fenced.
   get_pending_changes(losing_core).abandon_changes(nullptr);
+  const TimePoint deadline = losing_core.session.get_lease().get_deadline();
   for (CoreState* core : losing_core.shared->cores) {
     core->execute(losing_core.now, [&](CoreState& fenced) {
-      for (const FileReference& file : fenced.list_files()) end_lost_file(fenced, *file, status);
+      for (const FileReference& file : fenced.list_files()) {
+        // The same open would have succeeded after the fence.
+        const bool is_later_reader = core != &losing_core && file->open_time >= deadline &&
+                                     file->share_access == nfs::kShareRead &&
+                                     !file->locks.has_locks();
+        if (!is_later_reader) end_lost_file(fenced, *file, status);
+      }
     });
   }
 }
@@ -189,41 +211,66 @@ void advance_file(CoreState& core, FileState& file) {
   if (file.final_error) return;
   publish_delegation(file);
   if (is_unused(file)) return close_unused_file(core, file);
+  std::erase_if(file.lock_undos, [](const auto& undo) { return undo.expired(); });
   if ((file.delegation.is_usable() || file.locks.get_delegated_bytes().has_ranges()) &&
-      !file.has_lock_operations() && file.finished_owners.empty() && !core.final_error) {
+      !file.has_lock_operations() && file.finished_owners.empty() && file.lock_undos.empty() && !core.final_error && !has_foreign_unstable_writes(core)) {
     file.locks.enable_fast_path();
   }
+}
+
+void add_open(CoreState& core, const OpenReference& open, bool is_new_file) {
+  FileState& file = *open->file;
+  if ((open->share_access & nfs::kShareRead) != 0) ++file.reader_count;
+  if ((open->share_access & nfs::kShareWrite) != 0) ++file.writer_count;
+  if (file.open_count++ > 0 || is_new_file) return;
+  // The state lives on for this open, so no CLOSE will end the locks of the closed Files.
+  const std::vector<uint64_t> owner_ids = list_lock_owners(file);
+  const auto finish_step = [open, pending_count = std::make_shared<size_t>(owner_ids.size() + 1),
+                            callbacks = std::exchange(file.close_callbacks, {})](
+                               const Result<void>& /*result*/) {
+    if (--*pending_count > 0) return;
+    for (const auto& callback : callbacks) callback(get_commit_result(*open->file));
+  };
+  for (const uint64_t owner_id : owner_ids) {
+    release_locks(core, open, OwnerId{owner_id}, std::nullopt, finish_step);
+  }
+  finish_step({});
 }
 
 void close_open(CoreState& core, const OpenReference& open, Callback<void> callback) {
   FileState& file = *open->file;
   const Result<void> usable = check_open(core, *open);
-  if (open->is_closed.exchange(true) || !usable) return callback(usable);
-  if (file.locks.has_locks()) core.last_release_time = core.now;
+  if (open->is_closed.exchange(true)) return callback(usable);
+  if (file.holds_fence && !core.final_error) --core.shared->fence_reference_count;
+  if (!usable) return callback(usable);
+  --file.open_count;
+  if ((open->share_access & nfs::kShareRead) != 0) --file.reader_count;
+  if ((open->share_access & nfs::kShareWrite) != 0) --file.writer_count;
+  if (file.locks.has_locks()) {
+    core.last_release_time = core.now;
+    if (file.open_count == 0) file.last_release_time = core.now;
+  }
   cancel_lock_waits(core, file, open.get(), {.code = ErrorCode::kCancelled});
   core.schedule_advance(file);
   file.has_committed_for_close = false;
-  if (--file.open_count == 0 && file.pending_request_count == 0 && !file.has_lock_operations()) {
-    // No later open may keep the locks alive, so the state ends in this call or after its commit.
-    if (!file.delegation.is_busy() && file.uncommitted.is_clean() &&
-        !must_commit_for_close(core, file)) {
-      file.close_callbacks.push_back(std::move(callback));
-      return close_unused_file(core, file);
-    }
+  if (is_unused(file) && file.uncommitted.is_clean() && !has_unverified_release(file) &&
+      !must_commit_for_close(core, file)) {
+    file.close_callbacks.push_back(std::move(callback));
+    return close_unused_file(core, file);
   }
-  call_when_committed(
-      core, file,
-      [&core, open, callback = std::move(callback), pin = FilePin{core, open->file}]() mutable {
-        const Result<void> commit_result = get_commit_result(*open->file);
-        auto finish = [open, commit_result, callback](const Result<void>& result) {
-          FileState& closing_file = *open->file;
-          if (!result || !commit_result) return callback(result ? commit_result : result);
-          if (closing_file.open_count > 0) return callback({});
-          closing_file.close_callbacks.push_back(callback);
-        };
-        release_locks(core, open, open->private_owner, std::nullopt, std::move(finish));
-        pin.release();
-      });
+  auto finish = [open, callback = std::move(callback), pin = FilePin{core, open->file}]() mutable {
+    const Result<void> result = get_commit_result(*open->file);
+    pin.release();
+    if (!result || open->file->open_count > 0) return callback(result);
+    open->file->close_callbacks.push_back(std::move(callback));
+  };
+  // The release waits for the writes under the locks, so the commit follows it. It fails only if
+  // the file is retired.
+  release_locks(core, open, open->private_owner, std::nullopt,
+                [&core, open, finish = std::move(finish)](const Result<void>& /*result*/) mutable {
+                  if (open->file->final_error) return finish();
+                  call_when_file_stable(core, *open->file, std::move(finish));
+                });
 }
 
 void close_at_server(CoreState& core, const FileReference& file, Callback<void> callback) {
@@ -234,6 +281,7 @@ void retire_file(CoreState& core, FileState& file, const Error& error) {
   if (file.final_error) return;
   const FileReference reference = file.shared_from_this();
   file.final_error = error;
+  if (!file.uncommitted.extents.empty()) file.is_lost = true;
   suspend_authority(file);
   file.cache.clear();
   schedule_memory_release(core);

@@ -7,6 +7,8 @@ namespace rangefs::client {
 /// Implements `CoreState::advance_file`.
 void advance_file(CoreState& core, FileState& file);
 
+/// Counts `open` in its file. Unless that `is_new_file`, this completes a pending last close.
+void add_open(CoreState& core, const OpenReference& open, bool is_new_file);
 void close_open(CoreState& core, const OpenReference& open, Callback<void> callback);
 
 /// Releases the locks, delegation and open that the server has for `file`, which must not be in

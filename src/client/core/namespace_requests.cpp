@@ -65,23 +65,28 @@ void recover_node(CoreState& core, Node node, const EncodedCredentials& credenti
                  });
 }
 
-/// Like `submit_request`. If `is_guarded`, a lock may guard the change, and no open file tracks it.
+/// Like `submit_request`. A change has the `stamp` of its call, unless an open file tracks it.
 template <typename T>
 SimpleRequest<T>& submit_change(CoreState& core, const EncodedCredentials& credentials,
-                                Effect effect, bool is_guarded, auto encoder, auto decoder,
-                                Callback<T> callback) {
+                                Effect effect, std::optional<FenceStamp> stamp, auto encoder,
+                                auto decoder, Callback<T> callback) {
   const auto submit = [&](Callback<T> done) -> SimpleRequest<T>& {
     return submit_request<T>(core, credentials, effect, std::move(encoder), std::move(decoder),
                              std::move(done));
   };
-  if (!is_guarded) return submit(std::move(callback));
-  return get_pending_changes(core).track_request(core, std::move(callback), submit);
+  if (!stamp) return submit(std::move(callback));
+  return get_pending_changes(core).track_request(core, *stamp, std::move(callback), submit);
 }
 
 /// `open` may be null; a size change then needs write permission instead of write access.
 void submit_setattr(CoreState& core, const std::string& handle, const OpenReference& open,
                     const AttributeChanges& changes, const EncodedCredentials& credentials,
                     Callback<Attributes> callback, const Request* parent = nullptr) {
+  std::optional<FenceStamp> stamp;
+  if (!open) {
+    stamp.emplace(*core.shared);
+    callback = get_pending_changes(core).track_call(core, std::move(callback));
+  }
   FileState* file = core.find_file(handle);
   FilePin pin = file != nullptr ? FilePin{core, file->shared_from_this()} : FilePin{};
   const Range changed_range = changes.size ? Range{*changes.size} : Range{0, 0};
@@ -95,7 +100,7 @@ void submit_setattr(CoreState& core, const std::string& handle, const OpenRefere
     if (changes.size) callback = keep_writes_stable(*file, std::move(callback));
   }
   auto submit = [&core, handle, open, credentials, pin, values = AttributeValues{changes},
-                 size = changes.size, changed_range, parent,
+                 size = changes.size, changed_range, parent, stamp,
                  callback = std::move(callback)]() mutable {
     const uint64_t write_serial = pin.get() != nullptr ? pin->uncommitted.last_serial : 0;
     const auto invalidate_cache = [&core, handle, changed_range] {
@@ -104,7 +109,7 @@ void submit_setattr(CoreState& core, const std::string& handle, const OpenRefere
       changed_file->cache.invalidate_range(changed_range.offset, changed_range.length);
     };
     auto& request = submit_change<Attributes>(
-        core, credentials, Effect::kModifies, size && !open,
+        core, credentials, Effect::kModifies, stamp,
         [handle, open, values](CompoundBuilder& builder) {
           const nfs::Stateid stateid = open ? open->file->open_stateid : nfs::kAnonymousStateid;
           builder.add_operations(PutFhArgs{handle}, nfs::SetAttrArgs{stateid, values.get_view()},
@@ -184,7 +189,8 @@ SimpleRequest<T>& submit_name_change(CoreState& core, const Caller& caller, Name
   const auto has_sent_flags = std::make_shared<bool>();
   auto& request = submit_change<T>(
       core, core.session.encode_credentials(caller),
-      options.dry_run ? Effect::kReadOnly : Effect::kModifies, !options.dry_run,
+      options.dry_run ? Effect::kReadOnly : Effect::kModifies,
+      options.dry_run ? std::nullopt : std::optional{FenceStamp{*core.shared}},
       [=, &core](CompoundBuilder& builder) {
         *has_sent_flags = flags != 0 && core.session.has_feature(nfs::kFeatureNameFlags);
         if (*has_sent_flags) builder.add_operations(nfs::SetNameFlagsArgs{flags});
@@ -302,7 +308,7 @@ void set_attributes(CoreState& core, const Handle& handle, const AttributeChange
 
 void set_attributes(CoreState& core, const OpenReference& open, const AttributeChanges& changes,
                     Callback<Attributes> callback, const Request* parent) {
-  if (const auto usable = check_open(core, *open, changes.size ? nfs::kShareWrite : 0); !usable) {
+  if (const auto usable = changes.size ? check_change(core, *open) : check_open(core, *open); !usable) {
     return callback(tl::make_unexpected(usable.error()));
   }
   if (changes.size) {
@@ -361,8 +367,8 @@ void read_directory(CoreState& core, const Handle& directory, uint64_t cookie, u
 void create_node(CoreState& core, const Handle& directory, std::string name,
                  const NodeSpecification& specification, const Caller& caller,
                  Callback<Node> callback) {
-  submit_request<Node>(
-      core, core.session.encode_credentials(caller), Effect::kModifies,
+  submit_change<Node>(
+      core, core.session.encode_credentials(caller), Effect::kModifies, FenceStamp{*core.shared},
       [directory, name = std::move(name), specification](CompoundBuilder& builder) {
         const AttributeValues values{{.mode = specification.mode}};
         builder.add_operations(

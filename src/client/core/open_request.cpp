@@ -12,10 +12,12 @@
 #include "client/core/file_lifecycle.h"
 #include "client/core/namespace_requests.h"
 #include "client/data/read_requests.h"
+#include "client/data/uncommitted_writes.h"
 #include "client/locking/lock_limit.h"
 #include "client/locking/lock_operation.h"
 #include "client/locking/lock_requests.h"
 #include "client/locking/lock_undo.h"
+#include "client/model/pending_changes.h"
 #include "client/model/undo_timer.h"
 #include "client/session/errors.h"
 #include "wire/name_types.h"
@@ -37,8 +39,9 @@ constexpr uint64_t kPrivateOwnerBase = 0xf11e'0000'0000'0000;
 class OpenRequest final : public Request {
  public:
   OpenRequest(CoreState& core, Location location, const OpenOptions& options,
-              Callback<OpenReference> callback)
+              FenceStamp stamp, Callback<OpenReference> callback)
       : core_(core),
+        stamp_(stamp),
         location_(std::move(location)),
         options_(options),
         callback_(std::move(callback)),
@@ -47,7 +50,11 @@ class OpenRequest final : public Request {
     open_->credentials = credentials;
     open_->share_access = static_cast<uint32_t>(options.access);
     open_->private_owner = OwnerId{kPrivateOwnerBase + core.next_serial++};
-    is_recorded = options.creation != Creation::kOpenExisting;
+    if (!stamp.permits_change() && options.creation == Creation::kCreateIfMissing) {
+      options_.creation = Creation::kOpenExisting;
+      is_creation_fenced_ = true;
+    }
+    is_recorded = options_.creation != Creation::kOpenExisting;
     if (is_recorded) fixed_call_serial = core.session.allocate_call_serial();
   }
 
@@ -72,8 +79,9 @@ class OpenRequest final : public Request {
 
   bool encode(nfs::CompoundBuilder& builder) override {
     pin_.release();
-    if (core_.final_error) {
-      handle_failure(*core_.final_error);
+    end_creation();
+    if (const std::optional<Error> error = get_client_error()) {
+      handle_failure(*error);
       return false;
     }
     if (options_.is_speculative) {
@@ -100,6 +108,7 @@ class OpenRequest final : public Request {
     if (name_count > 0) args.claim = {nfs::ClaimType::kName, location_.components.back()};
     std::optional<AttributeValues> values;
     if (options_.creation != Creation::kOpenExisting) {
+      creation_serial_ = get_pending_changes(core_).begin_creation(core_);
       // The verifier identifies this creation if the call is repeated after a server restart.
       const uint64_t verifier = boost::endian::native_to_big(fixed_call_serial);
       args.create = {options_.creation == Creation::kCreateNew ? nfs::CreateMode::kExclusive41
@@ -113,6 +122,7 @@ class OpenRequest final : public Request {
   }
 
   void handle_reply(Reply& reply) override {
+    end_creation();
     nfs::OpenResult result;
     std::string_view handle;
     if (options_.is_speculative) reply.skip_results(1);
@@ -126,7 +136,7 @@ class OpenRequest final : public Request {
     }
     nfs::Attributes attributes;
     reply.take_result(attributes);
-    const Status status = reply.get_status();
+    Status status = reply.get_status();
     open_->node = {{std::string{handle}, core_.options.group_index},
                    convert_attributes(attributes)};
     // RFC 8881 section 18.16.4: the server may have stored the verifier in the file's times.
@@ -144,16 +154,23 @@ class OpenRequest final : public Request {
         core_.session.is_lease_valid()) {
       resume_call();
     }
-    if (core_.final_error) record_error(*core_.final_error);
+    if (const std::optional<Error> error = get_client_error()) record_error(*error);
     if (pin_.get() != nullptr) return handle_shared_open(reply, result, status);
 
     file_->handle = handle;
     file_->open_stateid = make_unversioned(result.stateid);
     file_->open_epoch = core_.session.get_epoch();
     file_->server_notifies_waiters = (result.flags & nfs::kOpenResultMayNotifyLock) != 0;
-    if (first_lock_) record_previous_locks(*file_);
+    if (first_lock_ && create_lock_undo()) {
+      lock_undo_->watch_later_calls(*file_);
+      lock_undo_->record_locks(file_->locks.take_contents().table);
+    }
     const bool is_locked = first_lock_ && lock_changes_.decode(*file_, reply) &&
                            file_->locks.take_contents().table.acquire_lock(*first_lock_);
+    // A late grant may have been revoked, and must not count as a lost lock. The call starts over.
+    if (is_locked && (!core_.session.is_lease_valid() || has_foreign_unstable_writes(core_))) {
+      status = Status::kDelay;
+    }
     const bool is_usable =
         !cancellation_.error && status == Status::kOk && core_.find_file(handle) == nullptr;
     if (is_usable) core_.files.emplace(file_->handle, file_);
@@ -178,6 +195,7 @@ class OpenRequest final : public Request {
 
   /// The file was created. Its name may lead to another one by now.
   void handle_recorded_result(const nfs::FindCallResult& result) override {
+    end_creation();
     if (options_.creation != Creation::kOpenExisting) {
       creation_.emplace(std::exchange(location_, {{std::string{result.created_filehandle}}}),
                         std::exchange(options_.creation, Creation::kOpenExisting));
@@ -187,10 +205,26 @@ class OpenRequest final : public Request {
 
   void handle_failure(const Error& error) override {
     pin_.release();
+    end_creation();
     fail_call(error);
   }
 
  private:
+  /// A fenced client may open a file, but the File of a call that began before the loss could be
+  /// used under the lost lock.
+  [[nodiscard]] std::optional<Error> get_client_error() const {
+    if (core_.final_error) return core_.final_error;
+    const bool is_change = options_.truncate || options_.creation != Creation::kOpenExisting;
+    const bool is_fenced =
+        is_change ? !stamp_.permits_change() : options_.access != Access::kRead && stamp_.is_stale();
+    return is_fenced ? std::optional{make_fence_error()} : std::nullopt;
+  }
+
+  void end_creation() {
+    if (creation_serial_ == 0) return;
+    get_pending_changes(core_).end_change(std::exchange(creation_serial_, 0));
+  }
+
   /// Ends the step in progress, whose completion then fails the call.
   void interrupt(const Error& error) {
     const auto self = share(this);
@@ -224,7 +258,7 @@ class OpenRequest final : public Request {
   /// Fails the call while a step is still in progress. The undo of its lock is queued first: if it
   /// followed that step, it would release the locks that the same owner takes meanwhile.
   void leave_step() {
-    const auto undo = std::exchange(lock_undo_, std::nullopt);
+    const auto undo = std::exchange(lock_undo_, nullptr);
     if (undo && (is_locked_ || !undo->is_possible())) undo->restore_locks(core_, open_, [] {});
     report_failure();
   }
@@ -238,7 +272,7 @@ class OpenRequest final : public Request {
       close_open(self->core_, self->open_, [self](const Result<void>&) { self->report_failure(); });
     };
     if (!is_locked_ || !lock_undo_) return close();
-    std::exchange(lock_undo_, std::nullopt)->restore_locks(core_, open_, close);
+    std::exchange(lock_undo_, nullptr)->restore_locks(core_, open_, close);
   }
 
   void report_failure() {
@@ -247,9 +281,10 @@ class OpenRequest final : public Request {
   }
 
   /// Closing the open releases the locks of its private owner, but not those of an explicit one.
-  void record_previous_locks(FileState& file) {
-    if (options_.first_lock->owner.id == 0) return;
-    lock_undo_.emplace(file, *convert_lock_request(*open_, *options_.first_lock));
+  bool create_lock_undo() {
+    if (options_.first_lock->owner.id == 0) return false;
+    lock_undo_ = std::make_shared<LockUndo>(*convert_lock_request(*open_, *options_.first_lock));
+    return true;
   }
 
   [[nodiscard]] Result<void> check_options() const {
@@ -306,6 +341,7 @@ class OpenRequest final : public Request {
   void encode_first_lock(nfs::CompoundBuilder& builder) {
     first_lock_.reset();
     if (!options_.first_lock || pin_.get() != nullptr || !core_.are_other_leases_valid()) return;
+    if (has_foreign_unstable_writes(core_)) return;
     // Another open of this client may hold the same owner's lock, and the server would deny this
     // one.
     if (options_.first_lock->owner.id != 0 && options_.first_lock->timeout == kNoWait) return;
@@ -347,6 +383,7 @@ class OpenRequest final : public Request {
     if (cancellation_.error) return fail_call(*cancellation_.error);
     if (is_transient(status) && options_.is_speculative) return fail_call(make_errno_error(EAGAIN));
     if (is_transient(status)) return core_.session.retry_later(shared_from_this());
+    if (status == Status::kNoEnt && is_creation_fenced_) return fail_call(make_fence_error());
     if (status != Status::kStale || !creation_) return handle_failure(convert_status(status));
     // The created file is gone, so the call counts as one that followed its removal.
     std::tie(location_, options_.creation) = *std::exchange(creation_, std::nullopt);
@@ -396,11 +433,9 @@ class OpenRequest final : public Request {
     if (core_.options.use_delegations && options_.want_delegation) {
       enable_delegation_requests(file, wants_delegation());
     }
-    ++file.open_count;
-    static_cast<void>(reserve_lock(core_, file, false));  // Lets the first lock use the fast path.
-    // The closes that waited for this state to end are complete: it lives on for this open.
-    for (const auto& callback : std::exchange(file.close_callbacks, {})) callback({});
     open_->file = file.shared_from_this();
+    add_open(core_, open_, &file == file_.get() && pin_.get() == nullptr);
+    static_cast<void>(reserve_lock(core_, file, false));  // Lets the first lock use the fast path.
     core_.schedule_advance(file);
   }
 
@@ -422,12 +457,13 @@ class OpenRequest final : public Request {
       self->interruption_.disarm(self->core_);
       const auto& error = self->open_->file->final_error;
       if (error) return self->handle_failure(*error);
+      if (std::exchange(self->lock_undo_, nullptr)) self->core_.schedule_advance(*self->open_->file);
       complete_once(self->callback_, self->open_);
     });
   }
 
   void acquire_first_lock() {
-    record_previous_locks(*open_->file);
+    create_lock_undo();
     acquire_lock(
         core_, RequestId{}, open_, *std::exchange(options_.first_lock, std::nullopt),
         [self = share(this)](const Result<Grantor>& grantor) {
@@ -438,7 +474,7 @@ class OpenRequest final : public Request {
           }
           self->finish_open();
         },
-        nullptr, this);
+        nullptr, this, lock_undo_);
   }
 
   void start_first_read() {
@@ -467,6 +503,7 @@ class OpenRequest final : public Request {
   }
 
   CoreState& core_;
+  FenceStamp stamp_;
   Location location_;
   OpenOptions options_;               // The steps that are done are removed from it.
   Callback<OpenReference> callback_;  // Empty once the call has returned.
@@ -474,7 +511,7 @@ class OpenRequest final : public Request {
   Interruption interruption_;
   Cancellation cancellation_;  // Its error is also set by a step that fails.
   UndoTimer undo_timer_;
-  std::optional<LockUndo> lock_undo_;
+  std::shared_ptr<LockUndo> lock_undo_;
   FileReference file_;                  // Whose open-owner the latest attempt used.
   FilePin pin_;                         // Set if `file_` was open before that attempt.
   std::optional<HeldLock> first_lock_;  // Set if it is part of that attempt.
@@ -482,6 +519,8 @@ class OpenRequest final : public Request {
   std::optional<std::pair<Location, Creation>>
       creation_;  // Of a file that is now opened by handle.
   uint64_t read_offset_ = options_.first_lock.value_or(LockRequest{}).range.offset;
+  uint64_t creation_serial_ = 0;  // In PendingChanges, while an attempt may create the file.
+  bool is_creation_fenced_ = false;
   bool needs_time_reset_ = false;
   bool is_locked_ = false;
   bool is_reading_ = false;
@@ -494,9 +533,9 @@ class OpenRequest final : public Request {
 std::string format_open_owner(uint64_t serial) { return fmt::format("open {:x}", serial); }
 
 void open_file(CoreState& core, RequestId id, Location location, const OpenOptions& options,
-               Callback<OpenReference> callback) {
+               Callback<OpenReference> callback, std::optional<FenceStamp> stamp) {
   if (core.final_error) return callback(tl::make_unexpected(*core.final_error));
-  std::make_shared<OpenRequest>(core, std::move(location), options, std::move(callback))->start(id);
+  std::make_shared<OpenRequest>(core, std::move(location), options, stamp.value_or(FenceStamp{*core.shared}), std::move(callback))->start(id);
 }
 
 }  // namespace rangefs::client

@@ -76,6 +76,11 @@ class ReopenRequest final : public Request {
 void reopen_file(CoreState& core, FileState& file) {
   // The new lease covers the file only once it is open again.
   file.final_deadline = std::min({core.now, file.lease.get_deadline(), file.final_deadline.load()});
+  // The file's mode may no longer permit the access of an open that has been closed.
+  if (file.open_count > 0) {
+    file.share_access = (file.reader_count > 0 ? nfs::kShareRead : 0) |
+                        (file.writer_count > 0 ? nfs::kShareWrite : 0);
+  }
   drop_authority(file);
   discard_cache(file);
   core.session.submit(std::make_shared<ReopenRequest>(core, file));

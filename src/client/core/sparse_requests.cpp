@@ -32,7 +32,7 @@ void submit_file_request(CoreState& core, const OpenReference& open, Effect effe
 template <typename Args>
 void change_space(CoreState& core, const OpenReference& open, Range range,
                   Callback<void> callback) {
-  if (auto usable = check_open(core, *open, nfs::kShareWrite); !usable) {
+  if (auto usable = check_change(core, *open); !usable) {
     return callback(std::move(usable));
   }
   if (range.length == kToEndOfFile) range.length -= range.offset;

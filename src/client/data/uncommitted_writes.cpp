@@ -187,7 +187,9 @@ Stability begin_write_attempt(CoreState& core, FileState& file, LockRange range,
   ++state.write_in_flight_count;
   // A lock in another replica group may guard this write. If its release had to wait for a commit,
   // an outage of this group would stall the users of that one.
-  const bool may_have_remote_guard = core.get_write_deadline() != TimePoint::max();
+  const bool may_have_remote_guard = std::ranges::any_of(core.shared->cores, [&](const CoreState* other) {
+    return other != &core && other->has_open_files();
+  });
   // The reply to an earlier stable write would come last, and discard this write's extent.
   const bool may_overtake = state.stable_span && state.stable_span->overlaps(range);
   if (requested == Stability::kStable || may_have_remote_guard || may_overtake ||
@@ -297,6 +299,23 @@ void call_when_writes_stable(CoreState& core, std::function<void()> action) {
     if (--barrier->pending_count == 0) barrier->action();
   };
   for (const FileReference& file : files) call_when_file_stable(core, *file, count_file);
+}
+
+bool has_foreign_unstable_writes(const CoreState& core) {
+  return std::ranges::any_of(core.shared->cores, [&](const CoreState* other) {
+    return other != &core && has_unstable_writes(*other);
+  });
+}
+
+void commit_foreign_writes(CoreState& core, const FileReference& file) {
+  for (CoreState* other : core.shared->cores) {
+    if (other == &core || !has_unstable_writes(*other)) continue;
+    other->execute(core.now, [&](CoreState& writer) {
+      call_when_writes_stable(writer, [&core, &writer, file] {
+        core.execute(writer.now, [&](CoreState&) { core.schedule_advance(*file); });
+      });
+    });
+  }
 }
 
 Result<void> get_commit_result(const FileState& file) {

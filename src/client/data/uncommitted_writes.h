@@ -55,6 +55,12 @@ template <typename T>
 /// none. It must precede each release that another client can see: a lock can guard another file.
 void call_when_writes_stable(CoreState& core, std::function<void()> action);
 
+/// The same test for the client's other replica groups. While it holds, `core` grants no lock, so
+/// that no release has to wait for a commit in another group.
+[[nodiscard]] bool has_foreign_unstable_writes(const CoreState& core);
+/// Commits those writes, and advances `file` after each group.
+void commit_foreign_writes(CoreState& core, const FileReference& file);
+
 /// For an action of `call_when_committed`: fails if the file is retired, so its writes may be lost.
 [[nodiscard]] Result<void> get_commit_result(const FileState& file);
 

@@ -235,7 +235,7 @@ void note_unstable_write(CoreState& core, FileState& file, LockRange range) {
 
 void write_file(CoreState& core, const OpenReference& open, uint64_t offset,
                 std::span<const std::byte> data, Stability stability, Callback<void> callback) {
-  if (auto usable = check_open(core, *open, nfs::kShareWrite); !usable || data.empty()) {
+  if (auto usable = check_change(core, *open); !usable || data.empty()) {
     return callback(std::move(usable));
   }
   if (offset > kMaxFileOffset || data.size() > kMaxFileOffset - offset) {
@@ -253,7 +253,7 @@ void write_file(CoreState& core, const OpenReference& open, uint64_t offset,
 
 void append_file(CoreState& core, const OpenReference& open, std::span<const std::byte> data,
                  Stability stability, AppendOptions options, Callback<uint64_t> callback) {
-  if (const auto usable = check_open(core, *open, nfs::kShareWrite); !usable) {
+  if (const auto usable = check_change(core, *open); !usable) {
     return callback(tl::make_unexpected(usable.error()));
   }
   // The offset is not known yet. Only a lock without an end is certain to cover it.

@@ -138,7 +138,13 @@ struct Driver::Channel final : CoreEffects {
   void report_long_wait() override { driver.detection_.report_long_wait(); }
   void report_event(const Event& event) override {
     if (!driver.options_.on_event) return;
-    driver.defer_action([&on_event = driver.options_.on_event, event] { on_event(event); });
+    const bool holds_fence =
+        driver.options_.serves_other_processes && event.lock_count > 0;
+    if (holds_fence) ++driver.core_options_.shared_state->fence_reference_count;
+    driver.defer_action([this, event, holds_fence] {
+      driver.options_.on_event(event);
+      if (holds_fence) --driver.core_options_.shared_state->fence_reference_count;
+    });
   }
   /// The transfer of a large record on a slow link is not silence.
   void note_progress(TimePoint now) {

@@ -4,10 +4,12 @@
 #include "client/authority/range_delegation.h"
 #include "client/authority/scan_window.h"
 #include "client/data/record_lease.h"
+#include "client/data/uncommitted_writes.h"
 #include "client/locking/local_wait_report.h"
 #include "client/locking/lock_limit.h"
 #include "client/locking/lock_operation.h"
 #include "client/locking/lock_requests.h"
+#include "client/locking/lock_undo.h"
 #include "client/model/undo_timer.h"
 #include "client/session/errors.h"
 
@@ -28,8 +30,9 @@ class AcquireOperation final : public LockOperation {
                    Callback<Grantor> callback, std::shared_ptr<AttachedRead> read)
       : LockOperation(core, open, lock), callback_(std::move(callback)), read_(std::move(read)) {}
 
-  void start(RequestId id, const LockRequest& request, Request* parent) {
+  void start(RequestId id, const LockRequest& request, Request* parent, const std::shared_ptr<LockUndo>& undo) {
     const Timeout timeout = request.timeout;
+    lock_undo_ = undo;
     parent_ = parent;
     wait_start_time = parent != nullptr ? parent->wait_start_time
                                         : core_.now - std::max(request.prior_wait, Timeout{});
@@ -46,7 +49,7 @@ class AcquireOperation final : public LockOperation {
     wait_start_time.reset();  // If it remains queued, it waits for a lock or a lease.
     if (!core_.session.is_lease_valid() || waits_for_other_leases() || yields_to_earlier_waiter())
       return;
-    if (get_table().acquire_lock(lock_)) {
+    if (add_to_table()) {
       file_.locks.count_local_grant(lock_.kind, core_.now);
       finish(Grantor::kLocal);
     } else if (!is_blocking_) {
@@ -189,9 +192,21 @@ class AcquireOperation final : public LockOperation {
     wait_for_next_poll();
   }
 
-  /// Returns true, and tries again soon, while the lease of another group is uncertain.
+  bool add_to_table() {
+    if (const auto undo = lock_undo_.lock(); undo && !get_table().find_conflict(lock_)) {
+      undo->record_locks(get_table());
+    }
+    return get_table().acquire_lock(lock_).has_value();
+  }
+
+  /// Returns true, and tries again soon, while the lease of another group is uncertain, or a write
+  /// there is unstable.
   bool waits_for_other_leases() {
-    if (core_.are_other_leases_valid()) return false;
+    if (!has_foreign_unstable_writes(core_)) {
+      if (core_.are_other_leases_valid()) return false;
+    } else if (!std::exchange(is_foreign_commit_requested_, true)) {
+      commit_foreign_writes(core_, open_->file);
+    }
     if (core_.now >= lease_check_time_) {
       lease_check_time_ = core_.now + kMinNotifiedPollInterval;
       core_.timers.add_timer(lease_check_time_,
@@ -357,7 +372,7 @@ class AcquireOperation final : public LockOperation {
       }
       if (!core_.session.is_lease_valid()) return withhold_grant();
       const bool needs_downgrade = is_downgrade();
-      if (!get_table().acquire_lock(lock_)) return core_.lose_file(file_, Status::kServerFault);
+      if (!add_to_table()) return core_.lose_file(file_, Status::kServerFault);
       if (needs_downgrade) return submit_phase(Phase::kDowngrade);
     }
     file_.leased_record = std::exchange(record_, std::nullopt);
@@ -411,6 +426,7 @@ class AcquireOperation final : public LockOperation {
 
   Callback<Grantor> callback_;  // Empty once the call is complete or abandoned.
   Request* parent_ = nullptr;
+  std::weak_ptr<LockUndo> lock_undo_;
   std::shared_ptr<AttachedRead> read_;
   std::optional<LeasedRecord> record_;  // Of the latest attempt.
   Interruption interruption_;
@@ -423,6 +439,7 @@ class AcquireOperation final : public LockOperation {
   bool is_unbounded_ = false;
   std::optional<TimePoint> yield_deadline_;
   TimePoint lease_check_time_;
+  bool is_foreign_commit_requested_ = false;
   bool has_requested_ranges_ = false;
   bool has_waited_locally_ = false;
   bool is_in_flight_ = false;
@@ -439,7 +456,7 @@ class AcquireOperation final : public LockOperation {
 
 void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,
                   const LockRequest& request, Callback<Grantor> callback,
-                  std::shared_ptr<AttachedRead> read, Request* parent) {
+                  std::shared_ptr<AttachedRead> read, Request* parent, const std::shared_ptr<LockUndo>& undo) {
   const Result<HeldLock> lock =
       check_open(core, *open, get_required_access(request.type)).and_then([&] {
         return convert_lock_request(*open, request);
@@ -456,7 +473,9 @@ void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,
   }
   auto operation =
       std::make_shared<AcquireOperation>(core, open, *lock, std::move(callback), std::move(read));
-  operation->start(id, request, parent);
+  LockUndo::note_call(*open->file, lock->owner, lock->range);
+  if (undo) undo->watch_later_calls(*open->file);
+  operation->start(id, request, parent, undo);
   enqueue_operation(core, *open->file, std::move(operation));
 }
 

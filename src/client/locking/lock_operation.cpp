@@ -50,6 +50,7 @@ void advance_local_operations(FileState& file) {
     // A sleeping operation awaits a commit, which local arbitration does not need. If it were
     // skipped, an unlock would run after its owner's next lock, and release it.
     if (operation->get_state() != State::kDone) operation->run_locally();
+    if (operation->is_held_back()) delayed_changes.push_back(operation.get());
   }
 }
 
@@ -170,13 +171,22 @@ void LockOperation::set_state(State state) {
   core_.schedule_advance(file_);
 }
 
+void LockOperation::hold_position() {
+  ++hold_count_;
+  if (state_ != State::kSubmitted) return;
+  set_state(State::kQueued);
+  LockOperationList& queue = file_.lock_operations;
+  const auto is_later = [this](const auto& other) { return other->get_serial() > serial_; };
+  queue.splice(std::find_if(queue.begin(), queue.end(), is_later), queue, position_);
+}
+
 void LockOperation::wait_for_guarded_changes() {
   PendingChanges& changes = get_pending_changes(core_);
   if (changes.is_empty() || !(is_release() || is_downgrade())) return;
-  is_held_back_ = true;
+  ++hold_count_;
   changes.call_after_guarded_changes({&core_, open_->file, lock_.owner, lock_.range},
                                      [self = share(this)] {
-                                       self->is_held_back_ = false;
+                                       --self->hold_count_;
                                        self->core_.schedule_advance(self->file_);
                                      });
 }
@@ -197,6 +207,7 @@ bool LockOperation::require_commit() {
 }
 
 bool LockOperation::encode(nfs::CompoundBuilder& builder) {
+  end_attempt();
   if (file_.final_error) return false;
   if (file_.reopen_count > 0 && defer_during_recovery(core_, &file_, *this)) return false;
   builder.add_operations(nfs::PutFhArgs{file_.handle});
@@ -204,11 +215,13 @@ bool LockOperation::encode(nfs::CompoundBuilder& builder) {
 }
 
 void LockOperation::handle_reply(Reply& reply) {
+  end_attempt();
   reply.skip_results(1);
   if (!file_.final_error) handle_results(reply);
 }
 
 void LockOperation::handle_failure(const Error& error) {
+  end_attempt();
   // The server may now hold something else than the table does.
   core_.lose_file(file_, static_cast<nfs::Status>(error.nfs_status));
 }
@@ -235,10 +248,16 @@ bool LockOperation::decode_changes(Reply& reply) {
   return true;
 }
 
-void enqueue_operation(CoreState& core, FileState& file, std::shared_ptr<LockOperation> operation) {
+void enqueue_operation(CoreState& core, FileState& file, std::shared_ptr<LockOperation> operation, const LockOperation* predecessor) {
+  LockOperationList& queue = file.lock_operations;
+  auto position = queue.end();
+  if (predecessor != nullptr) {
+    operation->inherit_serial(*predecessor);
+    position = std::next(std::find_if(queue.begin(), queue.end(), [&](const auto& other) { return other.get() == predecessor; }));
+  }
   file.locks.disable_fast_path();
   operation->wait_for_guarded_changes();
-  file.lock_operations.push_back(std::move(operation));
+  queue.insert(position, std::move(operation));
   core.schedule_advance(file);
 }
 

@@ -52,7 +52,7 @@ class LockOperation : public Request {
 
   /// Holds the operation back while a lock that it ends or weakens may guard a pending change.
   void wait_for_guarded_changes();
-  [[nodiscard]] bool is_held_back() const { return is_held_back_; }
+  [[nodiscard]] bool is_held_back() const { return hold_count_ > 0 && state_ != State::kDone; }
 
   /// `position` is this operation's in `FileState::lock_operations`.
   void submit_to_session(LockOperationList::iterator position);
@@ -62,6 +62,7 @@ class LockOperation : public Request {
 
   [[nodiscard]] State get_state() const { return state_; }
   [[nodiscard]] uint64_t get_serial() const { return serial_; }
+  void inherit_serial(const LockOperation& predecessor) { serial_ = predecessor.serial_; }
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   [[nodiscard]] YieldPolicy& get_yield_policy() { return yield_policy_; }
   [[nodiscard]] const HeldLock& get_lock() const { return lock_; }
@@ -71,10 +72,15 @@ class LockOperation : public Request {
   /// As the methods of Request, for a live file, after PUTFH.
   virtual bool encode_operations(nfs::CompoundBuilder& builder) = 0;
   virtual void handle_results(Reply& reply) = 0;
+  /// No request of the operation is in flight any more. Also called for a retired file.
+  virtual void end_attempt() {}
 
   /// Leaving kSubmitted puts the operation behind the waiting ones, so that its owner's other
   /// operations on the range take their turn.
   void set_state(State state);
+  /// Returns the operation to its position of arrival, where it delays the calls that must follow
+  /// it, and does not run again.
+  void hold_position();
   /// Returns true if the writes completed before this call are committed. Otherwise sleeps until
   /// they are: resending them after a crash would overwrite the next holder's data.
   bool require_commit();
@@ -98,12 +104,14 @@ class LockOperation : public Request {
   YieldPolicy yield_policy_;
   State state_ = State::kQueued;
   LockOperationList::iterator position_;  // Valid in kSubmitted.
-  bool is_held_back_ = false;
+  int hold_count_ = 0;
   bool is_commit_requested_ = false;
   bool is_delegation_requested_ = false;
 };
 
-void enqueue_operation(CoreState& core, FileState& file, std::shared_ptr<LockOperation> operation);
+/// `operation` takes the position of a queued `predecessor`, whose call it continues.
+void enqueue_operation(CoreState& core, FileState& file, std::shared_ptr<LockOperation> operation,
+                       const LockOperation* predecessor = nullptr);
 
 /// A copy, because acting on an operation can move it between the lists.
 [[nodiscard]] std::vector<std::shared_ptr<LockOperation>> list_operations(const FileState& file);

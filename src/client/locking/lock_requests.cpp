@@ -4,6 +4,7 @@
 
 #include "client/locking/lock_limit.h"
 #include "client/locking/lock_operation.h"
+#include "client/locking/lock_undo.h"
 #include "client/session/errors.h"
 
 namespace rangefs::client {
@@ -164,6 +165,19 @@ class TestOperation final : public LockOperation {
   Callback<std::optional<ConflictingLock>> callback_;
 };
 
+/// Delays a success until the server has told whether the locks of `file` were revoked.
+Callback<void> verify_release(CoreState& core, const FileReference& file, Callback<void> callback) {
+  return [&core, file, callback = std::move(callback)](const Result<void>& result) mutable {
+    if (!result) return callback(result);
+    core.session.call_when_lease_valid(
+        [file, callback = std::move(callback), pin = FilePin{core, file}]() mutable {
+          pin.release();
+          if (file->final_error) return callback(tl::make_unexpected(*file->final_error));
+          callback({});
+        });
+  };
+}
+
 }  // namespace
 
 Result<LockRange> convert_range(Range range) {
@@ -198,18 +212,21 @@ void free_finished_owners(CoreState& core, const OpenReference& open,
 }
 
 void release_locks(CoreState& core, const OpenReference& open, OwnerId owner,
-                   std::optional<LockRange> range, Callback<void> callback) {
+                   std::optional<LockRange> range, Callback<void> callback, const LockOperation* predecessor) {
   if (open->file->final_error) return callback(tl::make_unexpected(*open->file->final_error));
   FileState& file = *open->file;
   const auto held =
       file.locks.take_contents().table.find_first_lock(owner, range.value_or(LockRange{}));
+  if (held) core.last_release_time = file.last_release_time = core.now;
+  if (!range && has_unverified_release(file)) {
+    callback = verify_release(core, open->file, std::move(callback));
+  }
   if (!range && !held && !file.has_lock_operations() && file.owners.contains(owner)) {
     if (std::ranges::count(file.finished_owners, owner) == 0) file.finished_owners.push_back(owner);
     if (file.finished_owners.size() > kMaxFinishedOwnerCount) free_finished_owners(core, open);
     core.schedule_advance(file);
     return callback({});
   }
-  if (held) core.last_release_time = core.now;
   if (range && held && held->range.first < range->first && held->range.last > range->last &&
       !reserve_lock(core, file, true)) {
     core.schedule_advance(file);
@@ -217,7 +234,8 @@ void release_locks(CoreState& core, const OpenReference& open, OwnerId owner,
   }
   const auto operation =
       std::make_shared<ReleaseOperation>(core, open, owner, range, std::move(callback));
-  enqueue_operation(core, file, operation);
+  if (predecessor == nullptr) LockUndo::note_call(file, owner, range.value_or(LockRange{}));
+  enqueue_operation(core, file, operation, predecessor);
   // The guarded change waits for this lease, and a local unlock needs no server.
   if (operation->is_held_back() && !core.session.is_lease_valid() &&
       operation->is_covered_by(file.locks.get_delegated_bytes())) {

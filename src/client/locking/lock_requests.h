@@ -20,14 +20,22 @@ struct AttachedRead {
   std::optional<size_t> byte_count;  ///< Set if the read was complete when the lock was granted.
 };
 
-/// The lock continues the wait of a `parent` call, which `callback` must keep alive.
+/// The lock continues the wait of a `parent` call, which `callback` must keep alive. `undo` is
+/// prepared to take this lock back.
 void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,
                   const LockRequest& request, Callback<Grantor> callback,
-                  std::shared_ptr<AttachedRead> read = nullptr, Request* parent = nullptr);
+                  std::shared_ptr<AttachedRead> read = nullptr, Request* parent = nullptr, const std::shared_ptr<LockUndo>& undo = nullptr);
 
-/// Without a `range`, releases all locks of `owner` and its state at the server.
+/// Whether a lock of `file` was released past a lease deadline that has not been renewed since.
+[[nodiscard]] inline bool has_unverified_release(const FileState& file) {
+  return file.last_release_time >= file.lease.get_deadline();
+}
+
+/// Without a `range`, releases all locks of `owner` and its state at the server, and then waits
+/// while `has_unverified_release`, to report a loss. For `predecessor`, see `enqueue_operation`.
 void release_locks(CoreState& core, const OpenReference& open, OwnerId owner,
-                   std::optional<LockRange> range, Callback<void> callback);
+                   std::optional<LockRange> range, Callback<void> callback,
+                   const LockOperation* predecessor = nullptr);
 
 /// Frees the stateids of `FileState::finished_owners`, except that of an owner which locks again.
 void free_finished_owners(CoreState& core, const OpenReference& open,

@@ -4,33 +4,56 @@
 
 namespace rangefs::client {
 
-LockUndo::LockUndo(FileState& file, const HeldLock& lock) : owner_(lock.owner) {
-  const LockTable& table = file.locks.take_contents().table;
-  unlocked_ranges_ = table.list_gaps(lock.owner, lock.range);
-  for (const HeldLock& held : table.list_locks(lock.owner, lock.range)) {
-    if (held.kind == lock.kind) continue;
-    is_downgrade_ = lock.kind == LockKind::kShared;
-    if (!is_downgrade_) upgraded_ranges_.push_back(held.range.clip_to(lock.range));
+void LockUndo::watch_later_calls(FileState& file) {
+  file.locks.disable_fast_path();
+  file.lock_undos.push_back(weak_from_this());
+}
+
+void LockUndo::note_call(FileState& file, OwnerId owner, LockRange range) {
+  for (const auto& entry : file.lock_undos) {
+    if (const auto undo = entry.lock(); undo && undo->lock_.owner == owner) {
+      static_cast<void>(undo->later_calls_.acquire_lock({owner, range, LockKind::kExclusive}));
+    }
   }
+}
+
+void LockUndo::record_locks(const LockTable& table) {
+  unlocked_ranges_ = table.list_gaps(lock_.owner, lock_.range);
+  upgraded_ranges_.clear();
+  is_downgrade_ = false;
+  for (const HeldLock& held : table.list_locks(lock_.owner, lock_.range)) {
+    if (held.kind == lock_.kind) continue;
+    is_downgrade_ = lock_.kind == LockKind::kShared;
+    if (!is_downgrade_) upgraded_ranges_.push_back(held.range.clip_to(lock_.range));
+  }
+}
+
+std::vector<LockRange> LockUndo::subtract_later_calls(std::span<const LockRange> ranges) const {
+  std::vector<LockRange> remainder;
+  for (const LockRange range : ranges) {
+    std::ranges::copy(later_calls_.list_gaps(lock_.owner, range), std::back_inserter(remainder));
+  }
+  return remainder;
 }
 
 void LockUndo::restore_locks(CoreState& core, const OpenReference& open,
                              std::function<void()> on_done) const {
-  const auto pending_count =
-      std::make_shared<size_t>(unlocked_ranges_.size() + upgraded_ranges_.size() + 1);
+  const std::vector<LockRange> unlocks = subtract_later_calls(unlocked_ranges_);
+  const std::vector<LockRange> downgrades = subtract_later_calls(upgraded_ranges_);
+  const auto pending_count = std::make_shared<size_t>(unlocks.size() + downgrades.size() + 1);
   const auto finish_step = [pending_count,
                             on_done = std::move(on_done)](const auto&... /*result*/) {
     if (--*pending_count == 0) on_done();
   };
-  for (const LockRange range : upgraded_ranges_) {
+  for (const LockRange range : downgrades) {
     const LockRequest request{{range.first, range.get_length()},
                               LockType::kShared,
-                              {static_cast<uint64_t>(owner_)},
+                              {static_cast<uint64_t>(lock_.owner)},
                               kNoWait};
     acquire_lock(core, RequestId{}, open, request, finish_step);
   }
-  for (const LockRange range : unlocked_ranges_)
-    release_locks(core, open, owner_, range, finish_step);
+  for (const LockRange range : unlocks)
+    release_locks(core, open, lock_.owner, range, finish_step);
   finish_step();
 }
 

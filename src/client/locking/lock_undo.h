@@ -5,11 +5,15 @@
 namespace rangefs::client {
 
 /// Takes back the lock of a call whose later step has failed.
-class LockUndo {
+class LockUndo : public std::enable_shared_from_this<LockUndo> {
  public:
-  /// Records what the owner of `lock` holds in its range. Construct it before the grant. Disables
-  /// the fast path of `file` until the core advances it.
-  LockUndo(FileState& file, const HeldLock& lock);
+  explicit LockUndo(const HeldLock& lock) : lock_(lock) {}
+
+  /// From now on, the bytes of each lock or unlock call of the owner are exempt from the undo.
+  void watch_later_calls(FileState& file);
+  static void note_call(FileState& file, OwnerId owner, LockRange range);
+  /// Records what the owner holds in the range. Call it just before the grant.
+  void record_locks(const LockTable& table);
 
   /// False for a downgrade: another owner may take a shared lock at once.
   [[nodiscard]] bool is_possible() const { return !is_downgrade_; }
@@ -18,7 +22,10 @@ class LockUndo {
                      std::function<void()> on_done) const;
 
  private:
-  OwnerId owner_;
+  [[nodiscard]] std::vector<LockRange> subtract_later_calls(std::span<const LockRange> ranges) const;
+
+  HeldLock lock_;
+  LockTable later_calls_;
   std::vector<LockRange> unlocked_ranges_;
   std::vector<LockRange> upgraded_ranges_;
   bool is_downgrade_ = false;

@@ -1,7 +1,11 @@
 #include "client/locking/write_and_unlock.h"
 
 #include "client/data/transfer.h"
+#include "client/data/write_requests.h"
 #include "client/locking/lock_operation.h"
+#include "client/locking/lock_requests.h"
+#include "client/locking/lock_undo.h"
+#include "client/model/pending_changes.h"
 #include "client/session/errors.h"
 
 namespace rangefs::client {
@@ -19,24 +23,35 @@ bool may_combine(const CoreState& core, const FileState& file, LockRange range, 
 class WriteUnlockOperation final : public LockOperation {
  public:
   WriteUnlockOperation(CoreState& core, const OpenReference& open, const HeldLock& lock,
-                       std::span<const std::byte> data, Callback<bool> callback)
-      : LockOperation(core, open, lock), data_(data), callback_(std::move(callback)) {
+                       std::span<const std::byte> data, Stability stability, Callback<void> callback)
+      : LockOperation(core, open, lock), data_(data), stability_(stability), callback_(std::move(callback)) {
     priority = Priority::kStorage;
     is_recorded = true;
+  }
+
+  /// Call it once the operation is queued, so that it does not wait for its own change.
+  void start_write() {
+    if (!may_combine(core_, file_, lock_.range, data_.size())) return write_separately();
+    pin_ = FilePin{core_, open_->file};
+    change_serial_ = get_pending_changes(core_).begin_change(
+        core_, file_, {lock_.range.first, lock_.range.first + data_.size() - 1});
   }
 
   [[nodiscard]] bool is_covered_by(const DelegatedBytes& /*delegated*/) const override {
     return false;
   }
-  void run_locally() override { finish(false); }
+  void run_locally() override { write_separately(); }
   bool prepare_for_server() override { return require_commit(); }
   void fail_call(const Error& error) override {
-    complete_once(callback_, tl::make_unexpected(error));
+    if (!is_in_flight_) end_change();
+    // A separate write uses the caller's buffer until it ends.
+    if (!is_writing_separately_) complete_once(callback_, tl::make_unexpected(error));
   }
   [[nodiscard]] bool is_release() const override { return true; }
   [[nodiscard]] bool is_unlocking() const override { return callback_ != nullptr; }
 
   void handle_recorded_result(const nfs::FindCallResult& /*result*/) override {
+    end_attempt();
     if (file_.final_error) return;
     note_write();
     // Without a restart, the server may still have the lock.
@@ -47,10 +62,35 @@ class WriteUnlockOperation final : public LockOperation {
   }
 
  private:
+  void end_attempt() override {
+    is_in_flight_ = false;
+    if (file_.final_error) end_change();
+  }
+
+  void end_change() {
+    if (change_serial_ == 0) return;
+    get_pending_changes(core_).end_change(std::exchange(change_serial_, 0));
+    pin_.release();
+  }
+
+  void write_separately() {
+    hold_position();
+    is_writing_separately_ = true;
+    write_file(core_, open_, lock_.range.first, data_, stability_,
+               [self = share(this)](const Result<void>& result) { self->unlock_separately(result); });
+  }
+
+  void unlock_separately(const Result<void>& write_result) {
+    end_change();
+    if (!write_result) return finish(write_result);
+    release_locks(core_, open_, lock_.owner, lock_.range, std::exchange(callback_, nullptr), this);
+    set_state(State::kDone);
+  }
+
   bool encode_operations(nfs::CompoundBuilder& builder) override {
     if (is_written_) {
       if (encode_changes(builder)) return true;
-      finish(true);
+      finish({});
       return false;
     }
     if (!released_locks_.empty()) {  // The server that got the call has no call records.
@@ -62,13 +102,14 @@ class WriteUnlockOperation final : public LockOperation {
       released_locks_ = get_table().list_locks(lock_.owner, lock_.range);
     }
     if (released_locks_.empty()) {
-      finish(false);
+      write_separately();
       return false;
     }
     file_.leased_record.reset();
     get_table().release_lock(lock_.owner, lock_.range);
     builder.add_operations(nfs::WriteArgs{file_.open_stateid, lock_.range.first,
                                           nfs::Stability::kFileSync, view_data(data_)});
+    is_in_flight_ = true;
     changes_.clear();
     changes_.add_change({lock_.owner, lock_.range, LockAction::kUnlock});
     return encode_changes(builder);
@@ -78,11 +119,11 @@ class WriteUnlockOperation final : public LockOperation {
     if (!is_written_) {
       if (nfs::WriteResult result; !reply.take_result(result)) {
         restore_locks();
-        return finish(false);
+        return write_separately();
       }
       note_write();
     }
-    if (decode_changes(reply)) return finish(true);
+    if (decode_changes(reply)) return finish({});
     if (is_transient(reply.get_status())) return core_.session.retry_later(shared_from_this());
     core_.lose_file(file_, reply.get_status());
   }
@@ -92,6 +133,7 @@ class WriteUnlockOperation final : public LockOperation {
     is_recorded = false;
     PendingIo untracked_io;
     file_.cache.store_write(untracked_io, lock_.range.first, data_);
+    end_change();
   }
 
   void restore_locks() {
@@ -101,28 +143,33 @@ class WriteUnlockOperation final : public LockOperation {
     }
   }
 
-  void finish(bool is_done) {
+  void finish(Result<void> result) {
     set_state(State::kDone);
-    complete_once(callback_, is_done);
+    complete_once(callback_, std::move(result));
   }
 
   std::span<const std::byte> data_;
-  Callback<bool> callback_;
+  Stability stability_;
+  Callback<void> callback_;
+  FilePin pin_;
+  uint64_t change_serial_ = 0;  // In PendingChanges, until the write has ended.
+  bool is_in_flight_ = false;
+  bool is_writing_separately_ = false;
   std::vector<HeldLock> released_locks_;  // From the table, when the compound was sent.
   bool is_written_ = false;
 };
 
 }  // namespace
 
-void try_write_and_unlock(CoreState& core, const OpenReference& open, const HeldLock& lock,
-                          std::span<const std::byte> data, Callback<bool> callback) {
-  if (!check_open(core, *open, nfs::kShareWrite) ||
-      !may_combine(core, *open->file, lock.range, data.size())) {
-    return callback(false);
-  }
-  enqueue_operation(
-      core, *open->file,
-      std::make_shared<WriteUnlockOperation>(core, open, lock, data, std::move(callback)));
+void start_write_and_unlock(CoreState& core, const OpenReference& open, const HeldLock& lock,
+                            std::span<const std::byte> data, Stability stability,
+                            Callback<void> callback) {
+  if (auto usable = check_change(core, *open); !usable) return callback(std::move(usable));
+  const auto operation =
+      std::make_shared<WriteUnlockOperation>(core, open, lock, data, stability, std::move(callback));
+  LockUndo::note_call(*open->file, lock.owner, lock.range);
+  enqueue_operation(core, *open->file, operation);
+  operation->start_write();
 }
 
 }  // namespace rangefs::client

@@ -20,6 +20,7 @@
 namespace rangefs::client {
 
 class LockOperation;
+class LockUndo;
 using LockOperationList = std::list<std::shared_ptr<LockOperation>>;
 
 /// A lock owner that the server knows, or is being told about.
@@ -105,6 +106,11 @@ struct FileState : std::enable_shared_from_this<FileState> {
   bool server_notifies_waiters = false;
 
   size_t open_count = 0;
+  size_t reader_count = 0;  ///< Of those opens.
+  size_t writer_count = 0;
+  TimePoint open_time;
+  TimePoint last_release_time = TimePoint::min();  ///< As in CoreState.
+  bool holds_fence = false;  ///< Its opens count in `SharedState::fence_reference_count`.
   size_t pending_request_count = 0;  ///< Requests other than lock operations that need the open.
   std::vector<Callback<void>> close_callbacks;
   bool has_had_server_locks = false;
@@ -127,6 +133,8 @@ struct FileState : std::enable_shared_from_this<FileState> {
   LockOperationList submitted_lock_operations;
   size_t submitted_release_count = 0;
   bool is_waiting_for_lease = false;
+  /// They must learn of every later lock call, so the fast path is off while one exists.
+  std::vector<std::weak_ptr<LockUndo>> lock_undos;
 
   UncommittedWrites uncommitted;
   FileCache cache;
@@ -291,6 +299,9 @@ void complete_once(Callback<T>& callback, std::type_identity_t<Result<T>> result
 /// Fails unless `open` is usable and has all of `share_access`.
 [[nodiscard]] Result<void> check_open(const CoreState& core, const OpenInstance& open,
                                       uint32_t share_access = 0);
+
+/// Fails unless `open` is usable for writing, and the client is not fenced.
+[[nodiscard]] Result<void> check_change(const CoreState& core, const OpenInstance& open);
 
 /// Converts the failure of a call that used a stateid of `file`, losing the file if it is revoked.
 [[nodiscard]] Error handle_file_status(CoreState& core, FileState& file, nfs::Status status);

@@ -119,6 +119,10 @@ void PendingChanges::abandon_changes(const FileState* file) {
   if (file != nullptr && file->pending_request_count == 0) return;
   for (auto& [serial, change] : changes_) {
     if (change.expiry || (file != nullptr && change.file.get() != file)) continue;
+    if (change.is_call) {  // Its stamp is stale, so it sends no further change.
+      set_guards(change, Guards::kNone);
+      continue;
+    }
     CoreState& core = *change.core;
     change.expiry = std::max(core.latest_write_deadline, core.now);
     ++abandoned_count_;

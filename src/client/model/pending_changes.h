@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/time.h"
+#include "client/model/fence_stamp.h"
 #include "client/session/request.h"
 #include "locks/lock_table.h"
 #include "rangefs/error.h"
@@ -38,14 +39,29 @@ class PendingChanges {
     return wrap_callback(begin_change(core, file, range), std::move(callback));
   }
   /// The same for a change without an open file, such as a rename. `submit` gets the wrapper, and
-  /// returns the request, which fails instead of being sent again if the client is fenced.
+  /// returns the request, which fails instead of being sent once `stamp` permits no change.
   template <typename T, typename Submit>
-  auto& track_request(CoreState& core, Callback<T> callback, const Submit& submit) {
+  auto& track_request(CoreState& core, FenceStamp stamp, Callback<T> callback,
+                      const Submit& submit) {
     const uint64_t serial = add_change({&core}, false);
     auto& request = submit(wrap_callback(serial, std::move(callback)));
     changes_.at(serial).request = request.weak_from_this();
+    if (!stamp.permits_change()) request.cancellation = &fence_cancellation_;
     return request;
   }
+  /// Extends the barrier to all steps of a call, from its entry. The step that sends the change
+  /// registers that too, and checks the call's FenceStamp.
+  template <typename T>
+  [[nodiscard]] Callback<T> track_call(CoreState& core, Callback<T> callback) {
+    return wrap_callback(add_change({.core = &core, .is_call = true}, false), std::move(callback));
+  }
+
+  /// For a request that ends its change itself, by passing the result to `end_change`.
+  [[nodiscard]] uint64_t begin_change(CoreState& core, FileState& file, LockRange range);
+  /// The same for an OPEN in flight that may create its file. It can wait for a lock, so it delays
+  /// only a shutdown and the releases of a fenced client.
+  [[nodiscard]] uint64_t begin_creation(CoreState& core) { return add_change({&core}, true); }
+  void end_change(uint64_t serial);
 
   [[nodiscard]] bool is_empty() const { return changes_.empty(); }
   [[nodiscard]] bool has_guarded_change(const EndingLocks& locks) {
@@ -83,6 +99,7 @@ class PendingChanges {
     std::shared_ptr<FileState> file;
     LockRange range;
     std::weak_ptr<Request> request;  ///< Only if `file` is null.
+    bool is_call = false;  ///< See `track_call`.
     Guards guards = Guards::kNone;
     /// Set if the change is abandoned: the server refuses it from then on.
     std::optional<TimePoint> expiry;
@@ -96,9 +113,7 @@ class PendingChanges {
       callback(std::move(result));
     };
   }
-  uint64_t begin_change(CoreState& core, FileState& file, LockRange range);
   uint64_t add_change(Change change, bool is_locked);
-  void end_change(uint64_t serial);
   void erase_change(uint64_t serial);
   static void set_guards(Change& change, Guards guards);
   /// The latest one up to `last_serial`, or null.
@@ -108,7 +123,7 @@ class PendingChanges {
   std::map<uint64_t, Change> changes_;  // By serial.
   uint64_t last_serial_ = 0;
   size_t abandoned_count_ = 0;
-  Cancellation fence_cancellation_{Error{.code = ErrorCode::kLockLost}};
+  Cancellation fence_cancellation_{make_fence_error()};
 };
 
 /// Those of the client that `core` belongs to.

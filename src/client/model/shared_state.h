@@ -29,6 +29,11 @@ struct SharedState {
   std::shared_ptr<PendingChanges> pending_changes;  ///< See `get_pending_changes`.
   /// The pending changes that a valid lock on other bytes may guard. Any thread may read it.
   std::atomic<size_t> indirectly_guarded_count = 0;
+  uint64_t loss_count = 0;  ///< How often the client has been fenced.
+  /// While positive, the client starts no change. It counts the open Files that have lost a lock or
+  /// a write. A client that serves other processes fences each of them itself, so there it counts
+  /// the kLocksLost events that have yet to be delivered. Any thread may decrement it.
+  std::atomic<size_t> fence_reference_count = 0;
   /// Instance tokens, once for each pending request that fences or releases that process.
   std::multiset<std::string> dead_client_tokens;
 };

@@ -86,6 +86,7 @@ Status execute_operation(Compound& compound, const nfs::SetNameFlagsArgs& args) 
 }
 
 Status execute_operation(Compound& compound, const nfs::CreateArgs& args) {
+  if (compound.is_past_write_deadline()) return Status::kDelay;
   if (args.type <= nfs::FileKind::kRegular || args.type > nfs::FileKind::kFifo) {
     return Status::kBadType;
   }
@@ -119,6 +120,7 @@ Status execute_operation(Compound& compound, const nfs::CreateArgs& args) {
 }
 
 Status execute_operation(Compound& compound, const nfs::LinkArgs& args) {
+  if (compound.is_past_write_deadline()) return Status::kDelay;
   RANGEFS_RETURN_IF_ERROR(check_saved_file(compound));
   Store& store = compound.get_store();
   const std::scoped_lock lock{compound.get_server().namespace_mutex};
