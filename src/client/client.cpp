@@ -125,7 +125,7 @@ void start_open(Driver& driver, TimePoint now, RequestId id, Result<Location> ta
   });
   RoutedCall<OpenReference>::Attempt attempt =
       [id, options, stamp](CoreState& core, const Location& location, Timeout remaining,
-                    Callback<OpenReference> done) {
+                           Callback<OpenReference> done) {
         OpenOptions attempt_options = options;
         attempt_options.timeout = remaining;
         open_file(core, id, location, attempt_options, std::move(done), stamp);

@@ -70,6 +70,9 @@ void FileSystem::set_attributes(fuse_req_t request, fuse_ino_t node_id, struct s
       info != nullptr && changes.size ? std::optional{files_.get_handle(info).file} : std::nullopt;
   inode.pending_attributes.call_when_stable(PendingAttributes::kAll, [=, this, &inode] {
     if (file) return file->set_size_async(*changes.size, callback);
+    if (fence_.has_stale_request(fuse_req_ctx(request)->pid)) {
+      return static_cast<void>(fuse_reply_err(request, EIO));
+    }
     client_.set_attributes_async(inode.handle, changes, caller, callback);
   });
 }

@@ -50,6 +50,7 @@ bool OpenFileList::is_empty() const {
 }
 
 bool OpenFileList::has_lost_file() const {
+  if (revocation_count_ > 0) return true;
   const std::lock_guard lock(mutex_);
   return std::any_of(files_.begin(), files_.end(), std::mem_fn(&client::File::is_lost));
 }

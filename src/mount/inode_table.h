@@ -28,13 +28,17 @@ class OpenFileList {
   /// Does nothing if `file` was not added.
   void remove_file(const client::File& file);
   [[nodiscard]] bool is_empty() const;
+  /// Also true between the next two calls, while a revoked process has one of the opens.
   [[nodiscard]] bool has_lost_file() const;
+  void begin_revocation() { ++revocation_count_; }
+  void end_revocation() { --revocation_count_; }
   /// A closed File if there is none.
   [[nodiscard]] client::File get_any_file() const;
 
  private:
   mutable std::mutex mutex_;
   std::vector<const client::File*> files_;
+  std::atomic<size_t> revocation_count_ = 0;
 };
 
 /// A file that the kernel knows. Valid while a request that names it is unanswered.

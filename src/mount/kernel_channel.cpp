@@ -30,6 +30,12 @@ KernelChannel::KernelChannel(fuse_session* session, RequestFilter& filter)
 
 KernelChannel::~KernelChannel() { instance = nullptr; }
 
+ssize_t KernelChannel::refuse_request(uint64_t unique_id) {
+  fuse_out_header reply{.len = sizeof reply, .error = -EIO, .unique = unique_id};
+  iovec part{&reply, sizeof reply};
+  return writer_.write_reply(unique_id, {&part, 1});
+}
+
 ssize_t KernelChannel::read_request(int descriptor, void* buffer, size_t size,
                                     void* /*user_data*/) {
   const ssize_t read_size = read(descriptor, buffer, size);
@@ -41,9 +47,7 @@ ssize_t KernelChannel::read_request(int descriptor, void* buffer, size_t size,
     instance->kernel_minor_version_ = reinterpret_cast<const fuse_init_in*>(header + 1)->minor;
   }
   if (!instance->filter_.admit_request(*header)) {
-    fuse_out_header reply{.len = sizeof reply, .error = -EIO, .unique = header->unique};
-    iovec part{&reply, sizeof reply};
-    instance->writer_.write_reply(reply.unique, {&part, 1});
+    instance->refuse_request(header->unique);
     errno = EAGAIN;
     return -1;
   }
@@ -55,7 +59,9 @@ ssize_t KernelChannel::write_reply(int descriptor, iovec* parts, int part_count,
   // A notification has taken effect when its write returns, so it is never queued.
   const uint64_t unique_id = static_cast<const fuse_out_header*>(parts[0].iov_base)->unique;
   if (unique_id == 0) return writev(descriptor, parts, part_count);
-  instance->filter_.finish_request(unique_id);
+  if (!instance->filter_.finish_request(unique_id, part_count > 1 ? parts[1].iov_base : nullptr)) {
+    return instance->refuse_request(unique_id);
+  }
   const iovec& last_part = parts[part_count - 1];
   // The kernel sends no other request before it has the INIT reply.
   if (!instance->has_sent_init_reply_) {

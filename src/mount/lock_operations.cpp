@@ -159,7 +159,8 @@ void FileSystem::set_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info
 
 void FileSystem::acquire_flock(fuse_req_t request, Inode& inode, OpenHandle& handle,
                                const client::LockRequest& lock, const client::Caller& caller) {
-  if (!caller) return acquire_lock(request, &inode, handle, handle.file, lock);
+  if (!caller || handle.file.is_lost())
+    return acquire_lock(request, &inode, handle, handle.file, lock);
   std::unique_lock guard(handle.flock_mutex);
   const std::optional<client::File> file = handle.flock_file;
   guard.unlock();
@@ -218,11 +219,17 @@ void FileSystem::flush_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_in
   if (is_lock_owner && entry->second->pending_lock_count == 0)
     inode.handle_by_lock_owner.erase(entry);
   // Unlike an unlock, a close cannot keep its locks after a failed write-back.
-  const auto unlock = [=, &inode, file = handle.file](int error_number) {
+  const auto unlock = [=, &inode, file = handle.file, access = handle.access](int error_number) {
     if (error_number != 0 && is_lock_owner && inode.is_mapped) inode.mapped_file->clear_failures();
-    file.unlock_all_async(owner, [=](const client::Result<void>& result) {
-      fuse_reply_err(request, result ? error_number : client::get_errno(result.error()));
-    });
+    const auto reply = std::make_shared<CompletionGroup>(
+        [request](int result) { fuse_reply_err(request, result); });
+    reply->record_error(error_number);
+    const auto record_result = [reply](const client::Result<void>& result) {
+      if (!result) reply->record_error(client::get_errno(result.error()));
+    };
+    // No later call could report the loss of an unstable write.
+    if (access != client::Access::kRead) file.commit_async(record_result);
+    file.unlock_all_async(owner, record_result);
   };
   // The kernel has written back this file, and at exit and execve all others too.
   const pid_t thread_id = fuse_req_ctx(request)->pid;

@@ -100,11 +100,15 @@ tl::expected<void, std::string> run_mount(MountOptions options,
   if (auto prepared = prepare_mountpoint(options.mountpoint); !prepared) return prepared;
   std::signal(SIGPIPE, SIG_IGN);
   raise_priority();  // Before any thread starts.
-  options.client.on_event = [logger = spdlog::default_logger()](const client::Event& event) {
-    log_event(*logger, event);
-  };
   // No process has a lock before the file system exists, or after the client has shut down.
   std::atomic<ProcessFence*> fence = nullptr;
+  options.client.on_event = [&fence,
+                             logger = spdlog::default_logger()](const client::Event& event) {
+    log_event(*logger, event);
+    ProcessFence* current = fence;
+    if (current != nullptr && event.type == client::EventType::kLocksLost)
+      current->handle_lost_file(event);
+  };
   options.client.on_process_revoked = [&fence](uint32_t process_id) {
     if (ProcessFence* current = fence) current->revoke_process(static_cast<pid_t>(process_id));
   };
@@ -135,9 +139,17 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     FileSystem file_system(client, *root, invalidator, options.mountpoint);
     session = create_session(options, file_system);
     if (!session) return tl::make_unexpected("invalid mount option");
+    // Afterwards, the resolution of a "." in the path would wait for the request loop.
+    const auto canonical_path = std::filesystem::weakly_canonical(options.mountpoint);
     if (fuse_session_mount(session.get(), options.mountpoint.c_str()) != 0) {
       return tl::make_unexpected(fmt::format("cannot mount at {}", options.mountpoint));
     }
+    const auto device = read_device_number(canonical_path.c_str());
+    if (!device) {
+      fuse_session_unmount(session.get());
+      return tl::make_unexpected(fmt::format("cannot read the device of {}", options.mountpoint));
+    }
+    file_system.get_fence().get_lost_locks().set_device(*device);
     channel.emplace(session.get(), file_system.get_fence());
     invalidator.set_session(session.get());
     fence = &file_system.get_fence();

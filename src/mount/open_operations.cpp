@@ -70,6 +70,12 @@ void FileSystem::send_open(const std::shared_ptr<Open>& open) {
     if (!file && credentials_.should_retry(file.error(), *open->options.caller)) {
       return send_open(open);
     }
+    // The library fails the pending opens of all processes when any of them loses a lock.
+    if (!file && file.error().code == client::ErrorCode::kLockLost &&
+        open->options.creation != client::Creation::kCreateNew &&
+        !fence_.has_stale_request(open->thread.thread_id)) {
+      return send_open(open);
+    }
     if (!file && is_stale(file.error())) open_predictor_.expect_retry(open->thread);
     if (is_create) record_new_name(open->node_id, open->name);
     if (!file) return (is_create ? reply_entry_error : reply_error)(open->request, file.error());
@@ -90,6 +96,7 @@ void FileSystem::finish_open(const Open& open, client::File file, uint64_t open_
   const auto entry = is_create ? make_entry(open.node_id, open.name, handle.file.get_node())
                                : fuse_entry_param{.ino = open.node_id};
   Inode& inode = inodes_.get_inode(entry.ino);
+  fence_.get_lost_locks().add_description(info.fh, inode.shared_from_this(), handle.process_id);
   if (open.options.truncate) record_truncation(inode, 0);
   if (inode.open_count++ == 0) {
     inode.kernel_size.record_first_open();

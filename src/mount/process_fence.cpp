@@ -80,22 +80,60 @@ bool is_change(const fuse_in_header& header) {
   }
 }
 
+bool is_open_for_writing(const fuse_in_header& header) {
+  return header.opcode == FUSE_OPEN &&
+         (get_arguments<fuse_open_in>(header).flags & O_ACCMODE) != O_RDONLY;
+}
+
+UniqueFd open_pidfd(pid_t process_id) {
+  return UniqueFd{static_cast<int>(syscall(SYS_pidfd_open, process_id, 0))};
+}
+
+bool has_exited(const UniqueFd& process) {
+  pollfd entry{process.get(), POLLIN, 0};
+  return !process || poll(&entry, 1, 0) > 0;
+}
+
 }  // namespace
 
 bool ProcessFence::Fence::has_thread(pid_t thread_id) const {
   return process && thread_id > 0 && (tgkill(process_id, thread_id, 0) == 0 || errno == EPERM);
 }
 
+void ProcessFence::drop_pages(const std::shared_ptr<Inode>& inode,
+                              std::function<void(bool)> callback) {
+  if (!inode->is_mapped) return callback(true);
+  invalidator_.run_task(
+      inode->node_id,
+      [this, inode] { return invalidator_.invalidate_pages(inode->node_id, *inode->mapped_file); },
+      std::move(callback));
+}
+
 void ProcessFence::remove_finished_fences() {
-  std::erase_if(fences_, [](Fence& fence) {
-    if (pollfd entry{fence.process.get(), POLLIN, 0}; poll(&entry, 1, 0) > 0) fence.process.reset();
-    return !fence.process && fence.file_handles.empty();
+  std::erase_if(fences_, [this](Fence& fence) {
+    if (has_exited(fence.process)) fence.process.reset();
+    std::erase_if(fence.dependents, has_exited);
+    if (fence.process || !fence.dependents.empty() || !fence.file_handles.empty() ||
+        fence.is_dropping_mappings) {
+      return false;
+    }
+    for (const auto& inode : fence.mappable_inodes) {
+      // The cached pages may have stores whose write-back was refused.
+      drop_pages(inode, [inode](bool /*is_dropped*/) { inode->read_write_files.end_revocation(); });
+    }
+    return true;
   });
 }
 
 void ProcessFence::forget_lockers(const fuse_in_header& header) {
   if (header.opcode != FUSE_RELEASE && header.opcode != FUSE_FLUSH) return;
   const auto file_handle = get_arguments<uint64_t>(header);
+  if (header.opcode == FUSE_RELEASE) {
+    lost_locks_.remove_description(file_handle);
+  } else {
+    lost_locks_.record_close(file_handle, get_arguments<fuse_flush_in>(header).lock_owner,
+                             static_cast<pid_t>(header.pid));
+  }
   const auto lockers = lockers_.find(file_handle);
   if (lockers == lockers_.end()) return;
   if (header.opcode == FUSE_RELEASE) {
@@ -118,16 +156,73 @@ bool ProcessFence::admit_request(const fuse_in_header& header) {
       })) {
     return false;
   }
-  if (is_change(header))
+  // Every open examines its process, while no new descriptor can be taken for an inherited one.
+  if ((is_change(header) || header.opcode == FUSE_OPEN) &&
+      lost_locks_.depends_on_lost_lock(thread_id) &&
+      (is_change(header) || is_open_for_writing(header))) {
+    return false;
+  }
+  if (is_change(header)) {
     pending_changes_[header.unique] = {thread_id, file_handle, header.nodeid, BootClock::now()};
+  } else if (header.opcode == FUSE_LOOKUP || header.opcode == FUSE_GETATTR ||
+             header.opcode == FUSE_READLINK) {
+    pending_lookups_[header.unique] = {thread_id, header.opcode == FUSE_LOOKUP};
+  }
   return true;
 }
 
-void ProcessFence::finish_request(uint64_t unique_id) {
+bool ProcessFence::finish_request(uint64_t unique_id, const void* result) {
   std::unique_lock lock{mutex_};
   // Its waiters run when it is destroyed.
   const auto change = pending_changes_.extract(unique_id);
+  const auto lookup = pending_lookups_.extract(unique_id);
   lock.unlock();
+  if (!lookup || !lookup.mapped().is_stale) return true;
+  if (lookup.mapped().returns_entry && result != nullptr) {
+    const fuse_ino_t node_id = static_cast<const fuse_entry_out*>(result)->nodeid;
+    if (node_id != 0) inodes_.remove_references(node_id, 1);
+  }
+  return false;
+}
+
+void ProcessFence::mark_stale_requests() {
+  const auto mark_requests = [this](auto& requests) {
+    for (auto& [unique_id, request] : requests) {
+      request.is_stale = request.is_stale || lost_locks_.depends_on_lost_lock(request.thread_id);
+    }
+  };
+  mark_requests(pending_changes_);
+  mark_requests(pending_lookups_);
+}
+
+bool ProcessFence::has_stale_request(pid_t thread_id) {
+  const std::lock_guard lock{mutex_};
+  return lost_locks_.depends_on_lost_lock(thread_id) ||
+         std::ranges::any_of(pending_changes_, [&](const auto& entry) {
+           return entry.second.is_stale && entry.second.thread_id == thread_id;
+         });
+}
+
+void ProcessFence::handle_lost_file(const client::Event& event) {
+  // The server no longer reports changes of the cached pages.
+  for (const auto& inode : inodes_.list_mapped_inodes()) {
+    if (inode->handle == event.file) drop_pages(inode, [](bool /*is_dropped*/) {});
+  }
+  if (event.owner_ids.empty()) return;
+  const std::lock_guard lock{mutex_};
+  for (const auto& [file_handle, lockers] : lockers_) {
+    for (const auto& [owner_id, locker] : lockers) {
+      if (!std::ranges::binary_search(event.owner_ids, owner_id) || !locker.file.is_lost() ||
+          locker.file.get_node().handle != event.file) {
+        continue;
+      }
+      spdlog::error(
+          "process {} has lost a lock; its changes fail with EIO until it closes that file",
+          locker.process_id);
+      lost_locks_.add_lost_lock(file_handle, owner_id, locker.process_id, locker.request_time);
+    }
+  }
+  mark_stale_requests();
 }
 
 bool ProcessFence::has_change_before(fuse_ino_t node_id, TimePoint time) {
@@ -151,6 +246,11 @@ void ProcessFence::record_lock_request(uint64_t file_handle, const client::File&
   const auto thread_id = static_cast<pid_t>(owner.process_id);
   const std::lock_guard lock{mutex_};
   const auto [entry, is_new] = lockers_[file_handle].try_emplace(owner.id, Locker{file, thread_id});
+  if (is_new) {
+    const auto status = get_recent_process_status(thread_id);
+    entry->second.process_id = status ? status->process_id : thread_id;
+    entry->second.request_time = BootClock::now();
+  }
   // The request may have been admitted just before its process was revoked.
   for (Fence& fence : fences_) {
     if (!is_new || !fence.has_thread(thread_id)) continue;
@@ -180,27 +280,43 @@ bool ProcessFence::may_read_pages(const Inode& inode) {
   });
 }
 
-bool ProcessFence::drop_mappings(pid_t process_id) {
-  const auto mapped_numbers = list_shared_mappings(process_id);
+bool ProcessFence::drop_mappings(Fence& fence) {
   absl::flat_hash_set<ino_t> numbers;
-  if (mapped_numbers) numbers.insert(mapped_numbers->begin(), mapped_numbers->end());
-  std::unique_lock lock{mutex_};
-  for (Fence& fence : fences_) {
-    if (fence.process_id != process_id) continue;
-    if (!mapped_numbers) {
-      if (fence.process) return false;  // Nothing shows that it has no mapping.
-      continue;
-    }
-    fence.mapped_inode_numbers = numbers;
+  std::vector<std::shared_ptr<Inode>> mappable_inodes;
+  std::vector<UniqueFd> dependents;
+  for (const pid_t process_id : list_process_ids()) {
+    if (process_id != fence.process_id && !lost_locks_.depends_on_lost_lock(process_id)) continue;
+    // In this order, because a mapping outlives its descriptor.
+    const auto inodes = lost_locks_.list_mappable_files(process_id);
+    const auto mapped_numbers = list_shared_mappings(process_id);
+    dependents.push_back(open_pidfd(process_id));
+    // Nothing shows that it has no mapping.
+    if (!mapped_numbers && !has_exited(dependents.back())) return false;
+    if (mapped_numbers) numbers.insert(mapped_numbers->begin(), mapped_numbers->end());
+    mappable_inodes.insert(mappable_inodes.end(), inodes.begin(), inodes.end());
   }
+  std::erase_if(mappable_inodes,
+                [&](const auto& inode) { return numbers.contains(inode->inode_number); });
+  absl::flat_hash_set<ino_t> dropped_numbers = numbers;
+  for (const auto& inode : mappable_inodes) dropped_numbers.insert(inode->inode_number);
+  std::unique_lock lock{mutex_};
+  if (!read_process_node(fence.process_id) && !has_exited(fence.process)) return false;
+  fence.dependents = std::move(dependents);
+  fence.mapped_inode_numbers = dropped_numbers;
   lock.unlock();
-  return std::ranges::all_of(inodes_.list_mapped_inodes(), [&](const auto& inode) {
-    if (!numbers.contains(inode->inode_number)) return true;
-    // The process still has its locks, so what it has stored so far may be written back.
-    const bool is_dropped = invalidator_.invalidate_pages(inode->node_id, *inode->mapped_file);
-    inode->mapped_file->clear_failures();
-    return is_dropped;
-  });
+  const bool are_dropped =
+      std::ranges::all_of(inodes_.list_mapped_inodes(), [&](const auto& inode) {
+        if (!dropped_numbers.contains(inode->inode_number)) return true;
+        // The process still has its locks, so what it has stored so far may be written back.
+        const bool is_dropped = invalidator_.invalidate_pages(inode->node_id, *inode->mapped_file);
+        inode->mapped_file->clear_failures();
+        return is_dropped;
+      });
+  for (const auto& inode : mappable_inodes) inode->read_write_files.begin_revocation();
+  lock.lock();
+  fence.mappable_inodes = std::move(mappable_inodes);
+  fence.mapped_inode_numbers = std::move(numbers);
+  return are_dropped;
 }
 
 void ProcessFence::revoke_process(pid_t named_id) {
@@ -218,8 +334,7 @@ void ProcessFence::revoke_process(pid_t named_id) {
     }
   });
   std::unique_lock lock{mutex_};
-  Fence& fence = fences_.emplace_back(
-      Fence{process_id, UniqueFd{static_cast<int>(syscall(SYS_pidfd_open, process_id, 0))}});
+  Fence& fence = fences_.emplace_back(Fence{process_id, open_pidfd(process_id)});
   for (auto& [file_handle, lockers] : lockers_) {
     for (auto& [owner_id, locker] : lockers) {
       if (locker.thread_id != named_id && !fence.has_thread(locker.thread_id)) continue;
@@ -227,17 +342,25 @@ void ProcessFence::revoke_process(pid_t named_id) {
       locker.release = release;
       fence.file_handles.insert(file_handle);
       owners->emplace_back(locker.file, owner_id);
+      lost_locks_.add_lost_lock(file_handle, owner_id, process_id, locker.request_time);
     }
   }
+  mark_stale_requests();
   for (auto& [unique_id, change] : pending_changes_) {
-    if (fence.file_handles.contains(change.file_handle) || fence.has_thread(change.thread_id)) {
+    if (change.is_stale || fence.file_handles.contains(change.file_handle) ||
+        fence.has_thread(change.thread_id)) {
       change.waiters.push_back(release);
     }
   }
   lock.unlock();
   invalidator_.run_task(
       PageInvalidator::get_queue_id(process_id),
-      [this, process_id] { return drop_mappings(process_id); },
+      [this, &fence] {
+        const bool is_dropped = drop_mappings(fence);
+        const std::lock_guard guard{mutex_};
+        fence.is_dropping_mappings = false;
+        return is_dropped;
+      },
       [release](bool is_dropped) { release->record_error(is_dropped ? 0 : EIO); });
 }
 

@@ -10,18 +10,23 @@
 #include "mount/completion_group.h"
 #include "mount/inode_table.h"
 #include "mount/kernel_channel.h"
+#include "mount/lost_lock_table.h"
 #include "mount/page_invalidator.h"
 
 namespace rangefs::mount {
 
-/// Ends the locks of one process, as `rangefs admin revoke --pid` asks. The locks are released only
-/// after the process can change nothing any more:
+/// Refuses each change and each open for writing by a process that depends on a lost lock.
+///
+/// Also ends the locks of one process, as `rangefs admin revoke --pid` asks. They are released only
+/// after it and its dependents can change nothing any more:
 ///
 /// 1. Its requests fail with EIO until it exits, and so do everyone's requests on the open file
 ///    descriptions through which it has locked. Unlocks and closes still work.
-/// 2. The files that it maps for writing lose their cached pages, and get no new ones. All mappings
-///    of a file share its pages, so they all get SIGBUS.
-/// 3. Its changes in flight finish.
+/// 2. The files that they map for writing lose their cached pages, and get no new ones. All
+/// mappings
+///    of a file share its pages, so they all get SIGBUS. In the files that they could still map,
+///    that applies to the mappings of read-write descriptors.
+/// 3. Their changes in flight finish.
 ///
 /// Thread-safe. See journal/finding-a-hang.md.
 class ProcessFence final : public RequestFilter {
@@ -31,9 +36,14 @@ class ProcessFence final : public RequestFilter {
 
   /// Returns at once.
   void revoke_process(pid_t process_id);
+  /// For a kLocksLost event.
+  void handle_lost_file(const client::Event& event);
+  LostLockTable& get_lost_locks() { return lost_locks_; }
+  /// Whether the thread's pending request began before the loss of a lock on which it depends.
+  [[nodiscard]] bool has_stale_request(pid_t thread_id);
 
   [[nodiscard]] bool admit_request(const fuse_in_header& header) override;
-  void finish_request(uint64_t unique_id) override;
+  [[nodiscard]] bool finish_request(uint64_t unique_id, const void* result) override;
 
   /// Call before requesting a lock through the open file description `file_handle`.
   void record_lock_request(uint64_t file_handle, const client::File& file, client::LockOwner owner);
@@ -54,12 +64,18 @@ class ProcessFence final : public RequestFilter {
     UniqueFd process;  ///< A pidfd; closed once the process has exited.
     absl::flat_hash_set<uint64_t> file_handles;
     absl::flat_hash_set<ino_t> mapped_inode_numbers;
+    std::vector<UniqueFd> dependents;  ///< The pidfds of those that are running.
+    /// See `OpenFileList::begin_revocation`.
+    std::vector<std::shared_ptr<Inode>> mappable_inodes;
+    bool is_dropping_mappings = true;
 
     [[nodiscard]] bool has_thread(pid_t thread_id) const;
   };
   struct Locker {
     client::File file;
     pid_t thread_id = 0;
+    pid_t process_id = 0;
+    TimePoint request_time;
     bool is_revoked = false;
     std::weak_ptr<CompletionGroup> release;  ///< Releases the owner's locks when it ends.
   };
@@ -69,20 +85,31 @@ class ProcessFence final : public RequestFilter {
     fuse_ino_t node_id = 0;
     TimePoint start_time;
     std::vector<std::shared_ptr<CompletionGroup>> waiters;
+    bool is_stale = false;
+  };
+  /// A step of a path's resolution, which a change may follow in the same system call.
+  struct PendingLookup {
+    pid_t thread_id = 0;
+    bool returns_entry = false;
+    bool is_stale = false;
   };
 
-  bool drop_mappings(pid_t process_id);
+  bool drop_mappings(Fence& fence);
+  void drop_pages(const std::shared_ptr<Inode>& inode, std::function<void(bool)> callback);
   /// These require `mutex_`.
   void remove_finished_fences();
+  void mark_stale_requests();
   void forget_lockers(const fuse_in_header& header);
 
   InodeTable& inodes_;
   PageInvalidator& invalidator_;
+  LostLockTable lost_locks_;
   std::mutex mutex_;
   std::list<Fence> fences_;
   /// By open file description and lock owner.
   absl::flat_hash_map<uint64_t, absl::flat_hash_map<uint64_t, Locker>> lockers_;
   absl::flat_hash_map<uint64_t, PendingChange> pending_changes_;  ///< By request.
+  absl::flat_hash_map<uint64_t, PendingLookup> pending_lookups_;
 };
 
 }  // namespace rangefs::mount

@@ -14,11 +14,7 @@ class LockAndReadCall : public std::enable_shared_from_this<LockAndReadCall> {
  public:
   LockAndReadCall(CoreState& core, const OpenReference& open, const HeldLock& lock,
                   std::span<std::byte> buffer, Callback<LockedRead> callback)
-      : core_(core),
-        open_(open),
-        lock_(lock),
-        read_{buffer},
-        callback_(std::move(callback)) {}
+      : core_(core), open_(open), lock_(lock), read_{buffer}, callback_(std::move(callback)) {}
 
   void start(RequestId id, const LockRequest& request) {
     id_ = id;
@@ -116,7 +112,8 @@ void write_and_unlock(CoreState& core, const OpenReference& open, Range range,
                       Callback<void> callback) {
   const Result<LockRange> lock_range = convert_range(range);
   if (!lock_range) return callback(tl::make_unexpected(lock_range.error()));
-  start_write_and_unlock(core, open, {open->resolve_owner(owner), *lock_range}, data, stability, std::move(callback));
+  start_write_and_unlock(core, open, {open->resolve_owner(owner), *lock_range}, data, stability,
+                         std::move(callback));
 }
 
 }  // namespace rangefs::client

@@ -167,15 +167,15 @@ void end_lost_file(CoreState& core, FileState& file, nfs::Status status) {
   if (file.final_error) return;
   const FileReference reference = file.shared_from_this();
   const size_t lock_count = file.locks.take_contents().table.get_lock_count();
-  file.holds_fence = !core.options.serves_other_processes &&
-                     (lock_count > 0 || !file.uncommitted.extents.empty());
+  file.holds_fence =
+      !core.options.serves_other_processes && (lock_count > 0 || !file.uncommitted.extents.empty());
   if (file.holds_fence) core.shared->fence_reference_count += file.open_count;
   file.is_lost = true;
   core.statistics.lost_lock_count += lock_count;
   core.effects.report_event({.type = EventType::kLocksLost,
                              .file = {file.handle, core.options.group_index},
                              .lock_count = lock_count,
-.owner_ids = list_lock_owners(file)});
+                             .owner_ids = list_lock_owners(file)});
   retire_file(core, file,
               {.code = ErrorCode::kLockLost, .nfs_status = static_cast<uint32_t>(status)});
   close_at_server(core, reference, nullptr);
@@ -213,7 +213,8 @@ void advance_file(CoreState& core, FileState& file) {
   if (is_unused(file)) return close_unused_file(core, file);
   std::erase_if(file.lock_undos, [](const auto& undo) { return undo.expired(); });
   if ((file.delegation.is_usable() || file.locks.get_delegated_bytes().has_ranges()) &&
-      !file.has_lock_operations() && file.finished_owners.empty() && file.lock_undos.empty() && !core.final_error && !has_foreign_unstable_writes(core)) {
+      !file.has_lock_operations() && file.finished_owners.empty() && file.lock_undos.empty() &&
+      !core.final_error && !has_foreign_unstable_writes(core)) {
     file.locks.enable_fast_path();
   }
 }
@@ -225,12 +226,12 @@ void add_open(CoreState& core, const OpenReference& open, bool is_new_file) {
   if (file.open_count++ > 0 || is_new_file) return;
   // The state lives on for this open, so no CLOSE will end the locks of the closed Files.
   const std::vector<uint64_t> owner_ids = list_lock_owners(file);
-  const auto finish_step = [open, pending_count = std::make_shared<size_t>(owner_ids.size() + 1),
-                            callbacks = std::exchange(file.close_callbacks, {})](
-                               const Result<void>& /*result*/) {
-    if (--*pending_count > 0) return;
-    for (const auto& callback : callbacks) callback(get_commit_result(*open->file));
-  };
+  const auto finish_step =
+      [open, pending_count = std::make_shared<size_t>(owner_ids.size() + 1),
+       callbacks = std::exchange(file.close_callbacks, {})](const Result<void>& /*result*/) {
+        if (--*pending_count > 0) return;
+        for (const auto& callback : callbacks) callback(get_commit_result(*open->file));
+      };
   for (const uint64_t owner_id : owner_ids) {
     release_locks(core, open, OwnerId{owner_id}, std::nullopt, finish_step);
   }

@@ -308,7 +308,8 @@ void set_attributes(CoreState& core, const Handle& handle, const AttributeChange
 
 void set_attributes(CoreState& core, const OpenReference& open, const AttributeChanges& changes,
                     Callback<Attributes> callback, const Request* parent) {
-  if (const auto usable = changes.size ? check_change(core, *open) : check_open(core, *open); !usable) {
+  if (const auto usable = changes.size ? check_change(core, *open) : check_open(core, *open);
+      !usable) {
     return callback(tl::make_unexpected(usable.error()));
   }
   if (changes.size) {

@@ -38,8 +38,8 @@ constexpr uint64_t kPrivateOwnerBase = 0xf11e'0000'0000'0000;
 /// already, that redundant open is closed again.
 class OpenRequest final : public Request {
  public:
-  OpenRequest(CoreState& core, Location location, const OpenOptions& options,
-              FenceStamp stamp, Callback<OpenReference> callback)
+  OpenRequest(CoreState& core, Location location, const OpenOptions& options, FenceStamp stamp,
+              Callback<OpenReference> callback)
       : core_(core),
         stamp_(stamp),
         location_(std::move(location)),
@@ -215,8 +215,8 @@ class OpenRequest final : public Request {
   [[nodiscard]] std::optional<Error> get_client_error() const {
     if (core_.final_error) return core_.final_error;
     const bool is_change = options_.truncate || options_.creation != Creation::kOpenExisting;
-    const bool is_fenced =
-        is_change ? !stamp_.permits_change() : options_.access != Access::kRead && stamp_.is_stale();
+    const bool is_fenced = is_change ? !stamp_.permits_change()
+                                     : options_.access != Access::kRead && stamp_.is_stale();
     return is_fenced ? std::optional{make_fence_error()} : std::nullopt;
   }
 
@@ -457,7 +457,8 @@ class OpenRequest final : public Request {
       self->interruption_.disarm(self->core_);
       const auto& error = self->open_->file->final_error;
       if (error) return self->handle_failure(*error);
-      if (std::exchange(self->lock_undo_, nullptr)) self->core_.schedule_advance(*self->open_->file);
+      if (std::exchange(self->lock_undo_, nullptr))
+        self->core_.schedule_advance(*self->open_->file);
       complete_once(self->callback_, self->open_);
     });
   }
@@ -535,7 +536,9 @@ std::string format_open_owner(uint64_t serial) { return fmt::format("open {:x}",
 void open_file(CoreState& core, RequestId id, Location location, const OpenOptions& options,
                Callback<OpenReference> callback, std::optional<FenceStamp> stamp) {
   if (core.final_error) return callback(tl::make_unexpected(*core.final_error));
-  std::make_shared<OpenRequest>(core, std::move(location), options, stamp.value_or(FenceStamp{*core.shared}), std::move(callback))->start(id);
+  std::make_shared<OpenRequest>(core, std::move(location), options,
+                                stamp.value_or(FenceStamp{*core.shared}), std::move(callback))
+      ->start(id);
 }
 
 }  // namespace rangefs::client

@@ -187,9 +187,9 @@ Stability begin_write_attempt(CoreState& core, FileState& file, LockRange range,
   ++state.write_in_flight_count;
   // A lock in another replica group may guard this write. If its release had to wait for a commit,
   // an outage of this group would stall the users of that one.
-  const bool may_have_remote_guard = std::ranges::any_of(core.shared->cores, [&](const CoreState* other) {
-    return other != &core && other->has_open_files();
-  });
+  const bool may_have_remote_guard = std::ranges::any_of(
+      core.shared->cores,
+      [&](const CoreState* other) { return other != &core && other->has_open_files(); });
   // The reply to an earlier stable write would come last, and discard this write's extent.
   const bool may_overtake = state.stable_span && state.stable_span->overlaps(range);
   if (requested == Stability::kStable || may_have_remote_guard || may_overtake ||

@@ -138,8 +138,7 @@ struct Driver::Channel final : CoreEffects {
   void report_long_wait() override { driver.detection_.report_long_wait(); }
   void report_event(const Event& event) override {
     if (!driver.options_.on_event) return;
-    const bool holds_fence =
-        driver.options_.serves_other_processes && event.lock_count > 0;
+    const bool holds_fence = driver.options_.serves_other_processes && event.lock_count > 0;
     if (holds_fence) ++driver.core_options_.shared_state->fence_reference_count;
     driver.defer_action([this, event, holds_fence] {
       driver.options_.on_event(event);

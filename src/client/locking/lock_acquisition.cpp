@@ -30,7 +30,8 @@ class AcquireOperation final : public LockOperation {
                    Callback<Grantor> callback, std::shared_ptr<AttachedRead> read)
       : LockOperation(core, open, lock), callback_(std::move(callback)), read_(std::move(read)) {}
 
-  void start(RequestId id, const LockRequest& request, Request* parent, const std::shared_ptr<LockUndo>& undo) {
+  void start(RequestId id, const LockRequest& request, Request* parent,
+             const std::shared_ptr<LockUndo>& undo) {
     const Timeout timeout = request.timeout;
     lock_undo_ = undo;
     parent_ = parent;
@@ -456,7 +457,8 @@ class AcquireOperation final : public LockOperation {
 
 void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,
                   const LockRequest& request, Callback<Grantor> callback,
-                  std::shared_ptr<AttachedRead> read, Request* parent, const std::shared_ptr<LockUndo>& undo) {
+                  std::shared_ptr<AttachedRead> read, Request* parent,
+                  const std::shared_ptr<LockUndo>& undo) {
   const Result<HeldLock> lock =
       check_open(core, *open, get_required_access(request.type)).and_then([&] {
         return convert_lock_request(*open, request);

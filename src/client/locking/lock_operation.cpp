@@ -248,12 +248,14 @@ bool LockOperation::decode_changes(Reply& reply) {
   return true;
 }
 
-void enqueue_operation(CoreState& core, FileState& file, std::shared_ptr<LockOperation> operation, const LockOperation* predecessor) {
+void enqueue_operation(CoreState& core, FileState& file, std::shared_ptr<LockOperation> operation,
+                       const LockOperation* predecessor) {
   LockOperationList& queue = file.lock_operations;
   auto position = queue.end();
   if (predecessor != nullptr) {
     operation->inherit_serial(*predecessor);
-    position = std::next(std::find_if(queue.begin(), queue.end(), [&](const auto& other) { return other.get() == predecessor; }));
+    position = std::next(std::find_if(
+        queue.begin(), queue.end(), [&](const auto& other) { return other.get() == predecessor; }));
   }
   file.locks.disable_fast_path();
   operation->wait_for_guarded_changes();

@@ -212,7 +212,8 @@ void free_finished_owners(CoreState& core, const OpenReference& open,
 }
 
 void release_locks(CoreState& core, const OpenReference& open, OwnerId owner,
-                   std::optional<LockRange> range, Callback<void> callback, const LockOperation* predecessor) {
+                   std::optional<LockRange> range, Callback<void> callback,
+                   const LockOperation* predecessor) {
   if (open->file->final_error) return callback(tl::make_unexpected(*open->file->final_error));
   FileState& file = *open->file;
   const auto held =

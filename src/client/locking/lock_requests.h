@@ -24,7 +24,8 @@ struct AttachedRead {
 /// prepared to take this lock back.
 void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,
                   const LockRequest& request, Callback<Grantor> callback,
-                  std::shared_ptr<AttachedRead> read = nullptr, Request* parent = nullptr, const std::shared_ptr<LockUndo>& undo = nullptr);
+                  std::shared_ptr<AttachedRead> read = nullptr, Request* parent = nullptr,
+                  const std::shared_ptr<LockUndo>& undo = nullptr);
 
 /// Whether a lock of `file` was released past a lease deadline that has not been renewed since.
 [[nodiscard]] inline bool has_unverified_release(const FileState& file) {

@@ -52,8 +52,7 @@ void LockUndo::restore_locks(CoreState& core, const OpenReference& open,
                               kNoWait};
     acquire_lock(core, RequestId{}, open, request, finish_step);
   }
-  for (const LockRange range : unlocks)
-    release_locks(core, open, lock_.owner, range, finish_step);
+  for (const LockRange range : unlocks) release_locks(core, open, lock_.owner, range, finish_step);
   finish_step();
 }
 

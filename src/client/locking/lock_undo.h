@@ -22,7 +22,8 @@ class LockUndo : public std::enable_shared_from_this<LockUndo> {
                      std::function<void()> on_done) const;
 
  private:
-  [[nodiscard]] std::vector<LockRange> subtract_later_calls(std::span<const LockRange> ranges) const;
+  [[nodiscard]] std::vector<LockRange> subtract_later_calls(
+      std::span<const LockRange> ranges) const;
 
   HeldLock lock_;
   LockTable later_calls_;

@@ -23,8 +23,12 @@ bool may_combine(const CoreState& core, const FileState& file, LockRange range, 
 class WriteUnlockOperation final : public LockOperation {
  public:
   WriteUnlockOperation(CoreState& core, const OpenReference& open, const HeldLock& lock,
-                       std::span<const std::byte> data, Stability stability, Callback<void> callback)
-      : LockOperation(core, open, lock), data_(data), stability_(stability), callback_(std::move(callback)) {
+                       std::span<const std::byte> data, Stability stability,
+                       Callback<void> callback)
+      : LockOperation(core, open, lock),
+        data_(data),
+        stability_(stability),
+        callback_(std::move(callback)) {
     priority = Priority::kStorage;
     is_recorded = true;
   }
@@ -76,8 +80,9 @@ class WriteUnlockOperation final : public LockOperation {
   void write_separately() {
     hold_position();
     is_writing_separately_ = true;
-    write_file(core_, open_, lock_.range.first, data_, stability_,
-               [self = share(this)](const Result<void>& result) { self->unlock_separately(result); });
+    write_file(
+        core_, open_, lock_.range.first, data_, stability_,
+        [self = share(this)](const Result<void>& result) { self->unlock_separately(result); });
   }
 
   void unlock_separately(const Result<void>& write_result) {
@@ -165,8 +170,8 @@ void start_write_and_unlock(CoreState& core, const OpenReference& open, const He
                             std::span<const std::byte> data, Stability stability,
                             Callback<void> callback) {
   if (auto usable = check_change(core, *open); !usable) return callback(std::move(usable));
-  const auto operation =
-      std::make_shared<WriteUnlockOperation>(core, open, lock, data, stability, std::move(callback));
+  const auto operation = std::make_shared<WriteUnlockOperation>(core, open, lock, data, stability,
+                                                                std::move(callback));
   LockUndo::note_call(*open->file, lock.owner, lock.range);
   enqueue_operation(core, *open->file, operation);
   operation->start_write();

@@ -110,7 +110,7 @@ struct FileState : std::enable_shared_from_this<FileState> {
   size_t writer_count = 0;
   TimePoint open_time;
   TimePoint last_release_time = TimePoint::min();  ///< As in CoreState.
-  bool holds_fence = false;  ///< Its opens count in `SharedState::fence_reference_count`.
+  bool holds_fence = false;          ///< Its opens count in `SharedState::fence_reference_count`.
   size_t pending_request_count = 0;  ///< Requests other than lock operations that need the open.
   std::vector<Callback<void>> close_callbacks;
   bool has_had_server_locks = false;

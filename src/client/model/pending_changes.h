@@ -99,7 +99,7 @@ class PendingChanges {
     std::shared_ptr<FileState> file;
     LockRange range;
     std::weak_ptr<Request> request;  ///< Only if `file` is null.
-    bool is_call = false;  ///< See `track_call`.
+    bool is_call = false;            ///< See `track_call`.
     Guards guards = Guards::kNone;
     /// Set if the change is abandoned: the server refuses it from then on.
     std::optional<TimePoint> expiry;

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "mount/process_tree.h"
+
+namespace rangefs::mount {
+
+struct Inode;
+
+/// The locks that have ended without their owners' consent and whose descriptors are still open,
+/// and the processes that may depend on them:
+///
+/// - the process that requested the lock;
+/// - each process that shares the lock's open file description;
+/// - their descendants.
+///
+/// /proc shows only the file of a descriptor. So a process is taken to share the description unless
+/// it can have opened or inherited another one of that file. Thread-safe.
+class LostLockTable {
+ public:
+  /// Of the mount. Call it before the first request.
+  void set_device(dev_t device) { device_ = device; }
+
+  void add_description(uint64_t file_handle, std::shared_ptr<Inode> inode, pid_t opener_id);
+  void remove_description(uint64_t file_handle);
+  /// The thread, whose POSIX lock owner is `owner_id`, has closed a descriptor.
+  void record_close(uint64_t file_handle, uint64_t owner_id, pid_t thread_id);
+  /// The process `locker_id` existed at `lock_time`.
+  void add_lost_lock(uint64_t file_handle, uint64_t owner_id, pid_t locker_id, TimePoint lock_time);
+
+  /// On the request loop, the thread must be waiting for a request other than FLUSH.
+  [[nodiscard]] bool depends_on_lost_lock(pid_t thread_id);
+  /// The files that the process could map for writing. Not for the request loop.
+  [[nodiscard]] std::vector<std::shared_ptr<Inode>> list_mappable_files(pid_t process_id);
+
+ private:
+  struct Description {
+    std::shared_ptr<Inode> inode;
+    pid_t opener_id = 0;
+    TimePoint open_time;
+    std::vector<uint64_t> lost_lock_serials;
+  };
+  struct LostLock {
+    uint64_t file_handle = 0;
+    uint64_t owner_id = 0;
+    std::optional<pid_t> locker_id;  ///< Until it closes the descriptor.
+    TimePoint lock_time;
+  };
+  /// A process that does not depend on a lost lock cannot come to, so it is examined once for each.
+  struct Dependencies {
+    uint64_t last_examined_serial = 0;
+    std::vector<uint64_t> serials;
+  };
+  using ProcessKey = std::pair<pid_t, TimePoint>;
+
+  /// These require `mutex_`.
+  void examine_process(const std::vector<ProcessNode>& ancestry,
+                       const std::vector<OpenDescriptor>& descriptors);
+  [[nodiscard]] bool has_lost_lock(Dependencies& dependencies) const;
+
+  dev_t device_ = 0;
+  std::mutex mutex_;
+  absl::flat_hash_map<uint64_t, Description> descriptions_;  // By file handle.
+  std::map<uint64_t, LostLock> lost_locks_;                  // By serial.
+  uint64_t last_serial_ = 0;
+  std::map<ProcessKey, Dependencies> dependencies_;
+};
+
+}  // namespace rangefs::mount

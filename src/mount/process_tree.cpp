@@ -1,0 +1,82 @@
+#include "mount/process_tree.h"
+
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "base/process_status.h"
+#include "mount/thread_status.h"
+
+namespace rangefs::mount {
+namespace {
+
+/// The device and the inode number.
+std::optional<std::pair<dev_t, ino_t>> read_file_identity(const char* path) {
+  struct statx status {};
+  if (statx(AT_FDCWD, path, AT_STATX_DONT_SYNC, STATX_INO, &status) != 0) return std::nullopt;
+  return std::pair<dev_t, ino_t>{makedev(status.stx_dev_major, status.stx_dev_minor),
+                                 status.stx_ino};
+}
+
+}  // namespace
+
+std::optional<ProcessNode> read_process_node(pid_t thread_id) {
+  const StatusFile status{thread_id};
+  ProcessNode node;
+  if (!absl::SimpleAtoi(status.get_field("Tgid"), &node.process_id) ||
+      !absl::SimpleAtoi(status.get_field("PPid"), &node.parent_id)) {
+    return std::nullopt;
+  }
+  node.max_start_time = read_start_time(node.process_id);
+  node.min_start_time =
+      node.max_start_time - Duration{std::chrono::seconds{1}} / sysconf(_SC_CLK_TCK);
+  return node;
+}
+
+std::vector<ProcessNode> list_ancestry(const ProcessNode& process) {
+  std::vector ancestry{process};
+  while (const auto parent = read_process_node(ancestry.back().parent_id)) {
+    ancestry.push_back(*parent);
+  }
+  return ancestry;
+}
+
+std::vector<pid_t> list_process_ids() {
+  std::vector<pid_t> process_ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
+       entry.increment(error)) {
+    if (pid_t process_id = 0; absl::SimpleAtoi(entry->path().filename().string(), &process_id)) {
+      process_ids.push_back(process_id);
+    }
+  }
+  return process_ids;
+}
+
+std::vector<OpenDescriptor> list_descriptors(pid_t thread_id, dev_t device) {
+  constexpr mode_t kReadWriteMode = S_IRUSR | S_IWUSR;
+  std::vector<OpenDescriptor> descriptors;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error), end;
+       entry != end; entry.increment(error)) {
+    const auto identity = read_file_identity(entry->path().c_str());
+    // The mode of the link shows the descriptor's access.
+    struct stat link {};
+    if (identity && identity->first == device && lstat(entry->path().c_str(), &link) == 0) {
+      descriptors.push_back({identity->second, (link.st_mode & kReadWriteMode) == kReadWriteMode});
+    }
+  }
+  return descriptors;
+}
+
+std::optional<dev_t> read_device_number(const char* path) {
+  const auto identity = read_file_identity(path);
+  return identity ? std::optional{identity->first} : std::nullopt;
+}
+
+}  // namespace rangefs::mount

@@ -1,0 +1,39 @@
+#pragma once
+
+// Queries of /proc for the ancestors and the descriptors of a process.
+
+#include <sys/types.h>
+
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+
+namespace rangefs::mount {
+
+struct ProcessNode {
+  pid_t process_id = 0;
+  pid_t parent_id = 0;
+  /// Bounds on the time of its creation, which /proc rounds.
+  TimePoint min_start_time;
+  TimePoint max_start_time;
+};
+
+/// The process of the thread. No value if there is none, or if /proc hides it.
+[[nodiscard]] std::optional<ProcessNode> read_process_node(pid_t thread_id);
+/// `process`, its parent, and so on.
+[[nodiscard]] std::vector<ProcessNode> list_ancestry(const ProcessNode& process);
+[[nodiscard]] std::vector<pid_t> list_process_ids();
+
+struct OpenDescriptor {
+  ino_t inode_number = 0;
+  bool is_read_write = false;
+};
+
+/// The thread's descriptors of files on `device`. Sends no request to a file system, but can wait
+/// for an execve of that process.
+[[nodiscard]] std::vector<OpenDescriptor> list_descriptors(pid_t thread_id, dev_t device);
+/// Sends no request to the file system of `path`.
+[[nodiscard]] std::optional<dev_t> read_device_number(const char* path);
+
+}  // namespace rangefs::mount
