@@ -306,18 +306,22 @@ class MappingRevocationTest : public MappingTest {
 };
 
 TEST_F(MappingRevocationTest, RevokedHolderCannotStoreThroughALaterOpen) {
-  Mapping revoked(first_->get_path(), 12);
-  revoked.set_lock(F_WRLCK, 0);
+  const AgentFile revoked = open_file(first_->get_path());
+  const int64_t address = revoked.agent.make_call(
+      SYS_mmap, {0, 12, PROT_READ | PROT_WRITE, MAP_SHARED, revoked.descriptor, 0});
+  ASSERT_EQ(revoked.wait_for_lock(0), 0);
   Agent& successor = start_agent();
   first_->get_process().pause();
   ASSERT_EQ(open_file(successor, second_->get_path()).wait_for_lock(0), 0);
   first_->get_process().resume();
-  ASSERT_TRUE(wait_until([&] { return fsync(revoked.get_descriptor()) != 0; }));
+  ASSERT_TRUE(
+      wait_until([&] { return revoked.agent.make_call(SYS_fsync, {revoked.descriptor}) != 0; }));
+  EXPECT_EQ(revoked.agent.open_file(first_->get_path()), -EIO);
 
   Mapping later(first_->get_path(), 12);
   const Mapping reader(first_->get_path(), 12, O_RDONLY);
   ASSERT_EQ(reader.load_text(0), "....");  // Puts the page into the cache.
-  revoked.store_text(0, "AAAA");
+  ASSERT_EQ(revoked.agent.make_call(SYS_getrandom, {address, 12, 0}), 12);  // Stores into it.
   EXPECT_EQ(fsync(later.get_descriptor()), -1);
   EXPECT_EQ(read_text_file(second_->get_path()), "............");
 }

@@ -186,16 +186,9 @@ void fence_client(CoreState& losing_core, nfs::Status status) {
   ++losing_core.shared->loss_count;
   // First, so that no core sends a CLOSE before another one has been fenced.
   get_pending_changes(losing_core).abandon_changes(nullptr);
-  const TimePoint deadline = losing_core.session.get_lease().get_deadline();
   for (CoreState* core : losing_core.shared->cores) {
     core->execute(losing_core.now, [&](CoreState& fenced) {
-      for (const FileReference& file : fenced.list_files()) {
-        // The same open would have succeeded after the fence.
-        const bool is_later_reader = core != &losing_core && file->open_time >= deadline &&
-                                     file->share_access == nfs::kShareRead &&
-                                     !file->locks.has_locks();
-        if (!is_later_reader) end_lost_file(fenced, *file, status);
-      }
+      for (const FileReference& file : fenced.list_files()) end_lost_file(fenced, *file, status);
     });
   }
 }

@@ -311,7 +311,8 @@ class AcquireOperation final : public LockOperation {
     const Status status = reply.get_status();
     if (phase_ != Phase::kAcquire) {
       // NFS4ERR_IO: the recall of this client's own range is overdue, which costs it no lock.
-      if (is_transient(status) || status == Status::kIo)
+      // NFS4ERR_NOSPC: the client is at its lock limit, and the server keeps the stronger lock.
+      if (is_transient(status) || status == Status::kIo || status == Status::kNoSpc)
         return core_.session.retry_later(shared_from_this());
       return core_.lose_file(file_, status);
     }

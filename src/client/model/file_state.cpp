@@ -42,8 +42,7 @@ void update_fencing_deadline(CoreState& core) {
 }  // namespace
 
 FileState::FileState(CoreState& core)
-    : open_time(core.now),
-      cache(core.shared->block_pool),
+    : cache(core.shared->block_pool),
       lease(core.session.get_lease()),
       change_notices(core.session.get_change_notices()),
       foreign_deadline(core.foreign_deadline),

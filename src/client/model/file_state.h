@@ -108,7 +108,6 @@ struct FileState : std::enable_shared_from_this<FileState> {
   size_t open_count = 0;
   size_t reader_count = 0;  ///< Of those opens.
   size_t writer_count = 0;
-  TimePoint open_time;
   TimePoint last_release_time = TimePoint::min();  ///< As in CoreState.
   bool holds_fence = false;          ///< Its opens count in `SharedState::fence_reference_count`.
   size_t pending_request_count = 0;  ///< Requests other than lock operations that need the open.
