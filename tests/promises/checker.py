@@ -248,8 +248,20 @@ class Checker:
                 self.counts["overdue recalls"] += 1
             elif status == "EIO" and self.is_opened_before_fencing(call):
                 self.counts["errors of files opened just before fencing"] += 1
+            elif status == "EIO" and self.is_change_beside_lost_file(call):
+                self.counts["changes refused until a lost file was closed"] += 1
             else:
                 self.report_violation("retention", "error without a lease of silence", call)
+
+    def is_change_beside_lost_file(self, call):
+        """Whether another thread of the process had yet to close a revoked file."""
+        return call["operation"] in ("open", "write") and any(
+            close["status"] == "EIO"
+            and get_process(close) == get_process(call)
+            and call["start"] < close["end"]
+            and any(fault.start < call["start"] for fault in self.find_revoking_faults(close))
+            for close in self.by_operation["close"]
+        )
 
     def is_opened_before_fencing(self, call):
         """Whether a resumed client opened the file before another group told it of a lost lock."""

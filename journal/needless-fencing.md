@@ -1,0 +1,19 @@
+# A client that had lost nothing was fenced
+
+**Found by.** Independent model testers of the core and the library.
+
+**Symptom.** A pause during `open_and_lock` fenced the client. A read-only `File` was lost after a
+revocation.
+
+**Cause.** A grant that arrived past the deadline entered the lock table. The second open asked for the
+access of closed `File`s.
+
+**Fix.** The open starts over after a late grant, and a reopen asks only for the access in use.
+
+One case is open: a file that is opened in one group just before another reports a loss is fenced too.
+Exempting files that were first opened past the deadline was not enough, because all `File`s of one file
+share their state.
+
+**Tests.** The fault cases 1.14.
+
+**Cost.** None.
