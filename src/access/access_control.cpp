@@ -57,6 +57,7 @@ AccessControl::Decision AccessControl::decide_access(const AccessPolicy& policy,
   if (!policy.allows_network(identity.address)) {
     return {make_refusal("its network is not listed in allow_network")};
   }
+  if (peer.has_mount_key) return {.access = {.squash_root = policy.squash_root}};
   if (peer.certificate) {
     if (!policy.tls) return {make_refusal("the server no longer offers TLS")};
     const auto expiry = policy.tls->get_trust_store().verify_client(*peer.certificate);
@@ -85,7 +86,8 @@ void AccessControl::admit_connection(Connection& connection, int socket,
   if (address.storage.ss_family == AF_UNIX) {
     peer->identity.unix_path = get_local_endpoint(socket).unix_path;
   }
-  if (tls != nullptr) {
+  peer->has_mount_key = tls != nullptr && tls->get_context().has_shared_secret();
+  if (tls != nullptr && !peer->has_mount_key) {
     peer->certificate = tls->get_peer_certificate();
     peer->identity.certificate_subject = peer->certificate->get_identity();
     peer->server_expiry = tls->get_context().get_own_expiry().time;

@@ -75,6 +75,7 @@ class AccessControl {
     PeerIdentity identity;
     std::optional<LocalPeer> local_peer;
     std::optional<Certificate> certificate;
+    bool has_mount_key = false;
     CalendarTime server_expiry = CalendarTime::max();  ///< Of the certificate that the peer saw.
   };
   struct Decision {

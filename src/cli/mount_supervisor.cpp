@@ -1,6 +1,7 @@
 #include "cli/mount_supervisor.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <spawn.h>
 #include <spdlog/spdlog.h>
@@ -22,6 +23,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kLockFileName = "mount.lock";
 constexpr std::string_view kLogFileName = "mount.log";
+constexpr std::string_view kKeyFileName = "mount.key";
 constexpr std::chrono::milliseconds kPollInterval{100};
 constexpr std::chrono::milliseconds kMaxRestartDelay{10'000};
 
@@ -77,6 +79,26 @@ int check_directory(const fs::path& path) {
   return UniqueFd(open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)) ? 0 : errno;
 }
 
+NetResult<void> write_key_file(const fs::path& path, const std::string& secret) {
+  if (read_from_offset(path, 0) == secret) return {};
+  const std::string temporary_path = path.native() + ".new";
+  const UniqueFd file(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  if (!file || write(file.get(), secret.data(), secret.size()) != std::ssize(secret) ||
+      rename(temporary_path.c_str(), path.c_str()) != 0) {
+    return make_system_error(errno, fmt::format("cannot write {}", path.native()));
+  }
+  return {};
+}
+
+/// Whether a single server of version 0.3.0 or earlier started the mount process `pid`.
+bool is_limited_to_unix_socket(const std::string& pid) {
+  const std::string command = read_from_offset("/proc/" + pid + "/cmdline", 0);
+  const std::vector<std::string> arguments = absl::StrSplit(command, '\0');
+  return arguments.size() > 2 && arguments[2].starts_with("unix:") &&
+         arguments[2].find(',') == std::string::npos &&
+         command.find("mount_key=") == std::string::npos;
+}
+
 }  // namespace
 
 tl::expected<std::unique_ptr<MountSupervisor>, std::string> MountSupervisor::start(
@@ -96,7 +118,19 @@ tl::expected<std::unique_ptr<MountSupervisor>, std::string> MountSupervisor::sta
           fmt::format("mount={}: this data directory is still mounted at {}; unmount that first",
                       options.mountpoint.native(), running_mountpoint));
     }
+    if (!options.mount_secret.empty() &&
+        is_limited_to_unix_socket(description.substr(0, description.find(' ')))) {
+      return tl::make_unexpected(
+          fmt::format("mount={}: the running mount is of an earlier version, and would lose its "
+                      "locks at a failover; unmount it first",
+                      options.mountpoint.native()));
+    }
     spdlog::info("{} is still mounted", options.mountpoint.native());
+  }
+  if (const auto written =
+          write_key_file(options.data_directory / kKeyFileName, options.mount_secret);
+      !written) {
+    return tl::make_unexpected(written.error().message);
   }
   std::unique_ptr<MountSupervisor> supervisor(new MountSupervisor(std::move(options)));
   supervisor->thread_ = std::jthread(
@@ -136,8 +170,9 @@ void MountSupervisor::start_mount_process(int lock_file) {
   log_offset_ = fs::exists(log_file, error) ? fs::file_size(log_file, error) : 0;
   const auto pid = spawn_process(
       "/proc/self/exe",
-      {"rangefs", "mount", options_.server_address, mountpoint, "--options=all_groups"}, log_file,
-      lock_file);
+      {"rangefs", "mount", options_.server_address, mountpoint,
+       "--options=all_groups,mount_key=" + (options_.data_directory / kKeyFileName).native()},
+      log_file, lock_file);
   if (!pid) {
     spdlog::error("{}", pid.error().message);
     return;

@@ -12,9 +12,10 @@
 namespace rangefs {
 
 struct MountSupervisorOptions {
-  std::filesystem::path data_directory;  ///< Receives mount.lock and mount.log.
+  std::filesystem::path data_directory;  ///< Receives mount.lock, mount.log and mount.key.
   std::filesystem::path mountpoint;
   std::string server_address;  ///< The argument of `rangefs mount`.
+  std::string mount_secret;    ///< See MountKey. Empty for a single server.
 };
 
 /// Keeps one `rangefs mount` process running. That process has its own session and outlives the
@@ -23,7 +24,8 @@ struct MountSupervisorOptions {
 /// Destruction ends supervision and leaves the mount running.
 class MountSupervisor {
  public:
-  /// Fails if the mountpoint is not a directory. Errors of the mount process are logged.
+  /// Fails if the mountpoint is not a directory, or if a running mount cannot follow a failover.
+  /// Errors of the mount process are logged.
   static tl::expected<std::unique_ptr<MountSupervisor>, std::string> start(
       MountSupervisorOptions options);
 

@@ -88,6 +88,8 @@ tl::expected<void, std::string> ServerDaemon::start_group_member() {
   RANGEFS_RETURN_IF_ERROR(start_admin());
   add_replication_admin(*admin_, *node_);
   config_.transport.list_members = [this] { return node_->get_member_list(); };
+  config_.transport.mount_key.emplace(TlsRole::kServer,
+                                      derive_mount_secret(node_->get_config().secret));
   standby_listener_ = std::make_unique<StandbyListener>(config_.transport);
   delay_standby_listener();
 
@@ -155,9 +157,11 @@ tl::expected<void, std::string> ServerDaemon::start_mount(
     const std::vector<std::string>& addresses) {
   const std::lock_guard lock(mount_mutex_);
   if (config_.mountpoint.empty() || is_stopping_) return {};
-  return MountSupervisor::start({.data_directory = config_.data_directory,
-                                 .mountpoint = config_.mountpoint,
-                                 .server_address = fmt::to_string(fmt::join(addresses, ","))})
+  return MountSupervisor::start(
+             {.data_directory = config_.data_directory,
+              .mountpoint = config_.mountpoint,
+              .server_address = fmt::to_string(fmt::join(addresses, ",")),
+              .mount_secret = node_ ? derive_mount_secret(node_->get_config().secret) : ""})
       .map([this](auto supervisor) { mount_ = std::move(supervisor); });
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/unique_fd.h"
+#include "client/driver/connector.h"
 #include "mount/mount_session.h"
 
 namespace rangefs {
@@ -46,6 +47,7 @@ void run_mount_command(const MountArguments& arguments) {
   const auto result =
       mount::parse_mount_options(arguments.source, arguments.mountpoint, arguments.options)
           .and_then([&](const mount::MountOptions& options) {
+            client::set_mount_key_path(options.mount_key_path);
             if (!arguments.is_daemon) return mount::run_mount(options, [] {});
             const UniqueFd parent_pipe = fork_daemon();
             spdlog::set_default_logger(

@@ -78,6 +78,8 @@ tl::expected<MountOptions, std::string> parse_mount_options(
             fmt::format("option cache_mib={} must be a number of MiB", value));
       }
       result.client.cache_size = size_t{mebibytes} << 20;
+    } else if (name == "mount_key") {
+      result.mount_key_path = make_absolute(value);
     } else if (option == "all_groups") {
       result.client.connects_to_all_groups = true;
     } else if (option == "nodelegations") {

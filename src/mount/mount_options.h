@@ -14,6 +14,7 @@ struct MountOptions {
   std::string export_path = "/";
   client::ClientOptions client;
   std::vector<std::string> fuse_options;  ///< libfuse validates them.
+  std::string mount_key_path;             ///< Set by `serve --mount`. See MountKey.
 };
 
 /// `source` is "ADDRESS[,ADDRESS...][:/PATH]". Each of `options` is "NAME" or "NAME=VALUE", as in

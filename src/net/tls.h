@@ -35,6 +35,7 @@ class TlsContext {
   /// Both sides prove knowledge of `secret` instead of presenting a certificate (RFC 8446 section
   /// 2.2), so `TlsSession::get_peer_certificate` must not be called. `secret` must be unguessable.
   static TlsContext create_with_shared_secret(TlsRole role, std::string_view secret);
+  [[nodiscard]] bool has_shared_secret() const;
 
   // For a context made by `create`.
 
@@ -51,7 +52,6 @@ class TlsContext {
   /// The caller owns the result, which must not outlive this context.
   [[nodiscard]] gnutls_session_int* create_session() const;
   [[nodiscard]] TlsRole get_peer_role() const;
-  [[nodiscard]] bool has_shared_secret() const;
 
   std::shared_ptr<const State> state_;
 };

@@ -218,6 +218,18 @@ bool SocketConnection::answer_before_admission(std::string_view record) {
 
   const bool is_nfs_call =
       call.rpc_version == kRpcVersion && call.program == kNfsProgram && call.version == kNfsVersion;
+  const auto start_tls = [&](const TlsContext& context) {
+    send_record(encode_reply(prefix.xid, {.verifier = {.body = kStartTlsVerifier}}));
+    auto tls = std::make_unique<TlsState>(TlsState{TlsSession(context)});
+    const std::lock_guard lock(mutex_);
+    tls_ = std::move(tls);
+  };
+  const std::optional<MountKey>& mount_key = context_.options.mount_key;
+  if (std::string_view key_id; is_nfs_call && call.procedure == kListMembersProcedure &&
+                               mount_key && !tls_ && reader(key_id) && key_id == mount_key->id) {
+    start_tls(mount_key->context);
+    return true;
+  }
   const auto& list_members = context_.options.list_members;
   if (is_nfs_call && call.procedure == kListMembersProcedure && list_members && !is_tls_required) {
     MemberList list = list_members();
@@ -232,10 +244,7 @@ bool SocketConnection::answer_before_admission(std::string_view record) {
   if (!context_.handler.may_reply() && !(is_tls_probe && list_members)) {
     close_connection();
   } else if (is_tls_probe) {
-    send_record(encode_reply(prefix.xid, {.verifier = {.body = kStartTlsVerifier}}));
-    auto tls = std::make_unique<TlsState>(TlsState{TlsSession(*policy->tls)});
-    const std::lock_guard lock(mutex_);
-    tls_ = std::move(tls);
+    start_tls(*policy->tls);
   } else if (is_null_call) {
     send_record(encode_reply(prefix.xid, {}));
   } else if (is_tls_required) {

@@ -11,6 +11,7 @@
 #include "access/access_control.h"
 #include "base/time.h"
 #include "net/address.h"
+#include "net/mount_key.h"
 #include "state/model/connection.h"
 #include "wire/member_list.h"
 
@@ -51,6 +52,8 @@ struct TransportOptions {
   TransportLimits limits;
   /// Set on the members of a replica group. Runs on an event loop, which sets `is_serving` itself.
   std::function<MemberList()> list_members;
+  /// A peer with this key needs no certificate and no client rule.
+  std::optional<MountKey> mount_key;
 };
 
 struct TransportStatistics {

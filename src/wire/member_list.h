@@ -8,7 +8,8 @@
 
 namespace rangefs {
 
-/// A procedure of the NFS program. It has no arguments, needs no session, and returns a MemberList.
+/// A procedure of the NFS program. It needs no session, and returns a MemberList. Its optional
+/// argument is the ID of a MountKey: a server with that key starts TLS instead.
 inline constexpr uint32_t kListMembersProcedure = 0x52460051;
 
 struct MemberList {

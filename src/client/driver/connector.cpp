@@ -1,10 +1,12 @@
 #include "client/driver/connector.h"
 
 #include <algorithm>
+#include <fstream>
 #include <map>
 #include <random>
 #include <set>
 
+#include "net/mount_key.h"
 #include "net/socket.h"
 #include "wire/rpc.h"
 
@@ -55,12 +57,24 @@ class PendingHandshakes {
   std::map<std::string, std::pair<PendingConnection, TimePoint>> entries_;
 };
 
+std::string mount_key_path;
+
+// A single server writes the file when it becomes a member, which its mount outlives.
+std::optional<MountKey> read_mount_key() {
+  std::string secret;
+  if (mount_key_path.empty() || !(std::ifstream(mount_key_path) >> secret)) return std::nullopt;
+  return MountKey(TlsRole::kClient, secret);
+}
+
 /// Returns nothing if the server rejects the procedure. That still shows that it runs, whereas the
-/// kernel of a paused server accepts connections too.
-NetResult<std::optional<MemberList>> request_member_list(Stream& stream, TimePoint deadline) {
+/// kernel of a paused server accepts connections too. Starts TLS if the server also has `key`.
+NetResult<std::optional<MemberList>> request_member_list(Stream& stream,
+                                                         const std::optional<MountKey>& key,
+                                                         TimePoint deadline) {
   XdrWriter writer;
   begin_record(writer, 0, MessageType::kCall);
   writer(CallHeader{.procedure = kListMembersProcedure});
+  if (key) writer(key->id);
   if (auto sent = stream.write_all(finish_record(writer), deadline); !sent) {
     return tl::make_unexpected(sent.error());
   }
@@ -76,6 +90,11 @@ NetResult<std::optional<MemberList>> request_member_list(Stream& stream, TimePoi
       MessagePrefix prefix;
       ReplyHeader header;
       MemberList list;
+      if (key && XdrReader{record}(prefix, header) && header.verifier.body == kStartTlsVerifier) {
+        return stream.start_tls(key->context, {}, deadline).and_then([&] {
+          return request_member_list(stream, std::nullopt, deadline);
+        });
+      }
       const bool has_list = XdrReader{record}(prefix, header, list) && header.is_success();
       return has_list ? std::optional{std::move(list)} : std::nullopt;
     }
@@ -86,6 +105,8 @@ NetResult<std::optional<MemberList>> request_member_list(Stream& stream, TimePoi
 }
 
 }  // namespace
+
+void set_mount_key_path(std::string path) { mount_key_path = std::move(path); }
 
 Connector::Connector(std::vector<Endpoint> endpoints, std::optional<TlsSettings> tls)
     : tls_(std::move(tls)), addresses_(std::move(endpoints)) {}
@@ -112,11 +133,13 @@ NetResult<Stream> Connector::open_stream(const Endpoint& endpoint, NetResult<Uni
 
 NetResult<void> Connector::check_server(const Endpoint& endpoint, Stream& stream,
                                         TimePoint deadline) {
-  const auto answer = request_member_list(stream, deadline);
+  const std::optional<MountKey> key = read_mount_key();
+  const auto answer =
+      request_member_list(stream, endpoint.is_unix() ? std::nullopt : key, deadline);
   if (!answer) return tl::make_unexpected(answer.error());
   const MemberList* list = *answer ? &**answer : nullptr;
   const std::lock_guard lock{mutex_};
-  if (!addresses_.record_answer(endpoint, list)) {
+  if (!addresses_.record_answer(endpoint, list, key.has_value())) {
     return make_net_error(ECONNREFUSED, "the server is not a member of this replica group");
   }
   if (list != nullptr && !list->is_serving) {

@@ -17,6 +17,10 @@ struct TlsSettings {
   std::string server_name;  ///< Empty means the host of the address.
 };
 
+/// Makes every connection of this process offer the MountKey in the file at `path`, whenever that
+/// exists. Call it before the first client starts.
+void set_mount_key_path(std::string path);
+
 /// Finds the member of a replica group that is serving, also at an address that only another
 /// member names. One thread at a time may call `connect`.
 class Connector {

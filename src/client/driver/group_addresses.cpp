@@ -12,11 +12,14 @@ std::vector<Endpoint> GroupAddresses::list_endpoints() const {
   return endpoints;
 }
 
-bool GroupAddresses::record_answer(const Endpoint& source, const MemberList* list) {
+bool GroupAddresses::record_answer(const Endpoint& source, const MemberList* list,
+                                   bool has_mount_key) {
   const bool is_same_group = list != nullptr && list->store_id == store_id_;
   if (!is_same_group && std::ranges::count(configured_, source) == 0) return false;
   // Over TCP, the client of a Unix socket would have another identity.
-  if (list == nullptr || std::ranges::all_of(configured_, &Endpoint::is_unix)) return true;
+  if (list == nullptr || (!has_mount_key && std::ranges::all_of(configured_, &Endpoint::is_unix))) {
+    return true;
+  }
   if (list->is_serving || list->version > version_) {
     learned_.clear();
     store_id_ = list->store_id;

@@ -20,8 +20,10 @@ class GroupAddresses {
 
   /// Records the answer of the server at `source`; `list` is null if it has no such procedure.
   /// Returns false, and changes nothing, if `source` is a learned address that now belongs to a
-  /// server outside the group.
-  [[nodiscard]] bool record_answer(const Endpoint& source, const MemberList* list);
+  /// server outside the group. A client of only Unix sockets learns nothing unless it
+  /// `has_mount_key`.
+  [[nodiscard]] bool record_answer(const Endpoint& source, const MemberList* list,
+                                   bool has_mount_key = false);
 
  private:
   std::vector<Endpoint> configured_;

@@ -141,6 +141,41 @@ void ReplicaNode::run_roles(const std::stop_token& stop_token) {
   }
 }
 
+// GroupMember sees only the log. If the block pool stalls, writes wait before they reach that.
+void ReplicaNode::watch_primary_store(LogStore& store, const std::stop_token& stop_token) {
+  const Duration interval = config_.timing.lease;
+  std::weak_ptr<void> probe;  // Owned by the callback that waits in the store.
+  StoreStatistics previous;
+  LogPosition previous_position = 0;  // Until it commits, the standbys may cause the wait.
+  Duration stall_duration{};
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  const auto is_stopped = [&] { return stop_token.stop_requested(); };
+  while (!std::condition_variable_any().wait_for(lock, stop_token, interval, is_stopped)) {
+    const StoreStatistics current = store.get_statistics();
+    const bool is_stalled = !probe.expired() && !current.is_out_of_space &&
+                            current.checkpoint_count == previous.checkpoint_count &&
+                            current.buffered_bytes >= previous.buffered_bytes &&
+                            current.pool_used_bytes == previous.pool_used_bytes &&
+                            store.get_durable_position() >= previous_position;
+    previous = current;
+    previous_position = store.get_last_position();
+    stall_duration = is_stalled ? stall_duration + interval : Duration{};
+    if (probe.expired()) {
+      const auto next_probe = std::make_shared<bool>();
+      probe = next_probe;
+      store.call_when_writable([next_probe] {});
+    }
+    if (stall_duration < config_.timing.disk_timeout) continue;
+    coordinator_->update_member([&](GroupMember& member, TimePoint now) {
+      const auto successor = member.find_successor({}, now);
+      if (!successor) return;
+      spdlog::warn("the store accepts no writes; handing over to {}", *successor);
+      member.step_down(*successor, now);
+    });
+  }
+}
+
 IoResult<> ReplicaNode::run_primary(Epoch epoch, const std::stop_token& stop_token) {
   LogStore& store = *disk_->get_store();
   const auto sender = std::make_shared<LogSender>(epoch, store, *coordinator_, config_.timing);
@@ -166,7 +201,7 @@ IoResult<> ReplicaNode::run_primary(Epoch epoch, const std::stop_token& stop_tok
     is_serving = started.has_value();
     if (started) {
       spdlog::info("serving as the primary of epoch {}", epoch);
-      wait_for_stop(stop_token);
+      watch_primary_store(store, stop_token);
     } else {
       result = make_io_error(IoErrorKind::kIo, "{}", started.error());
     }

@@ -63,6 +63,8 @@ class ReplicaNode {
   ReplicaNode() = default;
   void run_roles(const std::stop_token& stop_token);
   IoResult<> run_primary(Epoch epoch, const std::stop_token& stop_token);
+  /// Returns when `stop_token` is stopped. Steps down if `store` stops accepting writes meanwhile.
+  void watch_primary_store(LogStore& store, const std::stop_token& stop_token);
   void serve_standby(const std::shared_ptr<Channel>& channel, const Hello& hello);
 
   GroupConfig config_;

@@ -15,6 +15,7 @@ import traceback
 
 BUILD_DIRECTORY = pathlib.Path(os.environ["RANGEFS_BUILD_DIRECTORY"])
 PROGRAM = str(BUILD_DIRECTORY / "rangefs")
+GROUP_SECRET = secrets.token_hex(32)
 ETCD_URL = "http://127.0.0.1:2379"
 IS_CONTROL = "--control" in sys.argv
 sys.path.insert(0, str(BUILD_DIRECTORY / "python"))
@@ -116,7 +117,7 @@ class Group:
         self.directory.mkdir()
         self.config_path = self.directory / "group.toml"
         (self.directory / "group.key").touch(0o600)
-        (self.directory / "group.key").write_text(secrets.token_hex(32))
+        (self.directory / "group.key").write_text(GROUP_SECRET)
         self.members = [
             Member(self, member_name, f"127.0.{index}.{number}")
             for number, member_name in enumerate("abc", 1)
