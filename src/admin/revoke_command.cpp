@@ -52,7 +52,7 @@ AdminResult revoke_process(const ServerSlot& slot, const AdminRequest& request,
   const auto process_id = request.arguments.at("pid").get<uint32_t>();
   const TimePoint deadline =
       BootClock::now() + get_duration_argument(request.arguments, "wait_seconds");
-  auto attached = slot.get_server();
+  auto attached = slot.wait_for_serving_server();
   if (!attached) return tl::make_unexpected(kNotServingMessage);
   const size_t owner_count = attached->server.count_process_owners(client.client_id, process_id);
   if (process_id == 0 || process_id > INT32_MAX) {
@@ -97,7 +97,7 @@ AdminResult revoke_process(const ServerSlot& slot, const AdminRequest& request,
 }  // namespace
 
 AdminResult revoke_locks(const ServerSlot& slot, const AdminRequest& request) {
-  auto attached = slot.get_server();
+  auto attached = slot.wait_for_serving_server();
   if (!attached) return tl::make_unexpected(kNotServingMessage);
   const auto client =
       find_client(attached->server, request.arguments.at("client_id").get<std::string>());

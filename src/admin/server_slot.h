@@ -3,6 +3,7 @@
 #include <future>
 #include <memory>
 #include <mutex>
+#include <thread>
 
 #include "admin/file_paths.h"
 #include "state/nfs_server.h"
@@ -10,7 +11,8 @@
 namespace rangefs {
 
 inline constexpr const char* kNotServingMessage =
-    "this server is not serving files: it is a standby, or is starting or stopping";
+    "this server is not serving files: it is a standby, has lost its primary lease, or is starting "
+    "or stopping";
 
 struct AttachedServer {
   NfsServer& server;
@@ -48,6 +50,16 @@ class ServerSlot {
   [[nodiscard]] std::shared_ptr<AttachedServer> get_server() const {
     const std::lock_guard lock{mutex_};
     return attached_;
+  }
+
+  /// As `get_server`, but also null if the server is without its lease for a second, because it may
+  /// have been replaced.
+  [[nodiscard]] std::shared_ptr<AttachedServer> wait_for_serving_server() const {
+    for (int attempt_count = 0; attempt_count < 50; ++attempt_count) {
+      if (auto attached = get_server(); !attached || attached->is_serving()) return attached;
+      std::this_thread::sleep_for(std::chrono::milliseconds{20});
+    }
+    return nullptr;
   }
 
  private:

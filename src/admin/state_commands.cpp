@@ -292,7 +292,7 @@ void add_state_commands(const CommandRegistrar& register_command, const ServerSl
   const auto add_command = [&](const char* name, AdminAccess access, auto run) {
     register_command(name, access, [&slot, run](const AdminRequest& request) -> AdminResult {
       if (!request.may_see_names) return tl::make_unexpected(kNamesHiddenMessage);
-      const auto attached = slot.get_server();
+      const auto attached = slot.wait_for_serving_server();
       if (!attached) return tl::make_unexpected(kNotServingMessage);
       return run(*attached, request.arguments);
     });
@@ -314,7 +314,7 @@ void add_state_commands(const CommandRegistrar& register_command, const ServerSl
                    [&slot](const AdminRequest& request) { return revoke_locks(slot, request); });
   register_command("recall", AdminAccess::kPrivileged,
                    [&slot](const AdminRequest& request) -> AdminResult {
-                     auto attached = slot.get_server();
+                     auto attached = slot.wait_for_serving_server();
                      if (!attached) return tl::make_unexpected(kNotServingMessage);
                      return run_on_path(attached->store, request.arguments, [&](auto& files) {
                        return recall_files(slot, attached, request, files);

@@ -87,6 +87,9 @@ tl::expected<void, std::string> ServerDaemon::start_group_member() {
   node_ = std::move(*node);
   RANGEFS_RETURN_IF_ERROR(start_admin());
   add_replication_admin(*admin_, *node_);
+  config_.transport.on_bulk_send = [this](size_t byte_count) {
+    node_->record_bulk_reply(byte_count);
+  };
   config_.transport.list_members = [this] { return node_->get_member_list(); };
   config_.transport.mount_key.emplace(TlsRole::kServer,
                                       derive_mount_secret(node_->get_config().secret));
@@ -180,10 +183,9 @@ void ServerDaemon::release_mount(bool should_unmount) {
 
 tl::expected<void, std::string> ServerDaemon::start_service(LogStore& store,
                                                             std::function<bool()> may_reply) {
+  const std::function<bool()> has_lease = may_reply;
   if (shared_rules_) {
-    may_reply = [this, has_lease = std::move(may_reply)] {
-      return shared_rules_->are_rules_known() && has_lease();
-    };
+    may_reply = [this, has_lease] { return shared_rules_->are_rules_known() && has_lease(); };
   }
   NfsServerOptions options = config_.nfs;
   options.may_reply = may_reply;
@@ -192,7 +194,7 @@ tl::expected<void, std::string> ServerDaemon::start_service(LogStore& store,
   auto service = NfsService::start(store, std::move(options), config_.transport);
   if (!service) return tl::make_unexpected(service.error());
   admin_->attach_server((*service)->get_server(), store, std::move(may_reply));
-  serving_slot_.attach_store(store);
+  serving_slot_.attach_store(store, has_lease);
   if (volumes_) volumes_->attach_server((*service)->get_server(), store);
   announce_endpoints((*service)->get_transport(), *access_->get_control()->get_policy());
   const std::lock_guard lock(service_mutex_);

@@ -32,7 +32,8 @@ struct MemberProbe {
   std::shared_future<AdminResult> status;
 
   [[nodiscard]] bool is_primary() const {
-    return status.get() && status.get()->contains("current");
+    return status.get() && status.get()->contains("current") &&
+           status.get()->value("state", "") != "suspended";
   }
 };
 

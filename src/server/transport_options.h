@@ -54,6 +54,8 @@ struct TransportOptions {
   std::function<MemberList()> list_members;
   /// A peer with this key needs no certificate and no client rule.
   std::optional<MountKey> mount_key;
+  /// If set, gets the size of each send of at least 16 KiB. Must not block.
+  std::function<void(size_t)> on_bulk_send;
 };
 
 struct TransportStatistics {

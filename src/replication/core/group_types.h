@@ -66,6 +66,7 @@ struct DiskState {
   /// defaults to that of `tail`.
   std::optional<uint64_t> sent_position;
   uint64_t sent_byte_count = 0;
+  uint64_t reply_byte_count = 0;  ///< Sent to clients in large replies; not in heartbeats.
 
   [[nodiscard]] bool is_empty() const { return tail.position == 0; }
 };

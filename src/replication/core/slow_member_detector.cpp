@@ -120,6 +120,7 @@ void SlowMemberDetector::judge_members(std::span<const StandbySample> standbys,
   progress.sent = std::max(progress.sent, disk.sent_position.value_or(disk.tail.position));
   sent_entry_rate_.add_count(progress.sent, elapsed);
   sent_byte_rate_.add_count(disk.sent_byte_count, elapsed);
+  reply_byte_rate_.add_count(disk.reply_byte_count, elapsed);
   usual_byte_rate_.add_count(disk.sent_byte_count, elapsed);
   const Duration latency = get_lag(&Progress::sent, progress.on_half_of_standbys, now);
   latency_nanoseconds_.add_sample(static_cast<double>(latency.count()), elapsed);
@@ -171,8 +172,11 @@ void SlowMemberDetector::judge_primary(std::span<const StandbySample> standbys,
       return stands_out(load.get_stall_fraction(), fraction, standby.stall_fraction);
     });
   };
+  // Readers would saturate the link of any successor too.
+  const bool has_bulk_reads = reply_byte_rate_.average.value > kMinSurgeBytesPerSecond;
   const bool is_behind = is_late(&Progress::on_two_standbys, durable_position, now) ||
                          holds_for_two_standbys([&](const StandbySample& standby) {
+                           if (has_bulk_reads) return false;
                            return is_much_longer(standby.round_trip, standby.peer_round_trip) ||
                                   standby.loss_fraction > kSlowLossFraction;
                          });

@@ -113,6 +113,7 @@ class SlowMemberDetector {
   MovingAverage latency_nanoseconds_{std::chrono::milliseconds{500}};
   MovingRate sent_entry_rate_{{std::chrono::seconds{1}}};
   MovingRate sent_byte_rate_{{std::chrono::seconds{1}}};
+  MovingRate reply_byte_rate_{{std::chrono::milliseconds{500}}};
   MovingRate usual_byte_rate_{{std::chrono::seconds{10}}};
   std::map<std::string, StandbyRecord> standbys_;
   MovingAverage primary_late_fraction_{std::chrono::seconds{2}};

@@ -88,6 +88,7 @@ void Coordinator::update_member(Action action) {
   DiskState disk = disk_.get_state();
   disk.sent_position = sent_position_;
   disk.sent_byte_count = sent_byte_count_;
+  disk.reply_byte_count = reply_byte_count_;
   GroupEffects effects = member_.run_timers(disk, now);
   publish_commit();
   if (Role role = member_.get_role(); role != role_) {

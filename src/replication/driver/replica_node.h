@@ -57,6 +57,8 @@ class ReplicaNode {
   /// Blocks until this member's log has every entry that was acknowledged before the call, as
   /// confirmed by a primary that holds its lease. Fails after three leases.
   [[nodiscard]] IoResult<> wait_for_acknowledged_entries();
+  /// Replies to clients share the link with the log streams, and so explain a slow network.
+  void record_bulk_reply(size_t byte_count) { coordinator_->record_bulk_reply(byte_count); }
   [[nodiscard]] const GroupConfig& get_config() const { return config_; }
 
  private:

@@ -19,7 +19,8 @@ class StoreSlot {
   };
 
   /// `store` must stay valid until `detach_store` returns. Precondition: the slot is empty.
-  void attach_store(LogStore& store);
+  /// While `is_current` returns false, the slot counts as empty.
+  void attach_store(LogStore& store, std::function<bool()> is_current = {});
   /// Empties the slot, stops the references and waits for their destruction. Idempotent.
   void detach_store();
   /// Null if the slot is empty.
@@ -28,6 +29,7 @@ class StoreSlot {
  private:
   mutable std::mutex mutex_;
   std::shared_ptr<Reference> reference_;
+  std::function<bool()> is_current_;
   std::stop_source stop_source_;
   std::shared_future<void> released_;
 };
