@@ -72,12 +72,14 @@ class Disk {
   virtual IoResult<> read_log(uint64_t offset, std::span<char> output) = 0;
   virtual IoResult<> write_log(uint64_t offset, std::string_view data) = 0;
   virtual IoResult<> sync_log() = 0;
-  /// A read-only view of the whole log that occupies only page cache, or null if there is none.
-  virtual std::shared_ptr<char> map_log() { return nullptr; }
   /// Durably replaces a value of at most 512 bytes that is stored apart from the log.
   virtual IoResult<> write_log_mark(std::string_view mark) = 0;
   /// Empty if there is none.
   virtual IoResult<std::string> read_log_mark() = 0;
+  /// Replaces a second such value without a sync, so it survives at least the end of the process.
+  virtual void write_log_mark_copy(std::string_view /*mark*/) {}
+  /// Empty if there is none.
+  virtual std::string read_log_mark_copy() { return {}; }
 
   /// Ranges of the pool are multiples of `kBlockSize`. One that was never written reads as
   /// unspecified bytes, or fails with kCorrupt.
@@ -91,6 +93,10 @@ class Disk {
   /// little left to queue in front of log writes. Guarantees nothing; `sync_blocks` reports errors.
   /// `on_progress` runs before each few requests.
   virtual void write_back_blocks(ProgressCallback /*on_progress*/) {}
+  /// Fails once `write_back_blocks` has met an error.
+  virtual IoResult<> check_write_back() { return {}; }
+  /// Fails if the file for `offset` of the pool is absent.
+  virtual IoResult<> check_block_file(uint64_t /*offset*/) { return {}; }
   /// Makes every completed `write_blocks` durable.
   virtual IoResult<> sync_blocks() = 0;
 

@@ -167,7 +167,9 @@ TEST_F(DamageTest, AReplicaRepairsABlockBeforeTheReadFails) {
 
 TEST_F(DamageTest, AReplicaThatIsBehindOrAheadSuppliesNoOtherVersion) {
   use_standby_for_repairs();
-  damage_record(9);
+  get_store().write_file(file_id_, 9 * kBlockSize, make_record(9, "unreplicated")).value();
+  get_store().run_pending_tasks();
+  get_disk().replace_block(get_disk().find_blocks("<unreplicated").at(0), noise_);
   get_store().write_file(file_id_, 9 * kBlockSize, "patch").value();
   get_store().run_pending_tasks();
   EXPECT_EQ(get_error(read_record(9)), StoreError::kIo);
@@ -224,6 +226,44 @@ TEST_F(DamageTest, AScrubDuringATransientReadErrorLosesNothing) {
   scrub_data();
   EXPECT_THAT(get_store().list_damage(), IsEmpty());
   EXPECT_TRUE(read_all(get_store(), file_id_) == read_all(*standby_.store, file_id_));
+}
+
+TEST_F(DamageTest, ChangesDuringAReadOutageSurviveACheckpointAndARestart) {
+  get_disk().inject_failure(DiskOperation::kReadData, IoErrorKind::kIo);
+  for (uint64_t index = 0; index < 80; ++index) write_record(index, "second");
+  get_store().write_file(file_id_, 100 * kBlockSize + 7, "patch").value();
+  get_store().update_metadata(file_id_, {.size = 150 * kBlockSize + 9}).value();
+  catch_up(primary_, standby_);
+  unwrap(get_store().write_checkpoint());
+  get_disk().clear_failures();
+  primary_.open_store();
+  scrub_data();
+  ASSERT_THAT(get_store().list_damage(), IsEmpty());
+  EXPECT_TRUE(read_all(get_store(), file_id_) == read_all(*standby_.store, file_id_));
+  EXPECT_THAT(unwrap(get_store().check_allocation()), IsEmpty());
+}
+
+TEST_F(DamageTest, SmallWritesThatCoverADamagedBlockEndItsDamage) {
+  damage_record(9);
+  const std::string record = make_record(9, "second");
+  for (size_t offset = 0; offset < kBlockSize; offset += 1000) {
+    EXPECT_EQ(get_error(read_record(9)), StoreError::kIo);
+    get_store().write_file(file_id_, 9 * kBlockSize + offset, record.substr(offset, 1000)).value();
+    unwrap(get_store().write_checkpoint());
+  }
+  EXPECT_EQ(read_record(9), record);
+}
+
+TEST_F(DamageTest, AReplicaThatLacksTheLatestPartialWritesSuppliesTheOtherBytes) {
+  for (const uint64_t index : {9, 10}) damage_record(index);
+  get_store().write_file(file_id_, 9 * kBlockSize, "early").value();
+  catch_up(primary_, standby_);
+  for (const uint64_t index : {9, 10})
+    get_store().write_file(file_id_, index * kBlockSize + 100, "late").value();
+  get_store().run_pending_tasks();
+  use_standby_for_repairs();
+  EXPECT_EQ(read_record(9), make_record(9).replace(0, 5, "early").replace(100, 4, "late"));
+  EXPECT_EQ(read_record(10), make_record(10).replace(100, 4, "late"));
 }
 
 TEST_F(DamageTest, DamageThatOnlyASnapshotHasIsNamedAndRepaired) {
@@ -334,6 +374,46 @@ TEST(RandomDamageTest, AReplicaRepairsHistoriesWhileTheirFilesChange) {
       copy_snapshot(primary, replica);
       for (Node* node : {&primary, &replica}) model.expect_store(*node->store);
     }
+  }
+}
+
+TEST(RandomDamageTest, ReadErrorsThatEndLoseNothing) {
+  for (uint64_t seed = 1; seed <= get_seed_count(9) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    BlockWorkload workload{seed};
+    const auto disk = std::make_shared<MemoryDisk>();
+    auto store = unwrap(LogStore::open(disk, make_stepped_options(seed)));
+    StoreModel model;
+    for (uint64_t round = 0; round < 3 && !HasFailure(); ++round) {
+      workload.run_mutations(*store, model, 60);
+      // All reads fail, or random ones, or those of some blocks.
+      disk->is_block_unreadable = [&, mode = (seed + round) % 3](uint64_t offset) {
+        return mode == 0 || (mode == 1 ? workload.draw(10) < 7 : offset / kBlockSize % 3 == 0);
+      };
+      workload.run_mutations(*store, model, 60);
+      unwrap(store->write_checkpoint());
+      disk->is_block_unreadable = nullptr;
+      if (workload.draw(2) == 0) {
+        store.reset();
+        disk->crash(seed);
+        store = unwrap(LogStore::open(disk, make_stepped_options(seed)));
+      }
+      workload.run_mutations(*store, model, workload.draw(20));
+      // The blocks below a node that was unreadable when it was deleted stay allocated.
+      EXPECT_THAT(unwrap(store->check_allocation()), testing::Each(HasSubstr("are freed")));
+      if (workload.draw(2) == 0) unwrap(store->scrub_data([](uint64_t) {}));
+      EXPECT_THAT(unwrap(store->check_allocation()), IsEmpty());
+      model.expect_store(*store);
+    }
+    unwrap(store->scrub_data([](uint64_t) {}));
+    EXPECT_THAT(store->list_damage(), IsEmpty());
+    for (const auto& [name, files] : model.snapshots) store->delete_named_snapshot(name).value();
+    for (const auto& [file_id, file] : model.files) {
+      store->remove_entry(kRootFileId, store->list_paths(file_id).at(0).substr(1)).value();
+      store->delete_orphan(file_id);
+    }
+    store->run_pending_tasks();
+    EXPECT_EQ(store->get_statistics().pool_used_bytes, 0);
   }
 }
 

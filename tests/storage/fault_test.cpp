@@ -215,6 +215,45 @@ TEST_F(FaultTest, SmallScatteredWritesDoNotOutgrowTheDisk) {
   EXPECT_TRUE(store_->write_file(file_id_, 0, "record"));
 }
 
+TEST_F(FaultTest, IndexMergesOfManyFilesDoNotOutgrowTheDisk) {
+  std::vector<FileId> file_ids(20);
+  for (size_t index = 0; index < file_ids.size(); ++index)
+    file_ids[index] = create_file(*store_, std::to_string(index));
+  // Each write of the last pass would move 33 pointers to as many new nodes.
+  for (uint64_t pass = 0; pass < 33; ++pass) {
+    if (pass == 32) disk_->set_capacity(disk_->get_pool_bytes() + (1 << 20));
+    store_->run_pending_tasks();
+    for (const FileId file_id : file_ids) store_->write_file(file_id, pass << 20, "record").value();
+  }
+  store_->run_pending_tasks();
+  for (const FileId file_id : file_ids) store_->update_metadata(file_id, {.size = 0}).value();
+  store_->run_pending_tasks();
+  EXPECT_TRUE(store_->write_file(file_id_, 0, "record"));
+}
+
+TEST_F(FaultTest, ScatteredFreeBlocksRestoreTheReserve) {
+  const FileId other_id = create_file(*store_, "other");
+  for (uint64_t offset = 0; offset < 1 << 20; offset += kBlockSize) {
+    for (const FileId file_id : {file_id_, other_id})
+      store_->write_file(file_id, offset, std::string(kBlockSize, 'a')).value();
+    store_->run_pending_tasks();
+  }
+  // Another program takes all free space and the reserve.
+  unwrap(disk_->resize_reserve(0));
+  disk_->set_capacity(disk_->get_pool_bytes());
+  restart_after_power_loss();
+  ASSERT_EQ(get_error(store_->write_file(file_id_, 0, "a")), StoreError::kNoSpace);
+  store_->update_metadata(other_id, {.size = 0}).value();
+  for (int count = 0; count < 2; ++count) {
+    store_->run_pending_tasks();
+    ASSERT_TRUE(store_->write_file(file_id_, 0, "a"));
+    unwrap(store_->write_checkpoint());
+    EXPECT_TRUE(read_all(*store_, file_id_) == std::string(1 << 20, 'a'));
+    EXPECT_THAT(unwrap(store_->check_allocation()), testing::IsEmpty());
+    restart_after_power_loss();
+  }
+}
+
 TEST_F(FaultTest, ChangesThatFreeNothingDoNotPreventTheDeletionOfASnapshotOnAFullDisk) {
   disk_->set_capacity(2 << 20);
   ASSERT_EQ(write_until_refused('a', [&] { store_->run_pending_tasks(); }), StoreError::kNoSpace);

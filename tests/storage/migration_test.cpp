@@ -245,20 +245,39 @@ TEST_F(MigrationTest, AnUnreadableIndexNodeDoesNotTurnUnmigratedDataIntoZeros) {
   expect_migrated(*store);
 }
 
-TEST_F(MigrationTest, AnIndexNodeThatStaysUnreadableGivesErrorsInsteadOfZeros) {
+TEST_F(MigrationTest, AnIndexNodeThatStaysUnreadableDelaysOnlyTheMigrationOfItsFile) {
   const auto disk = make_memory_disk();
   const auto store = unwrap(LogStore::open(disk, options_));
   while (store->run_task(StoreTask::kApply)) {
   }
   disk->inject_failure(DiskOperation::kReadData, IoErrorKind::kIo);
-  while (fs::exists(path_ / "data")) store->run_pending_tasks();
-  disk->clear_failures();
-  const Tree tree = read_store_tree(*store);
+  for (int count = 0; count < 300; ++count) store->run_pending_tasks();
+  const auto has_data_file = [&](const char* name) {
+    return fs::exists(path_ / "data" /
+                      std::to_string(store->lookup_name(kRootFileId, name).value()));
+  };
   // The ledger takes several steps, of which the later ones need the index that the first wrote.
-  EXPECT_EQ(tree.at("ledger"), "damaged");
-  for (const auto& [path, description] : tree) {
-    EXPECT_THAT(description, testing::AnyOf(expected_.at(path), "damaged")) << path;
-  }
+  EXPECT_TRUE(has_data_file("ledger"));
+  EXPECT_FALSE(has_data_file("untouched"));
+  disk->clear_failures();
+  unwrap(store->scrub_data([](uint64_t) {}));
+  while (fs::exists(path_ / "data")) store->run_pending_tasks();
+  expect_migrated(*store);
+}
+
+TEST_F(MigrationTest, ALongReadOutageOfTheDataFilesLosesNothing) {
+  const auto disk = make_memory_disk();
+  const auto files = std::make_shared<FaultyLegacyFiles>(disk->legacy_files);
+  disk->legacy_files = files;
+  const auto store = unwrap(LogStore::open(disk, options_));
+  files->error_number = EIO;
+  files->failure_count = INT_MAX;
+  // The log has partial writes, whose application reads data files too.
+  for (int count = 0; count < 300; ++count) store->run_pending_tasks();
+  files->failure_count = 0;
+  unwrap(store->scrub_data([](uint64_t) {}));
+  while (fs::exists(path_ / "data")) store->run_pending_tasks();
+  expect_migrated(*store);
 }
 
 TEST_F(MigrationTest, ListsATruncationThatADataFileAlreadyHadAsAChange) {

@@ -39,6 +39,7 @@ IoResult<> AppliedState::load_checkpoint() {
     allocator.decode_checkpoint(reader);
     // A record of format version 2 ends here.
     if (!reader.get_remaining().empty()) archive.decode_checkpoint(reader);
+    if (!reader.get_remaining().empty()) files.get_retained_blocks().decode_checkpoint(reader);
     if (!reader.is_valid() || !reader.get_remaining().empty() || !header.anchor.is_valid()) {
       return make_io_error(IoErrorKind::kCorrupt, "a checkpoint record is malformed");
     }
@@ -125,6 +126,12 @@ uint64_t AppliedState::count_versions() const {
 void AppliedState::update_counters() {
   counters.has_shrunk =
       stored_record_bytes_ >= kMinCompactionBytes && count_versions() < full_version_count_ / 3 * 2;
+  const auto& retained_records = files.get_retained_blocks().get_records();
+  counters.retained_record_count = retained_records.get_versions().size();
+  counters.next_full_record_bytes =
+      rows.estimate_checkpoint_size() + files.get_maps().estimate_checkpoint_size() +
+      archive.get_heads().estimate_checkpoint_size() + retained_records.estimate_checkpoint_size() +
+      allocator.estimate_checkpoint_size() + archive.allocator.estimate_checkpoint_size();
   counters.used_bytes =
       (allocator.get_used_count() + archive.allocator.get_used_count()) * kBlockSize;
   counters.free_bytes = allocator.get_free_count() * kBlockSize;
@@ -155,14 +162,24 @@ void AppliedState::restore_versions(const FileHistory& versions) {
   for (const MapVersion& map : versions.maps) files.restore_version(map);
 }
 
-bool AppliedState::discard_excess_region(bool is_space_low) {
-  if (const auto region = allocator.take_excess_region(is_space_low)) {
-    disk.discard_blocks(*region);
-  } else if (const auto history_region = archive.allocator.take_excess_region(is_space_low)) {
-    disk.discard_blocks({kHistoryOffset + history_region->offset, history_region->length});
-  } else {
-    return false;
+IoResult<> AppliedState::unarchive_versions(std::unique_lock<std::mutex>& lock, FileId file_id,
+                                            LogPosition position) {
+  const auto history = archive.load_history(file_id, lock, position);
+  RANGEFS_RETURN_IF_ERROR(history);
+  if ((*history)->get_version_count() > 0) {
+    restore_versions(**history);
+    archive.erase_history(file_id);
   }
+  return {};
+}
+
+bool AppliedState::discard_excess_region(bool is_space_low) {
+  std::vector<DataExtent> extents = allocator.take_excess_region(is_space_low);
+  for (const DataExtent extent : archive.allocator.take_excess_region(is_space_low)) {
+    extents.push_back({kHistoryOffset + extent.offset, extent.length});
+  }
+  if (extents.empty()) return false;
+  for (const DataExtent extent : extents) disk.discard_blocks(extent);
   update_counters();
   return true;
 }
@@ -199,6 +216,7 @@ IoResult<AppliedState::Checkpoint> AppliedState::encode_checkpoint(
   files.encode_checkpoint(record, checkpoint.is_full);
   allocator.encode_checkpoint(record, checkpoint.is_full);
   archive.encode_checkpoint(record, checkpoint.is_full);
+  files.get_retained_blocks().encode_checkpoint(record, checkpoint.is_full);
   if (checkpoint.is_full) full_version_count_ = count_versions();
   if (!checkpoint.is_full) last_record_bytes_ = record.get_size();
   ++counters.encoded_checkpoint_count;

@@ -83,6 +83,10 @@ class AppliedState {
   /// Its `value` is null if the file has no data at `position`.
   IoResult<MapVersion> find_map_version(std::unique_lock<std::mutex>& lock, FileId file_id,
                                         LogPosition position);
+  /// Returns the file's history to memory if it reaches `position`. Only a version in memory can be
+  /// rewritten.
+  IoResult<> unarchive_versions(std::unique_lock<std::mutex>& lock, FileId file_id,
+                                LogPosition position);
   /// Oldest first.
   IoResult<std::vector<MapVersion>> list_map_versions(std::unique_lock<std::mutex>& lock,
                                                       FileId file_id);
@@ -112,6 +116,8 @@ class AppliedState {
     std::atomic<uint64_t> released_bytes = 0;  ///< The next checkpoint frees them.
     std::atomic<uint64_t> unused_bytes = 0;    ///< See `BlockAllocator::get_unused_count`.
     std::atomic<uint64_t> full_record_bytes = 0;
+    std::atomic<uint64_t> next_full_record_bytes = 0;  ///< An upper estimate.
+    std::atomic<uint64_t> retained_record_count = 0;
     std::atomic<uint64_t> encoded_checkpoint_count = 0;
     std::atomic<uint64_t> committed_checkpoint_count = 0;
     /// Whether a full record would be far smaller than the last one, and so shorten a start.

@@ -6,6 +6,11 @@ bool DamageList::add_damage(const Key& key, BlockRange range, bool is_confirmed)
   const std::lock_guard lock{mutex_};
   Entry& entry = entries_.try_emplace(key, Entry{key, range}).first->second;
   entry.range = {std::min(entry.range.first, range.first), std::max(entry.range.end, range.end)};
+  if (const auto intact = intact_ranges_.find(key); intact != intact_ranges_.end()) {
+    absl::erase_if(intact->second, [&](const auto& other) {
+      return other.first < range.end && range.first < other.second;
+    });
+  }
   return is_confirmed && !std::exchange(entry.is_confirmed, true);
 }
 
@@ -17,7 +22,41 @@ void DamageList::shrink_damage(const Entry& entry, BlockRange range) {
     return;
   }
   current->second.range = range;
-  if (range.get_count() == 0) entries_.erase(current);
+  if (range.get_count() > 0) return;
+  intact_ranges_.erase(entry.key);
+  entries_.erase(current);
+}
+
+void DamageList::add_intact_range(const Key& key, BlockRange range) {
+  const std::lock_guard lock{mutex_};
+  if (!entries_.contains(key)) return;
+  auto& ranges = intact_ranges_[key];
+  auto next = ranges.upper_bound(range.end);
+  while (next != ranges.begin() && std::prev(next)->second >= range.first) {
+    --next;
+    range = {std::min(range.first, next->first), std::max(range.end, next->second)};
+    next = ranges.erase(next);
+  }
+  ranges[range.first] = range.end;
+}
+
+uint64_t DamageList::skip_intact_blocks(const Key& key, uint64_t index) const {
+  const std::lock_guard lock{mutex_};
+  const auto intact = intact_ranges_.find(key);
+  if (intact == intact_ranges_.end()) return index;
+  const auto next = intact->second.upper_bound(index);
+  return next == intact->second.begin() ? index : std::max(index, std::prev(next)->second);
+}
+
+bool DamageList::has_damage(const Key& key) const {
+  const std::lock_guard lock{mutex_};
+  return entries_.contains(key);
+}
+
+bool DamageList::has_damaged_version(FileId file_id) const {
+  const std::lock_guard lock{mutex_};
+  const auto entry = entries_.lower_bound(Key{file_id, 0});
+  return entry != entries_.end() && entry->first.file_id == file_id;
 }
 
 std::vector<DamageList::Entry> DamageList::list_entries() const {

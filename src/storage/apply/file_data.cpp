@@ -29,11 +29,13 @@ TreeEditor FileData::make_editor(const VersionKey& key, BlockMap& map) {
   // Most edits replace no block.
   auto is_shared = [this, key,
                     others = std::shared_ptr<OtherVersions>{}](const LocatedBlock& block) mutable {
-    if (!others) others = std::make_shared<OtherVersions>(writer_, maps_, archive_, key);
+    if (!others) others = std::make_shared<OtherVersions>(writer_, maps_, archive_, retained_, key);
     return others->may_contain(block);
   };
-  return {writer_, map, std::move(is_shared), [this, key](BlockRange range) {
-            if (key.is_current()) on_lost_(key.key.id, range);
+  return {writer_, map, std::move(is_shared), [this, key](const LocatedBlock& node) {
+            if (key.is_current()) on_lost_(key.key.id, node.get_range());
+            return BlockPointer{BlockPointer::kLost, retained_.add_record(key.key.id, {node}),
+                                node.pointer.change};
           }};
 }
 
@@ -42,6 +44,9 @@ void FileData::defer_release(FileId file_id, LogPosition position) {
   const VersionKey key{make_file_key(file_id), position};
   const auto* entry = maps_.find_version(key.key, kCurrentPosition);
   if (entry == nullptr) return;
+  // Each erasure compares its blocks with all other versions, so a file's queue must stay short.
+  const auto queued = queued_erasures_.lower_bound({key.key, 0});
+  if (queued != queued_erasures_.end() && queued->key == key.key) return;
   const Maps::Version version = entry->second;
   if (version.value->root_level > 1 && version.value->root.is_stored() &&
       version.start_position < position && !pins_.needs_version(key, version.start_position) &&
@@ -74,6 +79,38 @@ bool FileData::load_block(FileId file_id, const BlockMap& map, uint64_t index,
   }
 }
 
+uint64_t FileData::retain_block(FileId file_id, const Edit& edit, uint64_t index) {
+  TreeWalker walker{writer_, edit.map};
+  const BlockRun run = walker.find_run(index);
+  if (run.kind == BlockRun::Kind::kUnreadable) {
+    return retained_.add_record(file_id, {walker.get_unreadable_node()});
+  }
+  const RetainedRecord* record = retained_.find_record(file_id, run.pointer);
+  if (record == nullptr || !record->is_patch()) {
+    return retained_.add_record(file_id, {{run.pointer, 0, index}});
+  }
+  const bool is_pinned =
+      pins_.needs_version({make_file_key(file_id), edit.position}, record->change);
+  return is_pinned ? retained_.add_record(file_id, *record) : run.pointer.checksum;
+}
+
+void FileData::patch_lost_block(FileId file_id, DirtyBlock& block, DataExtent extent,
+                                const char* bytes) {
+  RetainedRecord record = *retained_.find_record(file_id, {BlockPointer::kLost, block.record_id});
+  const uint64_t block_offset = extent.offset / kBlockSize * kBlockSize;
+  const uint64_t used_size = std::clamp<uint64_t>(get_file_size_(file_id).value_or(UINT64_MAX),
+                                                  block_offset, block_offset + kBlockSize) -
+                             block_offset;
+  record.put_bytes({used_size, kBlockSize - used_size}, nullptr);
+  record.put_bytes({extent.offset - block_offset, extent.length}, bytes);
+  record.change = block.change;
+  if (record.is_complete()) {
+    std::ranges::copy(record.bytes, block.copy->begin());
+    block.data = block.copy->data();
+  }
+  retained_.replace_record(file_id, block.record_id, std::move(record));
+}
+
 void FileData::patch_block(FileId file_id, Edit& edit, DataExtent extent, const char* bytes) {
   if (extent.length == 0) return;
   const uint64_t index = extent.offset / kBlockSize;
@@ -85,14 +122,11 @@ void FileData::patch_block(FileId file_id, Edit& edit, DataExtent extent, const 
     if (block.data != nullptr) std::copy_n(block.data, kBlockSize, block.copy->data());
   }
   if (is_new ? !load_block(file_id, edit.map, index, *block.copy) : block.data == nullptr) {
-    if (bytes == nullptr || extent.offset % kBlockSize != 0 ||
-        extent.offset + extent.length < get_file_size_(file_id).value_or(UINT64_MAX)) {
-      // A checksum over the unverified rest would pass damage off as data.
-      if (is_new) on_lost_(file_id, {index, index + 1});
-      return;
-    }
-    // The rest of the block is past the end of the file.
-    block.copy->fill('\0');
+    // A checksum over the unverified rest would pass damage off as data.
+    if (is_new) block.record_id = retain_block(file_id, edit, index);
+    patch_lost_block(file_id, block, extent, bytes);
+    if (is_new && block.data == nullptr) on_lost_(file_id, {index, index + 1});
+    return;
   }
   block.data = block.copy->data();
   const std::span<char> part{block.copy->data() + extent.offset % kBlockSize, extent.length};
@@ -140,7 +174,7 @@ void FileData::zero_range(FileId file_id, Edit& edit, uint64_t offset, uint64_t 
   editor.fill_range({range.first, std::min(range.end, count_blocks(edit.map.legacy_size))}, hole,
                     FillScope::kAll);
   editor.fill_range(range, hole, FillScope::kNonHoles);
-  editor.put_entries(entries);
+  editor.put_recent_entries(entries);
   if (tail_offset >= edit.map.legacy_size) {
     edit.map.legacy_size = std::min(edit.map.legacy_size, head_end_offset);
   }
@@ -182,12 +216,22 @@ void FileData::finish_edit(FileId file_id, Edit& edit) {
   std::vector<BlockEntry> entries;
   entries.reserve(edit.dirty_blocks.size());
   for (const auto& [index, block] : edit.dirty_blocks) {
-    entries.push_back({index, block.data != nullptr
-                                  ? writer_.store_block({block.data, kBlockSize}, block.change)
-                                  : BlockPointer{BlockPointer::kLost, 0, block.change}});
+    entries.push_back(
+        {index, block.data != nullptr
+                    ? writer_.store_block({block.data, kBlockSize}, block.change)
+                    : BlockPointer{BlockPointer::kLost, block.record_id, block.change}});
   }
   const VersionKey key{make_file_key(file_id)};
-  make_editor(key, edit.map).put_entries(entries, max_recent_count_);
+  TreeEditor editor = make_editor(key, edit.map);
+  editor.put_recent_entries(entries);
+  if (edit.map.is_merge_due(edit.map.recent_entries.size(), max_recent_count_)) {
+    uint64_t node_count = editor.count_merge_nodes();
+    node_count -= std::min(node_count, count_included_nodes(entries.size()));
+    if (node_count <= merge_budget_) {
+      merge_budget_ -= node_count;
+      editor.merge_recent_entries();
+    }
+  }
   maps_.put_version(key, {edit.position, std::make_shared<BlockMap>(std::move(edit.map))});
   unpublished_file_ids_.insert(unpublished_file_ids_.end(), file_id);
 }
@@ -212,7 +256,7 @@ void FileData::erase_version(VersionKey key, const std::vector<BlockPointer>* un
   if (unshared_blocks != nullptr) {
     std::ranges::for_each(*unshared_blocks, release_block);
   } else {
-    OtherVersions others{writer_, maps_, archive_, key};
+    OtherVersions others{writer_, maps_, archive_, retained_, key};
     visit_unshared_blocks(
         writer_, *maps_.get_versions().at(key).value,
         [&](const LocatedBlock& block) { return others.may_contain(block); }, release_block);
@@ -220,6 +264,16 @@ void FileData::erase_version(VersionKey key, const std::vector<BlockPointer>* un
   maps_.erase_version(key);
   queued_erasures_.erase(key);
   unpublished_file_ids_.insert(key.key.id);
+}
+
+void FileData::release_retained_blocks(FileId file_id) {
+  // No version ends at position 0, so all of them count as others.
+  OtherVersions others{writer_, maps_, archive_, retained_, {make_file_key(file_id), 0}};
+  retained_.erase_records(file_id, [&](const LocatedBlock& base) {
+    visit_subtree(
+        writer_, base, [&](const LocatedBlock& block) { return others.may_contain(block); },
+        [&](const BlockPointer& pointer) { writer_.release_block(pointer); });
+  });
 }
 
 void FileData::restore_version(const MapVersion& version) {

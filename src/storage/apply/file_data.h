@@ -6,6 +6,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "storage/apply/retained_blocks.h"
 #include "storage/apply/version_archive.h"
 #include "storage/blocks/tree_editor.h"
 
@@ -49,6 +50,13 @@ class FileData {
   [[nodiscard]] bool has_unpublished_edits(FileId file_id) const {
     return unpublished_file_ids_.contains(file_id);
   }
+  /// Limits the index nodes that merges store beyond `count_included_nodes`. The entries of a merge
+  /// that exceeds the limit stay in the block map until a later edit.
+  void set_merge_budget(uint64_t node_count) { merge_budget_ = node_count; }
+  /// The index nodes for which space is set aside with each write of `block_count` blocks.
+  static constexpr uint64_t count_included_nodes(uint64_t block_count) {
+    return 1 + block_count / 8;
+  }
 
   // These require that no edit is open.
 
@@ -67,6 +75,9 @@ class FileData {
   void shrink_version(const VersionKey& key);
   /// Takes back a version that has left the archive.
   void restore_version(const MapVersion& version);
+  [[nodiscard]] RetainedBlocks& get_retained_blocks() { return retained_; }
+  /// Erases the file's retained records, and releases the blocks that only they refer to.
+  void release_retained_blocks(FileId file_id);
   /// Marks an old version that nothing is pinned at.
   void queue_erasure(const VersionKey& key) { queued_erasures_.insert(key); }
   [[nodiscard]] const absl::btree_set<VersionKey>& get_queued_erasures() const {
@@ -89,6 +100,7 @@ class FileData {
     const char* data = nullptr;  ///< Null if it is lost.
     std::unique_ptr<std::array<char, kBlockSize>> copy;
     LogPosition change = 0;
+    uint64_t record_id = 0;  ///< In `retained_`, if it is lost.
   };
 
   struct Edit {
@@ -110,6 +122,9 @@ class FileData {
   TreeEditor make_editor(const VersionKey& key, BlockMap& map);
   /// Returns false if the block is damaged. Waits while the process has no free descriptor.
   bool load_block(FileId file_id, const BlockMap& map, uint64_t index, std::span<char> output);
+  /// The ID of a record that can take partial writes to the unreadable block `index`.
+  uint64_t retain_block(FileId file_id, const Edit& edit, uint64_t index);
+  void patch_lost_block(FileId file_id, DirtyBlock& block, DataExtent extent, const char* bytes);
   /// Replaces part of one block with `bytes`, or with zeros if that is null.
   void patch_block(FileId file_id, Edit& edit, DataExtent extent, const char* bytes);
   void write_range(FileId file_id, Edit& edit, uint64_t offset, std::string_view data);
@@ -123,6 +138,8 @@ class FileData {
   const LossHandler on_lost_;
   const SizeSource get_file_size_;
   Maps maps_;
+  RetainedBlocks retained_;
+  uint64_t merge_budget_ = UINT64_MAX;
   absl::btree_map<FileId, Edit> edits_;
   absl::btree_set<VersionKey> queued_erasures_;
   absl::btree_set<FileId> unpublished_file_ids_;

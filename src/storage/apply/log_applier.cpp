@@ -8,6 +8,8 @@ bool LogApplier::apply_frames(size_t max_size) {
     unpublished_frames_ = log_.list_unapplied_frames(max_size);
     if (unpublished_frames_.empty()) return false;
     lock.lock();
+    merge_bytes_ = space_.reserve_merge_space();
+    state_.files.set_merge_budget(merge_bytes_ / kBlockSize);
     for (const Frame& frame : unpublished_frames_) state_.apply_mutations(frame.get_payload());
     state_.header.anchor.log_offset = unpublished_frames_.back().get_end_offset();
   } else {
@@ -20,6 +22,7 @@ bool LogApplier::apply_frames(size_t max_size) {
 
   space_.handle_write_success();
   space_.refresh_space();
+  space_.release_merge_space(merge_bytes_);
   const std::vector<Frame> frames = std::exchange(unpublished_frames_, {});
   for (const Frame& frame : frames) {
     static_cast<void>(

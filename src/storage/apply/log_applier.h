@@ -24,6 +24,7 @@ class LogApplier {
   SpaceMonitor& space_;
   const RetireHook retire_operation_;
   std::vector<Frame> unpublished_frames_;  ///< Applied, but their blocks could not be written.
+  uint64_t merge_bytes_ = 0;               ///< Reserved for those frames.
 };
 
 }  // namespace rangefs

@@ -3,8 +3,9 @@
 namespace rangefs {
 
 OtherVersions::OtherVersions(const BlockSource& source, const VersionTable<SharedBlockMap>& maps,
-                             VersionArchive& archive, const VersionKey& key)
-    : source_(source), archive_(archive), file_id_(key.key.id) {
+                             VersionArchive& archive, const RetainedBlocks& retained,
+                             const VersionKey& key)
+    : source_(source), archive_(archive), retained_(retained), file_id_(key.key.id) {
   if (const auto head = archive.find_head(file_id_); head && head->map_end_position != 0) {
     archived_position_ = head->map_start_position;
     archived_tree_ = {head->map_root_level, head->map_root};
@@ -25,6 +26,9 @@ bool OtherVersions::may_contain(const LocatedBlock& block) {
   const bool may_be_archived = block.pointer.change <= archived_position_;
   // A data block is in every version from its change until the one that drops it.
   if (may_be_archived && block.level == 0 && follows_archive_) return true;
+  for (const LocatedBlock& base : retained_.list_bases(file_id_, block)) {
+    if (resident_references_->may_tree_contain(base, block)) return true;
+  }
   return resident_references_->may_contain(block) ||
          (may_be_archived && may_history_contain(block));
 }

@@ -14,11 +14,15 @@ constexpr uint64_t subtract_saturating(uint64_t left, uint64_t right) {
 
 /// A change of a few bytes takes a new block, and may take a new index node.
 uint64_t estimate_pool_bytes(const Operation& operation) {
-  const uint64_t block_count =
-      operation.kind == OperationKind::kWrite
-          ? BlockRange::cover_extent({operation.offset, operation.bytes.size()}).get_count()
-          : 2;
-  return (block_count + 1) * kBlockSize;
+  if (operation.kind == OperationKind::kWrite) {
+    const uint64_t block_count =
+        BlockRange::cover_extent({operation.offset, operation.bytes.size()}).get_count();
+    return (block_count + FileData::count_included_nodes(block_count)) * kBlockSize;
+  }
+  // Each end of the range that is inside the file takes a block and the nodes above it.
+  const uint64_t end_count =
+      (operation.offset > 0 ? 1 : 0) + (operation.kind == OperationKind::kDeallocate ? 1 : 0);
+  return (1 + end_count * (1 + kMaxTreeLevel)) * kBlockSize;
 }
 
 }  // namespace
@@ -31,12 +35,27 @@ void SpaceMonitor::remove_pending_operation(const Operation& operation) {
   pending_bytes_ -= estimate_pool_bytes(operation);
 }
 
+uint64_t SpaceMonitor::reserve_merge_space() {
+  const uint64_t byte_count =
+      subtract_saturating(usable_bytes_, pending_bytes_ + reserve_bytes_ / 4) / 2;
+  pending_bytes_ += byte_count;
+  return byte_count;
+}
+
+uint64_t SpaceMonitor::get_max_rewrite_bytes() const {
+  return std::max(
+      reserve_bytes_ / 4,
+      subtract_saturating(unallocated_bytes_, get_checkpoint_headroom() + reserve_bytes_ / 2) / 2);
+}
+
 uint64_t SpaceMonitor::get_checkpoint_headroom() const {
-  return 4 * state_.counters.full_record_bytes;
+  const uint64_t last_bytes = state_.counters.full_record_bytes;
+  return 2 * last_bytes + 2 * std::max(last_bytes, state_.counters.next_full_record_bytes.load());
 }
 
 bool SpaceMonitor::is_file_system_full() const {
-  return unallocated_bytes_ < reserve_bytes_ + get_checkpoint_headroom();
+  return unallocated_bytes_ <
+         (is_reserve_missing_ ? 2 : 1) * reserve_bytes_ + get_checkpoint_headroom();
 }
 
 void SpaceMonitor::refresh_space() {
@@ -45,12 +64,15 @@ void SpaceMonitor::refresh_space() {
   const uint64_t pool_free_bytes = state_.counters.free_bytes;
   uint64_t unused_bytes = state_.counters.unused_bytes;
   auto space = disk.query_space();
-  // After a restart the reserve usually exists, and takes no further space.
-  if (!has_reserve_ || (space && !*has_reserve_ && space->available_bytes >= reserve_bytes_ &&
-                        space->available_bytes + pool_free_bytes >= 2 * reserve_bytes_)) {
+  // After a restart the reserve usually exists, and takes no further space. One that was released
+  // stays so until the failed write has succeeded.
+  if (!has_reserve_ ||
+      (space && !*has_reserve_ && error_count_ == 0 && space->available_bytes >= reserve_bytes_ &&
+       space->available_bytes + pool_free_bytes >= 2 * reserve_bytes_)) {
     has_reserve_ = disk.resize_reserve(reserve_bytes_).has_value();
     space = disk.query_space();
   }
+  is_reserve_missing_ = !*has_reserve_;
   if (space) {
     total_bytes_ = space->total_bytes;
     unallocated_bytes_ = space->available_bytes;

@@ -23,6 +23,10 @@ class SpaceMonitor {
   /// Call when an operation on data is logged, and when it is applied and the space is refreshed.
   void add_pending_operation(const Operation& operation);
   void remove_pending_operation(const Operation& operation);
+  /// Sets aside, for the index merges of one batch, half of the space that no logged operation
+  /// needs. Returns its size, which `release_merge_space` must get after the next refresh.
+  uint64_t reserve_merge_space();
+  void release_merge_space(uint64_t byte_count) { pending_bytes_ -= byte_count; }
 
   /// Whether the operations that are logged but not applied may take nearly all the space for
   /// blocks. One more could then block the deletions behind it for good.
@@ -42,6 +46,8 @@ class SpaceMonitor {
   [[nodiscard]] uint64_t get_spare_bytes() const { return spare_bytes_; }
   /// Whether the file system has too little left for checkpoints and the reserve.
   [[nodiscard]] bool is_file_system_full() const;
+  /// The size up to which a history may be rewritten.
+  [[nodiscard]] uint64_t get_max_rewrite_bytes() const;
   /// As clients see it, without `file_count`.
   [[nodiscard]] SpaceUsage get_space_usage() const;
 
@@ -54,6 +60,7 @@ class SpaceMonitor {
   const uint64_t reserve_bytes_;
   std::atomic<uint64_t> error_count_ = 0;  ///< Consecutive. The first one releases the reserve.
   std::atomic<bool> is_out_of_space_ = false;
+  std::atomic<bool> is_reserve_missing_ = false;
   std::atomic<uint64_t> total_bytes_ = 0;
   std::atomic<uint64_t> unallocated_bytes_ = 0;
   std::atomic<uint64_t> spare_bytes_ = 0;

@@ -134,18 +134,23 @@ IoResult<VersionArchive::Append> VersionArchive::encode_append(FileId file_id,
   return append;
 }
 
-void VersionArchive::commit_append(FileId file_id, Append append) {
+bool VersionArchive::commit_append(FileId file_id, Append append) {
   if (append.is_replacement) erase_history(file_id);
+  BlockMap& blocks = append.head.blocks;
+  TreeEditor editor{writer, blocks, is_never_shared,
+                    [](const LocatedBlock&) { return BlockPointer{BlockPointer::kLost}; }};
+  // An append changes no stored node besides those above the last block.
+  if (!blocks.recent_entries.empty() && !editor.preload_path(blocks.recent_entries.front().index)) {
+    return false;
+  }
   std::vector<BlockEntry> entries;
   for (std::string_view bytes = append.bytes.get_bytes(); !bytes.empty();
        bytes.remove_prefix(kBlockSize)) {
     entries.push_back({static_cast<uint32_t>(append.first_index + entries.size()),
                        writer.store_block(bytes.substr(0, kBlockSize), 0)});
   }
-  if (entries.empty()) return;
+  if (entries.empty()) return true;
   // Only the last block, which the next append replaces, stays outside the tree.
-  BlockMap& blocks = append.head.blocks;
-  TreeEditor editor{writer, blocks, is_never_shared, [](BlockRange) {}};
   editor.put_entries(std::span{entries}.first(entries.size() - 1));
   if (blocks.find_recent_entry(entries.back().index) != blocks.recent_entries.begin()) {
     editor.merge_recent_entries();
@@ -153,6 +158,7 @@ void VersionArchive::commit_append(FileId file_id, Append append) {
   editor.put_entries(std::span{entries}.last(1));
   heads_.put_version({make_file_key(file_id)},
                      {0, std::make_shared<HistoryHead>(std::move(append.head))});
+  return true;
 }
 
 void VersionArchive::erase_history(FileId file_id) {
@@ -173,7 +179,7 @@ void VersionArchive::discard_rows() {
 }
 
 void VersionArchive::encode_checkpoint(XdrWriter& record, bool is_full) {
-  record(sweep);
+  record(Sweep{sweep.next_file_id, sweep.is_due || !postponed_sweeps.empty()});
   heads_.encode_checkpoint(
       record, is_full, [&](const SharedHistoryHead& head) { record(*head); },
       [](const SharedHistoryHead& head) { return std::span{head->blocks.recent_entries}; });

@@ -25,6 +25,10 @@ struct HistoryHead {
 using SharedHistoryHead = std::shared_ptr<const HistoryHead>;
 using SharedHistory = std::shared_ptr<const FileHistory>;
 
+inline uint64_t estimate_encoded_size(const SharedHistoryHead& head) {
+  return head ? sizeof(HistoryHead) + sizeof(BlockEntry) : 0;
+}
+
 /// Keeps old versions on the disk, as one append-only history for each file. Its blocks are
 /// verified and never overwritten, like those of the pool. Hold the mutex of the AppliedState,
 /// except where noted.
@@ -65,7 +69,8 @@ class VersionArchive {
   [[nodiscard]] IoResult<Append> encode_append(FileId file_id, const SharedHistoryHead& head,
                                                const FileHistory& versions) const;
   /// Precondition: the file's head is the one that `append` continues, if it continues one.
-  void commit_append(FileId file_id, Append append);
+  /// Returns false, and changes nothing, if the index of that history is unreadable.
+  bool commit_append(FileId file_id, Append append);
   void erase_history(FileId file_id);
   /// Discards the rows of every history.
   void discard_rows();
@@ -76,6 +81,9 @@ class VersionArchive {
   BlockAllocator allocator;
   BlockWriter writer;
   Sweep sweep;
+  /// The files that a pass had to skip, with the space that each needs; 0 after a read error. A
+  /// checkpoint records them as a pass that is due.
+  absl::btree_map<FileId, uint64_t> postponed_sweeps;
   /// Runs without the mutex. Set it before any thread starts.
   std::function<void(FileId)> repair_history;
   /// This file's history counts as unreadable, so that no block that it may refer to is released.

@@ -56,6 +56,8 @@ struct PinnedPositions {
   absl::btree_multiset<LogPosition> views;
 };
 
+inline uint64_t estimate_encoded_size(const std::string& row) { return row.size(); }
+
 /// The current value of each key, and the earlier ones that a pinned position still needs. Tracks
 /// what has changed since the last checkpoint. Not thread-safe.
 template <typename Value>
@@ -75,6 +77,12 @@ class VersionTable {
   [[nodiscard]] const absl::btree_set<VersionKey>& get_old_keys() const { return old_keys_; }
   /// How many old versions were ever added.
   [[nodiscard]] uint64_t get_preserved_count() const { return preserved_count_; }
+
+  /// At least the size of a full checkpoint.
+  [[nodiscard]] uint64_t estimate_checkpoint_size() const {
+    constexpr uint64_t kBytesPerVersion = 48;
+    return versions_.size() * kBytesPerVersion + value_bytes_;
+  }
 
   static KeyedVersion<Value> copy_entry(const Entry& entry) {
     return {entry.first, entry.second.start_position, entry.second.value};
@@ -111,7 +119,7 @@ class VersionTable {
   void put_version(const VersionKey& key, Version version) {
     Version& stored = insert_entry(key);
     stored.start_position = version.start_position;
-    stored.value = std::move(version.value);
+    set_value(stored, std::move(version.value));
     if (stored.change_number != 0) return;
     changes_.push_back({key, &stored});
     stored.change_number = changes_.size();
@@ -125,6 +133,7 @@ class VersionTable {
     } else {
       changes_.push_back({key});
     }
+    value_bytes_ -= estimate_encoded_size(entry->second.value);
     versions_.erase(entry);
     if (key.is_current()) {
       current_entries_.erase(get_hash_key(key.key));
@@ -191,7 +200,9 @@ class VersionTable {
         continue;
       }
       const auto start_position = reader.read_value<LogPosition>();
-      insert_entry(key) = {start_position, decode()};
+      Version& stored = insert_entry(key);
+      stored.start_position = start_position;
+      set_value(stored, decode());
     }
     changes_.clear();
   }
@@ -213,6 +224,11 @@ class VersionTable {
                                              : versions_.end();
   }
 
+  void set_value(Version& version, Value value) {
+    value_bytes_ += estimate_encoded_size(value) - estimate_encoded_size(version.value);
+    version.value = std::move(value);
+  }
+
   /// The version, which is empty if it is new.
   Version& insert_entry(const VersionKey& key) {
     if (!key.is_current()) {
@@ -231,6 +247,7 @@ class VersionTable {
   /// Since the last checkpoint. A key that was erased and put again has both changes, in order.
   std::vector<Change> changes_;
   uint64_t preserved_count_ = 0;
+  uint64_t value_bytes_ = 0;  ///< By `estimate_encoded_size`, which is 0 for an empty value.
 };
 
 }  // namespace rangefs

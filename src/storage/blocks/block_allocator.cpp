@@ -23,24 +23,26 @@ uint16_t count_bits(std::span<const uint64_t> words) {
   return count;
 }
 
+/// Clears the first bit that is set, and returns its index. Precondition: there is one.
+uint64_t take_first_bit(std::span<uint64_t> words) {
+  const auto word = std::ranges::find_if(words, [](uint64_t bits) { return bits != 0; });
+  const uint64_t index = (word - words.begin()) * 64 + std::countr_zero(*word);
+  *word &= *word - 1;
+  return index;
+}
+
 }  // namespace
 
 void BlockAllocator::unlist_region(uint32_t region_index) {
   const Region& region = regions_[region_index];
-  if (region.is_discarded) {
-    discarded_regions_.erase(region_index);
-  } else {
-    free_count_ -= region.free_count;
-    candidates_.erase({kRegionBlockCount - region.free_count, region_index});
-  }
+  free_count_ -= region.free_count;
+  candidates_.erase({kRegionBlockCount - region.free_count, region_index});
 }
 
 void BlockAllocator::list_region(uint32_t region_index) {
   Region& region = regions_[region_index];
   region.free_count = count_bits(region.free_bits);
-  if (region.is_discarded) {
-    discarded_regions_.insert(region_index);
-  } else if (region.free_count > 0) {
+  if (region.free_count > 0) {
     free_count_ += region.free_count;
     if (region_index == current_region_) return;
     candidates_.insert({kRegionBlockCount - region.free_count, region_index});
@@ -52,7 +54,7 @@ void BlockAllocator::mark_dirty(uint32_t region_index) {
 }
 
 uint64_t BlockAllocator::get_used_count() const {
-  return end_index_ - get_unused_count() - discarded_regions_.size() * kRegionBlockCount;
+  return end_index_ - get_unused_count() - discarded_count_;
 }
 
 uint64_t BlockAllocator::get_slack_count() const {
@@ -64,15 +66,24 @@ void BlockAllocator::select_region() {
   const bool reuses_space =
       !candidates_.empty() && (candidates_.begin()->first <= kMaxSparseRegionUsedCount ||
                                !may_grow_ || free_count_ >= get_slack_count());
-  if (!reuses_space && discarded_regions_.empty()) {
-    append_count_ = kRegionBlockCount - end_index_ % kRegionBlockCount;
+  if (!reuses_space) {
+    append_count_ = discarded_bits_.empty() ? kRegionBlockCount - end_index_ % kRegionBlockCount
+                                            : count_bits(discarded_bits_.begin()->second);
     return;
   }
-  const uint32_t index = reuses_space ? candidates_.begin()->second : *discarded_regions_.begin();
+  const uint32_t index = candidates_.begin()->second;
   unlist_region(index);
   current_region_ = index;
-  regions_[index].is_discarded = false;
   list_region(index);
+}
+
+uint64_t BlockAllocator::allocate_discarded_block() {
+  const auto region = discarded_bits_.begin();
+  const uint64_t index = region->first * kRegionBlockCount + take_first_bit(region->second);
+  --discarded_count_;
+  mark_dirty(region->first);
+  if (region->second == Bitmap{}) discarded_bits_.erase(region);
+  return index;
 }
 
 uint64_t BlockAllocator::allocate_block() {
@@ -81,15 +92,13 @@ uint64_t BlockAllocator::allocate_block() {
   if (!has_block) select_region();
   if (!current_region_) {
     --append_count_;
+    if (!discarded_bits_.empty()) return allocate_discarded_block();
+    may_have_tail_ = true;
     regions_.resize(end_index_ / kRegionBlockCount + 1);
     return end_index_++;
   }
   Region& region = regions_[*current_region_];
-  const auto word = std::find_if(region.free_bits.begin(), region.free_bits.end(),
-                                 [](uint64_t bits) { return bits != 0; });
-  const uint64_t index = *current_region_ * kRegionBlockCount +
-                         (word - region.free_bits.begin()) * 64 + std::countr_zero(*word);
-  *word &= *word - 1;
+  const uint64_t index = *current_region_ * kRegionBlockCount + take_first_bit(region.free_bits);
   --region.free_count;
   --free_count_;
   mark_dirty(*current_region_);
@@ -99,7 +108,7 @@ uint64_t BlockAllocator::allocate_block() {
 bool BlockAllocator::is_used(uint64_t index) const {
   if (index >= end_index_) return false;
   uint64_t word = regions_[index / kRegionBlockCount].free_bits[get_word_index(index)];
-  for (const Bitmaps* bitmaps : {&released_bits_, &checkpoint_bits_}) {
+  for (const Bitmaps* bitmaps : {&released_bits_, &checkpoint_bits_, &discarded_bits_}) {
     const auto bitmap = bitmaps->find(index / kRegionBlockCount);
     if (bitmap != bitmaps->end()) word |= bitmap->second[get_word_index(index)];
   }
@@ -127,13 +136,13 @@ void BlockAllocator::encode_checkpoint(XdrWriter& writer, bool is_full) {
     Region& region = regions_[region_index];
     region.is_dirty = false;
     Bitmap bits = region.free_bits;
-    if (const auto released = checkpoint_bits_.find(region_index);
-        released != checkpoint_bits_.end()) {
-      std::transform(bits.begin(), bits.end(), released->second.begin(), bits.begin(),
-                     std::bit_or{});
+    for (const Bitmaps* bitmaps : {&checkpoint_bits_, &discarded_bits_}) {
+      const auto other = bitmaps->find(region_index);
+      if (other == bitmaps->end()) continue;
+      std::ranges::transform(bits, other->second, bits.begin(), std::bit_or{});
     }
     if (is_full && bits == Bitmap{}) continue;
-    writer(true, region_index, region.is_discarded);
+    writer(true, region_index, discarded_bits_.contains(region_index));
     auto* output = reinterpret_cast<unsigned char*>(writer.extend(sizeof(bits)));
     for (size_t index = 0; index < bits.size(); ++index) {
       boost::endian::store_big_u64(output + index * sizeof(uint64_t), bits[index]);
@@ -150,7 +159,8 @@ void BlockAllocator::decode_checkpoint(XdrReader& reader) {
     const auto region_index = reader.read_value<uint32_t>();
     if (region_index >= regions_.size()) return reader.fail();
     Region& region = regions_[region_index];
-    reader(region.is_discarded);
+    decoded_sparse_regions_.erase(region_index);
+    if (reader.read_value<bool>()) decoded_sparse_regions_.insert(region_index);
     const std::string_view bytes = reader.take_bytes(sizeof(Bitmap));
     for (size_t index = 0; index < bytes.size() / sizeof(uint64_t); ++index) {
       region.free_bits[index] = boost::endian::load_big_u64(
@@ -160,6 +170,11 @@ void BlockAllocator::decode_checkpoint(XdrReader& reader) {
 }
 
 void BlockAllocator::list_decoded_regions() {
+  for (const uint32_t index : decoded_sparse_regions_) {
+    const Bitmap bits = std::exchange(regions_[index].free_bits, {});
+    if (bits != Bitmap{}) discarded_bits_[index] = bits;
+    discarded_count_ += count_bits(bits);
+  }
   for (uint32_t index = 0; index < regions_.size(); ++index) list_region(index);
 }
 
@@ -173,19 +188,45 @@ void BlockAllocator::complete_checkpoint() {
   checkpoint_count_ = 0;
 }
 
-std::optional<DataExtent> BlockAllocator::take_excess_region(bool is_space_low) {
-  // Twice the slack, so that a steady load does not discard and refill the same regions.
-  if (candidates_.empty() || candidates_.begin()->first > 0 ||
-      (!is_space_low && free_count_ <= 2 * get_slack_count())) {
-    return std::nullopt;
-  }
-  const uint32_t region_index = candidates_.begin()->second;
+std::vector<DataExtent> BlockAllocator::discard_free_blocks(uint32_t region_index) {
+  Region& region = regions_[region_index];
+  Bitmap& bits = discarded_bits_[region_index];
   unlist_region(region_index);
-  regions_[region_index].is_discarded = true;
-  list_region(region_index);
+  std::ranges::transform(bits, region.free_bits, bits.begin(), std::bit_or{});
+  discarded_count_ += std::exchange(region.free_count, 0);
+  region.free_bits = {};
   mark_dirty(region_index);
-  constexpr uint64_t kRegionSize = kRegionBlockCount * kBlockSize;
-  return DataExtent{region_index * kRegionSize, kRegionSize};
+  std::vector<DataExtent> extents;
+  for (uint64_t index = 0; index < kRegionBlockCount; ++index) {
+    if ((bits[get_word_index(index)] & get_bit(index)) == 0) continue;
+    const uint64_t offset = (region_index * kRegionBlockCount + index) * kBlockSize;
+    if (extents.empty() || extents.back().offset + extents.back().length != offset) {
+      extents.push_back({offset, 0});
+    }
+    extents.back().length += kBlockSize;
+  }
+  return extents;
+}
+
+std::vector<DataExtent> BlockAllocator::take_excess_region(bool is_space_low) {
+  if (!is_space_low) {
+    // Twice the slack, so that a steady load does not discard and refill the same regions.
+    if (candidates_.empty() || candidates_.begin()->first > 0 ||
+        free_count_ <= 2 * get_slack_count())
+      return {};
+    return discard_free_blocks(candidates_.begin()->second);
+  }
+  if (std::exchange(may_have_tail_, false)) {
+    return {{end_index_ * kBlockSize, (kMaxEndIndex - end_index_) * kBlockSize}};
+  }
+  while (!decoded_sparse_regions_.empty()) {
+    const uint32_t index = *decoded_sparse_regions_.begin();
+    decoded_sparse_regions_.erase(index);
+    if (discarded_bits_.contains(index)) return discard_free_blocks(index);
+  }
+  if (!candidates_.empty()) return discard_free_blocks(candidates_.begin()->second);
+  if (current_region_ && free_count_ > 0) return discard_free_blocks(*current_region_);
+  return {};
 }
 
 }  // namespace rangefs

@@ -36,9 +36,13 @@ class BlockAllocator {
   /// Call once, after the last `decode_checkpoint`.
   void list_decoded_regions();
 
-  /// If the pool has more free blocks than its slack, or `is_space_low`: a free region whose space
-  /// the caller must return to the file system before the next allocation.
-  std::optional<DataExtent> take_excess_region(bool is_space_low);
+  /// Free ranges whose space the caller must return to the file system before the next allocation:
+  /// a whole region if the pool has more free blocks than its slack, or any if `is_space_low`.
+  std::vector<DataExtent> take_excess_region(bool is_space_low);
+  /// At least the size of a full checkpoint.
+  [[nodiscard]] uint64_t estimate_checkpoint_size() const {
+    return (regions_.size() + 1) * (sizeof(Bitmap) + 3 * sizeof(uint32_t));
+  }
 
   [[nodiscard]] uint64_t get_end_index() const { return end_index_; }
   /// Neither free nor released.
@@ -60,7 +64,6 @@ class BlockAllocator {
   struct Region {
     Bitmap free_bits{};
     uint16_t free_count = 0;
-    bool is_discarded = false;  ///< All free, and a hole in the pool's file.
     bool is_dirty = false;
   };
 
@@ -70,6 +73,8 @@ class BlockAllocator {
   void mark_dirty(uint32_t region_index);
   [[nodiscard]] uint64_t get_slack_count() const;
   void select_region();
+  uint64_t allocate_discarded_block();
+  std::vector<DataExtent> discard_free_blocks(uint32_t region_index);
 
   const uint64_t min_slack_count_;
   bool may_grow_ = true;
@@ -78,7 +83,14 @@ class BlockAllocator {
   uint64_t free_count_ = 0;
   /// The regions with free blocks, by used count and index; without the current one.
   absl::btree_set<std::pair<uint16_t, uint32_t>> candidates_;
-  absl::btree_set<uint32_t> discarded_regions_;
+  /// The unused blocks that are holes in the pool's file. They are not in `Region::free_bits`.
+  Bitmaps discarded_bits_;
+  uint64_t discarded_count_ = 0;
+  /// A checkpoint records only that a region has holes. After a start, all its unused blocks count
+  /// as discarded, although some may still take space.
+  absl::btree_set<uint32_t> decoded_sparse_regions_;
+  /// Whether the file system may have space allocated after `end_index_`.
+  bool may_have_tail_ = true;
   std::vector<uint32_t> dirty_regions_;
 
   std::optional<uint32_t> current_region_;

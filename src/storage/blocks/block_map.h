@@ -13,7 +13,8 @@ namespace rangefs {
 /// therefore fails verification like a damaged one.
 struct BlockPointer {
   static constexpr uint64_t kHole = 0;
-  /// The contents could not be read when they had to be copied. Reading them fails.
+  /// The contents could not be read when they had to be copied. Reading them fails until they
+  /// are repaired.
   static constexpr uint64_t kLost = UINT64_MAX;
 
   uint64_t address = kHole;  ///< Otherwise 1 + the index of the block in the pool.
@@ -22,6 +23,8 @@ struct BlockPointer {
 
   bool operator==(const BlockPointer&) const = default;
   [[nodiscard]] bool is_stored() const { return address != kHole && address != kLost; }
+  /// Whether it is lost, and `checksum` is the ID of a record of RetainedBlocks.
+  [[nodiscard]] bool is_retained() const { return address == kLost && checksum != 0; }
   [[nodiscard]] bool is_unwritten() const { return address == kHole && change == 0; }
 };
 
@@ -85,6 +88,17 @@ constexpr uint64_t get_level_span(uint32_t level) {
 inline constexpr uint32_t kMaxTreeLevel = 5;
 static_assert(get_level_span(kMaxTreeLevel) >= kAllBlocks.end);
 
+/// A data block or node of a BlockMap.
+struct LocatedBlock {
+  BlockPointer pointer;
+  uint32_t level = 0;
+  uint64_t first_index = 0;  ///< Of the blocks of the file that it covers.
+
+  [[nodiscard]] BlockRange get_range() const {
+    return {first_index, std::min(first_index + get_level_span(level), kAllBlocks.end)};
+  }
+};
+
 struct BlockEntry {
   uint32_t index = 0;
   BlockPointer pointer;
@@ -126,5 +140,9 @@ struct BlockMap {
 };
 
 using SharedBlockMap = std::shared_ptr<const BlockMap>;
+
+inline uint64_t estimate_encoded_size(const SharedBlockMap& map) {
+  return map ? sizeof(BlockMap) + map->recent_entries.size() * sizeof(BlockEntry) : 0;
+}
 
 }  // namespace rangefs

@@ -5,6 +5,8 @@ namespace {
 
 constexpr size_t kMaxCachedNodeCount = 4096;
 
+}  // namespace
+
 bool visit_subtree(const BlockSource& source, const LocatedBlock& block, SharingTest is_shared,
                    absl::FunctionRef<void(const BlockPointer&)> visitor) {
   if (!block.pointer.is_stored() || is_shared(block)) return true;
@@ -27,8 +29,6 @@ bool visit_subtree(const BlockSource& source, const LocatedBlock& block, Sharing
   return is_complete;
 }
 
-}  // namespace
-
 const IndexNode* BlockReferences::load_node(const BlockPointer& pointer) {
   if (nodes_.size() == kMaxCachedNodeCount) nodes_.clear();
   const auto [entry, is_new] = nodes_.try_emplace(pointer.address);
@@ -40,11 +40,12 @@ const IndexNode* BlockReferences::load_node(const BlockPointer& pointer) {
   return entry->second.get();
 }
 
-bool BlockReferences::may_tree_contain(const BlockMap& map, const LocatedBlock& block) {
-  uint64_t span = get_level_span(map.root_level);
-  if (block.first_index >= span) return false;
-  BlockPointer pointer = map.root;
-  for (uint32_t level = map.root_level; level > block.level; --level) {
+bool BlockReferences::may_tree_contain(const LocatedBlock& root, const LocatedBlock& block) {
+  uint64_t span = get_level_span(root.level);
+  if (block.first_index < root.first_index || block.first_index >= root.first_index + span)
+    return false;
+  BlockPointer pointer = root.pointer;
+  for (uint32_t level = root.level; level > block.level; --level) {
     // A node's `change` is at least that of each pointer below it.
     if (!pointer.is_stored() || pointer.change < block.pointer.change) return false;
     const IndexNode* node = load_node(pointer);
@@ -64,7 +65,7 @@ bool BlockReferences::may_contain(const LocatedBlock& block) {
     }
     // Consecutive versions often have the same tree.
     return std::exchange(root_address, map->root.address) != map->root.address &&
-           may_tree_contain(*map, block);
+           may_tree_contain({map->root, map->root_level}, block);
   });
 }
 

@@ -9,13 +9,6 @@
 
 namespace rangefs {
 
-/// A stored block or node of a BlockMap.
-struct LocatedBlock {
-  BlockPointer pointer;
-  uint32_t level = 0;
-  uint64_t first_index = 0;  ///< Of the blocks of the file that it covers.
-};
-
 using SharingTest = absl::FunctionRef<bool(const LocatedBlock&)>;
 
 /// Tells whether any of several versions of a file refers to a block. Reads a node only if it is
@@ -28,10 +21,11 @@ class BlockReferences {
 
   /// Also true if an unreadable node may refer to it.
   bool may_contain(const LocatedBlock& block);
+  /// The same, for the subtree of `root` instead of the versions.
+  bool may_tree_contain(const LocatedBlock& root, const LocatedBlock& block);
   [[nodiscard]] bool has_read_all_nodes() const { return has_read_all_nodes_; }
 
  private:
-  bool may_tree_contain(const BlockMap& map, const LocatedBlock& block);
   /// Null if it is unreadable. Valid until the next call.
   const IndexNode* load_node(const BlockPointer& pointer);
 
@@ -45,6 +39,9 @@ class BlockReferences {
 /// Returns false if a node is unreadable.
 bool visit_unshared_blocks(const BlockSource& source, const BlockMap& map, SharingTest is_shared,
                            absl::FunctionRef<void(const BlockPointer&)> visitor);
+/// The same, for `block` and everything below it.
+bool visit_subtree(const BlockSource& source, const LocatedBlock& block, SharingTest is_shared,
+                   absl::FunctionRef<void(const BlockPointer&)> visitor);
 
 inline bool is_never_shared(const LocatedBlock& /*block*/) { return false; }
 

@@ -33,7 +33,7 @@ IoResult<> BlockWriter::read_unverified(uint64_t address, std::span<char> output
     } else if (!get_disk().read_blocks(get_pool_offset(address), block, ReadMode::kCachedOnly)) {
       ++cold_read_count_;
       if (BlockSource::read_unverified(address, block)) continue;
-      // A failure here marks data as lost, so a transient one gets a second attempt.
+      // A failure here makes a repair necessary, so a transient one gets a second attempt.
       RANGEFS_RETURN_IF_ERROR(BlockSource::read_unverified(address, block));
     }
   }

@@ -163,13 +163,14 @@ BlockRange FileReader::find_data_blocks(BlockRange range, uint64_t max_block_cou
   };
   walker_.visit_runs(range, std::nullopt, [&](const BlockRun& run) {
     if (run.kind == kHole) return result.get_count() == 0;
-    if (run.kind != kLegacy || source_.get_mode() == ReadMode::kCachedOnly ||
-        find_missing_legacy_blocks(run.range).get_count() > 0) {
+    if (run.kind != kLegacy || source_.get_mode() == ReadMode::kCachedOnly) {
       return add_blocks(run.range);
     }
     const auto extent = source_.get_disk().get_legacy_files()->find_data_extent(
         file_id_, run.range.first * kBlockSize);
-    if (!extent) return add_blocks(run.range);
+    // After the search: the migration may shorten the data file at any time.
+    if (!extent || find_missing_legacy_blocks(run.range).get_count() > 0)
+      return add_blocks(run.range);
     const BlockRange blocks = BlockRange::cover_extent(*extent);
     if (extent->length == 0 || blocks.first >= run.range.end) return result.get_count() == 0;
     return add_blocks({blocks.first, std::min(blocks.end, run.range.end)});

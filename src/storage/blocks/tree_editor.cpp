@@ -4,8 +4,11 @@ namespace rangefs {
 
 TreeEditor::TreeEditor(BlockWriter& writer, BlockMap& map,
                        std::function<bool(const LocatedBlock&)> is_shared,
-                       std::function<void(BlockRange)> on_lost)
-    : writer_(writer), map_(map), is_shared_(std::move(is_shared)), on_lost_(std::move(on_lost)) {}
+                       UnreadableHandler on_unreadable)
+    : writer_(writer),
+      map_(map),
+      is_shared_(std::move(is_shared)),
+      on_unreadable_(std::move(on_unreadable)) {}
 
 bool TreeEditor::Fill::replaces(const BlockPointer& pointer) const {
   if (scope == FillScope::kUnwritten) return pointer.is_unwritten();
@@ -15,9 +18,25 @@ bool TreeEditor::Fill::replaces(const BlockPointer& pointer) const {
 void TreeEditor::load_node(const BlockPointer& pointer, uint32_t level, uint64_t first,
                            IndexNode& node) {
   if (!pointer.is_stored()) return node.fill_children(pointer);
+  for (const auto& [address, preloaded_node] : preloaded_nodes_) {
+    if (address != pointer.address) continue;
+    node = preloaded_node;
+    return;
+  }
   if (writer_.read_block(pointer, node.get_bytes())) return;
-  node.fill_children({.address = BlockPointer::kLost, .change = pointer.change});
-  on_lost_({first, std::min(first + get_level_span(level), kAllBlocks.end)});
+  node.fill_children(on_unreadable_({pointer, level, first}));
+}
+
+bool TreeEditor::preload_path(uint64_t index) {
+  if (index >= get_level_span(map_.root_level)) return true;
+  BlockPointer pointer = map_.root;
+  for (uint32_t level = map_.root_level; level > 0 && pointer.is_stored(); --level) {
+    IndexNode node;
+    if (!writer_.read_block(pointer, node.get_bytes())) return false;
+    preloaded_nodes_.emplace_back(pointer.address, node);
+    pointer = node.get_child(index / get_level_span(level - 1) % IndexNode::kChildCount);
+  }
+  return true;
 }
 
 BlockPointer TreeEditor::store_node(IndexNode& node, LogPosition min_change) {
@@ -45,7 +64,12 @@ bool TreeEditor::release_if_unshared(const LocatedBlock& block) {
   return false;
 }
 
-void TreeEditor::put_entries(std::span<const BlockEntry> entries, size_t max_recent_count) {
+void TreeEditor::put_entries(std::span<const BlockEntry> entries) {
+  put_recent_entries(entries);
+  if (map_.recent_entries.size() > BlockMap::kMinRecentLimit) merge_recent_entries();
+}
+
+void TreeEditor::put_recent_entries(std::span<const BlockEntry> entries) {
   std::vector<BlockEntry>& recent_entries = map_.recent_entries;
   recent_entries.reserve(recent_entries.size() + entries.size());
   for (const BlockEntry& entry : entries) {
@@ -56,7 +80,21 @@ void TreeEditor::put_entries(std::span<const BlockEntry> entries, size_t max_rec
       release_if_unshared({std::exchange(old->pointer, entry.pointer), 0, entry.index});
     }
   }
-  if (map_.is_merge_due(recent_entries.size(), max_recent_count)) merge_recent_entries();
+}
+
+uint64_t TreeEditor::count_merge_nodes() const {
+  const std::vector<BlockEntry>& entries = map_.recent_entries;
+  uint64_t count = 0;
+  for (uint32_t level = 1; !entries.empty(); ++level) {
+    const uint64_t span = get_level_span(level);
+    uint64_t node_index = UINT64_MAX;
+    for (const BlockEntry& entry : entries) {
+      if (std::exchange(node_index, entry.index / span) != entry.index / span) ++count;
+    }
+    if (level > map_.root_level) ++count;  // By `grow_tree`.
+    if (level >= map_.root_level && entries.back().index < span) break;
+  }
+  return count;
 }
 
 void TreeEditor::merge_recent_entries() {
@@ -71,12 +109,13 @@ void TreeEditor::merge_recent_entries() {
 
 BlockPointer TreeEditor::merge_subtree(const LocatedBlock& old, bool is_shared,
                                        std::span<const BlockEntry> entries, LogPosition change) {
-  is_shared = is_shared || release_if_unshared(old);
   const uint32_t level = old.level;
   const uint64_t first = old.first_index;
-  if (level == 0) return entries.front().pointer;
   IndexNode node;
-  load_node(old.pointer, level, first, node);
+  // Before the release: `on_unreadable_` may retain the node.
+  if (level > 0) load_node(old.pointer, level, first, node);
+  is_shared = is_shared || release_if_unshared(old);
+  if (level == 0) return entries.front().pointer;
   const uint64_t span = get_level_span(level - 1);
   const auto visit_children = [&](const auto& visitor) {
     for (auto entry = entries.begin(); entry != entries.end();) {

@@ -12,14 +12,22 @@ class TreeEditor {
   /// The blocks that `fill_range` replaces.
   enum class FillScope : uint8_t { kAll, kNonHoles, kUnwritten };
 
-  /// `is_shared` tells whether another version of the file may refer to a block. The children of a
-  /// node that cannot be read become lost, and `on_lost` gets their range.
-  TreeEditor(BlockWriter& writer, BlockMap& map, std::function<bool(const LocatedBlock&)> is_shared,
-             std::function<void(BlockRange)> on_lost);
+  /// Gets a node that cannot be read, and returns the lost pointer that replaces its children.
+  using UnreadableHandler = std::function<BlockPointer(const LocatedBlock&)>;
 
-  /// `entries` must be ascending. See `BlockMap::is_merge_due` for `max_recent_count`.
-  void put_entries(std::span<const BlockEntry> entries,
-                   size_t max_recent_count = BlockMap::kMinRecentLimit);
+  /// `is_shared` tells whether another version of the file may refer to a block.
+  TreeEditor(BlockWriter& writer, BlockMap& map, std::function<bool(const LocatedBlock&)> is_shared,
+             UnreadableHandler on_unreadable);
+
+  /// Reads the nodes above the block `index`, so that no edit fails to. Returns false if it cannot.
+  [[nodiscard]] bool preload_path(uint64_t index);
+  /// Like `put_entries`, but stores no node.
+  void put_recent_entries(std::span<const BlockEntry> entries);
+  /// At least the number of nodes that `merge_recent_entries` would store.
+  [[nodiscard]] uint64_t count_merge_nodes() const;
+
+  /// `entries` must be ascending.
+  void put_entries(std::span<const BlockEntry> entries);
   /// Moves the recent entries into the tree.
   void merge_recent_entries();
   /// `value` is a hole or lost.
@@ -48,7 +56,8 @@ class TreeEditor {
   BlockWriter& writer_;
   BlockMap& map_;
   const std::function<bool(const LocatedBlock&)> is_shared_;
-  const std::function<void(BlockRange)> on_lost_;
+  const UnreadableHandler on_unreadable_;
+  std::vector<std::pair<uint64_t, IndexNode>> preloaded_nodes_;  ///< With their addresses.
 };
 
 }  // namespace rangefs

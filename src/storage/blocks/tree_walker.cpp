@@ -26,6 +26,7 @@ bool TreeWalker::visit_subtree(const Walk& walk, const BlockPointer& pointer, ui
     if (auto read = source_.read_block(pointer, node.get_bytes()); !read) {
       node_addresses_[level - 1] = BlockPointer::kHole;
       node_error_ = std::move(read.error());
+      unreadable_node_ = {pointer, level, first};
       return walk.visitor({BlockRun::Kind::kUnreadable, range, pointer});
     }
   }

@@ -33,6 +33,7 @@ class TreeWalker {
   [[nodiscard]] BlockRun find_run(uint64_t index);
   /// Why the latest kUnreadable run could not be read.
   [[nodiscard]] const IoError& get_node_error() const { return node_error_; }
+  [[nodiscard]] const LocatedBlock& get_unreadable_node() const { return unreadable_node_; }
 
  private:
   struct Walk {
@@ -52,6 +53,7 @@ class TreeWalker {
   std::array<IndexNode, kMaxTreeLevel> nodes_;
   std::array<uint64_t, kMaxTreeLevel> node_addresses_{};
   IoError node_error_;
+  LocatedBlock unreadable_node_;
 };
 
 }  // namespace rangefs

@@ -104,12 +104,15 @@ void Checkpointer::write_back_blocks() {
     update_write_limit();
   };
   state_.disk.write_back_blocks(advance_offset);
+  if (const auto written = state_.disk.check_write_back(); !written)
+    log_.report_failure(written.error());
   advance_offset(1);
 }
 
 IoResult<> Checkpointer::prepare_checkpoint() {
   write_back_blocks();
-  const bool may_compact = space_.get_unallocated_bytes() > 2 * state_.counters.full_record_bytes;
+  const bool may_compact =
+      space_.get_unallocated_bytes() > state_.counters.next_full_record_bytes / 4 * 5;
   auto checkpoint = state_.encode_checkpoint(may_compact, [&](LogAnchor& anchor) {
     anchor.log_bytes = log_.get_file().get_checkpoint_capacity(anchor.log_offset);
   });

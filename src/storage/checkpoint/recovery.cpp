@@ -14,9 +14,22 @@ IoResult<> check_disk_is_empty(Disk& disk) {
   RANGEFS_RETURN_IF_ERROR(mark);
   std::array<char, kBlockSize> block;
   LegacyFiles* legacy = disk.get_legacy_files();
-  if (!mark->empty() || disk.read_blocks(0, block, ReadMode::kBlocking) ||
+  if (!mark->empty() || !disk.read_log_mark_copy().empty() ||
+      disk.read_blocks(0, block, ReadMode::kBlocking) ||
       (legacy != nullptr && !legacy->list_data_files().value_or(std::vector<FileId>{}).empty())) {
     return make_io_error(IoErrorKind::kCorrupt, "it has a log or file data, but no metadata");
+  }
+  return {};
+}
+
+/// A new file in the place of an absent one would take writes that its return then hides.
+IoResult<> check_pool_files(const AppliedState& state) {
+  constexpr uint64_t kRegionSize = BlockAllocator::kRegionBlockCount;
+  for (uint64_t first = 0; first < state.allocator.get_end_index(); first += kRegionSize) {
+    auto present = state.disk.check_block_file(first * kBlockSize);
+    for (uint64_t index = first; !present && index < first + kRegionSize; ++index) {
+      if (state.allocator.is_used(index)) return present;
+    }
   }
   return {};
 }
@@ -45,6 +58,7 @@ IoResult<std::unique_ptr<AppliedState>> load_applied_state(Disk& disk,
     return make_io_error(IoErrorKind::kCorrupt,
                          "its directory \"data\" is missing, and not all of it has been migrated");
   }
+  RANGEFS_RETURN_IF_ERROR(check_pool_files(*state));
   return state;
 }
 

@@ -181,6 +181,8 @@ void BlockFiles::track_growth(DataExtent extent) {
 
 bool BlockFiles::prepare_growth() {
   const uint64_t end_offset = growth_end_offset_;
+  std::unique_lock lock{preparation_mutex_};
+  if (end_offset < preparation_start_offset_) return false;
   // A writer that has caught up allocates the next step itself, in parallel.
   const uint64_t offset = std::max(prepared_end_offset_.load(),
                                    (end_offset / kPreparationStepSize + 2) * kPreparationStepSize);
@@ -190,6 +192,7 @@ bool BlockFiles::prepare_growth() {
     return false;
   }
   prepared_end_offset_ = offset + kPreparationStepSize;
+  lock.unlock();
   if (offset < next_sample_offset_) return true;
   const Duration start_time = read_thread_cpu_time();
   read_ahead({offset, kPreparationStepSize});
@@ -223,6 +226,11 @@ uint64_t BlockFiles::get_prepared_size() const {
 
 void BlockFiles::discard_blocks(DataExtent extent) {
   const uint64_t end_offset = std::min(extent.offset + extent.length, kMaxFileCount * kFileSize);
+  const std::lock_guard lock{preparation_mutex_};
+  if (end_offset == kMaxFileCount * kFileSize) {
+    prepared_end_offset_ = std::min(prepared_end_offset_.load(), extent.offset);
+    preparation_start_offset_ = extent.offset + 8 * kPreparedSize;
+  }
   for (uint64_t offset = extent.offset, size = 0; offset < end_offset; offset += size) {
     size = std::min(end_offset - offset, kFileSize - offset % kFileSize);
     if (const File* file = find_file(offset)) {
@@ -265,6 +273,19 @@ void BlockFiles::write_back_blocks(Disk::ProgressCallback on_progress) {
     }
     write_back_range({start_offset, end_offset - start_offset});
   }
+}
+
+IoResult<> BlockFiles::check_write_back() {
+  const std::lock_guard lock{write_back_mutex_};
+  return write_back_result_;
+}
+
+IoResult<> BlockFiles::check_block_file(uint64_t offset) const {
+  if (find_file(offset) != nullptr) return {};
+  return make_io_error(IoErrorKind::kIo,
+                       "{}/{}{} is missing: mount its file system or put it back; if it is lost, "
+                       "create an empty file with that name to use the remaining data",
+                       path_.native(), prefix_, offset / kFileSize);
 }
 
 IoResult<> BlockFiles::sync_blocks() {

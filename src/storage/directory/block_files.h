@@ -22,6 +22,8 @@ class BlockFiles {
   IoResult<> write_blocks(uint64_t offset, std::string_view data);
   void discard_blocks(DataExtent extent);
   void write_back_blocks(Disk::ProgressCallback on_progress);
+  IoResult<> check_write_back();
+  [[nodiscard]] IoResult<> check_block_file(uint64_t offset) const;
   IoResult<> sync_blocks();
   /// The space that is allocated ahead of a growing pool.
   [[nodiscard]] uint64_t get_prepared_size() const;
@@ -70,6 +72,9 @@ class BlockFiles {
   std::atomic<uint64_t> growth_end_offset_ = 0;  ///< Of the writes that have extended a file.
   uint64_t growth_size_ = 0;
   std::atomic<uint64_t> prepared_end_offset_ = 0;
+  std::mutex preparation_mutex_;  ///< Held while the prepared space grows or is discarded.
+  /// After prepared space was discarded, none is prepared until the pool reaches this offset.
+  uint64_t preparation_start_offset_ = 0;
   uint64_t slow_end_offset_ = 0;
   uint64_t next_sample_offset_ = 0;  ///< `prepare_growth` allocates no page before it.
   uint64_t cached_end_offset_ = 0;   ///< Of the pages that `prepare_burst` has allocated.

@@ -1,6 +1,5 @@
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
@@ -132,32 +131,28 @@ class DataDirectory final : public Disk {
     return {};
   }
 
-  std::shared_ptr<char> map_log() override {
-    const size_t size = lseek(log_.get(), 0, SEEK_END);
-    void* address = mmap(nullptr, size, PROT_READ, MAP_SHARED, log_.get(), 0);
-    if (address == MAP_FAILED) return nullptr;
-    const auto file = std::make_shared<UniqueFd>(fcntl(log_.get(), F_DUPFD_CLOEXEC, 0));
-    return {static_cast<char*>(address), [file, size](char* data) {
-              munmap(data, size);
-              // Direct writes would otherwise have to invalidate these pages.
-              posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
-            }};
-  }
-
   IoResult<> write_log_mark(std::string_view mark) override {
     auto written = write_fully(log_mark_.get(), 0, mark);
     if (written && fdatasync(log_mark_.get()) != 0) written = tl::make_unexpected(errno);
     if (!written)
       return make_system_error(written.error(), "write", (path_ / kLogMarkName).native());
-    // The copy needs no sync, and may fail on a full disk: an older mark is still true.
-    std::ignore = write_fully(log_mark_copy_.get(), 0, mark);
     return {};
+  }
+
+  void write_log_mark_copy(std::string_view mark) override {
+    // It may fail on a full disk: an older mark is still true.
+    std::ignore = write_fully(log_mark_copy_.get(), 0, mark);
+  }
+
+  std::string read_log_mark_copy() override {
+    std::string mark(kMaxLogMarkSize, '\0');
+    mark.resize(read_fully(log_mark_copy_.get(), 0, mark).value_or(0));
+    return mark;
   }
 
   IoResult<std::string> read_log_mark() override {
     std::string mark(kMaxLogMarkSize, '\0');
-    auto size = read_fully(log_mark_.get(), 0, mark);
-    if (size == size_t{0}) size = read_fully(log_mark_copy_.get(), 0, mark).value_or(0);
+    const auto size = read_fully(log_mark_.get(), 0, mark);
     if (!size) return make_system_error(size.error(), "read", (path_ / kLogMarkName).native());
     return mark.substr(0, *size);
   }
@@ -177,6 +172,13 @@ class DataDirectory final : public Disk {
   void write_back_blocks(ProgressCallback on_progress) override {
     block_files_->write_back_blocks(on_progress);
     history_files_->write_back_blocks([](double) {});
+  }
+  IoResult<> check_write_back() override {
+    return history_files_->check_write_back().and_then(
+        [&] { return block_files_->check_write_back(); });
+  }
+  IoResult<> check_block_file(uint64_t offset) override {
+    return block_files_->check_block_file(offset);
   }
   IoResult<> sync_blocks() override {
     return history_files_->sync_blocks().and_then([&] { return block_files_->sync_blocks(); });

@@ -205,6 +205,13 @@ StoreResult<LogPosition> LogStoreImpl::write_file(FileId file_id, uint64_t offse
   if (data.empty()) return get_last_position();
   if (offset > kMaxFileSize - data.size()) return tl::make_unexpected(StoreError::kFileTooLarge);
   if (lock.is_out_of_space()) return tl::make_unexpected(StoreError::kNoSpace);
+  // Each partial write to an unreadable block stays in memory and in checkpoints.
+  if (applied_->counters.retained_record_count >= RetainedBlocks::kMaxRecordCount &&
+      (offset % kBlockSize != 0 ||
+       (data.size() % kBlockSize != 0 && offset + data.size() < file->size)) &&
+      applied_->damage.has_damage({file_id})) {
+    return tl::make_unexpected(StoreError::kIo);
+  }
   if (!lock.admit_write()) return tl::make_unexpected(StoreError::kWouldBlock);
 
   const uint64_t end_offset = offset + data.size();

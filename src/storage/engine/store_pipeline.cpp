@@ -86,6 +86,11 @@ IoResult<> StorePipeline::start() {
   }
   checkpointer_.emplace(applied_, log_, space_, options_.has_threads);
   space_.refresh_space();
+  // The pool's files may hold blocks that were written after the checkpoint.
+  while (!options_.ignores_log_corruption && space_.is_file_system_full() &&
+         applied_.discard_excess_region(true)) {
+    space_.refresh_space();
+  }
   if (is_standalone) {
     // Positions serve as change attributes, so the epoch must be durable before one is seen.
     RANGEFS_RETURN_IF_ERROR(log_.become_standalone());
@@ -183,7 +188,7 @@ bool StorePipeline::sweep_history() {
       return false;
     }
   }
-  return archiver_.sweep_history();
+  return archiver_.sweep_history(space_.get_max_rewrite_bytes());
 }
 
 bool StorePipeline::archive_versions() {
@@ -314,6 +319,8 @@ bool StorePipeline::run_maintenance_step() {
   if (!byte_count) return false;
   if (*byte_count == 0) return true;
   applied_.disk.write_back_blocks([](double) {});
+  if (const auto written = applied_.disk.check_write_back(); !written)
+    log_.report_failure(written.error());
   space_.refresh_space();
   maintenance_worker_.sleep_for(
       start_time + get_paced_duration(*byte_count, options_.migration_bytes_per_second) -

@@ -15,21 +15,27 @@ class BlockMarker {
         problems_(problems),
         is_referenced_(allocator.get_end_index()) {}
 
-  /// `maps` are all versions of the file. Returns false if a node is unreadable.
-  bool mark_file(FileId file_id, std::span<const BlockMap* const> maps) {
+  /// `maps` are all versions of the file, and `bases` its retained blocks. Returns false if a node
+  /// is unreadable.
+  bool mark_file(FileId file_id, std::span<const BlockMap* const> maps,
+                 std::span<const LocatedBlock> bases = {}) {
     absl::flat_hash_set<uint64_t> addresses;
     uint64_t wrong_count = 0;
     bool has_read_all_nodes = true;
+    const auto is_marked = [&](const LocatedBlock& block) {
+      return addresses.contains(block.pointer.address);
+    };
+    const auto mark_block = [&](const BlockPointer& pointer) {
+      addresses.insert(pointer.address);
+      const uint64_t index = get_pool_offset(pointer.address) % kHistoryOffset / kBlockSize;
+      if (!allocator_.is_used(index) || is_referenced_[index]) ++wrong_count;
+      if (index < is_referenced_.size()) is_referenced_[index] = true;
+    };
     for (const BlockMap* map : maps) {
-      has_read_all_nodes &= visit_unshared_blocks(
-          source_, *map,
-          [&](const LocatedBlock& block) { return addresses.contains(block.pointer.address); },
-          [&](const BlockPointer& pointer) {
-            addresses.insert(pointer.address);
-            const uint64_t index = get_pool_offset(pointer.address) % kHistoryOffset / kBlockSize;
-            if (!allocator_.is_used(index) || is_referenced_[index]) ++wrong_count;
-            if (index < is_referenced_.size()) is_referenced_[index] = true;
-          });
+      has_read_all_nodes &= visit_unshared_blocks(source_, *map, is_marked, mark_block);
+    }
+    for (const LocatedBlock& base : bases) {
+      has_read_all_nodes &= visit_subtree(source_, base, is_marked, mark_block);
     }
     if (wrong_count > 0) {
       problems_.push_back(fmt::format(
@@ -65,7 +71,11 @@ IoResult<std::vector<std::string>> check_allocation(AppliedState& state) {
   BlockMarker pool{state.writer, state.allocator, problems};
   BlockMarker histories{state.writer, state.archive.allocator, problems};
   bool has_read_all_nodes = true;
-  for (FileId file_id = 0; (file_id = state.find_next_file(file_id)) != UINT64_MAX; ++file_id) {
+  const auto find_next_file = [&](FileId file_id) {
+    return std::min(state.find_next_file(file_id),
+                    state.files.get_retained_blocks().get_records().find_next_file(file_id));
+  };
+  for (FileId file_id = 0; (file_id = find_next_file(file_id)) != UINT64_MAX; ++file_id) {
     std::vector<const BlockMap*> maps;
     state.files.get_maps().visit_versions(make_file_key(file_id), [&](const auto& entry) {
       maps.push_back(entry.second.value.get());
@@ -74,7 +84,9 @@ IoResult<std::vector<std::string>> check_allocation(AppliedState& state) {
     if (history) {
       for (const MapVersion& version : (*history)->maps) maps.push_back(version.value.get());
     }
-    has_read_all_nodes &= pool.mark_file(file_id, maps) && history;
+    has_read_all_nodes &=
+        pool.mark_file(file_id, maps, state.files.get_retained_blocks().list_bases(file_id)) &&
+        history;
     if (const SharedHistoryHead head = state.archive.find_head(file_id)) {
       has_read_all_nodes &= histories.mark_file(file_id, std::array{&head->blocks});
     }

@@ -215,6 +215,10 @@ IoResult<> rebuild_history(AppliedState& state, FileId file_id, const RepairSour
   auto history = archive.load_local_history(file_id, &lock);
   while (!history) {
     const SharedHistoryHead head = archive.find_head(file_id);
+    if (!state.pins.needs_version({make_file_key(file_id), head->end_position}, 0)) {
+      history = std::make_shared<const FileHistory>();
+      break;
+    }
     HistoryFetcher fetcher{state, file_id, *head, source};
     archive.rebuilt_file_id = file_id;
     lock.unlock();

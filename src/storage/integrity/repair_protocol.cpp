@@ -7,6 +7,18 @@ using enum BlockRun::Kind;
 
 constexpr size_t kMaxRunCount = 240;
 
+/// Whether `copy` differs from the patched block at most in the bytes of `record`. That is so for a
+/// responder that has not applied all of the partial writes yet.
+bool is_patch_base(const AppliedState& state, const BlockMap& map, const RetainedRecord& record,
+                   const RepairRun& copy) {
+  if (!record.is_patch() || copy.data.empty()) return false;
+  const BlockPointer& base = record.base.pointer;
+  if (record.base.level == 0 && base.is_stored() && BlockSource::verify_block(base, copy.data))
+    return true;
+  return copy.change >= std::max(base.change, map.tracked_position) &&
+         state.header.epochs.is_ancestor(copy.change, record.change);
+}
+
 }  // namespace
 
 IoResult<std::string> encode_repair_response(AppliedState& state, const RepairRequest& request) {
@@ -76,13 +88,7 @@ IoResult<RepairResponse> decode_repair_response(const RepairRequest& request,
 IoResult<uint64_t> apply_repair_response(AppliedState& state, const RepairRequest& request,
                                          const RepairResponse& response) {
   std::unique_lock lock{state.mutex};
-  // Only a version in memory can be rewritten.
-  const auto history = state.archive.load_history(request.file_id, lock, request.position);
-  RANGEFS_RETURN_IF_ERROR(history);
-  if ((*history)->get_version_count() > 0) {
-    state.restore_versions(**history);
-    state.archive.erase_history(request.file_id);
-  }
+  RANGEFS_RETURN_IF_ERROR(state.unarchive_versions(lock, request.file_id, request.position));
   const auto* entry =
       state.files.get_maps().find_version(make_file_key(request.file_id), request.position);
   if (entry == nullptr) return request.range.end;
@@ -113,6 +119,13 @@ IoResult<uint64_t> apply_repair_response(AppliedState& state, const RepairReques
           entries.push_back({static_cast<uint32_t>(run.range.first),
                              state.writer.store_block(copy.data, change)});
         }
+      } else if (const RetainedRecord* record =
+                     state.files.get_retained_blocks().find_record(request.file_id, run.pointer);
+                 record != nullptr && is_patch_base(state, *map, *record, copy)) {
+        std::string data = copy.data;
+        record->apply_patch(data);
+        entries.push_back({static_cast<uint32_t>(run.range.first),
+                           state.writer.store_block(data, run.pointer.change)});
       }
       return true;
     });

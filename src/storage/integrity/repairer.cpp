@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "storage/integrity/block_restoration.h"
 #include "storage/integrity/history_repair.h"
 #include "storage/integrity/repair_protocol.h"
 
@@ -9,6 +10,7 @@ namespace rangefs {
 namespace {
 
 constexpr uint64_t kBlocksPerCheck = 256;
+constexpr int kMaxRepairAttemptCount = 3;
 
 BlockRange cover_runs(std::span<const BlockRun> runs) {
   return runs.empty() ? BlockRange{} : BlockRange{runs.front().range.first, runs.back().range.end};
@@ -95,6 +97,14 @@ void Repairer::repair_from_replica(FileId file_id, LogPosition position, BlockRa
   if (position == DataDamage::kHistoryPosition) return repair_history(file_id);
   const auto map = state_.find_map(file_id, position);
   if (!map) return;
+  // The responder finds an old version only by the position of a snapshot.
+  std::unique_lock lock{state_.mutex};
+  const bool is_snapshot = state_.pins.snapshots.contains(position);
+  lock.unlock();
+  if (const auto key = find_damage_key(file_id, position);
+      !is_snapshot && key && key->position != kCurrentPosition) {
+    position = key->position;
+  }
   RepairRequest request{.file_id = file_id,
                         .position = position,
                         .range = range,
@@ -114,8 +124,7 @@ void Repairer::repair_past_end(FileId file_id, uint64_t end_index) {
       state_.files.get_maps().find_version(make_file_key(file_id), kCurrentPosition);
   const uint64_t first = count_blocks(state_.find_file_size(file_id).value_or(Store::kMaxFileSize));
   if (entry == nullptr || first >= end_index) return;
-  // An unreadable node may recover, so it stays while the file needs it. Recent entries cannot
-  // override all of these blocks.
+  // An unreadable node that the file needs stays in the tree, which spares its restoration.
   const BlockRange last_blocks{first - std::min(first, BlockMap::kMaxRecentLimit + 1), first};
   TreeWalker walker{state_.writer, *entry->second.value};
   BlockPointer needed_node;
@@ -174,7 +183,12 @@ Repairer::Check Repairer::check_blocks(FileId file_id, LogPosition position, Blo
   Check check{before.next_index, before.block_count};
   if (before.damaged_runs.empty()) return check;
 
-  repair_runs(file_id, position, before.damaged_runs, mode);
+  std::vector<BlockRun> runs = before.damaged_runs;
+  if (std::ranges::any_of(runs, &BlockPointer::is_retained, &BlockRun::pointer) &&
+      restore_lost_blocks(state_, file_id, position, cover_runs(runs))) {
+    runs = verify_blocks(cover_runs(runs), kBlocksPerCheck).damaged_runs;
+  }
+  repair_runs(file_id, position, runs, mode);
   // Below a repaired node there may be more blocks than one check reads.
   const FileReader::Verification after =
       verify_blocks(cover_runs(before.damaged_runs), kBlocksPerCheck);
@@ -202,6 +216,56 @@ void Repairer::repair_range(FileId file_id, LogPosition position, BlockRange ran
   }
 }
 
+bool Repairer::repair_retained_ranges(FileId file_id) {
+  std::unique_lock lock{state_.mutex};
+  auto versions = state_.list_map_versions(lock, file_id);
+  if (!versions) return false;
+  std::erase_if(*versions, [&](const MapVersion& version) {
+    return !version.key.is_current() &&
+           !state_.pins.needs_version(version.key, version.start_position);
+  });
+  lock.unlock();
+  const BlockSource source{state_.disk, ReadMode::kBlocking};
+  bool is_independent = true;
+  for (const MapVersion& version : *versions) {
+    std::vector<BlockRange> ranges;
+    TreeWalker{source, *version.value}.visit_runs(
+        kAllBlocks, std::nullopt, [&](const BlockRun& run) {
+          if (run.kind != BlockRun::Kind::kUnreadable && !run.pointer.is_retained()) return true;
+          if (ranges.empty() || ranges.back().end != run.range.first) ranges.push_back(run.range);
+          ranges.back().end = run.range.end;
+          return true;
+        });
+    is_independent &= ranges.empty();
+    for (const BlockRange range : ranges) {
+      repair_range(file_id, version.key.is_current() ? kCurrentPosition : version.start_position,
+                   range);
+    }
+  }
+  return is_independent;
+}
+
+bool Repairer::release_retained_blocks() {
+  std::unique_lock lock{state_.mutex};
+  const RetainedBlocks& retained = state_.files.get_retained_blocks();
+  for (FileId file_id = 0; (file_id = retained.get_records().find_next_file(file_id)) != UINT64_MAX;
+       ++file_id) {
+    // The second attempt sees the repairs of the first.
+    for (int count = 0; count < 2 && !state_.damage.has_damaged_version(file_id); ++count) {
+      const uint64_t record_id = retained.get_last_record_id(file_id);
+      lock.unlock();
+      const bool is_independent = repair_retained_ranges(file_id);
+      lock.lock();
+      // Without a new record, no later version has a lost pointer that the listed ones lack.
+      if (!is_independent || record_id != retained.get_last_record_id(file_id)) continue;
+      state_.files.release_retained_blocks(file_id);
+      static_cast<void>(state_.publish_changes());
+      return true;
+    }
+  }
+  return false;
+}
+
 IoResult<> Repairer::read_range(FileId file_id, LogPosition position, uint64_t offset,
                                 std::span<char> output) {
   const auto read_data = [&] {
@@ -211,9 +275,14 @@ IoResult<> Repairer::read_range(FileId file_id, LogPosition position, uint64_t o
   };
   auto result = read_data();
   if (result || result.error().kind == IoErrorKind::kWouldBlock) return result;
-  repair_range(file_id, position, BlockRange::cover_extent({offset, output.size()}));
-  result = read_data();
-  if (result) return result;
+  // A write that is applied during a repair can make the fetched blocks obsolete.
+  for (int count = 0; count < kMaxRepairAttemptCount; ++count) {
+    const SharedBlockMap map = state_.find_map(file_id, position).value_or(nullptr);
+    repair_range(file_id, position, BlockRange::cover_extent({offset, output.size()}));
+    result = read_data();
+    if (result) return result;
+    if (state_.find_map(file_id, position).value_or(nullptr) == map) break;
+  }
   return make_io_error(result.error().kind, "cannot read {} bytes at offset {} of file {}: {}",
                        output.size(), offset, file_id, result.error().message);
 }

@@ -35,6 +35,8 @@ class Repairer {
   /// Verifies and repairs up to 1 MiB from the start of `range`; see `FileReader::verify_blocks`.
   Check check_blocks(FileId file_id, LogPosition position, BlockRange range,
                      const BlockMap* skipped_map, ReadMode mode);
+  /// Releases the retained blocks of one file that no longer needs them. Returns whether it did.
+  bool release_retained_blocks();
 
   // See LogStore.
   void set_repair_source(RepairSource source);
@@ -44,6 +46,9 @@ class Repairer {
  private:
   /// The key under which damage of that version is listed; nothing if only a view has it.
   std::optional<DamageList::Key> find_damage_key(FileId file_id, LogPosition position);
+  /// Tries to repair the ranges that may depend on retained blocks, in each version that can be
+  /// read. Returns true if there were none.
+  bool repair_retained_ranges(FileId file_id);
   /// Rewrites a block whose copy in the page cache or on the device is intact.
   bool repair_locally(const BlockPointer& pointer, ReadMode failed_mode);
   IoResult<std::string> fetch_repair_data(std::string_view request);

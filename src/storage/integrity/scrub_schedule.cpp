@@ -33,18 +33,21 @@ void ScrubSchedule::begin_due_pass(int64_t time_seconds) {
 bool ScrubSchedule::check_suspected_damage() {
   if (scrubber_.recheck_damage()) return true;
   scrubber_.begin_recheck(false);
-  return scrubber_.recheck_damage().has_value();
+  return scrubber_.recheck_damage().has_value() || repairer_.release_retained_blocks();
 }
 
 std::optional<uint64_t> ScrubSchedule::run_step(TimePoint now, int64_t time_seconds) {
   auto byte_count = scrubber_.recheck_damage();
   if (!byte_count && now >= listing_time_) {
+    if (repairer_.release_retained_blocks()) return 0;
+    recheck_start_time_ = now;
     scrubber_.begin_recheck(now >= recheck_time_);
     byte_count = scrubber_.recheck_damage();
     listing_time_ = now + kListingInterval;
   }
   if (byte_count) {
-    recheck_time_ = now + kRecheckInterval;
+    // However much is damaged, the pass over all files gets half of the time.
+    recheck_time_ = now + std::max<Duration>(kRecheckInterval, now - recheck_start_time_);
     return byte_count;
   }
   if (options_.scrub_bytes_per_second == 0) return std::nullopt;

@@ -12,7 +12,7 @@ class ScrubSchedule {
  public:
   /// The references must outlive the schedule.
   ScrubSchedule(AppliedState& state, Repairer& repairer, const StoreOptions& options)
-      : state_(state), options_(options), scrubber_(state, repairer) {}
+      : state_(state), options_(options), repairer_(repairer), scrubber_(state, repairer) {}
 
   /// Verifies one part. Returns the bytes that it read, or nothing if there was nothing to do.
   std::optional<uint64_t> run_step(TimePoint now, int64_t time_seconds);
@@ -25,9 +25,11 @@ class ScrubSchedule {
 
   AppliedState& state_;
   const StoreOptions& options_;
+  Repairer& repairer_;
   Scrubber scrubber_;
   TimePoint listing_time_;
   TimePoint recheck_time_;
+  TimePoint recheck_start_time_;
 };
 
 }  // namespace rangefs

@@ -52,12 +52,16 @@ std::optional<uint64_t> Scrubber::recheck_damage() {
   if (recheck_entries_.empty()) return std::nullopt;
   const DamageList::Entry& entry = recheck_entries_.back();
   if (!recheck_index_) remaining_range_ = {};
-  const auto check = repairer_.check_blocks(
-      entry.key.file_id, entry.key.position,
-      {recheck_index_.value_or(entry.range.first), entry.range.end}, nullptr, ReadMode::kDirect);
+  const uint64_t first = std::min(
+      state_.damage.skip_intact_blocks(entry.key, recheck_index_.value_or(entry.range.first)),
+      entry.range.end);
+  const auto check = repairer_.check_blocks(entry.key.file_id, entry.key.position,
+                                            {first, entry.range.end}, nullptr, ReadMode::kDirect);
   if (check.damaged_range.get_count() > 0) {
     if (remaining_range_.get_count() == 0) remaining_range_.first = check.damaged_range.first;
     remaining_range_.end = check.damaged_range.end;
+  } else {
+    state_.damage.add_intact_range(entry.key, {first, check.next_index});
   }
   recheck_index_ = check.next_index;
   if (check.next_index >= entry.range.end) {
@@ -95,6 +99,8 @@ void scrub_all_files(AppliedState& state, Repairer& repairer,
   Scrubber scrubber{state, repairer};
   scrubber.begin_recheck(true);
   while (scrubber.recheck_damage()) {
+  }
+  while (repairer.release_retained_blocks()) {
   }
 }
 

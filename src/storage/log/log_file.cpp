@@ -233,13 +233,20 @@ IoResult<> LogFile::replay_frames(const LogAnchor& anchor,
   });
 }
 
-IoResult<> LogFile::write_mark(uint64_t log_offset) const {
+std::string LogFile::encode_mark(uint64_t log_offset) const {
   const std::string mark = encode_xdr(kMarkMagic, log_offset);
-  return disk_.write_log_mark(mark + encode_value(compute_checksum(mark, salt_)));
+  return mark + encode_value(compute_checksum(mark, salt_));
 }
 
-std::optional<uint64_t> LogFile::read_mark() const {
-  const std::string mark = disk_.read_log_mark().value_or("");
+IoResult<> LogFile::write_mark(uint64_t log_offset) const {
+  return disk_.write_log_mark(encode_mark(log_offset));
+}
+
+void LogFile::write_mark_copy(uint64_t log_offset) const {
+  disk_.write_log_mark_copy(encode_mark(log_offset));
+}
+
+std::optional<uint64_t> LogFile::decode_mark(std::string_view mark) const {
   uint32_t magic = 0;
   uint64_t log_offset = 0;
   uint64_t checksum = 0;
@@ -259,7 +266,8 @@ IoResult<> LogFile::check_log_end(uint64_t log_offset, uint64_t limit_offset) co
                          "readable with `rangefs export --salvage`",
                          log_offset % capacity_, later_offset % capacity_);
   };
-  const std::optional<uint64_t> mark_offset = read_mark();
+  const std::optional<uint64_t> mark_offset = std::max(
+      decode_mark(disk_.read_log_mark().value_or("")), decode_mark(disk_.read_log_mark_copy()));
   if (mark_offset > log_offset) return make_error(*mark_offset);
   if (mark_offset) limit_offset = std::min(limit_offset, log_offset + kCorruptionScanBytes);
   Window window{*this};

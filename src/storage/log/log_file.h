@@ -89,6 +89,8 @@ class LogFile {
   IoResult<Frame> reload_frames(std::span<const Frame> frames) const;
   /// Durably records, apart from the log, that the frames up to `log_offset` are durable.
   IoResult<> write_mark(uint64_t log_offset) const;
+  /// The same without a sync, which is enough if only the process ends.
+  void write_mark_copy(uint64_t log_offset) const;
   /// Visits the intact frames that follow the checkpoint, and returns the offset after them.
   IoResult<uint64_t> visit_frames(const LogAnchor& anchor,
                                   absl::FunctionRef<IoResult<>(Frame)> visitor) const;
@@ -110,8 +112,9 @@ class LogFile {
   [[nodiscard]] std::pair<uint64_t, uint64_t> find_capacity(uint64_t log_offset) const;
   IoResult<> write_blocks(uint64_t log_offset, std::string_view bytes, uint64_t capacity) const;
   IoResult<> read_blocks(uint64_t log_offset, std::span<char> output) const;
+  [[nodiscard]] std::string encode_mark(uint64_t log_offset) const;
   /// Nothing if the mark is absent, damaged or of an earlier log.
-  [[nodiscard]] std::optional<uint64_t> read_mark() const;
+  [[nodiscard]] std::optional<uint64_t> decode_mark(std::string_view mark) const;
   /// Fails if the log is known to have continued past the damaged frame at `log_offset`.
   IoResult<> check_log_end(uint64_t log_offset, uint64_t limit_offset) const;
   /// The frame that the header at `data` describes, if it was written for `log_offset`.

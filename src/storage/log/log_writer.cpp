@@ -65,28 +65,17 @@ LogWriter::LogWriter(Disk& disk, const LogAnchor& anchor, EpochHistory epochs,
       epochs_(std::move(epochs)) {}
 
 IoResult<> LogWriter::replay_log(const LogAnchor& anchor) {
-  const std::shared_ptr<char> mapping = disk_.map_log();
   auto replayed = file_.replay_frames(anchor, [&](Frame frame) -> IoResult<> {
-    // Beyond one write buffer, frames refer to the mapping, which bounds the memory of a restart.
-    const Frame loaded_frame = frame;
-    const uint64_t file_offset = frame.log_offset % file_.get_capacity();
-    if (mapping && file_offset + frame.get_size() <= file_.get_capacity() &&
-        frame.log_offset - anchor.log_offset >= options_.write_buffer_bytes) {
-      frame.data = {mapping, mapping.get() + file_offset};
-    }
-    for (std::string_view rest = loaded_frame.get_payload();
-         const auto mutation = take_mutation(rest);) {
-      RANGEFS_RETURN_IF_ERROR(visit_operations(mutation->operations, [&](Operation operation) {
-        if (operation.kind == OperationKind::kWrite) {
-          operation.bytes = {frame.data.get() + (operation.bytes.data() - loaded_frame.data.get()),
-                             operation.bytes.size()};
-        }
-        return hooks_.publish_operation(operation, mutation->cursor.position);
-      }));
+    // The frames stay in memory: a second read of the log would not be verified.
+    for (std::string_view rest = frame.get_payload(); const auto mutation = take_mutation(rest);) {
+      RANGEFS_RETURN_IF_ERROR(
+          visit_operations(mutation->operations, [&](const Operation& operation) {
+            return hooks_.publish_operation(operation, mutation->cursor.position);
+          }));
       advance_last_cursor(mutation->cursor);
     }
     progress_.end_offset = frame.get_end_offset();
-    // Without its data: the log file has it, and the mapping changes when the log wraps.
+    // Without its data: the log file has it.
     reader_.add_frame({nullptr, frame.payload_size, frame.log_offset, frame.previous, frame.last});
     // The block pool catches up in the background; until then reads are served from these frames.
     unapplied_frames_.push_back(std::move(frame));
@@ -362,7 +351,6 @@ IoResult<> LogWriter::check_running() {
 }
 
 bool LogWriter::can_write_frame() const {
-  // A frame that is not released yet may be read from the mapping of the log.
   const uint64_t start_offset = std::min(progress_.checkpoint_offset, progress_.applied_offset);
   return !failure_ && !unsynced_frame_ && !unwritten_frames_.empty() &&
          unwritten_frames_.front().get_end_offset() - start_offset <= file_.get_capacity();
@@ -411,8 +399,11 @@ bool LogWriter::write_frame(Guard& guard) {
 
 bool LogWriter::sync_frame(Guard& guard) {
   if (failure_ || !unsynced_frame_) return false;
+  const uint64_t end_offset = unsynced_frame_->get_end_offset();
   guard.unlock();
   const auto synced = disk_.sync_log();
+  // Before any reply, so that damage to an acknowledged frame does not pass for a torn write.
+  if (synced) file_.write_mark_copy(end_offset);
   lock_with_spinning(guard);
   if (!synced) {
     report_failure(guard, synced.error());

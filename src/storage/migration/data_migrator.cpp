@@ -10,8 +10,6 @@ constexpr uint64_t kBlocksPerStep = 256;
 constexpr uint64_t kMaxUnreclaimedBytes = uint64_t{256} << 20;
 /// A step, with its index nodes.
 constexpr uint64_t kMinSpareBytes = 2 * kBlocksPerStep * kBlockSize;
-/// About a minute. What is unreadable for less time, as during a path failover, is not lost.
-constexpr uint64_t kMaxFailedStepCount = 120;
 
 }  // namespace
 
@@ -69,15 +67,25 @@ IoResult<> DataMigrator::list_extents(FileId file_id, uint64_t size) {
   return {};
 }
 
-bool DataMigrator::may_retry_read() { return ++failed_step_count_ <= kMaxFailedStepCount; }
+void DataMigrator::postpone_file() {
+  const auto file = files_.begin() + static_cast<ptrdiff_t>(copied_file_count_);
+  std::rotate(file, file + 1, files_.end());
+  extents_.reset();
+}
 
-IoResult<> DataMigrator::verify_index(FileId file_id, BlockRange range) const {
+IoResult<> DataMigrator::verify_index(FileId file_id, BlockRange range,
+                                      const IoError* read_error) const {
+  if (state_.files.get_retained_blocks().has_records(file_id)) {
+    return make_io_error(IoErrorKind::kIo, "file {} has changes to unreadable blocks", file_id);
+  }
   IoResult<> result;
   for (const VersionKey& key : state_.files.list_versions(file_id)) {
     TreeWalker walker{state_.writer, *state_.files.get_maps().get_versions().at(key).value};
     walker.visit_runs(range, std::nullopt, [&](const BlockRun& run) {
       if (run.kind == BlockRun::Kind::kUnreadable) {
         result = tl::make_unexpected(walker.get_node_error());
+      } else if (run.kind == BlockRun::Kind::kLegacy && read_error != nullptr) {
+        result = tl::make_unexpected(*read_error);
       }
       return result.has_value();
     });
@@ -87,7 +95,7 @@ IoResult<> DataMigrator::verify_index(FileId file_id, BlockRange range) const {
 
 IoResult<uint64_t> DataMigrator::copy_last_extent(FileId file_id, uint64_t needed_size) {
   if (!extents_) RANGEFS_RETURN_IF_ERROR(list_extents(file_id, needed_size));
-  // The last blocks with data, in descending order, and their contents unless they are unreadable.
+  // The last blocks with data, in descending order, and their contents if a version needs them.
   std::vector<std::pair<uint64_t, const char*>> blocks;
   std::string buffer(kBlocksPerStep * kBlockSize, '\0');
   std::vector<BlockRange> extents = std::move(*std::exchange(extents_, std::nullopt));
@@ -96,19 +104,20 @@ IoResult<uint64_t> DataMigrator::copy_last_extent(FileId file_id, uint64_t neede
     return legacy_->read_data(file_id, offset, {output, std::min(length, needed_size - offset)},
                               ReadMode::kBlocking);
   };
-  const uint64_t failed_step_count = failed_step_count_;
   while (!extents.empty() && blocks.size() < kBlocksPerStep) {
     const uint64_t first = extents.back().first;
     const uint64_t end = std::max(first, std::min(extents.back().end, count_blocks(needed_size)));
     const BlockRange range{end - std::min(end - first, kBlocksPerStep - blocks.size()), end};
     char* output = buffer.data() + blocks.size() * kBlockSize;
     const auto read = range.get_count() > 0 ? read_blocks(range, output) : IoResult<>{};
-    if (!read && (read.error().kind == IoErrorKind::kWouldBlock || may_retry_read())) {
-      RANGEFS_RETURN_IF_ERROR(read);
-    }
     for (uint64_t index = range.end; index-- > range.first;) {
       char* block = output + (index - range.first) * kBlockSize;
-      blocks.emplace_back(index, read || read_blocks({index, index + 1}, block) ? block : nullptr);
+      if (const auto block_read = read ? read : read_blocks({index, index + 1}, block);
+          !block_read) {
+        const std::lock_guard lock{state_.mutex};
+        RANGEFS_RETURN_IF_ERROR(verify_index(file_id, {index, index + 1}, &block_read.error()));
+      }
+      blocks.emplace_back(index, block);
     }
     extents.back().end = range.first;
     if (range.first == first) extents.pop_back();
@@ -117,14 +126,12 @@ IoResult<uint64_t> DataMigrator::copy_last_extent(FileId file_id, uint64_t neede
   const uint64_t remaining_size = extents.empty() ? 0 : blocks.front().first * kBlockSize;
 
   const std::lock_guard lock{state_.mutex};
-  if (!blocks.empty()) {
-    const auto verified = verify_index(file_id, {blocks.front().first, blocks.back().first + 1});
-    if (!verified && may_retry_read()) RANGEFS_RETURN_IF_ERROR(verified);
-  }
-  if (failed_step_count_ == failed_step_count) failed_step_count_ = 0;
+  RANGEFS_RETURN_IF_ERROR(
+      verify_index(file_id, {remaining_size / kBlockSize, count_blocks(needed_size)}));
   extents_ = std::move(extents);
   const BlockPointer lost{.address = BlockPointer::kLost};
   std::vector<BlockPointer> pointers(blocks.size());  // Shared by the versions.
+  bool is_complete = true;
   for (const VersionKey& key : state_.files.list_versions(file_id)) {
     state_.files.rewrite_version(key, [&](BlockMap& map, TreeEditor& editor) {
       std::vector<BlockEntry> entries;
@@ -132,24 +139,26 @@ IoResult<uint64_t> DataMigrator::copy_last_extent(FileId file_id, uint64_t neede
       for (size_t index = 0; index < blocks.size(); ++index) {
         const auto [block_index, data] = blocks[index];
         const BlockRun run = walker.find_run(block_index);
-        if (run.kind == BlockRun::Kind::kUnreadable) {
-          // If the node became readable again, a block that it lacks would be a hole.
-          entries.push_back({static_cast<uint32_t>(block_index),
-                             {.address = BlockPointer::kLost, .change = run.pointer.change}});
-          state_.damage.add_damage({file_id}, run.range, false);
-        }
+        is_complete &= run.kind != BlockRun::Kind::kUnreadable;
         if (run.kind != BlockRun::Kind::kLegacy) continue;
         if (pointers[index].is_unwritten()) {
-          pointers[index] = data ? state_.writer.store_block({data, kBlockSize}, 0) : lost;
+          pointers[index] = state_.writer.store_block({data, kBlockSize}, 0);
         }
-        if (data == nullptr)
-          state_.damage.add_damage({file_id}, {block_index, block_index + 1}, false);
         entries.push_back({static_cast<uint32_t>(block_index), pointers[index]});
       }
       editor.put_entries(entries);
       editor.fill_range(
           {missing_range_.first, std::min(missing_range_.end, count_blocks(map.legacy_size))}, lost,
           TreeEditor::FillScope::kUnwritten);
+    });
+  }
+  // Otherwise a block below that node would be a hole once the node is readable again.
+  if (!is_complete || state_.files.get_retained_blocks().has_records(file_id)) {
+    RANGEFS_RETURN_IF_ERROR(state_.publish_changes());
+    return make_io_error(IoErrorKind::kIo, "an index node of file {} is unreadable", file_id);
+  }
+  for (const VersionKey& key : state_.files.list_versions(file_id)) {
+    state_.files.rewrite_version(key, [&](BlockMap& map, TreeEditor&) {
       map.legacy_size = std::min(map.legacy_size, remaining_size);
     });
   }
@@ -214,6 +223,10 @@ IoResult<std::optional<uint64_t>> DataMigrator::run_step(uint64_t spare_bytes) {
   }
   if (spare_bytes < kMinSpareBytes) return std::nullopt;
   const auto byte_count = copy_last_extent(file_id, needed_size);
+  if (!byte_count) {
+    postpone_file();
+    plan_truncations(files_.size());
+  }
   RANGEFS_RETURN_IF_ERROR(byte_count);
   unreclaimed_bytes_ += *byte_count;
   return *byte_count;

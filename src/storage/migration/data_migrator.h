@@ -29,10 +29,12 @@ class DataMigrator {
   IoResult<std::optional<uint64_t>> run_step(uint64_t spare_bytes);
   IoResult<> list_files();
   IoResult<> list_extents(FileId file_id, uint64_t size);
-  /// After a failed read: whether to repeat the step later, instead of declaring blocks lost.
-  bool may_retry_read();
-  /// Fails if the index of a version of the file cannot be read in `range`. Hold the state's mutex.
-  [[nodiscard]] IoResult<> verify_index(FileId file_id, BlockRange range) const;
+  /// Fails if a version of the file may still need the data file for `range` after a copy, because
+  /// its index is unreadable, or because of `read_error`. Hold the state's mutex.
+  [[nodiscard]] IoResult<> verify_index(FileId file_id, BlockRange range,
+                                        const IoError* read_error = nullptr) const;
+  /// Moves the current file behind the others.
+  void postpone_file();
   /// Returns the bytes copied.
   IoResult<uint64_t> copy_last_extent(FileId file_id, uint64_t needed_size);
   /// Returns whether any of the first `file_count` files can be shortened.
@@ -45,7 +47,6 @@ class DataMigrator {
   std::atomic<uint64_t> remaining_bytes_ = 0;
   bool has_listed_files_ = false;
   bool has_warned_ = false;
-  uint64_t failed_step_count_ = 0;  ///< Since the last step in which no read failed.
   std::deque<DataFile> files_;
   size_t copied_file_count_ = 0;  ///< At the front of `files_`.
   /// What remains to copy of the next file, ascending, and where its data file ends too early.

@@ -5,6 +5,8 @@ namespace {
 
 /// The queue depth of the reads.
 constexpr size_t kFilesPerStep = 32;
+/// About two seconds on an idle store.
+constexpr uint64_t kRetryDelayStepCount = 4;
 
 template <typename Table>
 FileId find_next_old_file(const Table& table, FileId file_id) {
@@ -92,10 +94,11 @@ bool VersionArchiver::archive_versions() {
     // The versions stay in memory if the history is damaged, or a repair has changed one of them.
     if (!move.append || archive.find_head(move.file_id) != move.head ||
         state_.files.has_unpublished_edits(move.file_id) ||
-        list_archivable_versions(move.file_id, pins) != move.versions) {
+        list_archivable_versions(move.file_id, pins) != move.versions ||
+        (move.head && state_.damage.has_damage({move.file_id, DataDamage::kHistoryPosition})) ||
+        !archive.commit_append(move.file_id, std::move(*move.append))) {
       continue;
     }
-    archive.commit_append(move.file_id, std::move(*move.append));
     for (const RowVersion& row : move.versions.rows) state_.rows.erase_version(row.key);
     for (const MapVersion& map : move.versions.maps)
       state_.files.erase_version(map.key, &no_blocks);
@@ -106,11 +109,11 @@ bool VersionArchiver::archive_versions() {
   return true;
 }
 
-bool VersionArchiver::sweep_history() {
+bool VersionArchiver::sweep_history(uint64_t max_bytes) {
   std::unique_lock lock{state_.mutex};
   VersionArchive& archive = state_.archive;
   if (archive.sweep.next_file_id == 0) {
-    if (!archive.sweep.is_due) return false;
+    if (!archive.sweep.is_due) return retry_postponed_sweep(lock, max_bytes);
     archive.sweep = {.next_file_id = kRootFileId};
   }
   const FileId file_id = archive.get_heads().find_next_file(archive.sweep.next_file_id);
@@ -118,12 +121,35 @@ bool VersionArchiver::sweep_history() {
     archive.sweep.next_file_id = 0;
     return true;
   }
+  if (sweep_file(lock, file_id, max_bytes)) archive.sweep.next_file_id = file_id + 1;
+  return true;
+}
+
+bool VersionArchiver::retry_postponed_sweep(std::unique_lock<std::mutex>& lock,
+                                            uint64_t max_bytes) {
+  const auto& postponed = state_.archive.postponed_sweeps;
+  if (postponed.empty() || (retry_delay_ > 0 && --retry_delay_ > 0)) return false;
+  auto next = postponed.upper_bound(retried_file_id_);
+  if (next == postponed.end()) next = postponed.begin();
+  retried_file_id_ = next->first;
+  if (next->second <= max_bytes) sweep_file(lock, retried_file_id_, max_bytes);
+  if (!postponed.contains(retried_file_id_)) return true;
+  retry_delay_ = kRetryDelayStepCount;
+  return false;
+}
+
+bool VersionArchiver::sweep_file(std::unique_lock<std::mutex>& lock, FileId file_id,
+                                 uint64_t max_bytes) {
+  VersionArchive& archive = state_.archive;
   const auto history = archive.load_local_history(file_id, &lock);
   const SharedHistoryHead head = archive.find_head(file_id);
   if (!history) {
+    if (history.error().kind != IoErrorKind::kCorrupt) {
+      archive.postponed_sweeps[file_id] = 0;
+      return true;
+    }
     // A damaged history ends with the last snapshot that needs it. `check` frees its data blocks.
-    if (history.error().kind == IoErrorKind::kCorrupt &&
-        !state_.pins.needs_version({make_file_key(file_id), head->end_position}, 0)) {
+    if (!state_.pins.needs_version({make_file_key(file_id), head->end_position}, 0)) {
       archive.erase_history(file_id);
     }
   } else {
@@ -143,11 +169,15 @@ bool VersionArchiver::sweep_history() {
         has_garbage ? *archive.encode_append(file_id, nullptr, kept) : VersionArchive::Append{};
     kept = {};
     lock.lock();
-    if (archive.find_head(file_id) != head) return true;
+    if (archive.find_head(file_id) != head) return false;
+    if (append.bytes.get_size() > max_bytes) {
+      archive.postponed_sweeps[file_id] = append.bytes.get_size();
+      return true;
+    }
     archive.commit_append(file_id, std::move(append));
     state_.restore_versions(unneeded);
   }
-  archive.sweep.next_file_id = file_id + 1;
+  archive.postponed_sweeps.erase(file_id);
   static_cast<void>(state_.publish_changes());
   return true;
 }

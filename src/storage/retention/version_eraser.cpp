@@ -53,7 +53,8 @@ void VersionEraser::erase_map(std::unique_lock<std::mutex>& lock, VersionKey key
       state_.archive.load_local_history(key.key.id, &lock).and_then([&](const SharedHistory&) {
         return state_.list_map_versions(lock, key.key.id);
       });
-  if (!versions) return state_.files.shrink_version(key);
+  const RetainedBlocks& retained = state_.files.get_retained_blocks();
+  if (!versions || retained.has_records(key.key.id)) return state_.files.shrink_version(key);
   const size_t index = std::ranges::find(*versions, key, &MapVersion::key) - versions->begin();
   lock.unlock();
   const auto blocks = list_unshared_blocks(state_.disk, *versions, index);
@@ -64,7 +65,8 @@ void VersionEraser::erase_map(std::unique_lock<std::mutex>& lock, VersionKey key
                (*versions)[other];
   };
   // No version gains an old block. If the next one has lost any meanwhile, the list lacks those.
-  if (blocks && is_unchanged(index + 1) && is_unchanged(index)) {
+  if (blocks && is_unchanged(index + 1) && is_unchanged(index) &&
+      !retained.has_records(key.key.id)) {
     return state_.files.erase_version(key, &*blocks);
   }
   state_.files.shrink_version(key);

@@ -252,6 +252,9 @@ IoResult<> MemoryDisk::read_blocks(uint64_t offset, std::span<char> output, Read
     return make_io_error(IoErrorKind::kWouldBlock, "byte {} of the pool is not cached", *first);
   }
   RANGEFS_RETURN_IF_ERROR(begin_operation(DiskOperation::kReadData));
+  for (size_t start = 0; is_block_unreadable && start < output.size(); start += kBlockSize) {
+    if (is_block_unreadable(offset + start)) return make_system_error(EIO, "read", get_name());
+  }
   if (!pool_.get_blocks().contains(offset)) {
     return make_io_error(IoErrorKind::kCorrupt, "byte {} of the pool was never written", offset);
   }

@@ -56,6 +56,8 @@ class MemoryDisk final : public Disk {
   uint64_t get_pool_bytes();
   /// If set before the store is opened, runs as `write_back_blocks`.
   std::function<void(ProgressCallback)> write_back_hook;
+  /// If set, tells whether a read of the block at `offset` fails with kIo. Runs under the mutex.
+  std::function<bool(uint64_t offset)> is_block_unreadable;
   /// If set before the store is opened, its rows are the checkpoint until there is another.
   std::shared_ptr<LegacyFiles> legacy_files;
 
