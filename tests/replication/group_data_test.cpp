@@ -225,7 +225,9 @@ TEST_F(GroupDataTest, ASnapshotSurvivesFailoverAndReachesAReplacedDisk) {
 TEST_F(GroupDataTest, AMemberRepairsItsSnapshotHistoryWhileItSeedsAnother) {
   // Their old rows and block maps exceed `StoreOptions::archive_threshold`.
   constexpr uint64_t kFileCount = 2100;
-  const size_t primary = group_.start_all();
+  group_.start_all();
+  // A standby may lag behind, and then neither archives nor writes a checkpoint.
+  make_primary(0);
   const auto write_files = [&](uint64_t value) {
     const auto client = connect_client(group_.get_nfs_addresses());
     std::array<std::jthread, 20> threads;
@@ -240,12 +242,23 @@ TEST_F(GroupDataTest, AMemberRepairsItsSnapshotHistoryWhileItSeedsAnother) {
   };
   write_ledger("ledger", ledger_);
   write_files(1);
-  expect_success(primary, {"admin", "create-snapshot", "before-close"});
+  expect_success(group_.wait_for_primary(), {"admin", "create-snapshot", "before-close"});
   write_ledger("ledger", make_ledger(0));
   write_files(2);
   const fs::path history_path = group_.get_data_directory(0) / "history.0";
   ASSERT_TRUE(wait_until([&] { return exists(history_path); }));
-  overwrite_log();
+  const auto count_checkpoints = [&] {
+    const std::string name = "\nrangefs_checkpoints_total ";
+    const std::string metrics = run_on_member(0, {"admin", "metrics"}).output;
+    const size_t offset = metrics.find(name);
+    return offset == std::string::npos ? 0 : std::stoull(metrics.substr(offset + name.size()));
+  };
+  // The second checkpoint from now on refers to the history; the first may be encoded already.
+  const uint64_t min_checkpoint_count = count_checkpoints() + 2;
+  for (int round = 0; count_checkpoints() < min_checkpoint_count; ++round) {
+    ASSERT_LT(round, 50);
+    overwrite_log();
+  }
   group_.kill_member(0);
   fs::remove(history_path);
   group_.start_all();

@@ -401,12 +401,10 @@ TEST(RandomDamageTest, ReadErrorsThatEndLoseNothing) {
       workload.run_mutations(*store, model, workload.draw(20));
       // The blocks below a node that was unreadable when it was deleted stay allocated.
       EXPECT_THAT(unwrap(store->check_allocation()), testing::Each(HasSubstr("are freed")));
-      if (workload.draw(2) == 0) unwrap(store->scrub_data([](uint64_t) {}));
-      EXPECT_THAT(unwrap(store->check_allocation()), IsEmpty());
+      unwrap(store->scrub_data([](uint64_t) {}));
+      ASSERT_THAT(store->list_damage(), IsEmpty());
       model.expect_store(*store);
     }
-    unwrap(store->scrub_data([](uint64_t) {}));
-    EXPECT_THAT(store->list_damage(), IsEmpty());
     for (const auto& [name, files] : model.snapshots) store->delete_named_snapshot(name).value();
     for (const auto& [file_id, file] : model.files) {
       store->remove_entry(kRootFileId, store->list_paths(file_id).at(0).substr(1)).value();

@@ -67,8 +67,10 @@ StorePipeline::StorePipeline(AppliedState& applied, StoreState& state, const Sto
       eraser_(applied),
       archiver_(applied, options.archive_threshold),
       migrator_(applied, [this] { request_checkpoint(); }),
-      repairer_(applied, {hooks_.on_damage, [this] { request_checkpoint(); },
-                          [this] { return check_writable(); }}),
+      repairer_(
+          applied,
+          {hooks_.on_damage, [this] { request_checkpoint(); }, [this] { return check_writable(); },
+           [this] { return options_.has_threads ? wait_until_applied() : IoResult<>{}; }}),
       scrub_schedule_(applied, repairer_, options),
       read_prefetcher_(applied, hooks_.load_range, options.has_threads) {}
 

@@ -70,7 +70,6 @@ IoResult<std::vector<std::string>> check_allocation(AppliedState& state) {
   std::vector<std::string> problems;
   BlockMarker pool{state.writer, state.allocator, problems};
   BlockMarker histories{state.writer, state.archive.allocator, problems};
-  bool has_read_all_nodes = true;
   const auto find_next_file = [&](FileId file_id) {
     return std::min(state.find_next_file(file_id),
                     state.files.get_retained_blocks().get_records().find_next_file(file_id));
@@ -84,14 +83,19 @@ IoResult<std::vector<std::string>> check_allocation(AppliedState& state) {
     if (history) {
       for (const MapVersion& version : (*history)->maps) maps.push_back(version.value.get());
     }
-    has_read_all_nodes &=
+    bool is_readable =
         pool.mark_file(file_id, maps, state.files.get_retained_blocks().list_bases(file_id)) &&
         history;
     if (const SharedHistoryHead head = state.archive.find_head(file_id)) {
-      has_read_all_nodes &= histories.mark_file(file_id, std::array{&head->blocks});
+      is_readable &= histories.mark_file(file_id, std::array{&head->blocks});
+    }
+    if (!is_readable) {
+      problems.push_back(fmt::format(
+          "the free-space map is not verified: the index or history of file {} is unreadable",
+          file_id));
     }
   }
-  if (!has_read_all_nodes || !problems.empty()) return problems;
+  if (!problems.empty()) return problems;
   // Blocks below an index node, or in a history, that was lost to damage.
   if (const uint64_t count = pool.release_unmarked_blocks() + histories.release_unmarked_blocks()) {
     problems.push_back(fmt::format("{} blocks belonged to no file, and are freed", count));

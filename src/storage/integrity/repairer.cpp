@@ -110,10 +110,18 @@ void Repairer::repair_from_replica(FileId file_id, LogPosition position, BlockRa
                         .range = range,
                         .change = std::max(change, (*map)->tracked_position)};
   while (request.range.first < range.end) {
-    const auto next_index =
-        fetch_repair_data(encode_value(request))
-            .and_then(std::bind_front(decode_repair_response, request))
-            .and_then(std::bind_front(apply_repair_response, std::ref(state_), request));
+    const auto next_index = fetch_repair_data(encode_value(request))
+                                .and_then(std::bind_front(decode_repair_response, request))
+                                .and_then([&](const RepairResponse& response) {
+                                  // The responder may have applied a write that is still in the
+                                  // local write buffer.
+                                  if (std::ranges::any_of(response.runs, [&](const RepairRun& run) {
+                                        return run.change > request.change;
+                                      })) {
+                                    static_cast<void>(hooks_.wait_until_applied());
+                                  }
+                                  return apply_repair_response(state_, request, response);
+                                });
     request.range.first = next_index.value_or(range.end);
   }
 }

@@ -18,6 +18,8 @@ class Repairer {
     std::function<void()> request_checkpoint;
     /// Fails if a long repair must end, because the store stops or has no space for more blocks.
     std::function<IoResult<>()> check_writable;
+    /// Blocks until the mutations that are logged so far are applied, if a thread applies them.
+    std::function<IoResult<>()> wait_until_applied;
   };
 
   struct Check {

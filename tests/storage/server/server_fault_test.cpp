@@ -82,8 +82,9 @@ TEST_F(ServerFaultTest, StartsWithoutATornLastFrame) {
   const std::string first_mark = read_text_file(mark_path);
   write_ledger(server, {"opening balance", "closing balance"});
   server.kill();
-  // The mark never covers a frame whose write is still in progress.
+  // Neither mark ever covers a frame whose write is still in progress.
   write_text_file(mark_path, first_mark);
+  write_text_file(mark_path + ".copy", first_mark);
   zero_log_range(server, "closing balance", 1 << 20);
   server.start();
   EXPECT_EQ(read_ledger(server), "opening balance");
