@@ -410,7 +410,11 @@ TEST(RandomDamageTest, ReadErrorsThatEndLoseNothing) {
       store->remove_entry(kRootFileId, store->list_paths(file_id).at(0).substr(1)).value();
       store->delete_orphan(file_id);
     }
-    store->run_pending_tasks();
+    // A postponed sweep waits for a few idle steps.
+    for (int count = 0; count < 8; ++count) store->run_pending_tasks();
+    // A restored block stays allocated if an archived version has its own copy of it.
+    EXPECT_THAT(unwrap(store->check_allocation()), testing::Each(HasSubstr("are freed")));
+    unwrap(store->write_checkpoint());
     EXPECT_EQ(store->get_statistics().pool_used_bytes, 0);
   }
 }
