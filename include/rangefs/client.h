@@ -146,7 +146,7 @@ class Client {
   Client& operator=(const Client&) = delete;
 
   /// Fails pending calls with kShutDown, closes all files and ends the client's state at the
-  /// server. Gives up on a server that is silent for 2 s. Not callable from a callback.
+  /// server. Gives up after 2 s without progress. Not callable from a callback.
   void shut_down();
 
   /// Call it before the host suspends. Commits all writes, returns all delegations, and takes none

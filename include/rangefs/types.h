@@ -7,6 +7,7 @@
 #include <limits>
 #include <optional>
 #include <span>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -154,7 +155,8 @@ struct NameOptions {
   std::optional<bool> is_directory;
   /// Fails with EAGAIN instead of waiting for a file's recall or grace period.
   bool no_wait = false;
-  bool dry_run = false;  ///< Only waits for those, and changes nothing.
+  bool dry_run = false;                ///< Only waits for those, and changes nothing.
+  std::stop_token dry_run_stop_token;  ///< A stop request ends that wait with kCancelled.
 };
 
 struct DirectoryEntry {
@@ -168,6 +170,9 @@ struct DirectoryEntry {
 struct DirectoryPage {
   std::vector<DirectoryEntry> entries;  ///< Without "." and "..".
   bool is_last = false;
+  /// An entry with a larger cookie was added after this page was read. The maximum for a server
+  /// other than rangefs.
+  uint64_t max_cookie = UINT64_MAX;
 };
 
 /// One of the two things that a cache of names can hold about a directory.
@@ -236,7 +241,9 @@ struct OpenOptions {
   std::optional<LockRequest> first_lock;
   /// A read at the start of `first_lock`, in that round trip too. If it fails, the open fails.
   std::optional<FirstRead> first_read;
-  /// Bounds the wait for a recall, a grace period or an unreachable server.
+  /// Bounds the wait for a recall, a grace period or an unreachable server. kNoWait waits for a
+  /// recall, but fails with kRetryLater in a grace period, and with kTimedOut within 2 s while the
+  /// client has no connection.
   Timeout timeout = kWaitForever;
   /// Used for the open and for every later call on the File.
   Caller caller;

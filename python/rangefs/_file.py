@@ -185,8 +185,8 @@ class File:
             if status == _native.PENDING:
                 status = _native.wait_for_request(request, lambda: self.closed)
         except BaseException:
-            _native.abandon_request(request)
-            library.rangefs_unlock_all(self._handle, owner)
+            if _native.abandon_request(request):
+                library.rangefs_unlock_all(self._handle, owner)
             raise
         finally:
             self._calling_threads.remove(thread_id)

@@ -186,11 +186,12 @@ def wait_for_request(request: c_void_p, is_abandoned: Callable[[], bool]) -> int
     return status
 
 
-def abandon_request(request: c_void_p) -> None:
-    """Ends `request`, if it is pending, after an exception. It may have succeeded just before."""
-    if request:
-        library.rangefs_cancel_request(request)
-        wait_for_request(request, lambda: False)
+def abandon_request(request: c_void_p) -> bool:
+    """Ends `request`, if it is pending, after an exception. Returns whether it may have effects."""
+    if not request:
+        return True
+    library.rangefs_cancel_request(request)
+    return wait_for_request(request, lambda: False) == OK
 
 
 def check_unsigned(name: str, value: int, limit: int = TO_END) -> int:

@@ -127,7 +127,8 @@ void start_open(Driver& driver, TimePoint now, RequestId id, Result<Location> ta
       [id, options, stamp](CoreState& core, const Location& location, Timeout remaining,
                            Callback<OpenReference> done) {
         OpenOptions attempt_options = options;
-        attempt_options.timeout = remaining;
+        if (options.timeout > kNoWait || remaining != kWaitForever)
+          attempt_options.timeout = remaining;
         open_file(core, id, location, attempt_options, std::move(done), stamp);
       };
   driver.referrals.record_open(now, target->base.group_index);
@@ -431,13 +432,14 @@ void Client::resume() {
 }
 
 void Client::call_after(Timeout delay, std::function<void()> action) {
-  driver_->call_async([&](TimePoint now) {
-    driver_->get_core(0).execute(now, [&](CoreState& core) {
-      core.timers.add_timer(now + delay, [&driver = *driver_, action = std::move(action)] {
-        driver.defer_action(action);
+  // As a pending call, it keeps deadlock detection away: `action` may release a lock.
+  driver_->call_async<void>(
+      [action = std::move(action)](const Result<void>& /*result*/) { action(); },
+      [&](TimePoint now, Callback<void> done) {
+        driver_->get_core(0).execute(now, [&](CoreState& core) {
+          core.timers.add_timer(now + delay, [done = std::move(done)] { done({}); });
+        });
       });
-    });
-  });
 }
 
 Statistics Client::get_statistics() const { return driver_->get_statistics(); }

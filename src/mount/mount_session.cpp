@@ -1,5 +1,6 @@
 #include "mount/mount_session.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
@@ -9,6 +10,7 @@
 #include <csignal>
 #include <filesystem>
 
+#include "base/check.h"
 #include "mount/exit_watchdog.h"
 #include "mount/file_system.h"
 #include "mount/kernel_channel.h"
@@ -74,6 +76,16 @@ Session create_session(const MountOptions& options, FileSystem& file_system) {
   return session;
 }
 
+/// libfuse unmounts whatever is at the path, unless the connection's descriptor reports an error.
+/// Replacing that descriptor with a broken pipe ends the connection, and leaves the path alone.
+void close_connection(fuse_session* session) {
+  std::array<int, 2> pipe_ends{};
+  RANGEFS_CHECK(pipe2(pipe_ends.data(), O_CLOEXEC) == 0);
+  const UniqueFd read_end(pipe_ends[0]);
+  const UniqueFd write_end(pipe_ends[1]);
+  RANGEFS_CHECK(dup3(write_end.get(), fuse_session_fd(session), O_CLOEXEC) >= 0);
+}
+
 /// One thread serves all programs, so with an equal share of the CPUs they would all wait for it. A
 /// nice value that the administrator has chosen stays. Does nothing without the privilege.
 void raise_priority() {
@@ -133,18 +145,19 @@ tl::expected<void, std::string> run_mount(MountOptions options,
   // The library's threads already block all signals.
   const UniqueFd signal_descriptor = block_termination_signals();
   Session session(nullptr, fuse_session_destroy);  // Outlives the file system's replies.
+  // Once mounted, the resolution of a "." in the path would wait for the request loop.
+  const auto canonical_path = std::filesystem::weakly_canonical(options.mountpoint);
+  std::optional<dev_t> device;
   {
     std::optional<KernelChannel> channel;
     PageInvalidator invalidator;
     FileSystem file_system(client, *root, invalidator, options.mountpoint);
     session = create_session(options, file_system);
     if (!session) return tl::make_unexpected("invalid mount option");
-    // Afterwards, the resolution of a "." in the path would wait for the request loop.
-    const auto canonical_path = std::filesystem::weakly_canonical(options.mountpoint);
     if (fuse_session_mount(session.get(), options.mountpoint.c_str()) != 0) {
       return tl::make_unexpected(fmt::format("cannot mount at {}", options.mountpoint));
     }
-    const auto device = read_device_number(canonical_path.c_str());
+    device = read_device_number(canonical_path.c_str());
     if (!device) {
       fuse_session_unmount(session.get());
       return tl::make_unexpected(fmt::format("cannot read the device of {}", options.mountpoint));
@@ -179,6 +192,9 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     loop.join_thread();
     client.shut_down();  // Answers the pending requests.
   }
+  // After `umount -l`, the path can lead to another mount.
+  if (read_device_number(canonical_path.c_str()).value_or(*device) != *device)
+    close_connection(session.get());
   fuse_session_unmount(session.get());
   return {};
 }

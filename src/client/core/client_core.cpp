@@ -265,6 +265,10 @@ bool ClientCore::has_open_files() const { return state_->has_open_files(); }
 
 bool ClientCore::has_calls_in_flight() const { return state_->session.has_calls_in_flight(); }
 
+bool ClientCore::awaits_shutdown_progress() const {
+  return state_->session.awaits_shutdown_progress();
+}
+
 bool ClientCore::is_ready() const { return state_->session.is_ready(); }
 
 std::optional<Error> ClientCore::get_final_error() const { return state_->final_error; }

@@ -77,6 +77,8 @@ class ClientCore {
   [[nodiscard]] bool has_open_files() const;
 
   [[nodiscard]] bool has_calls_in_flight() const;
+  /// See Session.
+  [[nodiscard]] bool awaits_shutdown_progress() const;
   /// True once a session exists and reclaim is complete.
   [[nodiscard]] bool is_ready() const;
   /// The result of every operation after `shut_down`, `abort` or a server that refuses a session.

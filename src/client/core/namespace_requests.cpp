@@ -169,6 +169,9 @@ Result<DirectoryPage> decode_directory(const CoreState& core, Reply& reply) {
     page.entries.push_back({std::string{entry.name}, entry.cookie, std::move(node)});
   }
   if (!reader(page.is_last)) return tl::make_unexpected(convert_status(Status::kBadXdr));
+  // For rangefs, cookies and change attributes are both log positions.
+  const uint64_t change = take_attributes(reply).change;
+  if (core.session.is_server_rangefs()) page.max_cookie = change;
   return page;
 }
 
@@ -203,6 +206,7 @@ SimpleRequest<T>& submit_name_change(CoreState& core, const Caller& caller, Name
         return tl::make_unexpected(make_errno_error(EINVAL, "the server lacks no_replace"));
       },
       std::move(callback));
+  if (options.dry_run) request.stop_token = options.dry_run_stop_token;
   request.may_wait = !options.no_wait || !core.session.has_feature(nfs::kFeatureNameFlags);
   return request;
 }
@@ -360,7 +364,8 @@ void read_directory(CoreState& core, const Handle& directory, uint64_t cookie, u
                                nfs::ReadDirArgs{.cookie = cookie,
                                                 .directory_size_hint = size,
                                                 .max_size = size,
-                                                .mask = get_attribute_mask() | extra_mask});
+                                                .mask = get_attribute_mask() | extra_mask},
+                               nfs::GetAttrArgs{{Attr::kChange}});
       },
       [&core](Reply& reply) { return decode_directory(core, reply); }, std::move(callback));
 }

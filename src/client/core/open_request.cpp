@@ -1,5 +1,6 @@
 #include "client/core/open_request.h"
 
+#include <absl/hash/hash.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
 
@@ -29,6 +30,8 @@ using nfs::Status;
 
 /// Private owners are this plus a serial number, far from the small IDs that applications choose.
 constexpr uint64_t kPrivateOwnerBase = 0xf11e'0000'0000'0000;
+/// How long an open with kNoWait waits for a connection, such as the first one to another group.
+constexpr Duration kConnectionCheckInterval = std::chrono::seconds{2};
 
 /// Opens a file, then locks and truncates it as the options ask. The truncation is last, because it
 /// cannot be undone. A failure is reported once the other steps are undone.
@@ -69,7 +72,9 @@ class OpenRequest final : public Request {
     if (options_.first_lock && options_.first_lock->timeout > kNoWait && timeout != kWaitForever) {
       options_.first_lock->timeout = kWaitForever - Timeout{1};
     }
-    if (Interruption::is_needed(id, timeout)) {
+    is_nonblocking_ = timeout <= kNoWait;
+    if (is_nonblocking_) schedule_connection_check();
+    if (is_nonblocking_ || Interruption::is_needed(id, timeout)) {
       cancellation = &cancellation_;
       interruption_.arm(core_, id, timeout,
                         [self = share(this)](const Error& error) { self->interrupt(error); });
@@ -187,7 +192,7 @@ class OpenRequest final : public Request {
       ++core_.statistics.server_lock_count;
     }
     attach_to_file(*file_);
-    if (reply.get_status() == Status::kDenied && !lock_changes_.is_blocking) {
+    if (reply.get_status() == Status::kDenied && has_nonblocking_lock()) {
       return fail_call(convert_status(Status::kDenied));
     }
     finish_open();
@@ -220,6 +225,21 @@ class OpenRequest final : public Request {
     return is_fenced ? std::optional{make_fence_error()} : std::nullopt;
   }
 
+  [[nodiscard]] bool has_nonblocking_lock() const {
+    return options_.first_lock && options_.first_lock->timeout <= kNoWait;
+  }
+
+  void schedule_connection_check() {
+    core_.timers.add_timer(
+        core_.now + kConnectionCheckInterval, [weak = std::weak_ptr<OpenRequest>{share(this)}] {
+          const auto self = weak.lock();
+          if (!self || !self->callback_ || self->cancellation_.error || !self->is_nonblocking_)
+            return;
+          if (self->core_.session.is_ready()) return self->schedule_connection_check();
+          self->interrupt({.code = ErrorCode::kTimedOut});
+        });
+  }
+
   void end_creation() {
     if (creation_serial_ == 0) return;
     get_pending_changes(core_).end_change(std::exchange(creation_serial_, 0));
@@ -245,6 +265,7 @@ class OpenRequest final : public Request {
 
   /// After a step that cannot be undone, the call ignores its timeout and its cancellation.
   void resume_call() {
+    is_nonblocking_ = false;
     cancellation_.error.reset();
     interruption_.disarm(core_);
     undo_timer_.stop(core_);
@@ -338,6 +359,22 @@ class OpenRequest final : public Request {
     file_->open_stateid = nfs::kCurrentStateid;
   }
 
+  /// A lock under a redundant open has another owner at the server. It would wait for the locks of
+  /// its real owner, and must then be released and queue again.
+  [[nodiscard]] bool may_be_redundant() const {
+    if (has_nonblocking_lock()) return false;
+    const OwnerId owner = open_->resolve_owner(options_.first_lock->owner);
+    const LockRange range = *convert_range(options_.first_lock->range);
+    return std::ranges::any_of(core_.files, [&](const auto& entry) {
+      FileState& file = *entry.second;
+      return file.location_hash == location_hash_ ||
+             (file.owners.contains(owner) &&
+              file.locks.visit_contents([&](const LocalLocks::Contents& contents) {
+                return contents.table.find_first_lock(owner, range).has_value();
+              }));
+    });
+  }
+
   void encode_first_lock(nfs::CompoundBuilder& builder) {
     first_lock_.reset();
     if (!options_.first_lock || pin_.get() != nullptr || !core_.are_other_leases_valid()) return;
@@ -345,12 +382,13 @@ class OpenRequest final : public Request {
     // Another open of this client may hold the same owner's lock, and the server would deny this
     // one.
     if (options_.first_lock->owner.id != 0 && options_.first_lock->timeout == kNoWait) return;
+    if (may_be_redundant()) return;
     first_lock_ = *convert_lock_request(*open_, *options_.first_lock);
     if (const uint32_t process_id = options_.first_lock->owner.process_id; process_id != 0) {
       file_->locks.take_contents().process_ids[first_lock_->owner] = process_id;
     }
     lock_changes_.clear();
-    lock_changes_.is_blocking = options_.first_lock->timeout > kNoWait;
+    lock_changes_.is_blocking = !has_nonblocking_lock();
     lock_changes_.add_change(
         {first_lock_->owner, first_lock_->range, get_lock_action(first_lock_->kind)});
     lock_changes_.encode(core_, *file_, builder);
@@ -382,6 +420,8 @@ class OpenRequest final : public Request {
     pin_.release();
     if (cancellation_.error) return fail_call(*cancellation_.error);
     if (is_transient(status) && options_.is_speculative) return fail_call(make_errno_error(EAGAIN));
+    if (status == Status::kGrace && (is_nonblocking_ || has_nonblocking_lock()))
+      return fail_call(convert_status(status));
     if (is_transient(status)) return core_.session.retry_later(shared_from_this());
     if (status == Status::kNoEnt && is_creation_fenced_) return fail_call(make_fence_error());
     if (status != Status::kStale || !creation_) return handle_failure(convert_status(status));
@@ -430,6 +470,7 @@ class OpenRequest final : public Request {
   void attach_to_file(FileState& file) {
     if ((open_->share_access & ~file.share_access) != 0) file.credentials = credentials;
     file.share_access |= open_->share_access;
+    file.location_hash = location_hash_;
     if (core_.options.use_delegations && options_.want_delegation) {
       enable_delegation_requests(file, wants_delegation());
     }
@@ -506,6 +547,7 @@ class OpenRequest final : public Request {
   CoreState& core_;
   FenceStamp stamp_;
   Location location_;
+  size_t location_hash_ = absl::HashOf(location_.base.bytes, location_.components);
   OpenOptions options_;               // The steps that are done are removed from it.
   Callback<OpenReference> callback_;  // Empty once the call has returned.
   OpenReference open_;
@@ -522,6 +564,7 @@ class OpenRequest final : public Request {
   uint64_t read_offset_ = options_.first_lock.value_or(LockRequest{}).range.offset;
   uint64_t creation_serial_ = 0;  // In PendingChanges, while an attempt may create the file.
   bool is_creation_fenced_ = false;
+  bool is_nonblocking_ = false;
   bool needs_time_reset_ = false;
   bool is_locked_ = false;
   bool is_reading_ = false;

@@ -31,6 +31,7 @@ class SimpleRequest final : public Request {
 
   bool encode(nfs::CompoundBuilder& builder) override {
     if (core_.final_error) handle_failure(*core_.final_error);
+    if (stop_token.stop_requested()) handle_failure({.code = ErrorCode::kCancelled});
     if (pin_.get() != nullptr && pin_->final_error && requires_open) {
       handle_failure(*pin_->final_error);
     }
@@ -66,7 +67,8 @@ class SimpleRequest final : public Request {
   /// Completes a call that took effect, but whose reply was lost. Required unless T is void.
   std::function<void(const nfs::FindCallResult&, Callback<T>)> recover;
   bool requires_open = false;
-  bool may_wait = true;  ///< If false, it fails with EAGAIN instead of a retry.
+  bool may_wait = true;        ///< If false, it fails with EAGAIN instead of a retry.
+  std::stop_token stop_token;  ///< Checked before each attempt.
   /// The status that means success if an earlier attempt may have been executed before a restart.
   std::optional<nfs::Status> status_after_repeat;
 

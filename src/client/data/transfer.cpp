@@ -34,7 +34,10 @@ void TransferStream::handle_reply(Reply& reply) {
   if (count || reply.get_status() != nfs::Status::kOk)
     piggyback_.handle_reply(core_.session, reply);
   if (count) return advance_stream(*count);
-  if (is_transient(reply.get_status())) return core_.session.retry_later(shared_from_this());
+  if (is_transient(reply.get_status())) {
+    if (core_.final_error) return handle_failure(*core_.final_error);
+    return core_.session.retry_later(shared_from_this());
+  }
   handle_failure(reply.get_status() != nfs::Status::kOk
                      ? handle_file_status(core_, file_, reply.get_status())
                      : make_errno_error(EIO, "the server returned an invalid count"));

@@ -150,7 +150,10 @@ class AppendRequest final : public Request {
     reply.skip_results(1);
     if (!reply.take_result(result)) {
       end_attempt();
-      if (is_transient(reply.get_status())) return core_.session.retry_later(shared_from_this());
+      if (is_transient(reply.get_status())) {
+        if (core_.final_error) return handle_failure(*core_.final_error);
+        return core_.session.retry_later(shared_from_this());
+      }
       if (reply.get_status() == nfs::Status::kNotSame) {
         return handle_failure(make_errno_error(ERANGE, "the file's size is not expected_size"));
       }

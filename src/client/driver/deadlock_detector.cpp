@@ -234,7 +234,12 @@ void start_deadlock_detection() {
   Registry& registry = Registry::get_instance();
   const std::scoped_lock lock{registry.mutex};
   registry.is_pass_requested = true;
-  if (!std::exchange(registry.is_thread_running, true)) start_thread(run_detector_thread).detach();
+  if (registry.is_thread_running) return;
+  // After a failure, the next report of a long wait tries again.
+  if (Result<std::thread> thread = start_thread(run_detector_thread)) {
+    thread->detach();
+    registry.is_thread_running = true;
+  }
 }
 
 WaitingThreadScope::WaitingThreadScope() {

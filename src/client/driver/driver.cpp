@@ -28,6 +28,7 @@ constexpr Duration kFailoverTimeout = 1400ms;
 /// Below kLongLockWait, so that a series of lock calls does not set the timer for each.
 constexpr Duration kTimerPostponement = 300ms;
 constexpr Duration kShutdownTimeout = 2s;
+constexpr Duration kThreadRetryDelay = 100ms;
 /// Room for the largest record behind the start of another. Only the pages in use are resident.
 constexpr size_t kReceiveBufferSize = 2 * (kRecordMarkerSize + kMaxRecordSize);
 constexpr size_t kMaxReceiveSize = kReceiveBufferSize / 2;
@@ -85,12 +86,17 @@ CoreOptions make_core_options(const ClientOptions& options, const InstanceFile* 
 
 }  // namespace
 
-std::thread start_thread(std::function<void()> body) {
+Result<std::thread> start_thread(std::function<void()> body) {
   sigset_t all_signals;
   sigset_t previous_signals;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  std::thread thread{std::move(body)};
+  Result<std::thread> thread;
+  try {
+    *thread = std::thread{std::move(body)};
+  } catch (const std::system_error& error) {
+    thread = tl::make_unexpected(make_errno_error(error.code().value(), "starting a thread"));
+  }
   pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
   return thread;
 }
@@ -99,6 +105,7 @@ struct Driver::Connection {
   explicit Connection(Stream connected_stream) : stream(std::move(connected_stream)) {}
 
   Stream stream;
+  uid_t user_id = geteuid();
 
   std::mutex receive_mutex;  // Guards the next three members. Taken before the driver's mutex.
   RecordAssembler assembler;
@@ -134,6 +141,9 @@ struct Driver::Channel final : CoreEffects {
     if (core.has_open_files())
       connector.skip_last_endpoint_until(BootClock::now() + kFailoverTimeout / 4);
     driver.detach_connection(*this);
+  }
+  [[nodiscard]] bool has_user_changed() const override {
+    return connection && connection->user_id != driver.initial_user_id_;
   }
   void report_long_wait() override { driver.detection_.report_long_wait(); }
   void report_event(const Event& event) override {
@@ -188,6 +198,7 @@ struct Driver::Channel final : CoreEffects {
   Connector connector;
   std::thread connector_thread;
   bool is_connecting = false;
+  bool is_thread_failure_reported = false;
   uint64_t published_message_count = 0;
   std::shared_ptr<Connection> connection;
   ClientCore core;
@@ -250,7 +261,9 @@ Result<void> Driver::start() {
   if (!stream) return tl::make_unexpected(stream.error());
 
   Lock lock{mutex_};
-  background_thread_ = start_thread([this] { run_background_thread(); });
+  Result<std::thread> thread = start_thread([this] { run_background_thread(); });
+  if (!thread) return tl::make_unexpected(thread.error());
+  background_thread_ = std::move(*thread);
   if (channel.connector.is_server_group_member() && !options_.connects_to_all_groups) {
     referrals.fetch_referrals_at_connect(BootClock::now());
   }
@@ -291,7 +304,7 @@ void Driver::shut_down() {
       }
       wait_until(
           lock, [&] { return pending_count == 0; },
-          [&] { return std::max(start_time, last_receive_time_) + kShutdownTimeout; });
+          [&] { return std::max(start_time, shutdown_progress_time_) + kShutdownTimeout; });
     }
     // Otherwise the file stays, so that a successor can release what is left at a server.
     if (instance_file_ && (pending_count == 0 || !background_thread_.joinable())) {
@@ -468,7 +481,7 @@ void Driver::start_reconnect(Channel& channel) {
   channel.is_connecting = true;
   // Connecting blocks, so it has a thread of its own, which also outlives its predecessor.
   auto previous = std::make_shared<std::thread>(std::move(channel.connector_thread));
-  channel.connector_thread =
+  Result<std::thread> thread =
       start_thread([this, &channel, previous, has_state = channel.core.has_open_files()] {
         if (previous->joinable()) previous->join();
         const auto report_error = [&](const std::string& message) {
@@ -493,6 +506,17 @@ void Driver::start_reconnect(Channel& channel) {
         attach_connection(channel, std::move(*stream));
         apply_effects(lock);
       });
+  channel.connector_thread = std::move(thread ? *thread : *previous);
+  const bool was_reported = std::exchange(channel.is_thread_failure_reported, !thread);
+  if (thread) return;
+  if (!was_reported) {
+    channel.report_event(
+        {.file = {.group_index = channel.index}, .detail = format_error(thread.error())});
+  }
+  channel.core.execute(BootClock::now(), [&channel](CoreState& core) {
+    core.timers.add_timer(core.now + kThreadRetryDelay,
+                          [&channel] { channel.is_connecting = false; });
+  });
 }
 
 void Driver::wait_for_completion(Lock& lock, Waiter& waiter) {
@@ -602,7 +626,11 @@ void Driver::receive_records(Lock& lock, Channel& channel) {
     auto outcome = connection->assembler.take_record(input, record);
     lock.lock();
     const TimePoint now = BootClock::now();
-    if (size.value_or(0) > 0) last_receive_time_ = now;
+    if (size.value_or(0) > 0) {
+      last_receive_time_ = now;
+      if (is_shutting_down_ && channel.core.awaits_shutdown_progress())
+        shutdown_progress_time_ = now;
+    }
     while (outcome == RecordAssembler::Outcome::kRecord && channel.connection == connection) {
       channel.core.handle_record(std::as_bytes(std::span{record}), now);
       outcome = connection->assembler.take_record(input, record);

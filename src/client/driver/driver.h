@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <atomic>
 #include <condition_variable>
 #include <map>
@@ -17,7 +19,7 @@ struct epoll_event;
 namespace rangefs::client {
 
 /// Starts a thread on which none of the application's signals is delivered.
-[[nodiscard]] std::thread start_thread(std::function<void()> body);
+[[nodiscard]] Result<std::thread> start_thread(std::function<void()> body);
 
 /// How a driver takes part in deadlock detection, which spans all clients of the process.
 struct DetectionLink {
@@ -199,6 +201,7 @@ class Driver final : private GroupSet {
   const uint32_t initial_fork_count_ = fork_count_;
   std::atomic<uint64_t> message_count_{0};  // The sum of the cores' `Statistics::message_count`.
 
+  const uid_t initial_user_id_ = geteuid();
   ClientOptions options_;
   DetectionLink detection_;
   std::unique_ptr<InstanceFile> instance_file_;  // May be null.
@@ -227,6 +230,7 @@ class Driver final : private GroupSet {
   size_t sleeping_waiter_count_ = 0;  // Pending waiters with a `condition`.
   TimePoint timer_deadline_ = TimePoint::max();
   TimePoint last_receive_time_;
+  TimePoint shutdown_progress_time_;
   std::condition_variable progress_;
   bool is_shutting_down_ = false;
   bool is_stopping_ = false;

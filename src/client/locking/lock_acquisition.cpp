@@ -23,6 +23,8 @@ using nfs::Status;
 constexpr Duration kMinPollInterval = 250us;
 constexpr Duration kMinNotifiedPollInterval = 50ms;
 constexpr Duration kMaxPollInterval = 400ms;
+/// The longest time for which a request stays out of the server's queue for a delegation's sake.
+constexpr Duration kMaxDelegationWait = 50ms;
 
 class AcquireOperation final : public LockOperation {
  public:
@@ -72,10 +74,16 @@ class AcquireOperation final : public LockOperation {
     if (callback_ && waits_for_other_leases()) return false;
     // A server grants no delegation while a request is parked, so owners that contend only with
     // each other would never get one. Until it has been asked for, they wait for each other here.
-    if (is_blocking_ && callback_ && !is_queued_at_server_ &&
+    // That needs a bound, because parked requests that overlap each other never ask.
+    const TimePoint submit_time = get_start_time() + kMaxDelegationWait;
+    if (is_blocking_ && callback_ && !is_queued_at_server_ && core_.now < submit_time &&
         is_delegation_request_due(core_, file_) &&
         (get_table().find_conflict(lock_) || overlaps_submitted_operation())) {
       if (!overlaps_submitted_operation()) wait_start_time.reset();
+      if (!std::exchange(has_submit_timer_, true)) {
+        core_.timers.add_timer(
+            submit_time, [&core = core_, file = open_->file] { core.schedule_advance(*file); });
+      }
       return false;
     }
     return !is_downgrade() || require_commit();
@@ -444,6 +452,7 @@ class AcquireOperation final : public LockOperation {
   bool is_foreign_commit_requested_ = false;
   bool has_requested_ranges_ = false;
   bool has_waited_locally_ = false;
+  bool has_submit_timer_ = false;
   bool is_in_flight_ = false;
   bool is_read_encoded_ = false;
   bool is_withdrawal_pending_ = false;

@@ -145,7 +145,10 @@ class TestOperation final : public LockOperation {
   void handle_results(Reply& reply) override {
     if (reply.take_result()) return finish(std::nullopt);
     const Status status = reply.get_status();
-    if (is_transient(status)) return core_.session.retry_later(shared_from_this());
+    if (is_transient(status)) {
+      if (core_.final_error) return finish(tl::make_unexpected(*core_.final_error));
+      return core_.session.retry_later(shared_from_this());
+    }
     nfs::LockDenied denied;
     if (status != Status::kDenied || !reply.get_reader()(denied)) {
       return finish(tl::make_unexpected(convert_status(status)));

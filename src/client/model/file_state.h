@@ -102,7 +102,8 @@ struct FileState : std::enable_shared_from_this<FileState> {
   /// All stateids have seqid 0, which means the current one (RFC 8881 section 8.2.2).
   nfs::Stateid open_stateid;
   uint64_t open_epoch = 0;
-  size_t reopen_count = 0;  ///< Pending requests to open the file again after a revocation.
+  size_t location_hash = 0;  ///< Of the path of the latest open.
+  size_t reopen_count = 0;   ///< Pending requests to open the file again after a revocation.
   bool server_notifies_waiters = false;
 
   size_t open_count = 0;

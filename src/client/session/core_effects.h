@@ -22,6 +22,8 @@ class CoreEffects {
   /// Closes the current connection because the server is silent, sent an invalid record or is not
   /// needed. The core is then disconnected, as after `handle_disconnect`.
   virtual void drop_connection() = 0;
+  /// Whether the current connection was made with another effective user ID than the first.
+  [[nodiscard]] virtual bool has_user_changed() const { return false; }
   virtual void report_event(const Event& event) = 0;
   /// Only with `CoreOptions::may_revoke_processes`.
   virtual void revoke_process(uint32_t /*process_id*/) {}

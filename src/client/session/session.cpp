@@ -158,6 +158,14 @@ size_t Session::count_requests(Priority last_priority) const {
          queue_.count_requests(is_counted);
 }
 
+bool Session::awaits_shutdown_progress() const {
+  const auto is_counted = [](const Slot& slot) {
+    return slot.request && slot.request->retry_count == 0 &&
+           dynamic_cast<const Probe*>(slot.request.get()) == nullptr;
+  };
+  return is_destroying_ || (phase_ == Phase::kBound && std::ranges::any_of(slots_, is_counted));
+}
+
 void Session::begin_call(nfs::CompoundBuilder& builder, uint32_t xid,
                          const EncodedCredentials& caller, uint32_t minor_version) {
   builder.begin_call(xid, {AuthFlavor::kSys, (caller ? caller : default_credentials_)->body},
@@ -297,6 +305,11 @@ void Session::handle_slot_reply(uint32_t slot_index, Status status, Reply& reply
     last_activity_time_ = context_.now;
     silence_.require_progress_after(context_.now + nfs::kMaxWildcardRecordAge);
   }
+  // A client that writes without a pause sends no probe that would reset the timeout.
+  if (context_.now < request->send_time + get_silence_timeout() / 2 &&
+      (request->priority == Priority::kStorage || slots_.get_storage_count() == 0)) {
+    silence_.reset_timeout();
+  }
   // A restarted server can still refuse a reclaim, so its replies do not extend the old locks.
   if (!needs_reclaim_) lease_.renew(request->send_time);
   if (is_transient(status) || status == Status::kDenied) check_for_dead_clients(*request);
@@ -429,9 +442,12 @@ TimePoint Session::get_probe_time() const {
 TimePoint Session::get_silence_deadline() const {
   if (phase_ == Phase::kDisconnected || phase_ == Phase::kAborted) return TimePoint::max();
   if (is_ready() && !silence_.is_probing() && !is_destroying_) return TimePoint::max();
-  Duration timeout = context_.options.failover_timeout / (silence_.is_probing() ? 2 : 1);
-  if (timeout <= Duration::zero()) timeout = lease_.get_renewal_interval();
-  return silence_.get_drop_time(timeout);
+  return silence_.get_drop_time(get_silence_timeout());
+}
+
+Duration Session::get_silence_timeout() const {
+  const Duration timeout = context_.options.failover_timeout / (silence_.is_probing() ? 2 : 1);
+  return timeout > Duration::zero() ? timeout : lease_.get_renewal_interval();
 }
 
 TimePoint Session::get_next_deadline() const {

@@ -112,6 +112,9 @@ class Session {
   [[nodiscard]] bool is_aborted() const { return abort_error_.has_value(); }
   /// See ClientCore.
   [[nodiscard]] bool has_calls_in_flight() const { return slots_.get_busy_count() > 0; }
+  /// Whether the server owes a reply that brings the destruction closer. A probe's does not, nor
+  /// does that of a call which waits for another client.
+  [[nodiscard]] bool awaits_shutdown_progress() const;
   void set_idle_timeout(Duration timeout) { idle_timeout_ = timeout; }
   /// The next setup first asks for the server's referrals. If there are any, `handler` gets them,
   /// and the session drops the connection until it has a request.
@@ -194,6 +197,8 @@ class Session {
   void check_for_dead_clients(const Request& refused_request);
   [[nodiscard]] TimePoint get_probe_time() const;
   [[nodiscard]] TimePoint get_silence_deadline() const;
+  /// Without the factor that earlier drops have added.
+  [[nodiscard]] Duration get_silence_timeout() const;
 
   template <typename Args>
   void send_setup_call(const Args& args, void (Session::*handler)(Reply&));

@@ -158,8 +158,16 @@ void Session::retry_setup(Status status) {
     return listener_.handle_fatal_error(convert_status(status));
   }
   if (is_ready()) return;
-  setup_timer_ =
-      context_.timers.add_timer(context_.now + kSetupRetryDelay, [this] { start_setup(); });
+  // A server on this host checks the credentials against the socket's owner. Only a new socket can
+  // succeed, once the process has its original user ID again.
+  const bool needs_new_socket = status == Status::kAccess && context_.effects.has_user_changed();
+  if (needs_new_socket && !is_lease_valid()) {
+    return listener_.handle_fatal_error(make_errno_error(
+        EACCES, "cannot reconnect: the effective user ID has changed since the client connected"));
+  }
+  setup_timer_ = context_.timers.add_timer(
+      context_.now + kSetupRetryDelay,
+      [this, needs_new_socket] { needs_new_socket ? drop_connection() : start_setup(); });
 }
 
 void Session::bind_connection() {

@@ -253,8 +253,12 @@ Status execute_operation(Compound& compound, const nfs::ReadDirArgs& args) {
   for (const StoredEntry& entry : entries) {
     if (const auto metadata = store.get_metadata(entry.file_id)) {
       files.push_back(*metadata);
-      listed_entries.push_back(&entry);
+    } else if (const auto replacement = lookup_child(compound, directory.file_id, entry.name)) {
+      files.push_back(*replacement);  // A rename has replaced the file since.
+    } else {
+      continue;
     }
+    listed_entries.push_back(&entry);
   }
   RANGEFS_RETURN_IF_ERROR(query_delegation_holders(compound, mask, files));
 
