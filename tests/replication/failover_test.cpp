@@ -190,14 +190,32 @@ TEST(SwitchoverTest, MovesThePrimaryThroughEveryMemberUnderLoad) {
   LockHolder holder(group.get_nfs_addresses());
   CounterWorkload workload(group.get_nfs_addresses());
   for (int round = 0; round < 3; ++round) {
-    const size_t primary = group.wait_until_in_sync();
-    const std::string successor = TestGroup::get_name((primary + 1) % 3);
-    EarlierConnection connection(group.get_nfs_address(primary));
-    const CommandResult result = switch_over(group, primary, successor);
+    size_t primary = 0;
+    size_t output_size = 0;
+    std::optional<EarlierConnection> connection;
+    CommandResult result;
+    // On a loaded machine, the primary, the in-sync set and etcd's availability can change at any
+    // moment. The command is then refused before it has an effect.
+    ASSERT_TRUE(wait_until([&] {
+      primary = group.wait_until_in_sync();
+      output_size = group.get_process(primary).get_output().size();
+      connection.emplace(group.get_nfs_address(primary));
+      result = switch_over(group, primary, TestGroup::get_name((primary + 1) % 3));
+      return !std::regex_search(
+          result.output, std::regex("not the primary|not an in-sync standby|cannot reach etcd"));
+    }));
     ASSERT_EQ(result.exit_code, 0) << result.output;
-    EXPECT_THAT(result.output, HasSubstr(TestGroup::get_name(group.wait_for_primary(primary))));
-    connection.send_null_call();
-    EXPECT_FALSE(connection.receive_reply());
+    group.wait_for_primary();
+    // The reported member was elected, although it may have yielded to a longer log since.
+    std::smatch match;
+    ASSERT_TRUE(std::regex_search(result.output, match, std::regex("\\b[a-c]\\b")));
+    EXPECT_NE(match.str(), TestGroup::get_name(primary));
+    EXPECT_TRUE(wait_until([&] {
+      return group.get_process(primary).get_output().find(", primary " + match.str(),
+                                                          output_size) != std::string::npos;
+    }));
+    connection->send_null_call();
+    EXPECT_FALSE(connection->receive_reply());
     workload.wait_for_increments();
   }
   holder.expect_locks_are_held(group.get_nfs_addresses());

@@ -6,6 +6,8 @@
 
 #include <csignal>
 
+#include "replication/driver/etcd_client.h"
+#include "replication/driver/messages.h"
 #include "replication/ledger_clients.h"
 #include "replication/test_group.h"
 
@@ -265,6 +267,13 @@ TEST_F(GroupDataTest, AMemberRepairsItsSnapshotHistoryWhileItSeedsAnother) {
   make_primary(0);
 
   replace_disk(2);
+  group_.start_member(2);
+  // Each file's repair takes a round trip, so the copy can outlast the default timeout.
+  ASSERT_TRUE(wait_until(
+      [&] {
+        return group_.get_process(2).get_output().find("installed a snapshot") != std::string::npos;
+      },
+      std::chrono::minutes{4}));
   group_.start_all();
   for (const size_t index : {2, 0}) {
     make_primary(index);
@@ -364,7 +373,17 @@ class AbandonedHistoryTest : public GroupDataTest, public testing::WithParamInte
   }
 
   void save_images() {
-    kill_members();
+    // On a loaded machine a member can leave the in-sync set at any moment, and the images of two
+    // members would then not suffice.
+    EtcdClient etcd({.endpoints = {"http://" + group_.get_etcd().get_address()}}, kTestTimeout);
+    ASSERT_TRUE(wait_until([&] {
+      group_.start_all();
+      for (size_t index = 0; index < 3; ++index) group_.get_process(index).pause();
+      kill_members();
+      return decode_group_state(etcd.get_entry("/groups/test").value().value().value)
+                 .value()
+                 .in_sync.size() == 3;
+    }));
     group_.get_etcd().kill();
     copy_directory(group_.get_etcd().get_data_directory(), directory_.get_path("etcd"));
     for (const size_t index : {0, 1}) {

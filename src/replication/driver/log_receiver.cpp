@@ -9,15 +9,16 @@
 namespace rangefs {
 namespace {
 
-/// Waits for room in the write buffer if necessary.
-IoResult<LogPosition> append_batch(LogStore& store, std::string_view bytes) {
+/// Waits for room in the write buffer if necessary. Fails after `timeout`: room may depend on a
+/// later commit position, which only a new stream can bring.
+IoResult<LogPosition> append_batch(LogStore& store, std::string_view bytes, Duration timeout) {
   while (true) {
     IoResult<LogPosition> position = store.append_batch(bytes);
     if (position || position.error().kind != IoErrorKind::kWouldBlock) return position;
     auto writable = std::make_shared<std::promise<void>>();
     const std::future<void> future = writable->get_future();
     store.call_when_writable([writable = std::move(writable)] { writable->set_value(); });
-    future.wait();
+    if (future.wait_for(timeout) == std::future_status::timeout) return position;
   }
 }
 
@@ -59,13 +60,13 @@ NetResult<std::optional<LogPosition>> receive_log(const LogReceiver& receiver, H
       connector =
           std::jthread(open_further_channels, std::cref(receiver.network), hello, std::ref(stream));
     }
+    store.set_replicated_position(batch->commit_position);
     const bool is_keepalive = batch->bytes.empty();
     if (!is_keepalive) {
-      const IoResult<LogPosition> appended = append_batch(store, batch->bytes);
+      const IoResult<LogPosition> appended = append_batch(store, batch->bytes, timeout);
       if (!appended) return make_net_error(EIO, appended.error().message);
       position = *appended;
     }
-    store.set_replicated_position(batch->commit_position);
     store.call_when_durable(position, [=, &store] {
       const LogPosition durable = store.get_local_durable_position();
       if (acknowledged_position->exchange(durable) == durable && !is_keepalive) return;

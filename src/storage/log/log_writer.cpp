@@ -259,7 +259,8 @@ IoResult<LogPosition> LogWriter::append_batch(std::string_view bytes) {
   // A standby may use most of the log's last quarter: the batch may be a recovery record that the
   // primary accepted while it refused writes.
   if (get_buffered_size() >= 2 * options_.write_buffer_bytes + buffer_extension_bytes_ ||
-      progress_.end_offset - progress_.checkpoint_offset >= file_.get_capacity() / 8 * 7) {
+      progress_.end_offset - progress_.checkpoint_offset >= file_.get_capacity() / 8 * 7 ||
+      hooks_.is_pool_overcommitted()) {
     return make_io_error(IoErrorKind::kWouldBlock, "the write buffer is full");
   }
   for (std::string_view rest = bytes; const auto mutation = take_mutation(rest);) {
