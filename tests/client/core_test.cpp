@@ -216,9 +216,9 @@ TEST_F(CoreTest, AWriteThatOverlapsAStableOneInFlightIsStable) {
   std::array<PendingResult<void>, 3> writes;
   core_.write(file, 0, data, Stability::kStable, now_, writes[0].make_callback());
   core_.write(file, 4, data, Stability::kUnstable, now_, writes[1].make_callback());
-  EXPECT_EQ(file->file->uncommitted.unstable_in_flight_count, 0);
+  EXPECT_EQ(file->file->uncommitted.unstable_ranges.size(), 0);
   core_.write(file, 12, data, Stability::kUnstable, now_, writes[2].make_callback());
-  EXPECT_EQ(file->file->uncommitted.unstable_in_flight_count, 1);
+  EXPECT_EQ(file->file->uncommitted.unstable_ranges.size(), 1);
   for (auto& write : writes) get_value(run_until_done(write));
 }
 

@@ -21,6 +21,7 @@ bool TransferStream::encode(nfs::CompoundBuilder& builder) {
     return false;
   }
   attempt_size_ = std::min<size_t>(end_position_ - position_, core_.session.get_max_io_size());
+  if (defer_chunk()) return false;
   builder.add_operations(nfs::PutFhArgs{file_.handle});
   encode_chunk(builder, position_, attempt_size_);
   return true;

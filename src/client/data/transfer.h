@@ -40,6 +40,8 @@ class TransferStream : public Request {
   void handle_failure(const Error& error) final;
 
  protected:
+  /// Returns true if it has arranged to submit the stream later, instead of sending the chunk now.
+  virtual bool defer_chunk() { return false; }
   /// Appends the operation for `size` bytes at `position` of the transfer.
   virtual void encode_chunk(nfs::CompoundBuilder& builder, size_t position, uint32_t size) = 0;
   /// Returns the number of bytes transferred, or nothing if the result is a failure or is invalid.

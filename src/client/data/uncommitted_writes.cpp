@@ -51,7 +51,7 @@ void note_verifier(UncommittedWrites& state, const nfs::Verifier& verifier) {
 
 void update_unstable_files(CoreState& core, FileState& file) {
   const UncommittedWrites& state = file.uncommitted;
-  if (state.is_clean() && state.unstable_in_flight_count == 0) {
+  if (state.is_clean() && state.unstable_ranges.empty()) {
     core.unstable_files.erase(file.serial);
   } else {
     core.unstable_files.try_emplace(file.serial, &file);
@@ -181,6 +181,17 @@ class CommitRequest final : public Request {
 
 }  // namespace
 
+bool defer_overlapping_write(FileState& file, LockRange range, Request& request) {
+  UncommittedWrites& state = file.uncommitted;
+  const auto overlaps_range = [range](LockRange other) { return other.overlaps(range); };
+  if (state.deferred_writes.empty() &&
+      std::ranges::none_of(state.unstable_ranges, overlaps_range)) {
+    return false;
+  }
+  state.deferred_writes.push_back(request.shared_from_this());
+  return true;
+}
+
 Stability begin_write_attempt(CoreState& core, FileState& file, LockRange range,
                               Stability requested) {
   UncommittedWrites& state = file.uncommitted;
@@ -201,19 +212,23 @@ Stability begin_write_attempt(CoreState& core, FileState& file, LockRange range,
     state.stable_span = {std::min(span.first, range.first), std::max(span.last, range.last)};
     return Stability::kStable;
   }
-  ++state.unstable_in_flight_count;
+  state.unstable_ranges.push_back(range);
   update_unstable_files(core, file);
   return Stability::kUnstable;
 }
 
-void end_write_attempt(CoreState& core, FileState& file, Stability stability) {
+void end_write_attempt(CoreState& core, FileState& file, LockRange range, Stability stability) {
   UncommittedWrites& state = file.uncommitted;
   if (--state.write_in_flight_count == 0 && state.waiting_resend) {
     core.session.submit(std::exchange(state.waiting_resend, nullptr));
   }
-  const bool is_drained =
-      stability == Stability::kUnstable && --state.unstable_in_flight_count == 0;
-  if (state.write_in_flight_count == state.unstable_in_flight_count) state.stable_span.reset();
+  if (stability == Stability::kUnstable) {
+    state.unstable_ranges.erase(std::ranges::find(state.unstable_ranges, range));
+    for (auto& request : std::exchange(state.deferred_writes, {}))
+      core.session.submit(std::move(request));
+  }
+  const bool is_drained = stability == Stability::kUnstable && state.unstable_ranges.empty();
+  if (state.write_in_flight_count == state.unstable_ranges.size()) state.stable_span.reset();
   update_unstable_files(core, file);
   if (!is_drained) return;
   for (auto& action : std::exchange(state.drain_waiters, {})) {
@@ -280,7 +295,7 @@ void call_when_committed(CoreState& core, FileState& file, std::function<void()>
 }
 
 void call_when_file_stable(CoreState& core, FileState& file, std::function<void()> action) {
-  if (file.uncommitted.unstable_in_flight_count == 0) {
+  if (file.uncommitted.unstable_ranges.empty()) {
     return call_when_committed(core, file, std::move(action));
   }
   file.uncommitted.drain_waiters.push_back(std::move(action));

@@ -4,13 +4,17 @@
 
 namespace rangefs::client {
 
+/// Returns true, and submits `request` later, if `range` overlaps an unstable write in flight or an
+/// earlier write is deferred. Replies do not show which of two writes the server executed last.
+bool defer_overlapping_write(FileState& file, LockRange range, Request& request);
+
 /// Counts a WRITE within `range` that is about to be sent, and returns the stability to ask for. It
 /// is unstable only if those bytes are delegated to this client alone, no file of another replica
 /// group is open, and the copies of such writes fit their memory limit.
 [[nodiscard]] Stability begin_write_attempt(CoreState& core, FileState& file, LockRange range,
                                             Stability requested);
 /// Ends an attempt, after `record_write` if it succeeded.
-void end_write_attempt(CoreState& core, FileState& file, Stability stability);
+void end_write_attempt(CoreState& core, FileState& file, LockRange range, Stability stability);
 
 /// Appends the operations that follow a WRITE or APPEND with `stability`.
 void encode_write_version(const CoreState& core, Stability stability,

@@ -47,11 +47,18 @@ class WriteStream final : public TransferStream {
   }
 
  private:
+  [[nodiscard]] LockRange get_chunk_range() const {
+    const uint64_t offset = call_->offset + get_position();
+    return {offset, offset + get_attempt_size() - 1};
+  }
+
+  bool defer_chunk() override { return defer_overlapping_write(file_, get_chunk_range(), *this); }
+
   void encode_chunk(nfs::CompoundBuilder& builder, size_t position, uint32_t size) override {
     const uint64_t offset = call_->offset + position;
     if (!std::exchange(call_->is_changing, true))
       file_.cache.begin_change({call_->offset, call_->size});
-    attempt_ = begin_write_attempt(core_, file_, {offset, offset + size - 1}, call_->stability);
+    attempt_ = begin_write_attempt(core_, file_, get_chunk_range(), call_->stability);
     earlier_serial_ = file_.uncommitted.last_serial;
     if (call_->size <= kMaxCachedWriteSize && may_cache_bytes(core_, file_, offset, size)) {
       file_.cache.track_io(io_, offset, size);
@@ -79,7 +86,7 @@ class WriteStream final : public TransferStream {
   void end_attempt() override {
     io_.unlink();
     if (const auto stability = std::exchange(attempt_, std::nullopt)) {
-      end_write_attempt(core_, file_, *stability);
+      end_write_attempt(core_, file_, get_chunk_range(), *stability);
     }
   }
 
@@ -124,7 +131,7 @@ class AppendRequest final : public Request {
     if (defer_during_recovery(core_, file_.get(), *this)) return false;
     // A crash must not leave a gap where an unanswered append preceded an acknowledged one.
     UncommittedWrites& state = file_->uncommitted;
-    if (state.unstable_in_flight_count > 0) {
+    if (!state.unstable_ranges.empty()) {
       stability_ = Stability::kStable;  // So that concurrent appends share their commits.
       state.drain_waiters.emplace_back([self = share(this)] { self->core_.session.submit(self); });
       return false;
@@ -194,7 +201,7 @@ class AppendRequest final : public Request {
 
   void end_attempt() {
     if (const auto stability = std::exchange(attempt_, std::nullopt)) {
-      end_write_attempt(core_, *file_, *stability);
+      end_write_attempt(core_, *file_, {}, *stability);
     }
   }
 

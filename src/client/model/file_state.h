@@ -59,11 +59,12 @@ struct UncommittedWrites {
   /// Set while the extents are sent again: the bytes below it have been.
   std::optional<uint64_t> resend_offset;
   size_t write_in_flight_count = 0;
-  size_t unstable_in_flight_count = 0;
-  std::optional<LockRange> stable_span;              ///< Covers the stable writes in flight.
-  size_t overriding_change_count = 0;                ///< See `keep_writes_stable`.
-  std::vector<std::function<void()>> drain_waiters;  ///< Until no unstable write is in flight.
-  std::shared_ptr<Request> waiting_resend;           ///< Until no write is in flight.
+  std::vector<LockRange> unstable_ranges;                 ///< Of the unstable writes in flight.
+  std::vector<std::shared_ptr<Request>> deferred_writes;  ///< See `defer_overlapping_write`.
+  std::optional<LockRange> stable_span;                   ///< Covers the stable writes in flight.
+  size_t overriding_change_count = 0;                     ///< See `keep_writes_stable`.
+  std::vector<std::function<void()>> drain_waiters;       ///< Until no unstable write is in flight.
+  std::shared_ptr<Request> waiting_resend;                ///< Until no write is in flight.
   /// The file's attributes after the latest of the writes, if the server has kFeatureResends.
   nfs::BeginResendArgs version;
   bool is_version_known = true;
