@@ -10,6 +10,9 @@ access of closed `File`s.
 
 **Fix.** The open starts over after a late grant, and a reopen asks only for the access in use.
 
+The first version also dropped the access that a closed `File`'s pending write needed. The simulator found
+that (`NFS4ERR_OPENMODE`).
+
 One case is open: a file that is opened in one group just before another reports a loss is fenced too.
 Exempting files that were first opened past the deadline was not enough, because all `File`s of one file
 share their state.

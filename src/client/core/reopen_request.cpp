@@ -76,10 +76,11 @@ class ReopenRequest final : public Request {
 void reopen_file(CoreState& core, FileState& file) {
   // The new lease covers the file only once it is open again.
   file.final_deadline = std::min({core.now, file.lease.get_deadline(), file.final_deadline.load()});
-  // The file's mode may no longer permit the access of an open that has been closed.
+  // The file's mode may forbid the access of a closed open, so only its pending calls keep that.
+  const bool needs_read = file.reader_count > 0 || file.pending_request_count > 0;
+  const bool needs_write = file.writer_count > 0 || file.locks.take_contents().change_count > 0;
   if (file.open_count > 0) {
-    file.share_access = (file.reader_count > 0 ? nfs::kShareRead : 0) |
-                        (file.writer_count > 0 ? nfs::kShareWrite : 0);
+    file.share_access &= (needs_read ? nfs::kShareRead : 0) | (needs_write ? nfs::kShareWrite : 0);
   }
   drop_authority(file);
   discard_cache(file);
