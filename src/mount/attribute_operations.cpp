@@ -43,7 +43,32 @@ bool is_applied(const client::AttributeChanges& changes, const client::Attribute
          has_time(changes.modify_time, attributes.modify_time);
 }
 
+void reply_changed_attributes(fuse_req_t request, Inode& inode,
+                              const client::Attributes& attributes) {
+  const struct stat status = make_stat_with_kernel_size(inode, attributes);
+  inode.kernel_size.record_forced_size(status.st_size);
+  fuse_reply_attr(request, &status, 0);
+}
+
 }  // namespace
+
+void FileSystem::record_locked_request(Inode& inode, const client::File& file,
+                                       uint64_t gap_end_offset) {
+  // Zeros in the gap are wrong only if another client has written there.
+  const bool may_zero_data = inode.is_mapped && !file.is_delegated();
+  inode.kernel_size.record_locked_request(may_zero_data ? gap_end_offset : 0);
+  if (inode.kernel_size.has_unfinished_call()) revalidator_.start_refresh(inode);
+}
+
+void FileSystem::remove_extended_attribute(fuse_req_t request, fuse_ino_t node_id,
+                                           const char* /*name*/) {
+  Inode& inode = inodes_.get_inode(node_id);
+  inode.kernel_size.record_locked_request();
+  end_split_append(inode.split_append.finish_wait(),
+                   [request, error_number = size_refresher_.get_removexattr_error(request)] {
+                     fuse_reply_err(request, error_number);
+                   });
+}
 
 void FileSystem::set_attributes(fuse_req_t request, fuse_ino_t node_id, struct stat* values,
                                 int mask, fuse_file_info* info) {
@@ -52,6 +77,7 @@ void FileSystem::set_attributes(fuse_req_t request, fuse_ino_t node_id, struct s
   const client::Caller caller = may_depend_on_groups(changes, mask, info)
                                     ? credentials_.read_credentials(request)
                                     : credentials_.get_credentials(request);
+  record_locked_request(inode, inode.writable_files.get_any_file(), changes.size.value_or(0));
   // A repeated change of the owner would clear the set-ID bits again.
   if ((mask & ~kRepeatableMask) == 0 && (changes.mode.value_or(0) & (S_ISUID | S_ISGID)) == 0 &&
       inode.writable_files.get_any_file().is_delegated() &&
@@ -63,7 +89,7 @@ void FileSystem::set_attributes(fuse_req_t request, fuse_ino_t node_id, struct s
     record_change(inode);
     if (!attributes) return reply_error(request, attributes.error());
     if (changes.size) record_truncation(inode, *changes.size);
-    reply_attributes(request, inode, *attributes);
+    reply_changed_attributes(request, inode, *attributes);
   };
   // ftruncate. The server itself updates the times and clears the set-ID bits.
   const std::optional<client::File> file =
@@ -86,7 +112,7 @@ void FileSystem::set_attributes_unstable(fuse_req_t request, Inode& inode,
   const auto reply_once = [=, this, has_replied = std::make_shared<std::atomic<bool>>()](
                               const client::Result<client::Attributes>& attributes) {
     if (has_replied->exchange(true)) return false;
-    attributes ? reply_attributes(request, *file, *attributes)
+    attributes ? reply_changed_attributes(request, *file, *attributes)
                : reply_error(request, attributes.error());
     return true;
   };

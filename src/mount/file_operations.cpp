@@ -7,6 +7,8 @@
 namespace rangefs::mount {
 namespace {
 
+constexpr size_t kMaxReaderCount = 4096;
+
 /// A commit failure after the last close has no caller left to receive it.
 void log_close_failure(const client::Result<void>& result) {
   if (result || result.error().code != client::ErrorCode::kFileSystem) return;
@@ -18,6 +20,35 @@ void log_close_failure(const client::Result<void>& result) {
 void FileSystem::record_truncation(Inode& inode, uint64_t size) {
   inode.kernel_size.record_truncation(size);
   if (inode.is_mapped) inode.mapped_file->clear_failures(size);
+  // Another client can have extended the file since.
+  if (!inode.writable_files.get_any_file().is_delegated()) revalidator_.mark_size_stale(inode);
+}
+
+// The kernel has pinned the buffer's pages and made them dirty. If they belong to a mapping and
+// have been dropped since, which takes a write-back, the reply fills pages that no longer belong to
+// it.
+void FileSystem::reply_read(fuse_req_t request, const Inode& inode, uint64_t offset,
+                            const std::shared_ptr<char[]>& data, size_t size) {
+  std::vector<ino_t> mapped_numbers;
+  for (const auto& mapped : inodes_.list_mapped_inodes()) {
+    if (!mapped->read_write_files.is_empty()) mapped_numbers.push_back(mapped->inode_number);
+  }
+  const auto reply = [&] { fuse_reply_buf(request, data.get(), size); };
+  if (mapped_numbers.empty()) return reply();
+  if (readers_since_write_back_.size() >= kMaxReaderCount) readers_since_write_back_.clear();
+  const OpenPredictor::Thread thread = get_thread(request);
+  if (!readers_since_write_back_.insert(thread.thread_id).second) {
+    return ReplyWriter::call_without_queue(reply);  // It must precede the next write-back.
+  }
+  invalidator_.run_task(
+      PageInvalidator::get_memory_queue_id(thread.process_id),
+      [=, inode_number = inode.inode_number] {
+        return fill_mapped_buffers(thread.thread_id, inode_number, offset, {data.get(), size},
+                                   mapped_numbers);
+      },
+      [=](bool is_filled) {
+        is_filled ? fuse_reply_buf(request, data.get(), size) : fuse_reply_err(request, EIO);
+      });
 }
 
 void FileSystem::read_file(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
@@ -28,8 +59,8 @@ void FileSystem::read_file(fuse_req_t request, fuse_ino_t node_id, size_t size, 
   const client::File file = files_.get_handle(info).file;
   const auto buffer = std::make_shared_for_overwrite<char[]>(size);
   file.read_async(offset, std::as_writable_bytes(std::span{buffer.get(), size}),
-                  make_query_callback<size_t>(request, [request, buffer](size_t read_size) {
-                    fuse_reply_buf(request, buffer.get(), read_size);
+                  make_query_callback<size_t>(request, [=, this](size_t read_size) {
+                    reply_read(request, inodes_.get_inode(node_id), offset, buffer, read_size);
                   }));
 }
 
@@ -46,7 +77,7 @@ void FileSystem::sync_file(fuse_req_t request, fuse_ino_t node_id, int /*is_data
       if (!result) reply->record_error(client::get_errno(result.error()));
     });
   };
-  resend_failed_changes(inode, std::make_shared<CompletionGroup>(commit));
+  resend_own_changes(make_write_back_call(request, inode, files_.get_handle(info)), inode, commit);
 }
 
 void FileSystem::release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
@@ -55,17 +86,19 @@ void FileSystem::release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_
   revalidator_.remove_handle(*handle, inode);
   inode.writable_files.remove_file(handle->file);
   inode.read_write_files.remove_file(handle->file);
+  end_split_append(inode.split_append.take_progress_of(info->fh), [] {});
+  if (inode.is_mapped && inode.read_write_files.is_empty() &&
+      inode.mapped_file->discard_failures()) {
+    spdlog::error("discarding the stores into inode {} that the server refused",
+                  inode.inode_number);
+    drop_pages(inode, nullptr);
+  }
   if (--inode.open_count == 0) {
     wal_indexes_.remove_file(inode);
     ++inode.watch_generation;
     // A mapping keeps its file open, and the next open drops the cached pages.
     if (inode.is_mapped) {
       inodes_.set_mapped(inode, false);
-      if (!inode.mapped_file->list_failed_changes().empty()) {
-        spdlog::error("discarding the stores into inode {} that the server refused",
-                      inode.inode_number);
-      }
-      inode.mapped_file->clear_failures();
       inode.mapped_file->finish_invalidation(inode.mapped_file->begin_invalidation());
     }
   }

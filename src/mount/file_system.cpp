@@ -40,6 +40,7 @@ fuse_lowlevel_ops FileSystem::get_operations() {
     }
   };
   operations.setattr = call_method<&FileSystem::set_attributes>;
+  operations.removexattr = call_method<&FileSystem::remove_extended_attribute>;
   operations.statfs = call_method<&FileSystem::get_usage>;
   operations.readlink = call_method<&FileSystem::read_link>;
   operations.mknod = call_method<&FileSystem::make_node>;

@@ -15,6 +15,7 @@
 #include "mount/restarted_call_table.h"
 #include "mount/revalidator.h"
 #include "mount/sync_predictor.h"
+#include "mount/thread_status.h"
 #include "mount/wal_index_registry.h"
 #include "rangefs/client.h"
 
@@ -64,9 +65,9 @@ class FileSystem {
     client::Caller caller;
     OpenPredictor::Thread thread;
   };
-  /// Reads the caller's system call, if that is worth it. Returns the directories on its path from
-  /// the name of `lookup` on. They are only a hint.
-  std::vector<std::string> inspect_call(const Lookup& lookup);
+  /// Returns the directories on the path of `call` from the name of `lookup` on, as a hint.
+  std::vector<std::string> inspect_call(const Lookup& lookup, const std::optional<OpenCall>& call);
+  void start_lookup(const std::shared_ptr<Lookup>& lookup, const std::optional<OpenCall>& call);
   /// Falls back to `send_lookup`.
   void send_lookup_as_open(const std::shared_ptr<Lookup>& lookup, client::Access access);
   void send_lookup(const std::shared_ptr<Lookup>& lookup);
@@ -82,6 +83,10 @@ class FileSystem {
   fuse_entry_param make_entry(fuse_ino_t parent, std::string_view name, const client::Node& node);
   static void reply_attributes(fuse_req_t request, Inode& inode,
                                const client::Attributes& attributes, Duration timeout = {});
+  /// For a GETATTR. If the file is open, first makes sure that the kernel's copy is no older.
+  void reply_file_attributes(InterruptMonitor::Ticket ticket, pid_t process_id,
+                             const std::shared_ptr<Inode>& inode,
+                             const client::Attributes& attributes);
   void get_directory_attributes(fuse_req_t request, const std::shared_ptr<Inode>& inode);
   /// For a request that names an entry. A directory that the server no longer has is empty.
   static void reply_entry_error(fuse_req_t request, const client::Error& error) {
@@ -91,6 +96,11 @@ class FileSystem {
   // attribute_operations.cpp
   void set_attributes(fuse_req_t request, fuse_ino_t node_id, struct stat* values, int mask,
                       fuse_file_info* info);
+  /// Always fails. See `SizeRefresher::wait_for_inode_lock`.
+  void remove_extended_attribute(fuse_req_t request, fuse_ino_t node_id, const char* name);
+  /// Call for a request that is sent under the inode's lock. It extends `file` without data up to
+  /// `gap_end_offset`, if that is past its end.
+  void record_locked_request(Inode& inode, const client::File& file, uint64_t gap_end_offset);
   /// Replies once the change is visible. Precondition: it is in `inode.pending_attributes`.
   void set_attributes_unstable(fuse_req_t request, Inode& inode,
                                const client::AttributeChanges& changes, int mask,
@@ -151,7 +161,10 @@ class FileSystem {
   void sync_file(fuse_req_t request, fuse_ino_t node_id, int is_data_only, fuse_file_info* info);
   void release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
 
-  static void record_truncation(Inode& inode, uint64_t size);
+  void record_truncation(Inode& inode, uint64_t size);
+  /// Replies to a direct read, whose buffer can be in a mapping of this mount.
+  void reply_read(fuse_req_t request, const Inode& inode, uint64_t offset,
+                  const std::shared_ptr<char[]>& data, size_t size);
 
   // write_operations.cpp
   void write_file(fuse_req_t request, fuse_ino_t node_id, const char* data, size_t size,
@@ -162,6 +175,13 @@ class FileSystem {
   void write_at_offset(const WritePointer& write, uint64_t offset);
   /// `call_size` is the size of all parts, or 0 if that is unknown.
   void append_part(const WritePointer& write, uint64_t call_size);
+  void start_write(const WritePointer& write, const std::optional<WriteCall>& call,
+                   bool is_append_mode);
+  /// Ends the split append of `inode`, whose size is unknown, when its system call has returned.
+  void await_append_end(Inode& inode);
+  /// Lets other clients append again, and then calls `next`.
+  static void end_split_append(const std::optional<SplitAppend::Progress>& progress,
+                               const std::function<void()>& next);
   /// For a write at the kernel's size, which may or may not be an append.
   void write_with_unknown_flags(const WritePointer& write);
   /// `offset` is where the data was written.
@@ -180,9 +200,30 @@ class FileSystem {
                    fuse_file_info* info);
   /// Calls `next` once the cached pages that a change of `range` has made stale are gone.
   void drop_changed_pages(Inode& inode, client::Range range, std::function<void()> next);
-  /// Sends the server all stores into `inode` and into the other mappings of the thread's process.
-  void write_back_pages(pid_t thread_id, Inode& inode, StatusCallback callback);
   static void resend_failed_changes(Inode& inode, const std::shared_ptr<CompletionGroup>& group);
+  /// Drops the cached pages of `inode`, and keeps `group` until then.
+  void drop_pages(Inode& inode, const std::shared_ptr<CompletionGroup>& group);
+
+  // write_back_operations.cpp
+  /// A call that must not succeed before its process's stores have reached the server.
+  struct WriteBackCall {
+    OpenPredictor::Thread thread;
+    uint64_t file_handle = 0;
+    pid_t opener_id = 0;
+    /// When the descriptor was opened, or `TimePoint::max()` if it cannot be mapped for writing.
+    TimePoint mappable_time;
+    bool has_exclusive_lock = false;
+    bool has_mappings = true;  ///< False during exit and execve.
+  };
+  WriteBackCall make_write_back_call(fuse_req_t request, const Inode& inode,
+                                     const OpenHandle& handle, uint64_t owner_id = 0);
+  /// Sends the server all stores into `inode` and into the other files that its locks may guard.
+  void write_back_pages(const WriteBackCall& call, Inode& inode, StatusCallback callback);
+  /// Sends the failed changes of the call's own file again, and reports a loss of stores.
+  static void resend_own_changes(const WriteBackCall& call, Inode& inode, StatusCallback callback);
+  /// Call before an exclusive lock ends without a successful write-back. Sent later, the stores
+  /// could replace the next holder's data. `reporter`, if not null, is about to fail.
+  void discard_failed_changes(const WriteBackCall* reporter, const std::function<void()>& next);
 
   // lock_operations.cpp
   void test_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info, struct flock* lock);
@@ -201,7 +242,8 @@ class FileSystem {
   void acquire_flock(fuse_req_t request, Inode& inode, OpenHandle& handle,
                      const client::LockRequest& lock, const client::Caller& caller);
   /// Calls `next` after `write_back_pages`, or replies with its error.
-  void call_when_written_back(fuse_req_t request, Inode& inode, std::function<void()> next);
+  void call_when_written_back(fuse_req_t request, const WriteBackCall& call, Inode& inode,
+                              std::function<void()> next);
   void release_description_locks(Inode& inode, const OpenHandle& handle);
 
   OpenPredictor::Thread get_thread(fuse_req_t request) {
@@ -249,6 +291,8 @@ class FileSystem {
   WalIndexRegistry wal_indexes_;
   SyncPredictor sync_predictor_;
   uint64_t flock_owner_count_ = 0;
+  /// The threads that have had a direct read answered since the latest write-back request.
+  absl::flat_hash_set<pid_t> readers_since_write_back_;
 
   InodeTable inodes_;
   DirectoryCache directory_cache_;

@@ -193,8 +193,21 @@ ino_t InodeTable::make_inode_number(const client::Attributes& attributes) {
 
 struct stat make_stat(Inode& inode, const client::Attributes& attributes) {
   inode.kernel_size.record_report(attributes.size);
+  inode.kernel_permissions.record_report(attributes);
   // A stale root can mean that the server has another store, which must not look empty.
   if (inode.node_id != FUSE_ROOT_ID) inode.last_attributes.record_report(attributes);
+  return convert_attributes(inode, attributes);
+}
+
+struct stat make_stat_with_kernel_size(Inode& inode, const client::Attributes& attributes) {
+  if (inode.open_count == 0) return make_stat(inode, attributes);
+  inode.kernel_permissions.record_report(attributes);
+  struct stat status = convert_attributes(inode, attributes);
+  status.st_size = static_cast<off_t>(inode.kernel_size.get_latest());
+  return status;
+}
+
+struct stat convert_attributes(const Inode& inode, const client::Attributes& attributes) {
   struct stat status {};
   status.st_ino = inode.inode_number;
   status.st_mode = get_type_bits(attributes.type) | attributes.mode;

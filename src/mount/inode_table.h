@@ -8,7 +8,9 @@
 #include <mutex>
 
 #include "base/time.h"
+#include "mount/exclusive_lock_table.h"
 #include "mount/kernel_file_size.h"
+#include "mount/kernel_permissions.h"
 #include "mount/last_attributes.h"
 #include "mount/mapped_file.h"
 #include "mount/pending_attributes.h"
@@ -52,6 +54,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::atomic<bool> has_alias = false;
   LastAttributes last_attributes;
   KernelFileSize kernel_size;
+  KernelPermissions kernel_permissions;
+  ExclusiveLockTable exclusive_locks;
   SplitAppend split_append;
   /// The handle through which each lock owner last requested a lock. Request loop only.
   absl::flat_hash_map<uint64_t, OpenHandle*> handle_by_lock_owner;
@@ -68,9 +72,11 @@ struct Inode : std::enable_shared_from_this<Inode> {
   /// value from before the latest watch was requested, is the same.
   std::atomic<uint64_t> watch_generation = 1;
   std::atomic<uint64_t> watched_generation = 0;
-  /// For WalIndexRegistry: hashes of the latest name, and of the database that it belongs to, or 0.
-  std::atomic<size_t> name_key = 0;
-  std::atomic<size_t> database_name_key = 0;
+  std::atomic<bool> is_wal_index = false;
+
+  // Guarded by the WalIndexRegistry's mutex.
+  absl::flat_hash_set<size_t> name_keys;  ///< Hashes of the names that the kernel has used.
+  absl::flat_hash_set<size_t> database_name_keys;  ///< The same without the suffix "-shm".
 
   // Guarded by the table's mutex.
   uint64_t lookup_count = 0;
@@ -133,6 +139,13 @@ class InodeTable {
 
 /// Converts `attributes` for a reply, and records the size that it reports.
 [[nodiscard]] struct stat make_stat(Inode& inode, const client::Attributes& attributes);
+/// The same, but an open file keeps the kernel's size: that of a late reply would discard stores.
+/// Programs do not see it, since the kernel caches no attributes of an open file.
+[[nodiscard]] struct stat make_stat_with_kernel_size(Inode& inode,
+                                                     const client::Attributes& attributes);
+/// Records nothing.
+[[nodiscard]] struct stat convert_attributes(const Inode& inode,
+                                             const client::Attributes& attributes);
 /// The S_IFMT bits of `type`, and the reverse.
 [[nodiscard]] mode_t get_type_bits(client::FileType type);
 [[nodiscard]] client::FileType get_file_type(mode_t mode);

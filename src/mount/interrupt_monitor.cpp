@@ -20,6 +20,8 @@ InterruptMonitor::~InterruptMonitor() {
   }
   state_changed_.notify_one();
   thread_.join();
+  // These waited for a timer, which a client that has shut down never runs.
+  for (const auto& [request, entry] : entries_) fuse_reply_err(request, ENOTCONN);
 }
 
 InterruptMonitor::Ticket InterruptMonitor::watch_request(fuse_req_t request,

@@ -31,6 +31,11 @@ client::LockRequest make_lock_request(const fuse_file_info* info, const struct f
           .owner = {get_owner_id(info), static_cast<uint32_t>(lock.l_pid)}};
 }
 
+client::LockRequest make_wal_index_lock() {
+  return {
+      .range = WalIndexRegistry::kLockRange, .owner = kWalIndexOwner, .timeout = client::kNoWait};
+}
+
 /// `lock`, for a system call whose earlier steps began at `start_time`.
 client::LockRequest add_prior_wait(client::LockRequest lock, TimePoint start_time) {
   lock.prior_wait = BootClock::now() - start_time;
@@ -65,8 +70,18 @@ void FileSystem::test_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_inf
     if (result.l_start >= wal_shift) result.l_start -= wal_shift;
     fuse_reply_lock(request, &result);
   };
-  file.test_lock_async(make_lock_request(info, *lock),
-                       make_query_callback<std::optional<client::ConflictingLock>>(request, reply));
+  const auto finish = make_query_callback<std::optional<client::ConflictingLock>>(request, reply);
+  const client::LockRequest query = make_lock_request(info, *lock);
+  if (wal_shift == 0 || files_.get_handle(info).access == client::Access::kRead) {
+    return file.test_lock_async(query, finish);
+  }
+  // SQLite trusts the index if it finds a shared lock, which holds only for one of this mount.
+  file.lock_async(make_wal_index_lock(), [=](const client::Result<client::Grantor>& result) {
+    if (result) return file.test_lock_async(query, finish);
+    if (client::get_errno(result.error()) != EAGAIN)
+      return finish(tl::make_unexpected(result.error()));
+    finish(client::ConflictingLock{.range = query.range, .type = client::LockType::kExclusive});
+  });
 }
 
 void FileSystem::acquire_lock(fuse_req_t request, Inode* inode, OpenHandle& handle,
@@ -82,6 +97,8 @@ void FileSystem::acquire_lock(fuse_req_t request, Inode* inode, OpenHandle& hand
       return static_cast<void>(fuse_reply_err(ticket.request, EIO));
     }
     if (result && inode != nullptr) {
+      inode->exclusive_locks.record_change(lock.owner.id, lock.range,
+                                           lock.type == client::LockType::kExclusive);
       return reply_grant(ticket.request, *inode, handle, lock, *result);
     }
     fuse_reply_err(ticket.request, result ? 0 : client::get_errno(result.error()));
@@ -98,7 +115,8 @@ void FileSystem::reply_grant(fuse_req_t request, Inode& inode, OpenHandle& handl
   const bool may_have_unreported_size =
       is_local && !handle.file.is_delegated() &&
       (length == client::kToEndOfFile || inode.kernel_size.may_be_within(offset, offset + length));
-  if (is_local && serial == handle.validated_serial && !may_have_unreported_size) {
+  if (is_local && serial == handle.validated_serial && !may_have_unreported_size &&
+      !revalidator_.has_pending_update()) {
     return reply_status(request, {});
   }
   const Revalidator::Grant grant{inode.shared_from_this(),
@@ -113,13 +131,12 @@ void FileSystem::reply_grant(fuse_req_t request, Inode& inode, OpenHandle& handl
   revalidator_.revalidate_files(grant, reply);
 }
 
-void FileSystem::call_when_written_back(fuse_req_t request, Inode& inode,
+void FileSystem::call_when_written_back(fuse_req_t request, const WriteBackCall& call, Inode& inode,
                                         std::function<void()> next) {
-  write_back_pages(fuse_req_ctx(request)->pid, inode,
-                   [request, next = std::move(next)](int error_number) {
-                     if (error_number == 0) return next();
-                     fuse_reply_err(request, error_number);
-                   });
+  write_back_pages(call, inode, [request, next = std::move(next)](int error_number) {
+    if (error_number == 0) return next();
+    fuse_reply_err(request, error_number);
+  });
 }
 
 void FileSystem::set_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info,
@@ -130,31 +147,30 @@ void FileSystem::set_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info
   const off_t wal_shift = wal_indexes_.record_lock_request(inode, *lock);
   lock->l_start += wal_shift;
   client::LockRequest change = make_lock_request(info, *lock);
+  const WriteBackCall call = make_write_back_call(request, inode, handle, change.owner.id);
   if (lock->l_type == F_UNLCK) {
-    const auto unlock = [=] {
+    const auto unlock = [=, &inode] {
+      inode.exclusive_locks.record_change(change.owner.id, change.range, /*is_exclusive=*/false);
       file.unlock_async(change.range, change.owner, make_status_callback(request));
     };
-    return wal_shift != 0 ? unlock() : call_when_written_back(request, inode, unlock);
+    return wal_shift != 0 ? unlock() : call_when_written_back(request, call, inode, unlock);
   }
   change.timeout = should_wait != 0 ? client::kWaitForever : client::kNoWait;
   inode.handle_by_lock_owner[change.owner.id] = &handle;
   const TimePoint start_time = BootClock::now();
   if (wal_shift != 0) {
-    file.lock_async({.range = WalIndexRegistry::kLockRange,
-                     .owner = kWalIndexOwner,
-                     .timeout = client::kNoWait},
-                    [=, this, &handle](const client::Result<client::Grantor>& result) {
-                      if (!result) return reply_error(request, result.error());
-                      acquire_lock(request, nullptr, handle, file,
-                                   add_prior_wait(change, start_time));
-                    });
+    file.lock_async(
+        make_wal_index_lock(), [=, this, &handle](const client::Result<client::Grantor>& result) {
+          if (!result) return reply_error(request, result.error());
+          acquire_lock(request, nullptr, handle, file, add_prior_wait(change, start_time));
+        });
     return;
   }
   const auto acquire = [=, this, &inode, &handle] {
     acquire_lock(request, &inode, handle, file, add_prior_wait(change, start_time));
   };
   // A shared lock may be a downgrade.
-  lock->l_type == F_WRLCK ? acquire() : call_when_written_back(request, inode, acquire);
+  lock->l_type == F_WRLCK ? acquire() : call_when_written_back(request, call, inode, acquire);
 }
 
 void FileSystem::acquire_flock(fuse_req_t request, Inode& inode, OpenHandle& handle,
@@ -186,12 +202,15 @@ void FileSystem::set_flock(fuse_req_t request, fuse_ino_t node_id, fuse_file_inf
       .type = is_exclusive ? client::LockType::kExclusive : client::LockType::kShared,
       .owner = {handle.flock_owner_id, static_cast<uint32_t>(fuse_req_ctx(request)->pid)},
       .timeout = operation & LOCK_NB ? client::kNoWait : kFlockTimeout};
-  const auto unlock = [lock, file = handle.file](client::Callback<void> callback) {
+  const WriteBackCall call = make_write_back_call(request, inode, handle, lock.owner.id);
+  const auto unlock = [lock, &inode, file = handle.file](client::Callback<void> callback) {
+    inode.exclusive_locks.remove_owner(lock.owner.id);
     file.unlock_async(lock.range, lock.owner, std::move(callback));
   };
   const bool was_shared = std::exchange(handle.has_shared_flock, (operation & LOCK_SH) != 0);
   if (operation & LOCK_UN) {
-    return call_when_written_back(request, inode, [=] { unlock(make_status_callback(request)); });
+    return call_when_written_back(request, call, inode,
+                                  [=] { unlock(make_status_callback(request)); });
   }
   // flock works on any descriptor, but NFS requires an open whose access matches the lock type.
   const bool lacks_access =
@@ -201,7 +220,7 @@ void FileSystem::set_flock(fuse_req_t request, fuse_ino_t node_id, fuse_file_inf
   const auto acquire = [=, this, &inode, &handle, start_time = BootClock::now()] {
     acquire_flock(request, inode, handle, add_prior_wait(lock, start_time), caller);
   };
-  if (!is_exclusive) return call_when_written_back(request, inode, acquire);
+  if (!is_exclusive) return call_when_written_back(request, call, inode, acquire);
   if (!was_shared) return acquire();
   // As on a local file system, an upgrade first releases the shared lock. Otherwise two holders
   // that both upgrade would deadlock.
@@ -219,8 +238,7 @@ void FileSystem::flush_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_in
   if (is_lock_owner && entry->second->pending_lock_count == 0)
     inode.handle_by_lock_owner.erase(entry);
   // Unlike an unlock, a close cannot keep its locks after a failed write-back.
-  const auto unlock = [=, &inode, file = handle.file, access = handle.access](int error_number) {
-    if (error_number != 0 && is_lock_owner && inode.is_mapped) inode.mapped_file->clear_failures();
+  const auto unlock = [=, file = handle.file, access = handle.access](int error_number) {
     const auto reply = std::make_shared<CompletionGroup>(
         [request](int result) { fuse_reply_err(request, result); });
     reply->record_error(error_number);
@@ -231,17 +249,29 @@ void FileSystem::flush_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_in
     if (access != client::Access::kRead) file.commit_async(record_result);
     file.unlock_all_async(owner, record_result);
   };
-  // The kernel has written back this file, and at exit and execve all others too.
-  const pid_t thread_id = fuse_req_ctx(request)->pid;
-  if (may_release_locks && !inodes_.list_mapped_inodes().empty() && has_mapped_program(thread_id)) {
-    return write_back_pages(thread_id, inode, unlock);
-  }
-  resend_failed_changes(inode, std::make_shared<CompletionGroup>(unlock));
+  WriteBackCall call = make_write_back_call(request, inode, handle, handle.flock_owner_id);
+  const bool ends_exclusive_lock = inode.exclusive_locks.remove_owner(owner.id);
+  const auto finish = [=, this](int error_number) {
+    if (error_number == 0 || !ends_exclusive_lock) return unlock(error_number);
+    discard_failed_changes(&call, [=] { unlock(error_number); });
+  };
+  if (!may_release_locks || inodes_.list_mapped_inodes().empty())
+    return resend_own_changes(call, inode, finish);
+  // The locks of the description end if this is its last descriptor.
+  call.has_exclusive_lock =
+      call.has_exclusive_lock || ends_exclusive_lock ||
+      std::ranges::any_of(inode.handle_by_lock_owner, [&](const auto& other) {
+        return other.second == &handle && inode.exclusive_locks.has_lock(other.first);
+      });
+  call.has_mappings = has_mapped_program(call.thread.thread_id);
+  // The kernel has written back this file, and at exit and execve all of the process's others too.
+  call.has_mappings || call.has_exclusive_lock ? write_back_pages(call, inode, finish)
+                                               : resend_own_changes(call, inode, finish);
 }
 
 void FileSystem::release_description_locks(Inode& inode, const OpenHandle& handle) {
   const auto release_locks = [&](uint64_t owner_id) {
-    if (inode.is_mapped) inode.mapped_file->clear_failures();
+    if (inode.exclusive_locks.remove_owner(owner_id)) discard_failed_changes(nullptr, [] {});
     // A failure means that the state is lost, so the locks are gone anyway.
     handle.file.unlock_all_async({owner_id}, [](const client::Result<void>& /*result*/) {});
   };

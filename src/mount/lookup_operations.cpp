@@ -10,6 +10,8 @@ namespace {
 
 constexpr size_t kMaxPrefetchDepth = 32;
 constexpr std::chrono::milliseconds kSlowChangeDuration{100};
+/// A refresh can need the root directory's lock, which the caller of a GETATTR can hold.
+constexpr std::chrono::seconds kRefreshTimeout{10};
 
 double convert_to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
@@ -20,9 +22,9 @@ double convert_to_seconds(Duration duration) {
 fuse_entry_param FileSystem::make_entry(fuse_ino_t parent, std::string_view name,
                                         const client::Node& node) {
   Inode& inode = inodes_.add_reference(node);
-  WalIndexRegistry::record_name(inode, parent, name);
+  if (!inode.directory_id) wal_indexes_.record_name(inode, parent, name);
   if (inode.directory_id) inodes_.set_location(inode, parent, name);
-  return {.ino = inode.node_id, .attr = make_stat(inode, node.attributes)};
+  return {.ino = inode.node_id, .attr = make_stat_with_kernel_size(inode, node.attributes)};
 }
 
 void FileSystem::reply_attributes(fuse_req_t request, Inode& inode,
@@ -42,25 +44,39 @@ void FileSystem::look_up_name(fuse_req_t request, fuse_ino_t parent, const char*
                 .thread = get_thread(request)};
   lookup.ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
   const auto shared = std::make_shared<Lookup>(std::move(lookup));
-  if (const auto names = inspect_call(*shared); !names.empty()) {
-    if (names.size() == 1) return send_lookup(shared);
-    return directory_cache_.prefetch_path(directory, names, shared->caller, [this, shared] {
-      const auto cached = directory_cache_.find_entry(*shared->directory, shared->name);
-      cached ? finish_lookup(*shared, *cached) : send_lookup(shared);
-    });
+  if (!directory_cache_.is_distant(directory) ||
+      (open_predictor_.has_history(shared->thread) &&
+       !directory_cache_.may_have_subdirectories(directory)) ||
+      !is_opening(shared->thread.thread_id)) {
+    return start_lookup(shared, std::nullopt);
   }
-  const auto access = open_predictor_.predict_open(shared->thread);
-  if (!access || inodes_.find_directory(parent, shared->name)) return send_lookup(shared);
-  send_lookup_as_open(shared, *access);
+  const auto call = std::make_shared<std::optional<OpenCall>>();
+  invalidator_.run_task(
+      PageInvalidator::get_memory_queue_id(shared->thread.process_id),
+      [=] { return (*call = read_open_call(shared->thread.thread_id)).has_value(); },
+      [=, this](bool /*has_call*/) {
+        client_.call_after({}, [=, this] { start_lookup(shared, *call); });
+      });
 }
 
-std::vector<std::string> FileSystem::inspect_call(const Lookup& lookup) {
-  if (!directory_cache_.is_distant(*lookup.directory) ||
-      (open_predictor_.has_history(lookup.thread) &&
-       !directory_cache_.may_have_subdirectories(*lookup.directory))) {
-    return {};
+void FileSystem::start_lookup(const std::shared_ptr<Lookup>& lookup,
+                              const std::optional<OpenCall>& call) {
+  Inode& directory = *lookup->directory;
+  if (const auto names = inspect_call(*lookup, call); !names.empty()) {
+    if (names.size() == 1) return send_lookup(lookup);
+    return directory_cache_.prefetch_path(directory, names, lookup->caller, [this, lookup] {
+      const auto cached = directory_cache_.find_entry(*lookup->directory, lookup->name);
+      cached ? finish_lookup(*lookup, *cached) : send_lookup(lookup);
+    });
   }
-  const std::optional<OpenCall> call = read_open_call(lookup.thread.thread_id);
+  const auto access = open_predictor_.predict_open(lookup->thread);
+  if (!access || inodes_.find_directory(directory.node_id, lookup->name))
+    return send_lookup(lookup);
+  send_lookup_as_open(lookup, *access);
+}
+
+std::vector<std::string> FileSystem::inspect_call(const Lookup& lookup,
+                                                  const std::optional<OpenCall>& call) {
   if (!call) return {};
   // With these flags, no OPEN takes a prepared file.
   if ((call->flags & (O_DIRECTORY | O_EXCL | O_PATH | O_TRUNC)) == 0) {
@@ -184,19 +200,46 @@ void FileSystem::get_attributes(fuse_req_t request, fuse_ino_t node_id, fuse_fil
   // If the file has other descriptors, the kernel asks again for the permission check of an open.
   if (const client::Node* node = open_predictor_.find_prepared_node(thread);
       node != nullptr && node->handle == inode->handle &&
-      inode->kernel_size.is_exactly(node->attributes.size) && directory_cache_.is_distant(*inode) &&
-      read_open_call(thread.thread_id)) {
+      inode->kernel_size.is_exactly(node->attributes.size) &&
+      inode->kernel_permissions.is_exactly(node->attributes) &&
+      directory_cache_.is_distant(*inode) && is_opening(thread.thread_id)) {
     return reply_attributes(request, *inode, node->attributes);
   }
   const client::Caller caller = credentials_.get_credentials(request);
-  const auto reply = make_query_callback<client::Attributes>(
-      request,
-      [=](const client::Attributes& attributes) { reply_attributes(request, *inode, attributes); });
+  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
   client_.get_attributes_async(
       inode->handle, caller, [=, this](client::Result<client::Attributes> result) {
         if (!result && is_stale(result.error())) open_predictor_.expect_retry(thread);
-        reply(inode->last_attributes.substitute_if_removed(std::move(result)));
+        const auto attributes = inode->last_attributes.substitute_if_removed(std::move(result));
+        if (attributes) return reply_file_attributes(ticket, thread.process_id, inode, *attributes);
+        if (interrupts_.finish_request(ticket)) reply_error(request, attributes.error());
       });
+}
+
+// The kernel discards a reply that the end of a write overtakes. It then gives the program the new
+// attributes, but goes on using the old ones.
+void FileSystem::reply_file_attributes(InterruptMonitor::Ticket ticket, pid_t process_id,
+                                       const std::shared_ptr<Inode>& inode,
+                                       const client::Attributes& attributes) {
+  const auto reply = [=, this](bool is_refreshed) {
+    if (!interrupts_.finish_request(ticket)) return;
+    if (!is_refreshed) return reply_attributes(ticket.request, *inode, attributes);
+    const struct stat status = convert_attributes(*inode, attributes);
+    fuse_reply_attr(ticket.request, &status, 0);  // The refresh has overtaken it.
+  };
+  const auto is_current = [=] {
+    return inode->kernel_size.is_exactly(attributes.size) &&
+           inode->kernel_permissions.is_exactly(attributes);
+  };
+  if (inode->open_count == 0 || is_current() || process_id == getpid()) return reply(false);
+  client_.call_after(kRefreshTimeout, [reply] { reply(false); });
+  invalidator_.run_task(
+      inode->node_id,
+      [=, this, refresh_count = inode->kernel_size.get_refresh_count()] {
+        return inode->kernel_size.has_refreshed_after(refresh_count) || is_current() ||
+               revalidator_.refresh_file(*inode);
+      },
+      reply);
 }
 
 void FileSystem::get_directory_attributes(fuse_req_t request, const std::shared_ptr<Inode>& inode) {

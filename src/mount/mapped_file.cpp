@@ -10,16 +10,22 @@ namespace {
 
 const size_t kPageSize = getpagesize();
 
-void add_byte(std::vector<MappedFile::Change>& changes, uint64_t offset, char byte) {
+}  // namespace
+
+void MappedFile::add_byte(std::vector<Change>& changes, uint64_t offset, char byte) const {
   if (changes.empty() || changes.back().offset + changes.back().bytes.size() != offset) {
-    changes.push_back({offset});
+    changes.push_back({.offset = offset, .discard_count = discard_count_});
   }
   changes.back().bytes.push_back(byte);
 }
 
-}  // namespace
+void MappedFile::add_loss() {
+  loss_time_ = BootClock::now();
+  loss_recipients_.clear();
+}
 
-bool MappedFile::record_pages(uint64_t offset, size_t page_bytes, std::span<char> data) {
+bool MappedFile::record_pages(uint64_t offset, size_t page_bytes, std::span<char> data,
+                              const KernelFileSize::UnstableBytes& unstable_bytes) {
   const std::lock_guard lock(mutex_);
   for (size_t position = 0; position < page_bytes; position += kPageSize) {
     const std::span<char> part = data.first(std::min(data.size(), kPageSize));
@@ -32,6 +38,11 @@ bool MappedFile::record_pages(uint64_t offset, size_t page_bytes, std::span<char
     }
     page = {{part.begin(), part.end()}, generation_};
     page.bytes.resize(kPageSize);  // The kernel fills the rest of a short read with zeros.
+    for (size_t index = 0; index < part.size(); ++index) {
+      if (!unstable_bytes.contains(offset + position + index)) continue;
+      page.is_unstable.resize(kPageSize);
+      page.is_unstable[index] = true;
+    }
   }
   return pages_.size() * kPageSize > kMaxCopiedBytes &&
          !std::exchange(has_reported_overflow_, true);
@@ -47,11 +58,21 @@ std::optional<std::vector<MappedFile::Change>> MappedFile::take_changes(uint64_t
     if (page == pages_.end()) return std::nullopt;
     const auto failed = failed_bytes_.find(offset - start);
     const size_t size = std::min(data.size(), kPageSize - start);
+    Page& copy = page->second;
     for (size_t index = 0; index < size; ++index, ++offset) {
-      if (std::exchange(page->second.bytes[start + index], data[index]) != data[index] ||
-          (failed != failed_bytes_.end() && failed->second[start + index])) {
+      bool is_stored = std::exchange(copy.bytes[start + index], data[index]) != data[index];
+      if (is_stored && !copy.is_unstable.empty() && copy.is_unstable[start + index]) {
+        copy.is_unstable[start + index] = false;
+        is_stored = data[index] != 0;
+      }
+      if (is_stored || (failed != failed_bytes_.end() && failed->second[start + index])) {
         add_byte(changes, offset, data[index]);
       }
+    }
+    // A write-back ends within a page only at the kernel's size, and zeroes the rest.
+    if (start + size < kPageSize) {
+      copy.is_unstable.resize(start + size);
+      copy.is_unstable.resize(kPageSize, true);
     }
     data.remove_prefix(size);
   }
@@ -60,9 +81,10 @@ std::optional<std::vector<MappedFile::Change>> MappedFile::take_changes(uint64_t
 
 void MappedFile::record_failure(const Change& change) {
   const std::lock_guard lock(mutex_);
-  if (failed_bytes_.size() * kPageSize > kMaxCopiedBytes &&
-      !failed_bytes_.contains(change.offset - change.offset % kPageSize)) {
-    has_lost_change_ = true;
+  if (change.discard_count != discard_count_ ||
+      (failed_bytes_.size() * kPageSize > kMaxCopiedBytes &&
+       !failed_bytes_.contains(change.offset - change.offset % kPageSize))) {
+    add_loss();
     return;
   }
   for (uint64_t offset = change.offset; offset < change.offset + change.bytes.size(); ++offset) {
@@ -72,9 +94,33 @@ void MappedFile::record_failure(const Change& change) {
   }
 }
 
-bool MappedFile::take_loss() {
+bool MappedFile::has_failures() {
   const std::lock_guard lock(mutex_);
-  return std::exchange(has_lost_change_, false);
+  return !failed_bytes_.empty();
+}
+
+bool MappedFile::discard_failures() {
+  const std::lock_guard lock(mutex_);
+  if (failed_bytes_.empty()) return false;
+  failed_bytes_.clear();
+  ++discard_count_;
+  add_loss();
+  return true;
+}
+
+void MappedFile::record_loss() {
+  const std::lock_guard lock(mutex_);
+  add_loss();
+}
+
+TimePoint MappedFile::get_loss_time() {
+  const std::lock_guard lock(mutex_);
+  return loss_time_;
+}
+
+bool MappedFile::mark_loss_reported(LossRecipient recipient) {
+  const std::lock_guard lock(mutex_);
+  return loss_recipients_.insert(recipient).second;
 }
 
 std::vector<MappedFile::Change> MappedFile::list_failed_changes() {

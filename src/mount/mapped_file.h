@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <mutex>
 #include <optional>
@@ -9,6 +10,9 @@
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "base/time.h"
+#include "mount/kernel_file_size.h"
 
 namespace rangefs::mount {
 
@@ -23,24 +27,37 @@ class MappedFile {
   struct Change {
     uint64_t offset = 0;
     std::string bytes;
+    uint64_t discard_count = 0;  ///< When the change was made.
   };
+  /// A process, and the file handle that it uses, or 0 for calls on other files.
+  using LossRecipient = std::pair<pid_t, uint64_t>;
 
   /// Records a read of `page_bytes` at the page-aligned `offset`, which returned `data`, and puts
   /// the bytes of failed changes into `data`. Returns true once each time that the copies outgrow
   /// kMaxCopiedBytes.
-  [[nodiscard]] bool record_pages(uint64_t offset, size_t page_bytes, std::span<char> data);
+  [[nodiscard]] bool record_pages(uint64_t offset, size_t page_bytes, std::span<char> data,
+                                  const KernelFileSize::UnstableBytes& unstable_bytes);
   /// Returns the runs of `data` that differ from the copies or have failed before, and updates the
   /// copies. Returns no value if a page has no copy.
   [[nodiscard]] std::optional<std::vector<Change>> take_changes(uint64_t offset,
                                                                 std::string_view data);
 
   /// The kernel never repeats a write-back, so the copies keep a change that the server refused.
-  /// Past kMaxCopiedBytes of such pages it is dropped instead, which `take_loss` then reports.
+  /// Past kMaxCopiedBytes of such pages it is dropped instead, which is a loss.
   void record_failure(const Change& change);
-  [[nodiscard]] bool take_loss();
+  [[nodiscard]] bool has_failures();
   [[nodiscard]] std::vector<Change> list_failed_changes();
   /// Call when the range has been written or truncated, or its failed changes are abandoned.
   void clear_failures(uint64_t offset = 0, uint64_t end_offset = UINT64_MAX);
+  /// Drops the failed changes, also those being resent. Returns true, and records a loss, if any.
+  bool discard_failures();
+
+  /// Stores were dropped. Nothing shows whose, so each user of the file is to be told once.
+  void record_loss();
+  /// The time of the latest loss, or `TimePoint::min()`.
+  [[nodiscard]] TimePoint get_loss_time();
+  /// Returns false if `recipient` has already been told of the latest loss.
+  bool mark_loss_reported(LossRecipient recipient);
 
   /// Call before the kernel drops the file's pages, and pass the result to `finish_invalidation`.
   [[nodiscard]] uint64_t begin_invalidation();
@@ -50,14 +67,22 @@ class MappedFile {
   struct Page {
     std::string bytes;
     uint64_t generation = 0;
+    /// Empty, or for each byte whether a change to zero would be the kernel's, and not a store.
+    std::vector<bool> is_unstable;
   };
+
+  // These require `mutex_`.
+  void add_byte(std::vector<Change>& changes, uint64_t offset, char byte) const;
+  void add_loss();
 
   std::mutex mutex_;
   absl::flat_hash_map<uint64_t, Page> pages_;  ///< By offset.
   /// By page offset, which bytes belong to failed changes. Each of these pages has a copy.
   absl::btree_map<uint64_t, std::vector<bool>> failed_bytes_;
   uint64_t generation_ = 0;
-  bool has_lost_change_ = false;
+  uint64_t discard_count_ = 0;
+  TimePoint loss_time_ = TimePoint::min();
+  absl::flat_hash_set<LossRecipient> loss_recipients_;
   bool has_reported_overflow_ = false;
 };
 

@@ -5,7 +5,6 @@
 #include <spdlog/spdlog.h>
 
 #include "mount/file_system.h"
-#include "mount/thread_status.h"
 
 namespace rangefs::mount {
 namespace {
@@ -24,7 +23,11 @@ void write_changes(Inode& inode, const client::File& file, std::vector<MappedFil
           } else {
             inode->mapped_file->record_failure(change);
           }
-          if (!result) group->record_error(client::get_errno(result.error()));
+          if (result) return;
+          if (result.error().code == client::ErrorCode::kLockLost)
+            inode->mapped_file->record_loss();
+          // No other client reads a WAL index, and the copies keep its bytes for this mount.
+          if (!inode->is_wal_index) group->record_error(client::get_errno(result.error()));
         });
   }
 }
@@ -46,16 +49,19 @@ void FileSystem::read_pages(fuse_req_t request, fuse_ino_t node_id, size_t size,
   const auto buffer = std::make_shared_for_overwrite<char[]>(size);
   const auto reply = [=, this, inode = inode.shared_from_this()](size_t read_size) {
     // The kernel takes a short read for the end of the file.
-    if (read_size < size) inode->kernel_size.record_report(offset + read_size);
+    const uint64_t end_offset = offset + read_size;
+    if (read_size < size) inode->kernel_size.record_short_read(end_offset);
+    // A change of the size from before the watch has caused no notification.
+    if (const uint64_t kernel_size = inode->kernel_size.get_latest();
+        (read_size > 0 && end_offset > kernel_size) ||
+        (read_size < size && end_offset < kernel_size)) {
+      revalidator_.start_refresh(*inode);
+    }
     // Only a read-write descriptor can be mapped for writing, and mmap drops the cached pages.
     if (!inode->read_write_files.is_empty() &&
-        inode->mapped_file->record_pages(offset, size, {buffer.get(), read_size})) {
-      invalidator_.run_task(
-          inode->node_id,
-          [this, inode] {
-            return invalidator_.invalidate_pages(inode->node_id, *inode->mapped_file);
-          },
-          [](bool /*is_invalidated*/) {});
+        inode->mapped_file->record_pages(offset, size, {buffer.get(), read_size},
+                                         inode->kernel_size.get_unstable_bytes())) {
+      drop_pages(*inode, nullptr);
     }
     fuse_reply_buf(request, buffer.get(), read_size);
   };
@@ -74,23 +80,27 @@ void FileSystem::write_pages(fuse_req_t request, fuse_ino_t node_id, std::string
   Inode& inode = inodes_.get_inode(node_id);
   const auto& mapped = inode.mapped_file;
   auto changes = mapped ? mapped->take_changes(offset, data) : std::nullopt;
+  // The next unlock, fsync or close reports a failure. The kernel would report it to an unrelated
+  // call, and would then skip the FLUSH that releases a close's locks.
+  const auto reply = [request, size = data.size(), write_back = revalidator_.begin_write_back()](
+                         int /*error_number*/) { fuse_reply_write(request, size); };
+  readers_since_write_back_.clear();
   if (!changes) {
     spdlog::error("refused to write back offset={} size={}: a page has no copy", offset,
                   data.size());
-    return static_cast<void>(fuse_reply_err(request, EIO));
+    if (mapped) mapped->record_loss();
+    return reply(0);
   }
   // All mappings share the page, so it may have the stores of a process whose locks were revoked.
   if (inode.read_write_files.has_lost_file()) {
     mapped->clear_failures();
-    return static_cast<void>(fuse_reply_err(request, EIO));
+    mapped->record_loss();
+    drop_pages(inode, nullptr);
+    return reply(0);
   }
-  // The next unlock, fsync or close repeats a failed change and reports its error. The kernel would
-  // report it to an unrelated call, and would then skip the FLUSH that releases a close's locks.
-  const auto reply = [request, &inode, size = data.size(),
-                      write_back = revalidator_.begin_write_back()](int /*error_number*/) {
-    inode.read_write_files.has_lost_file() ? fuse_reply_err(request, EIO)
-                                           : fuse_reply_write(request, size);
-  };
+  if (!changes->empty()) {
+    inode.kernel_size.record_store(changes->back().offset + changes->back().bytes.size());
+  }
   write_changes(inode, files_.get_handle(info).file, std::move(*changes),
                 std::make_shared<CompletionGroup>(reply));
 }
@@ -98,11 +108,10 @@ void FileSystem::write_pages(fuse_req_t request, fuse_ino_t node_id, std::string
 void FileSystem::resend_failed_changes(Inode& inode,
                                        const std::shared_ptr<CompletionGroup>& group) {
   if (!inode.is_mapped) return;
-  if (inode.mapped_file->take_loss()) group->record_error(EIO);
   auto changes = inode.mapped_file->list_failed_changes();
   if (changes.empty()) return;
   if (inode.read_write_files.has_lost_file()) {
-    inode.mapped_file->clear_failures();
+    inode.mapped_file->discard_failures();
     return group->record_error(EIO);
   }
   write_changes(inode, inode.read_write_files.get_any_file(), std::move(changes), group);
@@ -122,31 +131,13 @@ void FileSystem::drop_changed_pages(Inode& inode, client::Range range, std::func
       [next = std::move(next)](bool /*is_invalidated*/) { next(); });
 }
 
-void FileSystem::write_back_pages(pid_t thread_id, Inode& inode, StatusCallback callback) {
-  auto inodes = inodes_.list_mapped_inodes();
-  std::erase_if(inodes, [](const auto& mapped) { return mapped->read_write_files.is_empty(); });
-  if (inodes.empty()) return callback(0);
-  const auto group = std::make_shared<CompletionGroup>(std::move(callback));
-  const auto record_result = [group](bool is_done) { group->record_error(is_done ? 0 : EIO); };
-  const auto write_back = [=, this, &inode, inodes = std::move(inodes)] {
-    // A lock in one file can guard another. munmap and exit write back by themselves.
-    const bool has_other_files = inodes.size() > 1 || inodes.front().get() != &inode;
-    const auto numbers = has_other_files ? list_shared_mappings(thread_id) : std::nullopt;
-    for (const std::shared_ptr<Inode>& mapped : inodes) {
-      if (mapped.get() != &inode && numbers &&
-          std::find(numbers->begin(), numbers->end(), mapped->inode_number) == numbers->end()) {
-        continue;
-      }
-      const auto write_back_file = [this, mapped, group] {
-        if (!invalidator_.invalidate_pages(mapped->node_id, *mapped->mapped_file)) return false;
-        resend_failed_changes(*mapped, group);
-        return true;
-      };
-      invalidator_.run_task(mapped->node_id, write_back_file, record_result);
-    }
-    return true;
-  };
-  invalidator_.run_task(PageInvalidator::get_queue_id(thread_id), write_back, record_result);
+void FileSystem::drop_pages(Inode& inode, const std::shared_ptr<CompletionGroup>& group) {
+  invalidator_.run_task(
+      inode.node_id,
+      [this, file = inode.shared_from_this()] {
+        return invalidator_.invalidate_pages(file->node_id, *file->mapped_file);
+      },
+      [group](bool /*is_invalidated*/) {});
 }
 
 }  // namespace rangefs::mount

@@ -114,9 +114,11 @@ tl::expected<void, std::string> run_mount(MountOptions options,
   raise_priority();  // Before any thread starts.
   // No process has a lock before the file system exists, or after the client has shut down.
   std::atomic<ProcessFence*> fence = nullptr;
-  options.client.on_event = [&fence,
+  std::atomic<Revalidator*> revalidator = nullptr;
+  options.client.on_event = [&fence, &revalidator,
                              logger = spdlog::default_logger()](const client::Event& event) {
     log_event(*logger, event);
+    if (Revalidator* listener = revalidator) listener->handle_event(event);
     ProcessFence* current = fence;
     if (current != nullptr && event.type == client::EventType::kLocksLost)
       current->handle_lost_file(event);
@@ -124,7 +126,6 @@ tl::expected<void, std::string> run_mount(MountOptions options,
   options.client.on_process_revoked = [&fence](uint32_t process_id) {
     if (ProcessFence* current = fence) current->revoke_process(static_cast<pid_t>(process_id));
   };
-  std::atomic<Revalidator*> revalidator = nullptr;
   options.client.on_files_changed = [&revalidator](uint32_t group_index) {
     if (Revalidator* current = revalidator) current->handle_notification(group_index);
   };

@@ -32,6 +32,8 @@ client::Callback<client::Node> FileSystem::make_creation_callback(fuse_req_t req
     const fuse_entry_param entry = make_entry(parent, name, *node);
     if (Inode& inode = inodes_.get_inode(entry.ino); inode.directory_id) {
       directory_cache_.record_creation(inode, node->attributes);
+    } else {
+      inode.kernel_size.record_forced_size(entry.attr.st_size);
     }
     fuse_reply_entry(request, &entry);
   };

@@ -47,7 +47,12 @@ void FileSystem::open_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_inf
       prepared->file.get_node().handle == get_handle(node_id)) {
     return finish_open(open, std::move(prepared->file), prepared->open_token);
   }
-  send_open(std::make_shared<Open>(std::move(open)));
+  const auto shared = std::make_shared<Open>(std::move(open));
+  Inode& inode = inodes_.get_inode(node_id);
+  if (!inode.is_mapped || !inode.read_write_files.has_lost_file()) return send_open(shared);
+  // The loss of the revoked stores must precede this open, or it would be reported to it.
+  drop_pages(inode, std::make_shared<CompletionGroup>(
+                        [=, this](int /*error_number*/) { send_open(shared); }));
 }
 
 void FileSystem::create_file(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,

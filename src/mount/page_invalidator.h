@@ -27,6 +27,14 @@ class PageInvalidator {
   void run_task(uint64_t queue_id, std::function<bool()> task, std::function<void(bool)> callback);
   /// For a task that examines a process. Those rarely wait, so they share a few queues.
   [[nodiscard]] static uint64_t get_queue_id(pid_t thread_id) { return thread_id % 3; }
+  /// For a task that accesses a process's memory, which can wait for a page of this mount.
+  [[nodiscard]] static uint64_t get_memory_queue_id(pid_t process_id) {
+    return kSharedQueueCount + process_id % kSharedQueueCount;
+  }
+  /// For a task that waits for a system call on a file. That call can need the file's own queue.
+  [[nodiscard]] static uint64_t get_barrier_queue_id(fuse_ino_t node_id) {
+    return 2 * kSharedQueueCount + node_id % kSharedQueueCount;
+  }
   /// For tasks. They return true when the pages are gone.
   bool invalidate_pages(fuse_ino_t node_id, MappedFile& file);
   bool invalidate_range(fuse_ino_t node_id, off_t offset, off_t size);
@@ -42,6 +50,8 @@ class PageInvalidator {
   };
 
   static constexpr size_t kMaxThreadCount = 64;
+  /// Of each kind. A prime, which leaves threads for the files' queues.
+  static constexpr uint64_t kSharedQueueCount = 19;
 
   void run_thread();
 

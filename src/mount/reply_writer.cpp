@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/scheduling.h"
 
@@ -49,6 +50,12 @@ ReplyWriter::~ReplyWriter() {
 void ReplyWriter::begin_batch() {
   is_in_batch = true;
   batch_reply_count_ = 0;
+}
+
+void ReplyWriter::call_without_queue(const std::function<void()>& action) {
+  const bool was_in_batch = std::exchange(is_in_batch, false);
+  action();
+  is_in_batch = was_in_batch;
 }
 
 void ReplyWriter::end_batch(TimePoint now) {

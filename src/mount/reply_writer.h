@@ -6,6 +6,7 @@
 #include <boost/container/small_vector.hpp>
 #include <condition_variable>
 #include <deque>
+#include <functional>
 #include <mutex>
 #include <span>
 #include <thread>
@@ -33,6 +34,8 @@ class ReplyWriter {
   /// The rest is for the request loop. Only the replies that it writes between `begin_batch` and
   /// `end_batch`, which enclose each of its iterations, can be queued.
   void begin_batch();
+  /// The replies that `action` sends are written before it returns.
+  static void call_without_queue(const std::function<void()>& action);
   void end_batch(TimePoint now);
   /// Call when idle, because a helper may be waiting for a CPU. Returns false if no reply is
   /// queued.

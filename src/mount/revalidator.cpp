@@ -22,7 +22,10 @@ void Revalidator::add_handle(OpenHandle& handle, Inode& inode, uint64_t size, ui
   ++group.handle_counts[handle.process_id];
   OpenFile& file = group.files[inode.handle.bytes];
   file.opener_id = handle.process_id;
-  if (file.handle_count++ > 0) return;
+  // The server may have revoked the earlier opens, and their watch with them.
+  ++inode.watch_generation;
+  file.handles.push_back(&handle);
+  if (file.handles.size() > 1) return;
   file.inode = inode.shared_from_this();
   if (!inode.kernel_size.is_exactly(size) || open_token != unmatched_report_count_) {
     group.stale_filehandles.insert(inode.handle.bytes);
@@ -35,7 +38,8 @@ void Revalidator::remove_handle(OpenHandle& handle, Inode& inode) {
   group.handles.erase(handle.position);
   if (--group.handle_counts[handle.process_id] == 0) group.handle_counts.erase(handle.process_id);
   const auto file = group.files.find(inode.handle.bytes);
-  if (--file->second.handle_count > 0) return;
+  std::erase(file->second.handles, &handle);
+  if (!file->second.handles.empty()) return;
   group.stale_filehandles.erase(inode.handle.bytes);
   group.files.erase(file);
 }
@@ -44,6 +48,47 @@ void Revalidator::mark_size_stale(Inode& inode) {
   const std::lock_guard lock(mutex_);
   Group& group = groups_[inode.handle.group_index];
   if (group.files.contains(inode.handle.bytes)) group.stale_filehandles.insert(inode.handle.bytes);
+}
+
+void Revalidator::start_refresh(Inode& inode) {
+  mark_size_stale(inode);
+  {
+    const std::lock_guard lock(mutex_);
+    groups_[inode.handle.group_index].needs_round = true;
+  }
+  start_round(inode.handle.group_index);
+}
+
+bool Revalidator::refresh_file(Inode& inode) {
+  std::unique_lock lock(mutex_);
+  const auto& files = groups_[inode.handle.group_index].files;
+  const auto file = files.find(inode.handle.bytes);
+  if (file == files.end()) return false;
+  const pid_t opener_id = file->second.opener_id;
+  lock.unlock();
+  if (!refresher_.refresh_size(inode, opener_id)) return false;
+  if (inode.kernel_size.has_unfinished_call()) start_refresh(inode);
+  return !inode.is_mapped || invalidator_.invalidate_pages(inode.node_id, *inode.mapped_file);
+}
+
+bool Revalidator::has_pending_update() {
+  const std::lock_guard lock(mutex_);
+  return !slow_updates_.empty() || std::ranges::any_of(groups_, [](const auto& entry) {
+    return !entry.second.stale_filehandles.empty() || entry.second.is_applying_stale_sizes;
+  });
+}
+
+std::vector<Revalidator::Opener> Revalidator::list_read_write_openers(const Inode& inode) {
+  const std::lock_guard lock(mutex_);
+  const auto& files = groups_[inode.handle.group_index].files;
+  const auto file = files.find(inode.handle.bytes);
+  if (file == files.end()) return {};
+  std::vector<Opener> openers;
+  for (const OpenHandle* handle : file->second.handles) {
+    if (handle->access != client::Access::kReadWrite) continue;
+    openers.push_back({handle->process_id, handle->open_time});
+  }
+  return openers;
 }
 
 bool Revalidator::has_locked_file(pid_t process_id) {
@@ -119,6 +164,35 @@ void Revalidator::revalidate_files(const Grant& grant, StatusCallback callback) 
   for (const auto& [compared_inode, file] : compared_files) compare_attributes(file, completion);
 }
 
+void Revalidator::drop_group_pages(uint32_t group_index, const Completion& completion) {
+  std::vector<Update> updates;
+  std::unique_lock lock(mutex_);
+  for (const auto& [filehandle, file] : groups_[group_index].files) {
+    if (file.inode->is_mapped) updates.push_back({.file = file, .has_stale_pages = true});
+  }
+  lock.unlock();
+  for (const Update& update : updates) update_kernel(update, completion);
+}
+
+void Revalidator::handle_event(const client::Event& event) {
+  const uint32_t group_index = event.file.group_index;
+  if (event.type == client::EventType::kDisconnected) {
+    drop_group_pages(group_index, std::make_shared<CompletionGroup>([](int /*error_number*/) {}));
+  }
+  if (event.type != client::EventType::kRecovered) return;
+  std::vector<client::File> files;
+  std::unique_lock lock(mutex_);
+  for (const auto& [filehandle, file] : groups_[group_index].files) {
+    if (file.inode->is_mapped) files.push_back(file.handles.back()->file);
+  }
+  lock.unlock();
+  for (const client::File& file : files) {
+    file.watch_data_async([=, this](const client::Result<void>& result) {
+      if (result) handle_notification(group_index);  // For the changes before the watch.
+    });
+  }
+}
+
 void Revalidator::handle_notification(uint32_t group_index) {
   {
     const std::lock_guard lock(mutex_);
@@ -151,16 +225,20 @@ void Revalidator::apply_list(uint32_t group_index,
                              const client::Result<client::ChangedFiles>& changed) {
   const bool is_timed_out = !changed && changed.error().code == client::ErrorCode::kTimedOut;
   const bool is_complete = changed ? !changed->has_more : !is_timed_out;
-  const auto completion = std::make_shared<CompletionGroup>(
-      [=, this](int error_number) { finish_round(group_index, error_number, is_complete); });
+  const auto completion = std::make_shared<CompletionGroup>([=, this](int error_number) {
+    finish_round(group_index, error_number, is_complete, is_timed_out);
+  });
   std::vector<Update> updates;
   std::unique_lock lock(mutex_);
   Group& group = groups_[group_index];
-  group.is_unreachable = is_timed_out;
   if (!changed) {
     group.notice_count = UINT64_MAX;  // The next grant asks again.
+    lock.unlock();
+    drop_group_pages(group_index, completion);
     return completion->record_error(is_timed_out ? 0 : client::get_errno(changed.error()));
   }
+  group.is_unreachable = false;
+  group.is_applying_stale_sizes = !group.stale_filehandles.empty();
   for (const auto& [handle, size] : changed->files) {
     const auto file = group.files.find(handle.bytes);
     if (file == group.files.end()) {
@@ -170,8 +248,10 @@ void Revalidator::apply_list(uint32_t group_index,
     Inode& inode = *file->second.inode;
     ++inode.watch_generation;
     const bool was_stale = group.stale_filehandles.erase(handle.bytes) > 0;
-    updates.push_back(
-        {file->second, was_stale || !inode.kernel_size.is_exactly(size), inode.is_mapped});
+    updates.push_back({file->second,
+                       was_stale || !inode.kernel_size.is_exactly(size) ||
+                           inode.kernel_size.has_unfinished_call(),
+                       inode.is_mapped});
   }
   for (const std::string& filehandle : std::exchange(group.stale_filehandles, {})) {
     updates.push_back({.file = group.files.at(filehandle), .has_stale_size = true});
@@ -186,14 +266,16 @@ void Revalidator::apply_list(uint32_t group_index,
   }
 }
 
-void Revalidator::finish_round(uint32_t group_index, int error_number, bool is_complete) {
+void Revalidator::finish_round(uint32_t group_index, int error_number, bool is_complete,
+                               bool is_timed_out) {
   std::vector<Waiter> finished_waiters;
   bool has_waiting_writer = false;
   uint64_t serial = 0;
   {
     const std::lock_guard lock(mutex_);
     Group& group = groups_[group_index];
-    group.is_round_running = false;
+    group.is_round_running = group.is_applying_stale_sizes = false;
+    group.is_unreachable = is_timed_out;
     has_waiting_writer = std::exchange(group.has_waiting_writer, false);
     serial = group.listed_serial;
     for (const Waiter& waiter : group.waiters) {
@@ -244,58 +326,68 @@ void Revalidator::release_writers_during_write_back() {
     client_.acknowledge_changes(group_index, serial);
 }
 
+bool Revalidator::apply_update(const Update& update) {
+  Inode& inode = *update.file.inode;
+  const bool has_size =
+      !update.has_stale_size || refresher_.refresh_size(inode, update.file.opener_id);
+  if (!has_size) mark_size_stale(inode);
+  // Also after a change of the size alone: the kernel may have zeroed the end of the last page.
+  return (!inode.is_mapped || invalidator_.invalidate_pages(inode.node_id, *inode.mapped_file)) &&
+         (has_size || inode.open_count == 0);
+}
+
+void Revalidator::mark_update_slow(const UpdatePointer& running) {
+  std::vector<Completion> released;  // Complete without the mutex.
+  const std::lock_guard lock(mutex_);
+  if (!running->is_finished && slow_updates_.insert(running).second)
+    released.swap(running->waiters);
+}
+
+void Revalidator::finish_update(const UpdatePointer& running, bool is_done) {
+  std::unique_lock lock(mutex_);
+  running->is_finished = true;
+  slow_updates_.erase(running);
+  const std::vector<Completion> released = std::exchange(running->waiters, {});
+  lock.unlock();
+  for (const Completion& waiter : released) waiter->record_error(is_done ? 0 : EIO);
+}
+
 void Revalidator::update_kernel(const Update& update, const Completion& completion) {
   if (!update.has_stale_size && !update.has_stale_pages) return;
-  struct Progress {
-    Completion completion;  ///< Null once the update has finished or timed out.
-    bool is_slow = false;
-  };
-  const auto progress = std::make_shared<Progress>(Progress{completion});
-  const std::shared_ptr<Inode>& updated = update.file.inode;
-  if (updated->is_mapped) {
-    client_.call_after(update.timeout, [=, this] {
-      Completion released;  // Completes without the mutex.
-      const std::lock_guard lock(mutex_);
-      released = std::move(progress->completion);
-      progress->is_slow = released != nullptr;
-      if (progress->is_slow) ++slow_update_counts_[updated];
-    });
-  }
-  invalidator_.run_task(
-      updated->node_id,
-      [this, update] {
-        Inode& inode = *update.file.inode;
-        const bool has_size =
-            !update.has_stale_size || refresher_.refresh_size(inode, update.file.opener_id);
-        if (!has_size) mark_size_stale(inode);
-        return (!update.has_stale_pages ||
-                invalidator_.invalidate_pages(inode.node_id, *inode.mapped_file)) &&
-               (has_size || inode.open_count == 0);
-      },
-      [=, this](bool is_done) {
-        std::unique_lock lock(mutex_);
-        const Completion released = std::move(progress->completion);
-        if (progress->is_slow && --slow_update_counts_[updated] == 0)
-          slow_update_counts_.erase(updated);
-        lock.unlock();
-        if (released) released->record_error(is_done ? 0 : EIO);
-      });
+  const auto running = std::make_shared<RunningUpdate>(RunningUpdate{update, {completion}});
+  const std::shared_ptr<Inode> inode = update.file.inode;
+  if (inode->is_mapped)
+    client_.call_after(update.timeout, [=, this] { mark_update_slow(running); });
+  const auto apply = [=, this] { return apply_update(running->update); };
+  const auto finish = [=, this](bool is_done) { finish_update(running, is_done); };
+  invalidator_.run_task(inode->node_id, apply, [=, this](bool is_done) {
+    if (!is_done || !running->update.has_stale_size || !inode->kernel_size.has_unfinished_call()) {
+      return finish(is_done);
+    }
+    // That call can undo the update, which is therefore repeated after it.
+    mark_update_slow(running);
+    invalidator_.run_task(
+        PageInvalidator::get_barrier_queue_id(inode->node_id),
+        [=, this] { return refresher_.wait_for_inode_lock(*inode); },
+        [=, this](bool has_waited) {
+          if (!has_waited) inode->kernel_size.record_locked_request();
+          invalidator_.run_task(inode->node_id, apply, finish);
+        });
+  });
 }
 
 void Revalidator::await_slow_updates(pid_t locker_id, int error_number, StatusCallback callback) {
-  std::vector<std::shared_ptr<Inode>> inodes;
-  {
-    const std::lock_guard lock(mutex_);
-    for (const auto& [inode, count] : slow_update_counts_) inodes.push_back(inode);
-  }
-  if (inodes.empty() || error_number != 0) return callback(error_number);
-  const auto record_result = [completion = std::make_shared<CompletionGroup>(std::move(callback))](
-                                 bool is_done) { completion->record_error(is_done ? 0 : EIO); };
+  std::unique_lock lock(mutex_);
+  const std::vector<UpdatePointer> updates(slow_updates_.begin(), slow_updates_.end());
+  lock.unlock();
+  if (updates.empty() || error_number != 0) return callback(error_number);
+  const auto completion = std::make_shared<CompletionGroup>(std::move(callback));
+  const auto record_result = [=](bool is_done) { completion->record_error(is_done ? 0 : EIO); };
   const auto await_used_files = [=, this] {
-    for (const std::shared_ptr<Inode>& inode : inodes) {
-      if (!may_use_file(locker_id, inode->inode_number)) continue;
-      invalidator_.run_task(
-          inode->node_id, [] { return true; }, record_result);
+    for (const UpdatePointer& running : updates) {
+      if (!may_use_file(locker_id, running->update.file.inode->inode_number)) continue;
+      const std::lock_guard waiter_lock(mutex_);
+      if (!running->is_finished) running->waiters.push_back(completion);
     }
     return true;
   };

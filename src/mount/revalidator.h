@@ -28,6 +28,19 @@ class Revalidator {
   void remove_handle(OpenHandle& handle, Inode& inode);
   /// The kernel's size of the open file `inode` is wrong. The next round corrects it.
   void mark_size_stale(Inode& inode);
+  /// The same, and starts that round.
+  void start_refresh(Inode& inode);
+  /// Gives the kernel the current size and permissions of an open file, and drops its pages. Must
+  /// be a task in that file's queue.
+  bool refresh_file(Inode& inode);
+  /// Whether a grant must wait even though no other client can have held its lock.
+  [[nodiscard]] bool has_pending_update();
+
+  struct Opener {
+    pid_t process_id = 0;
+    TimePoint open_time;
+  };
+  [[nodiscard]] std::vector<Opener> list_read_write_openers(const Inode& inode);
 
   struct Grant {
     std::shared_ptr<Inode> inode;
@@ -37,6 +50,8 @@ class Revalidator {
   };
   /// Calls `callback` once the kernel has all that the lock's earlier holders can have changed.
   void revalidate_files(const Grant& grant, StatusCallback callback);
+  /// For `ClientOptions::on_event`. A server that restarts forgets all watches.
+  void handle_event(const client::Event& event);
   /// For `ClientOptions::on_files_changed`.
   void handle_notification(uint32_t group_index);
 
@@ -56,8 +71,8 @@ class Revalidator {
   };
   struct OpenFile {
     std::shared_ptr<Inode> inode;
-    size_t handle_count = 0;
-    pid_t opener_id = 0;  ///< Of the latest open.
+    std::vector<const OpenHandle*> handles;  ///< Valid only in `Group::files`.
+    pid_t opener_id = 0;                     ///< Of the latest open.
   };
   struct Update {
     OpenFile file;
@@ -65,6 +80,14 @@ class Revalidator {
     bool has_stale_pages = false;
     Duration timeout = std::chrono::milliseconds{10};
   };
+  /// Guarded by `mutex_`.
+  struct RunningUpdate {
+    const Update update;
+    /// The round, or once the update is slow, the grants to the file's users.
+    std::vector<Completion> waiters;
+    bool is_finished = false;
+  };
+  using UpdatePointer = std::shared_ptr<RunningUpdate>;
   /// The open files of one replica group, and its rounds, of which one runs at a time.
   struct Group {
     std::list<OpenHandle*> handles;                      ///< Oldest first.
@@ -73,8 +96,9 @@ class Revalidator {
     absl::flat_hash_set<std::string> stale_filehandles;  ///< From `mark_size_stale`.
     uint64_t notice_count = 0;  ///< The library's, at the start of the latest round.
     bool is_round_running = false;
-    bool needs_round = false;  ///< Another one, after the running round.
-    bool needs_list = false;   ///< The next round must ask the server.
+    bool is_applying_stale_sizes = false;  ///< The running round has taken `stale_filehandles`.
+    bool needs_round = false;              ///< Another one, after the running round.
+    bool needs_list = false;               ///< The next round must ask the server.
     bool is_unreachable = false;
     bool has_waiting_writer = false;  ///< For the acknowledgement of the running round.
     uint64_t listed_serial = 0;
@@ -86,12 +110,18 @@ class Revalidator {
   static void await_round(Group& group, bool needs_list, const auto& make_waiter);
   void start_round(uint32_t group_index);
   void apply_list(uint32_t group_index, const client::Result<client::ChangedFiles>& changed);
-  void finish_round(uint32_t group_index, int error_number, bool is_complete);
+  void finish_round(uint32_t group_index, int error_number, bool is_complete, bool is_timed_out);
+  /// Without its pages, a mapping waits for its replica group instead of showing old data.
+  void drop_group_pages(uint32_t group_index, const Completion& completion);
   void release_writers_during_write_back();
   /// A mapped file's update waits for its pages in flight, which can wait for another client. After
   /// `update.timeout` it no longer holds `completion`, and delays only the locks of the file's
   /// users.
   void update_kernel(const Update& update, const Completion& completion);
+  /// A task in the file's queue.
+  bool apply_update(const Update& update);
+  void mark_update_slow(const UpdatePointer& running);
+  void finish_update(const UpdatePointer& running, bool is_done);
   void await_slow_updates(pid_t locker_id, int error_number, StatusCallback callback);
   /// For a server that reports no changes.
   void compare_attributes(const OpenFile& file, const Completion& completion);
@@ -105,7 +135,7 @@ class Revalidator {
   std::map<uint32_t, Group> groups_;
   size_t write_back_count_ = 0;
   /// The running updates that have timed out.
-  absl::flat_hash_map<std::shared_ptr<Inode>, size_t> slow_update_counts_;
+  absl::flat_hash_set<UpdatePointer> slow_updates_;
 };
 
 }  // namespace rangefs::mount

@@ -1,6 +1,7 @@
 #include "mount/size_refresher.h"
 
 #include <fmt/core.h>
+#include <sys/xattr.h>
 
 #include <filesystem>
 #include <random>
@@ -30,6 +31,10 @@ struct stat make_directory_status() {
   return status;
 }
 
+bool read_cached_status(const std::string& path, struct statx& status) {
+  return statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &status) == 0;
+}
+
 }  // namespace
 
 SizeRefresher::SizeRefresher(client::Client& client, InodeTable& inodes,
@@ -45,35 +50,54 @@ SizeRefresher::SizeRefresher(client::Client& client, InodeTable& inodes,
 
 bool SizeRefresher::refresh_size(Inode& inode, pid_t opener_id) {
   return inode.kernel_size.refresh_bounds([&] {
-    const bool is_refreshed = look_up_file(inode);
-    {
-      const std::lock_guard lock(mutex_);
-      attempt_by_thread_id_.erase(gettid());
-    }
-    return is_refreshed || refresh_file_size(opener_id, inode.inode_number);
+    return call_with_path(inode, /*sets_size=*/true,
+                          [&](const std::string& path) { return look_up_file(inode, path); }) ||
+           refresh_file_size(opener_id, inode.inode_number);
   });
 }
 
-bool SizeRefresher::look_up_file(const Inode& inode) {
+bool SizeRefresher::wait_for_inode_lock(const Inode& inode) {
+  return call_with_path(inode, /*sets_size=*/false, [](const std::string& path) {
+    // The kernel checks no permission for the "system" namespace.
+    return removexattr(path.c_str(), "system.rangefs") != 0 && errno == ENODATA;
+  });
+}
+
+int SizeRefresher::get_removexattr_error(fuse_req_t request) {
+  return find_attempt(fuse_req_ctx(request)->pid) ? ENODATA : EOPNOTSUPP;
+}
+
+bool SizeRefresher::call_with_path(const Inode& inode, bool sets_size,
+                                   const std::function<bool(const std::string&)>& action) {
   struct statx cached {};
-  const auto read_cached_status = [&](const std::string& path) {
-    return statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &cached) == 0;
-  };
-  if (!read_cached_status(mountpoint_)) return false;
+  if (!read_cached_status(mountpoint_, cached)) return false;
   {
     const std::lock_guard lock(mutex_);
-    Attempt& attempt = attempt_by_thread_id_[gettid()] = {inode.handle};
+    Attempt& attempt =
+        attempt_by_thread_id_[gettid()] = {.handle = inode.handle, .sets_size = sets_size};
     attempt.root_status.st_ino = cached.stx_ino;
     attempt.root_status.st_mode = cached.stx_mode;
     attempt.root_status.st_nlink = cached.stx_nlink;
     attempt.root_status.st_uid = cached.stx_uid;
     attempt.root_status.st_gid = cached.stx_gid;
   }
-  const std::string path = fmt::format("{}/{:x}", directory_path_, inode.node_id);
+  const bool result = action(fmt::format("{}/{:x}", directory_path_, inode.node_id));
+  const std::lock_guard lock(mutex_);
+  attempt_by_thread_id_.erase(gettid());
+  return result;
+}
+
+bool SizeRefresher::look_up_file(Inode& inode, const std::string& path) {
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
+    struct statx cached {};
     // The next use of a file that is gone reports that.
-    if (!read_cached_status(path)) return find_attempt(gettid())->is_file_gone;
-    if (cached.stx_size == find_attempt(gettid())->reported_size) return true;
+    if (!read_cached_status(path, cached)) return find_attempt(gettid())->is_file_gone;
+    const client::Attributes reported = find_attempt(gettid())->reported;
+    if (cached.stx_size == reported.size && (cached.stx_mode & ALLPERMS) == reported.mode &&
+        cached.stx_uid == reported.uid && cached.stx_gid == reported.gid) {
+      inode.kernel_permissions.confirm_report(reported);
+      return true;
+    }
   }
   // Each reply that overtook one of these was requested after the first of them.
   return true;
@@ -102,11 +126,14 @@ bool SizeRefresher::try_answer_lookup(fuse_req_t request, fuse_ino_t parent) {
           const std::lock_guard lock(mutex_);
           Attempt& running = attempt_by_thread_id_[thread_id];
           running.is_file_gone = !attributes;
-          if (attributes) running.reported_size = attributes->size;
+          if (attributes) running.reported = *attributes;
         }
         if (!attributes) return static_cast<void>(fuse_reply_err(request, ENOENT));
         Inode& inode = inodes_.add_reference({handle, *attributes});
-        const fuse_entry_param entry{.ino = inode.node_id, .attr = make_stat(inode, *attributes)};
+        const fuse_entry_param entry{.ino = inode.node_id,
+                                     .attr = attempt->sets_size
+                                                 ? make_stat(inode, *attributes)
+                                                 : make_stat_with_kernel_size(inode, *attributes)};
         fuse_reply_entry(request, &entry);
       });
   return true;

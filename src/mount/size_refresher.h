@@ -9,10 +9,10 @@
 
 namespace rangefs::mount {
 
-/// Gives the kernel the current size of an open file. No notification sets a size: the kernel takes
-/// one only from the reply to its own request. So the mount looks the file up in itself, under a
-/// private directory with a random name. That needs neither a name of the file nor access to the
-/// processes that have it open. Thread-safe.
+/// Gives the kernel the current size and permissions of an open file. No notification sets a size:
+/// the kernel takes one only from the reply to its own request. So the mount looks the file up in
+/// itself, under a private directory with a random name. That needs neither a name of the file nor
+/// access to the processes that have it open. Thread-safe.
 class SizeRefresher {
  public:
   /// Construct before mounting at `mountpoint`.
@@ -22,22 +22,32 @@ class SizeRefresher {
   /// has been moved or detached, it uses the descriptors of the process `opener_id`. Returns false
   /// if the kernel may still have an older size.
   [[nodiscard]] bool refresh_size(Inode& inode, pid_t opener_id);
+  /// Returns once the calls that hold the kernel's lock of `inode` have ended. It then causes a
+  /// REMOVEXATTR request under that lock. Must be a task in the queue from `get_barrier_queue_id`.
+  /// Returns false if the file is gone, or the mount has been moved or detached.
+  bool wait_for_inode_lock(const Inode& inode);
+  /// The error for a REMOVEXATTR request.
+  [[nodiscard]] int get_removexattr_error(fuse_req_t request);
 
-  /// If `refresh_size` has caused the request, these answer it and return true.
+  /// If this class has caused the request, these answer it and return true.
   [[nodiscard]] bool try_answer_lookup(fuse_req_t request, fuse_ino_t parent);
   [[nodiscard]] bool try_answer_getattr(fuse_req_t request, fuse_ino_t node_id);
 
  private:
-  /// The state of a running `refresh_size`.
+  /// The state of a running `call_with_path`.
   struct Attempt {
     client::Handle handle;
     struct stat root_status {};  ///< The kernel's own copy.
-    uint64_t reported_size = 0;
+    bool sets_size = true;
+    client::Attributes reported{};
     bool is_file_gone = false;
   };
 
-  bool look_up_file(const Inode& inode);
-  /// No value unless the thread is in `look_up_file`.
+  /// Returns `action(path)` for a private path of `inode`, or false if the mountpoint is gone.
+  bool call_with_path(const Inode& inode, bool sets_size,
+                      const std::function<bool(const std::string&)>& action);
+  bool look_up_file(Inode& inode, const std::string& path);
+  /// No value unless the thread is in `call_with_path`.
   [[nodiscard]] std::optional<Attempt> find_attempt(pid_t thread_id);
 
   client::Client& client_;

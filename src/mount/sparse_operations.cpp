@@ -13,10 +13,13 @@ void FileSystem::allocate_range(fuse_req_t request, fuse_ino_t node_id, int mode
   Inode& inode = inodes_.get_inode(node_id);
   const client::File file = files_.get_handle(info).file;
   const client::Range range{static_cast<uint64_t>(offset), static_cast<uint64_t>(length)};
-  const auto extend_file = [=, &inode] {
+  record_locked_request(inode, file, extends_file ? range.offset + range.length : 0);
+  const auto extend_file = [=, this, &inode] {
     if (!extends_file) return reply_status(request, {});
-    file.allocate_async(range, [=, &inode](const client::Result<void>& result) {
+    file.allocate_async(range, [=, this, &inode](const client::Result<void>& result) {
       if (result) inode.kernel_size.record_write(range.offset + range.length);
+      // The kernel has refused all sizes during this call.
+      if (!file.is_delegated()) revalidator_.mark_size_stale(inode);
       reply_status(request, result);
     });
   };
@@ -44,7 +47,9 @@ void FileSystem::seek_file(fuse_req_t request, fuse_ino_t node_id, off_t offset,
     whence == SEEK_DATA ? file.find_data_async(offset, reply) : file.find_hole_async(offset, reply);
   };
   // A store into a mapping can have filled a hole.
-  call_when_written_back(request, inodes_.get_inode(node_id), seek);
+  Inode& inode = inodes_.get_inode(node_id);
+  call_when_written_back(request, make_write_back_call(request, inode, files_.get_handle(info)),
+                         inode, seek);
 }
 
 }  // namespace rangefs::mount

@@ -7,6 +7,8 @@
 #include <optional>
 #include <utility>
 
+#include "rangefs/client.h"
+
 namespace rangefs::mount {
 
 /// The append to one file whose next part the kernel has yet to send. Thread-safe.
@@ -14,10 +16,12 @@ class SplitAppend {
  public:
   struct Progress {
     pid_t thread_id = 0;
-    uint64_t call_size = 0;
+    uint64_t call_size = 0;  ///< 0 if unknown.
     uint64_t written_size = 0;
     uint64_t kernel_end_offset = 0;  ///< The offset that the kernel will give the next part.
     uint64_t end_offset = 0;         ///< Where the previous part ends in the file.
+    uint64_t file_handle = 0;
+    client::File file;
   };
 
   void store_progress(const Progress& progress) {
@@ -28,6 +32,21 @@ class SplitAppend {
     const std::lock_guard lock(mutex_);
     return std::exchange(progress_, std::nullopt);
   }
+  [[nodiscard]] std::optional<Progress> take_progress_of(uint64_t file_handle) {
+    const std::lock_guard lock(mutex_);
+    if (!progress_ || progress_->file_handle != file_handle) return std::nullopt;
+    return std::exchange(progress_, std::nullopt);
+  }
+  /// Returns false if a wait for the end of the system call is already running.
+  [[nodiscard]] bool try_begin_wait() {
+    const std::lock_guard lock(mutex_);
+    return !std::exchange(is_waiting_, true);
+  }
+  [[nodiscard]] std::optional<Progress> finish_wait() {
+    const std::lock_guard lock(mutex_);
+    is_waiting_ = false;
+    return std::exchange(progress_, std::nullopt);
+  }
   [[nodiscard]] bool has_progress() const {
     const std::lock_guard lock(mutex_);
     return progress_.has_value();
@@ -36,6 +55,7 @@ class SplitAppend {
  private:
   mutable std::mutex mutex_;
   std::optional<Progress> progress_;
+  bool is_waiting_ = false;
 };
 
 }  // namespace rangefs::mount

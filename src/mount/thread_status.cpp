@@ -14,6 +14,7 @@
 #include <cstring>
 #include <filesystem>
 #include <fstream>
+#include <map>
 #include <sstream>
 #include <thread>
 
@@ -26,7 +27,34 @@ namespace {
 struct SystemCall {
   int number = -1;
   std::array<uint64_t, 6> arguments{};
+  bool is_32_bit = false;
 };
+
+/// Gives a read or write of the i386 ABI its native number and offset. The native calls with these
+/// numbers cause no direct READ or WRITE.
+void convert_32_bit_call([[maybe_unused]] SystemCall& call) {
+#ifdef __x86_64__
+  static constexpr std::array<std::pair<int, int>, 11> kNativeNumbers{{{3, SYS_read},
+                                                                       {4, SYS_write},
+                                                                       {145, SYS_readv},
+                                                                       {146, SYS_writev},
+                                                                       {180, SYS_pread64},
+                                                                       {181, SYS_pwrite64},
+                                                                       {245, SYS_io_submit},
+                                                                       {333, SYS_preadv},
+                                                                       {334, SYS_pwritev},
+                                                                       {378, SYS_preadv2},
+                                                                       {379, SYS_pwritev2}}};
+  for (const auto& [number, native_number] : kNativeNumbers) {
+    if (number != call.number) continue;
+    call.number = native_number;
+    call.is_32_bit = true;
+    for (uint64_t& argument : call.arguments) argument &= UINT32_MAX;
+    call.arguments[3] |= call.arguments[4] << 32;
+    return;
+  }
+#endif
+}
 
 /// The call in which the thread waits. Its number is -1 if this process may not trace the thread.
 SystemCall read_system_call(pid_t thread_id) {
@@ -47,6 +75,7 @@ SystemCall read_system_call(pid_t thread_id) {
     for (uint64_t& argument : call.arguments) argument = std::strtoull(position, &position, 16);
     // A worker of io_uring shows the call of the thread that created it, but no stack pointer.
     if (std::strtoull(position, nullptr, 16) == 0) return {};
+    convert_32_bit_call(call);
     break;
   }
   return call;
@@ -55,7 +84,7 @@ SystemCall read_system_call(pid_t thread_id) {
 /// Empty if the thread's memory cannot be read.
 template <typename Element>
 std::vector<Element> read_array(pid_t thread_id, uint64_t address, uint64_t count) {
-  if (count > IOV_MAX) return {};
+  if (count > uint64_t{2} * IOV_MAX) return {};
   std::vector<Element> elements(count);
   const iovec local{elements.data(), count * sizeof(Element)};
   const iovec remote{reinterpret_cast<void*>(address), local.iov_len};
@@ -66,9 +95,32 @@ std::vector<Element> read_array(pid_t thread_id, uint64_t address, uint64_t coun
   return elements;
 }
 
-uint64_t read_vector_size(pid_t thread_id, uint64_t address, uint64_t count) {
+/// Reads an array of the caller's pointers or sizes.
+std::vector<uint64_t> read_words(pid_t thread_id, const SystemCall& call, uint64_t address,
+                                 uint64_t count) {
+  if (!call.is_32_bit) return read_array<uint64_t>(thread_id, address, count);
+  const auto words = read_array<uint32_t>(thread_id, address, count);
+  return {words.begin(), words.end()};
+}
+
+struct Buffer {
+  uint64_t address = 0;
   uint64_t size = 0;
-  for (const iovec& part : read_array<iovec>(thread_id, address, count)) size += part.iov_len;
+};
+
+std::vector<Buffer> read_buffers(pid_t thread_id, const SystemCall& call, uint64_t address,
+                                 uint64_t count) {
+  const auto words = read_words(thread_id, call, address, 2 * count);
+  std::vector<Buffer> buffers;
+  for (size_t index = 0; index < words.size(); index += 2)
+    buffers.push_back({words[index], words[index + 1]});
+  return buffers;
+}
+
+uint64_t read_vector_size(pid_t thread_id, const SystemCall& call, uint64_t address,
+                          uint64_t count) {
+  uint64_t size = 0;
+  for (const Buffer& buffer : read_buffers(thread_id, call, address, count)) size += buffer.size;
   return size;
 }
 
@@ -82,23 +134,30 @@ bool is_append(uint64_t write_flags, bool is_append_mode) {
 std::optional<WriteCall> read_submitted_write(pid_t thread_id, const SystemCall& call,
                                               uint64_t offset, bool is_append_mode) {
   std::optional<WriteCall> result;
-  for (const auto address :
-       read_array<uintptr_t>(thread_id, call.arguments[2], call.arguments[1])) {
+  for (const auto address : read_words(thread_id, call, call.arguments[2], call.arguments[1])) {
     const auto blocks = read_array<iocb>(thread_id, address, 1);
     if (blocks.empty()) return std::nullopt;
     const iocb& block = blocks.front();
     const bool is_vector = block.aio_lio_opcode == IOCB_CMD_PWRITEV;
     if (!is_vector && block.aio_lio_opcode != IOCB_CMD_PWRITE) continue;
-    const WriteCall candidate{is_append(block.aio_rw_flags, is_append_mode),
-                              is_vector
-                                  ? read_vector_size(thread_id, block.aio_buf, block.aio_nbytes)
-                                  : block.aio_nbytes};
+    const WriteCall candidate{
+        is_append(block.aio_rw_flags, is_append_mode),
+        is_vector ? read_vector_size(thread_id, call, block.aio_buf, block.aio_nbytes)
+                  : block.aio_nbytes};
     if (!candidate.is_append && offset - block.aio_offset >= candidate.size) continue;
     if (!result) result = candidate;
     if (result->is_append != candidate.is_append) return std::nullopt;
     if (result->size != candidate.size) result->size = 0;
   }
   return result;
+}
+
+/// The index of the path argument, if the call is an open.
+std::optional<size_t> find_open_path_index(int system_call_number) {
+#ifdef SYS_open
+  if (system_call_number == SYS_open) return 0;
+#endif
+  return system_call_number == SYS_openat ? std::optional<size_t>{1} : std::nullopt;
 }
 
 bool is_rename(int system_call_number) {
@@ -149,6 +208,51 @@ std::optional<std::vector<MemoryMapping>> read_mappings(pid_t thread_id) {
   return mappings;
 }
 
+/// The buffers of the thread's read of the file `inode_number`, from the byte for `offset` on.
+std::vector<Buffer> list_read_buffers(pid_t thread_id, ino_t inode_number, uint64_t offset) {
+  const SystemCall call = read_system_call(thread_id);
+  const bool is_vector =
+      call.number == SYS_readv || call.number == SYS_preadv || call.number == SYS_preadv2;
+  if (!is_vector && call.number != SYS_read && call.number != SYS_pread64) return {};
+  std::map<std::string, uint64_t> fields;
+  std::ifstream info(
+      fmt::format("/proc/{}/fdinfo/{}", thread_id, static_cast<int>(call.arguments[0])));
+  for (std::string name; info >> name;) info >> fields[name];
+  if (fields["ino:"] != inode_number) return {};
+  const bool uses_position =
+      call.number == SYS_read || call.number == SYS_readv || call.arguments[3] == UINT64_MAX;
+  uint64_t filled_size = offset - (uses_position ? fields["pos:"] : call.arguments[3]);
+  auto buffers = is_vector ? read_buffers(thread_id, call, call.arguments[1], call.arguments[2])
+                           : std::vector{Buffer{call.arguments[1], call.arguments[2]}};
+  for (Buffer& buffer : buffers) {
+    const uint64_t skipped_size = std::min(filled_size, buffer.size);
+    buffer = {buffer.address + skipped_size, buffer.size - skipped_size};
+    filled_size -= skipped_size;
+  }
+  return buffers;
+}
+
+/// This too pins each page before it copies, so it repeats until the process has `data`.
+bool store_bytes(pid_t thread_id, uint64_t address, std::string_view data) {
+  constexpr int kMaxAttemptCount = 100;
+  constexpr size_t kPartSize = 4096;
+  for (int attempt_count = 0; !data.empty();) {
+    std::string part{data.substr(0, kPartSize - address % kPartSize)};
+    const iovec local{part.data(), part.size()};
+    const iovec remote{reinterpret_cast<void*>(address), part.size()};
+    if (++attempt_count > kMaxAttemptCount ||
+        process_vm_writev(thread_id, &local, 1, &remote, 1, 0) != std::ssize(part) ||
+        process_vm_readv(thread_id, &local, 1, &remote, 1, 0) != std::ssize(part)) {
+      return false;
+    }
+    if (!data.starts_with(part)) continue;
+    attempt_count = 0;
+    address += part.size();
+    data.remove_prefix(part.size());
+  }
+  return true;
+}
+
 /// Returns false if `path` is another file.
 bool refresh_size_at(const std::string& path, ino_t inode_number) {
   // The kernel discards a size if a write completed while it was requested.
@@ -187,10 +291,11 @@ bool has_mapped_program(pid_t thread_id) {
   const auto get_size = [&](std::string_view name) {
     return std::strtoull(status.get_field(name).c_str(), nullptr, 10);
   };
-  return get_size("VmExe") + get_size("VmLib") > 0;
+  return status.get_field("Tgid").empty() || get_size("VmExe") + get_size("VmLib") > 0;
 }
 
-std::optional<WriteCall> read_write_call(pid_t thread_id, uint64_t offset, bool is_append_mode) {
+std::optional<WriteCall> read_write_call(pid_t thread_id, uint64_t offset, bool is_append_mode,
+                                         bool may_read_memory) {
   const SystemCall call = read_system_call(thread_id);
   switch (call.number) {
     case SYS_write:
@@ -202,16 +307,45 @@ std::optional<WriteCall> read_write_call(pid_t thread_id, uint64_t offset, bool 
       if (!is_append(call.number == SYS_pwritev2 ? call.arguments.back() : 0, is_append_mode)) {
         return WriteCall{};
       }
-      return WriteCall{true, read_vector_size(thread_id, call.arguments[1], call.arguments[2])};
+      if (!may_read_memory) return WriteCall{.needs_memory = true};
+      return WriteCall{true,
+                       read_vector_size(thread_id, call, call.arguments[1], call.arguments[2])};
     case SYS_sendfile:
     case SYS_splice:
     case SYS_copy_file_range:
       return WriteCall{};
     case SYS_io_submit:
+      if (!may_read_memory) return WriteCall{.needs_memory = true};
       return read_submitted_write(thread_id, call, offset, is_append_mode);
     default:
       return std::nullopt;
   }
+}
+
+bool fill_mapped_buffers(pid_t thread_id, ino_t inode_number, uint64_t offset,
+                         std::string_view data, const std::vector<ino_t>& mapped_numbers) {
+  const std::vector<Buffer> buffers = list_read_buffers(thread_id, inode_number, offset);
+  if (buffers.empty()) return true;
+  for (const MemoryMapping& mapping :
+       read_mappings(thread_id).value_or(std::vector<MemoryMapping>{})) {
+    if (!mapping.is_shared || std::ranges::count(mapped_numbers, mapping.inode_number) == 0)
+      continue;
+    char* separator = nullptr;
+    const uint64_t start_address = std::strtoull(mapping.address_range.c_str(), &separator, 16);
+    const uint64_t end_address = std::strtoull(separator + 1, nullptr, 16);
+    std::string_view remainder = data;
+    for (const Buffer& buffer : buffers) {
+      const std::string_view part = remainder.substr(0, buffer.size);
+      remainder.remove_prefix(part.size());
+      const uint64_t start = std::max(buffer.address, start_address);
+      const uint64_t end = std::min(buffer.address + part.size(), end_address);
+      if (start < end &&
+          !store_bytes(thread_id, start, part.substr(start - buffer.address, end - start))) {
+        return false;
+      }
+    }
+  }
+  return true;
 }
 
 TimePoint read_start_time(pid_t thread_id) {
@@ -230,11 +364,7 @@ std::optional<OpenCall> read_open_call(pid_t thread_id) {
   // Aligned parts of this size never cross a page boundary.
   constexpr size_t kPartSize = 256;
   const SystemCall call = read_system_call(thread_id);
-  std::optional<size_t> path_index;
-  if (call.number == SYS_openat) path_index = 1;
-#ifdef SYS_open
-  if (call.number == SYS_open) path_index = 0;
-#endif
+  const std::optional<size_t> path_index = find_open_path_index(call.number);
   for (std::string path; path_index && path.size() < PATH_MAX;) {
     const uint64_t address = call.arguments[*path_index] + path.size();
     const auto part = read_array<char>(thread_id, address, kPartSize - address % kPartSize);
@@ -244,6 +374,10 @@ std::optional<OpenCall> read_open_call(pid_t thread_id) {
     if (end != part.end()) return OpenCall{path, static_cast<int>(call.arguments[*path_index + 1])};
   }
   return std::nullopt;
+}
+
+bool is_opening(pid_t thread_id) {
+  return find_open_path_index(read_system_call(thread_id).number).has_value();
 }
 
 bool is_renaming(pid_t thread_id) { return is_rename(read_system_call(thread_id).number); }

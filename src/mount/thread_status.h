@@ -18,18 +18,28 @@ namespace rangefs::mount {
 [[nodiscard]] bool has_fatal_signal(pid_t thread_id);
 
 /// False during exit, and while execve closes descriptors. The functions below would wait for that
-/// execve to end.
+/// execve to end. True if /proc hides the thread.
 [[nodiscard]] bool has_mapped_program(pid_t thread_id);
 
 struct WriteCall {
   bool is_append = false;
-  uint64_t size = 0;  ///< Of all the buffers of an append, or 0 if that is unknown.
+  uint64_t size = 0;          ///< Of all the buffers of an append, or 0 if that is unknown.
+  bool needs_memory = false;  ///< The other members are unknown without `may_read_memory`.
 };
 
 /// The call behind the thread's write at `offset`, through a descriptor that has O_APPEND if
 /// `is_append_mode`. No value for io_uring, or if this process may not trace the thread.
+/// Access to a process's memory can wait for a request to this mount.
 [[nodiscard]] std::optional<WriteCall> read_write_call(pid_t thread_id, uint64_t offset,
-                                                       bool is_append_mode);
+                                                       bool is_append_mode, bool may_read_memory);
+
+/// The thread waits in a read of the file `inode_number`, which has returned `data` for `offset`.
+/// Stores the parts of `data` whose destination is in a shared mapping of one of `mapped_numbers`.
+/// Returns false if that fails. Does nothing if this process may not trace the thread. Accesses the
+/// process's memory.
+[[nodiscard]] bool fill_mapped_buffers(pid_t thread_id, ino_t inode_number, uint64_t offset,
+                                       std::string_view data,
+                                       const std::vector<ino_t>& mapped_numbers);
 
 /// An upper bound on the time at which the thread was created.
 [[nodiscard]] TimePoint read_start_time(pid_t thread_id);
@@ -43,7 +53,9 @@ struct OpenCall {
 };
 
 /// No value unless the thread waits in `open` or `openat`, and this process may trace it.
+/// Accesses the process's memory, unlike `is_opening`.
 [[nodiscard]] std::optional<OpenCall> read_open_call(pid_t thread_id);
+[[nodiscard]] bool is_opening(pid_t thread_id);
 
 /// Whether the thread waits in a rename call; false if this process may not trace it.
 [[nodiscard]] bool is_renaming(pid_t thread_id);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <fcntl.h>
 
@@ -16,16 +15,18 @@ class WalIndexRegistry {
  public:
   static constexpr client::Range kLockRange{120, 9};
 
-  static void record_name(Inode& inode, fuse_ino_t parent, std::string_view name);
+  void record_name(Inode& inode, fuse_ino_t parent, std::string_view name);
   /// Notes the request, and returns what to add to its offset: 0 unless it is for SQLite's lock on
   /// a WAL index.
-  [[nodiscard]] off_t record_lock_request(const Inode& inode, const struct flock& lock);
+  [[nodiscard]] off_t record_lock_request(Inode& inode, const struct flock& lock);
   /// Call at the last close.
-  void remove_file(const Inode& inode);
+  void remove_file(Inode& inode);
 
  private:
-  absl::flat_hash_map<const Inode*, size_t> name_key_by_database_;
-  absl::flat_hash_set<const Inode*> wal_indexes_;
+  [[nodiscard]] bool has_locked_database(const Inode& index);
+
+  std::mutex mutex_;  ///< Guards the name keys of all inodes.
+  absl::flat_hash_set<const Inode*> databases_;
 };
 
 }  // namespace rangefs::mount

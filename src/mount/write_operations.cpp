@@ -20,6 +20,7 @@ struct FileSystem::Write {
   fuse_req_t request;
   Inode& inode;
   client::File file;
+  uint64_t file_handle = 0;
   pid_t opener_id = 0;
   uint64_t offset = 0;  ///< As the kernel chose it.
   std::vector<std::byte> data;
@@ -42,6 +43,14 @@ void FileSystem::finish_write(const WritePointer& write, const client::Result<ui
     return invalidator_.run_task(
         inode.node_id, [] { return true; }, [reply](bool /*is_done*/) { reply(); });
   }
+  // Until the kernel has the new size, a write-back of the last page zeroes the new bytes in it.
+  if (const uint64_t kernel_size = inode.kernel_size.get_latest();
+      inode.is_mapped && !inode.read_write_files.is_empty() && *offset + size > kernel_size &&
+      kernel_size % getpagesize() != 0) {
+    invalidator_.run_task(
+        inode.node_id, [this, &inode] { return revalidator_.refresh_file(inode); },
+        [](bool /*is_refreshed*/) {});
+  }
   drop_changed_pages(inode, {*offset, size}, reply);
 }
 
@@ -52,6 +61,26 @@ void FileSystem::write_at_offset(const WritePointer& write, uint64_t offset) {
                           });
 }
 
+void FileSystem::end_split_append(const std::optional<SplitAppend::Progress>& progress,
+                                  const std::function<void()>& next) {
+  if (!progress) return next();
+  // After a failure, the server's timeout has the same effect.
+  progress->file.append_async({}, client::Stability::kUnstable,
+                              [next](const client::Result<uint64_t>& /*offset*/) { next(); });
+}
+
+// An append holds the inode's lock from its first part to its last.
+void FileSystem::await_append_end(Inode& inode) {
+  if (!inode.split_append.try_begin_wait()) return;
+  const auto file = inode.shared_from_this();
+  invalidator_.run_task(
+      PageInvalidator::get_barrier_queue_id(inode.node_id),
+      [=, this] { return size_refresher_.wait_for_inode_lock(*file); },
+      [=](bool has_waited) {
+        if (!has_waited) end_split_append(file->split_append.finish_wait(), [] {});
+      });
+}
+
 void FileSystem::append_part(const WritePointer& write, uint64_t call_size) {
   // The kernel serializes the appends of this mount.
   const auto previous = write->inode.split_append.take_progress();
@@ -60,7 +89,8 @@ void FileSystem::append_part(const WritePointer& write, uint64_t call_size) {
                                previous->kernel_end_offset == write->offset;
   const size_t size = write->data.size();
   const uint64_t written_size = (is_continuation ? previous->written_size : 0) + size;
-  client::AppendOptions options{.has_next_part = written_size < call_size};
+  client::AppendOptions options{.has_next_part = call_size == 0 ? size >= kMinSplitPartSize
+                                                                : written_size < call_size};
   if (is_continuation) options.expected_size = previous->end_offset;
   const auto write_at_end = [=, this](const client::Result<client::Attributes>& attributes) {
     reply_result(write->request, attributes,
@@ -76,8 +106,10 @@ void FileSystem::append_part(const WritePointer& write, uint64_t call_size) {
       return client_.get_attributes_async(write->inode.handle, {}, write_at_end);
     }
     if (offset && options.has_next_part) {
-      write->inode.split_append.store_progress(
-          {write->thread_id, call_size, written_size, write->offset + size, *offset + size});
+      write->inode.split_append.store_progress({write->thread_id, call_size, written_size,
+                                                write->offset + size, *offset + size,
+                                                write->file_handle, write->file});
+      if (call_size == 0) await_append_end(write->inode);
     }
     finish_write(write, offset);
   };
@@ -107,11 +139,26 @@ void FileSystem::write_with_unknown_flags(const WritePointer& write) {
   write->file.append_async(write->data, write->stability, {.expected_size = write->offset}, finish);
 }
 
+void FileSystem::start_write(const WritePointer& write, const std::optional<WriteCall>& call,
+                             bool is_append_mode) {
+  write->inode.pending_attributes.call_when_stable(FUSE_SET_ATTR_MTIME, [=, this] {
+    const KernelFileSize& kernel_size = write->inode.kernel_size;
+    // Only RWF_NOAPPEND gives an offset below each size that the kernel has had.
+    if (call ? call->is_append
+             : is_append_mode && kernel_size.may_be_append_offset(write->offset)) {
+      return append_part(write, call ? call->size : 0);
+    }
+    if (!call && kernel_size.may_have_been(write->offset)) return write_with_unknown_flags(write);
+    write_at_offset(write, write->offset);
+  });
+}
+
 void FileSystem::write_file(fuse_req_t request, fuse_ino_t node_id, const char* data, size_t size,
                             off_t offset, fuse_file_info* info) {
   if (info->writepage) return write_pages(request, node_id, {data, size}, offset, info);
   const OpenHandle& handle = files_.get_handle(info);
   Inode& inode = inodes_.get_inode(node_id);
+  record_locked_request(inode, handle.file, offset);
   const bool is_stable =
       sync_predictor_.record_write(fuse_req_ctx(request)->pid) || (info->flags & O_DSYNC) != 0;
   // The next request overwrites `data`.
@@ -120,6 +167,7 @@ void FileSystem::write_file(fuse_req_t request, fuse_ino_t node_id, const char* 
       Write{request,
             inode,
             handle.file,
+            info->fh,
             handle.process_id,
             static_cast<uint64_t>(offset),
             {bytes.begin(), bytes.end()},
@@ -130,15 +178,22 @@ void FileSystem::write_file(fuse_req_t request, fuse_ino_t node_id, const char* 
                                     !inode.split_append.has_progress()
                               : !inode.kernel_size.may_be_append_offset(offset);
   const std::optional<WriteCall> call =
-      is_evident ? WriteCall{is_append_mode}
-                 : read_write_call(write->thread_id, offset, is_append_mode);
-  inode.pending_attributes.call_when_stable(FUSE_SET_ATTR_MTIME, [=, this] {
-    if (call ? call->is_append : is_append_mode) return append_part(write, call ? call->size : 0);
-    if (!call && write->inode.kernel_size.may_have_been(offset)) {
-      return write_with_unknown_flags(write);
-    }
-    write_at_offset(write, offset);
-  });
+      is_evident
+          ? WriteCall{is_append_mode}
+          : read_write_call(write->thread_id, offset, is_append_mode, /*may_read_memory=*/false);
+  if (!call || !call->needs_memory) return start_write(write, call, is_append_mode);
+  invalidator_.run_task(
+      PageInvalidator::get_memory_queue_id(get_thread(request).process_id),
+      [=, this] {
+        start_write(
+            write,
+            read_write_call(write->thread_id, offset, is_append_mode, /*may_read_memory=*/true),
+            is_append_mode);
+        return true;
+      },
+      [request](bool is_started) {
+        if (!is_started) fuse_reply_err(request, EIO);
+      });
 }
 
 }  // namespace rangefs::mount

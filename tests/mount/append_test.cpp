@@ -7,6 +7,7 @@
 
 #include <future>
 
+#include "mount/support/mapping.h"
 #include "mount/support/mount_fixture.h"
 #include "support/tcp_proxy.h"
 
@@ -119,6 +120,15 @@ TEST_F(AppendTest, CallerOutsideThePidNamespaceAppendsUnderALock) {
   write_text_file(other_path_, "head....!..tail");
   ASSERT_EQ(write_with_flags(file_.get(), "AA", 0, 9), 2);
   EXPECT_EQ(read_text_file(other_path_), "head....!AAtail");
+}
+
+TEST_F(AppendTest, CallerOutsideThePidNamespaceOverwritesWithNoAppend) {
+  constexpr int kNoAppendFlag = 0x20;
+  if (!has_kernel("6.9")) GTEST_SKIP() << "RWF_NOAPPEND needs Linux 6.9";
+  start_mounts(PidNamespace::kPrivate);
+  ASSERT_EQ(fcntl(file_.get(), F_SETFL, O_APPEND), 0);
+  ASSERT_EQ(write_with_flags(file_.get(), "E", kNoAppendFlag, 1), 1);
+  EXPECT_EQ(read_text_file(other_path_), "hEad");
 }
 
 TEST_F(AppendTest, UnlockedWriteWithUnknownFlagsAtAFormerEndIsRepeatedAfterEintr) {

@@ -41,6 +41,19 @@ class MappingTest : public MountFixture {
     write_text_file(first_->get_path(), "............");
   }
 
+  /// Maps the file in its agent, which stores `text` at `offset`. Returns the mapping's address.
+  static int64_t map_and_store(const AgentFile& file, int64_t offset, const std::string& text) {
+    Agent& agent = file.agent;
+    const int64_t address = agent.make_call(
+        SYS_mmap, {0, kRecordSize, PROT_READ | PROT_WRITE, MAP_SHARED, file.descriptor, 0});
+    std::array<int, 2> pipe_ends{};
+    EXPECT_EQ(agent.make_call(SYS_pipe2, {&pipe_ends, 0}), 0);
+    EXPECT_EQ(agent.make_call(SYS_write, {pipe_ends[1], text, text.size()}), text.size());
+    EXPECT_EQ(agent.make_call(SYS_read, {pipe_ends[0], address + offset, text.size()}),
+              text.size());
+    return address;
+  }
+
   ServerProcessOptions server_options_;
   MountProcess* first_ = nullptr;
   MountProcess* second_ = nullptr;
@@ -177,6 +190,76 @@ TEST_F(MappingTest, CloseOfALockedFileWritesBackOthersButDoesNotBlockAnExec) {
   EXPECT_EQ(read_text_file(second_->get_path()), "AAAA........");
 }
 
+TEST_F(MappingTest, EndOfAParentsLockWritesBackTheMappingOfItsChild) {
+  for (const std::string ending : {"free", "shut", "kill"}) {
+    const AgentFile guard = open_file(first_->get_path("index"));
+    const AgentFile data = open_file(fork_agent(guard.agent), first_->get_path());
+    ASSERT_EQ(guard.wait_for_lock(0), 0);
+    map_and_store(data, 0, ending);
+    if (ending == "kill") {
+      guard.agent.get_process().send_signal(SIGKILL);
+    } else {
+      ASSERT_EQ(
+          ending == "free" ? guard.unlock_record(0) : guard.agent.close_file(guard.descriptor), 0);
+    }
+    const AgentFile successor = open_file(second_->get_path("index"));
+    ASSERT_EQ(successor.wait_for_lock(0), 0);
+    EXPECT_EQ(read_text_file(second_->get_path()), ending + "........");
+    ASSERT_EQ(successor.unlock_record(0), 0);
+  }
+}
+
+TEST_F(MappingTest, StoredZerosPastAFormerEndAreWritten) {
+  const std::string zeros(4, '\0');
+  Mapping mapping(first_->get_path(), kRecordSize);
+  const AgentFile other = open_file(second_->get_path());
+  std::string contents = "............";
+  for (const std::string extension : {"remote", "local", "fallocate", "ftruncate"}) {
+    SCOPED_TRACE(extension);
+    const auto offset = static_cast<off_t>(contents.size());
+    mapping.store_text(0, "....");
+    ASSERT_EQ(fsync(mapping.get_descriptor()), 0);
+    if (extension == "remote") {
+      ASSERT_EQ(other.agent.write_text(other.descriptor, offset, "AAAA"), 4);
+      mapping.set_lock(F_WRLCK, offset);
+    } else if (extension == "local") {
+      ASSERT_EQ(pwrite(mapping.get_descriptor(), "AAAA", 4, offset), 4);
+    } else {
+      ASSERT_EQ(extension == "fallocate" ? fallocate(mapping.get_descriptor(), 0, offset, 4)
+                                         : ftruncate(mapping.get_descriptor(), offset + 4),
+                0);
+      mapping.store_text(offset, "AAAA");
+      ASSERT_EQ(fsync(mapping.get_descriptor()), 0);
+    }
+    ASSERT_EQ(mapping.load_text(offset), "AAAA");
+    mapping.store_text(offset, zeros);
+    ASSERT_EQ(fsync(mapping.get_descriptor()), 0);
+    ASSERT_EQ(other.agent.read_text(other.descriptor), contents += zeros);
+  }
+}
+
+TEST_F(MappingTest, ReadIntoAMappingSurvivesTheDropOfItsPage) {
+  write_text_file(second_->get_path("source"), "--AAAABBBB");
+  const AgentFile source = open_file(first_->get_path("source"), O_RDONLY);
+  const int64_t address = map_and_store(open_file(source.agent, first_->get_path()), 0, "....");
+  const Mapping other(first_->get_path(), 12);
+  ASSERT_EQ(source.agent.make_call(SYS_lseek, {source.descriptor, 2, SEEK_SET}), 2);
+  std::array<int64_t, 4> buffers{address + 8, 4, address, 4};
+  server_->pause();
+  source.agent.start_call(SYS_readv, {source.descriptor, &buffers, 2});
+  EXPECT_TRUE(source.agent.is_call_pending());
+  // A new mapping drops the file's pages.
+  auto drop = std::async(std::launch::async, [&] {
+    return munmap(mmap(nullptr, 12, PROT_READ, MAP_SHARED, other.get_descriptor(), 0), 12);
+  });
+  drop.wait_for(std::chrono::seconds{2});
+  server_->resume();
+  EXPECT_EQ(drop.get(), 0);
+  ASSERT_EQ(source.agent.finish_call(), 8);
+  ASSERT_EQ(fsync(other.get_descriptor()), 0);
+  EXPECT_EQ(read_text_file(second_->get_path()), "BBBB....AAAA");
+}
+
 TEST_F(MappingTest, StableWriteWaitsForAMappingAndThenForTheDisk) {
   const Mapping mapping(first_->get_path(), 12, O_RDONLY);
   const auto [writer, descriptor] = open_file(second_->get_path(), O_RDWR | O_DSYNC);
@@ -298,6 +381,52 @@ TEST_F(FullDiskTest, StoresThatACloseAbandonsNeverReplaceALaterWrite) {
   EXPECT_EQ(mapping.load_text(0), "BBBB");
   mapping.set_lock(F_UNLCK, 0);
   EXPECT_EQ(other.agent.read_text(other.descriptor), "BBBB........");
+}
+
+TEST_F(FullDiskTest, CloseWithoutAnExclusiveLockDiscardsNoStore) {
+  Mapping mapping(first_->get_path(), 12);
+  mapping.set_lock(F_WRLCK, 0);
+  const AgentFile reader = open_file(first_->get_path());
+  ASSERT_EQ(reader.try_lock(1), 0);
+  ASSERT_EQ(reader.try_lock(1, F_RDLCK), 0);
+  fill_disk();
+  mapping.store_text(0, "AAAA");
+  EXPECT_EQ(reader.agent.close_file(reader.descriptor), -ENOSPC);
+  free_space();
+  mapping.set_lock(F_UNLCK, 0);
+  EXPECT_EQ(read_text_file(second_->get_path()), "AAAA........");
+}
+
+TEST_F(FullDiskTest, UnlockOfALockFileReportsStoresThatAnotherProcessDiscarded) {
+  const AgentFile guard = open_file(first_->get_path("index"));
+  const AgentFile data = open_file(guard.agent, first_->get_path());
+  const AgentFile other = open_file(first_->get_path("index"));
+  ASSERT_EQ(guard.try_lock(0), 0);
+  ASSERT_EQ(other.try_lock(1), 0);
+  fill_disk();
+  map_and_store(data, 0, "AAAA");
+  ASSERT_EQ(guard.unlock_record(0), -ENOSPC);
+  other.agent.get_process().send_signal(SIGKILL);
+  other.agent.get_process().wait_for_exit();
+  free_space();
+  EXPECT_EQ(guard.unlock_record(0), -EIO);
+  EXPECT_EQ(guard.unlock_record(0), 0);
+  EXPECT_EQ(read_text_file(second_->get_path()), "............");
+}
+
+TEST_F(FullDiskTest, UnlockSendsTheRefusedStoresOfAProcessThatHasExited) {
+  const AgentFile guard = open_file(first_->get_path("index"));
+  open_file(first_->get_path());  // Keeps the refused stores.
+  const AgentFile data = open_file(first_->get_path());
+  ASSERT_EQ(guard.try_lock(0), 0);
+  fill_disk();
+  map_and_store(data, 0, "AAAA");
+  data.agent.get_process().send_signal(SIGKILL);
+  data.agent.get_process().wait_for_exit();
+  EXPECT_EQ(guard.unlock_record(0), -ENOSPC);
+  free_space();
+  EXPECT_EQ(guard.unlock_record(0), 0);
+  EXPECT_EQ(read_text_file(second_->get_path()), "AAAA........");
 }
 
 class MappingRevocationTest : public MappingTest {

@@ -1,0 +1,15 @@
+# A late reply restored an old size
+
+**Found by:** An independent model tester of the mount. After `fchmod` or `link` raced another client's append, up to
+119 of 500 locked stores vanished.
+
+**Cause:** The kernel applies SETATTR and LINK replies even after a newer size, and then drops stores past the old one.
+
+**Fix:** These replies carry the size that the kernel already has. The caller can still be preempted between the reply
+and its effect, and it holds the inode's lock until then. If a refresh finds another size meanwhile, the mount calls
+`removexattr` on its private path of the file, which waits for that lock, and refreshes again. A truncation or
+`fallocate` of a shared file marks the size stale, because the kernel refuses sizes during both.
+
+**Tests:** `mount/setattr-reply-restores-old-size`, also with `--link`.
+
+**Cost:** One round trip at the next lock after such a truncation, and two more if the size has changed since a SETATTR.

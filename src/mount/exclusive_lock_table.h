@@ -1,0 +1,26 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <utility>
+
+#include "rangefs/types.h"
+
+namespace rangefs::mount {
+
+/// Which owners have an exclusive lock on one file, and so may guard stores. Thread-safe.
+class ExclusiveLockTable {
+ public:
+  /// Call after a grant or an unlock.
+  void record_change(uint64_t owner_id, client::Range range, bool is_exclusive);
+  [[nodiscard]] bool has_lock(uint64_t owner_id) const;
+  /// Returns whether the owner had a lock.
+  bool remove_owner(uint64_t owner_id);
+
+ private:
+  mutable std::mutex mutex_;
+  /// For each owner, the end offset of each of its disjoint ranges by their offset. None is empty.
+  std::map<uint64_t, std::map<uint64_t, uint64_t>> ranges_by_owner_;
+};
+
+}  // namespace rangefs::mount
