@@ -337,20 +337,32 @@ TEST_F(MigrationTest, AStoreThatIsNotMigratedYetCanSendAndReceiveACopy) {
   expect_migrated(*source.store);
 }
 
-TEST_F(MigrationTest, AShortenedOrDeletedDataFileIsDamageBeforeAndAfter) {
+TEST_F(MigrationTest, AShortenedOrDeletedDataFileIsDamageUntilItReturns) {
   const auto store = unwrap(LogStore::open(path_, options_));
   const auto get_data_path = [&](const char* name) {
     return path_ / "data" / std::to_string(store->lookup_name(kRootFileId, name).value());
   };
+  for (const char* name : {"untouched", "renamed"})
+    fs::copy_file(get_data_path(name), directory_.get_path(name));
   fs::resize_file(get_data_path("untouched"), 100'000);
   fs::remove(get_data_path("renamed"));
+  const Tree intact_tree = expected_;
   expected_["untouched"] = expected_["renamed"] = "damaged";
   EXPECT_EQ(read_store_tree(*store), expected_);
-  store->run_pending_tasks();
-  expect_migrated(*store);
+  for (int count = 0; count < 300; ++count) store->run_pending_tasks();
+  EXPECT_EQ(read_store_tree(*store), expected_);
   EXPECT_EQ(store->list_damage().size(), 2);
   EXPECT_EQ(read_range(*store, store->lookup_name(kRootFileId, "untouched").value(), 0, 11),
             "untouched 0");
+
+  for (const char* name : {"untouched", "renamed"}) {
+    fs::copy_file(directory_.get_path(name), get_data_path(name),
+                  fs::copy_options::overwrite_existing);
+  }
+  expected_ = intact_tree;
+  unwrap(store->scrub_data([](uint64_t) {}));
+  store->run_pending_tasks();
+  expect_migrated(*store);
 }
 
 TEST_F(MigrationTest, RefusesOrIgnoresAnyDamageToTheHeaderOfTheTable) {

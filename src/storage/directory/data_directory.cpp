@@ -191,6 +191,11 @@ class DataDirectory final : public Disk {
     return checkpoints_.append_record(record);
   }
   IoResult<> replace_checkpoints(std::string_view record) override {
+    if (legacy_ && legacy_->has_table()) {
+      const auto space = query_space();
+      RANGEFS_RETURN_IF_ERROR(space);
+      RANGEFS_RETURN_IF_ERROR(legacy_->check_migration_space(space->available_bytes));
+    }
     RANGEFS_RETURN_IF_ERROR(checkpoints_.replace_records(record));
     return legacy_ && legacy_->has_table() ? legacy_->remove_table() : IoResult<>{};
   }

@@ -12,6 +12,31 @@ bool LegacyDirectory::has_table() const {
   return access(table_path_.c_str(), F_OK) == 0 || errno != ENOENT;
 }
 
+IoResult<> LegacyDirectory::check_migration_space(uint64_t available_bytes) {
+  struct stat table {};
+  struct stat data {};
+  if (stat(table_path_.c_str(), &table) != 0 || stat(data_path_.c_str(), &data) != 0 ||
+      table.st_dev == data.st_dev) {
+    return {};
+  }
+  const auto file_ids = list_data_files();
+  RANGEFS_RETURN_IF_ERROR(file_ids);
+  // For the reserve, the margin below which writes are refused, and as much for writes.
+  uint64_t needed_bytes = uint64_t{96} << 20;
+  for (const FileId file_id : *file_ids) {
+    if (stat((data_path_ / std::to_string(file_id)).c_str(), &data) != 0) continue;
+    const uint64_t size = static_cast<uint64_t>(data.st_blocks) * S_BLKSIZE;
+    needed_bytes += size + size / 100;
+  }
+  if (needed_bytes <= available_bytes) return {};
+  return make_io_error(IoErrorKind::kInvalid,
+                       "the upgrade moves the files of {} to the file system of {}, which has {} "
+                       "of the necessary {} bytes free; "
+                       "enlarge it, or put the whole data directory on one file system",
+                       data_path_.native(), data_path_.parent_path().native(), available_bytes,
+                       needed_bytes);
+}
+
 IoResult<> LegacyDirectory::remove_table() {
   if (unlink(table_path_.c_str()) != 0 && errno != ENOENT) {
     return make_system_error(errno, "delete", table_path_.native());

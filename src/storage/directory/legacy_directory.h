@@ -17,6 +17,9 @@ class LegacyDirectory final : public LegacyFiles {
 
   /// While the table exists it is the store's checkpoint, whatever else the directory holds.
   [[nodiscard]] bool has_table() const;
+  /// Fails if the data files are on another file system than the table, so that shortening them
+  /// frees nothing there, and they do not fit `available_bytes`.
+  IoResult<> check_migration_space(uint64_t available_bytes);
   /// Durable. From then on, a program for format version 1 refuses the directory.
   IoResult<> remove_table();
 

@@ -54,7 +54,13 @@ IoResult<> DataMigrator::list_extents(FileId file_id, uint64_t size) {
   const auto data_size = legacy_->get_data_size(file_id);
   RANGEFS_RETURN_IF_ERROR(data_size);
   const uint64_t end = *data_size < size ? *data_size / kBlockSize : count_blocks(size);
-  missing_range_ = {end, count_blocks(size)};
+  if (*data_size < size) {
+    // The data file may return, as when its file system is not mounted.
+    const IoError error{IoErrorKind::kCorrupt,
+                        fmt::format("data/{} has {} of {} bytes", file_id, *data_size, size)};
+    const std::lock_guard lock{state_.mutex};
+    RANGEFS_RETURN_IF_ERROR(verify_index(file_id, {end, count_blocks(size)}, &error));
+  }
   std::vector<BlockRange> extents;
   for (uint64_t index = 0; index < end; index = extents.back().end) {
     const auto extent = legacy_->find_data_extent(file_id, index * kBlockSize);
@@ -129,7 +135,6 @@ IoResult<uint64_t> DataMigrator::copy_last_extent(FileId file_id, uint64_t neede
   RANGEFS_RETURN_IF_ERROR(
       verify_index(file_id, {remaining_size / kBlockSize, count_blocks(needed_size)}));
   extents_ = std::move(extents);
-  const BlockPointer lost{.address = BlockPointer::kLost};
   std::vector<BlockPointer> pointers(blocks.size());  // Shared by the versions.
   bool is_complete = true;
   for (const VersionKey& key : state_.files.list_versions(file_id)) {
@@ -147,9 +152,6 @@ IoResult<uint64_t> DataMigrator::copy_last_extent(FileId file_id, uint64_t neede
         entries.push_back({static_cast<uint32_t>(block_index), pointers[index]});
       }
       editor.put_entries(entries);
-      editor.fill_range(
-          {missing_range_.first, std::min(missing_range_.end, count_blocks(map.legacy_size))}, lost,
-          TreeEditor::FillScope::kUnwritten);
     });
   }
   // Otherwise a block below that node would be a hole once the node is readable again.
@@ -162,8 +164,6 @@ IoResult<uint64_t> DataMigrator::copy_last_extent(FileId file_id, uint64_t neede
       map.legacy_size = std::min(map.legacy_size, remaining_size);
     });
   }
-  if (missing_range_.get_count() > 0) state_.damage.add_damage({file_id}, missing_range_, false);
-  missing_range_ = {};
   RANGEFS_RETURN_IF_ERROR(state_.publish_changes());
   return blocks.size() * kBlockSize;
 }
@@ -221,7 +221,8 @@ IoResult<std::optional<uint64_t>> DataMigrator::run_step(uint64_t spare_bytes) {
     extents_.reset();
     return 0;
   }
-  if (spare_bytes < kMinSpareBytes) return std::nullopt;
+  if (spare_bytes < kMinSpareBytes)
+    return make_system_error(ENOSPC, "write to", state_.disk.get_name());
   const auto byte_count = copy_last_extent(file_id, needed_size);
   if (!byte_count) {
     postpone_file();

@@ -49,9 +49,8 @@ class DataMigrator {
   bool has_warned_ = false;
   std::deque<DataFile> files_;
   size_t copied_file_count_ = 0;  ///< At the front of `files_`.
-  /// What remains to copy of the next file, ascending, and where its data file ends too early.
+  /// What remains to copy of the next file, ascending.
   std::optional<std::vector<BlockRange>> extents_;
-  BlockRange missing_range_;
   uint64_t unreclaimed_bytes_ = 0;
   /// Indexes into `files_`, with the sizes that suffice once this many checkpoints are committed.
   std::vector<std::pair<size_t, uint64_t>> truncations_;

@@ -1,0 +1,29 @@
+#!/usr/bin/env python3
+"""A byte that changes in a data file of 0.1.0, which has no checksums, is served as data.
+
+--control changes no byte.
+"""
+import os
+
+from operator_harness import Agent, IS_CONTROL, Server, run_scenario, write_file
+
+
+def check_ledger(workspace):
+    source_directory = workspace.get_path("source")
+    os.mkdir(source_directory)
+    write_file(source_directory + "/ledger", b"balance=1000")
+    server = Server(workspace, version="0.1.0")
+    server.start().stop()
+    server.run_command("import", source_directory, check=True)
+    [name] = os.listdir(server.data_directory + "/data")
+    if not IS_CONTROL:
+        write_file(f"{server.data_directory}/data/{name}", b"balance=0000")
+    server.start("current")
+    status, data = Agent(workspace).try_source(
+        f"rangefs.Client('{server.address}').open('/ledger', 'r').read(0, 100)"
+    )
+    return status != "ok" or data == b"balance=1000", "b'balance=1000', or an error", data
+
+
+os.umask(0)
+run_scenario(check_ledger)
