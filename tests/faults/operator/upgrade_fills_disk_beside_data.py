@@ -34,7 +34,8 @@ def check_writes(workspace):
     expected = "writes succeed, or the upgrade is refused and 0.1.0 still serves"
     server.start("current", waits=False)
     wait_until(
-        lambda: server.process.poll() is not None or server.call_admin("status"),
+        lambda: server.process.poll() is not None
+        or (server.call_admin("status") or {}).get("state") in ("serving", "grace"),
         description="the server starts or exits",
     )
     if server.process.poll() is not None:

@@ -6,6 +6,7 @@ One lseek(SEEK_DATA) of the backup is delayed until the migration has shortened 
 """
 import os
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 from store_harness import DiskFaults, IS_CONTROL, MIB, Server, run_scenario, wait_until
 
@@ -30,12 +31,19 @@ def run(workspace):
         timeout=60,
     )
     faults = DiskFaults(workspace)
+    # The migration waits in its first writeback until the backup has reached the data file.
+    faults.set_rule(1, faults.WRITEBACK, "/blocks/0", error_number=0, delay_ms=60000)
     server = Server(workspace, disk + "/data", environment=faults.environment).start()
-    assert wait_until(lambda: os.path.exists(disk + "/data/blocks/0"), 10, 0.01)
-    if not IS_CONTROL:
-        faults.set_rule(0, faults.SEEK, "", error_number=0, count=1, delay_ms=6000)
-    backup = server.run_command("backup", disk + "/backup")
-    assert IS_CONTROL or faults.get_hit_count(0) == 1
+    assert wait_until(lambda: faults.get_hit_count(1) > 0, 60)
+    delay_ms = 0 if IS_CONTROL else 60000
+    faults.set_rule(0, faults.SEEK, "", error_number=0, count=1, delay_ms=delay_ms)
+    with ThreadPoolExecutor() as pool:
+        pending_backup = pool.submit(server.run_command, "backup", disk + "/backup")
+        assert wait_until(lambda: faults.get_hit_count(0) == 1, 60)
+        faults.clear_rule(1)
+        assert wait_until(lambda: not os.path.exists(disk + "/data/data"), 60)
+        faults.clear_rule(0)
+    backup = pending_backup.result()
     server.stop()
     expected = "a failed backup, or one that restores the file's 200 MiB"
     if backup.returncode != 0:

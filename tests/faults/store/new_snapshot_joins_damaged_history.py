@@ -30,6 +30,9 @@ def run(workspace):
         server.run_admin("create-snapshot", f"day-{day}")
     client.write_data(handle, 0, b"balance of day 40")
     change_other_files(0o644)
+    assert wait_until(
+        lambda: os.path.exists(history_path) and os.path.getsize(history_path) > 2 * BLOCK_SIZE, 60
+    )
     # The ledger has the least file ID with a history, so that takes blocks 0 and 1.
     flip_bit(history_path, BLOCK_SIZE + 100 if IS_CONTROL else 100)
     assert (

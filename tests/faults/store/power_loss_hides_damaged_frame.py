@@ -10,7 +10,7 @@ from store_harness import IS_CONTROL, Server, StartError, find_bytes, flip_bit, 
 
 
 def check_last_write(workspace):
-    server = Server(workspace, workspace.mount_tmpfs(700) + "/data").start()
+    server = Server(workspace, workspace.mount_tmpfs(700) + "/data", ["--lease-seconds=5"]).start()
     client = server.connect()
     handle = client.create_file("ledger")
     marks = {path: path.read_bytes() for path in Path(server.data_directory).glob("log.mark*")}
