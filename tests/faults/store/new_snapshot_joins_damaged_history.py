@@ -4,10 +4,11 @@
 The server moves its intact version into that history, if the damage is not in the history's last
 block. --control damages the last block, and the new snapshot then stays usable.
 """
+import os
 import time
 
 from history_store import FILLER_COUNT
-from store_harness import BLOCK_SIZE, IS_CONTROL, Server, flip_bit, run_scenario
+from store_harness import BLOCK_SIZE, IS_CONTROL, Server, flip_bit, run_scenario, wait_until
 
 
 def run(workspace):
