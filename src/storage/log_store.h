@@ -272,6 +272,9 @@ class SnapshotInstaller {
   /// Describes the data already on the disk, in 20 bytes for each file, including what an
   /// interrupted installation has stored.
   [[nodiscard]] virtual const std::string& get_manifest() const = 0;
+  /// Changes the manifest so that the sender first discards every file here, which needs the least
+  /// space. Call it before the first chunk.
+  virtual void request_full_copy() = 0;
   /// Takes the chunks in order. Returns true after the last one, when the copy is durable.
   virtual IoResult<bool> install_chunk(std::string_view chunk) = 0;
   /// Makes the blocks of a range unreadable in a restored store. Call before the last chunk.

@@ -77,15 +77,17 @@ NetResult<std::optional<LogPosition>> receive_log(const LogReceiver& receiver, H
 }
 
 NetResult<void> receive_snapshot(const LogReceiver& receiver, const std::string& primary,
-                                 Channel& channel) {
+                                 Channel& channel, bool needs_full_copy) {
   uint32_t primary_version = 0;
   receiver.coordinator.update_member([&](GroupMember& member, TimePoint now) {
     const Heartbeat* heartbeat = member.find_reachable_peer(primary, now);
     if (heartbeat != nullptr) primary_version = heartbeat->protocol_version;
   });
   if (primary_version == 0) return make_net_error(EAGAIN, "its heartbeats do not arrive");
-  const auto convert_error = [](const IoError& error) { return NetError{EIO, error.message}; };
-  const auto installer = receiver.disk.create_installer().map_error(convert_error);
+  const auto convert_error = [](const IoError& error) {
+    return NetError{error.kind == IoErrorKind::kNoSpace ? ENOSPC : EIO, error.message};
+  };
+  const auto installer = receiver.disk.create_installer(needs_full_copy).map_error(convert_error);
   RANGEFS_RETURN_IF_ERROR(installer);
   // Version 1 cannot read the manifest. Without one it sends every file.
   const std::string_view manifest =
@@ -114,6 +116,8 @@ NetResult<void> receive_snapshot(const LogReceiver& receiver, const std::string&
 
 IoResult<> LogReceiver::follow_primary(const Role& role, const std::stop_token& stop_token) const {
   std::string logged_message;
+  bool has_lacked_space = false;
+  bool needs_full_copy = false;
   // A new primary accepts streams a moment after it is announced.
   constexpr Duration kMinRetryDelay = std::chrono::milliseconds{2};
   Duration retry_delay = kMinRetryDelay;
@@ -137,7 +141,14 @@ IoResult<> LogReceiver::follow_primary(const Role& role, const std::stop_token& 
         can_rewind = *is_rewound;
       }
       if (result) {
-        result = receive_snapshot(*this, role.primary, **channel);
+        result =
+            receive_snapshot(*this, role.primary, **channel, std::exchange(needs_full_copy, false));
+        // A file can grow before another shrinks. A second failure shows that the disk is too
+        // small.
+        if (!result && result.error().error_number == ENOSPC) {
+          needs_full_copy = !std::exchange(has_lacked_space, true);
+        }
+        if (result) has_lacked_space = false;
         coordinator.report_catch_up(name, nullptr);
         RANGEFS_RETURN_IF_ERROR(disk.reopen_store());
       }

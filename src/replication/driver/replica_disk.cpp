@@ -164,9 +164,13 @@ IoResult<bool> ReplicaDisk::rewind_log(LogPosition position) {
   return reopen_store().map([&] { return rewound.has_value(); });
 }
 
-IoResult<std::unique_ptr<SnapshotInstaller>> ReplicaDisk::create_installer() {
+IoResult<std::unique_ptr<SnapshotInstaller>> ReplicaDisk::create_installer(bool needs_full_copy) {
   close_store();
-  return SnapshotInstaller::create(disk_, options_);
+  // Discarding the files takes a checkpoint. The store allocates its reserve again when it opens.
+  if (needs_full_copy) RANGEFS_RETURN_IF_ERROR(disk_->resize_reserve(0));
+  auto installer = SnapshotInstaller::create(disk_, options_);
+  if (installer && needs_full_copy) (*installer)->request_full_copy();
+  return installer;
 }
 
 IoResult<> ReplicaDisk::discard_identity() {

@@ -40,8 +40,8 @@ class ReplicaDisk {
   /// Discards the log after `position`, and reopens the store. Returns false if that is impossible.
   IoResult<bool> rewind_log(LogPosition position);
   /// Closes the store. Call `discard_identity` before the first chunk, and `reopen_store` after
-  /// destroying the installer.
-  IoResult<std::unique_ptr<SnapshotInstaller>> create_installer();
+  /// destroying the installer. `needs_full_copy` is for a disk that an earlier attempt has filled.
+  IoResult<std::unique_ptr<SnapshotInstaller>> create_installer(bool needs_full_copy);
   /// Durably selects a new disk ID, so that no in-sync set includes this copy.
   IoResult<> discard_identity();
 

@@ -15,12 +15,12 @@ constexpr uint64_t kCheckpointIntervalBytes = uint64_t{128} << 20;
 /// issued after the backup.
 constexpr uint64_t kMinSkippedEpochs = 4096;
 
-std::string encode_manifest(const AppliedState& state) {
+std::string encode_manifest(const AppliedState& state, bool keeps_files) {
   ManifestHeader header{.snapshot_positions = state.list_snapshot_positions(),
                         .partial_copies = state.header.partial_copies};
   // Without a store ID, the sender discards every file.
   const auto* row = state.rows.find_version(kStoreIdKey, kCurrentPosition);
-  if (row != nullptr && state.header.phase != Phase::kInstallingVersion1) {
+  if (keeps_files && row != nullptr && state.header.phase != Phase::kInstallingVersion1) {
     static_cast<void>(decode_value(row->second.value, header.store_id));
   }
   if (state.header.phase == Phase::kComplete) header.position = state.header.anchor.cursor.position;
@@ -68,11 +68,12 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
     } else {
       return tl::make_unexpected(state.error());
     }
-    manifest_ = encode_manifest(*state_);
+    manifest_ = encode_manifest(*state_, true);
     return {};
   }
 
   [[nodiscard]] const std::string& get_manifest() const override { return manifest_; }
+  void request_full_copy() override { manifest_ = encode_manifest(*state_, false); }
 
   IoResult<bool> install_chunk(std::string_view bytes) override {
     const auto chunk = decode_snapshot_chunk(bytes, chunk_count_);
