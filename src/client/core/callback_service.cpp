@@ -88,7 +88,7 @@ class CallbackCompound {
     if (op == CallbackOp::kRevokeProcess && core_.options.may_revoke_processes) {
       nfs::CallbackRevokeProcessArgs args;
       if (!reader_(args)) return Status::kBadXdr;
-      get_pending_changes(core_).widen_guards();
+      get_pending_changes(core_).widen_guards(args.process_id);
       core_.effects.revoke_process(args.process_id);
       return Status::kOk;
     }

@@ -14,6 +14,16 @@ bool has_lock_in(const EndingLocks& locks, LockRange range) {
          });
 }
 
+bool has_lock_of_process(const EndingLocks& locks, const std::vector<uint32_t>& process_ids) {
+  return !process_ids.empty() &&
+         locks.file->locks.visit_contents([&](const LocalLocks::Contents& contents) {
+           return std::ranges::any_of(contents.process_ids, [&](const auto& entry) {
+             return locks.owner.value_or(entry.first) == entry.first &&
+                    std::ranges::count(process_ids, entry.second) > 0;
+           });
+         });
+}
+
 /// Sends the requests that `has_abandoned_change` no longer holds back.
 void resume_releases(const CoreState& core) {
   for (CoreState* other : core.shared->cores) other->execute(core.now, [](CoreState&) {});
@@ -56,8 +66,8 @@ uint64_t PendingChanges::add_change(Change change, bool is_locked) {
 
 void PendingChanges::set_guards(Change& change, Guards guards) {
   std::atomic<size_t>& count = change.core->shared->indirectly_guarded_count;
-  if (guards >= Guards::kOtherGroups) ++count;
-  if (std::exchange(change.guards, guards) >= Guards::kOtherGroups) --count;
+  if (guards >= Guards::kRevoked) ++count;
+  if (std::exchange(change.guards, guards) >= Guards::kRevoked) --count;
 }
 
 void PendingChanges::end_change(uint64_t serial) {
@@ -95,6 +105,7 @@ PendingChanges::Change* PendingChanges::find_guarded_change(const EndingLocks& l
   for (auto entry = changes_.upper_bound(last_serial); entry != changes_.begin();) {
     Change& change = (--entry)->second;
     if (change.guards >= get_required_guards(change) ||
+        has_lock_of_process(locks, change.revoked_process_ids) ||
         (change.file == locks.file && has_lock_in(locks, change.range))) {
       return &change;
     }
@@ -111,8 +122,11 @@ void PendingChanges::continue_wait(const EndingLocks& locks, uint64_t last_seria
   });
 }
 
-void PendingChanges::widen_guards() {
-  for (auto& [serial, change] : changes_) set_guards(change, Guards::kAll);
+void PendingChanges::widen_guards(uint32_t process_id) {
+  for (auto& [serial, change] : changes_) {
+    change.revoked_process_ids.push_back(process_id);
+    set_guards(change, std::max(change.guards, Guards::kRevoked));
+  }
 }
 
 void PendingChanges::abandon_changes(const FileState* file) {

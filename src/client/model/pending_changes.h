@@ -71,8 +71,8 @@ class PendingChanges {
   void call_after_guarded_changes(const EndingLocks& locks, std::function<void()> action) {
     continue_wait(locks, last_serial_, std::move(action));
   }
-  /// Lets any lock guard the present changes, because locks are about to end without their owner.
-  void widen_guards();
+  /// Lets each lock of the process guard the present changes: it is about to end without its owner.
+  void widen_guards(uint32_t process_id);
 
   /// The changes of `file`, which is retired, or all changes if it is null, are not sent again.
   /// Those in flight may still land.
@@ -88,6 +88,7 @@ class PendingChanges {
     /// Those past their lease deadline, which is what holds the change back. For a client that
     /// serves other processes, each of which waits for its own changes.
     kExpired,
+    kRevoked,  ///< Also those of `Change::revoked_process_ids`.
     /// Also those in other groups. For a blocking call: only another thread can end a lock
     /// meanwhile, and one connection carries both requests in order.
     kOtherGroups,
@@ -101,6 +102,7 @@ class PendingChanges {
     std::weak_ptr<Request> request;  ///< Only if `file` is null.
     bool is_call = false;            ///< See `track_call`.
     Guards guards = Guards::kNone;
+    std::vector<uint32_t> revoked_process_ids;
     /// Set if the change is abandoned: the server refuses it from then on.
     std::optional<TimePoint> expiry;
     std::vector<std::function<void(TimePoint now)>> waiters;
