@@ -129,7 +129,8 @@ AdminResult call_admin_command(const AdminTarget& target, const std::string& nam
   httplib::Client client{socket_path.get_path(), 80};
   client.set_address_family(AF_UNIX);
   AdminJson attributed_arguments = arguments;
-  attributed_arguments["operator"] = get_operator_name();
+  static const std::string kOperatorName = get_operator_name();  // getpwuid is not thread-safe.
+  attributed_arguments["operator"] = kOperatorName;
   return send_command(client, data_directory.native(), name, attributed_arguments, show_progress,
                       reply_timeout);
 }

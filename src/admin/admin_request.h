@@ -21,7 +21,7 @@ struct AdminRequest {
   /// An object. A handler may let the exception for a missing or mistyped member propagate.
   AdminJson arguments;
   /// Shows a line of progress to the caller. Returns false if the caller has disconnected or the
-  /// service is stopping; a long handler should then return.
+  /// service is stopping; a long handler should then return. An empty text only tests for that.
   std::function<bool(const std::string&)> report_progress;
   /// False for an ordinary user of the server host, to whom file permissions may hide names.
   bool may_see_names = true;
@@ -37,6 +37,7 @@ using AdminHandler = std::function<AdminResult(const AdminRequest&)>;
 enum class AdminAccess : uint8_t {
   kReadOnly,    ///< Also served on the monitoring listener.
   kPrivileged,  ///< Served only on the local socket, and recorded in the audit log.
+  kInternal,    ///< Served only on the local socket: a frequent step of another command.
 };
 
 /// One Prometheus sample. Samples with the same name must have different labels.

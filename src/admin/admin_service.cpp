@@ -137,6 +137,7 @@ class AdminService::Implementation : public ServerObserver {
           "the monitoring listener is read-only: run '{}' on the server's host with --data-dir",
           name));
     }
+    if (access == AdminAccess::kInternal) return run_handler(handler, request);
     audit_log.append_event("command", {{"command", name}, {"arguments", request.arguments}});
     auto result = run_handler(handler, request);
     if (!result) {
@@ -326,6 +327,8 @@ void AdminService::attach_server(NfsServer& server, Store& store, std::function<
 }
 
 void AdminService::detach_server() { implementation_->slot.detach_server(); }
+
+const ServerSlot& AdminService::get_server_slot() const { return implementation_->slot; }
 
 tl::expected<void, std::string> AdminService::wait_for_resent_writes(
     const AdminRequest& request, const std::stop_token& stop_token) const {

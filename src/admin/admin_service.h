@@ -18,6 +18,7 @@
 
 namespace rangefs {
 
+class ServerSlot;
 struct AdminOptions {
   /// Receives admin.sock (mode 0600) and audit.log. The caller must hold this directory
   /// exclusively, because an existing admin.sock is replaced.
@@ -53,6 +54,7 @@ class AdminService {
   /// Waits for the built-in commands that are using the server, which never block on I/O. May be
   /// called from a registered handler.
   void detach_server();
+  [[nodiscard]] const ServerSlot& get_server_slot() const;
   /// For a command that copies the store. After a restart, blocks until no client can still resend
   /// an unstable write that others have seen. Returns at once if no server is attached.
   [[nodiscard]] tl::expected<void, std::string> wait_for_resent_writes(

@@ -15,8 +15,15 @@ void check_server_health(const AttachedServer& attached, Health& health) {
                     "--overdue` names the holders",
                     statistics.overdue_recalls));
   }
-  if (const GraceReport grace = attached.server.get_grace_report();
-      grace.is_active && grace.waiting_file_count > 0) {
+  if (const auto file_ids = attached.server.list_restore_marks(); !file_ids.empty()) {
+    const auto paths = attached.store.list_paths(file_ids.front());
+    health.warnings.push_back(fmt::format(
+        "{} files, such as {}, are partly restored and cannot be locked; unless a restore is "
+        "running, restore them again or replace them",
+        file_ids.size(), paths.empty() ? "" : paths.front()));
+  }
+  const GraceReport grace = attached.server.get_grace_report();
+  if (grace.is_active && grace.waiting_file_count > 0) {
     health.warnings.push_back(fmt::format(
         "grace period: {} files wait for {} of {} clients, for at most {:.0f} s; `rangefs admin "
         "grace` names them",

@@ -81,7 +81,7 @@ void add_command_route(httplib::Server& server, const CommandRunner& run_command
     response.set_chunked_content_provider(
         "application/x-ndjson", [=](size_t /*offset*/, httplib::DataSink& sink) {
           const auto report_progress = [&sink](const std::string& text) {
-            return write_line(sink, {{"progress", text}});
+            return text.empty() ? sink.is_writable() : write_line(sink, {{"progress", text}});
           };
           if (const auto result = run_command(name, {arguments, report_progress}, request)) {
             write_result(sink, *result);

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "admin/admin_command.h"
+#include "net/socket.h"
 #include "transfer/backup.h"
 #include "transfer/restore.h"
 #include "transfer/store_check.h"
@@ -41,6 +42,7 @@ CLI::App* add_command(CLI::App& app, const std::shared_ptr<Arguments>& arguments
       ->type_name("DIR")
       ->required();
   return command->callback([=] {
+    raise_descriptor_limit();  // All backups of a chain are open at once.
     TransferReport report{action};
     report.set_skips_volumes(arguments->skips_volumes);
     if (const auto result = run_command(*arguments, report); !result) {

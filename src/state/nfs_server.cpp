@@ -7,6 +7,7 @@
 #include "state/operations/compound_runner.h"
 #include "state/recovery/call_records.h"
 #include "state/recovery/grace.h"
+#include "state/recovery/restore_marks.h"
 #include "state/session/callbacks.h"
 #include "state/session/leases.h"
 
@@ -35,6 +36,12 @@ NfsServer::NfsServer(Store& store, NfsServerOptions options, TimePoint now)
   start_grace(*state_);
   start_call_record_expiry(*state_);
 }
+
+void NfsServer::set_restore_mark(FileId file_id, bool is_marked) {
+  rangefs::set_restore_mark(*state_, file_id, is_marked);
+}
+
+std::vector<FileId> NfsServer::list_restore_marks() { return rangefs::list_restore_marks(*state_); }
 
 NfsServer::~NfsServer() {
   {

@@ -65,6 +65,10 @@ class NfsServer {
   /// Counts the process's lock owners that have locks at the server.
   [[nodiscard]] size_t count_process_owners(uint64_t client_id, uint32_t process_id) const;
 
+  /// See state/recovery/restore_marks.h.
+  void set_restore_mark(FileId file_id, bool is_marked);
+  [[nodiscard]] std::vector<FileId> list_restore_marks();
+
   [[nodiscard]] ServerStatistics get_statistics() const;
   [[nodiscard]] GraceReport get_grace_report() const;
   [[nodiscard]] FileReport describe_file(FileId file_id) const;

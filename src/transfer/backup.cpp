@@ -16,6 +16,7 @@
 #include "transfer/backup_service.h"
 #include "transfer/backup_writer.h"
 #include "transfer/partial_file.h"
+#include "transfer/presence_lock.h"
 #include "transfer/server_priority.h"
 #include "transfer/store_access.h"
 
@@ -114,12 +115,26 @@ class BackupOutput {
     return check_is_replaceable();
   }
 
-  IoResult<> finish_output() {
+  /// Other backups may have run since the start, so this examines the destination and the bases
+  /// again. `ancestry` is that of the base, if `header` has one.
+  IoResult<> finish_output(const std::optional<BackupHeader>& header,
+                           const BackupAncestry& ancestry) {
     // Pipes and most devices refuse fsync with EINVAL.
     if (std::fflush(file_.get()) != 0 || (fsync(fileno(file_.get())) != 0 && errno != EINVAL)) {
       return make_system_error(errno, "write", path_.native());
     }
+    const bool is_increment = header && header->base_backup_id != 0;
+    if (is_increment) RANGEFS_RETURN_IF_ERROR(ancestry.check_not_replaced());
     if (!is_partial_file_) return {};
+    const uint64_t examined_id = replaced_header_.value_or(BackupHeader{}).backup_id;
+    RANGEFS_RETURN_IF_ERROR(check_is_replaceable());
+    if (header) RANGEFS_RETURN_IF_ERROR(check_replaced_store(header->store_id));
+    if (is_increment) RANGEFS_RETURN_IF_ERROR(check_keeps_bases(ancestry));
+    if (header && replaced_header_ && replaced_header_->backup_id != examined_id &&
+        replaced_header_->cursor.position > header->cursor.position) {
+      return make_io_error(IoErrorKind::kInvalid, "a newer backup has been written to {} meanwhile",
+                           path_.native());
+    }
     const UniqueFd directory{open(fs::absolute(path_).parent_path().c_str(), O_RDONLY | O_CLOEXEC)};
     if (!rename_partial_file(path_) || (directory && fsync(directory.get()) != 0)) {
       return make_system_error(errno, "write", path_.native());
@@ -139,6 +154,7 @@ class BackupOutput {
   }
 
   IoResult<> check_is_replaceable() {
+    replacement_lock_ = lock_byte(path_, kReplacementLockOffset);
     StdioFile file{std::fopen(path_.c_str(), "re"), std::fclose};
     if (!file && errno != ENOENT) return make_system_error(errno, "open", path_.native());
     std::error_code error;
@@ -155,6 +171,7 @@ class BackupOutput {
 
   fs::path path_;
   bool is_partial_file_ = false;
+  UniqueFd replacement_lock_;
   std::optional<StoreId> replaced_store_id_;
   std::optional<BackupHeader> replaced_header_;
   TransferReport& report_;
@@ -225,6 +242,7 @@ IoResult<std::string> select_base(const BackupOptions& options, const BackupOutp
       replaced && ancestry.may_continue_with(*replaced)) {
     return fmt::format("it may need the backup in {}", options.backup_path.native());
   }
+  if (const auto checked = ancestry.check_not_replaced(); !checked) return checked.error().message;
   if (ancestry.defect.empty()) ancestry.defect = find_defect(*base);
   if (!ancestry.defect.empty()) return ancestry.defect;
   request.base = base->get_header();
@@ -303,10 +321,8 @@ IoResult<> create_backup(const BackupOptions& options, TransferReport& report) {
   // The existing backup may have the only copy of what this one lacks.
   if (omissions.has_lost_data() || staleness) {
     RANGEFS_RETURN_IF_ERROR(output.keep_existing_backup());
-    if (header) RANGEFS_RETURN_IF_ERROR(output.check_replaced_store(header->store_id));
-    if (request.base) RANGEFS_RETURN_IF_ERROR(output.check_keeps_bases(ancestry));
   }
-  return output.finish_output();
+  return output.finish_output(header, ancestry);
 }
 
 }  // namespace rangefs

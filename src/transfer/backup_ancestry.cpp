@@ -1,5 +1,7 @@
 #include "transfer/backup_ancestry.h"
 
+#include "transfer/presence_lock.h"
+
 namespace rangefs {
 namespace {
 
@@ -55,6 +57,18 @@ bool BackupAncestry::may_continue_with(const BackupHeader& backup) const {
          backup.cursor.position <= headers.back().cursor.position;
 }
 
+IoResult<> BackupAncestry::check_not_replaced() const {
+  for (const auto& [backup_id, path] : paths) {
+    if (!is_byte_locked(UniqueFd{open(path.c_str(), O_RDONLY | O_CLOEXEC)},
+                        kReplacementLockOffset)) {
+      const auto file = open_regular_backup(path);
+      if (!file || file->get_header()->backup_id == backup_id) continue;
+    }
+    return make_io_error(IoErrorKind::kInvalid, "another backup replaces the base {}", path);
+  }
+  return {};
+}
+
 std::string find_defect(BackupFile& backup) {
   BackupOmissions omissions;
   if (const auto verified = backup.verify_contents(omissions); !verified) {
@@ -70,6 +84,9 @@ BackupAncestry trace_ancestry(const BackupFile& backup) {
   for (const BackupFile* file = &backup; file != nullptr; file = base ? &*base : nullptr) {
     const uint64_t base_id = ancestry.headers.emplace_back(*file->get_header()).base_backup_id;
     ancestry.lineage = file->get_lineage();
+    if (std::error_code error; fs::is_regular_file(file->get_name(), error)) {
+      ancestry.paths.emplace(file->get_header()->backup_id, file->get_name());
+    }
     const bool is_cycle =
         std::ranges::count(ancestry.headers, base_id, &BackupHeader::backup_id) > 0;
     if (ancestry.reaches_full_backup() || is_cycle) return ancestry;

@@ -4,10 +4,15 @@
 
 namespace rangefs {
 
+/// A running backup locks this byte of the file that it will replace. See presence_lock.h.
+inline constexpr off_t kReplacementLockOffset = INT64_MAX - 1;
+
 /// What the file system shows of the chain of a backup.
 struct BackupAncestry {
   /// The backup and the bases that were found, newest first.
   std::vector<BackupHeader> headers;
+  /// Of those that are regular files, by backup ID.
+  absl::btree_map<uint64_t, std::string> paths;
   /// That of the last of `headers`.
   BackupLineage lineage;
   /// Why the chain certainly cannot be restored. Empty if it is complete, or if a base is merely
@@ -18,6 +23,8 @@ struct BackupAncestry {
   [[nodiscard]] bool includes(const BackupHeader& backup) const;
   /// Whether `backup` could be one of the bases that were not found.
   [[nodiscard]] bool may_continue_with(const BackupHeader& backup) const;
+  /// Fails if another backup has replaced one of `paths` since the trace, or is about to.
+  [[nodiscard]] IoResult<> check_not_replaced() const;
 };
 
 /// Looks for each base at the path that its increment records, and then beside that increment.

@@ -11,12 +11,18 @@ namespace {
 class DifferenceCopier {
  public:
   DifferenceCopier(const StoreView& source, FileId file_id, const client::File& target,
-                   uint64_t target_size, TransferReport& report)
+                   uint64_t target_size, absl::FunctionRef<IoResult<>()> on_first_change,
+                   TransferReport& report)
       : source_(source),
         file_id_(file_id),
         target_(target),
         target_size_(target_size),
+        on_first_change_(on_first_change),
         report_(report) {}
+
+  IoResult<> begin_change() {
+    return std::exchange(outcome_.has_changed, true) ? IoResult<>{} : on_first_change_();
+  }
 
   /// Ranges must ascend.
   IoResult<> copy_range(uint64_t offset, uint64_t end_offset) {
@@ -39,7 +45,7 @@ class DifferenceCopier {
     return {};
   }
 
-  [[nodiscard]] bool has_written() const { return has_written_; }
+  [[nodiscard]] CopyOutcome get_outcome() const { return outcome_; }
   /// The first byte of the source that could not be read, and the number of such bytes.
   [[nodiscard]] DataExtent get_damage() const { return damage_; }
 
@@ -53,7 +59,7 @@ class DifferenceCopier {
       next_target_data_ = found.value_or(UINT64_MAX);
     }
     if (next_target_data_ >= end_offset) return {};
-    has_written_ = true;
+    RANGEFS_RETURN_IF_ERROR(begin_change());
     return convert_result(target_.deallocate({offset, end_offset - offset}));
   }
 
@@ -63,6 +69,10 @@ class DifferenceCopier {
     if (expected.empty()) {
       if (damage_.length == 0) damage_.offset = offset;
       damage_.length += length;
+      std::byte byte{};
+      for (size_t start = 0; start < length && !outcome_.has_wrong_data; start += kBlockSize) {
+        outcome_.has_wrong_data = target_.read(offset + start, {&byte, 1}).has_value();
+      }
       return {};
     }
     current_.resize(length);
@@ -77,6 +87,7 @@ class DifferenceCopier {
       size_t end = start;
       while (end < length && !is_block_equal(end)) end = std::min(end + kBlockSize, length);
       if (end == start) continue;
+      RANGEFS_RETURN_IF_ERROR(begin_change());
       const auto promise = std::make_shared<std::promise<client::Result<void>>>();
       writes.push_back(promise->get_future());
       target_.write_async(
@@ -84,7 +95,6 @@ class DifferenceCopier {
           client::Stability::kStable,
           [promise](const client::Result<void>& result) { promise->set_value(result); });
       report_.add_bytes(end - start);
-      has_written_ = true;
       start = end;
     }
     for (const auto& write : writes) write.wait();  // They refer to the buffer.
@@ -96,9 +106,10 @@ class DifferenceCopier {
   FileId file_id_;
   const client::File& target_;
   uint64_t target_size_;  ///< Before the restore.
+  absl::FunctionRef<IoResult<>()> on_first_change_;
   TransferReport& report_;
   uint64_t next_target_data_ = 0;  ///< The target has a hole from the last range up to here.
-  bool has_written_ = false;
+  CopyOutcome outcome_;
   DataExtent damage_;
   std::string buffer_;
   std::string current_;
@@ -106,12 +117,16 @@ class DifferenceCopier {
 
 }  // namespace
 
-IoResult<bool> copy_differences(const StoreView& source, const FileMetadata& file,
-                                const client::File& target, uint64_t target_size,
-                                const std::optional<std::vector<DataExtent>>& changes,
-                                std::string_view target_path, TransferReport& report) {
-  if (target_size != file.size) RANGEFS_RETURN_IF_ERROR(convert_result(target.set_size(file.size)));
-  DifferenceCopier copier{source, file.file_id, target, target_size, report};
+IoResult<CopyOutcome> copy_differences(const StoreView& source, const FileMetadata& file,
+                                       const client::File& target, uint64_t target_size,
+                                       const std::optional<std::vector<DataExtent>>& changes,
+                                       absl::FunctionRef<IoResult<>()> on_first_change,
+                                       std::string_view target_path, TransferReport& report) {
+  DifferenceCopier copier{source, file.file_id, target, target_size, on_first_change, report};
+  if (target_size != file.size) {
+    RANGEFS_RETURN_IF_ERROR(copier.begin_change());
+    RANGEFS_RETURN_IF_ERROR(convert_result(target.set_size(file.size)));
+  }
   const uint64_t tail_offset = changes ? target_size / kBlockSize * kBlockSize : 0;
   const bool has_tail = !changes || target_size < file.size;
   for (const DataExtent& range : changes.value_or(std::vector<DataExtent>{})) {
@@ -125,7 +140,7 @@ IoResult<bool> copy_differences(const StoreView& source, const FileMetadata& fil
                     "and were not restored; restore the file from another one",
                     target_path, damage.length, damage.offset));
   }
-  return copier.has_written() || target_size != file.size;
+  return copier.get_outcome();
 }
 
 }  // namespace rangefs

@@ -16,13 +16,20 @@ IoResult<T> convert_result(const client::Result<T>& result) {
   }
 }
 
+struct CopyOutcome {
+  bool has_changed = false;
+  /// The source is damaged in a range where the target has zeros or the data of another version.
+  bool has_wrong_data = false;
+};
+
 /// Gives `target`, of `target_size` bytes, the size and contents of `file`, durably, by writing
 /// only the blocks that differ or cannot be read. `changes`, if present, covers every difference
-/// below `target_size`. Returns whether anything was written. Damage in the source is reported as a
-/// problem of `target_path`, and the rest is copied.
-IoResult<bool> copy_differences(const StoreView& source, const FileMetadata& file,
-                                const client::File& target, uint64_t target_size,
-                                const std::optional<std::vector<DataExtent>>& changes,
-                                std::string_view target_path, TransferReport& report);
+/// below `target_size`. Calls `on_first_change` before it changes anything. Damage in the source is
+/// reported as a problem of `target_path`, and the rest is copied.
+IoResult<CopyOutcome> copy_differences(const StoreView& source, const FileMetadata& file,
+                                       const client::File& target, uint64_t target_size,
+                                       const std::optional<std::vector<DataExtent>>& changes,
+                                       absl::FunctionRef<IoResult<>()> on_first_change,
+                                       std::string_view target_path, TransferReport& report);
 
 }  // namespace rangefs

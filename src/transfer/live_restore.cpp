@@ -1,6 +1,7 @@
 #include "transfer/live_restore.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <future>
@@ -62,6 +63,9 @@ class LiveRestore {
     plan_links();
     if (report_.get_problem_count() == 0) run_in_parallel(&LiveRestore::lock_file);
     if (report_.get_problem_count() == 0) run_in_parallel(&LiveRestore::check_plan);
+    if (const auto loaded = load_server_state(); !loaded && !is_cancelled_) {
+      report_.add_problem(loaded.error().message);
+    }
     if (report_.get_problem_count() > 0) {
       run_in_parallel(&LiveRestore::close_file);
       return make_io_error(IoErrorKind::kInvalid, "nothing was restored");
@@ -174,14 +178,55 @@ class LiveRestore {
     return {};
   }
 
+  [[nodiscard]] IoResult<AdminJson> run_server_step(const AdminJson& arguments) const {
+    if (options_.is_stop_requested()) return make_io_error(IoErrorKind::kIo, "interrupted");
+    return options_.run_server_step(arguments).map_error([](const std::string& message) {
+      return IoError{IoErrorKind::kIo, message};
+    });
+  }
+
+  /// Call it once the files are locked, so that no other restore changes their marks.
+  IoResult<> load_server_state() {
+    const auto state = run_server_step(AdminJson::object());
+    RANGEFS_RETURN_IF_ERROR(state);
+    for (const AdminJson& file_id : state->at("marked_files"))
+      marked_ids_.insert(file_id.get<FileId>());
+    return state->at("serves_root") == true ? IoResult<>{} : check_is_within_volumes();
+  }
+
+  /// Clients reach only the volumes of a group that does not serve the root.
+  [[nodiscard]] IoResult<> check_is_within_volumes() const {
+    for (const Entry& entry : entries_) {
+      if (entry.node && (entry.is_ancestor || options_.target_path.empty())) continue;
+      const auto& node = entry.node ? entry.node : entry.parent->node;
+      if (node && node->attributes.volume_id == entries_.front().node->attributes.volume_id) {
+        return make_io_error(
+            IoErrorKind::kInvalid,
+            "{} is outside the volumes of this group, where no client can reach it",
+            entry.path.empty() ? "/" : entry.path);
+      }
+    }
+    return {};
+  }
+
+  [[nodiscard]] IoResult<> set_mark(const Entry& entry, bool is_marked) const {
+    return run_server_step({{"file_id", entry.node->attributes.file_id}, {"is_marked", is_marked}})
+        .map([](const AdminJson&) {});
+  }
+
+  /// Whether the name still has the file that it has in the source.
+  [[nodiscard]] bool has_source_file(const Entry* entry) const {
+    // A filehandle ends with the file's ID and generation.
+    const std::string identity = encode_xdr(entry->source.file_id, entry->source.generation);
+    return options_.target_path.empty() && entry->node->handle.bytes.ends_with(identity);
+  }
+
   /// Of the entries that are links to one file on the server, the one whose source that file takes.
   /// Null if it is another file than each source, and has a link that the restore must not change.
   [[nodiscard]] Entry* select_writer(const std::vector<Entry*>& links) const {
     const client::Node& node = *links.front()->node;
     for (Entry* entry : links) {
-      // A filehandle ends with the file's ID and generation.
-      const std::string identity = encode_xdr(entry->source.file_id, entry->source.generation);
-      if (options_.target_path.empty() && node.handle.bytes.ends_with(identity)) return entry;
+      if (has_source_file(entry)) return entry;
     }
     return links.size() >= node.attributes.link_count ? links.front() : nullptr;
   }
@@ -193,13 +238,17 @@ class LiveRestore {
     for (Entry& entry : entries_) {
       if (is_directory(entry) || !entry.node) continue;
       entries_by_handle[entry.node->handle.bytes].push_back(&entry);
+      if (has_source_file(&entry)) entries_by_source.try_emplace(entry.source.file_id, &entry);
     }
     for (const auto& [handle, links] : entries_by_handle) {
       Entry* writer = select_writer(links);
+      if (writer != nullptr &&
+          entries_by_source.try_emplace(writer->source.file_id, writer).first->second != writer) {
+        writer = nullptr;  // Its name becomes a link to the other writer of that source.
+      }
       for (Entry* entry : links) {
-        if (entry == writer) {
-          entries_by_source.try_emplace(entry->source.file_id, entry);
-        } else if (writer != nullptr && writer->source.file_id == entry->source.file_id) {
+        if (entry == writer) continue;
+        if (writer != nullptr && writer->source.file_id == entry->source.file_id) {
           entry->first_link = writer;
         } else {
           entry->unlinked_node = std::exchange(entry->node, std::nullopt);
@@ -277,71 +326,107 @@ class LiveRestore {
     return {};
   }
 
-  IoResult<> unlink_file(const Entry& entry) {
-    if (!entry.unlinked_node) return {};
-    return convert_result(client_.remove(entry.parent->node->handle, entry.name));
+  /// A repeated restore uses the same name, and so removes what an interrupted one has left.
+  static std::string get_temporary_name(const Entry& entry) {
+    return fmt::format(".rangefs-restore-{:016x}", compute_checksum(entry.name));
   }
 
-  IoResult<> create_node(Entry& entry) {
+  IoResult<client::Node> create_temporary_node(
+      const Entry& entry,
+      absl::FunctionRef<client::Result<client::Node>(const std::string& name)> create_node) {
+    const client::Handle& parent = entry.parent->node->handle;
+    const std::string name = get_temporary_name(entry);
+    const auto node = create_node(name);
+    if (node || get_errno(node.error()) != EEXIST) return convert_result(node);
+    const auto file = client_.open_at(parent, name, {.first_lock = kWholeFileLock});
+    if (!file && get_errno(file.error()) == EAGAIN) {
+      return make_io_error(IoErrorKind::kInvalid, "another restore is creating it");
+    }
+    RANGEFS_RETURN_IF_ERROR(convert_result(client_.remove(parent, name)));
+    return convert_result(create_node(name));
+  }
+
+  IoResult<> rename_temporary_node(const Entry& entry, const std::string& name) {
+    const client::Handle& parent = entry.parent->node->handle;
+    const auto renamed = std::make_shared<std::promise<client::Result<void>>>();
+    auto future = renamed->get_future();
+    client_.rename_async(
+        parent, get_temporary_name(entry), parent, name, {},
+        [renamed](const client::Result<void>& outcome) { renamed->set_value(outcome); },
+        {.no_replace = !entry.unlinked_node || name != entry.name});
+    return convert_result(future.get());
+  }
+
+  client::Result<client::Node> create_node(Entry& entry, const std::string& name) {
+    const client::Handle& parent = entry.parent->node->handle;
     const FileMetadata& source = entry.source;
-    const client::NodeSpecification specification{static_cast<client::FileType>(source.type), 0700,
-                                                  source_.read_symlink(source.file_id).value_or(""),
-                                                  source.device_major, source.device_minor};
     entry.is_created = true;
-    return convert_result(
-               client_.create_node(entry.parent->node->handle, entry.name, specification))
-        .map([&](const client::Node& node) { entry.node = node; });
+    if (source.type != FileType::kRegular) {
+      return client_.create_node(parent, name,
+                                 {static_cast<client::FileType>(source.type), 0700,
+                                  source_.read_symlink(source.file_id).value_or(""),
+                                  source.device_major, source.device_minor});
+    }
+    const auto file = client_.open_at(
+        parent, name,
+        {.creation = client::Creation::kCreateNew, .mode = 0600, .first_lock = kWholeFileLock});
+    RANGEFS_RETURN_IF_ERROR(file);
+    entry.file = *file;
+    return file->get_node();
+  }
+
+  /// Gives a new node its data and attributes, and then its name.
+  IoResult<> create_complete_node(Entry& entry) {
+    const auto node = create_temporary_node(
+        entry, [&](const std::string& name) { return create_node(entry, name); });
+    RANGEFS_RETURN_IF_ERROR(node);
+    entry.node = *node;
+    std::string name = entry.name;
+    const auto outcome =
+        entry.source.type == FileType::kRegular ? restore_data(entry) : CopyOutcome{};
+    if (outcome && outcome->has_wrong_data) {
+      const std::string suffix = fmt::format(".incomplete-{}", node->attributes.file_id);
+      name = name.substr(0, NAME_MAX - suffix.size()) + suffix;
+      report_.print_note(
+          fmt::format("the intact data of {} is in {}/{}", entry.path, entry.parent->path, name));
+    }
+    auto result = outcome.and_then([&](CopyOutcome) { return restore_attributes(entry, true); })
+                      .and_then([&] { return rename_temporary_node(entry, name); });
+    if (!result)
+      static_cast<void>(client_.remove(entry.parent->node->handle, get_temporary_name(entry)));
+    if (!result || name != entry.name) entry.node.reset();
+    return result;
   }
 
   IoResult<> create_directory(Entry& entry) {
     if (!is_directory(entry) || entry.node) return {};
     RANGEFS_RETURN_IF_ERROR(check_path(entry));
-    return entry.is_ancestor ? create_ancestor(entry) : create_node(entry);
-  }
-
-  /// It gets its name after its owner and mode, because a repeated restore would not correct those.
-  IoResult<> create_ancestor(Entry& entry) {
-    const client::Handle& parent = entry.parent->node->handle;
-    const FileMetadata& source = entry.source;
-    const std::string name = fmt::format(".rangefs-restore-{}", source.file_id);
-    static_cast<void>(client_.remove(parent, name));
-    const auto node = convert_result(client_.create_node(parent, name, {.mode = 0700}));
-    RANGEFS_RETURN_IF_ERROR(node);
-    RANGEFS_RETURN_IF_ERROR(convert_result(client_.set_attributes(
-        node->handle, {.mode = source.mode, .uid = source.uid, .gid = source.gid})));
-    const auto renamed = std::make_shared<std::promise<client::Result<void>>>();
-    auto result = renamed->get_future();
-    client_.rename_async(
-        parent, name, parent, entry.name, {},
-        [renamed](const client::Result<void>& outcome) { renamed->set_value(outcome); },
-        {.no_replace = true});
-    RANGEFS_RETURN_IF_ERROR(convert_result(result.get()));
-    entry.node = *node;
-    entry.is_created = true;
-    return {};
+    // A repeated restore does not correct the owner and mode of an ancestor.
+    if (entry.is_ancestor) return create_complete_node(entry);
+    return convert_result(create_node(entry, entry.name)).map([&](const client::Node& node) {
+      entry.node = node;
+    });
   }
 
   IoResult<> restore_file(Entry& entry) {
     if (is_directory(entry) || entry.first_link != nullptr) return {};
     RANGEFS_RETURN_IF_ERROR(check_path(entry));
-    RANGEFS_RETURN_IF_ERROR(unlink_file(entry));
-    const auto is_changed =
-        entry.source.type == FileType::kRegular ? restore_data(entry) : restore_special_file(entry);
-    RANGEFS_RETURN_IF_ERROR(is_changed);
-    return restore_attributes(entry, *is_changed);
+    const bool is_regular = entry.source.type == FileType::kRegular;
+    if (entry.node && !is_regular && !is_special_file_equal(entry)) {
+      entry.unlinked_node = std::exchange(entry.node, std::nullopt);
+    }
+    if (!entry.node) return create_complete_node(entry);
+    if (!is_regular) return restore_attributes(entry, false);
+    const auto outcome = restore_data(entry);
+    RANGEFS_RETURN_IF_ERROR(outcome);
+    const bool is_marked =
+        outcome->has_changed || marked_ids_.contains(entry.node->attributes.file_id);
+    if (is_marked && !outcome->has_wrong_data) RANGEFS_RETURN_IF_ERROR(set_mark(entry, false));
+    // This also makes the removal of the mark durable.
+    return restore_attributes(entry, is_marked);
   }
 
-  /// Both return whether they changed anything.
-  IoResult<bool> restore_data(Entry& entry) {
-    if (!entry.node) {
-      const auto file = convert_result(client_.open_at(
-          entry.parent->node->handle, entry.name,
-          {.creation = client::Creation::kCreateNew, .mode = 0600, .first_lock = kWholeFileLock}));
-      RANGEFS_RETURN_IF_ERROR(file);
-      entry.file = *file;
-      entry.node = file->get_node();
-      entry.is_created = true;
-    }
+  IoResult<CopyOutcome> restore_data(Entry& entry) {
     const auto attributes = convert_result(entry.file.get_attributes());
     RANGEFS_RETURN_IF_ERROR(attributes);
     entry.node->attributes = *attributes;
@@ -349,23 +434,18 @@ class LiveRestore {
     if (options_.list_changes && attributes->file_id == entry.source.file_id) {
       changes = options_.list_changes(entry.source);
     }
-    return copy_differences(source_, entry.source, entry.file, attributes->size, changes,
+    const auto mark_file = [&] { return entry.is_created ? IoResult<>{} : set_mark(entry, true); };
+    return copy_differences(source_, entry.source, entry.file, attributes->size, changes, mark_file,
                             entry.path, report_);
   }
 
-  IoResult<bool> restore_special_file(Entry& entry) {
-    if (entry.node) {
-      const client::Attributes& attributes = entry.node->attributes;
-      const bool is_equal = entry.source.type == FileType::kSymlink
-                                ? client_.read_link(entry.node->handle).value_or("") ==
-                                      source_.read_symlink(entry.source.file_id).value_or("")
-                                : attributes.device_major == entry.source.device_major &&
-                                      attributes.device_minor == entry.source.device_minor;
-      if (is_equal) return false;
-      RANGEFS_RETURN_IF_ERROR(
-          convert_result(client_.remove(entry.parent->node->handle, entry.name)));
-    }
-    return create_node(entry).map([] { return true; });
+  bool is_special_file_equal(const Entry& entry) {
+    const client::Attributes& attributes = entry.node->attributes;
+    return entry.source.type == FileType::kSymlink
+               ? client_.read_link(entry.node->handle).value_or("") ==
+                     source_.read_symlink(entry.source.file_id).value_or("")
+               : attributes.device_major == entry.source.device_major &&
+                     attributes.device_minor == entry.source.device_minor;
   }
 
   /// A directory that exists keeps its times, because it keeps its newer entries.
@@ -388,7 +468,7 @@ class LiveRestore {
       changes.modify_time = {source.modify_time.seconds, source.modify_time.nanoseconds};
     }
     RANGEFS_RETURN_IF_ERROR(convert_result(client_.set_attributes(entry.node->handle, changes)));
-    report_.add_file();
+    if (!entry.is_ancestor || !is_changed) report_.add_file();  // An ancestor gets here twice.
     return {};
   }
 
@@ -399,10 +479,11 @@ class LiveRestore {
       return {};
     }
     RANGEFS_RETURN_IF_ERROR(check_path(entry));
-    RANGEFS_RETURN_IF_ERROR(unlink_file(entry));
-    return convert_result(client_.create_link(entry.first_link->node->handle,
-                                              entry.parent->node->handle, entry.name))
-        .map([&](const client::Node&) { report_.add_file(); });
+    const auto link_file = [&](const std::string& name) {
+      return client_.create_link(entry.first_link->node->handle, entry.parent->node->handle, name);
+    };
+    RANGEFS_RETURN_IF_ERROR(create_temporary_node(entry, link_file));
+    return rename_temporary_node(entry, entry.name).map([&] { report_.add_file(); });
   }
 
   IoResult<> finish_directory(Entry& entry) {
@@ -423,7 +504,8 @@ class LiveRestore {
   client::Client& client_;
   TransferReport& report_;
   const std::atomic<bool>& is_cancelled_;
-  std::deque<Entry> entries_;  ///< A parent precedes its children.
+  absl::flat_hash_set<FileId> marked_ids_;  ///< By earlier restores.
+  std::deque<Entry> entries_;               ///< A parent precedes its children.
 };
 
 }  // namespace
@@ -441,7 +523,7 @@ IoResult<> restore_live_tree(const StoreView& source, const LiveRestoreOptions& 
       client::Client::connect({.addresses = {"unix:" + directory.get_path(kAdminNfsSocketName)},
                                .use_delegations = false,
                                .credentials = client::Credentials{},
-                               .name = "rangefs restore",
+                               .name = kRestoreClientName,
                                .on_event = on_event});
   if (!client) return make_io_error(IoErrorKind::kIo, "{}", format_error(client.error()));
   auto result = std::async(std::launch::async, [&] {
@@ -449,7 +531,7 @@ IoResult<> restore_live_tree(const StoreView& source, const LiveRestoreOptions& 
   });
   while (result.wait_for(std::chrono::milliseconds{20}) != std::future_status::ready) {
     report.print_progress_if_due();
-    if (options.stop_token.stop_requested()) is_cancelled = true;
+    if (options.is_stop_requested()) is_cancelled = true;
     if (is_cancelled) (*client)->shut_down();
   }
   if (is_cancelled)

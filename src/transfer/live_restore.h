@@ -1,8 +1,8 @@
 #pragma once
 
 #include <filesystem>
-#include <stop_token>
 
+#include "admin/admin_request.h"
 #include "storage/store_view.h"
 #include "transfer/transfer_report.h"
 
@@ -15,7 +15,9 @@ struct LiveRestoreOptions {
   /// If set, gives ranges that cover every difference between a file of the source and the server's
   /// file of the same ID, or nothing if that is unknown. Otherwise all data is compared.
   std::function<std::optional<std::vector<DataExtent>>(const FileMetadata& source)> list_changes;
-  std::stop_token stop_token;
+  /// Runs kRestoreStepCommandName on the server. Both functions must be thread-safe.
+  std::function<AdminResult(const AdminJson& arguments)> run_server_step;
+  std::function<bool()> is_stop_requested = [] { return false; };
 };
 
 /// Makes a file or subtree of a running server equal to that of `source`, in place. Files that the
@@ -24,6 +26,8 @@ struct LiveRestoreOptions {
 /// It acts as an NFS client, so the server recalls delegations and advances change attributes as
 /// for any writer. It holds an exclusive lock on every file from before the first change until
 /// after the last. If one is refused, or a name has a file of another type, nothing is changed.
+/// A new file gets its name when it is complete. For one that exists, see
+/// state/recovery/restore_marks.h.
 IoResult<> restore_live_tree(const StoreView& source, const LiveRestoreOptions& options,
                              TransferReport& report);
 

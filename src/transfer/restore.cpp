@@ -131,12 +131,17 @@ IoResult<> restore_path_from_backup(const BackupPaths& backup_paths,
   if (health->at("serving") != true) {
     return make_io_error(IoErrorKind::kInvalid, "this server is not the primary: run this there");
   }
-  auto chain = open_chain(backup_paths, report);
-  RANGEFS_RETURN_IF_ERROR(chain);
-  const auto view = load_backup_view(*chain, options.source_path);
+  const auto view = open_chain(backup_paths, report).and_then([&](BackupChain&& chain) {
+    auto loaded = load_backup_view(chain, options.source_path);
+    chain.report_damage(report);
+    return loaded;
+  });
   RANGEFS_RETURN_IF_ERROR(view);
-  chain->report_damage(report);
-  return restore_live_tree(**view, options, report);
+  LiveRestoreOptions remote_options = options;
+  remote_options.run_server_step = [&](const AdminJson& arguments) {
+    return call_admin_command(options.data_directory, kRestoreStepCommandName, arguments);
+  };
+  return restore_live_tree(**view, remote_options, report);
 }
 
 IoResult<> restore_path_from_snapshot(const std::string& snapshot_name,

@@ -1,10 +1,10 @@
 #include "transfer/server_priority.h"
 
-#include <fcntl.h>
 #include <sys/file.h>
 
 #include "base/periodic_thread.h"
 #include "base/time.h"
+#include "transfer/presence_lock.h"
 
 namespace rangefs {
 namespace {
@@ -13,19 +13,6 @@ constexpr off_t kServerOffset = 0;
 constexpr off_t kBackupOffset = 1;
 constexpr std::chrono::milliseconds kPollInterval{20};
 constexpr std::chrono::seconds kPreemptionTimeout{30};
-
-/// A directory that cannot be opened is reported when its store is opened.
-UniqueFd lock_byte(const std::filesystem::path& path, off_t offset) {
-  UniqueFd directory{open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
-  struct flock lock = {.l_type = F_RDLCK, .l_start = offset, .l_len = 1};
-  fcntl(directory.get(), F_OFD_SETLK, &lock);
-  return directory;
-}
-
-bool is_byte_locked(const UniqueFd& directory, off_t offset) {
-  struct flock lock = {.l_type = F_WRLCK, .l_start = offset, .l_len = 1};
-  return fcntl(directory.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
-}
 
 }  // namespace
 

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/time/time.h>
 
+#include "admin/server_slot.h"
 #include "transfer/live_restore.h"
 #include "transfer/store_access.h"
 
@@ -83,8 +84,29 @@ AdminResult delete_snapshot(const Reference& reference, const AdminRequest& requ
   return reply_when_durable(reference, *position, {{"deleted", name}});
 }
 
+AdminResult run_restore_step(const ServerSlot& slot, bool serves_root, const Reference& reference,
+                             const AdminRequest& request) {
+  const auto attached = slot.get_server();
+  if (!attached) return tl::make_unexpected(kNotServingMessage);
+  if (!request.arguments.contains("file_id")) {
+    return AdminJson{{"marked_files", attached->server.list_restore_marks()},
+                     {"serves_root", serves_root}};
+  }
+  const bool is_marked = request.arguments.at("is_marked");
+  // A truncation would succeed, and the writes after it would not.
+  if (is_marked && (reference.store.get_statistics().is_out_of_space ||
+                    reference.store.get_space_usage().available_bytes == 0)) {
+    return describe_failure(StoreError::kNoSpace, {});
+  }
+  attached->server.set_restore_mark(request.arguments.at("file_id"), is_marked);
+  return AdminJson::object();
+}
+
+using StoreHandler = std::function<AdminResult(const Reference&, const AdminRequest&)>;
+
 AdminResult restore_from_snapshot(const std::filesystem::path& data_directory,
-                                  const Reference& reference, const AdminRequest& request) {
+                                  const StoreHandler& run_step, const Reference& reference,
+                                  const AdminRequest& request) {
   LogStore& store = reference.store;
   const auto view = store.open_view(request.arguments.at("snapshot").get<std::string>());
   if (!view) return tl::make_unexpected(view.error().message);
@@ -105,11 +127,15 @@ AdminResult restore_from_snapshot(const std::filesystem::path& data_directory,
     auto ranges = store.list_changed_ranges(file.file_id, file.change, kMaxChangedRangeCount);
     return ranges ? std::optional{std::move(*ranges)} : std::nullopt;
   };
-  const IoResult<> restored =
-      restore_live_tree(**view,
-                        {data_directory, request.arguments.at("path"), request.arguments.at("to"),
-                         list_changes, cancellation.get_token()},
-                        report);
+  const IoResult<> restored = restore_live_tree(
+      **view,
+      {data_directory, request.arguments.at("path"), request.arguments.at("to"), list_changes,
+       [&](const AdminJson& arguments) { return run_step(reference, {arguments}); },
+       [&] {
+         if (!request.report_progress("")) cancellation.request_stop();
+         return cancellation.stop_requested();
+       }},
+      report);
   if (!restored) return tl::make_unexpected(restored.error().message);
   const TransferCounts counts = report.get_counts();
   return AdminJson{{"files", counts.file_count},
@@ -121,7 +147,7 @@ AdminResult restore_from_snapshot(const std::filesystem::path& data_directory,
 }  // namespace
 
 void add_snapshot_commands(AdminService& admin, const std::filesystem::path& data_directory,
-                           const StoreSlot& serving_slot) {
+                           const StoreSlot& serving_slot, bool serves_root) {
   const auto add_command = [&](const char* name, AdminAccess access, auto handler) {
     admin.add_command(
         name, access, [&serving_slot, handler](const AdminRequest& request) -> AdminResult {
@@ -135,8 +161,11 @@ void add_snapshot_commands(AdminService& admin, const std::filesystem::path& dat
   add_command("create-snapshot", AdminAccess::kPrivileged,
               std::bind_front(create_snapshot, std::cref(admin)));
   add_command("delete-snapshot", AdminAccess::kPrivileged, delete_snapshot);
+  const StoreHandler run_step =
+      std::bind_front(run_restore_step, std::cref(admin.get_server_slot()), serves_root);
+  add_command(kRestoreStepCommandName, AdminAccess::kInternal, run_step);
   add_command(kRestoreCommandName, AdminAccess::kPrivileged,
-              std::bind_front(restore_from_snapshot, data_directory));
+              std::bind_front(restore_from_snapshot, data_directory, run_step));
 }
 
 }  // namespace rangefs

@@ -5,11 +5,14 @@
 
 namespace rangefs {
 
+/// With "file_id" and "is_marked", sets a restore mark. Without, returns "marked_files" and
+/// "serves_root".
+inline constexpr const char* kRestoreStepCommandName = "restore-step";
 inline constexpr const char* kRestoreCommandName = "restore";
 
 /// Registers the commands that list, create and delete named snapshots, and restore from one.
 /// `serving_slot` holds the store while this server serves it, and must outlive `admin.stop()`.
 void add_snapshot_commands(AdminService& admin, const std::filesystem::path& data_directory,
-                           const StoreSlot& serving_slot);
+                           const StoreSlot& serving_slot, bool serves_root = true);
 
 }  // namespace rangefs

@@ -107,6 +107,14 @@ MetadataUpdate make_metadata(const SourceFile& source) {
           .modify_time = make_timestamp(source.status.st_mtim)};
 }
 
+/// Equal for the links of one version of a file. An inode number alone may have been reused.
+using LinkKey = std::tuple<dev_t, ino_t, off_t, int64_t, int64_t>;
+
+LinkKey make_link_key(const struct stat& status) {
+  return {status.st_dev, status.st_ino, status.st_size, status.st_ctim.tv_sec,
+          status.st_ctim.tv_nsec};
+}
+
 bool is_unchanged(const FileMetadata& file, const struct stat& status) {
   return file.type == get_file_type(status.st_mode) &&
          file.size == static_cast<uint64_t>(status.st_size) &&
@@ -219,7 +227,7 @@ class TreeImporter {
         find_imported_links(path / entry.name, entry.file_id, depth + 1);
       } else if (status.st_nlink > 1 &&
                  is_unchanged(store_->get_metadata(entry.file_id).value(), status)) {
-        linked_file_ids_.try_emplace(std::pair{status.st_dev, status.st_ino}, entry.file_id);
+        linked_file_ids_.try_emplace(make_link_key(status), entry.file_id);
       }
     }
   }
@@ -276,7 +284,7 @@ class TreeImporter {
 
   IoResult<> import_file(const SourceFile& source, FileId directory_id) {
     const struct stat& status = source.status;
-    const std::pair inode{status.st_dev, status.st_ino};
+    const LinkKey inode = make_link_key(status);
     const auto existing_id = store_->lookup_name(directory_id, source.name);
     if (existing_id) {
       const FileMetadata existing = store_->get_metadata(*existing_id).value();
@@ -380,7 +388,7 @@ class TreeImporter {
   TransferReport& report_;
   /// Eight writes and their metadata fill a log frame, and a log of 4 MiB accepts them.
   std::string buffer_ = std::string(size_t{252} << 10, '\0');
-  absl::flat_hash_map<std::pair<dev_t, ino_t>, FileId> linked_file_ids_;
+  absl::flat_hash_map<LinkKey, FileId> linked_file_ids_;
   uint64_t entry_count_ = 0;
   bool is_store_unusable_ = false;
   std::mutex event_mutex_;

@@ -13,8 +13,8 @@ TIMEOUT_SECONDS = 60
 ETCD_URL = "http://127.0.0.1:2379"
 
 
-def wait_until(predicate, description):
-    deadline = time.monotonic() + TIMEOUT_SECONDS
+def wait_until(predicate, description, timeout_seconds=TIMEOUT_SECONDS):
+    deadline = time.monotonic() + timeout_seconds
     while not (result := predicate()):
         assert time.monotonic() < deadline, f"timed out waiting for {description}"
         time.sleep(0.05)
@@ -106,6 +106,9 @@ class Group:
     def check_command(self, member, *arguments):
         result = self.run_command(member, *arguments)
         assert result.returncode == 0, result
+
+    def get_state(self, member):
+        return json.loads(self.run_command(member, "admin", "--json", "status").stdout).get("state")
 
     def wait_for_primary(self):
         """Returns the primary, once every running member is in sync."""

@@ -14,6 +14,7 @@ RECORD_KEYS = [(f"/ledgers/{file}", record) for file in range(4) for record in r
 BACKUP_NAMES = ["sunday", "monday", "tuesday"]
 RULE_TEXT = "[[client]]\nnetwork = '127.0.0.0/8'\npaths = ['/ledgers', '/load']"
 RULE_DELAY_SECONDS = 2
+LEASE_SECONDS = 90
 PROCEDURE_NAMES = """rotate_backups restore_snapshot replace_member replace_disk kill_primary
     lose_etcd_data continue_with_last_copy restore_lost_group toggle_rules""".split()
 
@@ -197,6 +198,12 @@ class Procedures:
         group.check_command(self.select_member(), "restore", group.directory / BACKUP_NAMES[0])
         group.start_members(*group.members)
         self.records = records
+        # A restored store accepts no lock or write until its source's leases have ended.
+        wait_until(
+            lambda: group.get_state(group.wait_for_primary()) == "serving",
+            "the end of the grace period",
+            LEASE_SECONDS + TIMEOUT_SECONDS,
+        )
         self.load = Load(group.list_addresses())
         self.write_records()
         self.take_backup(BACKUP_NAMES[2], BACKUP_NAMES[1])

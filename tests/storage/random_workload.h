@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "storage/format.h"
+#include "storage/restore_record.h"
 #include "storage/store_fixture.h"
 
 namespace rangefs {
@@ -31,6 +32,7 @@ inline std::string describe_store(Store& store) {
   }
   const RecoveryRecords records = store.get_recovery_records();
   for (const ClientRecord& client : records.clients) {
+    if (client.identity == kRestoreRecordIdentity) continue;
     text += fmt::format("client {} {} {}\n", client.record_id, client.identity, client.file_ids);
   }
   return text + fmt::format("lease {}\n", records.lease_seconds);

@@ -328,8 +328,57 @@ TEST_F(RunningServerTest, ABackupOfADamagedStoreHasEverythingElseAndNamesTheFile
 
   EXPECT_THAT(run_on_server(1, {"restore", backup, "--path", "/", "--to", "/copy"}),
               HasSubstr("/copy/ledger: 4096 bytes, the first at offset 8192"));
-  EXPECT_EQ(read_file("/copy/ledger", 12288), tail);
+  EXPECT_FALSE(client_->resolve_path("/copy/ledger"));
+  const auto entries = client_->read_directory(get_node("/copy").handle, 0).value().entries;
+  const std::string name = std::ranges::min(entries, {}, &client::DirectoryEntry::name).name;
+  EXPECT_THAT(name, testing::StartsWith("ledger.incomplete-"));
+  EXPECT_EQ(read_file("/copy/" + name, 12288), tail);
   EXPECT_EQ(read_file("/copy/other"), "intact");
+}
+
+TEST_F(RunningServerTest, APartlyRestoredFileCannotBeLockedUntilARestoreCompletes) {
+  const std::string intact_backup = directory_.get_path("intact");
+  const std::string damaged_backup = directory_.get_path("damaged");
+  const std::string ledger = std::string(8192, 'a') + "marker";
+  write_file("/ledger", ledger);
+  run_on_server(0, {"backup", intact_backup});
+  damage_block("marker");
+  run_on_server(1, {"backup", damaged_backup});
+  write_file("/ledger", std::string(12288, 'n'));
+  run_on_server(1, {"restore", damaged_backup, "--path", "/ledger"});
+  const auto lock_after_restart = [&] {
+    client_.reset();
+    server_.restart();
+    client_ = client::Client::connect({.addresses = {server_.get_address()}}).value();
+    return client_->open("/ledger").value().lock({});
+  };
+  const auto locked = client_->open("/ledger").value().lock({});
+  ASSERT_FALSE(locked);
+  EXPECT_EQ(get_errno(locked.error()), EIO);
+  EXPECT_FALSE(lock_after_restart());
+  EXPECT_THAT(run_on_server(0, {"admin", "health"}), HasSubstr("/ledger, are partly restored"));
+  run_on_server(0, {"restore", intact_backup, "--path", "/ledger"});
+  EXPECT_TRUE(lock_after_restart());
+  EXPECT_EQ(read_file("/ledger"), ledger);
+}
+
+TEST_F(RunningServerTest, ARestoredStoreServesOnlyReadsDuringItsFirstLeaseEvenAfterARestart) {
+  const std::string backup = directory_.get_path("backup");
+  write_file("/ledger", "sunday");
+  run_on_server(0, {"backup", backup});
+  client_.reset();
+  ASSERT_EQ(server_.terminate(), 0);
+  std::filesystem::remove_all(server_.get_data_directory());
+  run_on_server(0, {"restore", backup});
+  server_.start();
+  server_.restart();
+  client_ = client::Client::connect({.addresses = {server_.get_address()}}).value();
+  const client::File file = client_->open("/ledger", {.access = client::Access::kRead}).value();
+  EXPECT_EQ(read_file(file), "sunday");
+  constexpr std::chrono::milliseconds kTimeout{300};
+  EXPECT_FALSE(file.lock({.type = client::LockType::kShared, .timeout = kTimeout}));
+  EXPECT_FALSE(client_->open("/ledger", {.timeout = kTimeout}));
+  EXPECT_THAT(run_on_server(0, {"admin", "grace"}), HasSubstr("before the restore"));
 }
 
 TEST_F(RunningServerTest, ARestoreFailsIfTheSnapshotSharesTheDamagedBlock) {

@@ -81,7 +81,8 @@ void begin_metadata_recalls(Compound& compound, FileState& file) {
 
 Status wait_for_grace_and_recall(Compound& compound, FileState& file, FileUse use,
                                  LockRange range) {
-  const bool is_server_wide = compound.get_server().is_in_server_wide_grace;
+  const bool is_server_wide =
+      compound.get_server().must_wait_for_server_wide_grace(use == FileUse::kRead);
   if ((is_server_wide || file.grace_count > 0) &&
       !is_delegated_use(file, compound.get_client(), use)) {
     if (is_server_wide) return Status::kGrace;

@@ -85,7 +85,8 @@ bool has_other_user(const ServerState& server, const FileState& file, const Clie
 
 bool is_contended(const ServerState& server, const FileState& file, const Client& client) {
   return is_reserved_for_others(server, file, client) || file.grace_count > 0 ||
-         server.is_in_server_wide_grace || !file.parked_compounds.empty() ||
+         server.is_in_server_wide_grace || file.has_restore_mark ||
+         !file.parked_compounds.empty() ||
          std::ranges::any_of(
              file.lock_waiters,
              [](const LockWaiter& waiter) { return waiter.parked_compound != nullptr; }) ||

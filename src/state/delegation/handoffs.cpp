@@ -9,7 +9,8 @@ namespace rangefs {
 bool are_ranges_allowed(const ServerState& server, const FileState& file) {
   // In the grace period an absent client may still be granting locks.
   return server.options.grant_range_delegations &&
-         !(file.grace_count > 0 || server.is_in_server_wide_grace || file.stale_pages);
+         !(file.grace_count > 0 || server.is_in_server_wide_grace || file.has_restore_mark ||
+           file.stale_pages);
 }
 
 Delegation& add_range_delegation(ServerState& server, FileState& file, Holder& holder) {

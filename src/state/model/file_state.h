@@ -155,6 +155,7 @@ struct FileState {
   std::mutex mutex;
   bool is_removed = false;  ///< From the file table: look the file up again.
   bool is_orphan = false;
+  bool has_restore_mark = false;        ///< See state/recovery/restore_marks.h.
   std::unique_ptr<LastPath> last_path;  ///< Only of an orphan.
 
   /// By client serial. The inline entries save a cache miss on each request.
@@ -228,7 +229,7 @@ struct FileState {
   [[nodiscard]] bool is_idle() const {
     return holders.empty() && !advance_record && grace_count == 0 && !coverage &&
            parked_compounds.empty() && lock_waiters.empty() && reservations.empty() &&
-           waits.empty();
+           waits.empty() && !has_restore_mark;
   }
 };
 

@@ -80,6 +80,9 @@ inline bool is_referral(const FileMetadata& file) {
   return (file.volume_id & kReferralVolumeFlag) != 0;
 }
 
+/// The start of the client owner of a live restore.
+inline constexpr const char* kRestoreClientName = "rangefs restore";
+
 /// Where a referral leads.
 struct RemoteVolume {
   uint32_t volume_id = 0;                ///< Includes kReferralVolumeFlag.

@@ -60,6 +60,10 @@ struct ServerState {
   }
   [[nodiscard]] LeaseTime get_lease_time() const { return lease_time.load(); }
   [[nodiscard]] bool may_reply() const { return !options.may_reply || options.may_reply(); }
+  /// The former clients of a restored store cannot reclaim or resend, so a reader need not wait.
+  [[nodiscard]] bool must_wait_for_server_wide_grace(bool is_read) const {
+    return is_in_server_wide_grace && (options.has_server_wide_grace || !is_read);
+  }
   /// Makes every later reply wait until `position` is durable.
   void raise_barrier(LogPosition position);
   /// Wraps `action` for the store: it runs as an event, unless the server is gone by then.
@@ -77,7 +81,8 @@ struct ServerState {
   alignas(64) std::atomic<LeaseTime> lease_time{};
   /// A revocation is durable before any conflicting grant is reported (RFC 8881 section 8.4.3).
   std::atomic<LogPosition> barrier_position = 0;
-  /// Only with `options.has_server_wide_grace`. Never becomes true after the start.
+  /// With `options.has_server_wide_grace`, and in a restored store. Never becomes true after the
+  /// start.
   std::atomic<bool> is_in_server_wide_grace = false;
   TimePoint last_tick_time;
 
@@ -98,6 +103,9 @@ struct ServerState {
   DirectoryLeaseTable directory_leases;
   DirectoryCacheTable directory_caches;
   std::vector<std::weak_ptr<Compound>> directory_waiters;  ///< For the answer to a recall.
+
+  std::mutex restore_mutex;                       ///< Precedes a file's mutex.
+  std::map<FileId, uint64_t> restore_record_ids;  ///< See state/recovery/restore_marks.h.
 
   std::shared_mutex volume_mutex;
   std::map<uint32_t, RemoteVolume> remote_volumes;

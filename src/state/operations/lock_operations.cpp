@@ -13,6 +13,7 @@
 #include "state/model/stateids.h"
 #include "state/operations/operations.h"
 #include "state/recovery/grace.h"
+#include "state/recovery/restore_marks.h"
 
 namespace rangefs {
 namespace {
@@ -188,6 +189,10 @@ Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
   RANGEFS_RETURN_IF_ERROR(check_lock_limits(compound, *file, args, lock));
   const LockRequest request{owner, lock};
   RANGEFS_RETURN_IF_ERROR(arbitrate_lock(compound, *file, args, request));
+  if (is_refused_by_restore_mark(*file, client)) {
+    wake_lock_waiters(*compound.context, *file, lock.range);
+    return Status::kIo;
+  }
 
   if (!is_new_owner) state.lock->version.increment_seqid();
   const LockState& lock_state =

@@ -111,7 +111,9 @@ Status check_open_arguments(const Compound& compound, const nfs::OpenArgs& args)
   }
   if (claim == ClaimType::kPrevious || args.claim.has_delegation_stateid()) return Status::kOk;
   // RFC 8881 sections 18.51.3 and 8.4.2.1. Checked here so that no file is created.
-  return compound.get_client().is_reclaim_complete && !compound.get_server().is_in_server_wide_grace
+  const bool is_read = (args.share_access & nfs::kShareWrite) == 0 && !args.create;
+  return compound.get_client().is_reclaim_complete &&
+                 !compound.get_server().must_wait_for_server_wide_grace(is_read)
              ? Status::kOk
              : Status::kGrace;
 }

@@ -5,10 +5,12 @@
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/recovery/file_grace.h"
 #include "state/recovery/last_paths.h"
+#include "state/recovery/restore_marks.h"
 #include "state/recovery/wildcard_records.h"
 #include "state/session/client_record.h"
 #include "state/session/leases.h"
 #include "state/session/sessions.h"
+#include "storage/restore_record.h"
 
 namespace rangefs {
 namespace {
@@ -69,7 +71,8 @@ void load_file_records(ServerState& server, const RecoveryRecords& records) {
   for (const ClientRecord& record : records.clients) {
     if (!recoveries.contains(record.record_id) && !kept_ids.contains(record.record_id) &&
         !load_guard_record(server, record, is_recorded) && !load_last_path(server, record) &&
-        !load_lock_user(server, record) && !load_downgrade(server, record, is_recorded)) {
+        !load_restore_mark(server, record) && !load_lock_user(server, record) &&
+        !load_downgrade(server, record, is_recorded)) {
       server.store.erase_client_record(record.record_id);
     }
   }
@@ -135,18 +138,22 @@ void start_grace(ServerState& server) {
   if (records.lease_seconds != 0) server.directory_caches.inherit_leases(server.last_tick_time);
   std::ranges::sort(records.clients, {}, &ClientRecord::record_id);
   auto wildcards = load_wildcard_records(records);
+  bool is_restored = false;
   for (const ClientRecord& record : records.clients) {
     server.next_record_id = std::max(server.next_record_id.load(), record.record_id + 1);
     StoredIdentity identity;
     const bool is_readable = XdrReader{record.identity}(identity) &&
                              (identity.version == StoredIdentity::kVersion ||
                               identity.version == StoredIdentity::kFencedVersion);
-    if (record.file_ids.empty() && !wildcards.contains(record.record_id) &&
+    const bool is_restore_record = record.identity == kRestoreRecordIdentity;
+    is_restored |= is_restore_record;
+    if (!is_restore_record && record.file_ids.empty() && !wildcards.contains(record.record_id) &&
         !(is_readable && server.options.has_server_wide_grace)) {
       continue;
     }
     // No client matches an unreadable identity, so its files wait for the whole grace period.
     if (!is_readable) identity = {};
+    if (is_restore_record) identity.host = "(clients from before the restore)";
     FileAccessMap files = load_recorded_files(server, record);
     for (const auto& [file_id, access] : files) {
       add_grace_reference(server, *server.files.lock_file(file_id));
@@ -171,9 +178,9 @@ void start_grace(ServerState& server) {
   if (!server.absent_clients.empty()) {
     const std::chrono::seconds previous_lease{records.lease_seconds};
     longest_lease = std::max(longest_lease, previous_lease);
-    server.grace_end = previous_lease + kMaxTickGap;
+    server.grace_end = (is_restored ? longest_lease : previous_lease) + kMaxTickGap;
     server.timers.add_timer(server.grace_end, expire_absent_clients);
-    server.is_in_server_wide_grace = server.options.has_server_wide_grace;
+    server.is_in_server_wide_grace = server.options.has_server_wide_grace || is_restored;
   }
   if (longest_lease.count() != records.lease_seconds) {
     server.raise_barrier(server.store.put_lease_seconds(longest_lease.count()));

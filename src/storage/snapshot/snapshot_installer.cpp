@@ -1,5 +1,6 @@
 #include "storage/checkpoint/recovery.h"
 #include "storage/log/log_file.h"
+#include "storage/restore_record.h"
 #include "storage/retention/version_archiver.h"
 #include "storage/snapshot/replica_format.h"
 
@@ -136,6 +137,8 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
   IoResult<> complete_installation(LogCursor cursor) {
     if (use_ == SnapshotUse::kRestore) {
       cursor.position += (kMinSkippedEpochs + random_source_() % kMinSkippedEpochs) << kEpochShift;
+      state_->apply_operation(
+          {OperationKind::kPutRow, make_client_key(1), 0, kRestoreRecordIdentity}, 0);
     }
     for (const auto& [file_id, range] : lost_ranges_) {
       state_->files.fill_blocks(file_id, range, BlockPointer::kLost, 0);

@@ -2,14 +2,23 @@
 """A backup just after a crash lacks an unstable write that had returned and that another client had
 read.
 
-The server is killed before it logs the write, and the writer is paused during the backup.
+The server is killed before it logs the write, and the writer is paused until the backup waits.
 --control makes the write stable.
 """
 import shutil
 import signal
 import time
 
-from operator_harness import Agent, IS_CONTROL, Server, read_file, run_rangefs, run_scenario
+from operator_harness import (
+    Agent,
+    IS_CONTROL,
+    Server,
+    get_program,
+    read_file,
+    run_rangefs,
+    run_scenario,
+    wait_until,
+)
 
 
 def check_backup(workspace):
@@ -32,13 +41,19 @@ def check_backup(workspace):
         backup, store, tree = (
             workspace.get_path(f"{name}{attempt}") for name in ("backup", "store", "tree")
         )
-        result = server.run_command("backup", backup)
+        log_name = f"backup{attempt}.log"
+        process = workspace.start_process(
+            [get_program(), "backup", backup, "--data-dir", server.data_directory], log_name
+        )
+        wait_until(
+            lambda: process.poll() is not None or "may resend" in workspace.read_log(log_name)
+        )
         writer.process.send_signal(signal.SIGCONT)
         current = writer.run_source(
             "(file.commit(), reader.read(0, 3), client.close(), other.close())[1]"
         )
-        if result.returncode != 0:
-            continue
+        if process.wait(120) != 0:
+            return False, "status 0", workspace.read_log(log_name)
         run_rangefs("restore", backup, "--data-dir", store, check=True)
         run_rangefs("export", tree, "--data-dir", store, check=True)
         shutil.rmtree(store)

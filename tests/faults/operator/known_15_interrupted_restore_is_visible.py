@@ -1,13 +1,15 @@
 #!/usr/bin/env python3
 """After an interrupted live restore, a client that locks the file reads a mixture of both versions.
 
---control does not interrupt the restore.
+The restore is killed; with --crash, the server too. --control does not interrupt the restore.
 """
-import time
+import signal
+import sys
 
-from operator_harness import Agent, HarnessError, IS_CONTROL, Server, get_program, run_scenario
+from operator_harness import Agent, IS_CONTROL, Server, run_scenario
+from stopped_command import start_stopped_command
 
-MIB_COUNT = 100
+MIB_COUNT = 6
 
 
 def check_restore(workspace):
@@ -16,42 +18,27 @@ def check_restore(workspace):
     agent.run_source(f"file = rangefs.Client('{server.address}').open('/ledger', 'c+')")
     fill_source = f"for index in range({MIB_COUNT}): file.write(index << 20, %r * (1 << 20))"
     agent.run_source(fill_source % b"o")
-    server.run_command("admin", "create-snapshot", "old", check=True)
+    backup_path = workspace.get_path("old.rangefs")
+    server.run_command("backup", backup_path, check=True)
     agent.run_source(fill_source % b"n")
-    restore = workspace.start_process(
-        [
-            get_program(),
-            "restore",
-            "--snapshot",
-            "old",
-            "--path",
-            "/ledger",
-            "--data-dir",
-            server.data_directory,
-        ],
-        "restore.log",
+    arguments = ["restore", backup_path, "--path", "/ledger"]
+    restore = start_stopped_command(
+        workspace, [*arguments, "--data-dir", server.data_directory], STOP_AT_READ="1"
     )
-    if not IS_CONTROL:
-        agent.run_source(
-            "import os\nwhile file.read(10 << 20, 1) != b'o':"
-            f" pass\nos.kill({server.process.pid}, 9)"
-        )
-        server.process.wait(60)
+    restore.send_signal(signal.SIGCONT if IS_CONTROL else signal.SIGKILL)
+    restore.wait(60)
+    if "--crash" in sys.argv:
+        server.stop(signal.SIGKILL)
         server.start()
-    if (restore.wait(60) == 0) != IS_CONTROL:
-        raise HarnessError(f"the restore exited with {restore.returncode}")
-    start_time = time.monotonic()
-    agent.run_source("lock = file.lock()", timeout=100)
-    wait = time.monotonic() - start_time
-    data = agent.run_source(f"b''.join(file.read(index << 20, 1) for index in range({MIB_COUNT}))")
-    return (
-        len(set(data)) == 1,
-        "one version",
-        (
-            f"{data.count(b'o')} MiB old and {data.count(b'n')} MiB new, after a lock wait of"
-            f" {wait:.1f} s"
-        ),
-    )
+
+    read_source = f"file.read(0, {MIB_COUNT} << 20)[:: 1 << 20]"
+    expected = b"o" * MIB_COUNT
+    status, message = agent.try_source("lock = file.lock()", timeout=100)
+    if "Input/output error" in str(message):
+        server.run_command(*arguments, check=True)
+        status, message = agent.try_source("lock = file.lock()", timeout=100)
+    actual = agent.run_source(read_source) if status == "ok" else f"{status}: {message}"
+    return actual == expected, f"{expected}, after EIO until the restore is repeated", actual
 
 
 run_scenario(check_restore)

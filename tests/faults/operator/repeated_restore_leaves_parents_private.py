@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A repeated `restore --path` exits with 0 but leaves the re-created parent directories root:0700.
 
-The first restore is interrupted with SIGINT. --control does not interrupt it.
+The first restore is interrupted with SIGKILL. --control does not interrupt it.
 """
 import os
 import signal
@@ -11,17 +11,17 @@ from operator_harness import (
     HarnessError,
     IS_CONTROL,
     Server,
-    get_program,
     run_scenario,
     wait_until,
     write_file,
 )
+from stopped_command import start_stopped_command
 
 
 def check_parents(workspace):
     source = workspace.get_path("source")
     os.makedirs(source + "/clients/acme")
-    write_file(source + "/clients/acme/2026.ledger", os.urandom(1 << 20) * 100)
+    write_file(source + "/clients/acme/2026.ledger", os.urandom(1 << 20) * 4)
     for name in ("", "/clients", "/clients/acme", "/clients/acme/2026.ledger"):
         os.chown(source + name, 1017, 500)
     server = Server(workspace)
@@ -42,17 +42,10 @@ def check_parents(workspace):
     subprocess.run(["rm", "-r", mountpoint + "/clients/acme"], check=True, **as_owner)
 
     arguments = ["restore", backup, "--path", "/clients/acme/2026.ledger"]
-    first = workspace.start_process(
-        [get_program(), *arguments, "--data-dir", server.data_directory],
-        "restore.log",
-        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+    first = start_stopped_command(
+        workspace, [*arguments, "--data-dir", server.data_directory], STOP_AT_READ="1"
     )
-    if not IS_CONTROL:
-        wait_until(
-            lambda: "acme" in os.listdir(mountpoint + "/clients"),
-            description="the restore creates acme",
-        )
-        first.send_signal(signal.SIGINT)
+    first.send_signal(signal.SIGCONT if IS_CONTROL else signal.SIGKILL)
     if (first.wait(60) == 0) != IS_CONTROL:
         raise HarnessError(f"the first restore exited with {first.returncode}")
     repeated = wait_until(

@@ -1,0 +1,31 @@
+#!/usr/bin/env python3
+"""After a failover, a standby's backup does not wait for a client that may resend unstable writes.
+
+--control takes the backup on the primary.
+"""
+import signal
+
+from operator_harness import Agent, Group, IS_CONTROL, get_program, run_scenario, wait_until
+
+
+def check_backup(workspace):
+    group = Group(workspace).start()
+    failed = group.wait_in_sync()
+    writer = Agent(workspace)
+    writer.run_source(
+        f"file = rangefs.Client({group.address.split(',')}).open('/ledger', 'c+');"
+        "lock = file.lock(); file.write(0, b'new', stable=False)"
+    )
+    writer.process.send_signal(signal.SIGSTOP)
+    failed.stop(signal.SIGKILL)
+    primary = wait_until(lambda: group.find_primary(2), 60)
+    (standby,) = set(group.members) - {failed, primary}
+    data_directory = (primary if IS_CONTROL else standby).data_directory
+    backup = workspace.start_process(
+        [get_program(), "backup", workspace.get_path("full"), "--data-dir", data_directory], "log"
+    )
+    wait_until(lambda: backup.poll() is not None or "may resend" in workspace.read_log("log"), 60)
+    return backup.poll() != 0, "the backup waits or fails", f"status {backup.poll()}"
+
+
+run_scenario(check_backup)

@@ -1,0 +1,27 @@
+// With LD_PRELOAD, stops the process at its first fsync if STOP_AT_FSYNC is set, or when it lists
+// the extended attributes of the path STOP_AT_PATH.
+// With STOP_AT_READ, it stops at its third pread of 1 MiB.
+#define _GNU_SOURCE
+#include <signal.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+int fsync(int descriptor) {
+  static int call_count;
+  if (getenv("STOP_AT_FSYNC") != NULL && call_count++ == 0) raise(SIGSTOP);
+  return syscall(SYS_fsync, descriptor);
+}
+
+ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
+  static _Atomic int call_count;
+  if (getenv("STOP_AT_READ") != NULL && size == 1 << 20 && ++call_count == 3) raise(SIGSTOP);
+  return syscall(SYS_pread64, descriptor, buffer, size, offset);
+}
+
+ssize_t llistxattr(const char* path, char* list, size_t size) {
+  const char* stop_path = getenv("STOP_AT_PATH");
+  if (stop_path != NULL && strcmp(path, stop_path) == 0) raise(SIGSTOP);
+  return syscall(SYS_llistxattr, path, list, size);
+}
