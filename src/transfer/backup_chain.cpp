@@ -8,15 +8,10 @@ namespace {
 using Interval = boost::icl::right_open_interval<uint64_t>;
 using IntervalSet = boost::icl::interval_set<uint64_t, std::less, Interval>;
 
-std::pair<int64_t, uint32_t> get_create_time(const BackupFile& file) {
-  const Timestamp time = file.get_header().value_or(BackupHeader{}).create_time;
-  return {time.seconds, time.nanoseconds};
-}
-
 bool is_older(const BackupFile& first, const BackupFile& second) {
   const auto get_age = [](const BackupFile& file) {
     return std::pair{file.get_header().value_or(BackupHeader{}).cursor.position,
-                     get_create_time(file)};
+                     file.get_create_time()};
   };
   return get_age(first) < get_age(second);
 }
@@ -24,7 +19,7 @@ bool is_older(const BackupFile& first, const BackupFile& second) {
 /// After the rollback of a data directory, positions do not tell which backup is the newest.
 IoResult<> check_is_newest(const BackupFile& newest, const std::vector<BackupFile>& unused_files) {
   for (const BackupFile& file : unused_files) {
-    if (get_create_time(file) <= get_create_time(newest)) continue;
+    if (file.get_create_time() <= newest.get_create_time()) continue;
     return make_io_error(IoErrorKind::kInvalid,
                          "{} was taken after {} but does not continue it; name only one of them, "
                          "with its bases",
@@ -47,6 +42,8 @@ IoResult<BackupChain> BackupChain::open(const std::vector<std::filesystem::path>
   RANGEFS_RETURN_IF_ERROR(chain);
   // A newer backup could follow one that is not needed.
   for (BackupFile& file : files) RANGEFS_RETURN_IF_ERROR(file.skip_contents());
+  // The time of a backup of format version 1 is known only now.
+  RANGEFS_RETURN_IF_ERROR(check_is_newest(chain->get_newest(), files));
   return chain;
 }
 

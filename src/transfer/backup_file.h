@@ -39,6 +39,10 @@ class BackupFile {
   /// Precondition: `is_regular_file()`.
   [[nodiscard]] bool has_complete_end() const;
 
+  /// In format version 1, the time of its last change to a file, once `skip_contents` has read it.
+  [[nodiscard]] Timestamp get_create_time() const {
+    return header_ ? header_->create_time : last_change_time_;
+  }
   /// The error for the first damaged data frame that has been read.
   [[nodiscard]] const IoResult<>& get_data_status() const { return data_status_; }
   /// Known once the rows are read. Absent in a backup of 0.3.0 or earlier. See kEpochStartKey.
@@ -91,6 +95,7 @@ class BackupFile {
   uint64_t frame_count_ = 0;
   absl::btree_map<FileId, uint64_t> file_sizes_;  ///< Of the regular files.
   std::optional<LogPosition> epoch_start_;
+  Timestamp last_change_time_;
   IoResult<> data_status_;
 };
 

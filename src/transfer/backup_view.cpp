@@ -12,6 +12,9 @@ namespace {
 
 /// A multiple of every file system's block size, so that no two files share a block.
 constexpr uint64_t kRegionAlignment = uint64_t{64} << 10;
+/// A file gets a region of the spool file for each part of this size that has data, because the
+/// sizes of sparse files can add up to more than the file system allows.
+constexpr uint64_t kMaxRegionSize = uint64_t{64} << 20;
 
 class BackupView final : public StoreView {
  public:
@@ -78,32 +81,33 @@ class BackupView final : public StoreView {
         lost->second < offset + output.size()) {
       return make_io_error(IoErrorKind::kCorrupt, "the backup lacks byte {}", lost->second);
     }
-    const auto read = read_fully(spool_.get(), regions_.at(file_id).offset + offset, output);
-    if (!read) return make_system_error(read.error(), "read", spool_name_);
-    return {};
+    std::ranges::fill(output, '\0');
+    return visit_regions(
+        file_id, {offset, output.size()}, [&](uint64_t start, DataExtent part) -> IoResult<> {
+          const auto read =
+              read_fully(spool_.get(), part.offset, output.subspan(start - offset, part.length));
+          if (!read) return make_system_error(read.error(), "read", spool_name_);
+          return {};
+        });
   }
 
   [[nodiscard]] IoResult<DataExtent> find_data_extent(FileId file_id,
                                                       uint64_t offset) const override {
-    const DataExtent region = regions_.at(file_id);
-    const auto extent = seek_data_extent(spool_.get(), region.offset + offset);
-    if (!extent) return make_system_error(extent.error(), "seek in", spool_name_);
-    const uint64_t start = extent->offset - region.offset;
-    const bool has_data = extent->length > 0 && start < region.length;
+    auto extent = find_spooled_extent(file_id, offset);
+    RANGEFS_RETURN_IF_ERROR(extent);
     // A lost range counts as data, so that its reader gets an error.
     if (const auto lost = lost_offsets_.upper_bound({file_id, offset});
         lost != lost_offsets_.end() && lost->first.first == file_id &&
-        (!has_data || lost->second < start)) {
+        (extent->length == 0 || lost->second < extent->offset)) {
       const uint64_t lost_start = std::max(lost->second, offset);
       return DataExtent{lost_start, lost->first.second - lost_start};
     }
-    if (!has_data) return DataExtent{};
-    return DataExtent{start, std::min(extent->length, region.length - start)};
+    return extent;
   }
 
   [[nodiscard]] IoResult<std::vector<DataExtent>> list_changed_ranges(
       FileId file_id, LogPosition /*since_position*/) const override {
-    return std::vector<DataExtent>{{0, regions_.at(file_id).length}};
+    return std::vector<DataExtent>{{0, file_sizes_.at(file_id)}};
   }
 
  private:
@@ -125,7 +129,7 @@ class BackupView final : public StoreView {
     }));
     RANGEFS_RETURN_IF_ERROR(allocate_regions(path));
     return visit_backup([&](const Operation& operation) -> IoResult<> {
-      if (!regions_.contains(operation.key.id)) return {};
+      if (!file_sizes_.contains(operation.key.id)) return {};
       if (operation.kind == OperationKind::kTruncate) {
         return truncate_region(operation.key.id, operation.offset);
       }
@@ -134,12 +138,11 @@ class BackupView final : public StoreView {
     });
   }
 
-  /// Gives each regular file of the subtree a region of the sparse spool file.
+  /// Selects the files of the subtree, and creates the sparse spool file.
   IoResult<FileIdSet> allocate_regions(std::string_view path) {
     const auto components = resolve_view_path(*this, path);
     RANGEFS_RETURN_IF_ERROR(components);
     FileIdSet file_ids;
-    uint64_t spool_size = 0;
     for (std::vector<FileId> pending_ids = {components->back().file_id}; !pending_ids.empty();) {
       const FileId file_id = pending_ids.back();
       pending_ids.pop_back();
@@ -147,40 +150,86 @@ class BackupView final : public StoreView {
       if (const auto entries = list_directory(file_id, 0, SIZE_MAX)) {
         for (const StoredEntry& entry : *entries) pending_ids.push_back(entry.file_id);
       } else if (const auto file = get_metadata(file_id)) {
-        regions_[file_id] = {spool_size, file->size};
-        spool_size += (file->size / kRegionAlignment + 1) * kRegionAlignment;
+        file_sizes_[file_id] = file->size;
       }
     }
     const std::filesystem::path directory = std::filesystem::temp_directory_path();
     spool_name_ = fmt::format("a temporary file in {} (TMPDIR)", directory.native());
     spool_ = UniqueFd{::open(directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600)};
-    if (!spool_ || ftruncate(spool_.get(), spool_size) != 0) {
+    if (!spool_) {
       return make_system_error(errno, "create", spool_name_);
     }
     return file_ids;
   }
 
-  IoResult<> write_region(FileId file_id, uint64_t offset, std::string_view data) {
-    const DataExtent region = regions_[file_id];
-    if (offset >= region.length) return {};
-    const auto written =
-        write_fully(spool_.get(), region.offset + offset, data.substr(0, region.length - offset));
-    if (!written) return make_system_error(written.error(), "write", spool_name_);
-    return {};
-  }
-
-  IoResult<> truncate_region(FileId file_id, uint64_t size) {
-    const DataExtent region = regions_[file_id];
-    if (size < region.length && fallocate(spool_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                                          region.offset + size, region.length - size) != 0) {
-      return make_system_error(errno, "write", spool_name_);
+  /// Passes the offset in the file, and the extent in the spool file, of each part of `range` that
+  /// has a region.
+  IoResult<> visit_regions(FileId file_id, DataExtent range,
+                           absl::FunctionRef<IoResult<>(uint64_t, DataExtent)> visitor) const {
+    const uint64_t end_offset = range.offset + range.length;
+    for (auto region =
+             regions_.lower_bound({file_id, range.offset - range.offset % kMaxRegionSize});
+         region != regions_.end() && region->first < std::pair{file_id, end_offset}; ++region) {
+      const uint64_t region_start = region->first.second;
+      const uint64_t start = std::max(range.offset, region_start);
+      const uint64_t end = std::min(end_offset, region_start + region->second.length);
+      if (start >= end) continue;
+      RANGEFS_RETURN_IF_ERROR(
+          visitor(start, {region->second.offset + start - region_start, end - start}));
     }
     return {};
   }
 
+  [[nodiscard]] IoResult<DataExtent> find_spooled_extent(FileId file_id, uint64_t offset) const {
+    DataExtent found;
+    const auto seek_data = [&](uint64_t start, DataExtent part) -> IoResult<> {
+      const auto extent = seek_data_extent(spool_.get(), part.offset);
+      if (!extent) return make_system_error(extent.error(), "seek in", spool_name_);
+      const uint64_t distance = extent->offset - part.offset;
+      if (extent->length == 0 || distance >= part.length) return {};
+      found = {start + distance, std::min(extent->length, part.length - distance)};
+      return tl::make_unexpected(IoError{});  // Ends the visit.
+    };
+    const auto visited = visit_regions(file_id, {offset, Store::kMaxFileSize}, seek_data);
+    if (found.length == 0) RANGEFS_RETURN_IF_ERROR(visited);
+    return found;
+  }
+
+  IoResult<> write_region(FileId file_id, uint64_t offset, std::string_view data) {
+    const uint64_t file_size = file_sizes_[file_id];
+    for (uint64_t start = offset - offset % kMaxRegionSize;
+         start < std::min(offset + data.size(), file_size); start += kMaxRegionSize) {
+      const DataExtent region{spool_size_, std::min(file_size - start, kMaxRegionSize)};
+      if (!regions_.try_emplace({file_id, start}, region).second) continue;
+      spool_size_ += (region.length / kRegionAlignment + 1) * kRegionAlignment;
+      if (ftruncate(spool_.get(), spool_size_) != 0)
+        return make_system_error(errno, "extend", spool_name_);
+    }
+    return visit_regions(
+        file_id, {offset, data.size()}, [&](uint64_t start, DataExtent part) -> IoResult<> {
+          const auto written =
+              write_fully(spool_.get(), part.offset, data.substr(start - offset, part.length));
+          if (!written) return make_system_error(written.error(), "write", spool_name_);
+          return {};
+        });
+  }
+
+  IoResult<> truncate_region(FileId file_id, uint64_t size) {
+    return visit_regions(file_id, {size, Store::kMaxFileSize},
+                         [&](uint64_t, DataExtent part) -> IoResult<> {
+                           if (fallocate(spool_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                         part.offset, part.length) == 0)
+                             return {};
+                           return make_system_error(errno, "write", spool_name_);
+                         });
+  }
+
   BackupHeader header_;
   absl::btree_map<MetadataKey, std::string> rows_;
-  absl::flat_hash_map<FileId, DataExtent> regions_;
+  absl::flat_hash_map<FileId, uint64_t> file_sizes_;
+  /// By file and offset in that.
+  absl::btree_map<std::pair<FileId, uint64_t>, DataExtent> regions_;
+  uint64_t spool_size_ = 0;
   /// The start of each lost range, by its file and its end.
   absl::btree_map<std::pair<FileId, uint64_t>, uint64_t> lost_offsets_;
   UniqueFd spool_;

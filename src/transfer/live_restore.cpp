@@ -218,7 +218,8 @@ class LiveRestore {
   [[nodiscard]] bool has_source_file(const Entry* entry) const {
     // A filehandle ends with the file's ID and generation.
     const std::string identity = encode_xdr(entry->source.file_id, entry->source.generation);
-    return options_.target_path.empty() && entry->node->handle.bytes.ends_with(identity);
+    return (options_.target_path.empty() || options_.target_path == options_.source_path) &&
+           entry->node->handle.bytes.ends_with(identity);
   }
 
   /// Of the entries that are links to one file on the server, the one whose source that file takes.

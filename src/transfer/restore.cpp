@@ -43,18 +43,22 @@ IoResult<std::unique_ptr<SnapshotInstaller>> create_installer(
   return SnapshotInstaller::create(*disk, {}, SnapshotUse::kRestore);
 }
 
+IoResult<> install_operations(SnapshotInstaller& installer, const OperationChunk& chunk) {
+  XdrWriter encoding;
+  encoding(chunk);
+  encoding(compute_checksum(encoding.get_bytes()));
+  return installer.install_chunk(encoding.get_bytes()).map([](bool) {});
+}
+
 IoResult<> install_chain(BackupChain& chain, SnapshotInstaller& installer, TransferReport& report) {
   BackupOmissions omissions;
   OperationWriter operations;
   OperationChunk chunk{.cursor = chain.get_newest().get_header()->cursor};
   const auto install_chunk = [&]() -> IoResult<> {
     chunk.operations = operations.get_bytes();
-    XdrWriter encoding;
-    encoding(chunk);
-    encoding(compute_checksum(encoding.get_bytes()));
+    RANGEFS_RETURN_IF_ERROR(install_operations(installer, chunk));
     ++chunk.index;
     operations.clear();
-    RANGEFS_RETURN_IF_ERROR(installer.install_chunk(encoding.get_bytes()));
     return {};
   };
   const auto install_if_full = [&] {
@@ -116,6 +120,12 @@ IoResult<> restore_store(const BackupPaths& backup_paths,
                          const std::filesystem::path& data_directory, TransferReport& report) {
   auto chain = open_chain(backup_paths, report, make_byte_counter(report));
   RANGEFS_RETURN_IF_ERROR(chain);
+  if (!chain->get_newest().get_header()) {
+    // Makes a server refuse the directory even if the backup's first chunk is unusable.
+    RANGEFS_RETURN_IF_ERROR(create_installer(data_directory).and_then([](const auto& first) {
+      return install_operations(*first, {});
+    }));
+  }
   const auto installer = create_installer(data_directory);
   RANGEFS_RETURN_IF_ERROR(installer);
   if (chain->get_newest().get_header()) return install_chain(*chain, **installer, report);

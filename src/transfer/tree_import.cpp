@@ -1,6 +1,7 @@
 #include "transfer/tree_import.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_split.h>
 #include <dirent.h>
 #include <fcntl.h>
@@ -168,6 +169,11 @@ class TreeImporter {
                        {.on_failure = [this](const IoError&) { signal_event(has_store_failed_); }});
     RANGEFS_RETURN_IF_ERROR(store);
     store_ = std::move(*store);
+    // The server keeps flags above the bits of a FileId.
+    constexpr FileId kFileIdMask = (FileId{1} << 48) - 1;
+    for (const ClientRecord& client : store_->get_recovery_records().clients) {
+      for (const FileId file_id : client.file_ids) reclaimable_ids_.insert(file_id & kFileIdMask);
+    }
     return {};
   }
 
@@ -304,6 +310,12 @@ class TreeImporter {
             "{}: the store has a different file of that name; --overwrite replaces it",
             source.path);
       }
+      if (reclaimable_ids_.contains(*existing_id)) {
+        return make_io_error(IoErrorKind::kInvalid,
+                             "{}: a client was using the store's file when the server stopped; "
+                             "copy it through a mount",
+                             source.path);
+      }
     }
 
     if (const auto linked = linked_file_ids_.find(inode); linked != linked_file_ids_.end()) {
@@ -389,6 +401,7 @@ class TreeImporter {
   /// Eight writes and their metadata fill a log frame, and a log of 4 MiB accepts them.
   std::string buffer_ = std::string(size_t{252} << 10, '\0');
   absl::flat_hash_map<LinkKey, FileId> linked_file_ids_;
+  absl::flat_hash_set<FileId> reclaimable_ids_;
   uint64_t entry_count_ = 0;
   bool is_store_unusable_ = false;
   std::mutex event_mutex_;

@@ -149,6 +149,14 @@ TEST_P(LiveRestoreTest, RecreatesADeletedSubtreeAndKeepsNewerFiles) {
   EXPECT_EQ(read_file("/books/newer"), "newer");
 }
 
+TEST_P(LiveRestoreTest, RestoresDataThatSpansARegionOfTheSpoolFile) {
+  constexpr uint64_t kOffset = (uint64_t{1} << 30) - 70'000;
+  write_file("/books/sparse", ledger_, kOffset);
+  save_state();
+  restore(0, {"--path", "/books/sparse", "--to", "/copy"});
+  EXPECT_TRUE(read_file("/copy", kOffset) == ledger_);
+}
+
 TEST_P(LiveRestoreTest, RestoresUnderAnotherPathAndRefusesWhatDoesNotFit) {
   save_state();
   const client::File file = write_file("/books/ledger", "newer");

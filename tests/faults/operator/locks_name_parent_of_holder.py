@@ -21,7 +21,7 @@ def check_holder(workspace):
         " stdout=subprocess.PIPE); child.stdout.readline()"
     )
     child_pid = parent.run_source("child.pid")
-    (lock,) = server.call_admin("locks", "/ledger")["locks"]
+    (lock,) = server.call_admin("locks", "/ledger")["holders"]
     parent.run_source("child.kill()")
     return lock["pid"] == child_pid, f"pid {child_pid}", f"pid {lock['pid']}"
 

@@ -1,11 +1,12 @@
 // With LD_PRELOAD, stops the process at its first fsync if STOP_AT_FSYNC is set, or when it lists
 // the extended attributes of the path STOP_AT_PATH.
-// With STOP_AT_READ, it stops at its third pread of 1 MiB.
+// With STOP_AT_READ, it stops at its third read of 1 MiB.
 #define _GNU_SOURCE
 #include <signal.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 int fsync(int descriptor) {
@@ -14,10 +15,11 @@ int fsync(int descriptor) {
   return syscall(SYS_fsync, descriptor);
 }
 
-ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
+ssize_t preadv2(int descriptor, const struct iovec* vectors, int count, off_t offset, int flags) {
   static _Atomic int call_count;
-  if (getenv("STOP_AT_READ") != NULL && size == 1 << 20 && ++call_count == 3) raise(SIGSTOP);
-  return syscall(SYS_pread64, descriptor, buffer, size, offset);
+  if (getenv("STOP_AT_READ") != NULL && vectors->iov_len == 1 << 20 && ++call_count == 3)
+    raise(SIGSTOP);
+  return syscall(SYS_preadv2, descriptor, vectors, count, offset, 0, flags);
 }
 
 ssize_t llistxattr(const char* path, char* list, size_t size) {
