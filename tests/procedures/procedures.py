@@ -100,7 +100,7 @@ class Procedures:
         group.start_server(server)
         with connect_client(get_address(server)) as client:
             check_records(client, self.records)
-            with client.open(COUNTER_PATH) as file:
+            with client.open(COUNTER_PATH, "r") as file:
                 assert decode_counter(file.read(0, 8)) >= min_counter
         group.stop_member(server)
         shutil.rmtree(group.get_data_directory(server))
