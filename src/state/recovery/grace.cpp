@@ -176,9 +176,10 @@ void start_grace(ServerState& server) {
   // The stored lease is the longest that any recorded client can be relying on.
   std::chrono::seconds longest_lease = server.options.lease;
   if (!server.absent_clients.empty()) {
-    const std::chrono::seconds previous_lease{records.lease_seconds};
+    std::chrono::seconds previous_lease{records.lease_seconds};
     longest_lease = std::max(longest_lease, previous_lease);
-    server.grace_end = (is_restored ? longest_lease : previous_lease) + kMaxTickGap;
+    if (is_restored) previous_lease = longest_lease;  // It may have grown since the backup.
+    server.grace_end = previous_lease + kMaxTickGap;
     server.timers.add_timer(server.grace_end, expire_absent_clients);
     server.is_in_server_wide_grace = server.options.has_server_wide_grace || is_restored;
   }
