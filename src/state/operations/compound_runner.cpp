@@ -23,6 +23,16 @@ bool is_reclaim(const nfs::WantDelegationArgs& args) {
   return args.claim.type == nfs::ClaimType::kPrevious;
 }
 
+/// A reply must not show an entry that a crash could undo: the repeated call that restores it would
+/// give it another filehandle.
+void require_durable_entries(Compound& compound, FileId directory_id) {
+  const Store& store = compound.get_store();
+  const auto directory = store.get_metadata(directory_id);
+  if (directory && directory->change <= store.get_last_position()) {
+    compound.require_durable(directory->change);
+  }
+}
+
 template <typename Args>
 Status decode_and_execute(Compound& compound, XdrReader& reader, bool needs_file) {
   Args args;
@@ -32,7 +42,10 @@ Status decode_and_execute(Compound& compound, XdrReader& reader, bool needs_file
   const bool uses_file = needs_file || (Args::kOp == Op::kGetAttr && compound.current.file_id != 0);
   Status status =
       uses_file && !compound.has_full_access ? authorize_operation(compound, args) : Status::kOk;
+  const FileId directory_id =
+      needs_file && compound.current.type == FileType::kDirectory ? compound.current.file_id : 0;
   if (status == Status::kOk) status = execute_operation(compound, args);
+  if (directory_id != 0) require_durable_entries(compound, directory_id);
   if (status != Status::kOk) record_if_refused(compound, Args::kOp, status, get_entry_name(args));
   if (status == Status::kOk && is_reclaim(args)) review_reclaimed_file(compound);
   if (status != Status::kOk && status != kSuspended && is_reclaim(args)) {
