@@ -4,7 +4,7 @@ refused.
 
 The root group's primary has `--mount` and one rule, for a desktop network. A program on that mount
 opens a file in group east. With --failover it instead holds a lock in the root group across a
-switchover. With --control there is no rule.
+switchover. With --control there is no rule. --separate-secrets gives east its own group secret.
 """
 
 import pathlib
@@ -16,6 +16,14 @@ from cluster_harness import IS_CONTROL, run_scenario, wait_until
 
 
 def check_server_mount(cluster):
+    if "--separate-secrets" in sys.argv:
+        east = cluster.groups["east"]
+        (east.directory / "group.key").write_text("e" * 32)
+        for member in east.members:
+            member.stop_server()
+        for member in east.members:
+            member.start_server()
+        east.move_primary(east.members[0])
     cluster.add_volume("/east", "east")
     member = cluster.root.members[0]
     mount_point = cluster.directory / "server-mount"

@@ -3,11 +3,15 @@
 
 All members lose power, and only c boots. It continues alone, and the etcd key is deleted only if c
 asks for that. Then a and b boot too. Both clients have all three addresses.
---control also deletes the etcd key.
+--control also deletes the etcd key. With --from-release, 0.3.0 runs until the power loss.
 """
+
+import os
+import sys
 
 from group_harness import (
     IS_CONTROL,
+    PROGRAM,
     RECORD_SIZE,
     make_record,
     parse_record,
@@ -19,7 +23,11 @@ from group_harness import (
 
 
 def run_test(group):
-    group.start_group("abc")
+    earlier_program = os.environ["RANGEFS_0_3_0"] + "/build/rangefs"
+    group.write_config("abc")
+    group.start_etcd()
+    group.start_members("abc", earlier_program if "--from-release" in sys.argv else PROGRAM)
+    group.move_primary("a")
     with group.connect_client() as client, client.open("ledger", "c+") as ledger:
         ledger.write(0, make_record("written in the group"))
     group.wait_for_full_commit("c")
