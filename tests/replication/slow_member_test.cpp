@@ -188,6 +188,7 @@ TEST_F(SlowMemberTest, AFailoverAfterQuorumCommitsTakesOneLease) {
 TEST_F(SlowMemberTest, ALaggingStandbyAndAnOldOrEmptyDiskWaitForTheThirdMember) {
   SimulatedGroup::Disk old_image = other_standby_.disk;
   old_image.is_old_image = true;
+  group_.run_for(300ms);
   ASSERT_NO_FATAL_FAILURE(crash_primary_in_quorum_commit(standby_));
   for (const SimulatedGroup::Disk& disk : {old_image, group_.make_empty_disk()}) {
     group_.crash_node(other_standby_);
