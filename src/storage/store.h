@@ -179,9 +179,19 @@ class Store {
   [[nodiscard]] virtual StoreResult<std::vector<StoredEntry>> list_directory(
       FileId directory_id, uint64_t cookie, size_t max_count) const = 0;
   [[nodiscard]] virtual StoreResult<std::string> read_symlink(FileId file_id) const = 0;
-  /// The path of each link of the file, such as "/a/b"; "/" for the root. Empty for an orphan or an
-  /// unknown file. Takes no store-wide lock, so a concurrent rename may show under both names.
-  [[nodiscard]] virtual std::vector<std::string> list_paths(FileId file_id) const = 0;
+  /// Passes the path of each link of the file to `visit`, until that returns false: such as "/a/b",
+  /// or "/" for the root. An orphan or an unknown file has none. Takes no store-wide lock, so a
+  /// concurrent rename may show under both names.
+  virtual void visit_paths(FileId file_id, const std::function<bool(std::string)>& visit) const = 0;
+  /// The first `max_count` of those paths. All of them together can exceed the server's memory.
+  [[nodiscard]] std::vector<std::string> list_paths(FileId file_id, size_t max_count = 2) const {
+    std::vector<std::string> paths;
+    visit_paths(file_id, [&](std::string path) {
+      paths.push_back(std::move(path));
+      return paths.size() < max_count;
+    });
+    return paths;
+  }
 
   virtual StoreResult<CreatedFile> create_file(FileId directory_id, std::string_view name,
                                                const NewFile& file,

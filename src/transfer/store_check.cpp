@@ -1,6 +1,7 @@
 #include "transfer/store_check.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
 
 #include "storage/format.h"
 #include "transfer/store_access.h"
@@ -41,9 +42,21 @@ class StoreChecker {
 
  private:
   struct Links {
-    std::string path;  ///< The first name found.
+    // The first entry found. The root has none.
+    FileId directory_id = 0;
+    std::string name;
     uint32_t count = 0;
   };
+
+  [[nodiscard]] std::string format_path(FileId directory_id, std::string_view name) const {
+    std::vector<std::string_view> names{name};
+    while (directory_id != kRootFileId && directory_id != 0) {
+      const Links& links = links_.at(directory_id);
+      names.push_back(links.name);
+      directory_id = links.directory_id;
+    }
+    return fmt::format("/{}", fmt::join(names.rbegin(), names.rend(), "/"));
+  }
 
   /// Counts the links to each reachable file; a directory also has "." and its children's "..".
   void count_links() {
@@ -53,18 +66,19 @@ class StoreChecker {
       pending_ids.pop_back();
       for (const StoredEntry& entry :
            store_.list_directory(directory_id, 0, SIZE_MAX).value_or(std::vector<StoredEntry>{})) {
-        const std::string path = links_[directory_id].path + "/" + entry.name;
         const auto file = store_.get_metadata(entry.file_id);
         if (!file) {
-          report_.add_problem(
-              fmt::format("{} names file {}, which does not exist", path, entry.file_id));
+          report_.add_problem(fmt::format("{} names file {}, which does not exist",
+                                          format_path(directory_id, entry.name), entry.file_id));
           continue;
         }
-        Links& links = links_.try_emplace(entry.file_id, Links{path}).first->second;
+        Links& links =
+            links_.try_emplace(entry.file_id, Links{directory_id, entry.name}).first->second;
         ++links.count;
         if (file->type != FileType::kDirectory) continue;
         if (file->parent_id != directory_id || links.count > 1) {
-          report_.add_problem(fmt::format("the directory {} has another parent", path));
+          report_.add_problem(fmt::format("the directory {} has another parent",
+                                          format_path(directory_id, entry.name)));
         }
         if (links.count++ == 1) pending_ids.push_back(entry.file_id);
         ++links_[directory_id].count;
@@ -75,11 +89,9 @@ class StoreChecker {
   void check_file(const FileMetadata& file) {
     const Links& links = links_[file.file_id];
     const auto add_problem = [&](std::string_view message) {
-      report_.add_problem(fmt::format("file {} ({}): {}", file.file_id,
-                                      links.count == 0     ? "no name"
-                                      : links.path.empty() ? "/"
-                                                           : links.path,
-                                      message));
+      report_.add_problem(fmt::format(
+          "file {} ({}): {}", file.file_id,
+          links.count == 0 ? "no name" : format_path(links.directory_id, links.name), message));
     };
     if (file.link_count != links.count) {
       add_problem(fmt::format("link_count={}, but it has {} links", file.link_count, links.count));

@@ -36,6 +36,13 @@ class ClientRulesTest : public AccessFixture {
   }
 };
 
+TEST_F(ClientRulesTest, CallerWithoutAPermittedGroupIsNotInGroupNobody) {
+  create_file("squashed", {.mode = 0660, .uid = 65534, .gid = 65534});
+  for (const char* rule : {"users = 1000\ngroups = 777", "map_to_user = 1017"}) {
+    EXPECT_EQ(get_errno(connect_with_rule(rule)->open("squashed")), EACCES) << rule;
+  }
+}
+
 TEST_F(ClientRulesTest, UnmatchedClientGetsNothing) {
   EXPECT_EQ(get_errno(connect_client()), EACCES);
   EXPECT_TRUE(is_nfs_server_responding(server_->get_address()));

@@ -9,6 +9,9 @@ namespace {
 
 using nfs::Op;
 
+/// Bounds the memory of a queued event. Directories nest without a limit.
+constexpr size_t kMaxPathSize = 4096;
+
 Requester describe_requester(const Compound& compound) {
   Requester requester{.client = {.host = std::string{compound.machine_name}},
                       .certificate_subject = compound.connection->peer_identity,
@@ -20,8 +23,11 @@ Requester describe_requester(const Compound& compound) {
 }
 
 std::string format_path(const Compound& compound, FileId file_id, std::string_view name = {}) {
-  const auto paths = compound.get_store().list_paths(file_id);
+  const auto paths = compound.get_store().list_paths(file_id, 1);
   std::string path = paths.empty() ? fmt::format("(deleted file {})", file_id) : paths.front();
+  if (path.size() > kMaxPathSize) {
+    path = path.substr(0, kMaxPathSize / 2) + "(...)" + path.substr(path.size() - kMaxPathSize / 2);
+  }
   if (name.empty()) return path;
   return fmt::format("{}/{}", file_id == kRootFileId ? "" : path, name.substr(0, kMaxNameSize));
 }

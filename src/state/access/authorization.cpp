@@ -39,11 +39,12 @@ std::optional<AccessLevel> find_link_level(const Store& store, const ClientAcces
   const AccessLevel root_level = get_root_level(access);
   if (root_level != kNone && access.subtrees.size() == 1) return root_level;
   std::optional<AccessLevel> level;
-  for (std::string& path : store.list_paths(file_id)) {
+  store.visit_paths(file_id, [&](std::string path) {
     if (file_id == kRootFileId) path.clear();
     if (!name.empty()) path.append("/").append(name);
     level = std::max(level.value_or(kNone), get_path_level(access, path));
-  }
+    return level != kWrite;
+  });
   return level;
 }
 
@@ -103,7 +104,7 @@ Status require_write_access_to_both(Compound& compound) {
 }
 
 void remove_groups(Credentials& caller, const auto& is_allowed) {
-  if (!is_allowed(caller.gid)) caller.gid = Credentials::kNobody;
+  if (!is_allowed(caller.gid)) caller.gid = Credentials::kNoGroup;
   caller.groups.erase(std::remove_if(caller.groups.begin(), caller.groups.end(),
                                      [&](uint32_t group) { return !is_allowed(group); }),
                       caller.groups.end());
@@ -129,7 +130,7 @@ void apply_client_rule(Compound& compound) {
   if (compound.is_user_refused) {
     caller = {};
   } else if (const auto& mapped = access.mapped_user) {
-    caller = {.uid = mapped->uid};
+    caller = {.uid = mapped->uid, .gid = Credentials::kNoGroup};
     if (mapped->groups.empty()) return;
     caller.gid = mapped->groups.front();
     caller.groups.assign(mapped->groups.begin() + 1, mapped->groups.end());

@@ -16,6 +16,7 @@ uint32_t clear_set_id_bits(uint32_t mode) {
 }  // namespace
 
 bool Credentials::is_in_group(uint32_t group) const {
+  if (group == kNoGroup) return false;
   return group == gid || std::find(groups.begin(), groups.end(), group) != groups.end();
 }
 
@@ -102,8 +103,9 @@ Status authorize_creation(const Credentials& caller, const FileMetadata& directo
 
   const bool is_directory = file.type == FileType::kDirectory;
   const bool inherits_group = (directory.mode & S_ISGID) != 0;
+  const uint32_t own_gid = caller.gid == Credentials::kNoGroup ? Credentials::kNobody : caller.gid;
   const FileMetadata defaults{
-      .type = file.type, .uid = caller.uid, .gid = inherits_group ? directory.gid : caller.gid};
+      .type = file.type, .uid = caller.uid, .gid = inherits_group ? directory.gid : own_gid};
   MetadataUpdate& metadata = file.metadata;
   if (file.type == FileType::kSymlink) metadata.mode = 0777;
   if (!metadata.mode) metadata.mode = is_directory ? 0700 : 0600;

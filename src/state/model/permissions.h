@@ -17,6 +17,8 @@ inline constexpr uint32_t kMayRead = 4;
 // NOLINTNEXTLINE(bugprone-exception-escape): moving a small_vector allocates nothing.
 struct Credentials {
   static constexpr uint32_t kNobody = 65534;
+  /// As `gid`: the caller has no primary group. Its new files get the group `kNobody`.
+  static constexpr uint32_t kNoGroup = UINT32_MAX;
   static constexpr uint32_t kAllPermissions = kMayRead | kMayWrite | kMayExecute;
 
   uint32_t uid = kNobody;

@@ -26,9 +26,8 @@ LinkIndex::Links LinkIndex::copy_links(FileId file_id) const {
   return entry == shard.links_by_file.end() ? Links{} : entry->second;
 }
 
-std::vector<std::string> LinkIndex::list_paths(FileId file_id) const {
-  if (file_id == kRootFileId) return {"/"};
-  std::vector<std::string> paths;
+void LinkIndex::visit_paths(FileId file_id, const std::function<bool(std::string)>& visit) const {
+  if (file_id == kRootFileId) return static_cast<void>(visit("/"));
   for (const Link& link : copy_links(file_id)) {
     // Built backwards, so that the time is linear in the length.
     std::string path{link.name.rbegin(), link.name.rend()};
@@ -42,9 +41,8 @@ std::vector<std::string> LinkIndex::list_paths(FileId file_id) const {
     }
     if (directory_id != kRootFileId) continue;
     path += '/';
-    paths.emplace_back(path.rbegin(), path.rend());
+    if (!visit({path.rbegin(), path.rend()})) return;
   }
-  return paths;
 }
 
 }  // namespace rangefs

@@ -15,8 +15,8 @@ class LinkIndex {
  public:
   void add_link(FileId file_id, FileId directory_id, std::string_view name);
   void remove_link(FileId file_id, FileId directory_id, std::string_view name);
-  /// See `Store::list_paths`.
-  [[nodiscard]] std::vector<std::string> list_paths(FileId file_id) const;
+  /// See `Store::visit_paths`.
+  void visit_paths(FileId file_id, const std::function<bool(std::string)>& visit) const;
 
  private:
   struct Link {

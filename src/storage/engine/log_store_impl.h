@@ -106,8 +106,8 @@ class LogStoreImpl final : public LogStore {
   [[nodiscard]] StoreResult<std::string> read_symlink(FileId file_id) const override {
     return state_.files.read_symlink(file_id);
   }
-  [[nodiscard]] std::vector<std::string> list_paths(FileId file_id) const override {
-    return state_.files.get_links().list_paths(file_id);
+  void visit_paths(FileId file_id, const std::function<bool(std::string)>& visit) const override {
+    state_.files.get_links().visit_paths(file_id, visit);
   }
 
   [[nodiscard]] StoreStatistics get_statistics() const override {
