@@ -2,18 +2,22 @@
 
 #include <httplib.h>
 
+#include <condition_variable>
 #include <filesystem>
+#include <list>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <thread>
 #include <tl/expected.hpp>
 
 #include "admin/admin_socket.h"
+#include "base/time.h"
 
 namespace rangefs {
 
-/// An HTTP server with its own threads and a bounded queue of connections. Bind it, add the routes,
-/// then call `start_serving`. Not thread-safe.
+/// An HTTP server with a thread for each of a bounded number of connections. Bind it, add the
+/// routes, then call `start_serving`. Not thread-safe.
 class HttpListener : public httplib::Server {
  public:
   HttpListener();
@@ -28,6 +32,26 @@ class HttpListener : public httplib::Server {
   void start_serving();
 
  private:
+  class RequestStream;
+  struct OpenConnection {
+    int socket = -1;
+    TimePoint start_time = BootClock::now();
+    std::atomic<bool> is_reading = false;
+  };
+
+  /// The result of a command can be large, so the TCP port runs only this many at once.
+  static constexpr ptrdiff_t kMaxTcpCommandCount = 6;
+
+  /// Serves one request.
+  bool process_and_close_socket(socket_t socket) override;
+  bool serve_request(httplib::Stream& stream);
+  /// Shuts down the connections whose peers are too slow to keep them while others wait.
+  void evict_slow_connections();
+
+  std::mutex mutex_;
+  std::list<OpenConnection> connections_;  ///< Guarded by `mutex_`.
+  std::condition_variable command_finished_;
+  ptrdiff_t command_count_ = 0;  ///< Guarded by `mutex_`.
   std::optional<AdminSocketPath> socket_path_;
   std::thread accept_thread_;
 };

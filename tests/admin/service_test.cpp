@@ -81,6 +81,14 @@ TEST_F(AdminServiceTest, RejectsInvalidRequests) {
   EXPECT_EQ(call_admin_command(data_directory_, "echo", {{"count", 3}}).value()["count"], 3);
 }
 
+TEST_F(AdminServiceTest, RangesDoNotMultiplyAResponse) {
+  std::string ranges = "bytes=0-";
+  while (ranges.size() < 300) ranges += ",0-";
+  auto client = connect_to_monitor();
+  EXPECT_EQ(client.Get("/index.js", {{"Range", ranges}})->body.size(),
+            client.Get("/index.js")->body.size());
+}
+
 TEST_F(AdminServiceTest, SecondServiceCannotShareTheMonitoringPort) {
   const auto second =
       AdminService::start({directory_.get_path(), "127.0.0.1", service_->get_monitor_port()});
