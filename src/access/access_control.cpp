@@ -2,13 +2,10 @@
 
 #include <unistd.h>
 
-#include "access/user_database.h"
 #include "net/socket.h"
 
 namespace rangefs {
 namespace {
-
-constexpr Duration kGroupCacheTimeout = std::chrono::seconds{10};
 
 ClientAccess make_refusal(std::string reason) { return {.refusal = std::move(reason)}; }
 
@@ -32,19 +29,6 @@ AccessControl::AccessControl(AccessPolicy policy, RefusalHandler on_refusal)
 std::shared_ptr<const AccessPolicy> AccessControl::get_policy() const {
   const std::lock_guard lock{mutex_};
   return policy_;
-}
-
-UserIdentity AccessControl::describe_local_user(uint32_t uid, const LocalPeer& peer) {
-  if (peer.groups) return {uid, *peer.groups};
-  std::unique_lock lock{mutex_};
-  if (const CachedGroups& cached = groups_by_user_[uid]; BootClock::now() < cached.expiry) {
-    return {uid, cached.groups};
-  }
-  lock.unlock();
-  const std::vector<uint32_t> groups = list_user_groups(uid);
-  lock.lock();
-  groups_by_user_[uid] = {BootClock::now() + kGroupCacheTimeout, groups};
-  return {uid, groups};
 }
 
 AccessControl::Decision AccessControl::decide_access(const AccessPolicy& policy, const Peer& peer) {
@@ -74,13 +58,16 @@ AccessControl::Decision AccessControl::decide_access(const AccessPolicy& policy,
   if (!decision.access.squash_root) decision.access.squash_root = policy.squash_root;
   if (peer.local_peer && !policy.is_trusted_user(*peer.local_peer)) {
     if (!peer.local_peer->uid) return {make_refusal("the kernel cannot name the socket's user")};
-    decision.access.local_user = describe_local_user(*peer.local_peer->uid, *peer.local_peer);
+    decision.access.local_user =
+        UserIdentity{*peer.local_peer->uid, peer.local_peer->groups.value_or(GroupCache::Groups{})};
+    decision.needs_groups = !peer.local_peer->groups;
   }
   return decision;
 }
 
-void AccessControl::admit_connection(Connection& connection, int socket,
-                                     const SocketAddress& address, const TlsSession* tls) {
+bool AccessControl::admit_connection(Connection& connection, int socket,
+                                     const SocketAddress& address, const TlsSession* tls,
+                                     const std::function<void()>& on_ready) {
   const auto peer = std::make_shared<Peer>(
       Peer{.identity = {.address = address}, .local_peer = find_local_peer(socket, address)});
   if (address.storage.ss_family == AF_UNIX) {
@@ -96,15 +83,22 @@ void AccessControl::admit_connection(Connection& connection, int socket,
   while (true) {
     const auto policy = get_policy();
     Decision decision = decide_access(*policy, *peer);
+    if (decision.needs_groups) {
+      auto groups =
+          group_cache_.find_groups(decision.access.local_user->uid, &connection, on_ready);
+      if (!groups) return false;
+      decision.access.local_user->groups = std::move(*groups);
+    }
     const std::lock_guard lock{mutex_};
     if (policy != policy_) continue;
     connection.access = std::move(decision.access);
     entries_[&connection] = {peer, decision.client_expiry};
-    return;
+    return true;
   }
 }
 
 void AccessControl::release_connection(Connection& connection) {
+  group_cache_.cancel_wait(&connection);
   const std::lock_guard lock{mutex_};
   entries_.erase(&connection);
 }
@@ -112,16 +106,19 @@ void AccessControl::release_connection(Connection& connection) {
 size_t AccessControl::replace_policy(AccessPolicy policy) {
   const std::lock_guard replace_lock{replace_mutex_};
   const auto replacement = std::make_shared<const AccessPolicy>(std::move(policy));
+  group_cache_.clear_entries();
   std::unique_lock lock{mutex_};
   // Destroyed without the mutex.
   const auto previous_policy = std::exchange(policy_, replacement);
-  groups_by_user_.clear();
   const auto entries = entries_;
   lock.unlock();
 
   size_t closed_count = 0;
   for (const auto& [connection, copied_entry] : entries) {
-    const Decision decision = decide_access(*replacement, *copied_entry.peer);
+    Decision decision = decide_access(*replacement, *copied_entry.peer);
+    if (auto& user = decision.access.local_user; decision.needs_groups) {
+      user->groups = group_cache_.get_groups(user->uid);
+    }
     const std::lock_guard entry_lock{mutex_};
     const auto entry = entries_.find(connection);
     if (entry == entries_.end() || entry->second.peer != copied_entry.peer) continue;

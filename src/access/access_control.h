@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "access/client_rules.h"
+#include "access/group_cache.h"
 #include "base/time.h"
 #include "net/local_peer.h"
 #include "net/tls.h"
@@ -64,9 +65,11 @@ class AccessControl {
 
   /// Sets the identity and access of `connection`, before its first request. `tls` is null, or
   /// established. The connection must stay valid until `release_connection`.
-  void admit_connection(Connection& connection, int socket, const SocketAddress& address,
-                        const TlsSession* tls);
-  /// Does nothing for a connection that was not admitted.
+  /// Returns false if that needs the user database: call it again after `on_ready`, which runs on
+  /// another thread and must not block or call this object.
+  bool admit_connection(Connection& connection, int socket, const SocketAddress& address,
+                        const TlsSession* tls, const std::function<void()>& on_ready);
+  /// Also for a connection that was not admitted.
   void release_connection(Connection& connection);
   void report_refusal(const ConnectionRefusal& refusal) const;
 
@@ -81,26 +84,22 @@ class AccessControl {
   struct Decision {
     ClientAccess access;
     CalendarTime client_expiry = CalendarTime::max();
+    bool needs_groups = false;  ///< Those of `access.local_user` are in the user database.
   };
   struct Entry {
     std::shared_ptr<const Peer> peer;
     CalendarTime client_expiry;
   };
-  struct CachedGroups {
-    TimePoint expiry;
-    std::vector<uint32_t> groups;
-  };
 
-  Decision decide_access(const AccessPolicy& policy, const Peer& peer);
-  UserIdentity describe_local_user(uint32_t uid, const LocalPeer& peer);
+  static Decision decide_access(const AccessPolicy& policy, const Peer& peer);
   void report_refusal(const Connection& connection, const std::string& reason) const;
 
   const RefusalHandler on_refusal_;
+  GroupCache group_cache_;
   std::mutex replace_mutex_;
   mutable std::mutex mutex_;  ///< Guards the members below. Taken before a connection's mutex.
   std::shared_ptr<const AccessPolicy> policy_;
   absl::flat_hash_map<Connection*, Entry> entries_;
-  absl::flat_hash_map<uint32_t, CachedGroups> groups_by_user_;
 };
 
 }  // namespace rangefs

@@ -10,12 +10,18 @@ namespace {
 
 bool is_pattern(const std::string& subject) { return subject.find('*') != std::string::npos; }
 
+/// Replaces each escaped separator with one control character, which no subject contains, so that
+/// `*` cannot match only its backslash.
+std::string encode_escapes(const std::string& name) {
+  return absl::StrReplaceAll(name, {{"\\\\", "\1"}, {"\\,", "\2"}, {"\\+", "\3"}});
+}
+
 /// Names in certificates are compared without letter case (RFC 5280 section 7.1).
 bool matches_subject(const std::string& pattern, const std::string& subject) {
   if (subject.empty() || !is_pattern(pattern)) return absl::EqualsIgnoreCase(pattern, subject);
   const std::string escaped =
-      absl::StrReplaceAll(pattern, {{"\\", "\\\\"}, {"?", "\\?"}, {"[", "\\["}});
-  return fnmatch(escaped.c_str(), subject.c_str(), FNM_CASEFOLD) == 0;
+      absl::StrReplaceAll(encode_escapes(pattern), {{"\\", "\\\\"}, {"?", "\\?"}, {"[", "\\["}});
+  return fnmatch(escaped.c_str(), encode_escapes(subject).c_str(), FNM_CASEFOLD) == 0;
 }
 
 bool matches_peer(const ClientRule& rule, const PeerIdentity& peer) {

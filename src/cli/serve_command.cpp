@@ -8,6 +8,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "cli/queued_log_sink.h"
 #include "cli/server_daemon.h"
 #include "heap/heap_reserve.h"
 #include "net/socket.h"
@@ -15,6 +16,8 @@
 
 namespace rangefs {
 namespace {
+
+constexpr const char* kLogPattern = "%Y-%m-%d %H:%M:%S.%e %^%l%$: %v";
 
 /// Raises the descriptor limit, and lowers `max_connections` to the connections' share of it.
 void prepare_descriptors(TransportLimits& limits) {
@@ -48,7 +51,7 @@ tl::expected<void, std::string> run_server(const ServeConfigParser& parser) {
   auto config = parser.load_config();
   if (!config) return tl::make_unexpected(config.error());
   spdlog::set_default_logger(spdlog::stderr_color_mt("serve"));
-  spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %^%l%$: %v");
+  spdlog::set_pattern(kLogPattern);
   spdlog::set_level(spdlog::level::from_str(config->log_level));
   prepare_descriptors(config->transport.limits);
   std::signal(SIGPIPE, SIG_IGN);
@@ -62,6 +65,9 @@ tl::expected<void, std::string> run_server(const ServeConfigParser& parser) {
   sigset_t awaited_signals = stop_signals;
   sigaddset(&awaited_signals, SIGHUP);
   pthread_sigmask(SIG_BLOCK, &awaited_signals, nullptr);
+  spdlog::sink_ptr& log_sink = spdlog::default_logger()->sinks().front();
+  log_sink = make_queued_log_sink();
+  log_sink->set_pattern(kLogPattern);
 
   const std::jthread heap_reserve_thread = start_heap_reserve_thread();
   ServerDaemon daemon(std::move(*config), [&parser] { return parser.load_config(); });

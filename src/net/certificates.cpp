@@ -16,8 +16,16 @@ namespace {
 using UniqueBio = std::unique_ptr<BIO, decltype(&BIO_free)>;
 using UniqueStoreContext = std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)>;
 
-/// 112 bits of security: RSA keys have at least 2,048 bits, and no signature uses SHA-1.
+/// 112 bits of security, so no signature uses SHA-1.
 constexpr int kAuthenticationLevel = 2;
+/// OpenSSL rounds the strength of a somewhat shorter key up to 112 bits.
+constexpr int kMinRsaBitCount = 2048;
+
+bool has_short_rsa_key(const X509* certificate) {
+  const EVP_PKEY* key = X509_get0_pubkey(certificate);
+  return (EVP_PKEY_is_a(key, "RSA") == 1 || EVP_PKEY_is_a(key, "RSA-PSS") == 1) &&
+         EVP_PKEY_get_bits(key) < kMinRsaBitCount;
+}
 
 UniqueStoreContext create_store_context(X509_STORE* store, const Certificate& certificate,
                                         STACK_OF(X509) * intermediates = nullptr) {
@@ -44,10 +52,17 @@ CertificateRejection::Cause get_rejection_cause(int error) {
   }
 }
 
-tl::unexpected<CertificateRejection> make_rejection(int error) {
+tl::unexpected<CertificateRejection> make_rejection(const X509_STORE_CTX* context) {
+  using Cause = CertificateRejection::Cause;
+  const int error = X509_STORE_CTX_get_error(context);
+  CertificateRejection rejection{get_rejection_cause(error), X509_verify_cert_error_string(error)};
+  // These checks follow that of the signatures.
+  if (rejection.cause == Cause::kRevoked || rejection.cause == Cause::kWrongUsage ||
+      (rejection.cause == Cause::kExpired && X509_STORE_CTX_get_error_depth(context) == 0)) {
+    rejection.identity = Certificate{X509_STORE_CTX_get0_cert(context)}.get_identity();
+  }
   ERR_clear_error();
-  return tl::make_unexpected(
-      CertificateRejection{get_rejection_cause(error), X509_verify_cert_error_string(error)});
+  return tl::make_unexpected(std::move(rejection));
 }
 
 std::string get_text(const UniqueBio& memory) {
@@ -148,6 +163,10 @@ NetResult<std::string> normalize_private_key(std::string_view text) {
 }
 
 NetResult<PemObjects> PemObjects::parse(std::string_view text) {
+  // OpenSSL skips whatever is between PEM objects. Every DER object has this tag, and no text does.
+  if (text.find(char{V_ASN1_OBJECT}) != std::string_view::npos) {
+    return make_net_error(EINVAL, "it has DER or other binary data; convert that to PEM");
+  }
   const UniqueBio input{BIO_new_mem_buf(text.data(), text.size()), BIO_free};
   STACK_OF(X509_INFO)* entries = PEM_X509_INFO_read_bio(input.get(), nullptr, nullptr, nullptr);
   if (entries == nullptr) return make_net_error(EINVAL, take_openssl_error());
@@ -226,6 +245,9 @@ bool TrustStore::verify_peer(X509_STORE_CTX* context, TlsRole peer_role) const {
         (index == 0 && (X509_get_key_usage(certificate) & KU_DIGITAL_SIGNATURE) == 0)) {
       error = X509_V_ERR_INVALID_PURPOSE;
     }
+    if (has_short_rsa_key(certificate)) {
+      error = index == 0 ? X509_V_ERR_EE_KEY_TOO_SMALL : X509_V_ERR_CA_KEY_TOO_SMALL;
+    }
     if (is_revoked(certificate)) error = X509_V_ERR_CERT_REVOKED;
   }
   X509_STORE_CTX_set_error(context, error);
@@ -255,7 +277,7 @@ tl::expected<Certificate, CertificateRejection> TrustStore::verify_handshake(
     RANGEFS_CHECK(X509_VERIFY_PARAM_set1_host(parameters, peer_name.c_str(), 0) == 1);
   }
   if (verify_peer(context.get(), peer_role)) return certificate;
-  return make_rejection(X509_STORE_CTX_get_error(context.get()));
+  return make_rejection(context.get());
 }
 
 NetResult<CalendarTime> TrustStore::verify_client(const Certificate& certificate) const {

@@ -55,7 +55,7 @@ struct PemObjects {
   std::vector<Certificate> certificates;
   std::vector<std::shared_ptr<X509_crl_st>> revocation_lists;
 
-  /// Fails if any object is damaged or truncated.
+  /// Fails if any object is damaged, truncated or DER-encoded.
   static NetResult<PemObjects> parse(std::string_view text);
 };
 
@@ -67,6 +67,7 @@ struct CertificateRejection {
 
   Cause cause = Cause::kOther;
   std::string reason;
+  std::string identity;  ///< Empty unless a trusted authority has signed the certificate.
 };
 
 /// Decides which peers' certificates are valid. Thread-safe.

@@ -80,6 +80,8 @@ class TlsSession {
   [[nodiscard]] bool is_established() const { return is_established_; }
   /// Precondition: `is_established()`.
   [[nodiscard]] Certificate get_peer_certificate() const { return peer_certificate_.value(); }
+  /// See `CertificateRejection::identity`.
+  [[nodiscard]] const std::string& get_rejected_identity() const { return rejected_identity_; }
   [[nodiscard]] const TlsContext& get_context() const { return context_; }
 
  private:
@@ -99,6 +101,7 @@ class TlsSession {
   bool has_failed_ = false;
   bool may_have_plaintext_ = false;  // Left over from a record.
   std::string server_name_;
+  std::string rejected_identity_;
   std::optional<Certificate> peer_certificate_;
 };
 

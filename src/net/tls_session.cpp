@@ -85,6 +85,7 @@ void TlsSession::verify_peer(Call& call) {
   if (result) {
     peer_certificate_ = std::move(*result);
   } else {
+    rejected_identity_ = result.error().identity;
     call.rejection = std::move(result.error());
   }
 }

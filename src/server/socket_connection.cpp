@@ -152,6 +152,7 @@ bool SocketConnection::handle_input(std::string_view input, std::string& plainte
 bool SocketConnection::resume_input(TimePoint now) {
   is_input_paused_ = false;
   if (is_admitted_) progress_time_ = now;
+  if (const auto record = std::exchange(unadmitted_record_, nullptr)) deliver_record(*record, now);
   const std::string input = std::exchange(paused_input_, {});
   return deliver_records(input, now);
 }
@@ -165,7 +166,9 @@ bool SocketConnection::decrypt_input(std::string_view ciphertext, std::string& p
   if (lock) lock.unlock();
   if (!is_admitted_)
     context_.options.access->report_refusal(
-        {.address = peer_address, .reason = result.error().message});
+        {.address = peer_address,
+         .certificate_subject = tls_->session.get_rejected_identity(),
+         .reason = result.error().message});
   return report_drop(result.error().message);
 }
 
@@ -191,13 +194,24 @@ bool SocketConnection::deliver_records(std::string_view input, TimePoint now) {
         }
         continue;
       }
-      context_.options.access->admit_connection(*this, socket_.get(), peer_,
-                                                tls_ ? &tls_->session : nullptr);
-      is_admitted_ = true;
     }
-    progress_time_ = now;
-    context_.handler.handle_record(shared_from_this(), record, now);
+    deliver_record(record, now);
   }
+}
+
+void SocketConnection::deliver_record(std::string_view record, TimePoint now) {
+  if (!is_admitted_) {
+    is_admitted_ = context_.options.access->admit_connection(
+        *this, socket_.get(), peer_, tls_ ? &tls_->session : nullptr,
+        [this] { scheduler_.schedule_resume(*this); });
+    if (!is_admitted_) {
+      unadmitted_record_ = std::make_unique<std::string>(record);
+      is_input_paused_ = true;
+      return;
+    }
+  }
+  progress_time_ = now;
+  context_.handler.handle_record(shared_from_this(), record, now);
 }
 
 /// Returns false if the output has drained meanwhile.
@@ -266,6 +280,7 @@ bool SocketConnection::answer_before_admission(std::string_view record) {
 
 bool SocketConnection::charge_buffers() {
   size_t size = assembler_.get_buffered_size() + paused_input_.size() +
+                (unadmitted_record_ ? unadmitted_record_->size() : 0) +
                 output_size_.load(std::memory_order_relaxed);
   if (size <= kUnchargedSize) size = 0;
   if (size == charged_size_) return true;
@@ -300,6 +315,7 @@ void SocketConnection::disconnect() {
   // Assignment from an empty string would keep the capacity.
   static_cast<void>(std::exchange(assembler_, {}));
   free_buffer(paused_input_);
+  unadmitted_record_.reset();
   close_connection();
   const std::lock_guard lock(mutex_);
   is_disconnected_ = true;

@@ -93,6 +93,8 @@ class SocketConnection : public Connection, public std::enable_shared_from_this<
   };
 
   bool deliver_records(std::string_view input, TimePoint now);
+  /// Keeps `record` and pauses the input while the admission waits for the user database.
+  void deliver_record(std::string_view record, TimePoint now);
   bool decrypt_input(std::string_view ciphertext, std::string& plaintext);
   bool answer_before_admission(std::string_view record);
   bool pause_input();
@@ -126,6 +128,7 @@ class SocketConnection : public Connection, public std::enable_shared_from_this<
   bool is_input_paused_ = false;
   RecordAssembler assembler_;
   std::string paused_input_;
+  std::unique_ptr<std::string> unadmitted_record_;  ///< Precedes `paused_input_`.
   size_t charged_size_ = 0;
   TimePoint progress_time_;  ///< Of the accept, then of the latest record or resumption.
   SocketAddress peer_;

@@ -106,6 +106,16 @@ TEST_F(CertificatesTest, RevocationClosesOnlyThatConnectionAndRenewalKeepsTheLoc
   expect_lock_held(file);
 }
 
+TEST_F(CertificatesTest, DerListAfterAPemListFailsTheReload) {
+  const std::string list_path = authority_.write_revocation_list();
+  const std::string der_path = directory_.get_path("list.der");
+  run_command({"openssl", "crl", "-in", list_path, "-outform", "DER", "-out", der_path});
+  write_text_file(list_path, read_text_file(list_path) + read_text_file(der_path));
+  const AdminResult result = call_command("reload");
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error(), HasSubstr("convert that to PEM"));
+}
+
 TEST_F(CertificatesTest, ExpiryClosesAnOpenConnectionAndRenewalKeepsTheLocks) {
   const auto laptop =
       connect_observed_client(authority_.issue_certificate("laptop", kNames, {.lifetime = 5s}));

@@ -14,5 +14,15 @@ TEST(SubjectMatchTest, IgnoresLetterCase) {
   }
 }
 
+TEST(SubjectMatchTest, SeparatorDoesNotMatchInsideAValue) {
+  ClientRules rules;
+  rules.append_rule({.certificates = {"CN=laptop-*,O=Firm", R"(CN=*,O=Firm\, Inc)"}});
+  EXPECT_EQ(rules.find_rule({.certificate_subject = R"(CN=laptop-1,O=Other\,O=Firm)"}), nullptr);
+  for (const char* subject :
+       {R"(CN=laptop-1\,2,O=Firm)", R"(CN=laptop-1\\,O=Firm)", R"(CN=desktop,O=Firm\, Inc)"}) {
+    EXPECT_NE(rules.find_rule({.certificate_subject = subject}), nullptr) << subject;
+  }
+}
+
 }  // namespace
 }  // namespace rangefs
