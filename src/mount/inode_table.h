@@ -52,6 +52,9 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::optional<uint64_t> directory_id;        ///< The file ID, if it is a directory.
   /// The kernel has had two inodes for this directory, and would keep only one of them current.
   std::atomic<bool> has_alias = false;
+  /// By the mode that the kernel was last given. The kernel lets root search any directory, but
+  /// only the server knows whether root is squashed.
+  std::atomic<bool> is_searchable_by_all = false;
   LastAttributes last_attributes;
   KernelFileSize kernel_size;
   KernelPermissions kernel_permissions;

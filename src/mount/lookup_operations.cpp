@@ -17,6 +17,12 @@ double convert_to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }
 
+/// Whether the kernel's check of the search permission has the same result as the server's.
+bool is_search_checked(const Inode& directory, const client::Credentials& caller) {
+  return directory.is_searchable_by_all ||
+         (caller.uid != 0 && caller.gid != 0 && std::ranges::count(caller.groups, 0U) == 0);
+}
+
 }  // namespace
 
 fuse_entry_param FileSystem::make_entry(fuse_ino_t parent, std::string_view name,
@@ -35,7 +41,9 @@ void FileSystem::reply_attributes(fuse_req_t request, Inode& inode,
 
 void FileSystem::look_up_name(fuse_req_t request, fuse_ino_t parent, const char* name) {
   Inode& directory = inodes_.get_inode(parent);
-  if (const auto cached = directory_cache_.find_entry(directory, name)) {
+  if (const auto cached = directory_cache_.find_entry(directory, name);
+      cached && (directory.is_searchable_by_all ||
+                 is_search_checked(directory, credentials_.get_credentials(request)))) {
     return reply_entry(request, parent, name, *cached);
   }
   Lookup lookup{.directory = directory.shared_from_this(),
@@ -63,7 +71,9 @@ void FileSystem::start_lookup(const std::shared_ptr<Lookup>& lookup,
                               const std::optional<OpenCall>& call) {
   Inode& directory = *lookup->directory;
   if (const auto names = inspect_call(*lookup, call); !names.empty()) {
-    if (names.size() == 1) return send_lookup(lookup);
+    if (names.size() == 1 || !is_search_checked(directory, *lookup->caller)) {
+      return send_lookup(lookup);
+    }
     return directory_cache_.prefetch_path(directory, names, lookup->caller, [this, lookup] {
       const auto cached = directory_cache_.find_entry(*lookup->directory, lookup->name);
       cached ? finish_lookup(*lookup, *cached) : send_lookup(lookup);
@@ -184,7 +194,10 @@ void FileSystem::reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_
       entry.attr_timeout = inodes_.grant_attribute_timeout(inode, thread_id);
     }
   }
-  entry.entry_timeout = convert_to_seconds(found.timeout);
+  // The kernel's entry serves every caller.
+  if (inodes_.get_inode(parent).is_searchable_by_all) {
+    entry.entry_timeout = convert_to_seconds(found.timeout);
+  }
   fuse_reply_entry(request, &entry);
 }
 
