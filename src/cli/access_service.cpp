@@ -58,7 +58,7 @@ AccessService::AccessService(const ServeConfig& config, ConfigLoader load_config
       own_rule_text_(config.rule_text) {
   apply_policy();
   admin.add_command("reload", AdminAccess::kPrivileged,
-                    [this](const AdminRequest&) { return reload_policy(); });
+                    [this](const AdminRequest&) { return run_reload_command(); });
   admin.add_health_source([this](Health& health) { check_health(health); });
   admin.add_metrics([this] { return collect_metrics(); });
   admin.set_viewer_check([control = control_](const LocalPeer& peer) {
@@ -112,6 +112,23 @@ AdminResult AccessService::reload_policy() {
                          {"needs_restart", changed_keys}};
   admin_.append_audit_event("reload", result);
   return result;
+}
+
+AdminResult AccessService::run_reload_command() {
+  AdminResult result = reload_policy();
+  std::unique_lock lock{mutex_};
+  const auto wait_for_copy = wait_for_copy_;
+  lock.unlock();
+  if (!result || !wait_for_copy) return result;
+  const bool is_copied = wait_for_copy();
+  if (!is_copied) spdlog::warn("no other server has confirmed that it saved the client rules");
+  (*result)["rules_copied"] = is_copied;
+  return result;
+}
+
+void AccessService::set_copy_waiter(std::function<bool()> wait_for_copy) {
+  const std::lock_guard lock{mutex_};
+  wait_for_copy_ = std::move(wait_for_copy);
 }
 
 std::string AccessService::get_own_rule_text() const {

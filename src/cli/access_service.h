@@ -30,8 +30,12 @@ class AccessService {
   [[nodiscard]] std::string get_own_rule_text() const;
   /// Sets the rules that apply while this server has none of its own. Invalid ones admit nobody.
   void inherit_rules(const std::string& rule_text);
+  /// The command "reload" then ends with `wait_for_copy`, which returns whether the shared rules
+  /// survive the loss of this server.
+  void set_copy_waiter(std::function<bool()> wait_for_copy);
 
  private:
+  AdminResult run_reload_command();
   /// Requires `mutex_`. Returns the number of connections closed.
   size_t apply_policy();
   void check_health(Health& health) const;
@@ -51,6 +55,7 @@ class AccessService {
   ClientRules inherited_rules_;
   std::string inheritance_error_;
   std::string reload_warning_;
+  std::function<bool()> wait_for_copy_;
 
   std::jthread expiry_thread_;
 };

@@ -125,6 +125,7 @@ tl::expected<void, std::string> ServerDaemon::start_group_member() {
           },
       .on_rules_changed = [this](const std::string& rules) { access_->inherit_rules(rules); }};
   shared_rules_ = std::make_unique<SharedRules>(std::move(rule_options), saved_rules_);
+  access_->set_copy_waiter([this] { return shared_rules_->wait_until_copied(); });
   node_->run();
   return {};
 }

@@ -17,6 +17,9 @@ constexpr const char* kFileName = "replica-rules.json";
 constexpr std::chrono::seconds kEtcdTimeout{1};
 constexpr std::chrono::milliseconds kPollInterval{1000};
 constexpr std::chrono::milliseconds kStartPollInterval{50};
+constexpr std::chrono::seconds kCopyTimeout{5};
+/// With a group's name, the key for the `time_us` of a publication that a second server has saved.
+constexpr const char* kCopyKeyPrefix = "/client-rules-copy/";
 
 EtcdClient::Result<RulePublication> decode_publication(const EtcdClient::Entry& value) try {
   if (!value) return RulePublication{};
@@ -83,7 +86,40 @@ EtcdClient::Result<void> SharedRules::exchange_rules(const std::string& group,
   return {};
 }
 
+void SharedRules::report_copy(const std::string& group, const RulePublication& publication) {
+  if (publication.time_us <= copied_times_us_[group]) return;
+  const std::string key = kCopyKeyPrefix + group;
+  const std::string value = std::to_string(publication.time_us);
+  const auto stored = etcd_.get_entry(key).and_then(
+      [&](const EtcdClient::Entry& entry) { return etcd_.compare_and_swap(key, entry, value); });
+  if (stored && *stored && (*stored)->value == value) copied_times_us_[group] = publication.time_us;
+}
+
+void SharedRules::exchange_copy_reports(const std::string& own_rules) {
+  const RulePublication& own = saved_.own_group;
+  if (options_.group != options_.root_group) report_copy(options_.root_group, saved_.root_group);
+  int64_t& copied_time_us = copied_times_us_[options_.group];
+  if (!saved_.is_publisher) {
+    report_copy(options_.group, own);
+  } else if (copied_time_us != own.time_us) {
+    const auto entry = etcd_.get_entry(kCopyKeyPrefix + options_.group).value_or(std::nullopt);
+    if (entry && entry->value == std::to_string(own.time_us)) copied_time_us = own.time_us;
+  }
+  const bool is_copied =
+      !saved_.is_publisher || (copied_time_us == own.time_us && own.rules == own_rules);
+  const std::lock_guard lock{mutex_};
+  copied_rules_ = is_copied ? std::optional{own_rules} : std::nullopt;
+  copy_changed_.notify_all();
+}
+
+bool SharedRules::wait_until_copied() {
+  const std::string own_rules = options_.get_own_rules();
+  std::unique_lock lock{mutex_};
+  return copy_changed_.wait_for(lock, kCopyTimeout, [&] { return copied_rules_ == own_rules; });
+}
+
 Duration SharedRules::update_rules() {
+  const std::string own_rules = options_.get_own_rules();
   const bool is_root = options_.group == options_.root_group;
   const SavedRules previous = known_;
   auto result = exchange_rules(options_.group, known_.own_group);
@@ -102,6 +138,7 @@ Duration SharedRules::update_rules() {
                  .map([&] { saved_ = known_; })
                  .map_error([](const IoError& error) { return error.message; });
   }
+  if (result) exchange_copy_reports(own_rules);
   if (!std::exchange(has_failed_, !result) && !result) {
     spdlog::warn("the shared client rules were not updated: {}", result.error());
   }

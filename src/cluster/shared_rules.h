@@ -1,8 +1,11 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <filesystem>
 #include <functional>
+#include <map>
+#include <mutex>
 #include <thread>
 
 #include "replication/driver/etcd_client.h"
@@ -64,16 +67,28 @@ class SharedRules {
 
   /// False until `on_rules_changed` has had the published rules. The member must not serve before.
   [[nodiscard]] bool are_rules_known() const { return are_rules_known_; }
+  /// Blocks until another server has saved this member's current rules, if they are the shared
+  /// ones. Returns false after a timeout.
+  bool wait_until_copied();
 
  private:
   /// Returns the time until the next update.
   Duration update_rules();
   /// Replaces `known` and the value in etcd with the latest publication of `group`.
   EtcdClient::Result<void> exchange_rules(const std::string& group, RulePublication& known);
+  /// Tells the publisher that this member has saved `publication`.
+  void report_copy(const std::string& group, const RulePublication& publication);
+  /// `own_rules` are those from before the last exchange, whose result is saved.
+  void exchange_copy_reports(const std::string& own_rules);
 
   const SharedRulesOptions options_;
   std::atomic<bool> are_rules_known_ = false;
+  std::mutex mutex_;
+  std::condition_variable copy_changed_;
+  /// The own rules, if they need no further copy. Written by the thread, under `mutex_`.
+  std::optional<std::string> copied_rules_;
   // Used by the thread.
+  std::map<std::string, int64_t> copied_times_us_;  ///< By group: the last report sent or seen.
   EtcdClient etcd_;
   SavedRules known_;
   SavedRules saved_;

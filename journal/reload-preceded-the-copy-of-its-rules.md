@@ -1,0 +1,14 @@
+# A reload returned before another server had its rules
+
+**Found by** earlier work, and reproduced by an independent model tester of the cluster. etcd and the publisher were
+lost just after a reload, and the older rules applied again.
+
+**Cause.** Members poll etcd once a second, and nothing waited for them.
+
+**Fix.** A member that has saved a publication writes its time to `/client-rules-copy/GROUP`. `admin reload` waits
+for that for up to 5 s, and reports `rules_copied`.
+
+**Test.** `cluster/known_21_rule_change_is_lost`.
+
+**Cost.** The command waits for up to three polls in a group. Members of 0.3.0 confirm nothing. SIGHUP has no reply,
+and so does not wait.
