@@ -4,6 +4,7 @@
 
 #include "admin/report_json.h"
 #include "admin/text_format.h"
+#include "state/model/connection.h"
 
 namespace rangefs {
 namespace {
@@ -46,29 +47,53 @@ AdminJson describe_change(const FileChange& change) {
 void AccessAudit::record_refusal(AccessRefusal refusal) {
   ++refusal_count_;
   const Requester& requester = refusal.requester;
-  const std::string& address = requester.client.address;
-  // Without the port or process ID, which change with each connection.
   const std::string source =
-      fmt::format("{} {}", address.substr(0, address.rfind(':')), requester.certificate_subject);
-  std::string key = fmt::format("{} {} {} {} {} {}", source, requester.uid, requester.claimed_uid,
-                                refusal.operation, refusal.reason, refusal.path);
+      fmt::format("{} {}", get_peer_host(requester.client.address), requester.certificate_subject);
+  const std::string details = fmt::format("{} {} {} {} {}", requester.uid, requester.claimed_uid,
+                                          refusal.operation, refusal.reason, refusal.path);
+  count_refusal(source, details, [this, first = std::move(refusal)](Scope scope, uint64_t count) {
+    AccessRefusal event = first;
+    if (scope != Scope::kIdentical) {
+      event = {.requester = scope == Scope::kSameSource ? first.requester : Requester{},
+               .operation = "various",
+               .reason = "too many refusals to list each"};
+    }
+    log_.append_frequent_event("access_refused", [event = std::move(event), count] {
+      return describe_refusal(event, count);
+    });
+  });
+}
+
+void AccessAudit::record_refused_reclaim(const RefusedReclaim& refusal) {
+  const std::string source = fmt::format("reclaims of {}", get_peer_host(refusal.client.address));
+  const std::string details =
+      fmt::format("{} {} {}", refusal.client.client_id, refusal.file_id, refusal.status);
+  count_refusal(source, details, [this, refusal](Scope scope, uint64_t count) {
+    const bool is_identical = scope == Scope::kIdentical;
+    log_.append_event("refused_reclaim",
+                      append_client_columns(
+                          {{"status", is_identical ? refusal.status : "various"}, {"count", count}},
+                          scope == Scope::kAnySource ? ClientName{} : refusal.client),
+                      std::vector<FileId>(is_identical ? 1 : 0, refusal.file_id));
+  });
+}
+
+void AccessAudit::count_refusal(const std::string& source, const std::string& details,
+                                EventWriter write_event) {
+  std::string key = source + ' ' + details;
+  Scope scope = Scope::kIdentical;
   const std::lock_guard lock{mutex_};
   if (!repetitions_.contains(key)) {
     const bool is_full = repetitions_.size() >= kMaxRefusals;
     if (is_full || ++counts_by_source_[source] > kMaxRefusalsPerSource) {
       key = is_full ? "" : source;
-      refusal = {.requester = is_full ? Requester{} : requester,
-                 .operation = "various",
-                 .reason = "too many refusals to list each"};
+      scope = is_full ? Scope::kAnySource : Scope::kSameSource;
     }
   }
-  const auto [entry, is_new] = repetitions_.try_emplace(key, Repetitions{refusal});
-  if (!is_new) {
-    ++entry->second.count;
-    return;
-  }
-  log_.append_frequent_event(
-      "access_refused", [refusal = std::move(refusal)] { return describe_refusal(refusal, 1); });
+  const auto [entry, is_new] =
+      repetitions_.try_emplace(key, Repetitions{std::move(write_event), scope});
+  if (is_new) return entry->second.write_event(scope, 1);
+  ++entry->second.count;
 }
 
 void AccessAudit::finish_interval() {
@@ -77,8 +102,7 @@ void AccessAudit::finish_interval() {
   counts_by_source_.clear();
   lock.unlock();
   for (const auto& [key, entry] : repetitions) {
-    if (entry.count > 0)
-      log_.append_event("access_refused", describe_refusal(entry.refusal, entry.count));
+    if (entry.count > 0) entry.write_event(entry.scope, entry.count);
   }
 }
 

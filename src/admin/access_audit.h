@@ -19,16 +19,25 @@ class AccessAudit {
   explicit AccessAudit(AuditLog& log) : log_(log) {}
 
   void record_refusal(AccessRefusal refusal);
+  void record_refused_reclaim(const RefusedReclaim& refusal);
   void record_file_change(FileChange change);
   /// Writes the counts of repetitions and starts a new interval.
   void finish_interval();
   [[nodiscard]] uint64_t get_refusal_count() const { return refusal_count_; }
 
  private:
+  /// What the refusals that one event counts have in common.
+  enum class Scope : uint8_t { kIdentical, kSameSource, kAnySource };
+  using EventWriter = std::function<void(Scope scope, uint64_t count)>;
   struct Repetitions {
-    AccessRefusal refusal;
+    EventWriter write_event;
+    Scope scope = Scope::kIdentical;
     uint64_t count = 0;
   };
+
+  /// Writes the refusal, or only counts it. `details` tells it from the others of `source`.
+  void count_refusal(const std::string& source, const std::string& details,
+                     EventWriter write_event);
 
   AuditLog& log_;
   std::atomic<uint64_t> refusal_count_ = 0;

@@ -70,10 +70,10 @@ class AdminService::Implementation : public ServerObserver {
   }
 
   void record_refused_reclaim(const RefusedReclaim& refusal) override {
-    audit_log.append_event("refused_reclaim",
-                           append_client_columns({{"status", refusal.status}}, refusal.client),
-                           {refusal.file_id});
+    access_audit.record_refused_reclaim(refusal);
   }
+
+  [[nodiscard]] bool has_backlog() const override { return audit_log.has_backlog(); }
 
   void record_overdue_recall(const DelegationReport& delegation) override {
     audit_log.append_event("overdue_recall",

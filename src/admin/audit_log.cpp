@@ -50,12 +50,15 @@ void AuditLog::append_frequent_event(const char* name, std::function<AdminJson()
 }
 
 void AuditLog::queue_event(Event event) {
-  const std::lock_guard lock{mutex_};
+  std::unique_lock lock{mutex_};
   if (queue_.size() >= kMaxQueuedEvents) {
+    lock.unlock();
     ++lost_event_count_;
-    return;
+    return spdlog::error("the audit queue is full; the event is: {} {}, file IDs [{}]", event.name,
+                         format_json(event.describe()), fmt::join(event.file_ids, ", "));
   }
   queue_.push_back(std::move(event));
+  if (queue_.size() == kBacklogEventCount) has_backlog_ = true;
   queue_changed_.notify_all();
 }
 
@@ -72,6 +75,7 @@ void AuditLog::write_events(const std::stop_token& stop_token) {
   while (unsynced_file || queue_changed_.wait(lock, stop_token, has_events)) {
     queue_changed_.wait_until(lock, stop_token, next_sync_time, has_events);
     const auto events = std::exchange(queue_, {});
+    has_backlog_ = false;
     is_writing_ = true;
     lock.unlock();
     if (const std::string text = format_events(events); !text.empty()) {

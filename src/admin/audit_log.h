@@ -34,10 +34,13 @@ class AuditLog {
 
   /// Events that were not written because the queue was full or the write failed.
   [[nodiscard]] uint64_t get_lost_event_count() const { return lost_event_count_; }
+  /// While true, clients' changes must wait, so that the queue has room for their events.
+  [[nodiscard]] bool has_backlog() const { return has_backlog_; }
 
  private:
   /// Above the number of clients that one server admits.
   static constexpr size_t kMaxQueuedEvents = 200'000;
+  static constexpr size_t kBacklogEventCount = 50'000;
 
   struct Event {
     absl::Time time;
@@ -53,6 +56,7 @@ class AuditLog {
   const std::filesystem::path path_;
   const ServerSlot& slot_;
   std::atomic<uint64_t> lost_event_count_ = 0;
+  std::atomic<bool> has_backlog_ = false;
   std::mutex mutex_;
   std::condition_variable_any queue_changed_;
   std::vector<Event> queue_;

@@ -22,6 +22,11 @@ const char* get_state_name(const ClientReport& client) {
 std::string remove_secrets(std::string_view owner) {
   constexpr ptrdiff_t kMinSecretSize = 16;
   std::string text;
+  // With nfs4_unique_id, the kernel's owner is "Linux NFSv4.MINOR UNIQUE_ID/HOSTNAME".
+  if (owner.starts_with("Linux NFSv4.") && owner.find('/') != std::string_view::npos) {
+    text = owner.substr(0, std::string_view{"Linux NFSv4.1 "}.size());
+    owner.remove_prefix(owner.rfind('/'));
+  }
   for (const auto* start = owner.begin(); start != owner.end();) {
     const auto* end = std::find_if_not(start, owner.end(), absl::ascii_isxdigit);
     if (end == start) ++end;

@@ -55,6 +55,20 @@ TEST_F(ClientRetentionTest, FloodOfClientIdsDisplacesOnlyItsOwn) {
   }
 }
 
+TEST_F(ClientRetentionTest, RestartAtAnotherAddressWaitsForTheLease) {
+  TestClient& laptop = add_client("laptop");
+  laptop.lock_record(laptop.open_file("ledger", kShareBoth | kWantNoDelegation), 0);
+  laptop.peer_address = "192.0.2.7:700";
+  laptop.replace_connection();
+  ++laptop.verifier[0];
+  const ExchangeIdArgs exchange{.verifier = laptop.verifier, .owner = "laptop"};
+  EXPECT_EQ(laptop.get_reply(laptop.send_without_sequence(exchange)).status, Status::kDelay);
+  EXPECT_EQ(server->get_statistics().revocations, 0);
+  skip_time(2 * kLease);
+  laptop.establish_session();
+  EXPECT_EQ(server->get_statistics().revocations, 1);
+}
+
 TEST_F(ClientRetentionTest, LostCreateSessionRepliesDoNotExhaustTheSessionLimit) {
   TestClient& laptop = add_client("laptop");
   const OpenFile held = laptop.open_file("ledger", kShareBoth | kWantNoDelegation);
@@ -127,7 +141,11 @@ TEST_F(ClientRetentionTest, DelegationForAnotherClientDoesNotCostASleeperItsLock
 
 TEST_F(ClientRetentionTest, ExpiredClientsMakeRoomForNewOnes) {
   for (size_t index = 0; index < kMaxClientCount; ++index) {
-    add_client(std::to_string(index)).open_file(std::to_string(index));
+    TestClient client{*this, std::to_string(index)};
+    client.peer_address = std::to_string(index);  // One host cannot fill the table.
+    client.establish_session();
+    client.complete_reclaims();
+    client.open_file(std::to_string(index));
   }
   TestClient refused{*this, "refused"};
   EXPECT_EQ(refused.get_reply(refused.send_without_sequence(ExchangeIdArgs{.owner = "new"})).status,

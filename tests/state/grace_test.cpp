@@ -166,6 +166,10 @@ TEST_F(GraceTest, AnotherPrincipalCannotReclaim) {
   const OpenFile held = holder.open_file("ledger");
   restart_server();
   holder.uid = 2000;
+  EXPECT_EQ(
+      holder.get_reply(holder.send_without_sequence(ExchangeIdArgs{.owner = "holder"})).status,
+      Status::kClidInUse);
+  advance_time(2 * kLease, {});
   holder.establish_session();
   EXPECT_EQ(holder.get_reply(holder.send_reclaim(held)).status, Status::kNoGrace);
 }

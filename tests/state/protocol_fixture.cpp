@@ -83,6 +83,7 @@ void TestClient::replace_connection() {
   if (connection_) test_.server->handle_disconnect(connection_);
   connection_ = std::make_shared<RecordingConnection>();
   connection_->peer_identity = peer_identity;
+  connection_->peer_address = peer_address;
   for (SlotUse& slot : slots_) slot.xid = 0;
 }
 

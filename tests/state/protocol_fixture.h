@@ -115,6 +115,7 @@ class TestClient {
   SessionId session_id{};
   Verifier verifier{};
   uint32_t uid;
+  std::string peer_address;
   std::string peer_identity;
   bool is_library = false;  ///< Declares in EXCHANGE_ID that it writes through.
 

@@ -55,7 +55,24 @@ struct CallbackSlot {
   bool is_reassigned = false;
 };
 
+/// What all client IDs of one host use. Each certificate at an address, and each ordinary user of
+/// the server host, counts as a host of its own.
+struct HostUsage {
+  static constexpr int64_t kMaxReplyCacheBytes = int64_t{1} << 30;
+
+  std::string key;
+  size_t client_count = 0;  ///< Guarded by `ServerState::registry_mutex`.
+  std::atomic<int64_t> reply_cache_bytes = 0;
+
+  [[nodiscard]] bool is_reply_cache_full() const {
+    return reply_cache_bytes >= kMaxReplyCacheBytes;
+  }
+};
+
 struct Slot {
+  /// Replies up to this size are cached even if the client did not ask for it.
+  static constexpr size_t kAlwaysCachedSize = 512;
+
   uint32_t sequence_id = 0;
   uint32_t uid = 0;
   bool is_used = false;
@@ -76,6 +93,7 @@ struct Session {
   bool is_destroyed = false;
   std::vector<Slot> slots;  ///< Grows to the highest slot used.
   size_t parked_count = 0;
+  int64_t reply_cache_bytes = 0;  ///< Its share of `HostUsage::reply_cache_bytes`.
 
   std::shared_ptr<Connection> backchannel;
   bool has_backchannel_fault = false;
@@ -136,6 +154,7 @@ struct Client {
   uint64_t serial = 0;  ///< Unlike the client ID, not a secret.
   nfs::Verifier verifier{};
   Principal principal;
+  std::shared_ptr<HostUsage> host_usage;
   std::string implementation;  ///< The start of the nfs_impl_id4 name, for administrators.
   /// This project's library, which also stops granting locks at its lease deadline.
   bool is_write_through = false;

@@ -17,6 +17,11 @@ namespace rangefs {
 struct Client;
 struct Session;
 
+/// A `peer_address` without the port or process ID, which change with each connection.
+inline std::string_view get_peer_host(std::string_view peer_address) {
+  return peer_address.substr(0, peer_address.rfind(':'));
+}
+
 /// A transport connection as the protocol core sees it.
 class Connection {
  public:

@@ -223,6 +223,8 @@ class ServerObserver {
   virtual void record_wait(WaitKind /*kind*/, Duration /*wait*/) {}
   virtual void record_revocation(const Revocation& /*revocation*/) {}
   virtual void record_refused_reclaim(const RefusedReclaim& /*refusal*/) {}
+  /// While true, an operation that can cause a FileChange gets NFS4ERR_DELAY.
+  [[nodiscard]] virtual bool has_backlog() const { return false; }
   virtual void record_overdue_recall(const DelegationReport& /*delegation*/) {}
   virtual void record_refusal(AccessRefusal&& /*refusal*/) {}
   virtual void record_file_change(FileChange&& /*change*/) {}

@@ -120,6 +120,7 @@ struct ServerState {
   nfs::ClientId eviction_cursor = 0;  ///< Where the next search for a client to evict starts.
   std::map<nfs::ClientId, std::shared_ptr<Client>> clients;
   std::map<std::string, OwnerRecord, std::less<>> owners;
+  std::map<std::string, std::shared_ptr<HostUsage>> host_usages;
   std::map<nfs::SessionId, std::shared_ptr<Session>> sessions;
   /// By host name and serial: clients with an instance token whose backchannel has closed. Some
   /// have reconnected since.

@@ -56,6 +56,14 @@ std::shared_ptr<Client> create_client(Compound& compound, const nfs::ExchangeIdA
   client->serial = ++server.last_client_serial;
   client->verifier = args.verifier;
   client->principal = get_principal(compound);
+  const std::string host_key = make_host_key(*compound.connection);
+  std::shared_ptr<HostUsage>& host_usage = server.host_usages[host_key];
+  if (!host_usage) {
+    host_usage = std::make_shared<HostUsage>();
+    host_usage->key = host_key;
+  }
+  ++host_usage->client_count;
+  client->host_usage = host_usage;
   constexpr size_t kMaxImplementationSize = 32;
   if (args.implementation) {
     client->implementation = args.implementation->name.substr(0, kMaxImplementationSize);
@@ -74,6 +82,22 @@ std::shared_ptr<Client> create_client(Compound& compound, const nfs::ExchangeIdA
   return client;
 }
 
+/// Without a certificate, any host can claim the owner and the user of `client`. So a new verifier
+/// from another address proves no restart, and must wait until the lease of `client` has expired.
+bool must_await_expiry(Compound& compound, const std::shared_ptr<Client>& client,
+                       const nfs::ExchangeIdArgs& args) {
+  return client && client->principal == get_principal(compound) &&
+         client->principal.peer_identity.empty() && client->verifier != args.verifier &&
+         get_peer_host(client->name.address) != get_peer_host(compound.connection->peer_address) &&
+         !revoke_if_expired(*compound.context, client) && has_state(*client);
+}
+
+/// Whether a client with `owner` has yet to return after the server's restart.
+bool is_owner_absent(const ServerState& server, std::string_view owner) {
+  const auto entry = server.absent_clients.lower_bound({std::string{owner}, Principal{}});
+  return entry != server.absent_clients.end() && entry->first.first == owner;
+}
+
 /// The cases of RFC 8881 section 18.35.4.
 NfsResult<std::shared_ptr<Client>> select_client(Compound& compound,
                                                  const nfs::ExchangeIdArgs& args) {
@@ -90,6 +114,11 @@ NfsResult<std::shared_ptr<Client>> select_client(Compound& compound,
     if (confirmed->verifier != args.verifier) return Failure{Status::kNotSame};
     return confirmed;
   }
+  if (iterator != server.owners.end() &&
+      (must_await_expiry(compound, confirmed, args) ||
+       must_await_expiry(compound, iterator->second.fenced, args))) {
+    return Failure{Status::kDelay};
+  }
   if (is_same_principal) {
     if (confirmed->verifier == args.verifier && !is_fenced(*confirmed)) return confirmed;
   } else if (confirmed && !revoke_if_expired(*compound.context, confirmed)) {
@@ -101,10 +130,12 @@ NfsResult<std::shared_ptr<Client>> select_client(Compound& compound,
     return Failure{Status::kClidInUse};
   }
   // The limit never keeps a client from reclaiming.
-  if (server.clients.size() >= server.options.limits.max_clients &&
-      !server.absent_clients.contains({std::string{args.owner}, get_principal(compound)}) &&
-      !evict_client(*compound.context)) {
-    return Failure{Status::kDelay};
+  if (!server.absent_clients.contains({std::string{args.owner}, get_principal(compound)})) {
+    if (!is_same_principal && is_owner_absent(server, args.owner))
+      return Failure{Status::kClidInUse};
+    if (!reserve_client_entry(*compound.context, make_host_key(*compound.connection))) {
+      return Failure{Status::kDelay};
+    }
   }
   OwnerRecord& record = server.owners[std::string{args.owner}];
   if (record.unconfirmed) {

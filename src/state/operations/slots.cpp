@@ -11,9 +11,21 @@
 namespace rangefs {
 namespace {
 
-/// Replies up to this size are cached even if the client did not ask for it.
-constexpr size_t kAlwaysCachedSize = 512;
+constexpr size_t kAlwaysCachedSize = Slot::kAlwaysCachedSize;
 constexpr size_t kSequenceResultSize = 36;
+/// Includes a small reply, so that ordinary requests do not touch the host's counter.
+constexpr int64_t kSlotCharge = sizeof(Slot) + kAlwaysCachedSize;
+
+int64_t get_reply_charge(const Slot& slot) {
+  return slot.cached_results.size() > kAlwaysCachedSize ? std::ssize(slot.cached_results) : 0;
+}
+
+/// Requires the client's mutex.
+void charge_reply_cache(Session& session, int64_t byte_count) {
+  if (byte_count == 0) return;
+  session.reply_cache_bytes += byte_count;
+  session.client->host_usage->reply_cache_bytes += byte_count;
+}
 
 Status check_channel_limits(const Compound& compound, const Session& session,
                             const nfs::SequenceArgs& args) {
@@ -63,7 +75,14 @@ Status execute_operation(Compound& compound, const nfs::SequenceArgs& args) {
   const std::scoped_lock lock{client.mutex};
   if (session->is_destroyed || client.is_revoked || client.is_fenced) return Status::kBadSession;
   RANGEFS_RETURN_IF_ERROR(check_channel_limits(compound, *session, args));
-  if (args.slot_id >= session->slots.size()) session->slots.resize(args.slot_id + 1);
+  if (args.slot_id >= session->slots.size()) {
+    if (args.slot_id > 0 && client.host_usage->is_reply_cache_full()) {
+      renew_lease(server, client);
+      return Status::kDelay;
+    }
+    charge_reply_cache(*session, (args.slot_id + 1 - std::ssize(session->slots)) * kSlotCharge);
+    session->slots.resize(args.slot_id + 1);
+  }
   Slot& slot = session->slots[args.slot_id];
   compound.connection->session_regions = {
       get_memory_region(*session), get_memory_region(client), get_memory_region(slot),
@@ -133,10 +152,14 @@ void release_slot(Compound& compound) {
   }
   Slot& slot = session.slots[compound.call.slot_id];
   slot.is_executing = slot.is_cancelled = false;
+  const int64_t previous_charge = get_reply_charge(slot);
   if (slot.cached_results.capacity() > 2 * kAlwaysCachedSize) {
     std::string{}.swap(slot.cached_results);
   }
-  slot.cached_results = compound.cache_this || results.size() <= kAlwaysCachedSize ? results : "";
+  if (!session.is_destroyed) {
+    slot.cached_results = compound.cache_this || results.size() <= kAlwaysCachedSize ? results : "";
+    charge_reply_cache(session, get_reply_charge(slot) - previous_charge);
+  }
   if (compound.park_deadline != kNever) {
     --session.parked_count;
     slot.parked_compound.reset();

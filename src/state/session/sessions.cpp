@@ -26,7 +26,9 @@ void revoke_predecessor(EventContext& context, const Client& client) {
 
 void unregister_client(ServerState& server, const std::shared_ptr<Client>& client) {
   const std::scoped_lock registry_lock{server.registry_mutex};
-  server.clients.erase(client->name.client_id);
+  if (server.clients.erase(client->name.client_id) > 0 && --client->host_usage->client_count == 0) {
+    server.host_usages.erase(client->host_usage->key);
+  }
   server.disconnected_clients.erase({client->name.host, client->serial});
   if (client->is_confirmed) server.statistics.add(&ServerStatistics::clients, -1);
   if (const auto iterator = server.owners.find(client->name.owner);
@@ -45,6 +47,9 @@ void destroy_session(ServerState& server, const std::shared_ptr<Session>& sessio
   if (std::exchange(session->is_destroyed, true)) return;
   server.sessions.erase(session->id);
   std::erase(session->client->sessions, session);
+  // A connection can keep the session itself for much longer.
+  for (Slot& slot : session->slots) std::string{}.swap(slot.cached_results);
+  session->client->host_usage->reply_cache_bytes -= std::exchange(session->reply_cache_bytes, 0);
   close_backchannel(server, *session);
   server.statistics.add(&ServerStatistics::sessions, -1);
 }
