@@ -3,6 +3,7 @@
 
 A sparse file is shortened after the backup, and its index node is damaged.
 --snapshot restores from a snapshot instead of the backup. --control does not shorten the file.
+--append also appends to the restored file.
 """
 import os
 import sys
@@ -49,6 +50,9 @@ def check_restore(workspace):
     read = agent.try_source(
         f"file.read(0, {FILE_SIZE}) == (b'r' * 4096).ljust({FILE_SIZE}, bytes(1))"
     )
+    if "--append" in sys.argv and read == ("ok", True):
+        agent.try_source(f"file.write({FILE_SIZE}, b'appended')")
+        read = agent.try_source(f"file.read({FILE_SIZE}, 4096) == b'appended'")
     return (
         read == ("ok", True) or result.returncode != 0,
         "after status 0, the file reads back as it was",
