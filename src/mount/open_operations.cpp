@@ -49,8 +49,10 @@ void FileSystem::open_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_inf
   }
   const auto shared = std::make_shared<Open>(std::move(open));
   Inode& inode = inodes_.get_inode(node_id);
-  if (!inode.is_mapped || !inode.read_write_files.has_lost_file()) return send_open(shared);
-  // The loss of the revoked stores must precede this open, or it would be reported to it.
+  if (!inode.is_mapped || !(shared->options.truncate || inode.read_write_files.has_lost_file()))
+    return send_open(shared);
+  // A later write-back would undo the truncation, or report the loss of revoked stores to this
+  // open.
   drop_pages(inode, std::make_shared<CompletionGroup>(
                         [=, this](int /*error_number*/) { send_open(shared); }));
 }

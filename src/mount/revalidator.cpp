@@ -356,8 +356,8 @@ void Revalidator::update_kernel(const Update& update, const Completion& completi
   if (!update.has_stale_size && !update.has_stale_pages) return;
   const auto running = std::make_shared<RunningUpdate>(RunningUpdate{update, {completion}});
   const std::shared_ptr<Inode> inode = update.file.inode;
-  if (inode->is_mapped)
-    client_.call_after(update.timeout, [=, this] { mark_update_slow(running); });
+  client_.call_after(inode->is_mapped ? update.timeout : kListTimeout,
+                     [=, this] { mark_update_slow(running); });
   const auto apply = [=, this] { return apply_update(running->update); };
   const auto finish = [=, this](bool is_done) { finish_update(running, is_done); };
   invalidator_.run_task(inode->node_id, apply, [=, this](bool is_done) {

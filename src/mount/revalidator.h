@@ -114,9 +114,9 @@ class Revalidator {
   /// Without its pages, a mapping waits for its replica group instead of showing old data.
   void drop_group_pages(uint32_t group_index, const Completion& completion);
   void release_writers_during_write_back();
-  /// A mapped file's update waits for its pages in flight, which can wait for another client. After
-  /// `update.timeout` it no longer holds `completion`, and delays only the locks of the file's
-  /// users.
+  /// An update waits for its group, and a mapped file's also for its pages in flight, which can
+  /// wait for another client. After a timeout it no longer holds `completion`, and delays only the
+  /// locks of the file's users.
   void update_kernel(const Update& update, const Completion& completion);
   /// A task in the file's queue.
   bool apply_update(const Update& update);

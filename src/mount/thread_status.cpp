@@ -20,6 +20,7 @@
 
 #include "base/process_status.h"
 #include "base/unique_fd.h"
+#include "mount/isolated_call.h"
 
 namespace rangefs::mount {
 namespace {
@@ -266,7 +267,8 @@ bool refresh_size_at(const std::string& path, ino_t inode_number) {
   for (int attempt = 0; attempt < kMaxAttemptCount && get_status(AT_STATX_DONT_SYNC, cached);
        ++attempt) {
     if (attempt > 0 && cached.stx_size == requested.stx_size) return true;
-    if (!get_status(AT_STATX_FORCE_SYNC, requested)) break;
+    if (!call_without_descriptors([&] { return get_status(AT_STATX_FORCE_SYNC, requested); }))
+      break;
   }
   return false;
 }

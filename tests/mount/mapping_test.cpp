@@ -517,6 +517,30 @@ TEST_F(MappingTest, NameOfAWalIndexAloneChangesNoLock) {
   }
 }
 
+// SQLite would skip recovery, although the other mount can die without writing its index back.
+TEST_F(MappingTest, WalIndexOfAnotherMountNeverShowsASharedLock) {
+  constexpr off_t kUserLockOffset = 128;
+  const auto lock_database = [&](const MountProcess& mount) {
+    const AgentFile database = open_file(mount.get_path());
+    struct flock lock {
+      .l_type = F_RDLCK, .l_start = 0x4000'0002, .l_len = 510
+    };
+    EXPECT_EQ(database.agent.make_call(SYS_fcntl, {database.descriptor, F_SETLKW, &lock}), 0);
+    return open_file(database.agent, mount.get_path("ledger-shm"));
+  };
+  const AgentFile user = lock_database(*first_);
+  struct flock lock {
+    .l_type = F_RDLCK, .l_start = kUserLockOffset, .l_len = 1
+  };
+  ASSERT_EQ(user.agent.make_call(SYS_fcntl, {user.descriptor, F_SETLK, &lock}), 0);
+  for (const MountProcess* mount : {first_, second_}) {
+    const AgentFile index = lock_database(*mount);
+    lock = {.l_type = F_WRLCK, .l_start = kUserLockOffset, .l_len = 1};
+    ASSERT_EQ(index.agent.make_call(SYS_fcntl, {index.descriptor, F_GETLK, &lock}), 0);
+    EXPECT_EQ(lock.l_type, mount == first_ ? F_RDLCK : F_WRLCK);
+  }
+}
+
 TEST_F(MappingTest, SqliteWalIsUsedByOneMountAtATime) {
   const std::array paths{first_->get_path("bank.db"), second_->get_path("bank.db")};
   const auto run_sql = [](const std::string& path, const std::string& sql) {
