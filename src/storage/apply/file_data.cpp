@@ -266,10 +266,10 @@ void FileData::erase_version(VersionKey key, const std::vector<BlockPointer>* un
   unpublished_file_ids_.insert(key.key.id);
 }
 
-void FileData::release_retained_blocks(FileId file_id) {
+void FileData::release_retained_blocks(FileId file_id, RetainedBlocks::RecordFilter is_unused) {
   // No version ends at position 0, so all of them count as others.
   OtherVersions others{writer_, maps_, archive_, retained_, {make_file_key(file_id), 0}};
-  retained_.erase_records(file_id, [&](const LocatedBlock& base) {
+  retained_.erase_records(file_id, is_unused, [&](const LocatedBlock& base) {
     visit_subtree(
         writer_, base, [&](const LocatedBlock& block) { return others.may_contain(block); },
         [&](const BlockPointer& pointer) { writer_.release_block(pointer); });

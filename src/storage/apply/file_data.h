@@ -76,8 +76,9 @@ class FileData {
   /// Takes back a version that has left the archive.
   void restore_version(const MapVersion& version);
   [[nodiscard]] RetainedBlocks& get_retained_blocks() { return retained_; }
-  /// Erases the file's retained records, and releases the blocks that only they refer to.
-  void release_retained_blocks(FileId file_id);
+  /// Erases the file's retained records that `is_unused` selects, and releases the blocks that only
+  /// they refer to.
+  void release_retained_blocks(FileId file_id, RetainedBlocks::RecordFilter is_unused);
   /// Marks an old version that nothing is pinned at.
   void queue_erasure(const VersionKey& key) { queued_erasures_.insert(key); }
   [[nodiscard]] const absl::btree_set<VersionKey>& get_queued_erasures() const {

@@ -45,12 +45,22 @@ const RetainedRecord* RetainedBlocks::find_record(FileId file_id,
   return entry != nullptr ? &entry->second.value : nullptr;
 }
 
-void RetainedBlocks::erase_records(FileId file_id,
+void RetainedBlocks::erase_records(FileId file_id, RecordFilter is_unused,
                                    absl::FunctionRef<void(const LocatedBlock&)> release_base) {
-  while (const uint64_t record_id = get_last_record_id(file_id)) {
-    records_.erase_version({make_file_key(file_id, record_id)});
+  std::vector<VersionKey> unused_keys;
+  absl::btree_set<uint64_t> used_addresses;
+  const auto& versions = records_.get_versions();
+  for (auto entry = versions.lower_bound({make_file_key(file_id), 0});
+       entry != versions.end() && entry->first.key.id == file_id; ++entry) {
+    if (is_unused(entry->first.key.child_id, entry->second.value)) {
+      unused_keys.push_back(entry->first);
+    } else {
+      used_addresses.insert(entry->second.value.base.pointer.address);
+    }
   }
+  for (const VersionKey& key : unused_keys) records_.erase_version(key);
   for (const LocatedBlock& base : list_bases(file_id)) {
+    if (used_addresses.contains(base.pointer.address)) continue;
     bases_.erase(BaseKey{file_id, base.level, base.first_index, base.pointer.address});
     release_base(base);
   }

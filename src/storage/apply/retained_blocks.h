@@ -17,6 +17,8 @@ struct RetainedRecord {
   std::string mask;  ///< One bit for each of `bytes` that overrides the base.
 
   [[nodiscard]] bool is_patch() const { return !bytes.empty(); }
+  /// The `change` of the lost pointers that refer to it.
+  [[nodiscard]] LogPosition get_pointer_change() const { return is_patch() ? change : base.pointer.change; }
   /// Whether no byte of the base remains. Precondition: `is_patch()`.
   [[nodiscard]] bool is_complete() const;
   /// `extent` is relative to the block. Null `data` means zeros.
@@ -38,6 +40,8 @@ class RetainedBlocks {
   /// Beyond this many records, partial writes to damaged files are refused.
   static constexpr size_t kMaxRecordCount = 16384;
 
+  using RecordFilter = absl::FunctionRef<bool(uint64_t record_id, const RetainedRecord&)>;
+
   /// Returns its ID.
   uint64_t add_record(FileId file_id, RetainedRecord record);
   /// The base must stay the same.
@@ -45,9 +49,9 @@ class RetainedBlocks {
   /// Null unless `pointer` is lost and has a record.
   [[nodiscard]] const RetainedRecord* find_record(FileId file_id,
                                                   const BlockPointer& pointer) const;
-  /// Erases all records of the file. `release_base` gets each stored base once `list_bases` no
-  /// longer has it.
-  void erase_records(FileId file_id, absl::FunctionRef<void(const LocatedBlock&)> release_base);
+  /// Erases the records of the file that `is_unused` selects. `release_base` gets each stored base
+  /// once `list_bases` no longer has it.
+  void erase_records(FileId file_id, RecordFilter is_unused, absl::FunctionRef<void(const LocatedBlock&)> release_base);
 
   /// 0 if the file has no record.
   [[nodiscard]] uint64_t get_last_record_id(FileId file_id) const;

@@ -50,6 +50,16 @@ BlockRange FileReader::find_missing_legacy_blocks(BlockRange range) const {
   return {std::clamp(size / kBlockSize, range.first, range.end), range.end};
 }
 
+BlockRange FileReader::find_legacy_data_blocks(BlockRange range) const {
+  const auto extent =
+      source_.get_disk().get_legacy_files()->find_data_extent(file_id_, range.first * kBlockSize);
+  // After the search: the migration may shorten the data file at any time.
+  if (!extent || find_missing_legacy_blocks(range).get_count() > 0) return range;
+  const BlockRange blocks = BlockRange::cover_extent(*extent);
+  if (extent->length == 0 || blocks.first >= range.end) return {range.end, range.end};
+  return {blocks.first, std::min(blocks.end, range.end)};
+}
+
 IoResult<> FileReader::read_blocks(BlockRange range, char* output) {
   const auto get_output = [&](const BlockRun& run) {
     return output + (run.range.first - range.first) * kBlockSize;
@@ -111,18 +121,42 @@ FileReader::Verification FileReader::verify_blocks(BlockRange range, const Block
   if (skipped_map != nullptr) skipped_walker.emplace(source_, *skipped_map);
   uint64_t run_count = 0;
   const auto count_nodes = [&] { return run_count / IndexNode::kChildCount; };
-  const auto add_run = [&](BlockRun run) {
-    if (std::max(stored_runs.size() + result.damaged_runs.size(), count_nodes()) >=
-        max_block_count) {
-      result.next_index = run.range.first;
-      return false;
+  uint64_t legacy_block_count = 0;
+  const auto may_continue_at = [&](uint64_t index) {
+    const uint64_t block_count = stored_runs.size() + legacy_block_count + result.damaged_runs.size();
+    if (std::max(block_count, count_nodes()) < max_block_count) return true;
+    result.next_index = index;
+    return false;
+  };
+  const auto verify_legacy_blocks = [&](BlockRange blocks) {
+    std::array<char, kBlockSize> block;
+    while (blocks.get_count() > 0) {
+      const BlockRange data_blocks = find_legacy_data_blocks(blocks);
+      for (uint64_t index = data_blocks.first; index < data_blocks.end; ++index) {
+        if (!may_continue_at(index)) return false;
+        const auto read = read_legacy_blocks({index, index + 1}, block.data());
+        if (read || read.error().kind == IoErrorKind::kWouldBlock) {
+          ++legacy_block_count;
+        } else {
+          result.damaged_runs.push_back({kLegacy, {index, index + 1}, {}});
+        }
+      }
+      blocks.first = data_blocks.end;
     }
+    return true;
+  };
+  const auto add_run = [&](BlockRun run) {
+    if (!may_continue_at(run.range.first)) return false;
     ++run_count;
     if (run.kind == kStored && skipped_walker &&
         skipped_walker->find_run(run.range.first).pointer == run.pointer) {
       return true;
     }
-    if (run.kind == kLegacy) run.range = find_missing_legacy_blocks(run.range);
+    if (run.kind == kLegacy) {
+      const BlockRange missing_blocks = find_missing_legacy_blocks(run.range);
+      if (!verify_legacy_blocks({run.range.first, missing_blocks.first})) return false;
+      run.range = missing_blocks;
+    }
     if (run.kind != kHole && run.range.get_count() > 0) {
       (run.kind == kStored ? stored_runs : result.damaged_runs).push_back(run);
     }
@@ -137,7 +171,7 @@ FileReader::Verification FileReader::verify_blocks(BlockRange range, const Block
   } else {
     walker_.visit_runs(range, std::nullopt, add_run);
   }
-  result.block_count = stored_runs.size() + count_nodes();
+  result.block_count = stored_runs.size() + legacy_block_count + count_nodes();
   const auto buffer = std::make_unique_for_overwrite<char[]>(stored_runs.size() * kBlockSize);
   const auto get_output = [&](const BlockRun& run) {
     return buffer.get() + (&run - stored_runs.data()) * kBlockSize;
@@ -166,14 +200,8 @@ BlockRange FileReader::find_data_blocks(BlockRange range, uint64_t max_block_cou
     if (run.kind != kLegacy || source_.get_mode() == ReadMode::kCachedOnly) {
       return add_blocks(run.range);
     }
-    const auto extent = source_.get_disk().get_legacy_files()->find_data_extent(
-        file_id_, run.range.first * kBlockSize);
-    // After the search: the migration may shorten the data file at any time.
-    if (!extent || find_missing_legacy_blocks(run.range).get_count() > 0)
-      return add_blocks(run.range);
-    const BlockRange blocks = BlockRange::cover_extent(*extent);
-    if (extent->length == 0 || blocks.first >= run.range.end) return result.get_count() == 0;
-    return add_blocks({blocks.first, std::min(blocks.end, run.range.end)});
+    const BlockRange blocks = find_legacy_data_blocks(run.range);
+    return blocks.get_count() > 0 ? add_blocks(blocks) : result.get_count() == 0;
   });
   return result;
 }

@@ -20,7 +20,7 @@ class FileReader {
   /// read as zeros.
   IoResult<> read_range(uint64_t offset, std::span<char> output);
   /// Reads up to `max_block_count` stored blocks of `range` that `skipped_map`, if given,
-  /// does not share. Data of format version 1 counts as damaged only if it is missing.
+  /// does not share. Data of format version 1 counts as damaged only if it is missing or unreadable.
   Verification verify_blocks(BlockRange range, const BlockMap* skipped_map,
                              uint64_t max_block_count);
   /// The first blocks of `range` that may hold data, at most `max_block_count` of them unless one
@@ -39,6 +39,8 @@ class FileReader {
                         absl::FunctionRef<bool(const BlockRun&, const IoError&)> on_failure) const;
   IoResult<> read_blocks(BlockRange range, char* output);
   [[nodiscard]] IoResult<> read_legacy_blocks(BlockRange range, char* output) const;
+  /// The first blocks of a kLegacy run that may hold data; an empty range at its end if none do.
+  [[nodiscard]] BlockRange find_legacy_data_blocks(BlockRange range) const;
   /// The part of a kLegacy run that its data file is too short for.
   [[nodiscard]] BlockRange find_missing_legacy_blocks(BlockRange range) const;
 

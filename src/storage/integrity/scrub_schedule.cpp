@@ -1,5 +1,7 @@
 #include "storage/integrity/scrub_schedule.h"
 
+#include "storage/integrity/record_collection.h"
+
 namespace rangefs {
 namespace {
 
@@ -9,6 +11,8 @@ constexpr std::chrono::seconds kRecheckInterval{2};
 /// A small store is verified more often: each pass starts after this many times its duration.
 constexpr int64_t kIdleFactor = 10;
 constexpr int64_t kMinIntervalSeconds = 60;
+/// With fewer retained records, those of a file stay until all of its damage has ended.
+constexpr uint64_t kMinCollectionRecordCount = RetainedBlocks::kMaxRecordCount / 4;
 
 }  // namespace
 
@@ -37,6 +41,11 @@ bool ScrubSchedule::check_suspected_damage() {
 }
 
 std::optional<uint64_t> ScrubSchedule::run_step(TimePoint now, int64_t time_seconds) {
+  if (state_.counters.retained_record_count >= kMinCollectionRecordCount && now >= collection_time_) {
+    const TimePoint start_time = BootClock::now();
+    collect_unused_records(state_);
+    collection_time_ = now + std::max<Duration>(kListingInterval, kIdleFactor * (BootClock::now() - start_time));
+  }
   auto byte_count = scrubber_.recheck_damage();
   if (!byte_count && now >= listing_time_) {
     if (repairer_.release_retained_blocks()) return 0;

@@ -30,6 +30,7 @@ class ScrubSchedule {
   TimePoint listing_time_;
   TimePoint recheck_time_;
   TimePoint recheck_start_time_;
+  TimePoint collection_time_;
 };
 
 }  // namespace rangefs

@@ -93,6 +93,7 @@ IoResult<> DataMigrator::verify_index(FileId file_id, BlockRange range,
       } else if (run.kind == BlockRun::Kind::kLegacy && read_error != nullptr) {
         result = tl::make_unexpected(*read_error);
       }
+      if (!result && key.is_current()) state_.damage.add_damage({file_id}, run.range, false);
       return result.has_value();
     });
   }

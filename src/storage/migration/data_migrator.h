@@ -30,7 +30,8 @@ class DataMigrator {
   IoResult<> list_files();
   IoResult<> list_extents(FileId file_id, uint64_t size);
   /// Fails if a version of the file may still need the data file for `range` after a copy, because
-  /// its index is unreadable, or because of `read_error`. Hold the state's mutex.
+  /// its index is unreadable, or because of `read_error`, and then requests a repair. Hold the
+  /// state's mutex.
   [[nodiscard]] IoResult<> verify_index(FileId file_id, BlockRange range,
                                         const IoError* read_error = nullptr) const;
   /// Moves the current file behind the others.

@@ -1,0 +1,55 @@
+#!/usr/bin/env python3
+"""A bad sector in a data file of 0.1.0 gives NFS4ERR_IO, but `health` and `check` report no damage.
+
+A group repairs only the damage that is reported. --control shortens the data file instead.
+"""
+import os
+import subprocess
+
+from store_harness import (
+    BLOCK_SIZE,
+    DiskFaults,
+    IO,
+    IS_CONTROL,
+    MIB,
+    Server,
+    get_status,
+    run_scenario,
+    wait_until,
+)
+
+OLD_PROGRAM = os.environ["RANGEFS_0_1_0"] + "/build/rangefs"
+
+
+def run(workspace):
+    disk = workspace.mount_tmpfs(1000)
+    os.mkdir(disk + "/source")
+    with open(disk + "/source/ledger", "wb") as file:
+        file.write(b"o" * (4 * MIB))
+    subprocess.run(
+        [OLD_PROGRAM, "import", disk + "/source", "--data-dir", disk + "/data"],
+        check=True,
+        timeout=60,
+    )
+    [name] = os.listdir(disk + "/data/data")
+    faults = DiskFaults(workspace)
+    if IS_CONTROL:
+        os.truncate(f"{disk}/data/data/{name}", 3 * MIB)
+    else:
+        faults.set_rule(0, faults.READ, "/data/" + name, offset=3 * MIB, length=BLOCK_SIZE)
+    server = Server(workspace, disk + "/data", environment=faults.environment).start()
+    client = server.connect()
+    assert get_status(client.read_data, client.lookup_name("ledger"), 3 * MIB, BLOCK_SIZE) == IO
+    wait_until(lambda: "/ledger" in server.get_health()[1], 90, 0.5)
+    health_status, health = server.get_health()
+    server.stop()
+    check = server.run_command("check")
+    return (
+        health_status != 0 and "/ledger" in health and check.returncode != 0,
+        "`health` names /ledger, and `check` fails",
+        f"health: {health}; `check` exits with {check.returncode}",
+    )
+
+
+os.umask(0)
+run_scenario(run)
