@@ -18,7 +18,9 @@ struct RetainedRecord {
 
   [[nodiscard]] bool is_patch() const { return !bytes.empty(); }
   /// The `change` of the lost pointers that refer to it.
-  [[nodiscard]] LogPosition get_pointer_change() const { return is_patch() ? change : base.pointer.change; }
+  [[nodiscard]] LogPosition get_pointer_change() const {
+    return is_patch() ? change : base.pointer.change;
+  }
   /// Whether no byte of the base remains. Precondition: `is_patch()`.
   [[nodiscard]] bool is_complete() const;
   /// `extent` is relative to the block. Null `data` means zeros.
@@ -51,7 +53,8 @@ class RetainedBlocks {
                                                   const BlockPointer& pointer) const;
   /// Erases the records of the file that `is_unused` selects. `release_base` gets each stored base
   /// once `list_bases` no longer has it.
-  void erase_records(FileId file_id, RecordFilter is_unused, absl::FunctionRef<void(const LocatedBlock&)> release_base);
+  void erase_records(FileId file_id, RecordFilter is_unused,
+                     absl::FunctionRef<void(const LocatedBlock&)> release_base);
 
   /// 0 if the file has no record.
   [[nodiscard]] uint64_t get_last_record_id(FileId file_id) const;

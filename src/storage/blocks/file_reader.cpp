@@ -123,7 +123,8 @@ FileReader::Verification FileReader::verify_blocks(BlockRange range, const Block
   const auto count_nodes = [&] { return run_count / IndexNode::kChildCount; };
   uint64_t legacy_block_count = 0;
   const auto may_continue_at = [&](uint64_t index) {
-    const uint64_t block_count = stored_runs.size() + legacy_block_count + result.damaged_runs.size();
+    const uint64_t block_count =
+        stored_runs.size() + legacy_block_count + result.damaged_runs.size();
     if (std::max(block_count, count_nodes()) < max_block_count) return true;
     result.next_index = index;
     return false;

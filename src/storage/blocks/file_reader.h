@@ -20,7 +20,8 @@ class FileReader {
   /// read as zeros.
   IoResult<> read_range(uint64_t offset, std::span<char> output);
   /// Reads up to `max_block_count` stored blocks of `range` that `skipped_map`, if given,
-  /// does not share. Data of format version 1 counts as damaged only if it is missing or unreadable.
+  /// does not share. Data of format version 1 counts as damaged only if it is missing or
+  /// unreadable.
   Verification verify_blocks(BlockRange range, const BlockMap* skipped_map,
                              uint64_t max_block_count);
   /// The first blocks of `range` that may hold data, at most `max_block_count` of them unless one

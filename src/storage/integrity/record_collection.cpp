@@ -57,21 +57,25 @@ void collect_file_records(AppliedState& state, std::unique_lock<std::mutex>& loc
   RecordMarker marker{state.disk};
   for (const MapVersion& version : *versions) {
     marker.mark_subtree(version.value->root, version.value->root_level);
-    for (const BlockEntry& entry : version.value->recent_entries) marker.mark_subtree(entry.pointer, 0);
+    for (const BlockEntry& entry : version.value->recent_entries)
+      marker.mark_subtree(entry.pointer, 0);
   }
   for (std::vector<BlockPointer> pointers; !(pointers = marker.take_new_pointers()).empty();) {
     std::vector<LocatedBlock> bases;
     lock.lock();
     for (const BlockPointer& pointer : pointers) {
-      if (const auto* record = retained.find_record(file_id, pointer)) bases.push_back(record->base);
+      if (const auto* record = retained.find_record(file_id, pointer))
+        bases.push_back(record->base);
     }
     lock.unlock();
     for (const LocatedBlock& base : bases) marker.mark_subtree(base.pointer, base.level);
   }
   lock.lock();
-  state.files.release_retained_blocks(file_id, [&](uint64_t record_id, const RetainedRecord& record) {
-    return record_id <= last_record_id && record.change <= last_position && !marker.may_be_used(record_id, record);
-  });
+  state.files.release_retained_blocks(
+      file_id, [&](uint64_t record_id, const RetainedRecord& record) {
+        return record_id <= last_record_id && record.change <= last_position &&
+               !marker.may_be_used(record_id, record);
+      });
   static_cast<void>(state.publish_changes());
 }
 

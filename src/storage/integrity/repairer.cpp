@@ -266,7 +266,8 @@ bool Repairer::release_retained_blocks() {
       lock.lock();
       // Without a new record, no later version has a lost pointer that the listed ones lack.
       if (!is_independent || record_id != retained.get_last_record_id(file_id)) continue;
-      state_.files.release_retained_blocks(file_id, [](uint64_t, const RetainedRecord&) { return true; });
+      state_.files.release_retained_blocks(file_id,
+                                           [](uint64_t, const RetainedRecord&) { return true; });
       static_cast<void>(state_.publish_changes());
       return true;
     }

@@ -41,10 +41,12 @@ bool ScrubSchedule::check_suspected_damage() {
 }
 
 std::optional<uint64_t> ScrubSchedule::run_step(TimePoint now, int64_t time_seconds) {
-  if (state_.counters.retained_record_count >= kMinCollectionRecordCount && now >= collection_time_) {
+  if (state_.counters.retained_record_count >= kMinCollectionRecordCount &&
+      now >= collection_time_) {
     const TimePoint start_time = BootClock::now();
     collect_unused_records(state_);
-    collection_time_ = now + std::max<Duration>(kListingInterval, kIdleFactor * (BootClock::now() - start_time));
+    collection_time_ =
+        now + std::max<Duration>(kListingInterval, kIdleFactor * (BootClock::now() - start_time));
   }
   auto byte_count = scrubber_.recheck_damage();
   if (!byte_count && now >= listing_time_) {
