@@ -101,6 +101,34 @@ TEST_F(SessionTest, BoundsTheBytesOfWaitingRequests) {
   EXPECT_FALSE(writer.has_reply(send_write()));
 }
 
+TEST_F(SessionTest, ParkedWritesLeaveMemoryForReadsOfOtherFiles) {
+  options.limits.max_waiting_bytes = 100'000;
+  restart_server();
+  const OpenFile delegated = add_client("holder").open_file("ledger");
+  TestClient& reader = add_client("reader");
+  const OpenFile report = reader.open_file("report");
+  const std::string data(30'000, 'x');
+  reader.call_server(PutFhArgs{report.filehandle}, WriteArgs{.data = data});
+  TestClient& writer = add_client("writer");
+  for (int count = 0; count < 4; ++count) {
+    writer.send_request(PutFhArgs{delegated.filehandle}, WriteArgs{.data = data});
+  }
+  EXPECT_EQ(
+      reader.call_server(PutFhArgs{report.filehandle}, ReadArgs{report.stateid, 0, 30'000}).status,
+      Status::kOk);
+}
+
+TEST_F(SessionTest, BoundsTheRequestsThatAreParkedOnOneFile) {
+  const OpenFile file = add_client("holder").open_file("ledger");
+  for (int index = 0; index < 300; ++index) {
+    TestClient& writer = add_client(std::to_string(index));
+    for (int count = 0; count < 8; ++count) {
+      writer.send_request(PutFhArgs{file.filehandle}, WriteArgs{.data = "record"});
+    }
+  }
+  EXPECT_EQ(server->get_statistics().waiting_requests, 2048);
+}
+
 TEST_F(SessionTest, RestartedClientReleasesItsPreviousState) {
   TestClient& client = add_client("client");
   client.open_file("ledger");
