@@ -85,7 +85,7 @@ void FileSystem::set_attributes(fuse_req_t request, fuse_ino_t node_id, struct s
     return set_attributes_unstable(request, inode, changes, mask, caller);
   }
   const auto callback = [=, this, &inode](client::Result<client::Attributes> result) {
-    const auto attributes = inode.last_attributes.substitute_if_removed(std::move(result), changes);
+    const auto attributes = substitute_if_removed(inode, std::move(result), changes);
     record_change(inode);
     if (!attributes) return reply_error(request, attributes.error());
     if (changes.size) record_truncation(inode, *changes.size);

@@ -119,18 +119,13 @@ std::optional<DirectoryCache::Entry> DirectoryCache::find_cached_entry(const Ino
   const uint64_t directory_id = *directory.directory_id;
   LeasedDirectories& directories = get_group(directory).directories;
   if (!directories.is_lease_valid(now)) return std::nullopt;
-  if (directories.is_absent(directory_id, name)) {
-    if (directory.has_alias) return Entry{};
-    return Entry{.timeout = directories.grant_absence_timeout(directory_id, now)};
-  }
+  if (directories.is_absent(directory_id, name)) return Entry{};
   const auto* child = directories.find_subdirectory(directory_id, name);
   if (child == nullptr) return std::nullopt;
   LeasedDirectories& child_directories = groups_[child->handle.group_index].directories;
   const client::Attributes* attributes = child_directories.find_attributes(child->file_id);
-  if (attributes == nullptr) return std::nullopt;
-  const auto timeout = child_directories.grant_entry_timeout(*child, now);
-  if (!timeout) return std::nullopt;
-  return Entry{{child->handle, *attributes}, directory.has_alias ? Duration{} : *timeout};
+  if (attributes == nullptr || !child_directories.is_current(*child, now)) return std::nullopt;
+  return Entry{{child->handle, *attributes}};
 }
 
 std::optional<DirectoryCache::Entry> DirectoryCache::find_entry(Inode& directory,
@@ -154,17 +149,10 @@ void DirectoryCache::look_up_entry(Inode& directory, const std::string& name,
     if (!found) {
       if (client::get_errno(found.error()) != ENOENT) return tl::make_unexpected(found.error());
       directories.store_absence(directory_id, name, ticket);
-      const bool is_cached = directories.is_absent(directory_id, name);
-      return is_cached ? find_cached_entry(*parent, name).value_or(Entry{}) : Entry{};
+      return Entry{};
     }
     store_result(*found, versions, get_contents_part(*parent), name);
-    const auto* child = found->lease ? directories.find_subdirectory(directory_id, name) : nullptr;
-    if (child == nullptr || child->handle != found->node.handle || parent->has_alias) {
-      return Entry{found->node};
-    }
-    return Entry{found->node, groups_[child->handle.group_index]
-                                  .directories.grant_entry_timeout(*child, BootClock::now())
-                                  .value_or(Duration{})};
+    return Entry{found->node};
   };
   lock.unlock();
   client_.lookup_and_lease_async(

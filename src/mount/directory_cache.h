@@ -15,14 +15,13 @@ class DirectoryCache {
  public:
   explicit DirectoryCache(client::Client& client) : client_(client) {}
 
-  /// The kernel may cache each of these for `timeout`.
+  /// The kernel may cache them for `timeout`.
   struct CachedAttributes {
     client::Attributes attributes;
     Duration timeout{};
   };
   struct Entry {
     client::Node node;  ///< Its handle is empty if the name does not exist.
-    Duration timeout{};
   };
 
   void get_attributes(Inode& directory, const client::Caller& caller,

@@ -26,8 +26,9 @@ struct DirectoryStream {
   client::Credentials opener;
   std::array<ino_t, 2> dot_inode_numbers{};  ///< Of "." and "..".
   client::DirectoryPage page;
-  size_t next_index = 0;   ///< In `page.entries`.
-  off_t next_offset = -1;  ///< The offset at which a request continues from `next_index`.
+  uint64_t max_cookie = UINT64_MAX;  ///< Of the entries that existed when the listing began.
+  size_t next_index = 0;             ///< In `page.entries`.
+  off_t next_offset = -1;            ///< The offset at which a request continues from `next_index`.
 };
 
 /// Translates FUSE requests into client calls made with each caller's credentials. The kernel and
@@ -49,6 +50,7 @@ class FileSystem {
   static fuse_lowlevel_ops get_operations();
   ProcessFence& get_fence() { return fence_; }
   DirectoryCache& get_directory_cache() { return directory_cache_; }
+  SizeRefresher& get_size_refresher() { return size_refresher_; }
   Revalidator& get_revalidator() { return revalidator_; }
 
  private:
@@ -77,7 +79,7 @@ class FileSystem {
   void reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_view name,
                    const DirectoryCache::Entry& found, std::string link_target = {});
   /// For a LOOKUP that has found `node_id`. Returns true, and it must fail with ESTALE, if the
-  /// kernel would next lock that file behind a slow change, while it keeps a directory locked.
+  /// kernel would next lock that file behind a pending change, while it keeps a directory locked.
   bool try_restart_call(const RestartedCallTable::Call& call, fuse_ino_t node_id);
   /// Adds a kernel reference to `node`.
   fuse_entry_param make_entry(fuse_ino_t parent, std::string_view name, const client::Node& node);
@@ -135,6 +137,8 @@ class FileSystem {
   void record_change(fuse_ino_t node_id) { record_change(inodes_.get_inode(node_id)); }
   /// The same for a change that can add `name` to `parent`.
   void record_new_name(fuse_ino_t parent, std::string_view name);
+  /// The same for an RMDIR of `directory`, or a RENAME over it.
+  void record_directory_removal(Inode& directory, bool has_succeeded);
 
   // listing_operations.cpp
   void open_directory(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
@@ -232,9 +236,10 @@ class FileSystem {
   void set_flock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info, int operation);
   void flush_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
 
-  /// The grant revalidates `inode`, unless that is null.
+  /// The grant revalidates `inode`, unless that is null. `pending` is null for a flock.
   void acquire_lock(fuse_req_t request, Inode* inode, OpenHandle& handle, const client::File& file,
-                    const client::LockRequest& lock);
+                    const client::LockRequest& lock,
+                    const std::shared_ptr<LockOwnerTable::Request>& pending = nullptr);
   /// Replies to `request` once the kernel's copies of sizes and pages are current.
   void reply_grant(fuse_req_t request, Inode& inode, OpenHandle& handle,
                    const client::LockRequest& lock, client::Grantor grantor);
@@ -276,7 +281,11 @@ class FileSystem {
   /// request, so the call must use copies of inode and handle data.
   template <typename Value>
   auto make_query_callback(fuse_req_t request, auto reply) {
-    const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
+    return make_query_callback<Value>(
+        interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill), std::move(reply));
+  }
+  template <typename Value>
+  auto make_query_callback(InterruptMonitor::Ticket ticket, auto reply) {
     return [this, ticket, reply = std::move(reply)](client::Result<Value> result) {
       if (interrupts_.finish_request(ticket))
         reply_result(ticket.request, std::move(result), reply);

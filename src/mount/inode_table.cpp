@@ -117,11 +117,27 @@ std::shared_ptr<Inode> InodeTable::find_directory(fuse_ino_t parent, const std::
   return entry == directory_by_location_.end() ? nullptr : entry->second->shared_from_this();
 }
 
-bool InodeTable::has_other_parent(const client::Handle& directory, fuse_ino_t parent) {
+InodeTable::MoveAttempt InodeTable::record_move_attempt(const client::Handle& directory,
+                                                        fuse_ino_t parent, const std::string& name,
+                                                        pid_t thread_id) {
   const std::lock_guard lock(mutex_);
   const auto entry = inodes_.find(std::pair{directory.group_index, directory.bytes});
-  return entry != inodes_.end() && entry->second.get() != root_ &&
-         entry->second->location.first != parent;
+  if (entry == inodes_.end() || entry->second.get() == root_) return MoveAttempt::kNone;
+  Inode& inode = *entry->second;
+  if (inode.location.first != parent && !inode.moving_thread_ids) inode.moving_thread_ids.emplace();
+  if (!inode.moving_thread_ids) return MoveAttempt::kNone;
+  if (std::ranges::count(*inode.moving_thread_ids, thread_id) > 0) return MoveAttempt::kLast;
+  // If the kernel has another directory there, this LOOKUP only invalidates that entry.
+  const auto occupant = directory_by_location_.find(std::pair{parent, name});
+  if (occupant == directory_by_location_.end() || occupant->second == &inode)
+    inode.moving_thread_ids->push_back(thread_id);
+  return MoveAttempt::kFirst;
+}
+
+void InodeTable::confirm_move(Inode& directory, pid_t thread_id) {
+  const std::lock_guard lock(mutex_);
+  auto& thread_ids = directory.moving_thread_ids;
+  if (thread_ids && std::ranges::count(*thread_ids, thread_id) > 0) thread_ids.reset();
 }
 
 void InodeTable::detach_directory(const client::Handle& directory) {
@@ -206,6 +222,13 @@ struct stat make_stat_with_kernel_size(Inode& inode, const client::Attributes& a
   struct stat status = convert_attributes(inode, attributes);
   status.st_size = static_cast<off_t>(inode.kernel_size.get_latest());
   return status;
+}
+
+client::Result<client::Attributes> substitute_if_removed(Inode& inode,
+                                                         client::Result<client::Attributes> result,
+                                                         const client::AttributeChanges& changes) {
+  if (inode.open_count > 0) return result;
+  return inode.last_attributes.substitute_if_removed(std::move(result), changes);
 }
 
 struct stat convert_attributes(const Inode& inode, const client::Attributes& attributes) {

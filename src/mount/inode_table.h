@@ -12,6 +12,7 @@
 #include "mount/kernel_file_size.h"
 #include "mount/kernel_permissions.h"
 #include "mount/last_attributes.h"
+#include "mount/lock_owner_table.h"
 #include "mount/mapped_file.h"
 #include "mount/pending_attributes.h"
 #include "mount/split_append.h"
@@ -60,8 +61,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   KernelPermissions kernel_permissions;
   ExclusiveLockTable exclusive_locks;
   SplitAppend split_append;
-  /// The handle through which each lock owner last requested a lock. Request loop only.
-  absl::flat_hash_map<uint64_t, OpenHandle*> handle_by_lock_owner;
+  LockOwnerTable lock_owners;
   std::atomic<size_t> open_count = 0;
   OpenFileList writable_files;
   OpenFileList read_write_files;  ///< These can be mapped for writing.
@@ -84,6 +84,9 @@ struct Inode : std::enable_shared_from_this<Inode> {
   // Guarded by the table's mutex.
   uint64_t lookup_count = 0;
   std::pair<fuse_ino_t, std::string> location;  ///< Of a directory: its parent and name.
+  /// Set while the kernel may still have the directory in its previous parent: the threads whose
+  /// LOOKUP has reported the new one.
+  std::optional<std::vector<pid_t>> moving_thread_ids;
   std::string link_target;     ///< Of a symbolic link, once known. It never changes.
   pid_t lookup_thread_id = 0;  ///< Whose LOOKUP last let the kernel cache the attributes, or 0.
   TimePoint lookup_time;
@@ -105,7 +108,14 @@ class InodeTable {
   void set_location(Inode& directory, fuse_ino_t parent, std::string_view name);
   /// Null if the kernel has no directory there.
   [[nodiscard]] std::shared_ptr<Inode> find_directory(fuse_ino_t parent, const std::string& name);
-  [[nodiscard]] bool has_other_parent(const client::Handle& directory, fuse_ino_t parent);
+  /// The kernel moves its entry to another parent only if it can lock the previous one without
+  /// waiting. Otherwise it repeats the path once, and then fails with ESTALE.
+  enum class MoveAttempt : uint8_t { kNone, kFirst, kLast };
+  /// For a LOOKUP that has found `directory`. Call it before `set_location`.
+  [[nodiscard]] MoveAttempt record_move_attempt(const client::Handle& directory, fuse_ino_t parent,
+                                                const std::string& name, pid_t thread_id);
+  /// For a GETATTR, which shows that the thread's path has reached `directory`.
+  void confirm_move(Inode& directory, pid_t thread_id);
   /// Makes the next `add_reference` of `directory` use a new node ID.
   void detach_directory(const client::Handle& directory);
 
@@ -146,6 +156,10 @@ class InodeTable {
 /// Programs do not see it, since the kernel caches no attributes of an open file.
 [[nodiscard]] struct stat make_stat_with_kernel_size(Inode& inode,
                                                      const client::Attributes& attributes);
+/// See LastAttributes. The server keeps a file that is open, unless it has revoked that open.
+[[nodiscard]] client::Result<client::Attributes> substitute_if_removed(
+    Inode& inode, client::Result<client::Attributes> result,
+    const client::AttributeChanges& changes = {});
 /// Records nothing.
 [[nodiscard]] struct stat convert_attributes(const Inode& inode,
                                              const client::Attributes& attributes);

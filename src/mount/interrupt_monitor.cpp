@@ -48,7 +48,22 @@ void InterruptMonitor::set_request_id(Ticket ticket, client::RequestId request_i
 
 bool InterruptMonitor::finish_request(Ticket ticket) {
   const std::lock_guard lock(mutex_);
-  return find_entry(ticket) != nullptr && entries_.erase(ticket.request) != 0;
+  Entry* entry = find_entry(ticket);
+  if (entry == nullptr) return false;
+  entry->stop_source.request_stop();
+  entries_.erase(ticket.request);
+  return true;
+}
+
+std::stop_token InterruptMonitor::get_stop_token(Ticket ticket) {
+  std::stop_source source;
+  const std::lock_guard lock(mutex_);
+  if (Entry* entry = find_entry(ticket)) {
+    entry->stop_source = source;
+  } else {
+    source.request_stop();
+  }
+  return source.get_token();
 }
 
 // libfuse holds the request's mutex during this call, so the reply must come from another thread.

@@ -36,6 +36,8 @@ class InterruptMonitor {
   [[nodiscard]] Ticket watch_request(fuse_req_t request, InterruptPolicy policy);
   /// Names the client request to cancel. Does nothing if the request has finished.
   void set_request_id(Ticket ticket, client::RequestId request_id);
+  /// A stop is requested when the request is finished or abandoned.
+  [[nodiscard]] std::stop_token get_stop_token(Ticket ticket);
   /// Call before replying. Returns false if the request was abandoned and must not be used.
   bool finish_request(Ticket ticket);
 
@@ -46,6 +48,7 @@ class InterruptMonitor {
     pid_t thread_id = 0;
     client::RequestId request_id{};
     bool is_interrupted = false;
+    std::stop_source stop_source{std::nostopstate};
   };
 
   static void record_interrupt(fuse_req_t request, void* monitor);

@@ -13,7 +13,6 @@ void apply_time(const std::optional<timespec>& change, timespec& time) {
 }  // namespace
 
 void LastAttributes::record_report(const client::Attributes& attributes) {
-  if (attributes.type == client::FileType::kRegular) return;
   const std::lock_guard lock(mutex_);
   if (!attributes_) attributes_ = std::make_unique<client::Attributes>();
   *attributes_ = attributes;
@@ -25,6 +24,7 @@ client::Result<client::Attributes> LastAttributes::substitute_if_removed(
   const std::lock_guard lock(mutex_);
   if (!attributes_) return result;
   attributes_->link_count = 0;
+  attributes_->size = changes.size.value_or(attributes_->size);
   attributes_->mode = changes.mode.value_or(attributes_->mode);
   attributes_->uid = changes.uid.value_or(attributes_->uid);
   attributes_->gid = changes.gid.value_or(attributes_->gid);

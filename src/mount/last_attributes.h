@@ -15,11 +15,12 @@ namespace rangefs::mount {
 
 /// The attributes that the kernel was last given for one inode. The server keeps a removed file
 /// only if it is regular and open, but programs can also go on using a directory, FIFO, socket or
-/// symbolic link. The mount then answers from this copy. Thread-safe.
+/// symbolic link, and a call by path can have found a file just before its removal. The mount then
+/// answers from this copy. Thread-safe.
 class LastAttributes {
  public:
   void record_report(const client::Attributes& attributes);
-  /// Returns `result`, unless it shows that the file was removed and the file is not regular. Then
+  /// Returns `result`, unless it shows that the file was removed. Then
   /// applies `changes` to the copy, and returns that with a link count of 0.
   [[nodiscard]] client::Result<client::Attributes> substitute_if_removed(
       client::Result<client::Attributes> result, const client::AttributeChanges& changes = {});

@@ -6,15 +6,8 @@
 namespace rangefs::mount {
 namespace {
 
-using namespace std::chrono_literals;
-
 constexpr size_t kMaxNameCount = 131'072;
 constexpr size_t kMaxRememberedChangeCount = 4096;
-/// Another client's change waits for up to twice the timeout of the kernel's entries. That of an
-/// existing directory grows with the time for which it has kept its name.
-constexpr Duration kMinEntryTimeout = 10ms;
-constexpr Duration kMaxEntryTimeout = 150ms;
-constexpr int kAgeToTimeoutRatio = 4;
 
 /// The kernel rounds a timeout up to whole ticks, and keeps the entry through the last one.
 Duration get_kernel_rounding() {
@@ -24,11 +17,6 @@ Duration get_kernel_rounding() {
     return 2 * Duration{tick.tv_nsec};
   }();
   return kRounding;
-}
-
-Duration record_kernel_copy(TimePoint& expiry, Duration timeout, TimePoint now) {
-  if (timeout > Duration{}) expiry = std::max(expiry, now + 2 * timeout + get_kernel_rounding());
-  return timeout;
 }
 
 absl::string_view make_key(std::string_view name) { return {name.data(), name.size()}; }
@@ -139,7 +127,7 @@ uint64_t LeasedDirectories::store_result(const client::LeasedNode& found, std::s
   if (parent_id == 0) return 0;
   std::optional<Location>& location = directories_[directory_id].location;
   if (!location || location->parent_id != parent_id || location->name != name) {
-    location = Location{++last_serial_, parent_id, std::string{name}, now};
+    location = Location{++last_serial_, parent_id, std::string{name}};
   }
   return location->serial;
 }
@@ -168,20 +156,11 @@ Duration LeasedDirectories::grant_attribute_timeout(uint64_t directory_id, uint6
   return limit_timeout(Duration::max(), now);
 }
 
-Duration LeasedDirectories::grant_absence_timeout(uint64_t directory_id, TimePoint now) {
-  return record_kernel_copy(directories_.at(directory_id).kernel_absence_expiry,
-                            limit_timeout(kMinEntryTimeout, now), now);
-}
-
-std::optional<Duration> LeasedDirectories::grant_entry_timeout(const Subdirectory& child,
-                                                               TimePoint now) {
+bool LeasedDirectories::is_current(const Subdirectory& child, TimePoint now) const {
   const auto entry = directories_.find(child.file_id);
-  if (entry == directories_.end() || !is_lease_valid(now)) return std::nullopt;
+  if (entry == directories_.end() || !is_lease_valid(now)) return false;
   const std::optional<Location>& location = entry->second.location;
-  if (!location || location->serial != child.location_serial) return std::nullopt;
-  const Duration timeout = std::clamp((now - location->grant_time) / kAgeToTimeoutRatio,
-                                      kMinEntryTimeout, kMaxEntryTimeout);
-  return record_kernel_copy(entry->second.kernel_entry_expiry, limit_timeout(timeout, now), now);
+  return location && location->serial == child.location_serial;
 }
 
 LeasedDirectories::KernelCopies LeasedDirectories::drop_part(uint64_t directory_id,
@@ -192,10 +171,10 @@ LeasedDirectories::KernelCopies LeasedDirectories::drop_part(uint64_t directory_
   Directory& directory = entry->second;
   if (is_location) {
     directory.location.reset();
-    return {.expiry = std::max(directory.kernel_entry_expiry, previous_epoch_expiry_)};
+    return {.expiry = previous_epoch_expiry_};
   }
   directory.contents.reset();
-  return {directory.node_id, std::max(directory.kernel_absence_expiry, previous_epoch_expiry_)};
+  return {directory.node_id, previous_epoch_expiry_};
 }
 
 void LeasedDirectories::record_empty_directory(const client::Attributes& attributes) {

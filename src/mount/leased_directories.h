@@ -55,13 +55,11 @@ class LeasedDirectories {
   [[nodiscard]] const Subdirectory* find_subdirectory(uint64_t parent_id,
                                                       std::string_view name) const;
 
-  /// These return a timeout for the kernel, and record its copy. Precondition: the part is known.
+  /// Returns a timeout for the kernel, and records its copy. Precondition: the part is known.
   [[nodiscard]] Duration grant_attribute_timeout(uint64_t directory_id, uint64_t node_id,
                                                  TimePoint now);
-  [[nodiscard]] Duration grant_absence_timeout(uint64_t directory_id, TimePoint now);
-  /// No value unless `child`, a directory of this group, is current.
-  [[nodiscard]] std::optional<Duration> grant_entry_timeout(const Subdirectory& child,
-                                                            TimePoint now);
+  /// `child` is a directory of this group.
+  [[nodiscard]] bool is_current(const Subdirectory& child, TimePoint now) const;
 
   struct KernelCopies {
     uint64_t node_id = 0;  ///< If not 0, the caller must invalidate this inode's attributes.
@@ -86,15 +84,12 @@ class LeasedDirectories {
     uint64_t serial = 0;
     uint64_t parent_id = 0;
     std::string name;
-    TimePoint grant_time;
   };
   struct Directory {
     std::optional<Contents> contents;
     std::optional<Location> location;
     absl::flat_hash_map<std::string, Subdirectory> subdirectories;
     uint64_t node_id = 0;
-    TimePoint kernel_absence_expiry;
-    TimePoint kernel_entry_expiry;
   };
 
   void renew_lease(const client::DirectoryLease& lease, TimePoint now);

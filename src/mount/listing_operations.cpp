@@ -32,6 +32,17 @@ class DirectoryBuffer {
   size_t size_ = 0;
 };
 
+/// Omits the names that were added since the listing began. Otherwise it would never end for a
+/// program that renames each entry.
+void store_page(DirectoryStream& stream, client::DirectoryPage page, off_t offset) {
+  if (offset <= kFirstEntryOffset) stream.max_cookie = page.max_cookie;
+  const auto is_new = [&](const auto& entry) { return entry.cookie > stream.max_cookie; };
+  if (page.max_cookie != stream.max_cookie && std::erase_if(page.entries, is_new) > 0)
+    page.is_last = true;
+  stream.page = std::move(page);
+  stream.next_index = 0;
+}
+
 }  // namespace
 
 void FileSystem::open_directory(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
@@ -80,8 +91,7 @@ void FileSystem::read_directory(fuse_req_t request, fuse_ino_t node_id, size_t s
                                [=, this, &stream](client::Result<client::DirectoryPage> page) {
                                  if (!interrupts_.finish_request(ticket)) return;
                                  if (!page) return reply_entry_error(request, page.error());
-                                 stream.page = std::move(*page);
-                                 stream.next_index = 0;
+                                 store_page(stream, std::move(*page), offset);
                                  reply_directory(request, stream, size, offset);
                                });
 }

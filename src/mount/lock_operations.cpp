@@ -2,8 +2,8 @@
 //
 // The kernel's lock owner identifies the descriptor table for a POSIX lock and the open file
 // description for an OFD lock, and nothing tells the two apart. It sends no unlock on close:
-// FLUSH, sent for every close, names the POSIX owner, and the owners that remain at RELEASE are
-// OFD.
+// FLUSH, sent for every close, names the POSIX owner, and LockOwnerTable finds the locks that end
+// at RELEASE.
 
 #include <sys/file.h>
 
@@ -16,7 +16,8 @@ namespace {
 constexpr uint64_t kMaximumOffset = std::numeric_limits<off_t>::max();
 /// The kernel's owner IDs are scrambled 64-bit values, so small ones are free.
 constexpr client::LockOwner kWalIndexOwner{.id = 2};
-/// A wait with a timeout is never reported as a deadlock, which flock has no error for.
+/// A wait with a timeout is never reported as a deadlock, which flock has no error for. It is
+/// also for a process whose locks another one can release.
 constexpr client::Timeout kFlockTimeout = std::chrono::years{100};
 
 /// The ID 0 would mean a File's private owner.
@@ -85,14 +86,14 @@ void FileSystem::test_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_inf
 }
 
 void FileSystem::acquire_lock(fuse_req_t request, Inode* inode, OpenHandle& handle,
-                              const client::File& file, const client::LockRequest& lock) {
+                              const client::File& file, const client::LockRequest& lock,
+                              const std::shared_ptr<LockOwnerTable::Request>& pending) {
   const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kCancelOnSignal);
-  ++handle.pending_lock_count;
   const auto file_handle = reinterpret_cast<uint64_t>(&handle);
   fence_.record_lock_request(file_handle, file, lock.owner);
   const auto reply = [=, this, &handle](const client::Result<client::Grantor>& result) {
     interrupts_.finish_request(ticket);
-    --handle.pending_lock_count;
+    if (result && pending) pending->record_grant();
     if (result && fence_.release_if_revoked(file_handle, lock.owner)) {
       return static_cast<void>(fuse_reply_err(ticket.request, EIO));
     }
@@ -151,23 +152,27 @@ void FileSystem::set_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info
   if (lock->l_type == F_UNLCK) {
     const auto unlock = [=, &inode] {
       inode.exclusive_locks.record_change(change.owner.id, change.range, /*is_exclusive=*/false);
+      inode.lock_owners.record_unlock(change.owner.id, change.range);
       file.unlock_async(change.range, change.owner, make_status_callback(request));
     };
     return wal_shift != 0 ? unlock() : call_when_written_back(request, call, inode, unlock);
   }
   change.timeout = should_wait != 0 ? client::kWaitForever : client::kNoWait;
-  inode.handle_by_lock_owner[change.owner.id] = &handle;
+  if (should_wait != 0 && fence_.has_transferred_lock(lock->l_pid)) change.timeout = kFlockTimeout;
+  const auto pending = std::make_shared<LockOwnerTable::Request>(
+      std::shared_ptr<LockOwnerTable>{inode.shared_from_this(), &inode.lock_owners}, handle,
+      change);
   const TimePoint start_time = BootClock::now();
   if (wal_shift != 0) {
     file.lock_async(
         make_wal_index_lock(), [=, this, &handle](const client::Result<client::Grantor>& result) {
           if (!result) return reply_error(request, result.error());
-          acquire_lock(request, nullptr, handle, file, add_prior_wait(change, start_time));
+          acquire_lock(request, nullptr, handle, file, add_prior_wait(change, start_time), pending);
         });
     return;
   }
   const auto acquire = [=, this, &inode, &handle] {
-    acquire_lock(request, &inode, handle, file, add_prior_wait(change, start_time));
+    acquire_lock(request, &inode, handle, file, add_prior_wait(change, start_time), pending);
   };
   // A shared lock may be a downgrade.
   lock->l_type == F_WRLCK ? acquire() : call_when_written_back(request, call, inode, acquire);
@@ -181,15 +186,20 @@ void FileSystem::acquire_flock(fuse_req_t request, Inode& inode, OpenHandle& han
   const std::optional<client::File> file = handle.flock_file;
   guard.unlock();
   if (file) return acquire_lock(request, &inode, handle, *file, lock);
-  client_.open_handle_async(inode.handle, {.caller = caller},
-                            [=, this, &inode, &handle](const client::Result<client::File>& opened) {
-                              if (!opened) return reply_error(request, opened.error());
-                              if (const std::lock_guard file_guard(handle.flock_mutex);
-                                  !handle.flock_file) {
-                                handle.flock_file = *opened;
-                              }
-                              acquire_flock(request, inode, handle, lock, caller);
-                            });
+  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kCancelOnSignal);
+  const client::Callback<client::File> on_opened =
+      [=, this, &inode, &handle](const client::Result<client::File>& opened) {
+        interrupts_.finish_request(ticket);
+        // Even a non-blocking lock waits for an unreachable server.
+        if (!opened && opened.error().code != client::ErrorCode::kTimedOut)
+          return reply_error(request, opened.error());
+        if (const std::lock_guard file_guard(handle.flock_mutex); opened && !handle.flock_file) {
+          handle.flock_file = *opened;
+        }
+        acquire_flock(request, inode, handle, lock, caller);
+      };
+  const client::OpenOptions options{.timeout = lock.timeout, .caller = caller};
+  interrupts_.set_request_id(ticket, client_.open_handle_async(inode.handle, options, on_opened));
 }
 
 void FileSystem::set_flock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info,
@@ -230,13 +240,9 @@ void FileSystem::set_flock(fuse_req_t request, fuse_ino_t node_id, fuse_file_inf
 void FileSystem::flush_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
   Inode& inode = inodes_.get_inode(node_id);
   const OpenHandle& handle = files_.get_handle(info);
-  const bool may_release_locks = handle.flock_owner_id != 0 || !inode.handle_by_lock_owner.empty();
+  const bool may_release_locks = handle.flock_owner_id != 0 || !inode.lock_owners.is_empty();
   const client::LockOwner owner{get_owner_id(info)};
-  const auto entry = inode.handle_by_lock_owner.find(owner.id);
-  const bool is_lock_owner = entry != inode.handle_by_lock_owner.end();
-  // If another thread still waits for a lock, the entry stays, so that RELEASE undoes its grant.
-  if (is_lock_owner && entry->second->pending_lock_count == 0)
-    inode.handle_by_lock_owner.erase(entry);
+  inode.lock_owners.record_close(owner.id);
   // Unlike an unlock, a close cannot keep its locks after a failed write-back.
   const auto unlock = [=, file = handle.file, access = handle.access](int error_number) {
     const auto reply = std::make_shared<CompletionGroup>(
@@ -260,8 +266,8 @@ void FileSystem::flush_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_in
   // The locks of the description end if this is its last descriptor.
   call.has_exclusive_lock =
       call.has_exclusive_lock || ends_exclusive_lock ||
-      std::ranges::any_of(inode.handle_by_lock_owner, [&](const auto& other) {
-        return other.second == &handle && inode.exclusive_locks.has_lock(other.first);
+      std::ranges::any_of(inode.lock_owners.list_owners(handle), [&](uint64_t owner_id) {
+        return inode.exclusive_locks.has_lock(owner_id);
       });
   call.has_mappings = has_mapped_program(call.thread.thread_id);
   // The kernel has written back this file, and at exit and execve all of the process's others too.
@@ -276,11 +282,14 @@ void FileSystem::release_description_locks(Inode& inode, const OpenHandle& handl
     handle.file.unlock_all_async({owner_id}, [](const client::Result<void>& /*result*/) {});
   };
   if (handle.flock_owner_id != 0) release_locks(handle.flock_owner_id);
-  absl::erase_if(inode.handle_by_lock_owner, [&](const auto& entry) {
-    if (entry.second != &handle) return false;
-    release_locks(entry.first);
-    return true;
-  });
+  for (const auto& [owner_id, range] : inode.lock_owners.remove_handle(handle)) {
+    if (!range) {
+      release_locks(owner_id);
+      continue;
+    }
+    inode.exclusive_locks.record_change(owner_id, *range, /*is_exclusive=*/false);
+    handle.file.unlock_async(*range, {owner_id}, [](const client::Result<void>& /*result*/) {});
+  }
 }
 
 }  // namespace rangefs::mount

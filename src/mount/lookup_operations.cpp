@@ -154,12 +154,18 @@ void FileSystem::finish_lookup(const Lookup& lookup,
 }
 
 bool FileSystem::try_restart_call(const RestartedCallTable::Call& call, fuse_ino_t node_id) {
-  if (!fence_.has_change_before(node_id, BootClock::now() - kSlowChangeDuration) ||
+  if (!fence_.has_change_before(node_id, TimePoint::max()) ||
       !restarted_calls_.may_restart_at(call) || !is_changing_name(call.thread_id)) {
     return false;
   }
-  restarted_calls_.add_call(call,
-                            std::bind_front(&ProcessFence::call_after_changes, &fence_, node_id));
+  // The kernel does not restart a link whose new name, which should give EEXIST, is this one.
+  if (!fence_.has_change_before(node_id, BootClock::now() - kSlowChangeDuration) &&
+      is_linking(call.thread_id)) {
+    return false;
+  }
+  restarted_calls_.add_call(call, [=, this](const std::stop_token&, std::function<void()> next) {
+    fence_.call_after_changes(node_id, std::move(next));
+  });
   return true;
 }
 
@@ -167,13 +173,18 @@ void FileSystem::reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_
                              const DirectoryCache::Entry& found, std::string link_target) {
   const client::Node& node = found.node;
   const pid_t thread_id = fuse_req_ctx(request)->pid;
-  // Another client has moved the directory. During a rename the kernel cannot move its own entry
-  // for it, and would fail with ESTALE.
-  if (node.attributes.type == client::FileType::kDirectory &&
-      inodes_.has_other_parent(node.handle, parent) && is_renaming(thread_id)) {
-    inodes_.detach_directory(node.handle);
-  }
   const RestartedCallTable::Call call{thread_id, parent, std::string{name}};
+  // Another client has moved the directory. If the kernel cannot move its own entry for it, as
+  // during any rename, it gets a second inode.
+  if (node.attributes.type == client::FileType::kDirectory) {
+    using MoveAttempt = InodeTable::MoveAttempt;
+    const auto attempt =
+        inodes_.record_move_attempt(node.handle, parent, call.existing_name, thread_id);
+    if (attempt == MoveAttempt::kLast ||
+        (attempt == MoveAttempt::kFirst && is_renaming(thread_id))) {
+      inodes_.detach_directory(node.handle);
+    }
+  }
   fuse_entry_param entry{};
   if (node.handle.bytes.empty()) {
     // The restarted call ends with ENOENT, unless this can be the target of a rename.
@@ -194,10 +205,7 @@ void FileSystem::reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_
       entry.attr_timeout = inodes_.grant_attribute_timeout(inode, thread_id);
     }
   }
-  // The kernel's entry serves every caller.
-  if (inodes_.get_inode(parent).is_searchable_by_all) {
-    entry.entry_timeout = convert_to_seconds(found.timeout);
-  }
+  // There is no entry timeout: it would count from whenever the caller's thread runs again.
   fuse_reply_entry(request, &entry);
 }
 
@@ -223,7 +231,7 @@ void FileSystem::get_attributes(fuse_req_t request, fuse_ino_t node_id, fuse_fil
   client_.get_attributes_async(
       inode->handle, caller, [=, this](client::Result<client::Attributes> result) {
         if (!result && is_stale(result.error())) open_predictor_.expect_retry(thread);
-        const auto attributes = inode->last_attributes.substitute_if_removed(std::move(result));
+        const auto attributes = substitute_if_removed(*inode, std::move(result));
         if (attributes) return reply_file_attributes(ticket, thread.process_id, inode, *attributes);
         if (interrupts_.finish_request(ticket)) reply_error(request, attributes.error());
       });
@@ -259,8 +267,10 @@ void FileSystem::get_directory_attributes(fuse_req_t request, const std::shared_
   using CachedAttributes = DirectoryCache::CachedAttributes;
   const client::Caller caller = credentials_.get_credentials(request);
   const auto wait = restarted_calls_.take_wait(fuse_req_ctx(request)->pid, inode->node_id);
+  inodes_.confirm_move(*inode, fuse_req_ctx(request)->pid);
+  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
   const auto reply =
-      make_query_callback<CachedAttributes>(request, [=, this](const CachedAttributes& cached) {
+      make_query_callback<CachedAttributes>(ticket, [=, this](const CachedAttributes& cached) {
         const bool may_cache = !restarted_calls_.is_awaiting_getattr(inode->node_id);
         reply_attributes(request, *inode, cached.attributes,
                          may_cache ? cached.timeout : Duration{});
@@ -269,11 +279,11 @@ void FileSystem::get_directory_attributes(fuse_req_t request, const std::shared_
     directory_cache_.get_attributes(
         *inode, caller, [=](const client::Result<CachedAttributes>& cached) {
           if (cached) return reply(cached);
-          reply(inode->last_attributes.substitute_if_removed(tl::make_unexpected(cached.error()))
+          reply(substitute_if_removed(*inode, tl::make_unexpected(cached.error()))
                     .map([](const client::Attributes& last) { return CachedAttributes{last}; }));
         });
   };
-  wait ? wait(query) : query();
+  wait ? wait(interrupts_.get_stop_token(ticket), query) : query();
 }
 
 void FileSystem::read_link(fuse_req_t request, fuse_ino_t node_id) {

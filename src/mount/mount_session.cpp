@@ -164,6 +164,7 @@ tl::expected<void, std::string> run_mount(MountOptions options,
       return tl::make_unexpected(fmt::format("cannot read the device of {}", options.mountpoint));
     }
     file_system.get_fence().get_lost_locks().set_device(*device);
+    file_system.get_size_refresher().set_device(*device);
     channel.emplace(session.get(), file_system.get_fence());
     invalidator.set_session(session.get());
     fence = &file_system.get_fence();

@@ -23,6 +23,13 @@ void FileSystem::record_new_name(fuse_ino_t parent, std::string_view name) {
   record_change(parent);
 }
 
+void FileSystem::record_directory_removal(Inode& directory, bool has_succeeded) {
+  directory_cache_.record_relocation(directory);
+  // The kernel marks its inode as dead, even if another client has moved that directory away and
+  // the server has removed its successor.
+  if (has_succeeded) inodes_.detach_directory(directory.handle);
+}
+
 client::Callback<client::Node> FileSystem::make_creation_callback(fuse_req_t request,
                                                                   fuse_ino_t parent,
                                                                   const char* name) {
@@ -109,8 +116,9 @@ void FileSystem::change_name(fuse_req_t request, fuse_ino_t parent, const char* 
     if (result || !options.no_wait || client::get_errno(result.error()) != EAGAIN) {
       return callback(std::move(result));
     }
-    restarted_calls_.add_call(call, [=](const std::function<void()>& next) {
-      start({.no_replace = options.no_replace, .dry_run = true},
+    restarted_calls_.add_call(call, [=](const std::stop_token& stop_token,
+                                        const std::function<void()>& next) {
+      start({.no_replace = options.no_replace, .dry_run = true, .dry_run_stop_token = stop_token},
             [next](const client::Result<Value>& /*result*/) { next(); });
     });
     fuse_reply_err(request, ESTALE);
@@ -151,7 +159,7 @@ void FileSystem::remove_directory(fuse_req_t request, fuse_ino_t parent, const c
   client_.remove_async(get_handle(parent), name, credentials_.read_credentials(request),
                        [=, this, removed = inodes_.find_directory(parent, name)](
                            const client::Result<void>& result) {
-                         if (removed) directory_cache_.record_relocation(*removed);
+                         if (removed) record_directory_removal(*removed, result.has_value());
                          record_change(parent);
                          if (!result) return reply_entry_error(request, result.error());
                          fuse_reply_err(request, 0);
@@ -177,7 +185,7 @@ void FileSystem::rename_entry(fuse_req_t request, fuse_ino_t source_parent, cons
        replaced =
            inodes_.find_directory(target_parent, target)](const client::Result<void>& result) {
         if (moved) directory_cache_.record_relocation(*moved);
-        if (replaced) directory_cache_.record_relocation(*replaced);
+        if (replaced) record_directory_removal(*replaced, result.has_value());
         if (moved && result) inodes_.set_location(*moved, target_parent, target);
         record_new_name(target_parent, target);
         if (source_parent != target_parent) record_change(source_parent);

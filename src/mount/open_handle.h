@@ -17,7 +17,6 @@ struct OpenHandle {
   client::File file;
   client::Access access{};
   pid_t process_id = 0;  ///< Of the opener.
-  std::atomic<size_t> pending_lock_count = 0;
   /// The file's delegation serial from before the kernel's copies were last brought up to date.
   std::atomic<uint64_t> validated_serial = UINT64_MAX;
 

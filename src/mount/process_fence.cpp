@@ -137,11 +137,25 @@ void ProcessFence::forget_lockers(const fuse_in_header& header) {
   const auto lockers = lockers_.find(file_handle);
   if (lockers == lockers_.end()) return;
   if (header.opcode == FUSE_RELEASE) {
+    for (const auto& [owner_id, locker] : lockers->second)
+      transferred_locks_.erase({file_handle, locker.process_id});
     lockers_.erase(lockers);
     for (Fence& fence : fences_) fence.file_handles.erase(file_handle);
   } else {
     lockers->second.erase(get_arguments<fuse_flush_in>(header).lock_owner);
+    if (lockers->second.empty()) return;
+    const auto closer = get_recent_process_status(static_cast<pid_t>(header.pid));
+    for (const auto& [owner_id, locker] : lockers->second) {
+      if (closer && closer->process_id == locker.process_id)
+        transferred_locks_.emplace(file_handle, locker.process_id);
+    }
   }
+}
+
+bool ProcessFence::has_transferred_lock(pid_t process_id) {
+  const std::lock_guard lock{mutex_};
+  return std::ranges::any_of(transferred_locks_,
+                             [&](const auto& entry) { return entry.second == process_id; });
 }
 
 bool ProcessFence::admit_request(const fuse_in_header& header) {

@@ -50,6 +50,9 @@ class ProcessFence final : public RequestFilter {
   /// For a lock that was just granted. True means that it is being released, and the call must
   /// fail.
   [[nodiscard]] bool release_if_revoked(uint64_t file_handle, client::LockOwner owner);
+  /// Whether the process has closed a descriptor of a description that is still open, and through
+  /// which it has requested an OFD lock or a flock. Another process may then release that lock.
+  [[nodiscard]] bool has_transferred_lock(pid_t process_id);
   [[nodiscard]] bool may_read_pages(const Inode& inode);
 
   /// Whether a write or another change of the file, during which the kernel keeps it locked, has
@@ -108,6 +111,8 @@ class ProcessFence final : public RequestFilter {
   std::list<Fence> fences_;
   /// By open file description and lock owner.
   absl::flat_hash_map<uint64_t, absl::flat_hash_map<uint64_t, Locker>> lockers_;
+  /// The descriptions of `has_transferred_lock`, with their lockers.
+  absl::flat_hash_set<std::pair<uint64_t, pid_t>> transferred_locks_;
   absl::flat_hash_map<uint64_t, PendingChange> pending_changes_;  ///< By request.
   absl::flat_hash_map<uint64_t, PendingLookup> pending_lookups_;
 };

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <functional>
 #include <mutex>
+#include <stop_token>
 
 #include "base/time.h"
 
@@ -26,8 +27,9 @@ class RestartedCallTable {
     std::string existing_name;  ///< The entry whose file caused the restart. Empty for a LINK.
     bool operator==(const Call&) const = default;
   };
-  /// Calls its argument when the change is unlikely to wait.
-  using Wait = std::function<void(std::function<void()>)>;
+  /// Calls the function when the change is unlikely to wait. The token says that its thread has
+  /// been killed.
+  using Wait = std::function<void(const std::stop_token&, std::function<void()>)>;
 
   /// Call before the ESTALE reply.
   void add_call(const Call& call, Wait wait);

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "mount/kernel_channel.h"
+#include "mount/process_tree.h"
 #include "mount/thread_status.h"
 
 namespace rangefs::mount {
@@ -52,7 +53,16 @@ bool SizeRefresher::refresh_size(Inode& inode, pid_t opener_id) {
   return inode.kernel_size.refresh_bounds([&] {
     return call_with_path(inode, /*sets_size=*/true,
                           [&](const std::string& path) { return look_up_file(inode, path); }) ||
-           refresh_file_size(opener_id, inode.inode_number);
+           refresh_file_size(opener_id, inode.inode_number) ||
+           refresh_through_any_process(inode.inode_number);
+  });
+}
+
+bool SizeRefresher::refresh_through_any_process(ino_t inode_number) const {
+  return std::ranges::any_of(list_process_ids(), [&](pid_t process_id) {
+    return std::ranges::count(list_descriptors(process_id, device_), inode_number,
+                              &OpenDescriptor::inode_number) > 0 &&
+           refresh_file_size(process_id, inode_number);
   });
 }
 

@@ -18,6 +18,9 @@ class SizeRefresher {
   /// Construct before mounting at `mountpoint`.
   SizeRefresher(client::Client& client, InodeTable& inodes, const std::string& mountpoint);
 
+  /// Of the mount. Call it before the first request.
+  void set_device(dev_t device) { device_ = device; }
+
   /// Waits for requests to this mount, so it must be a task of the PageInvalidator. If the mount
   /// has been moved or detached, it uses the descriptors of the process `opener_id`. Returns false
   /// if the kernel may still have an older size.
@@ -49,7 +52,10 @@ class SizeRefresher {
   bool look_up_file(Inode& inode, const std::string& path);
   /// No value unless the thread is in `call_with_path`.
   [[nodiscard]] std::optional<Attempt> find_attempt(pid_t thread_id);
+  /// For a mount that `umount -l` has detached, when the file's latest opener has closed it.
+  [[nodiscard]] bool refresh_through_any_process(ino_t inode_number) const;
 
+  dev_t device_ = 0;
   client::Client& client_;
   InodeTable& inodes_;
   const std::string mountpoint_;

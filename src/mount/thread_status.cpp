@@ -384,6 +384,14 @@ bool is_opening(pid_t thread_id) {
 
 bool is_renaming(pid_t thread_id) { return is_rename(read_system_call(thread_id).number); }
 
+bool is_linking(pid_t thread_id) {
+  const int number = read_system_call(thread_id).number;
+#ifdef SYS_link
+  if (number == SYS_link) return true;
+#endif
+  return number == SYS_linkat;
+}
+
 bool is_changing_name(pid_t thread_id) {
   const int number = read_system_call(thread_id).number;
 #ifdef SYS_unlink

@@ -59,6 +59,8 @@ struct OpenCall {
 
 /// Whether the thread waits in a rename call; false if this process may not trace it.
 [[nodiscard]] bool is_renaming(pid_t thread_id);
+/// The same for a link call.
+[[nodiscard]] bool is_linking(pid_t thread_id);
 /// The same for a rename, link or unlink call.
 [[nodiscard]] bool is_changing_name(pid_t thread_id);
 

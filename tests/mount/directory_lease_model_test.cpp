@@ -121,9 +121,7 @@ class LeaseModel {
       check_copy({id}, attributes->change, directories.grant_attribute_timeout(id, id, now_));
     }
     const auto [serial, version] = mount.locations[id];
-    if (const auto timeout = directories.grant_entry_timeout({{}, id, serial}, now_)) {
-      check_copy({id, true}, version, *timeout);
-    }
+    if (directories.is_current({{}, id, serial}, now_)) check_copy({id, true}, version, {});
   }
 
   Mount& find_mount(const std::weak_ptr<Client>& client) { return mounts_[client.lock()->serial]; }

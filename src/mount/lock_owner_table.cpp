@@ -1,0 +1,103 @@
+#include "mount/lock_owner_table.h"
+
+namespace rangefs::mount {
+namespace {
+
+OwnerId get_handle_id(const OpenHandle& handle) {
+  return OwnerId{reinterpret_cast<uint64_t>(&handle)};
+}
+
+/// The kernel has validated `range`.
+LockRange convert_range(client::Range range) {
+  return *LockRange::from_length(range.offset, range.length);
+}
+
+}  // namespace
+
+LockOwnerTable::Request::Request(std::shared_ptr<LockOwnerTable> table, const OpenHandle& handle,
+                                 const client::LockRequest& lock)
+    : table_(std::move(table)),
+      owner_id_(lock.owner.id),
+      use_{get_handle_id(handle), convert_range(lock.range), LockKind::kShared} {
+  const std::lock_guard guard(table_->mutex_);
+  Owner& owner = table_->owners_[owner_id_];
+  owner.handles.insert(use_.owner);
+  owner.pending_requests.push_back(this);
+}
+
+LockOwnerTable::Request::~Request() {
+  const std::lock_guard guard(table_->mutex_);
+  const auto entry = table_->owners_.find(owner_id_);
+  if (entry != table_->owners_.end()) std::erase(entry->second.pending_requests, this);
+}
+
+void LockOwnerTable::Request::record_grant() {
+  const std::lock_guard guard(table_->mutex_);
+  Owner& owner = table_->owners_[owner_id_];
+  std::erase(owner.pending_requests, this);
+  std::ignore = owner.granted_ranges.acquire_lock(use_);
+}
+
+bool LockOwnerTable::is_empty() const {
+  const std::lock_guard guard(mutex_);
+  return owners_.empty();
+}
+
+std::vector<uint64_t> LockOwnerTable::list_owners(const OpenHandle& handle) const {
+  const std::lock_guard guard(mutex_);
+  std::vector<uint64_t> owner_ids;
+  for (const auto& [owner_id, owner] : owners_) {
+    if (owner.handles.contains(get_handle_id(handle))) owner_ids.push_back(owner_id);
+  }
+  return owner_ids;
+}
+
+void LockOwnerTable::record_unlock(uint64_t owner_id, client::Range range) {
+  const std::lock_guard guard(mutex_);
+  const auto entry = owners_.find(owner_id);
+  if (entry == owners_.end()) return;
+  for (const OwnerId handle_id : entry->second.handles) {
+    entry->second.granted_ranges.release_lock(handle_id, convert_range(range));
+  }
+}
+
+void LockOwnerTable::record_close(uint64_t owner_id) {
+  const std::lock_guard guard(mutex_);
+  const auto entry = owners_.extract(owner_id);
+  if (!entry) return;
+  for (const Request* request : entry.mapped().pending_requests) {
+    Owner& owner = owners_[owner_id];
+    owner.handles.insert(request->use_.owner);
+    owner.pending_requests.push_back(request);
+  }
+}
+
+std::vector<LockOwnerTable::Release> LockOwnerTable::remove_handle(const OpenHandle& handle) {
+  const OwnerId handle_id = get_handle_id(handle);
+  std::vector<Release> releases;
+  const std::lock_guard guard(mutex_);
+  for (auto& [owner_id, owner] : owners_) {
+    if (owner.handles.erase(handle_id) == 0) continue;
+    if (owner.handles.empty()) {
+      releases.push_back({owner_id});
+      continue;
+    }
+    // A failed request can outlive its reply.
+    std::erase_if(owner.pending_requests,
+                  [&](const Request* request) { return request->use_.owner == handle_id; });
+    LockTable& ranges = owner.granted_ranges;
+    std::vector<HeldLock> uses = ranges.list_locks();
+    for (const Request* request : owner.pending_requests) uses.push_back(request->use_);
+    for (const HeldLock& use : uses) {
+      if (use.owner != handle_id) ranges.release_lock(handle_id, use.range);
+    }
+    for (const HeldLock& use : ranges.list_locks(handle_id)) {
+      releases.push_back({owner_id, client::Range{use.range.first, use.range.get_length()}});
+    }
+    ranges.release_owner(handle_id);
+  }
+  absl::erase_if(owners_, [](const auto& entry) { return entry.second.handles.empty(); });
+  return releases;
+}
+
+}  // namespace rangefs::mount
