@@ -164,6 +164,8 @@ void add_snapshot_commands(AdminService& admin, const std::filesystem::path& dat
   const StoreHandler run_step =
       std::bind_front(run_restore_step, std::cref(admin.get_server_slot()), serves_root);
   add_command(kRestoreStepCommandName, AdminAccess::kInternal, run_step);
+  admin.add_command(kRestoreBackupCommandName, AdminAccess::kPrivileged,
+                    [](const AdminRequest&) { return AdminJson::object(); });
   add_command(kRestoreCommandName, AdminAccess::kPrivileged,
               std::bind_front(restore_from_snapshot, data_directory, run_step));
 }

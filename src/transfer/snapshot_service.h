@@ -8,6 +8,8 @@ namespace rangefs {
 /// With "file_id" and "is_marked", sets a restore mark. Without, returns "marked_files" and
 /// "serves_root".
 inline constexpr const char* kRestoreStepCommandName = "restore-step";
+/// Only puts a restore from a backup, which the caller then runs, in the audit log.
+inline constexpr const char* kRestoreBackupCommandName = "restore-backup";
 inline constexpr const char* kRestoreCommandName = "restore";
 
 /// Registers the commands that list, create and delete named snapshots, and restore from one.
