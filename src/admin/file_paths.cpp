@@ -34,8 +34,9 @@ tl::expected<FileListing, std::string> list_regular_files(const Store& store,
     return tl::make_unexpected(
         fmt::format("path={} does not exist; paths start at the root of the export", path));
   }
-  FileListing listing{.is_remote =
-                          is_referral(store.get_metadata(start->file_id).value_or(FileMetadata{}))};
+  const FileMetadata start_file = store.get_metadata(start->file_id).value_or(FileMetadata{});
+  FileListing listing{.is_remote = is_referral(start_file),
+                      .is_in_volume = start_file.volume_id != 0};
   absl::flat_hash_set<FileId> visited_ids;
   constexpr size_t kEntriesPerCall = 1024;
   std::vector<NamedFile> pending;

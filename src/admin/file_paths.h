@@ -17,7 +17,8 @@ struct FileListing {
   std::vector<NamedFile> files;  ///< Each file once, ordered by path.
   /// The volumes of other replica groups that contain the listed path, or lie below it.
   std::vector<std::string> remote_volumes;
-  bool is_remote = false;  ///< The listed path is in `remote_volumes[0]`.
+  bool is_remote = false;     ///< The listed path is in `remote_volumes[0]`.
+  bool is_in_volume = false;  ///< The listed path is a volume's root, or lies below one.
 };
 
 /// The regular file at `path`, or each regular file below the directory at `path`. Symbolic links

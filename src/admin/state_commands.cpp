@@ -47,12 +47,17 @@ AdminResult list_clients(AttachedServer& attached, const AdminJson& arguments) {
 
 /// Runs `command` on this server's files at the argument "path". The result fails if the path has
 /// files in other groups, unless the caller asks every group ("all_groups").
-AdminResult run_on_path(const Store& store, const AdminJson& arguments,
+AdminResult run_on_path(const AttachedServer& attached, const AdminJson& arguments,
                         absl::FunctionRef<AdminResult(std::vector<NamedFile>&)> command) {
+  const Store& store = attached.store;
   const bool asks_all_groups = arguments.value("all_groups", false);
   auto listing = list_regular_files(store, arguments.value("path", "/"));
   if (asks_all_groups && (!listing || listing->is_remote)) return AdminJson{{"has_path", false}};
   if (!listing) return tl::make_unexpected(listing.error());
+  if (arguments.contains("path") && !attached.server.holds_namespace_root() &&
+      !listing->is_in_volume) {
+    listing->remote_volumes.emplace_back("every path outside this group's volumes");
+  }
   if (asks_all_groups || listing->remote_volumes.empty()) return command(listing->files);
 
   const std::string message = fmt::format(
@@ -300,7 +305,7 @@ void add_state_commands(const CommandRegistrar& register_command, const ServerSl
   const auto add_path_command = [&](const char* name, auto run) {
     add_command(
         name, AdminAccess::kReadOnly, [run](AttachedServer& attached, const AdminJson& arguments) {
-          return run_on_path(attached.store, arguments,
+          return run_on_path(attached, arguments,
                              [&](const auto& files) { return run(attached, arguments, files); });
         });
   };
@@ -316,7 +321,7 @@ void add_state_commands(const CommandRegistrar& register_command, const ServerSl
                    [&slot](const AdminRequest& request) -> AdminResult {
                      auto attached = slot.wait_for_serving_server();
                      if (!attached) return tl::make_unexpected(kNotServingMessage);
-                     return run_on_path(attached->store, request.arguments, [&](auto& files) {
+                     return run_on_path(*attached, request.arguments, [&](auto& files) {
                        return recall_files(slot, attached, request, files);
                      });
                    });

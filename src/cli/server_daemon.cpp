@@ -99,6 +99,9 @@ tl::expected<void, std::string> ServerDaemon::start_group_member() {
   // The mount shows the whole namespace, so it starts at the root group.
   const GroupConfig& group = node_->get_config();
   VolumeServiceOptions volume_options{group, config_.node_name, config_.monitor};
+  volume_options.has_tls_certificate = [this] {
+    return access_->get_control()->get_policy()->tls.has_value();
+  };
   if (group.root_group == group.name) {
     std::vector<std::string> addresses = {format_endpoint(config_.get_mount_endpoint())};
     for (const auto& member : group.members) {
@@ -187,7 +190,9 @@ tl::expected<void, std::string> ServerDaemon::start_service(LogStore& store,
                                                             std::function<bool()> may_reply) {
   const std::function<bool()> has_lease = may_reply;
   if (shared_rules_) {
-    may_reply = [this, has_lease] { return shared_rules_->are_rules_known() && has_lease(); };
+    may_reply = [this, has_lease] {
+      return shared_rules_->are_rules_known() && volumes_->is_map_applied() && has_lease();
+    };
   }
   NfsServerOptions options = config_.nfs;
   options.may_reply = may_reply;

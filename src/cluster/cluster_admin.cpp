@@ -12,6 +12,8 @@ namespace {
 
 /// A paused member accepts the connection and never answers.
 constexpr std::chrono::seconds kProbeTimeout{5};
+constexpr const char* kWrongServerMessage =
+    "another server answers at a member's --monitor address";
 constexpr std::array kSummedGauges = {"clients",        "locks",           "delegations",
                                       "active_recalls", "overdue_recalls", "files_in_grace"};
 
@@ -31,11 +33,28 @@ struct MemberProbe {
   std::string monitor_address;
   std::shared_future<AdminResult> status;
 
+  [[nodiscard]] bool is_wrong_server() const {
+    return !status.get() && status.get().error() == kWrongServerMessage;
+  }
   [[nodiscard]] bool is_primary() const {
     return status.get() && status.get()->contains("current") &&
            status.get()->value("state", "") != "suspended";
   }
 };
+
+/// Fails with kWrongServerMessage unless the server at `target` is that member of that group.
+AdminResult request_status(const MonitorAddress& target, const std::string& group_name,
+                           const std::string& member_name) {
+  const auto call_command = [&](const char* command) {
+    return call_admin_command(target, command, AdminJson::object(), {}, kProbeTimeout);
+  };
+  return call_command("group").and_then([&](const AdminJson& identity) -> AdminResult {
+    if (identity.value("group", "") != group_name || identity.value("node", "") != member_name) {
+      return tl::make_unexpected(kWrongServerMessage);
+    }
+    return call_command("status");
+  });
+}
 
 /// Asks every member for its status, concurrently. The result is by group name.
 std::map<std::string, std::vector<MemberProbe>> probe_members(const VolumeMap& map) {
@@ -43,11 +62,9 @@ std::map<std::string, std::vector<MemberProbe>> probe_members(const VolumeMap& m
   for (const auto& [group_name, group] : map.groups) {
     std::vector<MemberProbe>& members = probes[group_name];
     for (const auto& [name, address] : group.monitor_addresses) {
-      const MonitorAddress target{address};
-      members.push_back({name, address, std::async(std::launch::async, [target] {
-                           return call_admin_command(target, "status", AdminJson::object(), {},
-                                                     kProbeTimeout);
-                         })});
+      members.push_back({name, address,
+                         std::async(std::launch::async, request_status, MonitorAddress{address},
+                                    group_name, name)});
     }
   }
   return probes;
@@ -74,6 +91,8 @@ AdminJson describe_group(const std::string& name, const std::vector<MemberProbe>
     row["problems"] = fmt::format(
         "{}",
         fmt::join(primary->status.get()->at("problems").get<std::vector<std::string>>(), "; "));
+  } else if (std::ranges::any_of(members, &MemberProbe::is_wrong_server)) {
+    row["problems"] = fmt::format("no primary answers; {}", kWrongServerMessage);
   } else {
     row["problems"] =
         members.empty() ? "no member has a monitoring listener (--monitor)" : "no primary answers";
@@ -131,6 +150,7 @@ AdminJson ClusterAdmin::describe_cluster() {
     result["groups"].push_back(std::move(row));
   }
   for (const VolumeEntry& volume : map.volumes) {
+    if (volume.state == VolumeState::kActive && !volume.error.empty()) result["ok"] = false;
     result["volumes"].push_back({{"path", volume.path},
                                  {"group", volume.group},
                                  {"state", format_volume_state(volume.state)},
@@ -148,6 +168,10 @@ NamedTargets ClusterAdmin::list_primaries() {
     }
     const MemberProbe* primary = find_primary(members);
     const MemberProbe& member = primary != nullptr ? *primary : members.front();
+    if (member.is_wrong_server()) {
+      throw std::runtime_error(fmt::format("no primary of group \"{}\" answers; {} ({})", name,
+                                           kWrongServerMessage, member.monitor_address));
+    }
     targets.emplace_back(name + "/" + member.name, MonitorAddress{member.monitor_address});
   }
   if (targets.empty()) throw std::runtime_error("no group has joined this namespace");

@@ -1,6 +1,7 @@
 #include "cluster/volume_directories.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "net/address.h"
 #include "state/model/result.h"
@@ -11,7 +12,34 @@ namespace {
 /// A universal address, without the port if that is 2049 (RFC 8881 section 11.16).
 std::string format_server(const Endpoint& endpoint) {
   if (endpoint.port == kNfsPort) return endpoint.host;
+  const bool is_host_name = endpoint.host.find(':') == std::string::npos &&
+                            endpoint.host.find_first_not_of("0123456789.") != std::string::npos;
+  if (is_host_name) return format_endpoint(endpoint);
   return fmt::format("{}.{}.{}", endpoint.host, endpoint.port >> 8, endpoint.port & 0xff);
+}
+
+/// Empties `directory_id` if it holds only what failed additions of volumes have left: empty volume
+/// roots and their parents.
+void remove_unused_volume_roots(Store& store, FileId directory_id) {
+  constexpr size_t kMaxEntryCount = VolumeMap::kMaxVolumeCount;
+  std::vector<FileId> pending_ids{directory_id};
+  std::vector<std::pair<FileId, std::string>> links;
+  for (size_t index = 0; index < pending_ids.size(); ++index) {
+    const auto file = store.get_metadata(pending_ids[index]);
+    if (!file || file->type != FileType::kDirectory || is_referral(*file)) return;
+    const auto entries = store.list_directory(file->file_id, 0, kMaxEntryCount);
+    if (!entries || entries->empty() != (file->volume_id != 0) ||
+        links.size() + entries->size() >= kMaxEntryCount) {
+      return;
+    }
+    for (const StoredEntry& entry : *entries) {
+      pending_ids.push_back(entry.file_id);
+      links.emplace_back(file->file_id, entry.name);
+    }
+  }
+  while (!links.empty() && store.remove_entry(links.back().first, links.back().second)) {
+    links.pop_back();
+  }
 }
 
 StoreResult<FileId> find_or_create_directory(Store& store, FileId parent_id,
@@ -24,6 +52,7 @@ StoreResult<FileId> find_or_create_directory(Store& store, FileId parent_id,
       return tl::make_unexpected(StoreError::kNotDirectory);
     }
     if (existing->volume_id == directory.volume_id.value_or(0)) return existing->file_id;
+    if (directory.volume_id) remove_unused_volume_roots(store, existing->file_id);
     const auto removed = store.remove_entry(parent_id, name);
     // The root of a volume with data is adopted, so that a lost map can be entered again.
     const bool is_volume_root = existing->volume_id != 0 && directory.volume_id &&
@@ -65,12 +94,47 @@ ClusterResult<> create_volume_directory(Store& store, const VolumeEntry& volume,
   return {};
 }
 
+StoreResult<FileMetadata> lookup_volume_path(const Store& store, const std::string& path) {
+  StoreResult<FileId> file_id = kRootFileId;
+  for (const std::string& name : split_volume_path(path)) {
+    file_id = store.lookup_name(*file_id, name);
+    if (!file_id) return tl::make_unexpected(file_id.error());
+  }
+  return store.get_metadata(*file_id);
+}
+
+ClusterResult<> restore_referral(Store& store, const VolumeEntry& volume) {
+  FileId parent_id = kRootFileId;
+  std::string path;
+  for (const std::string& name : split_volume_path(volume.path)) {
+    path += "/" + name;
+    const auto file = lookup_volume_path(store, path);
+    if (!file) break;
+    if (file->type == FileType::kDirectory && path != volume.path) {
+      parent_id = file->file_id;
+      continue;
+    }
+    if (const auto entries = store.list_directory(file->file_id, 0, 1);
+        entries && entries->empty() && file->type == FileType::kDirectory) {
+      break;
+    }
+    const std::string new_name = fmt::format("{}.displaced-{}", name, file->file_id);
+    if (!store.lookup_name(parent_id, new_name) &&
+        store.rename_entry(parent_id, name, parent_id, new_name)) {
+      spdlog::warn("renamed {} to {}, because group {} holds the volume {}", path, new_name,
+                   volume.group, volume.path);
+    }
+    break;
+  }
+  return create_volume_directory(store, volume, volume.id | kReferralVolumeFlag);
+}
+
 std::vector<RemoteVolume> list_remote_volumes(const VolumeMap& map, const std::string& root_group) {
   std::vector<RemoteVolume> remote_volumes;
   for (const VolumeEntry& volume : map.volumes) {
     const auto group = map.groups.find(volume.group);
     if (volume.group == root_group || volume.state < VolumeState::kLinking ||
-        group == map.groups.end()) {
+        group == map.groups.end() || group->second.nfs_addresses.empty()) {
       continue;
     }
     const std::vector<std::string> path = split_volume_path(volume.path);

@@ -11,6 +11,13 @@ namespace rangefs {
 ClusterResult<> create_volume_directory(Store& store, const VolumeEntry& volume,
                                         uint32_t stored_volume_id);
 
+/// The metadata of the file at the normalized `path`.
+StoreResult<FileMetadata> lookup_volume_path(const Store& store, const std::string& path);
+
+/// Creates the referral of an active volume in a store that predates it. A file or a directory with
+/// data that occupies the path is renamed to NAME.displaced-FILE_ID.
+ClusterResult<> restore_referral(Store& store, const VolumeEntry& volume);
+
 /// The referrals that `root_group` serves.
 std::vector<RemoteVolume> list_remote_volumes(const VolumeMap& map, const std::string& root_group);
 

@@ -54,8 +54,12 @@ ClusterResult<> VolumeMap::add_volume(VolumeEntry volume) {
            (other.path == volume.path || is_inside(other.path, volume.path) ||
             is_inside(volume.path, other.path));
   });
-  for (const VolumeEntry& other : volumes) {
-    if (other.path == volume.path && other.group == volume.group) return {};
+  for (VolumeEntry& other : volumes) {
+    if (other.path == volume.path && other.group == volume.group) {
+      volume.id = other.id;
+      if (!other.error.empty()) other = std::move(volume);
+      return {};
+    }
     if (other.path == volume.path || is_inside(other.path, volume.path) ||
         is_inside(volume.path, other.path)) {
       return tl::make_unexpected(

@@ -26,19 +26,20 @@ enum class VolumeState : uint8_t {
 std::string format_volume_state(VolumeState state);
 
 struct VolumeEntry {
-  uint32_t id = 0;   ///< From 1. Never reused.
+  uint32_t id = 0;   ///< From 1. Reused only after the loss of the map.
   std::string path;  ///< Normalized, such as "/clients/east".
   std::string group;
   uint32_t uid = 0;  ///< The initial owner and mode of its root directory.
   uint32_t gid = 0;
   uint32_t mode = 01777;
   VolumeState state = VolumeState::kCreating;
+  /// Why it failed; or, if it is active, why its path does not reach it.
   std::string error;
   bool operator==(const VolumeEntry&) const = default;
 };
 
 struct GroupEntry {
-  std::vector<std::string> nfs_addresses;                ///< HOST:PORT with numeric hosts.
+  std::vector<std::string> nfs_addresses;                ///< HOST:PORT, numeric hosts first.
   std::map<std::string, std::string> monitor_addresses;  ///< By member name.
   bool operator==(const GroupEntry&) const = default;
 };
@@ -55,7 +56,8 @@ struct VolumeMap {
   /// Null if there is none.
   [[nodiscard]] const VolumeEntry* find_volume(const std::string& path) const;
   /// Normalizes `volume.path` and assigns the ID. Does nothing if the same group already has that
-  /// volume. Fails if the group is unknown, or if the path is inside or above another volume.
+  /// volume without an `error`. Fails if the group is unknown, or if the path is inside or above
+  /// another volume.
   ClusterResult<> add_volume(VolumeEntry volume);
 };
 

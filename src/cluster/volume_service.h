@@ -1,9 +1,11 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
 
+#include "cluster/referral_addresses.h"
 #include "cluster/volume_map.h"
 #include "replication/driver/group_config.h"
 #include "state/nfs_server.h"
@@ -17,10 +19,13 @@ struct VolumeServiceOptions {
   std::optional<Endpoint> monitor;
   /// If set, runs once on the service's thread with the root group's NFS addresses, when known.
   std::function<void(const std::vector<std::string>&)> on_root_addresses;
+  /// Whether referrals also have host names, which clients need to verify a TLS certificate.
+  /// Runs on the service's thread.
+  std::function<bool()> has_tls_certificate = [] { return false; };
 };
 
 /// Keeps one group member and the volume map in step, on its own thread: registers the member, and
-/// on a primary creates volumes and updates referrals. No request waits for it, and while etcd is
+/// on a primary creates volumes and updates referrals. While etcd is
 /// unavailable the last map stays in force. Thread-safe.
 class VolumeService {
  public:
@@ -30,23 +35,35 @@ class VolumeService {
   /// etcd.
   void attach_server(NfsServer& server, Store& store);
   void detach_server();
+  /// False until the attached server has the volumes of the map. It must not serve before: a
+  /// restored store may have another directory at the path of a volume.
+  [[nodiscard]] bool is_map_applied() const { return is_map_applied_; }
 
  private:
   void run_updates(const std::stop_token& stop_token);
   ClusterResult<> update_entries(VolumeMap& map);
   void advance_volume(VolumeEntry& volume);
+  void check_active_volume(VolumeEntry& volume);
+  void record_directory_change();
   void publish_map(VolumeMap map);
+  void apply_map();
+  [[nodiscard]] bool is_root_group() const {
+    return options_.group.name == options_.group.root_group;
+  }
 
   VolumeServiceOptions options_;
-  std::vector<std::string> nfs_addresses_;  ///< Resolved on the service's thread.
+  ReferralAddresses addresses_;  ///< Used on the service's thread.
+  std::atomic<bool> is_map_applied_ = false;
 
   std::mutex mutex_;
   NfsServer* server_ = nullptr;
   Store* store_ = nullptr;
   TimePoint visibility_time_;  // From then on, every client sees the directories created so far.
-  VolumeMap map_;
-  /// By stored volume ID: the position that must be durable before the volume's state advances.
-  std::map<uint32_t, LogPosition> creation_positions_;
+  std::optional<VolumeMap> map_;
+  /// The position that must be durable before a volume's state advances.
+  LogPosition creation_position_{};
+  /// By path: the stored volume IDs of the directories that wait for that position.
+  std::map<std::string, uint32_t> pending_volume_ids_;
 
   std::jthread thread_;
 };

@@ -89,16 +89,21 @@ void NfsServer::advance_time(TimePoint now) {
   }
 }
 
-void NfsServer::set_remote_volumes(std::vector<RemoteVolume> volumes) {
+void NfsServer::set_remote_volumes(std::vector<RemoteVolume> volumes,
+                                   const std::vector<std::vector<std::string>>& local_paths) {
   const std::unique_lock lock{state_->volume_mutex};
   state_->remote_volumes.clear();
   state_->referral_ancestor_ids.clear();
-  for (RemoteVolume& volume : volumes) {
+  const auto add_ancestors = [this](const std::vector<std::string>& path) {
     FileId directory_id = kRootFileId;
-    for (const std::string& name : volume.path) {
+    for (const std::string& name : path) {
       state_->referral_ancestor_ids.insert(directory_id);
       directory_id = state_->store.lookup_name(directory_id, name).value_or(0);
     }
+  };
+  for (const auto& path : local_paths) add_ancestors(path);
+  for (RemoteVolume& volume : volumes) {
+    add_ancestors(volume.path);
     state_->remote_volumes[volume.volume_id] = std::move(volume);
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -42,8 +43,13 @@ class NfsServer {
   /// Advances lease time and runs the timers. Calls must not overlap.
   void advance_time(TimePoint now);
 
-  /// Replaces the locations of the referrals. The directories on their paths cannot be renamed.
-  void set_remote_volumes(std::vector<RemoteVolume> volumes);
+  /// Replaces the locations of the referrals. The directories on their paths, and on the
+  /// `local_paths` of this server's volumes, cannot be renamed.
+  void set_remote_volumes(std::vector<RemoteVolume> volumes,
+                          const std::vector<std::vector<std::string>>& local_paths = {});
+  /// False if another replica group holds the paths outside this server's volumes.
+  void set_holds_namespace_root(bool holds_root) { holds_namespace_root_ = holds_root; }
+  [[nodiscard]] bool holds_namespace_root() const { return holds_namespace_root_; }
   /// Call after changing a directory directly in the store. Returns the time from which every
   /// client sees the change.
   [[nodiscard]] TimePoint expire_directory_caches();
@@ -82,6 +88,7 @@ class NfsServer {
 
  private:
   std::unique_ptr<ServerState> state_;
+  std::atomic<bool> holds_namespace_root_ = true;
 };
 
 }  // namespace rangefs

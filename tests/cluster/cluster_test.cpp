@@ -113,7 +113,7 @@ TEST_F(ClusterTest, AddsAGroupAndVolumesWhileServing) {
 }
 
 TEST_F(ClusterTest, CommandsOnAPathNeverOmitAnotherGroupsFilesSilently) {
-  start_group("east");
+  const LocalGroup east = start_group("east");
   add_volume("/clients/east", "east");
   const auto desktop = connect_to_root();
   const client::File file = desktop->open("/clients/east/ledger", kCreate).value();
@@ -133,6 +133,10 @@ TEST_F(ClusterTest, CommandsOnAPathNeverOmitAnotherGroupsFilesSilently) {
     EXPECT_EQ(result.exit_code, 0) << result.output;
     EXPECT_THAT(result.output, HasSubstr("/clients/east/ledger"));
   }
+  const std::string holder = "--data-dir=" + find_primary(east).data_directory.native();
+  EXPECT_EQ(run_admin(holder, "locks", "/clients").exit_code, 1);
+  EXPECT_EQ(run_admin(holder, "locks", "/clients/east").exit_code, 0);
+  EXPECT_EQ(run_admin(holder, "locks", "/clients/east/ledger").exit_code, 0);
   const CommandResult missing = run_admin(cluster, "locks", "/clients/east/missing");
   EXPECT_EQ(missing.exit_code, 1);
   EXPECT_THAT(missing.output, HasSubstr("does not exist"));
@@ -278,6 +282,29 @@ TEST_F(ClusterTest, RefusesAVolumeOverExistingData) {
   EXPECT_EQ(result.exit_code, 1);
   EXPECT_THAT(result.output, HasSubstr("not an empty directory"));
   EXPECT_TRUE(client->open("/used/ledger"));
+}
+
+TEST_F(ClusterTest, StatusReportsAMissingVolumeRootUntilTheVolumeIsAddedAgain) {
+  start_group("east");
+  // The map as it is after both groups were restored from backups that predate the volume.
+  VolumeMapClient map_client{{.endpoints = {launcher_.get_etcd_endpoint()}}, "root"};
+  ASSERT_TRUE(wait_until([&] {
+    return map_client
+        .update_map([](VolumeMap& map) {
+          return map.add_volume({.path = "/east", .group = "east", .state = VolumeState::kActive});
+        })
+        .has_value();
+  }));
+  ASSERT_TRUE(wait_until([&] {
+    const CommandResult status = run_cluster_command({"status"});
+    return status.exit_code == 1 &&
+           status.output.find("root directory is missing") != std::string::npos;
+  }));
+  add_volume("/east", "east");
+  EXPECT_EQ(connect_to_root()->open("/east/ledger", kCreate).value().get_node().handle.group_index,
+            1);
+  EXPECT_THAT(run_cluster_command({"status"}).output,
+              testing::Not(HasSubstr("root directory is missing")));
 }
 
 TEST_F(ClusterTest, LocksAndReferralsSurviveAChangeOfEachPrimary) {

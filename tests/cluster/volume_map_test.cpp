@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "cluster/volume_directories.h"
@@ -31,14 +32,15 @@ TEST(VolumeMapTest, RejectsUnknownGroupsAndOverlappingVolumes) {
 
 TEST(VolumeMapTest, ListsReferralsWithUniversalAddresses) {
   const VolumeMap map{
-      .groups = {{"root", {}}, {"east", {{"192.0.2.1:2049", "[2001:db8::1]:258"}}}},
+      .groups = {{"root", {}}, {"east", {{"192.0.2.1:2049", "[2001:db8::1]:258", "files-a:258"}}}},
       .volumes = {{.id = 1, .path = "/local", .group = "root", .state = VolumeState::kActive},
                   {.id = 2, .path = "/a/b", .group = "east", .state = VolumeState::kActive},
                   {.id = 3, .path = "/new", .group = "east"}}};
   const auto volumes = list_remote_volumes(map, "root");
   ASSERT_EQ(volumes.size(), 1);
   EXPECT_THAT(volumes[0].path, testing::ElementsAre("a", "b"));
-  EXPECT_THAT(volumes[0].servers, testing::ElementsAre("192.0.2.1", "2001:db8::1.1.2"));
+  EXPECT_THAT(volumes[0].servers,
+              testing::ElementsAre("192.0.2.1", "2001:db8::1.1.2", "files-a:258"));
 }
 
 TEST(VolumeDirectoriesTest, NeverHidesData) {
@@ -57,6 +59,33 @@ TEST(VolumeDirectoriesTest, NeverHidesData) {
   EXPECT_FALSE(create_volume_directory(*store, {.path = "/volume"}, 2 | kReferralVolumeFlag));
   EXPECT_TRUE(create_volume_directory(*store, {.path = "/volume"}, 2));
   EXPECT_EQ(store->lookup_name(kRootFileId, "volume"), root_id);
+}
+
+TEST(VolumeDirectoriesTest, ARestoredReferralKeepsTheFilesThatOccupiedItsPath) {
+  const auto store = LogStore::open(std::make_shared<MemoryDisk>(), make_stepped_options()).value();
+  const FileId directory_id =
+      store->create_file(kRootFileId, "east", {.type = FileType::kDirectory})->metadata.file_id;
+  ASSERT_TRUE(store->create_file(directory_id, "ledger", {}));
+  const FileId file_id = store->create_file(kRootFileId, "clients", {})->metadata.file_id;
+  for (const char* path : {"/east", "/clients/west"}) {
+    ASSERT_TRUE(restore_referral(*store, {.id = 1, .path = path}));
+    EXPECT_TRUE(is_referral(lookup_volume_path(*store, path).value()));
+  }
+  EXPECT_TRUE(lookup_volume_path(*store, fmt::format("/east.displaced-{}/ledger", directory_id)));
+  EXPECT_TRUE(lookup_volume_path(*store, fmt::format("/clients.displaced-{}", file_id)));
+}
+
+TEST(VolumeDirectoriesTest, ReplacesOnlyEmptyVolumeRootsBelowANewVolume) {
+  const auto store = LogStore::open(std::make_shared<MemoryDisk>(), make_stepped_options()).value();
+  for (const char* path : {"/unused/a/b", "/used/empty", "/used/data"}) {
+    ASSERT_TRUE(create_volume_directory(*store, {.path = path}, 1));
+  }
+  ASSERT_TRUE(store->create_file(lookup_volume_path(*store, "/used/data")->file_id, "directory",
+                                 {.type = FileType::kDirectory}));
+  EXPECT_TRUE(create_volume_directory(*store, {.path = "/unused"}, 2));
+  EXPECT_FALSE(create_volume_directory(*store, {.path = "/used"}, 3));
+  EXPECT_TRUE(lookup_volume_path(*store, "/used/empty"));
+  EXPECT_TRUE(lookup_volume_path(*store, "/used/data/directory"));
 }
 
 }  // namespace

@@ -34,6 +34,7 @@ constexpr Duration kMaxOverloadPause = 3s;
 /// Limits the rate of connections to a server that closes each one at once.
 constexpr Duration kMinConnectInterval = 20ms;
 constexpr Duration kLongOutage = 4s;
+constexpr Duration kMaxStatelessRefreshInterval = 32s;
 
 /// The TCP handshakes of one `Connector::connect` that have not finished.
 class PendingHandshakes {
@@ -211,7 +212,9 @@ Result<Stream> Connector::connect(TimePoint deadline, bool has_state,
     pause = {};
     if (attempt_count % endpoints.size() != 0) continue;
     if (on_long_outage && now - start_time > long_outage) {
-      long_outage *= 2;
+      // A client with state must find a group's new addresses within its grace period.
+      long_outage = now - start_time +
+                    std::min(long_outage, has_state ? kLongOutage : kMaxStatelessRefreshInterval);
       on_long_outage();
     }
     const Duration limit = std::clamp((now - start_time) / kOutageDivisor, kMinPause, kMaxPause);
@@ -246,6 +249,11 @@ std::vector<Endpoint> Connector::list_candidates() {
 void Connector::replace_endpoints(std::vector<Endpoint> endpoints) {
   const std::lock_guard lock{mutex_};
   addresses_.replace_configured(std::move(endpoints));
+}
+
+void Connector::expire_endpoints() {
+  const std::lock_guard lock{mutex_};
+  addresses_.expire_configured();
 }
 
 void Connector::cancel() {

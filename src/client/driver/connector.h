@@ -31,8 +31,8 @@ class Connector {
   /// after the one last connected. Fails at `deadline`, after `cancel`, or, if there is a
   /// deadline, at a TLS error. A client with no state to reclaim backs off further from a server
   /// that seems overloaded. `on_protocol_error` gets each distinct TLS error that is retried.
-  /// `on_long_outage` runs once the outage is longer than a failover, and again each time it
-  /// doubles.
+  /// `on_long_outage` runs once the outage is longer than a failover, and then repeatedly: at that
+  /// interval with `has_state`, and otherwise with backoff.
   [[nodiscard]] Result<Stream> connect(
       TimePoint deadline, bool has_state,
       const std::function<void(const std::string&)>& on_protocol_error = {},
@@ -51,6 +51,8 @@ class Connector {
   /// The configured endpoints. Both are thread-safe. `endpoints` must not be empty.
   [[nodiscard]] std::vector<Endpoint> get_endpoints();
   void replace_endpoints(std::vector<Endpoint> endpoints);
+  /// See `GroupAddresses::expire_configured`. Thread-safe.
+  void expire_endpoints();
 
  private:
   NetResult<Stream> open_stream(const Endpoint& endpoint, NetResult<UniqueFd> socket,

@@ -479,6 +479,7 @@ void Driver::detach_connection(Channel& channel) {
 
 void Driver::start_reconnect(Channel& channel) {
   channel.is_connecting = true;
+  if (channel.index > 0) channel.connector.expire_endpoints();
   // Connecting blocks, so it has a thread of its own, which also outlives its predecessor.
   auto previous = std::make_shared<std::thread>(std::move(channel.connector_thread));
   Result<std::thread> thread =
@@ -495,7 +496,7 @@ void Driver::start_reconnect(Channel& channel) {
         const auto refresh_addresses = [&] {
           const Lock lock{mutex_};
           if (is_shutting_down_ || channel.index == 0) return;
-          referrals.fetch_referrals(BootClock::now());
+          referrals.refresh_group_servers(BootClock::now(), channel.index);
           arm_timer(TimePoint{});
         };
         Result<Stream> stream =

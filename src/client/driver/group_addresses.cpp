@@ -15,7 +15,8 @@ std::vector<Endpoint> GroupAddresses::list_endpoints() const {
 bool GroupAddresses::record_answer(const Endpoint& source, const MemberList* list,
                                    bool has_mount_key) {
   const bool is_same_group = list != nullptr && list->store_id == store_id_;
-  if (!is_same_group && std::ranges::count(configured_, source) == 0) return false;
+  const bool is_trusted = are_configured_current_ && std::ranges::count(configured_, source) > 0;
+  if (!is_same_group && !is_trusted) return false;
   // Over TCP, the client of a Unix socket would have another identity.
   if (list == nullptr || (!has_mount_key && std::ranges::all_of(configured_, &Endpoint::is_unix))) {
     return true;

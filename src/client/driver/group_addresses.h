@@ -14,7 +14,13 @@ class GroupAddresses {
   explicit GroupAddresses(std::vector<Endpoint> configured) : configured_(std::move(configured)) {}
 
   [[nodiscard]] const std::vector<Endpoint>& get_configured() const { return configured_; }
-  void replace_configured(std::vector<Endpoint> endpoints) { configured_ = std::move(endpoints); }
+  void replace_configured(std::vector<Endpoint> endpoints) {
+    configured_ = std::move(endpoints);
+    are_configured_current_ = true;
+  }
+  /// Until `replace_configured`, checks the configured addresses like learned ones, if a member has
+  /// answered before. Those of a referral may have passed to another group.
+  void expire_configured() { are_configured_current_ = store_id_.empty(); }
   /// The configured addresses, then the learned ones that differ from them.
   [[nodiscard]] std::vector<Endpoint> list_endpoints() const;
 
@@ -30,6 +36,7 @@ class GroupAddresses {
   std::vector<Endpoint> learned_;
   std::string store_id_;
   uint64_t version_ = 0;
+  bool are_configured_current_ = true;
 };
 
 }  // namespace rangefs::client

@@ -17,6 +17,7 @@ constexpr uint32_t kMaxPreconnectedGroupCount = 128;
 constexpr Duration kFirstGroupIdleTimeout = 1s;
 constexpr Duration kOtherGroupIdleTimeout = 60s;
 constexpr Duration kKeptGroupIdleTimeout = 12h;
+constexpr Duration kRefreshTimeout = 60s;
 
 }  // namespace
 
@@ -53,13 +54,32 @@ void ReferralTable::apply_known_referrals(Location& location) {
   }
 }
 
-Result<void> ReferralTable::add_referral(const Location& location, const Referral& referral) {
+Result<void> ReferralTable::add_referral(const Location& location, const Referral& referral,
+                                         const Caller& caller) {
   return groups_.find_or_add_group(referral.servers).map([&](uint32_t group_index) {
     const auto prefix = std::span{location.components}.first(referral.component_count);
     const Handle base = normalize_base(location.base);
     referrals_[{base.group_index, base.bytes, {prefix.begin(), prefix.end()}}] =
         Location{{.group_index = group_index}, referral.root_path};
+    sources_[group_index] = {{base, {prefix.begin(), prefix.end()}}, caller, referral.root_path};
     set_idle_timeouts();
+  });
+}
+
+void ReferralTable::refresh_group_servers(TimePoint now, uint32_t group_index) {
+  fetch_referrals(now);
+  // That list omits referrals below private directories, and has no paths from a filehandle.
+  const auto entry = sources_.find(group_index);
+  if (entry == sources_.end() || std::exchange(entry->second.is_refreshing, true)) return;
+  ReferralSource& source = entry->second;
+  groups_.get_core(source.location.base.group_index).execute(now, [&](CoreState& core) {
+    find_referral(core, RequestId{}, kRefreshTimeout, source.location, source.caller,
+                  [this, group_index, &source](const Result<Referral>& referral) {
+                    source.is_refreshing = false;
+                    if (referral && referral->root_path == source.root_path) {
+                      groups_.replace_group_servers(group_index, referral->servers);
+                    }
+                  });
   });
 }
 

@@ -31,8 +31,10 @@ class ReferralTable {
 
   /// Replaces each prefix of `location` that is a known referral.
   void apply_known_referrals(Location& location);
-  /// Records where `referral` leads, and starts connecting to that group.
-  [[nodiscard]] Result<void> add_referral(const Location& location, const Referral& referral);
+  /// Records where `referral` leads, and starts connecting to that group. `caller` may look up
+  /// `location`.
+  [[nodiscard]] Result<void> add_referral(const Location& location, const Referral& referral,
+                                          const Caller& caller = {});
 
   /// Asks the first group for all its referrals, if it can list them, so that no later call needs
   /// that group to find a volume. Also updates the addresses of the groups in use.
@@ -40,6 +42,8 @@ class ReferralTable {
   /// The same, in place of a session. Call it before the first group is connected. Every client
   /// starts at that group, which could not hold all their sessions.
   void fetch_referrals_at_connect(TimePoint now);
+  /// Asks the group that referred to `group_index` for that group's addresses.
+  void refresh_group_servers(TimePoint now, uint32_t group_index);
   [[nodiscard]] bool is_fetching() const { return is_fetching_; }
 
   /// Connects to every listed group, and keeps all groups connected.
@@ -53,6 +57,14 @@ class ReferralTable {
  private:
   using Path = std::vector<std::string>;
 
+  /// The latest lookup that led to a group.
+  struct ReferralSource {
+    Location location;
+    Caller caller;
+    Path root_path;
+    bool is_refreshing = false;
+  };
+
   /// A mount names the first group's root by its filehandle, and a path by the empty one.
   [[nodiscard]] Handle normalize_base(const Handle& base) const {
     return base == root_handle_ ? Handle{} : base;
@@ -63,8 +75,9 @@ class ReferralTable {
   GroupSet& groups_;
   /// Those in use, by the group, base filehandle and path of the referring directory.
   std::map<std::tuple<uint32_t, std::string, Path>, Location> referrals_;
-  std::map<Path, Referral> listed_referrals_;  ///< By path from the first group's root.
-  Handle root_handle_;                         ///< Empty until the referrals are listed.
+  std::map<Path, Referral> listed_referrals_;   ///< By path from the first group's root.
+  Handle root_handle_;                          ///< Empty until the referrals are listed.
+  std::map<uint32_t, ReferralSource> sources_;  ///< By group index.
   std::optional<uint32_t> last_open_group_index_;
   bool keeps_groups_connected_ = false;
   bool is_fetching_ = false;

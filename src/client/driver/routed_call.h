@@ -62,7 +62,7 @@ class RoutedCall : public std::enable_shared_from_this<RoutedCall<T>> {
 
   void follow_referral(const Result<Referral>& referral) {
     const Result<void> added = referral.and_then([&](const Referral& value) {
-      return driver_.referrals.add_referral(parameters_.location, value);
+      return driver_.referrals.add_referral(parameters_.location, value, parameters_.caller);
     });
     if (!added) return parameters_.callback(tl::make_unexpected(added.error()));
     start_attempt(BootClock::now());

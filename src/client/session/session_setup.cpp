@@ -146,6 +146,9 @@ void Session::handle_namespace_reply(Reply& reply) {
   nfs::NamespaceDescription description;
   if (!reply.take_result(description) || description.volumes.empty()) return start_setup();
   handler(description);
+  // Every server with this operation has the feature. Waits are reported to it, and the first
+  // report creates the session.
+  features_ = nfs::kFeatureProcesses;
   is_dormant_ = true;
   drop_connection();
 }
@@ -155,7 +158,21 @@ void Session::retry_setup(Status status) {
       is_transient(status) || status == Status::kStaleClientid || status == Status::kSeqMisordered;
   // A client that holds state outlasts any error: the server may be repaired within the lease.
   if (!may_succeed_later && !was_ever_ready_) {
-    return listener_.handle_fatal_error(convert_status(status));
+    const Error error = convert_status(status);
+    const bool is_client_starting =
+        context_.options.group_index == 0 && epoch_ == 0 && features_ == 0;
+    if (is_client_starting) return listener_.handle_fatal_error(error);
+    // Only the waiting calls fail. The next one connects again.
+    std::vector<std::shared_ptr<Request>> requests;
+    queue_.erase_requests(Priority::kRecovery);
+    queue_.end_delays();
+    while (auto request = queue_.take_request([](Priority /*priority*/) { return true; })) {
+      requests.push_back(std::move(request));
+    }
+    is_dormant_ = true;
+    drop_connection();
+    for (const auto& request : requests) request->handle_failure(error);
+    return;
   }
   if (is_ready()) return;
   // A server on this host checks the credentials against the socket's owner. Only a new socket can

@@ -47,6 +47,12 @@ Status get_locations(ServerState& server, const FileMetadata& referral,
   const auto iterator = server.remote_volumes.find(referral.volume_id);
   if (iterator == server.remote_volumes.end()) return Status::kDelay;
   const RemoteVolume& volume = iterator->second;
+  // IDs are assigned again after the loss of the volume map, so only the path identifies a volume.
+  FileId file_id = kRootFileId;
+  for (const std::string& name : volume.path) {
+    file_id = server.store.lookup_name(file_id, name).value_or(0);
+  }
+  if (file_id != referral.file_id) return Status::kDelay;
   locations = {volume.path, {{volume.servers, volume.remote_path}}};
   return Status::kOk;
 }

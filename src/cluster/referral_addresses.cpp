@@ -1,0 +1,64 @@
+#include "cluster/referral_addresses.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "net/address.h"
+
+namespace rangefs {
+namespace {
+
+/// How long `list_addresses` waits for a resolution that it has started.
+constexpr std::chrono::seconds kResolutionWait{1};
+constexpr std::chrono::seconds kRetryInterval{10};
+
+}  // namespace
+
+ReferralAddresses::ReferralAddresses(std::vector<std::string> configured)
+    : configured_(std::move(configured)) {}
+
+ReferralAddresses::Resolutions ReferralAddresses::resolve_missing_names(
+    Resolutions resolutions) const {
+  for (const std::string& address : configured_) {
+    if (resolutions.contains(address)) continue;
+    const auto resolved = parse_endpoint(address).and_then(resolve_endpoint);
+    if (!resolved) {
+      spdlog::warn("referrals have no numeric address for {}: {}", address,
+                   resolved.error().message);
+      continue;
+    }
+    for (const SocketAddress& numeric : *resolved) {
+      resolutions[address].push_back(format_endpoint(convert_to_endpoint(numeric)));
+    }
+  }
+  return resolutions;
+}
+
+std::vector<std::string> ReferralAddresses::list_addresses(bool includes_host_names) {
+  const auto is_resolved = [this](const std::string& name) { return resolutions_.contains(name); };
+  std::chrono::seconds wait{};
+  if (!pending_resolutions_.valid() && BootClock::now() >= retry_time_ &&
+      !std::ranges::all_of(configured_, is_resolved)) {
+    pending_resolutions_ = std::async(std::launch::async, &ReferralAddresses::resolve_missing_names,
+                                      this, resolutions_);
+    retry_time_ = BootClock::now() + kRetryInterval;
+    wait = kResolutionWait;
+  }
+  if (pending_resolutions_.valid() &&
+      pending_resolutions_.wait_for(wait) == std::future_status::ready) {
+    resolutions_ = pending_resolutions_.get();
+  }
+
+  std::vector<std::string> addresses;
+  const auto add_address = [&](const std::string& address) {
+    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+  };
+  for (const std::string& address : configured_) {
+    if (is_resolved(address)) std::ranges::for_each(resolutions_[address], add_address);
+  }
+  if (includes_host_names) std::ranges::for_each(configured_, add_address);
+  return addresses;
+}
+
+}  // namespace rangefs
