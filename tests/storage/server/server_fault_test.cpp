@@ -242,7 +242,10 @@ TEST_F(SmallDiskTest, AFullDiskRefusesWritesButKeepsServingLocksAndDeletions) {
   client::Result<void> written;
   while ((written = ledger.write(size, block))) size += block.size();
   EXPECT_EQ(get_errno(written.error()), ENOSPC);
-  EXPECT_THAT(server.get_process().get_output(), HasSubstr("is out of space"));
+  // The refusal precedes the log message, which another thread writes.
+  EXPECT_TRUE(wait_until([&] {
+    return server.get_process().get_output().find("is out of space") != std::string::npos;
+  }));
 
   // Another program takes the remaining space, and the server restarts.
   EXPECT_NE(
