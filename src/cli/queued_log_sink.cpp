@@ -17,7 +17,8 @@ using spdlog::details::log_msg;
 using spdlog::details::log_msg_buffer;
 
 constexpr size_t kMaxQueuedBytes = 16 << 20;
-constexpr std::chrono::milliseconds kWriteTimeout{100};
+/// Long enough that on a busy host a message is still written before the reply that follows it.
+constexpr std::chrono::milliseconds kWriteTimeout{1000};
 /// For the last messages of the process.
 constexpr std::chrono::milliseconds kFlushTimeout{5000};
 
