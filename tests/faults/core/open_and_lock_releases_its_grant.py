@@ -4,6 +4,7 @@
 So a later waiter is served first. With --control the client does not have the file open.
 """
 
+import re
 
 import harness
 
@@ -21,7 +22,8 @@ def check_order(environment, is_control):
 
     def count_waiters():
         output = environment.run_admin("waits").stdout
-        return sum(str(agent.process.pid) in output for agent in (first, second))
+        process_ids = re.findall(r"\bpid (\d+)", output)
+        return sum(str(agent.process.pid) in process_ids for agent in (first, second))
 
     first.send_command(f"file, lock, _ = client.open_and_lock('ledger', 0, 10); {HOLD_SOURCE}")
     harness.wait_until(lambda: count_waiters() == 1, 10, "the first waiter")
