@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <random>
 
+#include "mount/isolated_call.h"
 #include "mount/kernel_channel.h"
 #include "mount/process_tree.h"
 #include "mount/thread_status.h"
@@ -81,20 +82,22 @@ bool SizeRefresher::call_with_path(const Inode& inode, bool sets_size,
                                    const std::function<bool(const std::string&)>& action) {
   struct statx cached {};
   if (!read_cached_status(mountpoint_, cached)) return false;
-  {
+  return call_without_descriptors([&] {
+    {
+      const std::lock_guard lock(mutex_);
+      Attempt& attempt =
+          attempt_by_thread_id_[gettid()] = {.handle = inode.handle, .sets_size = sets_size};
+      attempt.root_status.st_ino = cached.stx_ino;
+      attempt.root_status.st_mode = cached.stx_mode;
+      attempt.root_status.st_nlink = cached.stx_nlink;
+      attempt.root_status.st_uid = cached.stx_uid;
+      attempt.root_status.st_gid = cached.stx_gid;
+    }
+    const bool result = action(fmt::format("{}/{:x}", directory_path_, inode.node_id));
     const std::lock_guard lock(mutex_);
-    Attempt& attempt =
-        attempt_by_thread_id_[gettid()] = {.handle = inode.handle, .sets_size = sets_size};
-    attempt.root_status.st_ino = cached.stx_ino;
-    attempt.root_status.st_mode = cached.stx_mode;
-    attempt.root_status.st_nlink = cached.stx_nlink;
-    attempt.root_status.st_uid = cached.stx_uid;
-    attempt.root_status.st_gid = cached.stx_gid;
-  }
-  const bool result = action(fmt::format("{}/{:x}", directory_path_, inode.node_id));
-  const std::lock_guard lock(mutex_);
-  attempt_by_thread_id_.erase(gettid());
-  return result;
+    attempt_by_thread_id_.erase(gettid());
+    return result;
+  });
 }
 
 bool SizeRefresher::look_up_file(Inode& inode, const std::string& path) {
