@@ -5,7 +5,8 @@ for blocked loops, the outage remained.
 
 **Cause.** Event loops wrote the log and called `getgrouplist` themselves.
 
-**Fix.** `serve` writes its whole log on one thread. A caller waits 0.1 s for it once, and then not at all until the
+**Fix.** `serve` writes its whole log on one thread. A caller waits 1 s for it once (with 0.1 s, a test on a
+busy host read the log too early), and then not at all until the
 queue is empty. `GroupCache` reads groups on another thread while that connection's input is paused. Both threads
 share ownership of their state, so a blocked one is detached at exit. An earlier attempt, a queue for warnings, had
 data races at shutdown.
