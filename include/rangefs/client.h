@@ -16,8 +16,8 @@ class OpenFile;
 /// An open file. Copies share one open; destroying the last copy closes it in the background.
 /// Thread-safe. It may outlive its Client, after which its calls fail with kShutDown.
 ///
-/// Calls wait while the server is unreachable, unless they have a timeout. Once the server has
-/// revoked the file's state, every call fails with kLockLost: no lock is ever reacquired silently.
+/// Calls wait while the server is unreachable, unless they have a timeout. Once the file is
+/// lost (see `is_lost`), every call fails with kLockLost: no lock is ever reacquired silently.
 /// If it had a lock or an unstable write, so does every change by its Client, until it is closed.
 class File {
  public:
@@ -26,8 +26,8 @@ class File {
   explicit File(std::shared_ptr<OpenFile> open_file) : open_file_(std::move(open_file)) {}
 
   /// Acquires a byte-range lock. Under a delegation this makes no system call. Waiters are served
-  /// in arrival order. A failure changes no lock. An exclusive lock needs write access, and a
-  /// shared lock read access.
+  /// in arrival order, but a request for free bytes can pass a blocked one. A failure changes no
+  /// lock. An exclusive lock needs write access, and a shared lock read access.
   [[nodiscard]] Result<Grantor> lock(const LockRequest& request) const;
   /// Releases whatever `owner` holds in `range`.
   Result<void> unlock(Range range, LockOwner owner = {}) const;
@@ -119,8 +119,8 @@ class File {
   [[nodiscard]] std::optional<uint64_t> get_change_notice_count() const;
   /// Whether any owner in this Client has a lock on the file. Not callable from a callback.
   [[nodiscard]] bool has_locks() const;
-  /// True once the server has revoked this file's state, or `Client::shut_down` has given up on the
-  /// commit of its writes.
+  /// True once a revocation has cost the client a lock, a write or its access to this file, or
+  /// `Client::shut_down` has given up on the commit of this file's writes.
   [[nodiscard]] bool is_lost() const;
   /// The CLOCK_BOOTTIME value until which this file's locks are certain to be held, unless an
   /// administrator revokes them. It advances with each renewal and stops when the file is lost.

@@ -199,7 +199,8 @@ int64_t rangefs_get_lease_deadline(const rangefs_file* file);
 typedef enum rangefs_lock_type { RANGEFS_SHARED = 1, RANGEFS_EXCLUSIVE = 2 } rangefs_lock_type;
 
 /* RANGEFS_NO_WAIT fails with RANGEFS_WOULD_BLOCK on a conflict, but waits for a delegation recall,
- * so that the answer is exact. Waiters are served in arrival order. A failure changes no lock. */
+ * so that the answer is exact. Waiters are served in arrival order, but a request for free bytes
+ * can pass a blocked one. A failure changes no lock. */
 rangefs_status rangefs_lock(rangefs_file* file, uint64_t owner, uint64_t offset, uint64_t length,
                             rangefs_lock_type type, int64_t timeout_ns);
 rangefs_status rangefs_unlock(rangefs_file* file, uint64_t owner, uint64_t offset, uint64_t length);

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A client never tries a host name's second address while the first is silent (C1, C49, B5).
+"""A client never tries a host name's second address while the first is silent.
 
 The name has an IPv6 and an IPv4 address, and the server listens on both. IPv6 packets are dropped,
 and the server restarts. With --control they are refused instead.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The resend of an unstable write replaces a later stable write of the same bytes (B4, C29).
+"""The resend of an unstable write replaces a later stable write of the same bytes.
 
 The server executes the unstable write, then the stable one, and a broken connection loses both
 replies. The library retransmits them in slot order, which is the reverse. The server then crashes.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""connect ignores connect_timeout while the name server is silent (C1, M3).
+"""connect ignores connect_timeout while the name server is silent.
 
 The name server is a socket of this script. With --control it is closed, so queries are refused.
 It needs its own mount and network namespaces.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""M15, M35, B1: one thread closes a descriptor while another waits in F_SETLKW on that file.
+"""One thread closes a descriptor while another waits in F_SETLKW on that file.
 
 The process has two descriptors of the file. With --control the close precedes the wait.
 By default the waiter's descriptor is closed: its call fails, and must leave no lock.

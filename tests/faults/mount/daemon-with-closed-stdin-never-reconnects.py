@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""M2, M23, B5: a mount started with --daemon and a closed standard input must survive a restart.
+"""A mount started with --daemon and a closed standard input must survive a restart.
 
 With --control its standard input is /dev/null.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""M1: SIGTERM to a mount process must not unmount another process's mount.
+"""SIGTERM to a mount process must not unmount another process's mount.
 
 A busy mount is detached with `umount -l`, a new one starts on its directory, and the old process
 gets SIGTERM. With --control the old process gets it before the new mount starts.

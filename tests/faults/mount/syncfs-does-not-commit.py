@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B4: data must survive a crash of the server's host once syncfs has succeeded on its mount.
+"""Data must survive a crash of the server's host once syncfs has succeeded on its mount.
 
 With --control the program calls fsync instead.
 """
