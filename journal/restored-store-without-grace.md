@@ -8,5 +8,6 @@
   and survives restarts. Reads are served, since nobody can reclaim or resend.
 - **Tests:** `whole_restore_grants_held_lock`,
   `ARestoredStoreServesOnlyReadsDuringItsFirstLeaseEvenAfterARestart`.
-- **Cost:** Locks and writes wait for one lease after the first start. The procedure test waits for that
-  twice.
+- **Cost:** Locks and writes wait for one lease after the first start. The procedure test waited for that
+  twice, 180 s in all. It now gives a lease of 10 s to the backup's source and to the restored member, and
+  returns to the default before the next failover under load.

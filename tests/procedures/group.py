@@ -78,7 +78,7 @@ class Group:
             *("--log-size-mib=16", *options),
         )
 
-    def start_members(self, *members):
+    def start_members(self, *members, options=()):
         for member in members:
             self.get_settings_path(member).touch()
             self.start_server(
@@ -86,6 +86,7 @@ class Group:
                 f"--config={self.get_settings_path(member)}",
                 f"--group-config={self.directory}/group.toml",
                 f"--node=m{member}",
+                *options,
             )
 
     def stop_member(self, member):
@@ -135,8 +136,8 @@ class Group:
 
         wait_until(is_moved, f"the switchover to m{member}")
 
-    def restart_members(self, *members):
+    def restart_members(self, *members, options=()):
         for member in members:
             self.stop_member(member)
-            self.start_members(member)
+            self.start_members(member, options=options)
             self.wait_for_primary()

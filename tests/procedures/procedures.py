@@ -15,6 +15,7 @@ BACKUP_NAMES = ["sunday", "monday", "tuesday"]
 RULE_TEXT = "[[client]]\nnetwork = '127.0.0.0/8'\npaths = ['/ledgers', '/load']"
 RULE_DELAY_SECONDS = 2
 LEASE_SECONDS = 90
+SHORT_LEASE_OPTIONS = ["--lease-seconds=10"]
 PROCEDURE_NAMES = """rotate_backups restore_snapshot replace_member replace_disk kill_primary
     lose_etcd_data continue_with_last_copy restore_lost_group toggle_rules""".split()
 
@@ -184,8 +185,15 @@ class Procedures:
         self.check_state(returning)
 
     def restore_lost_group(self):
+        """The grace period is the longer of the backup's lease and the restored member's.
+
+        Both are short here. No client has a short lease during a failover.
+        """
         group = self.group
         self.load.stop_clients()
+        primary = group.wait_for_primary()
+        group.restart_members(primary, options=SHORT_LEASE_OPTIONS)
+        group.move_primary(primary)
         self.take_backup(BACKUP_NAMES[0])
         records = dict(self.records)
         self.write_records()
@@ -195,8 +203,11 @@ class Procedures:
         for member in group.members:
             shutil.rmtree(group.get_data_directory(member))
         group.delete_etcd_key()
-        group.check_command(self.select_member(), "restore", group.directory / BACKUP_NAMES[0])
-        group.start_members(*group.members)
+        restored_member = self.select_member()
+        group.check_command(restored_member, "restore", group.directory / BACKUP_NAMES[0])
+        for member in group.members:
+            options = SHORT_LEASE_OPTIONS if member == restored_member else []
+            group.start_members(member, options=options)
         self.records = records
         # A restored store accepts no lock or write until its source's leases have ended.
         wait_until(
@@ -207,6 +218,11 @@ class Procedures:
         self.load = Load(group.list_addresses())
         self.write_records()
         self.take_backup(BACKUP_NAMES[2], BACKUP_NAMES[1])
+        self.check_state(group.wait_for_primary())
+
+        self.load.stop_clients()
+        group.restart_members(restored_member)
+        self.load = Load(group.list_addresses())
 
     def load_rules(self, member, text):
         self.group.get_settings_path(member).write_text(text)
