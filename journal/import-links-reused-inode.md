@@ -5,4 +5,4 @@
 - **Cause:** Links were identified by device and inode alone.
 - **Fix:** Size and change time are part of the key.
 - **Tests:** `import_links_reused_inode --rewrite`.
-- **Cost:** A file whose links change during the import may be stored twice.
+- **Cost:** A file whose links change during the import is [reported](import-splits-changed-link.md).

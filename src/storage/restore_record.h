@@ -1,11 +1,34 @@
 #pragma once
 
+#include <optional>
 #include <string_view>
+
+#include "storage/store.h"
+#include "wire/xdr.h"
 
 namespace rangefs {
 
-/// The `identity` of the only ClientRecord of a restored store. It stands for the unknown clients
+/// The `identity` of the first ClientRecord of a restored store. It stands for the unknown clients
 /// of the backup's source, whose leases may not have ended. Part of the on-disk format.
 inline constexpr std::string_view kRestoreRecordIdentity = "restored";
+
+/// The `identity` of a ClientRecord, and part of the on-disk format. See
+/// state/recovery/restore_marks.h.
+struct StoredRestoreMark {
+  /// Distinct from the versions of all other identities.
+  static constexpr uint32_t kVersion = 0xa0001;
+
+  uint32_t version = kVersion;
+  FileId file_id = 0;
+};
+
+/// The partly restored file, if `identity` is a mark.
+inline std::optional<FileId> decode_restore_mark(std::string_view identity) {
+  StoredRestoreMark mark;
+  if (!XdrReader{identity}(mark) || mark.version != StoredRestoreMark::kVersion) {
+    return std::nullopt;
+  }
+  return mark.file_id;
+}
 
 }  // namespace rangefs

@@ -60,12 +60,18 @@ bool BackupFile::has_complete_end() const {
       encode_value(FramePrefix{.payload_checksum = compute_checksum({})}));
 }
 
-/// Other bytes may follow, such as a tape's padding.
+/// Other bytes may follow, such as a tape's padding or the former contents of a device.
 IoResult<> BackupFile::check_no_backup_follows() {
   constexpr size_t kMaxPaddingSize = size_t{1} << 20;
   std::string bytes(kMaxPaddingSize + kBackupSignature.size(), '\0');
   bytes.resize(std::fread(bytes.data(), 1, bytes.size(), input_.get()));
-  if (bytes.find(kBackupSignaturePrefix) == std::string::npos) return {};
+  const auto contains_signature = [&](std::string_view signature) {
+    return bytes.find(signature) != std::string::npos;
+  };
+  if (!contains_signature(kBackupSignature) && !contains_signature(kVersion2BackupSignature) &&
+      !contains_signature(kVersion1BackupSignature)) {
+    return {};
+  }
   return make_io_error(IoErrorKind::kInvalid,
                        "{} holds more than one backup; pass each in a file or pipe of its own",
                        name_);

@@ -7,7 +7,6 @@
 
 namespace rangefs {
 
-inline constexpr std::string_view kBackupSignaturePrefix = "rangefs backup ";
 inline constexpr std::string_view kBackupSignature = "rangefs backup 3\n";
 inline constexpr std::string_view kVersion2BackupSignature = "rangefs backup 2\n";
 inline constexpr std::string_view kVersion1BackupSignature = "rangefs backup 1\n";

@@ -1,8 +1,16 @@
 #include "transfer/backup_omissions.h"
 
 #include "state/model/server_options.h"
+#include "storage/restore_mark_row.h"
 
 namespace rangefs {
+
+std::string describe_partly_restored_file(std::string_view path) {
+  return fmt::format(
+      "{} was partly restored when the backup was taken, and may mix two versions; restore it "
+      "from another backup or a snapshot",
+      path);
+}
 
 void BackupOmissions::add_row(const MetadataKey& key, std::string_view value) {
   if (const auto file = decode_file_row(key, value)) {
@@ -10,6 +18,9 @@ void BackupOmissions::add_row(const MetadataKey& key, std::string_view value) {
   } else if (EntryRow entry; key.table == MetadataTable::kFiles && key.child_id > kSymlinkChildId &&
                              decode_value(value, entry)) {
     links_.try_emplace(entry.file_id, key.id, entry.name);
+  } else if (const auto file_id = decode_restore_mark(key, value);
+             file_id && links_.contains(*file_id)) {
+    partly_restored_ids_.push_back(*file_id);
   }
 }
 
@@ -32,6 +43,9 @@ void BackupOmissions::report_lost_data(TransferReport& report) const {
         fmt::format("cannot read {}: the backup lacks {} bytes, because of damage in the store or "
                     "in the backup",
                     get_path(file_id), size));
+  }
+  for (const FileId file_id : partly_restored_ids_) {
+    report.add_problem(describe_partly_restored_file(get_path(file_id)));
   }
 }
 

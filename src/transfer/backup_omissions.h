@@ -8,14 +8,19 @@
 
 namespace rangefs {
 
-/// Collects what a backup lacks, from its rows and ranges: the volumes of other groups, and data
-/// that the store could not read. Not thread-safe.
+std::string describe_partly_restored_file(std::string_view path);
+
+/// Collects what a backup lacks, from its rows and ranges: the volumes of other groups, data
+/// that the store could not read, and a whole version of each partly restored file. Not
+/// thread-safe.
 class BackupOmissions {
  public:
   void add_row(const MetadataKey& key, std::string_view value);
   void add_range(const BackupRange& range);
 
-  [[nodiscard]] bool has_lost_data() const { return !lost_sizes_.empty(); }
+  [[nodiscard]] bool has_lost_data() const {
+    return !lost_sizes_.empty() || !partly_restored_ids_.empty();
+  }
   /// Both name each file or volume by its path in the backup.
   void report_lost_data(TransferReport& report) const;
   void report_volumes(TransferReport& report) const;
@@ -26,6 +31,7 @@ class BackupOmissions {
   /// By file, the directory and the name of one link.
   absl::flat_hash_map<FileId, std::pair<FileId, std::string>> links_;
   std::vector<FileId> referral_ids_;
+  std::vector<FileId> partly_restored_ids_;
   absl::btree_map<FileId, uint64_t> lost_sizes_;
 };
 

@@ -5,6 +5,7 @@
 
 #include "base/unique_fd.h"
 #include "storage/file_io.h"
+#include "storage/restore_mark_row.h"
 #include "transfer/store_access.h"
 
 namespace rangefs {
@@ -16,7 +17,7 @@ constexpr uint64_t kRegionAlignment = uint64_t{64} << 10;
 /// sizes of sparse files can add up to more than the file system allows.
 constexpr uint64_t kMaxRegionSize = uint64_t{64} << 20;
 
-class BackupView final : public StoreView {
+class BackupView final : public VerifiedView {
  public:
   IoResult<> load_backup(BackupChain& chain, std::string_view path) {
     BackupFile& newest = chain.get_newest();
@@ -24,6 +25,7 @@ class BackupView final : public StoreView {
     header_ = *newest.get_header();
     RANGEFS_RETURN_IF_ERROR(chain.visit_rows([&](const MetadataKey& key, std::string_view value) {
       rows_.emplace_hint(rows_.end(), key, value);
+      if (const auto file_id = decode_restore_mark(key, value)) marked_ids_.insert(*file_id);
       return IoResult<>{};
     }));
     const auto file_ids = allocate_regions(path);
@@ -33,6 +35,17 @@ class BackupView final : public StoreView {
       lost_offsets_[{range.file_id, range.offset + range.length}] = range.offset;
       return IoResult<>{};
     });
+  }
+
+  [[nodiscard]] uint64_t get_lost_length(FileId file_id, uint64_t offset) const override {
+    const auto lost = lost_offsets_.upper_bound({file_id, offset});
+    const bool is_lost =
+        lost != lost_offsets_.end() && lost->first.first == file_id && lost->second <= offset;
+    return is_lost ? lost->first.second - offset : 0;
+  }
+
+  [[nodiscard]] bool is_partly_restored(FileId file_id) const override {
+    return marked_ids_.contains(file_id);
   }
 
   [[nodiscard]] LogCursor get_cursor() const override { return header_.cursor; }
@@ -225,6 +238,7 @@ class BackupView final : public StoreView {
   }
 
   BackupHeader header_;
+  FileIdSet marked_ids_;
   absl::btree_map<MetadataKey, std::string> rows_;
   absl::flat_hash_map<FileId, uint64_t> file_sizes_;
   /// By file and offset in that.
@@ -238,7 +252,8 @@ class BackupView final : public StoreView {
 
 }  // namespace
 
-IoResult<std::unique_ptr<StoreView>> load_backup_view(BackupChain& chain, std::string_view path) {
+IoResult<std::unique_ptr<VerifiedView>> load_backup_view(BackupChain& chain,
+                                                         std::string_view path) {
   auto view = std::make_unique<BackupView>();
   RANGEFS_RETURN_IF_ERROR(view->load_backup(chain, path));
   return view;

@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "replication/driver/replica_disk.h"
+#include "storage/restore_mark_row.h"
 #include "transfer/store_access.h"
 
 namespace rangefs {
@@ -128,7 +129,8 @@ class BackupWriter {
       return write_frame(frame);
     };
     RANGEFS_RETURN_IF_ERROR(view_.visit_rows([&](const MetadataKey& key, std::string_view value) {
-      if (key.table == MetadataTable::kSettings || key.table == MetadataTable::kFiles) {
+      if (key.table == MetadataTable::kSettings || key.table == MetadataTable::kFiles ||
+          decode_restore_mark(key, value)) {
         rows(BackupRow{key, value});
       }
       if (const auto file = decode_file_row(key, value);

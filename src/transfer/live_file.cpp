@@ -3,6 +3,8 @@
 #include <future>
 
 #include "storage/disk.h"
+#include "transfer/backup_omissions.h"
+#include "transfer/backup_view.h"
 #include "transfer/store_access.h"
 
 namespace rangefs {
@@ -14,6 +16,7 @@ class DifferenceCopier {
                    uint64_t target_size, absl::FunctionRef<IoResult<>()> on_first_change,
                    TransferReport& report)
       : source_(source),
+        verified_source_(dynamic_cast<const VerifiedView*>(&source)),
         file_id_(file_id),
         target_(target),
         target_size_(target_size),
@@ -35,6 +38,14 @@ class DifferenceCopier {
       // Also past the former end of the target, which a damaged index node may cover.
       RANGEFS_RETURN_IF_ERROR(clear_range(offset, data_offset));
       for (offset = data_offset; offset < data_end;) {
+        // A damaged frame also loses the holes between its ranges, which can be terabytes.
+        if (const uint64_t lost_length = std::min(get_lost_length(offset), data_end - offset);
+            lost_length > kMaxFrameSize) {
+          add_damage({offset, lost_length});
+          outcome_.has_wrong_data = true;
+          offset += lost_length;
+          continue;
+        }
         const size_t length = std::min<uint64_t>(data_end - offset, kCopyBufferSize);
         RANGEFS_RETURN_IF_ERROR(
             visit_readable_parts(source_, file_id_, {offset, length}, buffer_,
@@ -45,11 +56,26 @@ class DifferenceCopier {
     return {};
   }
 
+  void report_partly_restored_source(std::string_view target_path) {
+    if (verified_source_ == nullptr || !verified_source_->is_partly_restored(file_id_)) return;
+    outcome_.has_wrong_data = true;
+    report_.add_problem(describe_partly_restored_file(target_path));
+  }
+
   [[nodiscard]] CopyOutcome get_outcome() const { return outcome_; }
   /// The first byte of the source that could not be read, and the number of such bytes.
   [[nodiscard]] DataExtent get_damage() const { return damage_; }
 
  private:
+  [[nodiscard]] uint64_t get_lost_length(uint64_t offset) const {
+    return verified_source_ != nullptr ? verified_source_->get_lost_length(file_id_, offset) : 0;
+  }
+
+  void add_damage(DataExtent range) {
+    if (damage_.length == 0) damage_.offset = range.offset;
+    damage_.length += range.length;
+  }
+
   IoResult<> clear_range(uint64_t offset, uint64_t end_offset) {
     if (offset >= end_offset) return {};
     if (next_target_data_ <= offset) {
@@ -67,8 +93,7 @@ class DifferenceCopier {
     const uint64_t offset = part.offset;
     const size_t length = part.length;
     if (expected.empty()) {
-      if (damage_.length == 0) damage_.offset = offset;
-      damage_.length += length;
+      add_damage(part);
       std::byte byte{};
       for (size_t start = 0; start < length && !outcome_.has_wrong_data; start += kBlockSize) {
         outcome_.has_wrong_data = target_.read(offset + start, {&byte, 1}).has_value();
@@ -103,6 +128,7 @@ class DifferenceCopier {
   }
 
   const StoreView& source_;
+  const VerifiedView* verified_source_;  ///< Null for a snapshot.
   FileId file_id_;
   const client::File& target_;
   uint64_t target_size_;  ///< Before the restore.
@@ -140,6 +166,7 @@ IoResult<CopyOutcome> copy_differences(const StoreView& source, const FileMetada
                     "and were not restored; restore the file from another one",
                     target_path, damage.length, damage.offset));
   }
+  copier.report_partly_restored_source(target_path);
   return copier.get_outcome();
 }
 

@@ -18,7 +18,8 @@ IoResult<T> convert_result(const client::Result<T>& result) {
 
 struct CopyOutcome {
   bool has_changed = false;
-  /// The source is damaged in a range where the target has zeros or the data of another version.
+  /// The source is damaged in a range where the target has zeros or the data of another version,
+  /// or is itself partly restored.
   bool has_wrong_data = false;
 };
 

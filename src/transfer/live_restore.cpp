@@ -291,7 +291,8 @@ class LiveRestore {
     auto file = client_.open_handle(node->handle, {.first_lock = kWholeFileLock});
     if (!file && get_errno(file.error()) == EAGAIN) {
       return make_io_error(IoErrorKind::kInvalid,
-                           "it is locked; `rangefs admin locks` shows by whom");
+                           "it is locked, or in a grace period; `rangefs admin locks` and `rangefs "
+                           "admin grace` show the clients");
     }
     return convert_result(file).map([&](const client::File& opened) {
       (entry.node ? entry.file : entry.unlinked_file) = opened;

@@ -62,6 +62,18 @@ AdminResult list_snapshots(const Reference& reference, const AdminRequest& /*req
   return AdminJson{{"snapshots", std::move(snapshots)}};
 }
 
+/// A snapshot has no restore marks, so a restore from it would make a mixed file lockable.
+tl::expected<void, std::string> check_no_restore_marks(const ServerSlot& slot) {
+  const auto attached = slot.get_server();
+  if (!attached) return tl::make_unexpected(kNotServingMessage);
+  const std::vector<FileId> file_ids = attached->server.list_restore_marks();
+  if (file_ids.empty()) return {};
+  const auto paths = attached->store.list_paths(file_ids.front());
+  return tl::make_unexpected(fmt::format(
+      "{} files, such as {}, are partly restored; complete their restore or replace them first",
+      file_ids.size(), paths.empty() ? "" : paths.front()));
+}
+
 AdminResult create_snapshot(const AdminService& admin, const Reference& reference,
                             const AdminRequest& request) {
   const std::string name = request.arguments.at("name");
@@ -72,8 +84,14 @@ AdminResult create_snapshot(const AdminService& admin, const Reference& referenc
         kMaxNameLength));
   }
   RANGEFS_RETURN_IF_ERROR(admin.wait_for_resent_writes(request, reference.stop_token));
+  RANGEFS_RETURN_IF_ERROR(check_no_restore_marks(admin.get_server_slot()));
   const auto snapshot = reference.store.create_named_snapshot(name);
   if (!snapshot) return describe_failure(snapshot.error(), name);
+  // A restore may have begun since the first check.
+  if (const auto checked = check_no_restore_marks(admin.get_server_slot()); !checked) {
+    static_cast<void>(reference.store.delete_named_snapshot(name));
+    return tl::make_unexpected(checked.error());
+  }
   return reply_when_durable(reference, snapshot->position, describe_snapshot(*snapshot));
 }
 

@@ -1,6 +1,6 @@
 #include "transfer/tree_import.h"
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_split.h>
 #include <dirent.h>
@@ -288,6 +288,14 @@ class TreeImporter {
     return import_directory(source, *child_id, depth + 1);
   }
 
+  /// Whether any version of a file with the inode number of `status` has been imported.
+  [[nodiscard]] bool has_imported_inode(const struct stat& status) const {
+    const auto linked =
+        linked_file_ids_.lower_bound(LinkKey{status.st_dev, status.st_ino, 0, INT64_MIN, 0});
+    return linked != linked_file_ids_.end() && std::get<0>(linked->first) == status.st_dev &&
+           std::get<1>(linked->first) == status.st_ino;
+  }
+
   IoResult<> import_file(const SourceFile& source, FileId directory_id) {
     const struct stat& status = source.status;
     const LinkKey inode = make_link_key(status);
@@ -321,6 +329,11 @@ class TreeImporter {
     if (const auto linked = linked_file_ids_.find(inode); linked != linked_file_ids_.end()) {
       RANGEFS_RETURN_IF_ERROR(
           check_result(store_->link_file(linked->second, directory_id, kPartialName), source.path));
+    } else if (status.st_nlink > 1 && has_imported_inode(status)) {
+      // Either a link or a copy could be wrong, because the inode number may have been reused.
+      return make_io_error(IoErrorKind::kInvalid,
+                           "{} changed while its links were copied; repeat the import",
+                           source.path);
     } else {
       const auto file_id = create_partial_file(source, directory_id);
       RANGEFS_RETURN_IF_ERROR(file_id);
@@ -400,7 +413,7 @@ class TreeImporter {
   TransferReport& report_;
   /// Eight writes and their metadata fill a log frame, and a log of 4 MiB accepts them.
   std::string buffer_ = std::string(size_t{252} << 10, '\0');
-  absl::flat_hash_map<LinkKey, FileId> linked_file_ids_;
+  absl::btree_map<LinkKey, FileId> linked_file_ids_;
   absl::flat_hash_set<FileId> reclaimable_ids_;
   uint64_t entry_count_ = 0;
   bool is_store_unusable_ = false;

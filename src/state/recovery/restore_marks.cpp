@@ -1,18 +1,8 @@
 #include "state/recovery/restore_marks.h"
 
+#include "storage/restore_record.h"
+
 namespace rangefs {
-namespace {
-
-/// The `identity` of a ClientRecord. Part of the on-disk format.
-struct StoredRestoreMark {
-  /// Distinct from the versions of all other identities.
-  static constexpr uint32_t kVersion = 0xa0001;
-
-  uint32_t version = kVersion;
-  FileId file_id = 0;
-};
-
-}  // namespace
 
 void set_restore_mark(ServerState& server, FileId file_id, bool is_marked) {
   const std::scoped_lock lock{server.restore_mutex};
@@ -41,12 +31,10 @@ std::vector<FileId> list_restore_marks(ServerState& server) {
 }
 
 bool load_restore_mark(ServerState& server, const ClientRecord& record) {
-  StoredRestoreMark stored;
-  if (!XdrReader{record.identity}(stored) || stored.version != StoredRestoreMark::kVersion) {
-    return false;
-  }
-  server.restore_record_ids.emplace(stored.file_id, record.record_id);
-  server.files.lock_file(stored.file_id)->has_restore_mark = true;
+  const auto file_id = decode_restore_mark(record.identity);
+  if (!file_id) return false;
+  server.restore_record_ids.emplace(*file_id, record.record_id);
+  server.files.lock_file(*file_id)->has_restore_mark = true;
   return true;
 }
 
