@@ -7,9 +7,12 @@ deleted. The other two returned, elected a primary, and a second client got the 
 
 **Fix.** A member records its group file in `replica-group.json`. A single server with that file starts only
 once etcd has no key for its store. It does not delete the key itself, because the directory may be a copy of
-a member of a live group. A directory that last ran 0.3.0 has no such file, and cannot be told from one that
-has long served alone; only the corrected procedure protects it.
+a member of a live group. A directory that last ran 0.3.0 has no such file. It is recognized by `replica-rules.json`
+together with a last log position in the range of indexes that groups use. The single server then adds the record
+and refuses to start, until the administrator deletes the etcd key and the record. `replica-group.checked` keeps the
+record from being added twice. Directories that last ran 0.1.0 or 0.2.0 have neither sign, so only the procedure protects them.
 
-**Tests.** `group/returning_members_serve_beside_last_copy`
+**Tests.** `group/returning_members_serve_beside_last_copy`, also with `--from-release`, and
+`group/last_copy_of_earlier_version_upgrades`.
 
 **Cost.** One more step. If etcd is unreachable, the administrator must delete the second file too.

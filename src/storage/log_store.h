@@ -12,6 +12,8 @@ namespace rangefs {
 inline constexpr int kEpochShift = 40;
 inline constexpr uint64_t kMaxEpoch = (uint64_t{1} << 23) - 1;
 constexpr uint64_t get_epoch(LogPosition position) { return position >> kEpochShift; }
+/// Since version 0.3.0, only the epochs of a single server have such indexes.
+inline constexpr uint64_t kMinStandaloneIndex = uint64_t{1} << (kEpochShift - 1);
 
 /// Consecutive mutations: self-delimiting and checksummed. Consecutive batches can be concatenated.
 struct LogBatch {
@@ -275,6 +277,9 @@ class SnapshotInstaller {
   /// Changes the manifest so that the sender first discards every file here, which needs the least
   /// space. Call it before the first chunk.
   virtual void request_full_copy() = 0;
+  /// Makes an interrupted installation leave the previous store instead of a part to resume from,
+  /// for as long as the disk has space for both. Call it before the first chunk.
+  virtual void keep_previous_store() = 0;
   /// Takes the chunks in order. Returns true after the last one, when the copy is durable.
   virtual IoResult<bool> install_chunk(std::string_view chunk) = 0;
   /// Makes the blocks of a range unreadable in a restored store. Call before the last chunk.

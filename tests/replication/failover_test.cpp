@@ -189,7 +189,8 @@ TEST(SwitchoverTest, MovesThePrimaryThroughEveryMemberUnderLoad) {
   group.start_all();
   LockHolder holder(group.get_nfs_addresses());
   CounterWorkload workload(group.get_nfs_addresses());
-  for (int round = 0; round < 3; ++round) {
+  for (int round = 0, move_count = 0; move_count < 3; ++round) {
+    ASSERT_LT(round, 10) << "the previous primary keeps regaining its role";
     size_t primary = 0;
     size_t output_size = 0;
     std::optional<EarlierConnection> connection;
@@ -205,7 +206,7 @@ TEST(SwitchoverTest, MovesThePrimaryThroughEveryMemberUnderLoad) {
           result.output, std::regex("not the primary|not an in-sync standby|cannot reach etcd"));
     }));
     ASSERT_EQ(result.exit_code, 0) << result.output;
-    group.wait_for_primary();
+    if (group.wait_for_primary() != primary) ++move_count;
     // The reported member was elected, although it may have yielded to a longer log since.
     std::smatch match;
     ASSERT_TRUE(std::regex_search(result.output, match, std::regex("\\b[a-c]\\b")));

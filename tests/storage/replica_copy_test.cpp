@@ -6,9 +6,11 @@ namespace {
 
 /// Installs up to `chunk_count` chunks. With `loses_power`, the installer cannot save its progress.
 /// Returns the bytes sent, and leaves the target's store closed unless the copy is complete.
-uint64_t copy_chunks(Node& source, Node& target, uint64_t chunk_count, bool loses_power = false) {
+uint64_t copy_chunks(Node& source, Node& target, uint64_t chunk_count, bool loses_power = false,
+                     bool keeps_previous_store = false) {
   target.store.reset();
   auto installer = unwrap(SnapshotInstaller::create(target.disk, target.options));
+  if (keeps_previous_store) installer->keep_previous_store();
   const auto reader = unwrap(source.store->create_snapshot(installer->get_manifest()));
   bool is_complete = false;
   for (; chunk_count > 0 && !is_complete; --chunk_count) {
@@ -60,6 +62,41 @@ TEST(RandomReplicaCopyTest, StaleDivergedAndInterruptedReplicasBecomeExact) {
   }
 }
 
+TEST(RandomReplicaCopyTest, AKeptStoreSurvivesEveryInterruption) {
+  uint64_t interruption_count = 0;
+  for (uint64_t seed = 1; seed <= get_seed_count(4) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    BlockWorkload workload{seed};
+    std::array<Node, 2> nodes{Node{1}, Node{2}};
+    StoreModel model;
+    promote_node(nodes[0], 1);
+    copy_chunks(nodes[0], nodes[1], UINT64_MAX);
+    for (uint64_t epoch = 2; epoch < 7 && !HasFailure(); ++epoch) {
+      auto& [source, target] = nodes;
+      catch_up(source, target);
+      StoreModel previous_model = model;
+      const LogCursor previous_cursor = target.store->get_last_cursor();
+      workload.run_mutations(*source.store, model, workload.draw(200));
+      for (uint64_t chunk_count = 1;; ++chunk_count) {
+        copy_chunks(source, target, chunk_count, workload.draw(2) == 0, true);
+        if (target.store) break;
+        ++interruption_count;
+        target.open_store();
+        ASSERT_EQ(target.store->get_last_cursor(), previous_cursor);
+        previous_model.expect_store(*target.store);
+      }
+      ASSERT_EQ(target.store->get_last_cursor(), source.store->get_last_cursor());
+      model.expect_store(*target.store);
+      EXPECT_TRUE(unwrap(target.store->check_allocation()).empty());
+      source.store->run_pending_tasks();
+      source.open_store();
+      promote_node(target, epoch);
+      std::swap(source, target);
+    }
+  }
+  EXPECT_GT(interruption_count, 0);
+}
+
 class ReplicaCopyTest : public testing::Test {
  protected:
   static constexpr uint64_t kFileSize = 8 << 20;
@@ -103,6 +140,32 @@ TEST_F(ReplicaCopyTest, AnInterruptedCopyResumesInsideAFileThatHasChanged) {
   const uint64_t first_size = copy_chunks(source_, target_, 5);
   write_data(0, "changed");
   EXPECT_LT(first_size + copy_chunks(source_, target_, UINT64_MAX), kFileSize + 4 * kBlockSize);
+  expect_equal_data();
+}
+
+TEST_F(ReplicaCopyTest, APowerLossAtAnyDiskOperationLeavesTheKeptStoreOrTheNewOne) {
+  copy_chunks(source_, target_, UINT64_MAX);
+  write_data(0, "only in the log");
+  catch_up(source_, target_);
+  const std::string previous_data = read_all(*target_.store, file_id_);
+  for (uint64_t offset = 0; offset < kFileSize / 4; offset += 32768) {
+    write_data(offset, std::string(32768, 'b'));
+  }
+  for (uint64_t operation_count = 0;
+       target_.store->get_last_cursor() != source_.store->get_last_cursor(); ++operation_count) {
+    ASSERT_LT(operation_count, 1000);
+    ASSERT_TRUE(read_all(*target_.store, file_id_) == previous_data);
+    target_.store.reset();
+    auto installer = unwrap(SnapshotInstaller::create(target_.disk, target_.options));
+    installer->keep_previous_store();
+    const auto reader = unwrap(source_.store->create_snapshot(installer->get_manifest()));
+    target_.disk->fail_after_operations(operation_count);
+    while (!installer->install_chunk(unwrap(reader->read_chunk())).value_or(true)) {
+    }
+    installer.reset();
+    target_.disk->crash(operation_count);
+    target_.open_store();
+  }
   expect_equal_data();
 }
 

@@ -89,6 +89,7 @@ NetResult<void> receive_snapshot(const LogReceiver& receiver, const std::string&
   };
   const auto installer = receiver.disk.create_installer(needs_full_copy).map_error(convert_error);
   RANGEFS_RETURN_IF_ERROR(installer);
+  if (receiver.keeps_store_during_snapshot && !needs_full_copy) (*installer)->keep_previous_store();
   // Version 1 cannot read the manifest. Without one it sends every file.
   const std::string_view manifest =
       primary_version > 1 ? std::string_view{(*installer)->get_manifest()} : std::string_view{};

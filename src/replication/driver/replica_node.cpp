@@ -120,8 +120,13 @@ void ReplicaNode::serve_standby(const std::shared_ptr<Channel>& channel, const H
 }
 
 void ReplicaNode::run_roles(const std::stop_token& stop_token) {
-  const LogReceiver receiver{name_,         config_.timing, *network_,
-                             *coordinator_, *disk_,         hooks_.on_primary_lost};
+  const LogReceiver receiver{name_,
+                             config_.timing,
+                             *network_,
+                             *coordinator_,
+                             *disk_,
+                             hooks_.on_primary_lost,
+                             config_.members.size() == 2};
   while (!stop_token.stop_requested()) {
     std::pair<Role, std::stop_source> current = coordinator_->get_role();
     const std::stop_callback on_stop(stop_token, [&] { current.second.request_stop(); });

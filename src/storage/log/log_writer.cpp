@@ -19,7 +19,7 @@ constexpr size_t kWriterBatchSize = 16;
 /// An epoch of a group starts in the first quarter of its indexes, and one of a single server in
 /// the third. A member's copy that is served alone therefore shares no new position with its group.
 constexpr uint64_t kFirstIndexCount = uint64_t{1} << (kEpochShift - 2);
-constexpr uint64_t kMinStandaloneIndex = 2 * kFirstIndexCount;
+static_assert(kMinStandaloneIndex == 2 * kFirstIndexCount);
 
 }  // namespace
 

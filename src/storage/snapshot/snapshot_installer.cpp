@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include "storage/checkpoint/recovery.h"
 #include "storage/log/log_file.h"
 #include "storage/restore_record.h"
@@ -12,6 +14,8 @@ using Phase = StateHeader::Phase;
 
 /// The most that a crash makes the next attempt repeat.
 constexpr uint64_t kCheckpointIntervalBytes = uint64_t{128} << 20;
+/// Covers the blocks of one chunk, and those that the disk allocates ahead.
+constexpr uint64_t kMinAvailableBytes = uint64_t{128} << 20;
 /// A restored store skips epochs, so that it does not reuse the change attributes that its source
 /// issued after the backup.
 constexpr uint64_t kMinSkippedEpochs = 4096;
@@ -53,6 +57,8 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
 
   ~SnapshotInstallerImpl() override {
     if (is_resumable_ && uncommitted_bytes_ > 0) static_cast<void>(state_->write_checkpoint());
+    if (!keeps_previous_store_) return;
+    for (const DataExtent extent : unreferenced_extents_) disk_->discard_blocks(extent);
   }
 
   /// Starts with nothing if the disk holds no usable store.
@@ -62,7 +68,7 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
       state_ = std::move(*state);
       // The checkpoint is exact at its own position, whether or not the log is intact.
       if (state_->header.phase == Phase::kComplete) {
-        static_cast<void>(replay_into_state(*state_, kCurrentPosition));
+        is_log_intact_ = replay_into_state(*state_, kCurrentPosition).has_value();
       }
     } else if (state.error().kind == IoErrorKind::kCorrupt) {
       state_ = make_empty_state(*disk_, options_);
@@ -76,6 +82,17 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
   [[nodiscard]] const std::string& get_manifest() const override { return manifest_; }
   void request_full_copy() override { manifest_ = encode_manifest(*state_, false); }
 
+  // Released blocks are reused only after a checkpoint, so the previous checkpoint and its log stay
+  // valid until the next one.
+  void keep_previous_store() override {
+    const StateHeader& header = state_->header;
+    keeps_previous_store_ = header.phase == Phase::kComplete && header.anchor.cursor.position != 0;
+    const uint64_t pool_size = state_->allocator.get_end_index() * kBlockSize;
+    const uint64_t history_size = state_->archive.allocator.get_end_index() * kBlockSize;
+    unreferenced_extents_ = {{pool_size, kHistoryOffset - pool_size},
+                             {kHistoryOffset + history_size, kHistoryOffset - history_size}};
+  }
+
   IoResult<bool> install_chunk(std::string_view bytes) override {
     const auto chunk = decode_snapshot_chunk(bytes, chunk_count_);
     RANGEFS_RETURN_IF_ERROR(chunk);
@@ -87,6 +104,11 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
       return make_io_error(IoErrorKind::kInvalid,
                            "snapshot chunk {} is of the wrong format version", chunk->index);
     }
+    if (keeps_previous_store_ && !has_space_for_chunk()) {
+      spdlog::warn("{} has no space to keep its previous store during the snapshot",
+                   disk_->get_name());
+      RANGEFS_RETURN_IF_ERROR(discard_previous_store(false));
+    }
     RANGEFS_RETURN_IF_ERROR(is_for_replica ? apply_replica_operations(chunk->operations)
                                            : apply_operations(chunk->operations));
     RANGEFS_RETURN_IF_ERROR(state_->publish_changes());
@@ -97,6 +119,7 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
       RANGEFS_RETURN_IF_ERROR(complete_installation(chunk->cursor));
       return true;
     }
+    if (keeps_previous_store_) return false;
     // Discarded files must become free before their replacements arrive.
     uncommitted_bytes_ += bytes.size();
     if (uncommitted_bytes_ + state_->counters.released_bytes >= kCheckpointIntervalBytes) {
@@ -113,28 +136,46 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
 
  private:
   IoResult<> begin_installation(Phase phase) {
-    const uint64_t log_salt = make_log_salt(state_->header.anchor.log_salt, random_source_());
+    log_salt_ = make_log_salt(state_->header.anchor.log_salt, random_source_());
     const bool is_new =
         phase == Phase::kInstallingVersion1 || state_->header.phase == Phase::kEmpty;
     if (is_new) state_ = make_empty_state(*disk_, options_);
     // The store ID of the interrupted copy must not vouch for its data.
     if (state_->header.phase == Phase::kInstallingVersion1) reset_rows();
-    const auto anchor = make_log_anchor(options_.log_bytes, log_salt);
-    RANGEFS_RETURN_IF_ERROR(anchor);
     state_->header.phase = phase;
-    state_->header.anchor = *anchor;
     state_->header.rewind_limit = 0;
     // The file system's free space is not known here.
     state_->counters.may_grow_pool = false;
+    archiver_.emplace(*state_, options_.archive_threshold);
+    return keeps_previous_store_ && !is_new ? IoResult<>{} : discard_previous_store(is_new);
+  }
+
+  [[nodiscard]] bool has_space_for_chunk() const {
+    const auto space = disk_->query_space();
+    return !space || space->available_bytes >=
+                         kMinAvailableBytes + 4 * state_->counters.next_full_record_bytes;
+  }
+
+  IoResult<> discard_previous_store(bool should_discard_blocks) {
+    const auto anchor = make_log_anchor(options_.log_bytes, log_salt_);
+    RANGEFS_RETURN_IF_ERROR(anchor);
+    keeps_previous_store_ = false;
+    state_->header.anchor = *anchor;
     RANGEFS_RETURN_IF_ERROR(state_->write_checkpoint());
     for (const uint64_t offset : {uint64_t{0}, kHistoryOffset}) {
-      if (is_new) disk_->discard_blocks({offset, kHistoryOffset});
+      if (should_discard_blocks) disk_->discard_blocks({offset, kHistoryOffset});
     }
-    archiver_.emplace(*state_, options_.archive_threshold);
     return disk_->create_log(anchor->log_bytes);
   }
 
   IoResult<> complete_installation(LogCursor cursor) {
+    if (std::exchange(keeps_previous_store_, false)) {
+      // As in `rewind_store`, a new salt invalidates the frames in the log.
+      state_->header.anchor.log_salt = log_salt_;
+      if (!is_log_intact_ || state_->header.anchor.log_bytes < options_.log_bytes) {
+        RANGEFS_RETURN_IF_ERROR(discard_previous_store(false));
+      }
+    }
     if (use_ == SnapshotUse::kRestore) {
       cursor.position += (kMinSkippedEpochs + random_source_() % kMinSkippedEpochs) << kEpochShift;
       state_->apply_operation(
@@ -293,6 +334,10 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
   std::vector<std::pair<FileId, BlockRange>> lost_ranges_;
   uint64_t chunk_count_ = 0;
   uint64_t uncommitted_bytes_ = 0;
+  uint64_t log_salt_ = 0;
+  bool is_log_intact_ = false;
+  bool keeps_previous_store_ = false;  ///< Cleared before the first checkpoint is attempted.
+  std::vector<DataExtent> unreferenced_extents_;  ///< The previous store has no block in them.
   bool is_resumable_ = false;  ///< Whether the state is between two chunks of a copy for a replica.
   /// Of the version in progress, whose file is that of the last PartialCopy.
   std::optional<LogPosition> version_position_;

@@ -31,6 +31,7 @@ def run_test(group):
     with group.connect_client() as client, client.open("ledger", "c+") as ledger:
         ledger.write(0, make_record("written in the group"))
     group.wait_for_full_commit("c")
+    wait_until((group.directory / "c/replica-rules.json").exists, "c's copy of the rules")
     group.kill_processes("abc")
     (group.directory / "c/replica.json").unlink()
     if IS_CONTROL:
@@ -42,7 +43,13 @@ def run_test(group):
         "the start of c, or its refusal",
     )
     if group.processes["c"].poll() is not None:
-        if "etcdctl del /rangefs/groups/main" not in group.read_log("c"):
+        record_path = group.directory / "c/replica-group.json"
+        if "--from-release" in sys.argv and f"delete {record_path}" in group.read_log("c"):
+            instruction = "delete the group's etcd key"
+            record_path.unlink()
+        else:
+            instruction = "etcdctl del /rangefs/groups/main"
+        if instruction not in group.read_log("c"):
             return False, "a refusal that names the etcd key", group.read_log("c").splitlines()[-1]
         group.delete_etcd_key()
         group.start_members("c", is_single_server=True)

@@ -1,0 +1,22 @@
+# A pair's snapshot destroyed the second copy first
+
+Known from earlier work (E16), and reproduced by an independent model tester of replica groups. The standby of a
+pair returned with an old image, and the primary's disk was lost during the snapshot. Files that the standby had
+held all along were lost too.
+
+**Cause.** The installer began with a checkpoint that marks the store as incomplete, so that it could resume and reuse
+the blocks of replaced data.
+
+**Fix.** Released blocks are reused only after a checkpoint. In a group of two, the installer therefore writes none
+until the last chunk. The previous checkpoint and log stay valid, and one checkpoint with a new log salt replaces them.
+A side copy of the directory was rejected: it doubles the space and the time in which the pair does not serve.
+
+**Tests.** `group/known_16_snapshot_in_group_of_two`, `group/interrupted_snapshot_in_group_of_two`,
+`RandomReplicaCopyTest.AKeptStoreSurvivesEveryInterruption` and
+`ReplicaCopyTest.APowerLossAtAnyDiskOperationLeavesTheKeptStoreOrTheNewOne`.
+
+**Cost.** Such a snapshot does not resume, and needs free space for the changed blocks.
+
+**Remaining.** With under about 128 MiB left, the standby gives up its previous copy, because the pair would otherwise never
+serve again. If its log is damaged or smaller than `log_size_mib`, the store is incomplete while the log is created
+after the last chunk.
