@@ -130,7 +130,7 @@ void FileSystem::make_link(fuse_req_t request, fuse_ino_t node_id, fuse_ino_t pa
   change_name(
       request, parent, "", {},
       [this, file = get_handle(node_id), directory = get_handle(parent), name = std::string{name},
-       caller = credentials_.read_credentials(request)](NameOptions options,
+       caller = credentials_.read_credentials(request)](const NameOptions& options,
                                                         client::Callback<client::Node> callback) {
         client_.create_link_async(file, directory, name, caller, std::move(callback), options);
       },
@@ -143,7 +143,7 @@ void FileSystem::remove_file(fuse_req_t request, fuse_ino_t parent, const char* 
   change_name<void>(
       request, parent, name, {.is_directory = false},
       [this, handle = directory.handle, name = std::string{name},
-       caller = credentials_.read_credentials(request)](NameOptions options,
+       caller = credentials_.read_credentials(request)](const NameOptions& options,
                                                         client::Callback<void> callback) {
         client_.remove_async(handle, name, caller, std::move(callback), options);
       },
@@ -176,7 +176,7 @@ void FileSystem::rename_entry(fuse_req_t request, fuse_ino_t source_parent, cons
       request, source_parent, source_name, {.no_replace = flags != 0},
       [=, this, source_directory = get_handle(source_parent),
        target_directory = get_handle(target_parent),
-       caller = credentials_.read_credentials(request)](NameOptions options,
+       caller = credentials_.read_credentials(request)](const NameOptions& options,
                                                         client::Callback<void> callback) {
         client_.rename_async(source_directory, source, target_directory, target, caller,
                              std::move(callback), options);

@@ -175,7 +175,7 @@ Result<DirectoryPage> decode_directory(const CoreState& core, Reply& reply) {
   return page;
 }
 
-uint32_t encode_name_flags(NameOptions options) {
+uint32_t encode_name_flags(const NameOptions& options) {
   return (options.no_replace ? nfs::kNameNoReplace : 0) |
          (options.is_directory == true ? nfs::kNameRequireDirectory : 0) |
          (options.is_directory == false ? nfs::kNameRejectDirectory : 0) |
@@ -184,8 +184,9 @@ uint32_t encode_name_flags(NameOptions options) {
 
 /// Like `submit_request`, for a LINK, REMOVE or RENAME.
 template <typename T>
-SimpleRequest<T>& submit_name_change(CoreState& core, const Caller& caller, NameOptions options,
-                                     auto encoder, auto decoder, Callback<T> callback) {
+SimpleRequest<T>& submit_name_change(CoreState& core, const Caller& caller,
+                                     const NameOptions& options, auto encoder, auto decoder,
+                                     Callback<T> callback) {
   const uint32_t flags = encode_name_flags(options);
   const bool requires_flags = options.no_replace || options.dry_run;
   // Shared with the decoder, because a new session can have other features.
@@ -419,7 +420,7 @@ void read_link(CoreState& core, const Handle& link, const Caller& caller,
 }
 
 void create_link(CoreState& core, const Handle& file, const Handle& directory, std::string name,
-                 const Caller& caller, Callback<Node> callback, NameOptions options) {
+                 const Caller& caller, Callback<Node> callback, const NameOptions& options) {
   submit_name_change<Node>(
       core, caller, options,
       [file, directory, name = std::move(name)](CompoundBuilder& builder) {
@@ -440,7 +441,7 @@ void create_link(CoreState& core, const Handle& file, const Handle& directory, s
 }
 
 void remove_entry(CoreState& core, const Handle& directory, std::string name, const Caller& caller,
-                  Callback<void> callback, NameOptions options) {
+                  Callback<void> callback, const NameOptions& options) {
   submit_name_change<void>(
       core, caller, options,
       [directory, name = std::move(name)](CompoundBuilder& builder) {
@@ -456,7 +457,7 @@ void remove_entry(CoreState& core, const Handle& directory, std::string name, co
 
 void rename_entry(CoreState& core, const Handle& source_directory, std::string source_name,
                   const Handle& target_directory, std::string target_name, const Caller& caller,
-                  Callback<void> callback, NameOptions options) {
+                  Callback<void> callback, const NameOptions& options) {
   submit_name_change<void>(
       core, caller, options,
       [source_directory, source_name = std::move(source_name), target_directory,

@@ -53,12 +53,12 @@ void create_node(CoreState& core, const Handle& directory, std::string name,
 void read_link(CoreState& core, const Handle& link, const Caller& caller,
                Callback<std::string> callback);
 void create_link(CoreState& core, const Handle& file, const Handle& directory, std::string name,
-                 const Caller& caller, Callback<Node> callback, NameOptions options = {});
+                 const Caller& caller, Callback<Node> callback, const NameOptions& options = {});
 void remove_entry(CoreState& core, const Handle& directory, std::string name, const Caller& caller,
-                  Callback<void> callback, NameOptions options = {});
+                  Callback<void> callback, const NameOptions& options = {});
 void rename_entry(CoreState& core, const Handle& source_directory, std::string source_name,
                   const Handle& target_directory, std::string target_name, const Caller& caller,
-                  Callback<void> callback, NameOptions options = {});
+                  Callback<void> callback, const NameOptions& options = {});
 void get_usage(CoreState& core, const Handle& handle, const Caller& caller,
                Callback<FileSystemUsage> callback);
 

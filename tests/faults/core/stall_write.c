@@ -1,5 +1,5 @@
 /* LD_PRELOAD library: pwrite waits while the file that STALL_PATH names exists. */
-#define _GNU_SOURCE
+#define _GNU_SOURCE  // NOLINT(bugprone-reserved-identifier)
 #include <stdlib.h>
 #include <sys/syscall.h>
 #include <unistd.h>

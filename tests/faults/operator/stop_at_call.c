@@ -1,7 +1,7 @@
 // With LD_PRELOAD, stops the process at its first fsync if STOP_AT_FSYNC is set, or when it lists
 // the extended attributes of the path STOP_AT_PATH.
 // With STOP_AT_READ, it stops at its third read of 1 MiB.
-#define _GNU_SOURCE
+#define _GNU_SOURCE  // NOLINT(bugprone-reserved-identifier)
 #include <signal.h>
 #include <stdlib.h>
 #include <string.h>

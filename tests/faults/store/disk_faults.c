@@ -49,7 +49,8 @@ __attribute__((constructor)) static void initialize(void) {
   const char* path = getenv("DISK_FAULT_RULES");
   if (path) {
     int descriptor = syscall(SYS_openat, AT_FDCWD, path, O_RDWR);
-    rules = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+    rules =
+        (volatile struct rule*)mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
     close(descriptor);
   }
   undo_prefix = getenv("DISK_UNDO_PREFIX");
@@ -97,7 +98,7 @@ static void append_record(uint64_t kind, int descriptor, uint64_t offset, void* 
                           uint64_t length) {
   struct stat status;
   fstat(descriptor, &status);
-  uint64_t header[5] = {kind, status.st_ino, offset, status.st_size, length};
+  uint64_t header[5] = {kind, status.st_ino, offset, (uint64_t)status.st_size, length};
   struct iovec parts[2] = {{header, sizeof header}, {bytes, length}};
   if (writev(undo_log, parts, 2) != (ssize_t)(sizeof header + length)) abort();
   undo_size += sizeof header + length;
