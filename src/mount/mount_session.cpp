@@ -9,6 +9,7 @@
 
 #include <csignal>
 #include <filesystem>
+#include <future>
 
 #include "base/check.h"
 #include "mount/exit_watchdog.h"
@@ -137,7 +138,15 @@ tl::expected<void, std::string> run_mount(MountOptions options,
   const auto connection = client::Client::connect(options.client);
   if (!connection) return tl::make_unexpected(client::format_error(connection.error()));
   client::Client& client = **connection;
-  const auto root = client.resolve_path(options.export_path);
+  // The path may lead to another replica group, for which a call waits without a limit.
+  auto lookup =
+      std::async(std::launch::async, [&] { return client.resolve_path(options.export_path); });
+  if (lookup.wait_for(options.client.connect_timeout) == std::future_status::timeout) {
+    client.shut_down();
+    return tl::make_unexpected(fmt::format(
+        "the server that holds {} did not answer within connect_timeout", options.export_path));
+  }
+  const auto root = lookup.get();
   if (!root) return tl::make_unexpected(client::format_error(root.error()));
   if (root->attributes.type != client::FileType::kDirectory) {
     return tl::make_unexpected(fmt::format("{} is not a directory", options.export_path));
