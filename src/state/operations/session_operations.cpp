@@ -84,18 +84,21 @@ std::shared_ptr<Client> create_client(Compound& compound, const nfs::ExchangeIdA
 
 /// Without a certificate, any host can claim the owner and the user of `client`. So a new verifier
 /// from another address proves no restart, and must wait until the lease of `client` has expired.
+/// The library's owner is a secret, and it changes its verifier after each idle period.
 bool must_await_expiry(Compound& compound, const std::shared_ptr<Client>& client,
                        const nfs::ExchangeIdArgs& args) {
-  return client && client->principal == get_principal(compound) &&
+  return client && !client->is_write_through && client->principal == get_principal(compound) &&
          client->principal.peer_identity.empty() && client->verifier != args.verifier &&
          get_peer_host(client->name.address) != get_peer_host(compound.connection->peer_address) &&
          !revoke_if_expired(*compound.context, client) && has_state(*client);
 }
 
-/// Whether a client with `owner` has yet to return after the server's restart.
-bool is_owner_absent(const ServerState& server, std::string_view owner) {
+/// Fails if a client with `owner` has yet to return after the server's restart. With its `uid`, the
+/// caller may be that client with a new certificate, and Linux never retries NFS4ERR_CLID_INUSE.
+Status check_owner_reservation(const ServerState& server, std::string_view owner, uint32_t uid) {
   const auto entry = server.absent_clients.lower_bound({std::string{owner}, Principal{}});
-  return entry != server.absent_clients.end() && entry->first.first == owner;
+  if (entry == server.absent_clients.end() || entry->first.first != owner) return Status::kOk;
+  return entry->first.second.uid == uid ? Status::kDelay : Status::kClidInUse;
 }
 
 /// The cases of RFC 8881 section 18.35.4.
@@ -131,8 +134,8 @@ NfsResult<std::shared_ptr<Client>> select_client(Compound& compound,
   }
   // The limit never keeps a client from reclaiming.
   if (!server.absent_clients.contains({std::string{args.owner}, get_principal(compound)})) {
-    if (!is_same_principal && is_owner_absent(server, args.owner))
-      return Failure{Status::kClidInUse};
+    const Status status = check_owner_reservation(server, args.owner, compound.principal_uid);
+    if (!is_same_principal && status != Status::kOk) return Failure{status};
     if (!reserve_client_entry(*compound.context, make_host_key(*compound.connection))) {
       return Failure{Status::kDelay};
     }
