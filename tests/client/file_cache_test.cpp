@@ -66,6 +66,21 @@ TEST_F(FileCacheTest, NeverReturnsBytesThatDifferFromTheFile) {
   EXPECT_GT(hit_count, 5000);
 }
 
+TEST_F(FileCacheTest, ServesNeitherAChangingRangeNorTheEndOfTheFile) {
+  PendingIo io;
+  cache_.track_io(io, 0, 100);
+  cache_.store_read(io, view_text("0123456789"), AccessPattern::kRandom);
+  cache_.store_end_of_file(io, 10);
+  cache_.begin_change({3, 2});
+  EXPECT_EQ(read_text(0, 3), "012");
+  EXPECT_EQ(read_text(0, 4), std::nullopt);
+  EXPECT_EQ(read_text(4, 2), std::nullopt);
+  EXPECT_EQ(read_text(5, 5), "56789");
+  EXPECT_EQ(read_text(5, 6), std::nullopt);
+  cache_.end_change({3, 2});
+  EXPECT_EQ(read_text(0, 100), "0123456789");
+}
+
 TEST_F(FileCacheTest, InvalidatesOnlyTheGivenRange) {
   store_text(cache_, 0, std::string(3 * kBlockSize, 'a'));
   cache_.invalidate_range(kBlockSize - 1, kBlockSize + 2);

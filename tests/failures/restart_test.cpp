@@ -22,6 +22,14 @@ constexpr size_t kLockCount = nfs::kMaxHandOverLockCount + 1;
 constexpr size_t kTransferIndex = 2;
 constexpr size_t kReturnIndex = 4;
 
+void expect_even_records_locked(ServerProcess& server, size_t lock_count) {
+  for (size_t index = 0; index < 2 * lock_count; ++index) {
+    EXPECT_EQ(wait_for_lock_answer(server, "ledger", index),
+              index % 2 == 0 ? Status::kDenied : Status::kOk)
+        << "record " << index;
+  }
+}
+
 /// The parameter is the number of those operations that the server has executed when it is killed.
 class InterruptedReturnTest : public testing::TestWithParam<size_t> {};
 
@@ -64,17 +72,54 @@ TEST_P(InterruptedReturnTest, HolderKeepsEveryLock) {
   EXPECT_EQ(probe_record(server, "ledger", 0), Status::kGrace);
   proxy.set_filter({});
   partition.set_refusing(false);
-  for (size_t index = 0; index < 2 * kLockCount; ++index) {
-    EXPECT_EQ(wait_for_lock_answer(server, "ledger", index),
-              index % 2 == 0 ? Status::kDenied : Status::kOk)
-        << "record " << index;
-  }
+  expect_even_records_locked(server, kLockCount);
   get_value(write_record(file, 0, 1));
   EXPECT_EQ(holder->get_statistics().lost_lock_count, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(ExecutedCount, InterruptedReturnTest,
                          testing::Range<size_t>(kTransferIndex, kReturnIndex + 2));
+
+/// The parameter says whether the server gets the callback reply, which has the holder's locks,
+/// before it is killed.
+class InterruptedHandoffReplyTest : public testing::TestWithParam<bool> {};
+
+TEST_P(InterruptedHandoffReplyTest, HolderKeepsEveryLock) {
+  constexpr uint32_t kReplyLockCount = 10;
+  const bool is_delivered = GetParam();
+  ServerProcess server;
+  std::atomic<bool> has_replied = false;
+  TcpProxy partition{server.get_address()};
+  RecordProxy proxy{partition.get_address()};
+  const auto holder = connect_client(proxy.get_address());
+  const client::File file = open_file(*holder, "ledger");
+  for (size_t index = 0; index < kReplyLockCount; ++index) {
+    ASSERT_EQ(get_value(lock_record(file, 2 * index)), Grantor::kLocal);
+  }
+  proxy.set_filter([&](Direction direction, const std::string& record) {
+    if (has_replied) return Verdict::kDrop;
+    if (direction == Direction::kToClient || simulation::summarize_message(record, false).is_call) {
+      return Verdict::kForward;
+    }
+    has_replied = true;
+    return is_delivered ? Verdict::kForward : Verdict::kDrop;
+  });
+  ASSERT_NE(probe_record(server, "ledger", 0), Status::kOk);
+  const int64_t expected_count = is_delivered ? kReplyLockCount : 0;
+  ASSERT_TRUE(
+      wait_until([&] { return has_replied && get_statistic(server, "locks") == expected_count; }));
+
+  partition.set_refusing(true);
+  server.restart();
+  EXPECT_EQ(probe_record(server, "ledger", 0), Status::kGrace);
+  proxy.set_filter({});
+  partition.set_refusing(false);
+  expect_even_records_locked(server, kReplyLockCount);
+  get_value(write_record(file, 0, 1));
+  EXPECT_EQ(holder->get_statistics().lost_lock_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(IsDelivered, InterruptedHandoffReplyTest, testing::Bool());
 
 /// Holds record 0 of its own file, behind a proxy that can keep it from reclaiming.
 struct Desktop {

@@ -202,6 +202,21 @@ TEST_P(GroupMemberTest, ALateClaimWaitsForALeaseGrantedAfterItWasSent) {
   EXPECT_THAT(group_.find_serving_node(), testing::AnyOf(&standby_, &other_standby_));
 }
 
+TEST_P(GroupMemberTest, ANewPrimaryOverwritesNoInSyncCopyBeforeItsFirstCommit) {
+  group_.crash_node(primary_);
+  ASSERT_LT(group_.run_until([&] { return group_.etcd_state->epoch == 2; }, 5s), kNever);
+  const bool is_standby_elected = group_.etcd_state->primary == standby_.name;
+  const Node& elected = is_standby_elected ? standby_ : other_standby_;
+  Node& follower = is_standby_elected ? other_standby_ : standby_;
+  follower.sync_duration = 100ms;
+  ASSERT_LT(group_.run_until([&] { return elected.is_promoted; }, 5s), kNever);
+  const Replica in_sync_copy{follower.name, follower.disk.disk_id};
+  EXPECT_FALSE(elected.member->may_overwrite(in_sync_copy));
+  EXPECT_TRUE(elected.member->may_overwrite({follower.name, group_.make_empty_disk().disk_id}));
+  ASSERT_LT(group_.measure_write_stall(), kNever);
+  EXPECT_TRUE(elected.member->may_overwrite(in_sync_copy));
+}
+
 TEST_P(GroupMemberTest, AnElectedMemberGetsMoreThanALeaseToStart) {
   group_.step_down(primary_, "");
   ASSERT_LT(group_.run_until([&] { return group_.etcd_state->epoch == 2; }, 5s), kNever);

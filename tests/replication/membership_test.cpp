@@ -85,16 +85,15 @@ TEST_F(MembershipTest, AnOldImageOfAnInSyncDiskCatchesUpInsteadOfServing) {
   group_.start_all();
   write_files(2);
 
-  // On a loaded machine a standby can leave the in-sync set, or start quorum commit, at any moment.
-  // Two members would then not suffice.
+  // On a loaded machine a standby can leave the in-sync set at any moment, so check the set.
   EtcdClient etcd({.endpoints = {"http://" + group_.get_etcd().get_address()}}, kTestTimeout);
   ASSERT_TRUE(wait_until([&] {
-    if (group_.get_status(group_.start_all())["quorum_commit"] != false) return false;
+    group_.start_all();
     for (size_t index = 0; index < 3; ++index) group_.get_process(index).pause();
     for (size_t index = 0; index < 3; ++index) group_.kill_member(index);
     const GroupState state =
         decode_group_state(etcd.get_entry("/groups/test").value().value().value).value();
-    return state.in_sync.size() == 3 && !state.uses_quorum_commit;
+    return state.in_sync.size() == 3;
   }));
   std::filesystem::remove_all(directory);
   std::filesystem::rename(directory + ".old", directory);

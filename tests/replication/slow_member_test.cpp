@@ -214,7 +214,7 @@ TEST_P(SlowMemberTest, ASlowPrimaryHandsOverOnceAndDelaysNoFurtherCommit) {
   group_.run_for(2s);
   ASSERT_THAT(group_.find_serving_node(), testing::AnyOf(&standby_, &other_standby_));
   EXPECT_THAT(list_slow_standbys(), testing::ElementsAre(primary_.name));
-  EXPECT_LE(count_state_changes(60s), 1);
+  EXPECT_EQ(count_state_changes(60s), 0);
   EXPECT_FALSE(is_in_sync(primary_));
   EXPECT_LT(group_.measure_write_stall(), kDelay);
 }
@@ -263,6 +263,8 @@ TEST_P(SlowMemberTest, BurstsThatSlowEveryPrimaryMoveTheRoleAtMostOnceFromEachMe
     handover_count += group_.find_serving_node() != primary;
   }
   EXPECT_THAT(handover_count, testing::AnyOf(2, 3));
+  // With a slow disk, one elected member is replaced before it serves.
+  EXPECT_LE(group_.etcd_state->epoch, GetParam() == Resource::kDisk ? 5 : 4);
 }
 
 TEST_P(SlowMemberTest, APrimaryThatIsSlowedByASurgeOfRequestsStays) {

@@ -2,9 +2,11 @@
 """A program on the server host that drops its privileges after connecting hangs after a restart.
 
 It also loses its lock, and gets no error. Requires root. With --control it keeps its user ID.
+With --require-lock an error does not suffice: it must keep its lock.
 """
 
 import signal
+import sys
 
 import harness
 
@@ -24,6 +26,8 @@ def check_reclaim(environment, is_control):
     holder.send_command("file.write(0, b'after')")
     write = holder.receive_reply(TIMEOUT_SECONDS)
     lock = environment.start_client("other").try_command("client.open('ledger').lock(timeout=1)")
+    if "--require-lock" in sys.argv:
+        return bool(lock["error"]), "another client's lock conflicts", lock["error"] or "granted"
     outcome = (
         f"no result in {TIMEOUT_SECONDS} s" if write is None else write["error"] or "succeeded"
     )

@@ -2,15 +2,23 @@
 """A standby that restarts with a shorter primary lease breaks its earlier promise.
 
 primary_lease_milliseconds is changed from 10000 to 1000 in group.toml. The primary is cut off just
-before the standbys restart. --control restarts them without the change.
+before the standbys restart. --control restarts them without the change. With --from-release,
+0.3.0 runs until that restart.
 """
 
-from group_harness import IS_CONTROL, call_with_timeout, make_record, run_scenario
+import os
+import sys
+
+from group_harness import IS_CONTROL, PROGRAM, call_with_timeout, make_record, run_scenario
 
 
 def run_test(group):
     group.group_settings = ["primary_lease_milliseconds = 10000"]
-    group.start_group("abc")
+    earlier_program = os.environ["RANGEFS_0_3_0"] + "/build/rangefs"
+    group.write_config("abc")
+    group.start_etcd()
+    group.start_members("abc", earlier_program if "--from-release" in sys.argv else PROGRAM)
+    group.move_primary("a")
     with group.connect_client() as client, client.open("ledger", "c+") as ledger:
         ledger.write(0, make_record("first"))
     reader = group.connect_client()

@@ -6,6 +6,7 @@ By default the waiter's descriptor is closed: its call fails, and must leave no 
 With --mapping the other one is closed: the lock's final close must write a mapping back.
 With --signal a signal ends the wait on the closed one: a lock that a third thread was granted
 through the other descriptor after the close must stay.
+With --duplicate the closed descriptor has a duplicate, which keeps its description open.
 """
 
 import fcntl
@@ -101,6 +102,8 @@ def close_during_wait():
             return check_write_back(deployment, worker, holder)
         if "--signal" in sys.argv:
             return check_other_lock(deployment, worker, holder)
+        if "--duplicate" in sys.argv:
+            worker.check_code("duplicate = os.dup(first)")
         return check_failed_lock(deployment, worker, holder)
 
 

@@ -2,6 +2,7 @@
 """After an interrupted live restore, a client that locks the file reads a mixture of both versions.
 
 The restore is killed; with --crash, the server too. --control does not interrupt the restore.
+With --unlocked the reader takes no lock.
 """
 import signal
 import sys
@@ -32,6 +33,9 @@ def check_restore(workspace):
         server.start()
 
     read_source = f"file.read(0, {MIB_COUNT} << 20)[:: 1 << 20]"
+    if "--unlocked" in sys.argv:
+        status, data = agent.try_source(read_source)
+        return status != "ok" or len(set(data)) == 1, "one version, or an error", data
     expected = b"o" * MIB_COUNT
     status, message = agent.try_source("lock = file.lock()", timeout=100)
     if "Input/output error" in str(message):

@@ -4,9 +4,11 @@ lease.
 
 The holder reaches the server through 127.0.0.2, and those packets are dropped for a few seconds.
 --control restarts the server on its own directory instead of a restored one.
+With --serve-with-release, 0.3.0 serves the directory.
 """
 import shutil
 import subprocess
+import sys
 
 from operator_harness import Agent, IS_CONTROL, Server, run_scenario
 
@@ -33,7 +35,7 @@ def check_exclusion(workspace):
     if not IS_CONTROL:
         shutil.rmtree(server.data_directory)
         server.run_command("restore", backup, check=True)
-    server.start()
+    server.start("0.3.0" if "--serve-with-release" in sys.argv else None)
     status, _ = competitor.try_source(
         f"client = rangefs.Client('{server.address}');"
         "file = client.open('/ledger', 'r+', timeout=3);"

@@ -1,0 +1,52 @@
+#!/usr/bin/env python3
+"""A daemon that a lock holder started overwrites the next holder's data after the lock is lost.
+
+The daemon's parent has exited, and it has closed the locked descriptor. With --control it keeps it.
+"""
+
+import fcntl
+import os
+import socket
+
+from harness import IS_CONTROL, Deployment, Worker, read_file, run_scenario, wait_until, write_file
+
+DAEMON_SOURCE = """
+if os.fork() == 0:
+    try:
+        if os.fork() == 0:
+            os.setsid()
+            if not keeps_descriptor:
+                os.close(guard)
+            os.write(channel, b"r")
+            os.read(channel, 1)
+            get_outcome(lambda: write_file(ledger_path, b"revoked"))
+            os.write(channel, b"d")
+    finally:
+        os._exit(0)
+os.wait()
+"""
+
+
+def write_after_revocation():
+    with Deployment() as deployment:
+        first, second = deployment.start_mount("first"), deployment.start_mount("second")
+        channel, daemon_channel = socket.socketpair()
+        locker = Worker(deployment, pass_fds=[daemon_channel.fileno()])
+        locker.check_code(
+            f"channel = {daemon_channel.fileno()}; ledger_path = {first / 'ledger'!r};"
+            f"keeps_descriptor = {IS_CONTROL};"
+            f"guard = os.open({first / 'guard'!r}, os.O_RDWR | os.O_CREAT);"
+            "fcntl.flock(guard, fcntl.LOCK_EX)"
+        )
+        locker.check_code(DAEMON_SOURCE)
+        channel.recv(1)
+        deployment.run_admin("revoke", deployment.find_client_id(first)).check_returncode()
+        wait_until(lambda: locker.run_code("os.pwrite(guard, b'x', 0)") == "EIO", 60, "the fence")
+        fcntl.flock(os.open(second / "guard", os.O_RDWR), fcntl.LOCK_EX)
+        write_file(second / "ledger", b"current")
+        channel.send(b"w")
+        channel.recv(1)
+        return b"current", read_file(second / "ledger")
+
+
+run_scenario(write_after_revocation)

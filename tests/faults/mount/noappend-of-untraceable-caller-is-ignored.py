@@ -1,0 +1,22 @@
+#!/usr/bin/env python3
+"""RWF_NOAPPEND from outside the mount's PID namespace appends. With --control it is inside."""
+
+import os
+
+from harness import IS_CONTROL, Deployment, get_outcome, read_file, run_scenario
+
+RWF_NOAPPEND = 0x20
+
+
+def overwrite_record():
+    with Deployment() as deployment:
+        prefix = () if IS_CONTROL else ("unshare", "--pid", "--fork", "--kill-child")
+        mount = deployment.start_mount("first", prefix=prefix)
+        descriptor = os.open(mount / "ledger", os.O_RDWR | os.O_CREAT | os.O_APPEND)
+        os.write(descriptor, b"old record")
+        outcome = get_outcome(lambda: os.pwritev(descriptor, [b"new"], 0, RWF_NOAPPEND))
+        print("pwritev2:", outcome)
+        return b"new record" if outcome == 3 else b"old record", read_file(mount / "ledger")
+
+
+run_scenario(overwrite_record)

@@ -1,0 +1,37 @@
+#!/usr/bin/env python3
+"""A killed program's write, resent after a server restart, overwrites the next holder's data.
+
+A raw client sends what Linux does: it reclaims the open but not the dead program's lock. Another
+program on that host gets a lock before the write is resent. --control leaves that lock out.
+"""
+
+import wire_format as wire
+from harness import IS_CONTROL, Server, run_scenario
+from nfs_client import expect_status
+
+RECORD = wire.ByteRange(0, 4096)
+
+
+def check_resent_write() -> tuple[bool, str, str]:
+    with Server("--log-size-mib", "32") as server:
+        kernel = server.connect_client(owner=b"Linux NFSv4.1 desktop")
+        file = kernel.open_file(b"ledger", create=True)
+        file.acquire_lock(RECORD)
+        kernel.disconnect()
+        server.kill()
+        server.start()
+        kernel.establish_session()
+        file = kernel.adopt_open(expect_status(kernel.reclaim_open(file.handle), "reclaim"))
+        kernel.complete_reclaim()
+
+        holder = server.connect_client(1001).open_file(b"ledger")
+        holder.acquire_lock(RECORD)
+        holder.write_data(0, b"new")
+        if not IS_CONTROL:
+            kernel.open_file(b"guard", create=True).acquire_lock(RECORD)
+        reply = file.call(wire.build_write(file.stateid, 0, b"old"))
+        data = holder.read_data(0, 3)
+        return data == b"new", "b'new'", f"{data}; WRITE: {wire.format_status(reply.status)}"
+
+
+run_scenario(check_resent_write)
