@@ -49,7 +49,7 @@ journal's descriptions. No stall was reproduced, so 10.3 stays open.
 |---|---|
 | Three locks of 2.5 to 2.9 s, in the cluster's promise check with seed 105 | Probably the disk: each waited for 7 to 15 holders, while a stable write took 100 to 150 ms. 4.2 could have added to it. |
 | `StressTest.LosesNoUpdate...` | No mount, so neither 2.5 nor 4.1. Three threads share a client, so 4.2 is not excluded. |
-| `ServesMoreWaitersThanTheSessionHasSlots` | None. All its waiters want one record, and 4.2 needs another, free one. |
+| `ServesMoreWaitersThanTheSessionHasSlots` | Probably none. It reaches the code of 4.2, but that hang needs a holder that waits, and this one unlocks. |
 | `ListsAndSeeksInALargeDirectory` | None: it takes no lock, and neither maps nor writes data. Its 3,000 serial durable changes depend on the disk. |
 | LTP `fcntl14` | Unknown. Its processes share one client, so 4.2 is not excluded. |
 | The read-backs after a power loss | Unknown. `check` took 55 s to read the first of those stores, so 60 s may have been too short. |
