@@ -43,12 +43,18 @@ void LostLockTable::remove_description(uint64_t file_handle) {
 void LostLockTable::record_close(uint64_t file_handle, uint64_t owner_id, pid_t thread_id) {
   const std::lock_guard lock{mutex_};
   const auto description = descriptions_.find(file_handle);
-  if (description == descriptions_.end() || description->second.lost_lock_serials.empty()) return;
+  if (description == descriptions_.end() || lost_locks_.empty()) return;
   const ProcessNode process = identify_process(thread_id);
-  dependencies_.erase(make_key(process));
+  Dependencies& dependencies = dependencies_[make_key(process)];
+  ++dependencies.close_count;
+  if (description->second.lost_lock_serials.empty()) return;
+  dependencies.last_examined_serial = 0;
+  dependencies.serials.clear();
+  schedule_examination();
   std::erase_if(description->second.lost_lock_serials, [&](uint64_t serial) {
     LostLock& lost = lost_locks_.at(serial);
     if (lost.locker_id == process.process_id) lost.locker_id.reset();
+    if (lost.unexamined_opener_id == process.process_id) lost.unexamined_opener_id.reset();
     return lost.owner_id == owner_id && lost_locks_.erase(serial) > 0;
   });
 }
@@ -59,7 +65,56 @@ void LostLockTable::add_lost_lock(uint64_t file_handle, uint64_t owner_id, pid_t
   const auto description = descriptions_.find(file_handle);
   if (description == descriptions_.end()) return;
   description->second.lost_lock_serials.push_back(++last_serial_);
-  lost_locks_[last_serial_] = {file_handle, owner_id, locker_id, lock_time};
+  lost_locks_[last_serial_] = {file_handle, owner_id, locker_id, lock_time,
+                               description->second.opener_id};
+  schedule_examination();
+}
+
+void LostLockTable::schedule_examination() {
+  if (std::exchange(is_examination_scheduled_, true)) return;
+  invalidator_.run_task(
+      kQueueId,
+      [this] {
+        examine_possible_sharers();
+        return true;
+      },
+      [](bool /*has_run*/) {});
+}
+
+void LostLockTable::examine_possible_sharers() {
+  absl::flat_hash_set<pid_t> opener_ids;
+  TimePoint first_open_time = TimePoint::max();
+  {
+    const std::lock_guard lock{mutex_};
+    is_examination_scheduled_ = false;
+    if (lost_locks_.empty()) return;
+    for (const auto& [serial, lost] : lost_locks_) {
+      const Description& description = descriptions_.at(lost.file_handle);
+      opener_ids.insert(description.opener_id);
+      first_open_time = std::min(first_open_time, description.open_time);
+    }
+  }
+  std::vector<ProcessNode> processes;
+  for (const pid_t process_id : list_process_ids()) {
+    const auto process = read_process_node(process_id);
+    if (process &&
+        (opener_ids.contains(process_id) || process->max_start_time >= first_open_time)) {
+      processes.push_back(*process);
+    }
+  }
+  std::ranges::stable_sort(processes, {}, &ProcessNode::min_start_time);  // Ancestors first.
+  for (const ProcessNode& process : processes) {
+    static_cast<void>(depends_on_lost_lock(process.process_id));
+  }
+}
+
+bool LostLockTable::has_unexamined_opener(const std::vector<ProcessNode>& ancestry) const {
+  return std::ranges::any_of(lost_locks_, [&](const auto& entry) {
+    return std::any_of(ancestry.begin() + 1, ancestry.end(), [&](const ProcessNode& node) {
+      return node.process_id == entry.second.unexamined_opener_id &&
+             node.min_start_time <= entry.second.lock_time;
+    });
+  });
 }
 
 bool LostLockTable::has_lost_lock(Dependencies& dependencies) const {
@@ -99,7 +154,8 @@ void LostLockTable::examine_process(const std::vector<ProcessNode>& ancestry,
   Dependencies& dependencies = dependencies_[make_key(process)];
   for (auto entry = lost_locks_.upper_bound(dependencies.last_examined_serial);
        entry != lost_locks_.end(); ++entry) {
-    const auto& [serial, lost] = *entry;
+    auto& [serial, lost] = *entry;
+    if (lost.unexamined_opener_id == process.process_id) lost.unexamined_opener_id.reset();
     const Description& description = descriptions_.at(lost.file_handle);
     const auto& files =
         description.opener_id == process.process_id ? open_files : unattributed_files;
@@ -119,12 +175,15 @@ bool LostLockTable::depends_on_lost_lock(pid_t thread_id) {
   if (dependencies_.size() >= kMaxProcessCount) {
     std::erase_if(dependencies_, [](const auto& entry) { return has_exited(entry.first.first); });
   }
-  if (dependencies_[make_key(process)].last_examined_serial < last_serial_) {
+  while (dependencies_[make_key(process)].last_examined_serial < last_serial_) {
+    const uint64_t close_count = dependencies_[make_key(process)].close_count;
     lock.unlock();
     const std::vector<ProcessNode> ancestry = list_ancestry(process);
     const std::vector<OpenDescriptor> descriptors = list_descriptors(thread_id, device_);
     lock.lock();
-    examine_process(ancestry, descriptors);
+    if (has_unexamined_opener(ancestry)) return true;
+    if (dependencies_[make_key(process)].close_count == close_count)
+      examine_process(ancestry, descriptors);
   }
   return has_lost_lock(dependencies_[make_key(process)]);
 }

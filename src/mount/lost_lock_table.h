@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 
+#include "mount/page_invalidator.h"
 #include "mount/process_tree.h"
 
 namespace rangefs::mount {
@@ -23,6 +24,12 @@ struct Inode;
 /// it can have opened or inherited another one of that file. Thread-safe.
 class LostLockTable {
  public:
+  /// For the tasks that examine other processes. They can wait for an execve, whose FLUSH can need
+  /// any other queue of the PageInvalidator.
+  static constexpr uint64_t kQueueId = UINT64_MAX;
+
+  explicit LostLockTable(PageInvalidator& invalidator) : invalidator_(invalidator) {}
+
   /// Of the mount. Call it before the first request.
   void set_device(dev_t device) { device_ = device; }
 
@@ -50,21 +57,31 @@ class LostLockTable {
     uint64_t owner_id = 0;
     std::optional<pid_t> locker_id;  ///< Until it closes the descriptor.
     TimePoint lock_time;
+    /// Until it is examined or closes the descriptor, its descendants count as dependents.
+    std::optional<pid_t> unexamined_opener_id;
   };
   /// A process that does not depend on a lost lock cannot come to, so it is examined once for each.
   struct Dependencies {
     uint64_t last_examined_serial = 0;
     std::vector<uint64_t> serials;
+    uint64_t close_count = 0;  ///< A close outdates a list of the process's descriptors.
   };
   using ProcessKey = std::pair<pid_t, TimePoint>;
 
+  /// Examines each process that can have opened or inherited the description of a lost lock, so
+  /// that its descendants inherit the result even if it sends no request. Not for the request loop.
+  void examine_possible_sharers();
   /// These require `mutex_`.
   void examine_process(const std::vector<ProcessNode>& ancestry,
                        const std::vector<OpenDescriptor>& descriptors);
+  [[nodiscard]] bool has_unexamined_opener(const std::vector<ProcessNode>& ancestry) const;
+  void schedule_examination();
   [[nodiscard]] bool has_lost_lock(Dependencies& dependencies) const;
 
+  PageInvalidator& invalidator_;
   dev_t device_ = 0;
   std::mutex mutex_;
+  bool is_examination_scheduled_ = false;
   absl::flat_hash_map<uint64_t, Description> descriptions_;  // By file handle.
   std::map<uint64_t, LostLock> lost_locks_;                  // By serial.
   uint64_t last_serial_ = 0;

@@ -368,7 +368,7 @@ void ProcessFence::revoke_process(pid_t named_id) {
   }
   lock.unlock();
   invalidator_.run_task(
-      PageInvalidator::get_queue_id(process_id),
+      LostLockTable::kQueueId,
       [this, &fence] {
         const bool is_dropped = drop_mappings(fence);
         const std::lock_guard guard{mutex_};

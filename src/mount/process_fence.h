@@ -106,7 +106,7 @@ class ProcessFence final : public RequestFilter {
 
   InodeTable& inodes_;
   PageInvalidator& invalidator_;
-  LostLockTable lost_locks_;
+  LostLockTable lost_locks_{invalidator_};
   std::mutex mutex_;
   std::list<Fence> fences_;
   /// By open file description and lock owner.

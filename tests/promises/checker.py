@@ -260,7 +260,22 @@ class Checker:
             and get_process(close) == get_process(call)
             and call["start"] < close["end"]
             and any(fault.start < call["start"] for fault in self.find_revoking_faults(close))
+            and not self.is_library_open_after_loss(call, close)
             for close in self.by_operation["close"]
+        )
+
+    def is_library_open_after_loss(self, call, close):
+        """The library refuses only the opens that began before the file of `close` was lost."""
+        return (
+            call["operation"] == "open"
+            and not call["client"].startswith("mount")
+            and any(
+                other["open_id"] == close["open_id"]
+                and other["status"] == "EIO"
+                and other["end"] < call["start"]
+                for operation in ("read", "write", "unlock")
+                for other in self.by_file[operation, close["path"]]
+            )
         )
 
     def is_opened_before_fencing(self, call):
