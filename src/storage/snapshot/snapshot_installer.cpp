@@ -2,7 +2,7 @@
 
 #include "storage/checkpoint/recovery.h"
 #include "storage/log/log_file.h"
-#include "storage/restore_record.h"
+#include "storage/restore_mark_row.h"
 #include "storage/retention/version_archiver.h"
 #include "storage/snapshot/replica_format.h"
 
@@ -203,7 +203,8 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
     return visit_operations(operations, [&](const Operation& operation) {
       const MetadataTable table = operation.key.table;
       if (table != MetadataTable::kSnapshots &&
-          (use_ == SnapshotUse::kReplica || table != MetadataTable::kClients)) {
+          (use_ == SnapshotUse::kReplica || table != MetadataTable::kClients ||
+           decode_restore_mark(operation.key, operation.bytes))) {
         state_->apply_operation(operation, 0);
       }
       return IoResult<>{};
