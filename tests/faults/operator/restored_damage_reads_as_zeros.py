@@ -3,6 +3,7 @@
 
 The restore names the file and exits with 1, but clients and later backups see an intact
 file. --snapshot restores from a snapshot. --control leaves the damage out.
+With --overwrite the file still exists, and a reader without a lock gets its newer block.
 """
 import os
 import sys
@@ -33,7 +34,11 @@ def check_record(workspace):
     server.run_command("admin", "create-snapshot", "sunday", check=True)
     server.run_command("backup", backup_path)
     reader = Agent(workspace)
-    reader.run_source(f"client = rangefs.Client('{server.address}'); client.remove('/ledger')")
+    reader.run_source(f"client = rangefs.Client('{server.address}')")
+    if "--overwrite" in sys.argv:
+        reader.run_source("with client.open('/ledger') as file: file.write(0, b'n' * 12288)")
+    else:
+        reader.run_source("client.remove('/ledger')")
     source_arguments = ["--snapshot", "sunday"] if "--snapshot" in sys.argv else [backup_path]
     restore = server.run_command("restore", *source_arguments, "--path", "/ledger")
     print(f"restore: status {restore.returncode}: {restore.stderr.strip()}")
