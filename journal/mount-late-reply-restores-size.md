@@ -10,6 +10,7 @@ and its effect, and it holds the inode's lock until then. If a refresh finds ano
 `removexattr` on its private path of the file, which waits for that lock, and refreshes again. A truncation or
 `fallocate` of a shared file marks the size stale, because the kernel refuses sizes during both.
 
-**Tests:** `mount/setattr-reply-restores-old-size`, also with `--link`.
+**Tests:** `mount/withheld-reply-restores-old-size` forces the late reply. The slow `mount/setattr-reply-restores-old-size`
+can also meet a preempted caller. Both run with `--link` too.
 
 **Cost:** One round trip at the next lock after such a truncation, and two more if the size has changed since a SETATTR.

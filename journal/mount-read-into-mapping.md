@@ -13,6 +13,7 @@ kernel's.
 
 Still open: reads that this mount does not serve, or whose caller it cannot trace.
 
-**Tests:** `mount/read-into-mapping`, also with `--other-mount`; `MappingTest.ReadIntoAMappingSurvivesTheDropOfItsPage`.
+**Tests:** `mount/withheld-read-into-mapping` and the slow `mount/read-into-mapping`, also with `--other-mount`;
+`MappingTest.ReadIntoAMappingSurvivesTheDropOfItsPage`.
 
 **Cost:** Each thread's first read after a write-back reads `/proc/PID/maps`.

@@ -86,7 +86,7 @@ class FileSystem {
   static void reply_attributes(fuse_req_t request, Inode& inode,
                                const client::Attributes& attributes, Duration timeout = {});
   /// For a GETATTR. If the file is open, first makes sure that the kernel's copy is no older.
-  void reply_file_attributes(InterruptMonitor::Ticket ticket, pid_t process_id,
+  void reply_file_attributes(InterruptMonitor::Ticket ticket, OpenPredictor::Thread thread,
                              const std::shared_ptr<Inode>& inode,
                              const client::Attributes& attributes);
   void get_directory_attributes(fuse_req_t request, const std::shared_ptr<Inode>& inode);

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "mount/kernel_channel.h"
+#include "mount/thread_status.h"
 
 namespace rangefs::mount {
 namespace {
@@ -124,20 +125,22 @@ InodeTable::MoveAttempt InodeTable::record_move_attempt(const client::Handle& di
   const auto entry = inodes_.find(std::pair{directory.group_index, directory.bytes});
   if (entry == inodes_.end() || entry->second.get() == root_) return MoveAttempt::kNone;
   Inode& inode = *entry->second;
-  if (inode.location.first != parent && !inode.moving_thread_ids) inode.moving_thread_ids.emplace();
-  if (!inode.moving_thread_ids) return MoveAttempt::kNone;
-  if (std::ranges::count(*inode.moving_thread_ids, thread_id) > 0) return MoveAttempt::kLast;
+  if (inode.location.first != parent && !inode.moving_calls) inode.moving_calls.emplace();
+  if (!inode.moving_calls) return MoveAttempt::kNone;
+  const size_t call_hash = read_call_hash(thread_id);
+  const auto previous = inode.moving_calls->extract(thread_id);
+  if (previous && previous.mapped() == call_hash) return MoveAttempt::kLast;
   // If the kernel has another directory there, this LOOKUP only invalidates that entry.
   const auto occupant = directory_by_location_.find(std::pair{parent, name});
   if (occupant == directory_by_location_.end() || occupant->second == &inode)
-    inode.moving_thread_ids->push_back(thread_id);
+    inode.moving_calls->emplace(thread_id, call_hash);
   return MoveAttempt::kFirst;
 }
 
 void InodeTable::confirm_move(Inode& directory, pid_t thread_id) {
   const std::lock_guard lock(mutex_);
-  auto& thread_ids = directory.moving_thread_ids;
-  if (thread_ids && std::ranges::count(*thread_ids, thread_id) > 0) thread_ids.reset();
+  auto& calls = directory.moving_calls;
+  if (calls && calls->contains(thread_id)) calls.reset();
 }
 
 void InodeTable::detach_directory(const client::Handle& directory) {

@@ -85,8 +85,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   uint64_t lookup_count = 0;
   std::pair<fuse_ino_t, std::string> location;  ///< Of a directory: its parent and name.
   /// Set while the kernel may still have the directory in its previous parent: the threads whose
-  /// LOOKUP has reported the new one.
-  std::optional<std::vector<pid_t>> moving_thread_ids;
+  /// LOOKUP has reported the new one, each with the hash of its system call.
+  std::optional<absl::flat_hash_map<pid_t, size_t>> moving_calls;
   std::string link_target;     ///< Of a symbolic link, once known. It never changes.
   pid_t lookup_thread_id = 0;  ///< Whose LOOKUP last let the kernel cache the attributes, or 0.
   TimePoint lookup_time;
@@ -111,7 +111,8 @@ class InodeTable {
   /// The kernel moves its entry to another parent only if it can lock the previous one without
   /// waiting. Otherwise it repeats the path once, and then fails with ESTALE.
   enum class MoveAttempt : uint8_t { kNone, kFirst, kLast };
-  /// For a LOOKUP that has found `directory`. Call it before `set_location`.
+  /// For a LOOKUP that has found `directory`. Call it before `set_location`. Only the repeated
+  /// LOOKUP of one system call is the last attempt: a successful move need not cause a GETATTR.
   [[nodiscard]] MoveAttempt record_move_attempt(const client::Handle& directory, fuse_ino_t parent,
                                                 const std::string& name, pid_t thread_id);
   /// For a GETATTR, which shows that the thread's path has reached `directory`.

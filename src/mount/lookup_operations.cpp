@@ -232,14 +232,15 @@ void FileSystem::get_attributes(fuse_req_t request, fuse_ino_t node_id, fuse_fil
       inode->handle, caller, [=, this](client::Result<client::Attributes> result) {
         if (!result && is_stale(result.error())) open_predictor_.expect_retry(thread);
         const auto attributes = substitute_if_removed(*inode, std::move(result));
-        if (attributes) return reply_file_attributes(ticket, thread.process_id, inode, *attributes);
+        if (attributes) return reply_file_attributes(ticket, thread, inode, *attributes);
         if (interrupts_.finish_request(ticket)) reply_error(request, attributes.error());
       });
 }
 
 // The kernel discards a reply that the end of a write overtakes. It then gives the program the new
 // attributes, but goes on using the old ones.
-void FileSystem::reply_file_attributes(InterruptMonitor::Ticket ticket, pid_t process_id,
+void FileSystem::reply_file_attributes(InterruptMonitor::Ticket ticket,
+                                       OpenPredictor::Thread thread,
                                        const std::shared_ptr<Inode>& inode,
                                        const client::Attributes& attributes) {
   const auto reply = [=, this](bool is_refreshed) {
@@ -252,8 +253,14 @@ void FileSystem::reply_file_attributes(InterruptMonitor::Ticket ticket, pid_t pr
     return inode->kernel_size.is_exactly(attributes.size) &&
            inode->kernel_permissions.is_exactly(attributes);
   };
-  if (inode->open_count == 0 || is_current() || process_id == getpid()) return reply(false);
+  if (inode->open_count == 0 || is_current() || thread.process_id == getpid()) return reply(false);
   client_.call_after(kRefreshTimeout, [reply] { reply(false); });
+  // A link checks its source's permissions under a directory's lock, and uses no size.
+  invalidator_.run_task(
+      PageInvalidator::get_queue_id(thread.thread_id), [=] { return is_linking(thread.thread_id); },
+      [reply](bool is_link) {
+        if (is_link) reply(false);
+      });
   invalidator_.run_task(
       inode->node_id,
       [=, this, refresh_count = inode->kernel_size.get_refresh_count()] {

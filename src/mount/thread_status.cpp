@@ -1,5 +1,6 @@
 #include "mount/thread_status.h"
 
+#include <absl/hash/hash.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <linux/aio_abi.h>
@@ -380,6 +381,11 @@ std::optional<OpenCall> read_open_call(pid_t thread_id) {
 
 bool is_opening(pid_t thread_id) {
   return find_open_path_index(read_system_call(thread_id).number).has_value();
+}
+
+size_t read_call_hash(pid_t thread_id) {
+  const SystemCall call = read_system_call(thread_id);
+  return absl::HashOf(call.number, call.arguments);
 }
 
 bool is_renaming(pid_t thread_id) { return is_rename(read_system_call(thread_id).number); }

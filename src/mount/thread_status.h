@@ -57,6 +57,10 @@ struct OpenCall {
 [[nodiscard]] std::optional<OpenCall> read_open_call(pid_t thread_id);
 [[nodiscard]] bool is_opening(pid_t thread_id);
 
+/// A hash of the number and arguments of the call in which the thread waits; a constant if this
+/// process may not trace it.
+[[nodiscard]] size_t read_call_hash(pid_t thread_id);
+
 /// Whether the thread waits in a rename call; false if this process may not trace it.
 [[nodiscard]] bool is_renaming(pid_t thread_id);
 /// The same for a link call.

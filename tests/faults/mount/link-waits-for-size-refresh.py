@@ -1,0 +1,33 @@
+#!/usr/bin/env python3
+"""A link into the mount's root directory must not wait for a refresh that needs that directory.
+
+The source is open, another mount has extended it, and the caller is not its owner. So with
+fs.protected_hardlinks the kernel reads its attributes while it holds the directory's lock. The wait
+would end only with the refresh's timeout of 10 s. With --control the size is unchanged.
+"""
+
+import os
+
+from harness import IS_CONTROL, Deployment, Worker, run_scenario, write_file
+
+
+def link_extended_file():
+    with Deployment() as deployment:
+        writer = deployment.start_mount("writer")
+        os.chmod(writer.path, 0o777)
+        # The fault shows on each new mount, unlike a stall of the host.
+        for name in ("first", "second", "third"):
+            mount = deployment.start_mount(name)
+            write_file(writer / name, b"record")
+            os.chmod(writer / name, 0o666)
+            linker = Worker(deployment)
+            linker.check_code(f"os.chdir({mount.path!r}); os.setgid(1000); os.setuid(1000)")
+            linker.check_code(f"ledger = os.open({name!r}, os.O_RDONLY)")
+            write_file(writer / name, b"record" if IS_CONTROL else b"two records")
+            outcome = linker.run_code(f"os.link({name!r}, 'link-{name}')", timeout=9)
+            if outcome != "timeout":
+                break
+        return "link: success", f"link: {outcome}"
+
+
+run_scenario(link_extended_file)
