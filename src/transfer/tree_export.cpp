@@ -1,6 +1,7 @@
 #include "transfer/tree_export.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
@@ -8,6 +9,7 @@
 #include "base/unique_fd.h"
 #include "state/model/server_options.h"
 #include "storage/file_io.h"
+#include "storage/restore_record.h"
 #include "transfer/store_access.h"
 
 namespace rangefs {
@@ -40,7 +42,12 @@ IoResult<> set_attributes(const fs::path& path, const FileMetadata& file) {
 
 class TreeExporter {
  public:
-  TreeExporter(LogStore& store, TransferReport& report) : store_(store), report_(report) {}
+  TreeExporter(LogStore& store, TransferReport& report) : store_(store), report_(report) {
+    const RecoveryRecords records = store.get_recovery_records();
+    for (const ClientRecord& record : records.clients) {
+      if (const auto file_id = decode_restore_mark(record.identity)) marked_ids_.insert(*file_id);
+    }
+  }
 
   /// `path` exists and has mode 0700, so no other user can change the tree until it is complete.
   IoResult<> export_tree(FileId directory_id, const fs::path& path) {
@@ -106,6 +113,10 @@ class TreeExporter {
       return make_io_error(copied.error().kind, "{} is incomplete: {}", path.native(),
                            copied.error().message);
     }
+    if (marked_ids_.contains(file.file_id)) {
+      report_.add_problem(
+          fmt::format("{} is partly restored, and may mix two versions", path.native()));
+    }
     return check_call(ftruncate(output.get(), file.size), "set the size of", path);
   }
 
@@ -146,6 +157,7 @@ class TreeExporter {
   TransferReport& report_;
   std::string buffer_;
   absl::flat_hash_map<FileId, std::string> linked_paths_;
+  absl::flat_hash_set<FileId> marked_ids_;  ///< Of the partly restored files.
 };
 
 IoResult<FileId> resolve_directory(const Store& store, std::string_view path) {

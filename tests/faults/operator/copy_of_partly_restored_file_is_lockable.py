@@ -2,6 +2,7 @@
 """A locking reader gets a mixture of two versions from a backup taken after a killed restore.
 
 The file is restored with --path; with --whole, the store; with --snapshot, from a snapshot.
+With --export, an export must name the file as a problem.
 --control does not kill the restore.
 """
 import signal
@@ -37,6 +38,13 @@ def check_copy(workspace):
     restore.send_signal(signal.SIGCONT if IS_CONTROL else signal.SIGKILL)
     restore.wait(90)
 
+    if "--export" in sys.argv:
+        server.stop()
+        result = server.run_command("export", workspace.get_path("export"))
+        size = len(read_file(workspace.get_path("export/ledger")))
+        actual = (result.returncode, "ledger is partly restored" in result.stderr, size)
+        expected = (0 if IS_CONTROL else 1, not IS_CONTROL, MIB_COUNT << 20)
+        return actual == expected, f"(status, is_named, size) = {expected}", actual
     if "--snapshot" in sys.argv:
         server.run_command("admin", "create-snapshot", "mixed")
         source = ["--snapshot", "mixed"]
