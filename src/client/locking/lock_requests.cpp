@@ -247,6 +247,26 @@ void release_locks(CoreState& core, const OpenReference& open, OwnerId owner,
   }
 }
 
+void LockUndo::restore_locks(CoreState& core, const OpenReference& open,
+                             std::function<void()> on_done) const {
+  const std::vector<LockRange> unlocks = subtract_later_calls(unlocked_ranges_);
+  const std::vector<LockRange> downgrades = subtract_later_calls(upgraded_ranges_);
+  const auto pending_count = std::make_shared<size_t>(unlocks.size() + downgrades.size() + 1);
+  const auto finish_step = [pending_count,
+                            on_done = std::move(on_done)](const auto&... /*result*/) {
+    if (--*pending_count == 0) on_done();
+  };
+  for (const LockRange range : downgrades) {
+    const LockRequest request{{range.first, range.get_length()},
+                              LockType::kShared,
+                              {static_cast<uint64_t>(lock_.owner)},
+                              kNoWait};
+    acquire_lock(core, RequestId{}, open, request, finish_step);
+  }
+  for (const LockRange range : unlocks) release_locks(core, open, lock_.owner, range, finish_step);
+  finish_step();
+}
+
 void test_lock(CoreState& core, const OpenReference& open, const LockRequest& request,
                Callback<std::optional<ConflictingLock>> callback) {
   const Result<HeldLock> lock =

@@ -1,7 +1,5 @@
 #include "client/locking/lock_undo.h"
 
-#include "client/locking/lock_requests.h"
-
 namespace rangefs::client {
 
 void LockUndo::watch_later_calls(FileState& file) {
@@ -34,26 +32,6 @@ std::vector<LockRange> LockUndo::subtract_later_calls(std::span<const LockRange>
     std::ranges::copy(later_calls_.list_gaps(lock_.owner, range), std::back_inserter(remainder));
   }
   return remainder;
-}
-
-void LockUndo::restore_locks(CoreState& core, const OpenReference& open,
-                             std::function<void()> on_done) const {
-  const std::vector<LockRange> unlocks = subtract_later_calls(unlocked_ranges_);
-  const std::vector<LockRange> downgrades = subtract_later_calls(upgraded_ranges_);
-  const auto pending_count = std::make_shared<size_t>(unlocks.size() + downgrades.size() + 1);
-  const auto finish_step = [pending_count,
-                            on_done = std::move(on_done)](const auto&... /*result*/) {
-    if (--*pending_count == 0) on_done();
-  };
-  for (const LockRange range : downgrades) {
-    const LockRequest request{{range.first, range.get_length()},
-                              LockType::kShared,
-                              {static_cast<uint64_t>(lock_.owner)},
-                              kNoWait};
-    acquire_lock(core, RequestId{}, open, request, finish_step);
-  }
-  for (const LockRange range : unlocks) release_locks(core, open, lock_.owner, range, finish_step);
-  finish_step();
 }
 
 }  // namespace rangefs::client

@@ -17,7 +17,7 @@ class LockUndo : public std::enable_shared_from_this<LockUndo> {
 
   /// False for a downgrade: another owner may take a shared lock at once.
   [[nodiscard]] bool is_possible() const { return !is_downgrade_; }
-  /// Restores the recorded locks, then calls `on_done`.
+  /// Restores the recorded locks, then calls `on_done`. Defined in lock_requests.cpp.
   void restore_locks(CoreState& core, const OpenReference& open,
                      std::function<void()> on_done) const;
 
