@@ -1,6 +1,6 @@
 # A pair's snapshot destroyed the second copy first
 
-Known from earlier work (E16), and reproduced by an independent model tester of replica groups. The standby of a
+Known from earlier work, and reproduced by an independent model tester of replica groups. The standby of a
 pair returned with an old image, and the primary's disk was lost during the snapshot. Files that the standby had
 held all along were lost too.
 
