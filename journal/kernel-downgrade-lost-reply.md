@@ -17,3 +17,7 @@ shared. The owner's next exclusive lock erases it.
 
 **Cost.** All replies wait for one log sync at a kernel client's downgrade, and for one when its record is erased. Not
 timed.
+
+**Unexplained.** With Linux 6.12 the original script passed four of five runs after the fix. In the other, beside a
+build and 15 other scripts, the guest's downgrade had not returned when the guest ended after about 3 minutes. No log of
+the server or the guest was kept, so the cause is unknown (10.3).
