@@ -52,6 +52,8 @@ class FileSystem {
   DirectoryCache& get_directory_cache() { return directory_cache_; }
   SizeRefresher& get_size_refresher() { return size_refresher_; }
   Revalidator& get_revalidator() { return revalidator_; }
+  /// Call once the request loop runs. No path is resolved before it returns.
+  void finish_startup(const client::Attributes& root_attributes);
 
  private:
   // lookup_operations.cpp
@@ -59,6 +61,10 @@ class FileSystem {
   void forget_inode(fuse_req_t request, fuse_ino_t node_id, uint64_t reference_count);
   void get_attributes(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
   void read_link(fuse_req_t request, fuse_ino_t node_id);
+
+  /// After the kernel has evicted it. Waits until a file is open, because the lookup would make a
+  /// concurrent `umount` fail with EBUSY.
+  void restore_private_directory();
 
   struct Lookup {
     InterruptMonitor::Ticket ticket;
@@ -78,6 +84,9 @@ class FileSystem {
                      std::string link_target = {});
   void reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_view name,
                    const DirectoryCache::Entry& found, std::string link_target = {});
+  /// For a LOOKUP that may have overtaken a FORGET. See `InodeTable::replace_directory`.
+  void defer_entry(fuse_req_t request, fuse_ino_t parent, const std::string& name,
+                   const DirectoryCache::Entry& found);
   /// For a LOOKUP that has found `node_id`. Returns true, and it must fail with ESTALE, if the
   /// kernel would next lock that file behind a pending change, while it keeps a directory locked.
   bool try_restart_call(const RestartedCallTable::Call& call, fuse_ino_t node_id);
@@ -302,6 +311,10 @@ class FileSystem {
   uint64_t flock_owner_count_ = 0;
   /// The threads that have had a direct read answered since the latest write-back request.
   absl::flat_hash_set<pid_t> readers_since_write_back_;
+
+  std::mutex startup_mutex_;
+  /// The GETATTR requests that wait for `finish_startup`. No value after it.
+  std::optional<std::vector<fuse_req_t>> startup_requests_{std::in_place};
 
   InodeTable inodes_;
   DirectoryCache directory_cache_;

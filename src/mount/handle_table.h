@@ -27,6 +27,10 @@ class HandleTable {
     const std::lock_guard lock(mutex_);
     return std::move(handles_.extract(&get_handle(info)).value());
   }
+  [[nodiscard]] bool is_empty() {
+    const std::lock_guard lock(mutex_);
+    return handles_.empty();
+  }
 
  private:
   std::mutex mutex_;

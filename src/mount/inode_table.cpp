@@ -23,6 +23,13 @@ constexpr std::chrono::seconds kMaxReplyDelay{1};
 /// Programs size their I/O by st_blksize, and each call is a round trip.
 constexpr blksize_t kPreferredIoSize = 128 * 1024;
 
+/// Whether `ancestor` is `directory` or is above it. Stale locations can form a cycle.
+bool is_ancestor(const Inode& ancestor, std::shared_ptr<Inode> directory) {
+  absl::flat_hash_set<const Inode*> visited;
+  while (directory && visited.insert(directory.get()).second) directory = directory->parent.lock();
+  return visited.contains(&ancestor);
+}
+
 }  // namespace
 
 mode_t get_type_bits(client::FileType type) {
@@ -91,8 +98,16 @@ void InodeTable::remove_references(fuse_ino_t node_id, uint64_t reference_count)
   inode.lookup_count -= reference_count;
   if (inode.lookup_count > 0) return;
   if (inode.directory_id) move_directory(inode, {});
-  if (detached_directories_.erase(inode.shared_from_this()) == 0) {
-    inodes_.erase(std::pair{inode.handle.group_index, inode.handle.bytes});
+  const auto removed = inode.shared_from_this();
+  const std::pair key{inode.handle.group_index, inode.handle.bytes};
+  if (detached_directories_.erase(removed) > 0) {
+    absl::erase_if(replaced_directories_,
+                   [&](const auto& entry) { return entry.second == removed; });
+  } else if (const auto replaced = replaced_directories_.extract(key)) {
+    detached_directories_.erase(replaced.mapped());
+    inodes_[key] = replaced.mapped();
+  } else {
+    inodes_.erase(key);
   }
 }
 
@@ -104,12 +119,18 @@ void InodeTable::move_directory(Inode& directory, std::pair<fuse_ino_t, std::str
   directory.location = std::move(location);
   if (directory.location.first == 0) return;
   directory_by_location_[directory.location] = &directory;
+  directory.parent = get_inode(directory.location.first).weak_from_this();
   directory.parent_inode_number = get_inode(directory.location.first).inode_number;
 }
 
 void InodeTable::set_location(Inode& directory, fuse_ino_t parent, std::string_view name) {
   const std::lock_guard lock(mutex_);
   move_directory(directory, {parent, std::string{name}});
+}
+
+void InodeTable::clear_location(fuse_ino_t parent, const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  directory_by_location_.erase(std::pair{parent, name});
 }
 
 std::shared_ptr<Inode> InodeTable::find_directory(fuse_ino_t parent, const std::string& name) {
@@ -127,6 +148,7 @@ InodeTable::MoveAttempt InodeTable::record_move_attempt(const client::Handle& di
   Inode& inode = *entry->second;
   if (inode.location.first != parent && !inode.moving_calls) inode.moving_calls.emplace();
   if (!inode.moving_calls) return MoveAttempt::kNone;
+  if (is_ancestor(inode, get_inode(parent).shared_from_this())) return MoveAttempt::kCycle;
   const size_t call_hash = read_call_hash(thread_id);
   const auto previous = inode.moving_calls->extract(thread_id);
   if (previous && previous.mapped() == call_hash) return MoveAttempt::kLast;
@@ -145,11 +167,34 @@ void InodeTable::confirm_move(Inode& directory, pid_t thread_id) {
 
 void InodeTable::detach_directory(const client::Handle& directory) {
   const std::lock_guard lock(mutex_);
+  detach_inode(directory);
+}
+
+void InodeTable::replace_directory(const client::Handle& directory) {
+  const std::lock_guard lock(mutex_);
+  if (auto inode = detach_inode(directory)) {
+    replaced_directories_[std::pair{directory.group_index, directory.bytes}] = std::move(inode);
+  }
+}
+
+bool InodeTable::has_unconfirmed_replacement(const client::Handle& directory) {
+  const std::lock_guard lock(mutex_);
+  return !replaced_directories_.empty() &&
+         replaced_directories_.contains(std::pair{directory.group_index, directory.bytes});
+}
+
+void InodeTable::confirm_replacement(const client::Handle& directory) {
+  const std::lock_guard lock(mutex_);
+  replaced_directories_.erase(std::pair{directory.group_index, directory.bytes});
+}
+
+std::shared_ptr<Inode> InodeTable::detach_inode(const client::Handle& directory) {
   const auto entry = inodes_.extract(std::pair{directory.group_index, directory.bytes});
-  if (!entry) return;
+  if (!entry) return nullptr;
   entry.mapped()->has_alias = true;
   KernelChannel::invalidate_attributes(entry.mapped()->node_id);
   detached_directories_.insert(entry.mapped());
+  return entry.mapped();
 }
 
 void InodeTable::set_mapped(Inode& inode, bool is_mapped) {

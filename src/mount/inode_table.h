@@ -84,6 +84,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   // Guarded by the table's mutex.
   uint64_t lookup_count = 0;
   std::pair<fuse_ino_t, std::string> location;  ///< Of a directory: its parent and name.
+  std::weak_ptr<Inode> parent;                  ///< Of `location`.
   /// Set while the kernel may still have the directory in its previous parent: the threads whose
   /// LOOKUP has reported the new one, each with the hash of its system call.
   std::optional<absl::flat_hash_map<pid_t, size_t>> moving_calls;
@@ -106,11 +107,14 @@ class InodeTable {
 
   /// These track where the kernel has each directory, of which it allows only one entry.
   void set_location(Inode& directory, fuse_ino_t parent, std::string_view name);
+  /// For a LOOKUP that has found no directory.
+  void clear_location(fuse_ino_t parent, const std::string& name);
   /// Null if the kernel has no directory there.
   [[nodiscard]] std::shared_ptr<Inode> find_directory(fuse_ino_t parent, const std::string& name);
   /// The kernel moves its entry to another parent only if it can lock the previous one without
-  /// waiting. Otherwise it repeats the path once, and then fails with ESTALE.
-  enum class MoveAttempt : uint8_t { kNone, kFirst, kLast };
+  /// waiting. Otherwise it repeats the path once, and then fails with ESTALE. A move below one of
+  /// the entry's own descendants, `kCycle`, fails with ELOOP.
+  enum class MoveAttempt : uint8_t { kNone, kFirst, kLast, kCycle };
   /// For a LOOKUP that has found `directory`. Call it before `set_location`. Only the repeated
   /// LOOKUP of one system call is the last attempt: a successful move need not cause a GETATTR.
   [[nodiscard]] MoveAttempt record_move_attempt(const client::Handle& directory, fuse_ino_t parent,
@@ -119,6 +123,11 @@ class InodeTable {
   void confirm_move(Inode& directory, pid_t thread_id);
   /// Makes the next `add_reference` of `directory` use a new node ID.
   void detach_directory(const client::Handle& directory);
+  /// The same, until the kernel forgets the new node ID. It does that at once if its move had
+  /// succeeded after all, and then repeats the LOOKUP, which must find the earlier inode.
+  void replace_directory(const client::Handle& directory);
+  [[nodiscard]] bool has_unconfirmed_replacement(const client::Handle& directory);
+  void confirm_replacement(const client::Handle& directory);
 
   /// Sets `is_mapped`.
   void set_mapped(Inode& inode, bool is_mapped);
@@ -139,12 +148,16 @@ class InodeTable {
   [[nodiscard]] ino_t get_inode_number(const client::Attributes& attributes);
 
  private:
+  /// Requires `mutex_`. Returns null if the kernel does not know `directory`.
+  std::shared_ptr<Inode> detach_inode(const client::Handle& directory);
   void move_directory(Inode& directory, std::pair<fuse_ino_t, std::string> location);
   ino_t make_inode_number(const client::Attributes& attributes);
 
   std::mutex mutex_;
   absl::flat_hash_map<std::pair<uint32_t, std::string>, std::shared_ptr<Inode>> inodes_;
   absl::flat_hash_set<std::shared_ptr<Inode>> detached_directories_;
+  /// Those of them that have an unconfirmed replacement.
+  decltype(inodes_) replaced_directories_;
   absl::flat_hash_map<std::pair<fuse_ino_t, std::string>, Inode*> directory_by_location_;
   std::vector<std::shared_ptr<Inode>> mapped_inodes_;
   absl::flat_hash_map<uint64_t, uint64_t> index_by_volume_id_;

@@ -12,6 +12,9 @@ constexpr size_t kMaxPrefetchDepth = 32;
 constexpr std::chrono::milliseconds kSlowChangeDuration{100};
 /// A refresh can need the root directory's lock, which the caller of a GETATTR can hold.
 constexpr std::chrono::seconds kRefreshTimeout{10};
+constexpr std::chrono::seconds kPrivateDirectoryRestoreInterval{1};
+/// Lets the request loop read the FORGET requests that the kernel has already queued.
+constexpr std::chrono::milliseconds kForgetDelay{1};
 
 double convert_to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
@@ -24,6 +27,28 @@ bool is_search_checked(const Inode& directory, const client::Credentials& caller
 }
 
 }  // namespace
+
+void FileSystem::finish_startup(const client::Attributes& root_attributes) {
+  const auto root = inodes_.get_inode(FUSE_ROOT_ID).shared_from_this();
+  size_refresher_.cache_directory(make_stat(*root, root_attributes));
+  std::unique_lock lock(startup_mutex_);
+  const auto requests = std::exchange(startup_requests_, std::nullopt);
+  lock.unlock();
+  for (fuse_req_t request : *requests) get_directory_attributes(request, root);
+}
+
+void FileSystem::restore_private_directory() {
+  client_.call_after(kPrivateDirectoryRestoreInterval, [this] {
+    if (files_.is_empty()) return restore_private_directory();
+    invalidator_.run_task(
+        reinterpret_cast<uint64_t>(&size_refresher_),
+        [this] {
+          size_refresher_.cache_directory();
+          return true;
+        },
+        [](bool /*has_run*/) {});
+  });
+}
 
 fuse_entry_param FileSystem::make_entry(fuse_ino_t parent, std::string_view name,
                                         const client::Node& node) {
@@ -169,6 +194,15 @@ bool FileSystem::try_restart_call(const RestartedCallTable::Call& call, fuse_ino
   return true;
 }
 
+void FileSystem::defer_entry(fuse_req_t request, fuse_ino_t parent, const std::string& name,
+                             const DirectoryCache::Entry& found) {
+  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
+  client_.call_after(kForgetDelay, [=, this] {
+    inodes_.confirm_replacement(found.node.handle);
+    if (interrupts_.finish_request(ticket)) reply_entry(request, parent, name, found);
+  });
+}
+
 void FileSystem::reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_view name,
                              const DirectoryCache::Entry& found, std::string link_target) {
   const client::Node& node = found.node;
@@ -177,13 +211,20 @@ void FileSystem::reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_
   // Another client has moved the directory. If the kernel cannot move its own entry for it, as
   // during any rename, it gets a second inode.
   if (node.attributes.type == client::FileType::kDirectory) {
+    if (inodes_.has_unconfirmed_replacement(node.handle)) {
+      return defer_entry(request, parent, call.existing_name, found);
+    }
     using MoveAttempt = InodeTable::MoveAttempt;
     const auto attempt =
         inodes_.record_move_attempt(node.handle, parent, call.existing_name, thread_id);
-    if (attempt == MoveAttempt::kLast ||
-        (attempt == MoveAttempt::kFirst && is_renaming(thread_id))) {
+    if (attempt == MoveAttempt::kCycle ||
+        (attempt != MoveAttempt::kNone && is_renaming(thread_id))) {
       inodes_.detach_directory(node.handle);
+    } else if (attempt == MoveAttempt::kLast) {
+      inodes_.replace_directory(node.handle);
     }
+  } else {
+    inodes_.clear_location(parent, call.existing_name);
   }
   fuse_entry_param entry{};
   if (node.handle.bytes.empty()) {
@@ -210,11 +251,16 @@ void FileSystem::reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_
 }
 
 void FileSystem::forget_inode(fuse_req_t request, fuse_ino_t node_id, uint64_t reference_count) {
+  if (size_refresher_.is_private_directory(node_id)) restore_private_directory();
   inodes_.remove_references(node_id, reference_count);
   fuse_reply_none(request);
 }
 
 void FileSystem::get_attributes(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* /*info*/) {
+  if (node_id == FUSE_ROOT_ID) {
+    const std::lock_guard lock(startup_mutex_);
+    if (startup_requests_) return startup_requests_->push_back(request);
+  }
   const std::shared_ptr<Inode> inode = inodes_.get_inode(node_id).shared_from_this();
   if (inode->directory_id) return get_directory_attributes(request, inode);
   const OpenPredictor::Thread thread = get_thread(request);

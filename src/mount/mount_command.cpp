@@ -4,6 +4,8 @@
 #include <spdlog/sinks/syslog_sink.h>
 #include <spdlog/spdlog.h>
 
+#include <filesystem>
+
 #include "base/check.h"
 #include "base/unique_fd.h"
 #include "client/driver/connector.h"
@@ -32,7 +34,23 @@ UniqueFd fork_daemon() {
   _exit(read(read_end.get(), &byte, 1) == 1 ? 0 : 1);
 }
 
-void detach_daemon(const UniqueFd& parent_pipe) {
+/// The open descriptors of this process, other than the standard streams.
+std::vector<int> list_own_descriptors() {
+  std::vector<int> descriptors;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", error)) {
+    descriptors.push_back(std::stoi(entry.path().filename()));
+  }
+  // One of them was the iterator's.
+  std::erase_if(descriptors, [](int descriptor) {
+    return descriptor <= STDERR_FILENO || fcntl(descriptor, F_GETFD) < 0;
+  });
+  return descriptors;
+}
+
+/// `inherited_descriptors` stay open until now, because an option can name a file in /dev/fd.
+void detach_daemon(const UniqueFd& parent_pipe, const std::vector<int>& inherited_descriptors) {
+  for (const int descriptor : inherited_descriptors) close(descriptor);
   setsid();
   RANGEFS_CHECK(chdir("/") == 0);
   const UniqueFd null_device(open("/dev/null", O_RDWR | O_CLOEXEC));
@@ -49,10 +67,12 @@ void run_mount_command(const MountArguments& arguments) {
           .and_then([&](const mount::MountOptions& options) {
             client::set_mount_key_path(options.mount_key_path);
             if (!arguments.is_daemon) return mount::run_mount(options, [] {});
+            const std::vector<int> inherited_descriptors = list_own_descriptors();
             const UniqueFd parent_pipe = fork_daemon();
             spdlog::set_default_logger(
                 spdlog::syslog_logger_mt("mount", "rangefs", LOG_PID, LOG_DAEMON));
-            return mount::run_mount(options, [&] { detach_daemon(parent_pipe); });
+            return mount::run_mount(options,
+                                    [&] { detach_daemon(parent_pipe, inherited_descriptors); });
           });
   if (result) return;
   fmt::print(stderr, "rangefs mount: {}\n", result.error());

@@ -182,6 +182,7 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     RequestLoop loop(client, session.get(), channel->get_reply_writer());
     spdlog::info("mounted {} at {}", options.source, options.mountpoint);
     const ExitWatchdog watchdog(fuse_session_fd(session.get()));
+    file_system.finish_startup(root->attributes);
     on_mounted();
 
     SuspendMonitor suspend_monitor(client);

@@ -50,6 +50,18 @@ SizeRefresher::SizeRefresher(client::Client& client, InodeTable& inodes,
   directory_->lookup_count = UINT64_MAX;  // No FORGET removes it.
 }
 
+void SizeRefresher::cache_directory(const std::optional<struct stat>& root_status) {
+  if (read_device_number(mountpoint_.c_str()) != device_) return;
+  call_with_path(*directory_, /*sets_size=*/false, [&](const std::string& /*path*/) {
+    if (root_status) {
+      const std::lock_guard lock(mutex_);
+      attempt_by_thread_id_[gettid()] = {.root_status = *root_status, .sets_root_status = true};
+    }
+    struct statx cached {};
+    return read_cached_status(directory_path_, cached);
+  });
+}
+
 bool SizeRefresher::refresh_size(Inode& inode, pid_t opener_id) {
   return inode.kernel_size.refresh_bounds([&] {
     return call_with_path(inode, /*sets_size=*/true,
@@ -158,7 +170,7 @@ bool SizeRefresher::try_answer_getattr(fuse_req_t request, fuse_ino_t node_id) {
   if (is_root ? !attempt : node_id != directory_->node_id) return false;
   // The root's replica group need not be reachable: the kernel discards a reply that an
   // invalidation has overtaken, and checks the search permission against its own copy.
-  if (is_root) KernelChannel::invalidate_attributes(node_id);
+  if (is_root && !attempt->sets_root_status) KernelChannel::invalidate_attributes(node_id);
   const struct stat status = is_root ? attempt->root_status : make_directory_status();
   fuse_reply_attr(request, &status, 0);
   return true;

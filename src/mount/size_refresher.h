@@ -21,6 +21,14 @@ class SizeRefresher {
   /// Of the mount. Call it before the first request.
   void set_device(dev_t device) { device_ = device; }
 
+  /// The kernel's first lookup of the private directory needs the root directory's lock, which a
+  /// caller that waits for a refresh can hold. This causes that lookup in advance, and waits for
+  /// it. `root_status` must be given until the kernel has the root's attributes.
+  void cache_directory(const std::optional<struct stat>& root_status = std::nullopt);
+  [[nodiscard]] bool is_private_directory(fuse_ino_t node_id) const {
+    return node_id == directory_->node_id;
+  }
+
   /// Waits for requests to this mount, so it must be a task of the PageInvalidator. If the mount
   /// has been moved or detached, it uses the descriptors of the process `opener_id`. Returns false
   /// if the kernel may still have an older size.
@@ -44,6 +52,7 @@ class SizeRefresher {
     bool sets_size = true;
     client::Attributes reported{};
     bool is_file_gone = false;
+    bool sets_root_status = false;
   };
 
   /// Returns `action(path)` for a private path of `inode`, or false if the mountpoint is gone.

@@ -20,6 +20,8 @@ import traceback
 PROGRAM = os.path.join(os.environ["RANGEFS_BUILD_DIRECTORY"], "rangefs")
 SCRIPT_DIRECTORY = os.path.dirname(os.path.abspath(__file__))
 IS_CONTROL = "--control" in sys.argv
+# A `prefix` for a mount that cannot trace its callers: they are outside its PID namespace.
+UNTRACEABLE_PREFIX = ("unshare", "--pid", "--fork", "--kill-child")
 
 
 def wait_until(predicate, timeout, description):
