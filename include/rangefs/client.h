@@ -239,6 +239,9 @@ class Client {
   /// relative to `directory`.
   void lookup_and_lease_async(const Handle& directory, std::string_view path, RecallCursor cursor,
                               const Caller& caller, Callback<LeasedNode> callback);
+  /// Whether `name` leads to another replica group. Does not wait for that group.
+  void test_referral_async(const Handle& directory, std::string_view name, const Caller& caller,
+                           Callback<bool> callback);
 
   /// Lists the open files of a replica group that other clients may have resized, or changed after
   /// `File::watch_data_async`, and acknowledges the previous result. One call at a time.

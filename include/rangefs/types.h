@@ -157,6 +157,9 @@ struct NameOptions {
   bool no_wait = false;
   bool dry_run = false;                ///< Only waits for those, and changes nothing.
   std::stop_token dry_run_stop_token;  ///< A stop request ends that wait with kCancelled.
+  /// Unless 0, a removal or a rename fails with NFS4ERR_NOT_SAME if the directory with this file ID
+  /// has been moved away from the name to be removed or replaced. A server before 0.4.0 ignores it.
+  uint64_t expected_directory_id = 0;
 };
 
 struct DirectoryEntry {

@@ -407,6 +407,17 @@ void Client::lookup_and_lease_async(const Handle& directory, std::string_view pa
   });
 }
 
+void Client::test_referral_async(const Handle& directory, std::string_view name,
+                                 const Caller& caller, Callback<bool> callback) {
+  start_on_handle(*driver_, directory, std::move(callback),
+                  [&](CoreState& core, Callback<bool> done) {
+                    lookup_node(core, {.base = directory, .components = {std::string{name}}},
+                                caller, [done = std::move(done)](const Result<Node>& node) {
+                                  done(!node && is_referral(node.error()));
+                                });
+                  });
+}
+
 void Client::list_changed_files_async(uint32_t group_index, Timeout timeout,
                                       Callback<ChangedFiles> callback) {
   start_on_handle(

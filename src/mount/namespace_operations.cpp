@@ -3,6 +3,7 @@
 #include <sys/sysmacros.h>
 
 #include "mount/file_system.h"
+#include "wire/status.h"
 
 namespace rangefs::mount {
 namespace {
@@ -11,6 +12,18 @@ using client::Caller;
 using client::NameOptions;
 
 constexpr unsigned long kUsageBlockSize = 4096;
+
+/// After a successful RMDIR, or a RENAME over `directory`, the kernel marks that inode as dead. So
+/// the call must fail if another client has moved the directory away.
+uint64_t get_expected_id(const std::shared_ptr<Inode>& directory, const client::Handle& parent) {
+  return directory && directory->handle.group_index == parent.group_index ? *directory->directory_id
+                                                                          : 0;
+}
+
+/// If true, the reply must be ESTALE, which makes the kernel resolve the path again.
+bool has_directory_moved(const auto& result) {
+  return !result && result.error().nfs_status == static_cast<uint32_t>(nfs::Status::kNotSame);
+}
 
 }  // namespace
 
@@ -26,7 +39,7 @@ void FileSystem::record_new_name(fuse_ino_t parent, std::string_view name) {
 void FileSystem::record_directory_removal(Inode& directory, bool has_succeeded) {
   directory_cache_.record_relocation(directory);
   // The kernel marks its inode as dead, even if another client has moved that directory away and
-  // the server has removed its successor.
+  // a server before 0.4.0 has removed its successor.
   if (has_succeeded) inodes_.detach_directory(directory.handle);
 }
 
@@ -113,6 +126,10 @@ void FileSystem::change_name(fuse_req_t request, fuse_ino_t parent, const char* 
   // All threads outside the mount's PID namespace have the ID 0.
   options.no_wait = call.thread_id != 0 && !restarted_calls_.remove_call(call.thread_id);
   start(options, [=, this, callback = std::move(callback)](client::Result<Value> result) {
+    if (has_directory_moved(result)) {
+      if (options.no_wait) restarted_calls_.add_call(call, {});
+      return static_cast<void>(fuse_reply_err(request, ESTALE));
+    }
     if (result || !options.no_wait || client::get_errno(result.error()) != EAGAIN) {
       return callback(std::move(result));
     }
@@ -156,15 +173,18 @@ void FileSystem::remove_file(fuse_req_t request, fuse_ino_t parent, const char* 
 }
 
 void FileSystem::remove_directory(fuse_req_t request, fuse_ino_t parent, const char* name) {
+  const auto removed = inodes_.find_directory(parent, name);
   client_.remove_async(get_handle(parent), name, credentials_.read_credentials(request),
-                       [=, this, removed = inodes_.find_directory(parent, name)](
-                           const client::Result<void>& result) {
+                       [=, this](const client::Result<void>& result) {
+                         if (has_directory_moved(result))
+                           return static_cast<void>(fuse_reply_err(request, ESTALE));
                          if (removed) record_directory_removal(*removed, result.has_value());
                          record_change(parent);
                          if (!result) return reply_entry_error(request, result.error());
                          fuse_reply_err(request, 0);
                        },
-                       {.is_directory = true});
+                       {.is_directory = true,
+                        .expected_directory_id = get_expected_id(removed, get_handle(parent))});
 }
 
 void FileSystem::rename_entry(fuse_req_t request, fuse_ino_t source_parent, const char* source_name,
@@ -172,8 +192,11 @@ void FileSystem::rename_entry(fuse_req_t request, fuse_ino_t source_parent, cons
   if ((flags & ~RENAME_NOREPLACE) != 0) return static_cast<void>(fuse_reply_err(request, EINVAL));
   const std::string source = source_name;
   const std::string target = target_name;
+  const auto replaced = inodes_.find_directory(target_parent, target);
   change_name<void>(
-      request, source_parent, source_name, {.no_replace = flags != 0},
+      request, source_parent, source_name,
+      {.no_replace = flags != 0,
+       .expected_directory_id = get_expected_id(replaced, get_handle(target_parent))},
       [=, this, source_directory = get_handle(source_parent),
        target_directory = get_handle(target_parent),
        caller = credentials_.read_credentials(request)](const NameOptions& options,
@@ -181,9 +204,8 @@ void FileSystem::rename_entry(fuse_req_t request, fuse_ino_t source_parent, cons
         client_.rename_async(source_directory, source, target_directory, target, caller,
                              std::move(callback), options);
       },
-      [=, this, moved = inodes_.find_directory(source_parent, source),
-       replaced =
-           inodes_.find_directory(target_parent, target)](const client::Result<void>& result) {
+      [=, this,
+       moved = inodes_.find_directory(source_parent, source)](const client::Result<void>& result) {
         if (moved) directory_cache_.record_relocation(*moved);
         if (replaced) record_directory_removal(*replaced, result.has_value());
         if (moved && result) inodes_.set_location(*moved, target_parent, target);

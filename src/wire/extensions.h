@@ -37,6 +37,8 @@ inline constexpr Features kFeatureDirectoryLeases = 1 << 12;
 inline constexpr Features kFeatureDirectoryCaches = 1 << 20;
 /// SET_NAME_FLAGS (name_types.h).
 inline constexpr Features kFeatureNameFlags = 1 << 13;
+/// EXPECT_DIRECTORY (name_types.h).
+inline constexpr Features kFeatureExpectedDirectory = 1 << 21;
 
 /// The operations of call_types.h.
 inline constexpr Features kFeatureCallRecords = 1 << 4;
@@ -69,8 +71,9 @@ inline constexpr Features kAllFeatures =
     kFeatureHandOver | kFeatureLocalWaits | kFeatureProcessRevocation | kFeatureRanges |
     kFeatureCallRecords | kFeatureResends | kFeatureDeathFence | kFeatureManyGroups |
     kFeatureProcesses | kFeatureReplacedFiles | kFeatureCancellation | kFeatureDirectoryLeases |
-    kFeatureDirectoryCaches | kFeatureNameFlags | kFeatureReferralList | kFeatureChangeReports |
-    kFeatureAppendParts | kFeaturePrefetch | kFeatureCallAge | kFeatureWildcardRecords;
+    kFeatureDirectoryCaches | kFeatureNameFlags | kFeatureExpectedDirectory | kFeatureReferralList |
+    kFeatureChangeReports | kFeatureAppendParts | kFeaturePrefetch | kFeatureCallAge |
+    kFeatureWildcardRecords;
 
 /// Sent once for each client ID.
 struct ExtensionsArgs {

@@ -26,4 +26,11 @@ struct SetNameFlagsArgs {
   uint32_t flags = 0;
 };
 
+/// The compound's REMOVE or RENAME fails with NFS4ERR_NOT_SAME if this directory exists, but not
+/// under the name to be removed or replaced. It has no result.
+struct ExpectDirectoryArgs {
+  static constexpr Op kOp = Op::kExpectDirectory;
+  uint64_t file_id = 0;
+};
+
 }  // namespace rangefs::nfs

@@ -92,6 +92,7 @@ enum class Op : uint32_t {
   kLeaseDirectory = 0x52460030,
   kSetNameFlags = 0x52460031,
   kCacheDirectory = 0x52460032,
+  kExpectDirectory = 0x52460033,
   kReportLocalWait = 0x52460040,
   kListReferrals = 0x52460050,
   kDescribeNamespace = 0x52460052,

@@ -54,7 +54,7 @@ using Operations = boost::mp11::mp_push_back<
     Operation<PutFhArgs>, Operation<GetFhArgs, std::string_view>, Operation<SaveFhArgs>,
     Operation<RestoreFhArgs>, Operation<LookupArgs>, Operation<LookupPArgs>,
     Operation<ReadLinkArgs, std::string_view>, Operation<RemoveArgs, ChangeInfo>,
-    Operation<SetNameFlagsArgs>, Operation<LinkArgs, ChangeInfo>,
+    Operation<SetNameFlagsArgs>, Operation<ExpectDirectoryArgs>, Operation<LinkArgs, ChangeInfo>,
     Operation<RenameArgs, RenameResult>, Operation<CreateArgs, CreateResult>,
     Operation<ReadDirArgs, ReadDirResult>, Operation<SecInfoArgs, std::vector<AuthFlavor>>,
     Operation<SecInfoNoNameArgs, std::vector<AuthFlavor>>, Operation<AccessArgs, AccessResult>,

@@ -189,18 +189,24 @@ SimpleRequest<T>& submit_name_change(CoreState& core, const Caller& caller,
                                      Callback<T> callback) {
   const uint32_t flags = encode_name_flags(options);
   const bool requires_flags = options.no_replace || options.dry_run;
+  const uint64_t directory_id = options.expected_directory_id;
   // Shared with the decoder, because a new session can have other features.
   const auto has_sent_flags = std::make_shared<bool>();
+  const auto has_sent_directory = std::make_shared<bool>();
   auto& request = submit_change<T>(
       core, core.session.encode_credentials(caller),
       options.dry_run ? Effect::kReadOnly : Effect::kModifies,
       options.dry_run ? std::nullopt : std::optional{FenceStamp{*core.shared}},
       [=, &core](CompoundBuilder& builder) {
+        *has_sent_directory =
+            directory_id != 0 && core.session.has_feature(nfs::kFeatureExpectedDirectory);
+        if (*has_sent_directory) builder.add_operations(nfs::ExpectDirectoryArgs{directory_id});
         *has_sent_flags = flags != 0 && core.session.has_feature(nfs::kFeatureNameFlags);
         if (*has_sent_flags) builder.add_operations(nfs::SetNameFlagsArgs{flags});
         if (*has_sent_flags || !requires_flags) encoder(builder);
       },
       [=](Reply& reply) -> Result<T> {
+        if (*has_sent_directory) reply.skip_results(1);
         if (*has_sent_flags) reply.skip_results(1);
         if (*has_sent_flags || !requires_flags) return decoder(reply);
         if (options.dry_run) return {};

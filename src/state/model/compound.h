@@ -62,7 +62,8 @@ struct Compound : std::enable_shared_from_this<Compound> {
   TimePoint write_deadline = TimePoint::max();  ///< Set by SET_DEADLINE.
   std::optional<WriteTimes> resend_times;       ///< Set by BEGIN_RESEND.
 
-  uint32_t name_flags = 0;  ///< Set by SET_NAME_FLAGS.
+  uint32_t name_flags = 0;           ///< Set by SET_NAME_FLAGS.
+  FileId expected_directory_id = 0;  ///< Set by EXPECT_DIRECTORY.
 
   CurrentFile current;
   CurrentFile saved;

@@ -9,8 +9,11 @@
 namespace rangefs {
 namespace {
 
-uint32_t clear_set_id_bits(uint32_t mode) {
-  return mode & ~((mode & S_IXGRP) != 0 ? S_ISUID | S_ISGID : S_ISUID);
+/// As on Linux, S_ISGID without S_IXGRP stays if `caller` is root or a member of the file's group.
+uint32_t clear_set_id_bits(const Credentials& caller, const FileMetadata& file) {
+  const bool keeps_group_bit =
+      (file.mode & S_IXGRP) == 0 && (caller.is_root() || caller.is_in_group(file.gid));
+  return file.mode & ~(keeps_group_bit ? S_ISUID : S_ISUID | S_ISGID);
 }
 
 }  // namespace
@@ -73,6 +76,7 @@ Status authorize_update(const Credentials& caller, const FileMetadata& file,
                         MetadataUpdate& update) {
   const bool changes_ownership = update.uid || update.gid;
   if (!caller.is_root()) {
+    if (update.mode && !caller.is_in_group(update.gid.value_or(file.gid))) *update.mode &= ~S_ISGID;
     // Clients clear set-ID bits with SETATTR before they write, which any writer may do.
     const bool is_set_id_clearing = update.mode &&
                                     update.mode == get_mode_after_write(caller, file) &&
@@ -83,11 +87,10 @@ Status authorize_update(const Credentials& caller, const FileMetadata& file,
     if (update.gid && *update.gid != file.gid && !caller.is_in_group(*update.gid)) {
       return Status::kPerm;
     }
-    if (update.mode && !caller.is_in_group(update.gid.value_or(file.gid))) *update.mode &= ~S_ISGID;
   }
   if (!update.mode && file.type == FileType::kRegular) {
     if (changes_ownership) {
-      update.mode = clear_set_id_bits(file.mode);
+      update.mode = clear_set_id_bits(caller, file);
     } else if (update.size) {
       update.mode = get_mode_after_write(caller, file);
     }
@@ -117,7 +120,7 @@ Status authorize_creation(const Credentials& caller, const FileMetadata& directo
 }
 
 std::optional<uint32_t> get_mode_after_write(const Credentials& caller, const FileMetadata& file) {
-  const uint32_t mode = clear_set_id_bits(file.mode);
+  const uint32_t mode = clear_set_id_bits(caller, file);
   return caller.is_root() || mode == file.mode ? std::nullopt : std::optional{mode};
 }
 

@@ -61,6 +61,14 @@ void handle_removed_name(Compound& compound, FileState& file, FileId directory_i
 
 bool has_flag(const Compound& compound, uint32_t flag) { return (compound.name_flags & flag) != 0; }
 
+/// `entry_file_id` is that of the entry to be removed or replaced, or 0 if there is none.
+Status check_expected_directory(Compound& compound, FileId entry_file_id) {
+  const FileId expected_id = compound.expected_directory_id;
+  if (expected_id == 0 || expected_id == entry_file_id) return Status::kOk;
+  const auto expected = compound.get_store().get_metadata(expected_id);
+  return expected && expected->link_count > 0 ? Status::kNotSame : Status::kOk;
+}
+
 Status check_saved_file(const Compound& compound) {
   return compound.saved.file_id == 0 ? Status::kNoFileHandle : Status::kOk;
 }
@@ -82,6 +90,11 @@ Status finish_dry_run(Compound& compound, const auto& result) {
 Status execute_operation(Compound& compound, const nfs::SetNameFlagsArgs& args) {
   if ((args.flags & ~nfs::kAllNameFlags) != 0) return Status::kInval;
   compound.name_flags = args.flags;
+  return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::ExpectDirectoryArgs& args) {
+  compound.expected_directory_id = args.file_id;
   return Status::kOk;
 }
 
@@ -148,6 +161,7 @@ Status execute_operation(Compound& compound, const nfs::RemoveArgs& args) {
   RANGEFS_ASSIGN_OR_RETURN(directory,
                            get_modified_directory(compound, compound.current, args.name));
   RANGEFS_ASSIGN_OR_RETURN(metadata, lookup_child(compound, directory.file_id, args.name));
+  RANGEFS_RETURN_IF_ERROR(check_expected_directory(compound, metadata.file_id));
   const bool is_directory = metadata.type == FileType::kDirectory;
   if (is_directory && has_flag(compound, nfs::kNameRejectDirectory)) return Status::kIsDir;
   if (!is_directory && has_flag(compound, nfs::kNameRequireDirectory)) return Status::kNotDir;
@@ -178,6 +192,7 @@ Status execute_operation(Compound& compound, const nfs::RenameArgs& args) {
   RANGEFS_ASSIGN_OR_RETURN(source,
                            lookup_child(compound, source_directory.file_id, args.source_name));
   const auto target = lookup_child(compound, target_directory.file_id, args.target_name);
+  RANGEFS_RETURN_IF_ERROR(check_expected_directory(compound, target ? target->file_id : 0));
   if (target && has_flag(compound, nfs::kNameNoReplace)) return Status::kExist;
   RANGEFS_RETURN_IF_ERROR(check_permissions(compound.caller, target_directory, kMayWrite));
   if (source.type == FileType::kDirectory && source_directory.file_id != target_directory.file_id) {

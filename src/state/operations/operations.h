@@ -40,6 +40,7 @@ namespace rangefs {
   X(SetCallAgeArgs)                        \
   X(FindCallArgs)                          \
   X(SetNameFlagsArgs)                      \
+  X(ExpectDirectoryArgs)                   \
   X(ListChangedFilesArgs)                  \
   X(AcknowledgeChangesArgs)                \
   X(ListReferralsArgs)                     \
