@@ -10,6 +10,9 @@ namespace rangefs::mount {
 namespace {
 
 constexpr size_t kMaxProcessCount = 65'536;
+/// An ancestor can be in an execve, which waits for the request loop.
+constexpr std::chrono::seconds kAncestorTimeout{2};
+constexpr pid_t kInitProcessId = 1;
 
 /// All threads outside the mount's PID namespace have the ID 0, and count as one process.
 ProcessNode identify_process(pid_t thread_id) {
@@ -24,20 +27,40 @@ bool has_exited(pid_t process_id) {
   return process_id > 0 && kill(process_id, 0) != 0 && errno == ESRCH;
 }
 
+/// Whether `ancestry` has the process that had the ID `process_id` at `time`.
+bool has_process(const std::vector<ProcessNode>& ancestry, std::optional<pid_t> process_id,
+                 TimePoint time) {
+  return std::ranges::any_of(ancestry, [&](const ProcessNode& node) {
+    return node.process_id == process_id && node.min_start_time <= time;
+  });
+}
+
 }  // namespace
 
+bool LostLockTable::Description::may_belong_to(const std::vector<ProcessNode>& ancestry) const {
+  return opener_id == ancestry.front().process_id ||
+         (ancestry.front().max_start_time >= open_time &&
+          (has_process(ancestry, opener_id, open_time) || has_exited(opener_id)));
+}
+
 void LostLockTable::add_description(uint64_t file_handle, std::shared_ptr<Inode> inode,
-                                    pid_t opener_id) {
+                                    client::File file, pid_t opener_id) {
   const std::lock_guard lock{mutex_};
-  descriptions_[file_handle] = {std::move(inode), opener_id, BootClock::now()};
+  file_handles_by_inode_[inode.get()].insert(file_handle);
+  descriptions_[file_handle] = {std::move(inode), std::move(file), opener_id, BootClock::now()};
 }
 
 void LostLockTable::remove_description(uint64_t file_handle) {
   const std::lock_guard lock{mutex_};
   const auto description = descriptions_.extract(file_handle);
   if (!description) return;
+  const auto file_handles = file_handles_by_inode_.find(description.mapped().inode.get());
+  file_handles->second.erase(file_handle);
+  if (file_handles->second.empty()) file_handles_by_inode_.erase(file_handles);
   for (const uint64_t serial : description.mapped().lost_lock_serials) lost_locks_.erase(serial);
-  if (lost_locks_.empty()) dependencies_.clear();
+  if (!lost_locks_.empty()) return;
+  dependencies_.clear();
+  origins_.clear();
 }
 
 void LostLockTable::record_close(uint64_t file_handle, uint64_t owner_id, pid_t thread_id) {
@@ -53,8 +76,8 @@ void LostLockTable::record_close(uint64_t file_handle, uint64_t owner_id, pid_t 
   schedule_examination();
   std::erase_if(description->second.lost_lock_serials, [&](uint64_t serial) {
     LostLock& lost = lost_locks_.at(serial);
-    if (lost.locker_id == process.process_id) lost.locker_id.reset();
-    if (lost.unexamined_opener_id == process.process_id) lost.unexamined_opener_id.reset();
+    // A thread with the ID 0 need not be of the locker's process.
+    if (thread_id != 0 && lost.locker_id == process.process_id) lost.locker_id.reset();
     return lost.owner_id == owner_id && lost_locks_.erase(serial) > 0;
   });
 }
@@ -65,8 +88,16 @@ void LostLockTable::add_lost_lock(uint64_t file_handle, uint64_t owner_id, pid_t
   const auto description = descriptions_.find(file_handle);
   if (description == descriptions_.end()) return;
   description->second.lost_lock_serials.push_back(++last_serial_);
-  lost_locks_[last_serial_] = {file_handle, owner_id, locker_id, lock_time,
-                               description->second.opener_id};
+  const auto [origin, is_new] = origins_.try_emplace({locker_id, description->second.opener_id});
+  if (is_new) {
+    for (const pid_t process_id : {locker_id, description->second.opener_id}) {
+      origin->second.process_ids.insert(process_id);
+      for (const pid_t ancestor_id : list_ancestor_ids(process_id))
+        origin->second.process_ids.insert(ancestor_id);
+      origin->second.cgroups.insert(read_cgroups(process_id));
+    }
+  }
+  lost_locks_[last_serial_] = {file_handle, owner_id, locker_id, lock_time, &origin->second};
   schedule_examination();
 }
 
@@ -82,25 +113,16 @@ void LostLockTable::schedule_examination() {
 }
 
 void LostLockTable::examine_possible_sharers() {
-  absl::flat_hash_set<pid_t> opener_ids;
-  TimePoint first_open_time = TimePoint::max();
   {
     const std::lock_guard lock{mutex_};
     is_examination_scheduled_ = false;
     if (lost_locks_.empty()) return;
-    for (const auto& [serial, lost] : lost_locks_) {
-      const Description& description = descriptions_.at(lost.file_handle);
-      opener_ids.insert(description.opener_id);
-      first_open_time = std::min(first_open_time, description.open_time);
-    }
   }
   std::vector<ProcessNode> processes;
   for (const pid_t process_id : list_process_ids()) {
     const auto process = read_process_node(process_id);
-    if (process &&
-        (opener_ids.contains(process_id) || process->max_start_time >= first_open_time)) {
-      processes.push_back(*process);
-    }
+    const std::lock_guard lock{mutex_};
+    if (process && may_share_lost_lock(*process)) processes.push_back(*process);
   }
   std::ranges::stable_sort(processes, {}, &ProcessNode::min_start_time);  // Ancestors first.
   for (const ProcessNode& process : processes) {
@@ -108,13 +130,25 @@ void LostLockTable::examine_possible_sharers() {
   }
 }
 
-bool LostLockTable::has_unexamined_opener(const std::vector<ProcessNode>& ancestry) const {
+bool LostLockTable::may_share_lost_lock(const ProcessNode& process) const {
   return std::ranges::any_of(lost_locks_, [&](const auto& entry) {
-    return std::any_of(ancestry.begin() + 1, ancestry.end(), [&](const ProcessNode& node) {
-      return node.process_id == entry.second.unexamined_opener_id &&
-             node.min_start_time <= entry.second.lock_time;
-    });
+    const Description& description = descriptions_.at(entry.second.file_handle);
+    return process.process_id == description.opener_id ||
+           process.max_start_time >= description.open_time;
   });
+}
+
+bool LostLockTable::may_be_orphan(const std::vector<ProcessNode>& ancestry,
+                                  const LostLock& lost) const {
+  const TimePoint open_time = descriptions_.at(lost.file_handle).open_time;
+  const auto may_be_adopted = [&](const ProcessNode& child, const ProcessNode& parent) {
+    return child.max_start_time >= open_time &&
+           lost.origin->process_ids.contains(parent.process_id) &&
+           !lost.origin->process_ids.contains(child.process_id) &&
+           (parent.process_id == kInitProcessId || parent.session_id != child.session_id) &&
+           lost.origin->cgroups.contains(read_cgroups(child.process_id));
+  };
+  return std::ranges::adjacent_find(ancestry, may_be_adopted) != ancestry.end();
 }
 
 bool LostLockTable::has_lost_lock(Dependencies& dependencies) const {
@@ -126,11 +160,6 @@ bool LostLockTable::has_lost_lock(Dependencies& dependencies) const {
 void LostLockTable::examine_process(const std::vector<ProcessNode>& ancestry,
                                     const std::vector<OpenDescriptor>& descriptors) {
   const ProcessNode& process = ancestry.front();
-  const auto is_in_ancestry = [&](std::optional<pid_t> process_id, TimePoint time) {
-    return std::ranges::any_of(ancestry, [&](const ProcessNode& node) {
-      return node.process_id == process_id && node.min_start_time <= time;
-    });
-  };
   absl::flat_hash_set<uint64_t> inherited_serials;
   for (const ProcessNode& node : ancestry) {
     if (const auto entry = dependencies_.find(make_key(node)); entry != dependencies_.end()) {
@@ -143,24 +172,19 @@ void LostLockTable::examine_process(const std::vector<ProcessNode>& ancestry,
   for (const auto& [file_handle, description] : descriptions_) {
     const ino_t inode_number = description.inode->inode_number;
     if (!description.lost_lock_serials.empty() || !open_files.contains(inode_number)) continue;
-    const pid_t opener_id = description.opener_id;
-    if (opener_id == process.process_id ||
-        (process.max_start_time >= description.open_time &&
-         (is_in_ancestry(opener_id, description.open_time) || has_exited(opener_id)))) {
-      unattributed_files.erase(inode_number);
-    }
+    if (description.may_belong_to(ancestry)) unattributed_files.erase(inode_number);
   }
 
   Dependencies& dependencies = dependencies_[make_key(process)];
   for (auto entry = lost_locks_.upper_bound(dependencies.last_examined_serial);
        entry != lost_locks_.end(); ++entry) {
     auto& [serial, lost] = *entry;
-    if (lost.unexamined_opener_id == process.process_id) lost.unexamined_opener_id.reset();
     const Description& description = descriptions_.at(lost.file_handle);
     const auto& files =
         description.opener_id == process.process_id ? open_files : unattributed_files;
-    if (is_in_ancestry(lost.locker_id, lost.lock_time) || inherited_serials.contains(serial) ||
-        files.contains(description.inode->inode_number)) {
+    if (has_process(ancestry, lost.locker_id, lost.lock_time) ||
+        inherited_serials.contains(serial) || files.contains(description.inode->inode_number) ||
+        may_be_orphan(ancestry, lost)) {
       dependencies.serials.push_back(serial);
     }
   }
@@ -175,17 +199,52 @@ bool LostLockTable::depends_on_lost_lock(pid_t thread_id) {
   if (dependencies_.size() >= kMaxProcessCount) {
     std::erase_if(dependencies_, [](const auto& entry) { return has_exited(entry.first.first); });
   }
-  while (dependencies_[make_key(process)].last_examined_serial < last_serial_) {
-    const uint64_t close_count = dependencies_[make_key(process)].close_count;
+  const auto is_examined = [&](const ProcessNode& node) {
+    return dependencies_[make_key(node)].last_examined_serial == last_serial_;
+  };
+  while (!is_examined(process)) {
     lock.unlock();
-    const std::vector<ProcessNode> ancestry = list_ancestry(process);
-    const std::vector<OpenDescriptor> descriptors = list_descriptors(thread_id, device_);
+    std::vector<ProcessNode> ancestry = list_ancestry(process);
     lock.lock();
-    if (has_unexamined_opener(ancestry)) return true;
-    if (dependencies_[make_key(process)].close_count == close_count)
-      examine_process(ancestry, descriptors);
+    // A process inherits the results of its ancestors, so the oldest is examined first.
+    auto next = ancestry.end() - 1;
+    while (next != ancestry.begin() && (is_examined(*next) || !may_share_lost_lock(*next))) --next;
+    const bool is_caller = next == ancestry.begin();
+    ancestry.erase(ancestry.begin(), next);
+    const ProcessKey key = make_key(ancestry.front());
+    const uint64_t close_count = dependencies_[key].close_count;
+    lock.unlock();
+    const auto descriptors =
+        is_caller ? list_descriptors(thread_id, device_)
+                  : try_list_descriptors(ancestry.front().process_id, device_, kAncestorTimeout);
+    if (!descriptors) return true;
+    lock.lock();
+    if (dependencies_[key].close_count == close_count) examine_process(ancestry, *descriptors);
   }
   return has_lost_lock(dependencies_[make_key(process)]);
+}
+
+bool LostLockTable::may_have_lost_descriptor(pid_t thread_id, const Inode& inode) {
+  const std::lock_guard lock{mutex_};
+  const auto file_handles = file_handles_by_inode_.find(&inode);
+  if (file_handles == file_handles_by_inode_.end() ||
+      std::ranges::none_of(file_handles->second, [&](uint64_t file_handle) {
+        return descriptions_.at(file_handle).file.is_lost();
+      })) {
+    return false;
+  }
+  const std::vector<ProcessNode> ancestry = list_ancestry(identify_process(thread_id));
+  const bool has_descriptor =
+      std::ranges::count(list_descriptors(thread_id, device_), inode.inode_number,
+                         &OpenDescriptor::inode_number) > 0;
+  bool may_have_valid_descriptor = false;
+  for (const uint64_t file_handle : file_handles->second) {
+    const Description& description = descriptions_.at(file_handle);
+    if (!description.may_belong_to(ancestry)) continue;
+    if (description.file.is_lost()) return has_descriptor || thread_id == 0;
+    may_have_valid_descriptor = true;
+  }
+  return has_descriptor && !may_have_valid_descriptor;
 }
 
 std::vector<std::shared_ptr<Inode>> LostLockTable::list_mappable_files(pid_t process_id) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <map>
 #include <memory>
@@ -8,6 +9,7 @@
 
 #include "mount/page_invalidator.h"
 #include "mount/process_tree.h"
+#include "rangefs/client.h"
 
 namespace rangefs::mount {
 
@@ -18,7 +20,8 @@ struct Inode;
 ///
 /// - the process that requested the lock;
 /// - each process that shares the lock's open file description;
-/// - their descendants.
+/// - their descendants;
+/// - each process that can be an orphaned descendant: see `may_be_orphan`.
 ///
 /// /proc shows only the file of a descriptor. So a process is taken to share the description unless
 /// it can have opened or inherited another one of that file. Thread-safe.
@@ -33,7 +36,8 @@ class LostLockTable {
   /// Of the mount. Call it before the first request.
   void set_device(dev_t device) { device_ = device; }
 
-  void add_description(uint64_t file_handle, std::shared_ptr<Inode> inode, pid_t opener_id);
+  void add_description(uint64_t file_handle, std::shared_ptr<Inode> inode, client::File file,
+                       pid_t opener_id);
   void remove_description(uint64_t file_handle);
   /// The thread, whose POSIX lock owner is `owner_id`, has closed a descriptor.
   void record_close(uint64_t file_handle, uint64_t owner_id, pid_t thread_id);
@@ -42,23 +46,34 @@ class LostLockTable {
 
   /// On the request loop, the thread must be waiting for a request other than FLUSH.
   [[nodiscard]] bool depends_on_lost_lock(pid_t thread_id);
+  /// Whether one of the thread's descriptors of `inode` can be from before a revocation. The same
+  /// precondition applies.
+  [[nodiscard]] bool may_have_lost_descriptor(pid_t thread_id, const Inode& inode);
   /// The files that the process could map for writing. Not for the request loop.
   [[nodiscard]] std::vector<std::shared_ptr<Inode>> list_mappable_files(pid_t process_id);
 
  private:
   struct Description {
     std::shared_ptr<Inode> inode;
+    client::File file;
     pid_t opener_id = 0;
     TimePoint open_time;
     std::vector<uint64_t> lost_lock_serials;
+
+    /// Whether the first process of `ancestry` can have opened or inherited it.
+    [[nodiscard]] bool may_belong_to(const std::vector<ProcessNode>& ancestry) const;
+  };
+  /// Of a locker and its description's opener, at the time of their first loss.
+  struct Origin {
+    absl::flat_hash_set<pid_t> process_ids;  ///< Theirs, and those of their ancestors.
+    absl::flat_hash_set<std::string> cgroups;
   };
   struct LostLock {
     uint64_t file_handle = 0;
     uint64_t owner_id = 0;
     std::optional<pid_t> locker_id;  ///< Until it closes the descriptor.
     TimePoint lock_time;
-    /// Until it is examined or closes the descriptor, its descendants count as dependents.
-    std::optional<pid_t> unexamined_opener_id;
+    const Origin* origin = nullptr;
   };
   /// A process that does not depend on a lost lock cannot come to, so it is examined once for each.
   struct Dependencies {
@@ -74,7 +89,11 @@ class LostLockTable {
   /// These require `mutex_`.
   void examine_process(const std::vector<ProcessNode>& ancestry,
                        const std::vector<OpenDescriptor>& descriptors);
-  [[nodiscard]] bool has_unexamined_opener(const std::vector<ProcessNode>& ancestry) const;
+  [[nodiscard]] bool may_share_lost_lock(const ProcessNode& process) const;
+  /// /proc does not show a former parent. An orphan keeps its cgroup, and an ancestor adopts it:
+  /// process 1, or a subreaper, which is taken to be in another session.
+  [[nodiscard]] bool may_be_orphan(const std::vector<ProcessNode>& ancestry,
+                                   const LostLock& lost) const;
   void schedule_examination();
   [[nodiscard]] bool has_lost_lock(Dependencies& dependencies) const;
 
@@ -85,6 +104,8 @@ class LostLockTable {
   absl::flat_hash_map<uint64_t, Description> descriptions_;  // By file handle.
   std::map<uint64_t, LostLock> lost_locks_;                  // By serial.
   uint64_t last_serial_ = 0;
+  absl::flat_hash_map<const Inode*, absl::flat_hash_set<uint64_t>> file_handles_by_inode_;
+  std::map<std::pair<pid_t, pid_t>, Origin> origins_;  // By locker and opener.
   std::map<ProcessKey, Dependencies> dependencies_;
 };
 

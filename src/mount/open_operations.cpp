@@ -103,7 +103,8 @@ void FileSystem::finish_open(const Open& open, client::File file, uint64_t open_
   const auto entry = is_create ? make_entry(open.node_id, open.name, handle.file.get_node())
                                : fuse_entry_param{.ino = open.node_id};
   Inode& inode = inodes_.get_inode(entry.ino);
-  fence_.get_lost_locks().add_description(info.fh, inode.shared_from_this(), handle.process_id);
+  fence_.get_lost_locks().add_description(info.fh, inode.shared_from_this(), handle.file,
+                                          handle.process_id);
   if (open.options.truncate) record_truncation(inode, 0);
   if (inode.open_count++ == 0) {
     inode.kernel_size.record_first_open();

@@ -176,6 +176,12 @@ bool ProcessFence::admit_request(const fuse_in_header& header) {
       (is_change(header) || is_open_for_writing(header))) {
     return false;
   }
+  // The kernel does not name the descriptor of an fchmod, fchown or futimens.
+  if (header.opcode == FUSE_SETATTR &&
+      (get_arguments<fuse_setattr_in>(header).valid & FATTR_SIZE) == 0 &&
+      lost_locks_.may_have_lost_descriptor(thread_id, inodes_.get_inode(header.nodeid))) {
+    return false;
+  }
   if (is_change(header)) {
     pending_changes_[header.unique] = {thread_id, file_handle, header.nodeid, BootClock::now()};
   } else if (header.opcode == FUSE_LOOKUP || header.opcode == FUSE_GETATTR ||

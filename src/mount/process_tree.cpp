@@ -8,6 +8,9 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <fstream>
+#include <future>
+#include <thread>
 
 #include "base/process_status.h"
 #include "mount/thread_status.h"
@@ -32,6 +35,7 @@ std::optional<ProcessNode> read_process_node(pid_t thread_id) {
       !absl::SimpleAtoi(status.get_field("PPid"), &node.parent_id)) {
     return std::nullopt;
   }
+  node.session_id = static_cast<pid_t>(std::strtol(status.get_field("NSsid").c_str(), nullptr, 10));
   node.max_start_time = read_start_time(node.process_id);
   node.min_start_time =
       node.max_start_time - Duration{std::chrono::seconds{1}} / sysconf(_SC_CLK_TCK);
@@ -44,6 +48,20 @@ std::vector<ProcessNode> list_ancestry(const ProcessNode& process) {
     ancestry.push_back(*parent);
   }
   return ancestry;
+}
+
+std::vector<pid_t> list_ancestor_ids(pid_t process_id) {
+  std::vector<pid_t> ancestor_ids;
+  while (absl::SimpleAtoi(StatusFile{process_id}.get_field("PPid"), &process_id)) {
+    ancestor_ids.push_back(process_id);
+  }
+  return ancestor_ids;
+}
+
+std::string read_cgroups(pid_t process_id) {
+  std::string text;
+  std::getline(std::ifstream{fmt::format("/proc/{}/cgroup", process_id)}, text, '\0');
+  return text;
 }
 
 std::vector<pid_t> list_process_ids() {
@@ -72,6 +90,15 @@ std::vector<OpenDescriptor> list_descriptors(pid_t thread_id, dev_t device) {
     }
   }
   return descriptors;
+}
+
+std::optional<std::vector<OpenDescriptor>> try_list_descriptors(pid_t thread_id, dev_t device,
+                                                                Duration timeout) {
+  std::packaged_task task{[=] { return list_descriptors(thread_id, device); }};
+  auto descriptors = task.get_future();
+  std::thread(std::move(task)).detach();
+  if (descriptors.wait_for(timeout) == std::future_status::timeout) return std::nullopt;
+  return descriptors.get();
 }
 
 std::optional<dev_t> read_device_number(const char* path) {

@@ -5,6 +5,7 @@
 #include <sys/types.h>
 
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/time.h"
@@ -14,6 +15,7 @@ namespace rangefs::mount {
 struct ProcessNode {
   pid_t process_id = 0;
   pid_t parent_id = 0;
+  pid_t session_id = 0;
   /// Bounds on the time of its creation, which /proc rounds.
   TimePoint min_start_time;
   TimePoint max_start_time;
@@ -24,6 +26,10 @@ struct ProcessNode {
 /// `process`, its parent, and so on.
 [[nodiscard]] std::vector<ProcessNode> list_ancestry(const ProcessNode& process);
 [[nodiscard]] std::vector<pid_t> list_process_ids();
+/// The process's parent, grandparent, and so on. Never waits for one of them.
+[[nodiscard]] std::vector<pid_t> list_ancestor_ids(pid_t process_id);
+/// Empty if there is no such process, or if /proc hides it.
+[[nodiscard]] std::string read_cgroups(pid_t process_id);
 
 struct OpenDescriptor {
   ino_t inode_number = 0;
@@ -33,6 +39,10 @@ struct OpenDescriptor {
 /// The thread's descriptors of files on `device`. Sends no request to a file system, but can wait
 /// for an execve of that process.
 [[nodiscard]] std::vector<OpenDescriptor> list_descriptors(pid_t thread_id, dev_t device);
+/// The same, but no value after `timeout`.
+[[nodiscard]] std::optional<std::vector<OpenDescriptor>> try_list_descriptors(pid_t thread_id,
+                                                                              dev_t device,
+                                                                              Duration timeout);
 /// Sends no request to the file system of `path`.
 [[nodiscard]] std::optional<dev_t> read_device_number(const char* path);
 

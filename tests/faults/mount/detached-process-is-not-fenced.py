@@ -2,11 +2,14 @@
 """A daemon that a lock holder started overwrites the next holder's data after the lock is lost.
 
 The daemon's parent has exited, and it has closed the locked descriptor. With --control it keeps it.
+With --earlier it detaches before that descriptor is opened.
 """
 
 import fcntl
 import os
 import socket
+import sys
+import time
 
 from harness import IS_CONTROL, Deployment, Worker, read_file, run_scenario, wait_until, write_file
 
@@ -15,7 +18,7 @@ if os.fork() == 0:
     try:
         if os.fork() == 0:
             os.setsid()
-            if not keeps_descriptor:
+            if guard and not keeps_descriptor:
                 os.close(guard)
             os.write(channel, b"r")
             os.read(channel, 1)
@@ -34,11 +37,18 @@ def write_after_revocation():
         locker = Worker(deployment, pass_fds=[daemon_channel.fileno()])
         locker.check_code(
             f"channel = {daemon_channel.fileno()}; ledger_path = {first / 'ledger'!r};"
-            f"keeps_descriptor = {IS_CONTROL};"
+            f"keeps_descriptor = {IS_CONTROL}; guard = None"
+        )
+        is_earlier = "--earlier" in sys.argv and not IS_CONTROL
+        if is_earlier:
+            locker.check_code(DAEMON_SOURCE)
+            time.sleep(0.05)  # /proc rounds start times to 10 ms.
+        locker.check_code(
             f"guard = os.open({first / 'guard'!r}, os.O_RDWR | os.O_CREAT);"
             "fcntl.flock(guard, fcntl.LOCK_EX)"
         )
-        locker.check_code(DAEMON_SOURCE)
+        if not is_earlier:
+            locker.check_code(DAEMON_SOURCE)
         channel.recv(1)
         deployment.run_admin("revoke", deployment.find_client_id(first)).check_returncode()
         wait_until(lambda: locker.run_code("os.pwrite(guard, b'x', 0)") == "EIO", 60, "the fence")
