@@ -9,6 +9,8 @@
 #include <utility>
 #include <vector>
 
+#include "mount/append_offset_set.h"
+
 namespace rangefs::mount {
 
 /// Bounds on the kernel's copy of one file's size. The kernel uses that copy, without a request,
@@ -63,7 +65,7 @@ class KernelFileSize {
   /// Call before the reply to a truncation, during which the kernel allows no write.
   void record_truncation(uint64_t size) {
     const std::lock_guard lock(mutex_);
-    minimum_since_open_ = std::min(minimum_since_open_, size);
+    append_offsets_.add_size(size);
     minimum_ = maximum_ = latest_ = size;
     size_before_refresh_ = size;
     forced_size_.reset();
@@ -73,6 +75,7 @@ class KernelFileSize {
   /// Call before the reply to a write that the kernel takes to end at `end_offset`.
   void record_write(uint64_t end_offset) {
     const std::lock_guard lock(mutex_);
+    append_offsets_.record_write(end_offset);
     minimum_ = std::max(minimum_, end_offset);
     maximum_ = std::max(maximum_, end_offset);
     latest_ = std::max(latest_, end_offset);
@@ -85,7 +88,7 @@ class KernelFileSize {
   /// Call when the file has no descriptor, and so no write in flight.
   void record_first_open() {
     const std::lock_guard lock(mutex_);
-    minimum_since_open_ = minimum_;
+    append_offsets_.remove_sizes_below(minimum_);
     if (!sizes_.empty()) sizes_ = {sizes_.back()};
   }
   /// Returns `refresh()`, which is true if the kernel has taken a size that it requested meanwhile.
@@ -157,7 +160,7 @@ class KernelFileSize {
   /// Whether the kernel can have chosen `offset` for an append that is in flight.
   [[nodiscard]] bool may_be_append_offset(uint64_t offset) const {
     const std::lock_guard lock(mutex_);
-    return offset >= minimum_since_open_;
+    return append_offsets_.may_contain(offset);
   }
   /// The same for the first part of an append, from the sizes themselves instead of their bounds.
   [[nodiscard]] bool may_have_been(uint64_t size) const {
@@ -169,7 +172,7 @@ class KernelFileSize {
   static constexpr size_t kMaxSizeCount = 64;
 
   void add_size(uint64_t size) {
-    minimum_since_open_ = std::min(minimum_since_open_, size);
+    append_offsets_.add_size(size);
     minimum_ = std::min(minimum_, size);
     maximum_ = std::max(maximum_, size);
     std::erase(sizes_, size);
@@ -190,7 +193,7 @@ class KernelFileSize {
   uint64_t gap_end_offset_ = 0;
   uint64_t minimum_ = UINT64_MAX;
   uint64_t maximum_ = 0;
-  uint64_t minimum_since_open_ = UINT64_MAX;
+  AppendOffsetSet append_offsets_;
   std::vector<uint64_t> sizes_;           // That the kernel may have, oldest first.
   std::vector<uint64_t> replaced_sizes_;  // That it may have had since the last write ended.
   bool is_refreshing_ = false;

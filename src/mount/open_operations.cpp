@@ -114,6 +114,19 @@ void FileSystem::finish_open(const Open& open, client::File file, uint64_t open_
   revalidator_.add_handle(handle, inode, handle.file.get_node().attributes.size, open_token);
   if (handle.access != client::Access::kRead) inode.writable_files.add_file(handle.file);
   if (handle.access == client::Access::kReadWrite) inode.read_write_files.add_file(handle.file);
+  // Another client can have changed the size between the kernel's lookup and `add_handle`.
+  const bool has_missed_size =
+      inode.kernel_size.get_latest() != handle.file.get_node().attributes.size ||
+      open_token != revalidator_.begin_open();
+  // A CREATE keeps its directory locked, which the refresh can need.
+  if (has_missed_size && !is_create) {
+    return invalidator_.run_task(
+        inode.node_id, [this, &inode] { return revalidator_.refresh_file(inode); },
+        [request = open.request, file_handle = info.fh](bool /*is_refreshed*/) {
+          KernelChannel::reply_open(request, file_handle, nullptr);
+        });
+  }
+  if (has_missed_size) revalidator_.start_refresh(inode);
   KernelChannel::reply_open(open.request, info.fh, is_create ? &entry : nullptr);
 }
 

@@ -5,12 +5,16 @@
 namespace rangefs::mount {
 namespace {
 
-/// A replica group that has not answered for this long no longer delays the locks of the others.
+/// A replica group that has not answered for this long delays only the locks of its files' readers.
 constexpr client::Timeout kListTimeout = std::chrono::seconds{1};
 /// The server's limit on a writer's wait for the acknowledgement of a round.
 constexpr Duration kWriterTimeout = std::chrono::seconds{1};
 
 bool is_shared(const OpenHandle* handle) { return !handle->file.is_delegated(); }
+
+bool is_shared_and_readable(const OpenHandle* handle) {
+  return is_shared(handle) && handle->access != client::Access::kWrite;
+}
 
 }  // namespace
 
@@ -19,7 +23,6 @@ void Revalidator::add_handle(OpenHandle& handle, Inode& inode, uint64_t size, ui
   Group& group = groups_[inode.handle.group_index];
   handle.open_time = BootClock::now();
   handle.position = group.handles.insert(group.handles.end(), &handle);
-  ++group.handle_counts[handle.process_id];
   OpenFile& file = group.files[inode.handle.bytes];
   file.opener_id = handle.process_id;
   // The server may have revoked the earlier opens, and their watch with them.
@@ -36,7 +39,6 @@ void Revalidator::remove_handle(OpenHandle& handle, Inode& inode) {
   const std::lock_guard lock(mutex_);
   Group& group = groups_[inode.handle.group_index];
   group.handles.erase(handle.position);
-  if (--group.handle_counts[handle.process_id] == 0) group.handle_counts.erase(handle.process_id);
   const auto file = group.files.find(inode.handle.bytes);
   std::erase(file->second.handles, &handle);
   if (!file->second.handles.empty()) return;
@@ -128,6 +130,7 @@ void Revalidator::revalidate_files(const Grant& grant, StatusCallback callback) 
     return other.open_time <= *start_time;
   };
   std::vector<uint32_t> group_indexes;
+  std::vector<uint32_t> unreachable_group_indexes;
   absl::flat_hash_map<const Inode*, OpenFile> compared_files;
   std::unique_lock lock(mutex_);
   for (auto& [group_index, group] : groups_) {
@@ -144,24 +147,47 @@ void Revalidator::revalidate_files(const Grant& grant, StatusCallback callback) 
       }
       continue;
     }
-    // A grant says nothing about another group, so that is asked, if the locker can use its files.
-    if (is_other_group &&
-        (group.is_unreachable || !(group.handle_counts.contains(grant.locker_id) ||
-                                   group.handle_counts.contains(grant.opener_id) ||
-                                   may_be_inherited(*group.handles.front())))) {
+    // A grant says nothing about another group, so that is asked.
+    if (is_other_group && group.is_unreachable) {
+      unreachable_group_indexes.push_back(group_index);
       continue;
     }
     await_round(group,
                 is_other_group ? std::ranges::any_of(group.handles, is_shared)
                                : grant.may_have_unreported_size,
                 [&] {
-                  return Waiter{completion, is_other_group};
+                  return Waiter{completion, is_other_group, grant.locker_id};
                 });
     if (group.needs_round) group_indexes.push_back(group_index);
   }
   lock.unlock();
   for (const uint32_t group_index : group_indexes) start_round(group_index);
+  for (const uint32_t group_index : unreachable_group_indexes) {
+    await_unreachable_group(group_index, {completion, /*is_in_other_group=*/true, grant.locker_id});
+  }
   for (const auto& [compared_inode, file] : compared_files) compare_attributes(file, completion);
+}
+
+void Revalidator::await_unreachable_group(uint32_t group_index, const Waiter& waiter) {
+  const auto await_if_used = [=, this] {
+    std::set<ino_t> inode_numbers;
+    std::unique_lock lock(mutex_);
+    Group& group = groups_[group_index];
+    for (const auto& [filehandle, file] : group.files) {
+      if (std::ranges::any_of(file.handles, is_shared_and_readable))
+        inode_numbers.insert(file.inode->inode_number);
+    }
+    lock.unlock();
+    if (inode_numbers.empty() || !may_use_file(waiter.locker_id, inode_numbers)) return true;
+    lock.lock();
+    await_round(group, /*needs_list=*/true, [&] { return waiter; });
+    lock.unlock();
+    start_round(group_index);
+    return true;
+  };
+  invalidator_.run_task(
+      PageInvalidator::get_queue_id(waiter.locker_id), await_if_used,
+      [waiter](bool is_done) { waiter.completion->record_error(is_done ? 0 : EIO); });
 }
 
 void Revalidator::drop_group_pages(uint32_t group_index, const Completion& completion) {
@@ -295,6 +321,9 @@ void Revalidator::finish_round(uint32_t group_index, int error_number, bool is_c
     }
   }
   if (has_waiting_writer) client_.acknowledge_changes(group_index, serial);
+  if (is_timed_out) {
+    for (const Waiter& waiter : finished_waiters) await_unreachable_group(group_index, waiter);
+  }
   finished_waiters.clear();
   start_round(group_index);
 }
@@ -385,7 +414,7 @@ void Revalidator::await_slow_updates(pid_t locker_id, int error_number, StatusCa
   const auto record_result = [=](bool is_done) { completion->record_error(is_done ? 0 : EIO); };
   const auto await_used_files = [=, this] {
     for (const UpdatePointer& running : updates) {
-      if (!may_use_file(locker_id, running->update.file.inode->inode_number)) continue;
+      if (!may_use_file(locker_id, {running->update.file.inode->inode_number})) continue;
       const std::lock_guard waiter_lock(mutex_);
       if (!running->is_finished) running->waiters.push_back(completion);
     }

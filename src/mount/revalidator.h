@@ -68,6 +68,7 @@ class Revalidator {
   struct Waiter {
     Completion completion;
     bool is_in_other_group = false;  ///< The lock's group is not the round's.
+    pid_t locker_id = 0;
   };
   struct OpenFile {
     std::shared_ptr<Inode> inode;
@@ -91,7 +92,6 @@ class Revalidator {
   /// The open files of one replica group, and its rounds, of which one runs at a time.
   struct Group {
     std::list<OpenHandle*> handles;                      ///< Oldest first.
-    absl::flat_hash_map<pid_t, size_t> handle_counts;    ///< By opener.
     absl::flat_hash_map<std::string, OpenFile> files;    ///< By filehandle.
     absl::flat_hash_set<std::string> stale_filehandles;  ///< From `mark_size_stale`.
     uint64_t notice_count = 0;  ///< The library's, at the start of the latest round.
@@ -108,6 +108,8 @@ class Revalidator {
 
   /// Makes `make_waiter()` wait for a round if one is needed. Requires `mutex_`.
   static void await_round(Group& group, bool needs_list, const auto& make_waiter);
+  /// Keeps the waiter's grant until the group answers, if the locker can read one of its files.
+  void await_unreachable_group(uint32_t group_index, const Waiter& waiter);
   void start_round(uint32_t group_index);
   void apply_list(uint32_t group_index, const client::Result<client::ChangedFiles>& changed);
   void finish_round(uint32_t group_index, int error_number, bool is_complete, bool is_timed_out);

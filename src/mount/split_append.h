@@ -22,6 +22,7 @@ class SplitAppend {
     uint64_t end_offset = 0;         ///< Where the previous part ends in the file.
     uint64_t file_handle = 0;
     client::File file;
+    bool has_max_page_count = false;  ///< The previous part, so that another is likely to follow.
   };
 
   void store_progress(const Progress& progress) {
@@ -45,6 +46,14 @@ class SplitAppend {
   [[nodiscard]] std::optional<Progress> finish_wait() {
     const std::lock_guard lock(mutex_);
     is_waiting_ = false;
+    return std::exchange(progress_, std::nullopt);
+  }
+  /// For a wait that has failed. If another part is likely, the progress stays until the next
+  /// append or the close.
+  [[nodiscard]] std::optional<Progress> abandon_wait() {
+    const std::lock_guard lock(mutex_);
+    is_waiting_ = false;
+    if (progress_ && progress_->has_max_page_count) return std::nullopt;
     return std::exchange(progress_, std::nullopt);
   }
   [[nodiscard]] bool has_progress() const {

@@ -26,12 +26,6 @@
 namespace rangefs::mount {
 namespace {
 
-struct SystemCall {
-  int number = -1;
-  std::array<uint64_t, 6> arguments{};
-  bool is_32_bit = false;
-};
-
 /// Gives a read or write of the i386 ABI its native number and offset. The native calls with these
 /// numbers cause no direct READ or WRITE.
 void convert_32_bit_call([[maybe_unused]] SystemCall& call) {
@@ -56,31 +50,6 @@ void convert_32_bit_call([[maybe_unused]] SystemCall& call) {
     return;
   }
 #endif
-}
-
-/// The call in which the thread waits. Its number is -1 if this process may not trace the thread.
-SystemCall read_system_call(pid_t thread_id) {
-  // The file reads "running" until the thread has gone to sleep after queuing its request.
-  constexpr int kMaxAttemptCount = 100'000;
-  const UniqueFd file(
-      open(fmt::format("/proc/{}/syscall", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
-  SystemCall call;
-  for (int attempt = 0; file && attempt < kMaxAttemptCount; ++attempt) {
-    std::array<char, 256> text{};
-    if (pread(file.get(), text.data(), text.size() - 1, 0) <= 0) break;
-    if (text[0] == 'r') {
-      std::this_thread::yield();
-      continue;
-    }
-    char* position = nullptr;
-    call.number = static_cast<int>(std::strtol(text.data(), &position, 10));
-    for (uint64_t& argument : call.arguments) argument = std::strtoull(position, &position, 16);
-    // A worker of io_uring shows the call of the thread that created it, but no stack pointer.
-    if (std::strtoull(position, nullptr, 16) == 0) return {};
-    convert_32_bit_call(call);
-    break;
-  }
-  return call;
 }
 
 /// Empty if the thread's memory cannot be read.
@@ -276,6 +245,30 @@ bool refresh_size_at(const std::string& path, ino_t inode_number) {
 
 }  // namespace
 
+SystemCall read_system_call(pid_t thread_id) {
+  // The file reads "running" until the thread has gone to sleep after queuing its request.
+  constexpr int kMaxAttemptCount = 100'000;
+  const UniqueFd file(
+      open(fmt::format("/proc/{}/syscall", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
+  SystemCall call;
+  for (int attempt = 0; file && attempt < kMaxAttemptCount; ++attempt) {
+    std::array<char, 256> text{};
+    if (pread(file.get(), text.data(), text.size() - 1, 0) <= 0) break;
+    if (text[0] == 'r') {
+      std::this_thread::yield();
+      continue;
+    }
+    char* position = nullptr;
+    call.number = static_cast<int>(std::strtol(text.data(), &position, 10));
+    for (uint64_t& argument : call.arguments) argument = std::strtoull(position, &position, 16);
+    // A worker of io_uring shows the call of the thread that created it, but no stack pointer.
+    if (std::strtoull(position, nullptr, 16) == 0) return {};
+    convert_32_bit_call(call);
+    break;
+  }
+  return call;
+}
+
 bool has_fatal_signal(pid_t thread_id) {
   const StatusFile status{thread_id};
   const auto get_mask = [&](std::string_view name) {
@@ -416,18 +409,20 @@ std::optional<std::vector<ino_t>> list_shared_mappings(pid_t thread_id) {
   return inode_numbers;
 }
 
-bool may_use_file(pid_t thread_id, ino_t inode_number) {
+bool may_use_file(pid_t thread_id, const std::set<ino_t>& inode_numbers) {
   std::error_code error;
   for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error), end;
        entry != end; entry.increment(error)) {
     struct statx status {};
     const bool is_known =
         statx(AT_FDCWD, entry->path().c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0;
-    if (is_known ? status.stx_ino == inode_number : errno != ENOENT) return true;
+    if (is_known ? inode_numbers.contains(status.stx_ino) : errno != ENOENT) return true;
   }
   const auto mappings = read_mappings(thread_id);
   return error || !mappings || mappings->empty() ||
-         std::ranges::count(*mappings, inode_number, &MemoryMapping::inode_number) > 0;
+         std::ranges::any_of(*mappings, [&](const MemoryMapping& mapping) {
+           return inode_numbers.contains(mapping.inode_number);
+         });
 }
 
 bool refresh_file_size(pid_t thread_id, ino_t inode_number) {

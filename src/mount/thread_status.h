@@ -5,14 +5,25 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "base/time.h"
 
 namespace rangefs::mount {
+
+struct SystemCall {
+  int number = -1;
+  std::array<uint64_t, 6> arguments{};
+  bool is_32_bit = false;
+};
+
+/// The call in which the thread waits. Its number is -1 if this process may not trace the thread.
+[[nodiscard]] SystemCall read_system_call(pid_t thread_id);
 
 /// Whether a signal is pending for the thread that will terminate its process on delivery.
 [[nodiscard]] bool has_fatal_signal(pid_t thread_id);
@@ -72,8 +83,9 @@ struct OpenCall {
 /// Can wait for a page fault of that process.
 [[nodiscard]] std::optional<std::vector<ino_t>> list_shared_mappings(pid_t thread_id);
 
-/// False if the thread has neither a descriptor nor a mapping of a file with `inode_number`.
-[[nodiscard]] bool may_use_file(pid_t thread_id, ino_t inode_number);
+/// False if the thread has neither a descriptor nor a mapping of a file with one of
+/// `inode_numbers`.
+[[nodiscard]] bool may_use_file(pid_t thread_id, const std::set<ino_t>& inode_numbers);
 
 /// Makes the kernel request the size of the file with `inode_number`, through a descriptor or a
 /// mapping of the thread. Returns true once the kernel has taken it, and false if neither is

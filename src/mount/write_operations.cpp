@@ -77,7 +77,7 @@ void FileSystem::await_append_end(Inode& inode) {
       PageInvalidator::get_barrier_queue_id(inode.node_id),
       [=, this] { return size_refresher_.wait_for_inode_lock(*file); },
       [=](bool has_waited) {
-        if (!has_waited) end_split_append(file->split_append.finish_wait(), [] {});
+        if (!has_waited) end_split_append(file->split_append.abandon_wait(), [] {});
       });
 }
 
@@ -106,9 +106,9 @@ void FileSystem::append_part(const WritePointer& write, uint64_t call_size) {
       return client_.get_attributes_async(write->inode.handle, {}, write_at_end);
     }
     if (offset && options.has_next_part) {
-      write->inode.split_append.store_progress({write->thread_id, call_size, written_size,
-                                                write->offset + size, *offset + size,
-                                                write->file_handle, write->file});
+      write->inode.split_append.store_progress(
+          {write->thread_id, call_size, written_size, write->offset + size, *offset + size,
+           write->file_handle, write->file, size > (kMinSplitPartSize - 1) * getpagesize()});
       if (call_size == 0) await_append_end(write->inode);
     }
     finish_write(write, offset);
@@ -143,7 +143,7 @@ void FileSystem::start_write(const WritePointer& write, const std::optional<Writ
                              bool is_append_mode) {
   write->inode.pending_attributes.call_when_stable(FUSE_SET_ATTR_MTIME, [=, this] {
     const KernelFileSize& kernel_size = write->inode.kernel_size;
-    // Only RWF_NOAPPEND gives an offset below each size that the kernel has had.
+    // Only RWF_NOAPPEND gives an offset that is not a size of the kernel's.
     if (call ? call->is_append
              : is_append_mode && kernel_size.may_be_append_offset(write->offset)) {
       return append_part(write, call ? call->size : 0);

@@ -48,7 +48,8 @@ class AppendTest : public MountFixture {
     path_ = start_mount(server_->get_address(), "rw", pid_namespace).get_path();
     other_path_ = start_mount().get_path();
     write_text_file(other_path_, "head");
-    file_ = UniqueFd{open(path_.c_str(), O_RDWR | O_CLOEXEC)};
+    // With a readable descriptor, the kernel would never have a stale size.
+    file_ = UniqueFd{open(path_.c_str(), O_WRONLY | O_CLOEXEC)};
   }
 
   std::string path_;

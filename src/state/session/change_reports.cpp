@@ -20,6 +20,12 @@ uint64_t add_change(Client& client, FileId file_id) {
   return changes.serials[file_id] = ++changes.last_serial;
 }
 
+bool has_readable_open(const Holder& holder) {
+  return std::any_of(holder.opens.begin(), holder.opens.end(), [](const auto& entry) {
+    return (entry.second.access & nfs::kShareRead) != 0;
+  });
+}
+
 void run_due_waiters(EventContext& context, Client& client) {
   std::vector<std::function<void(EventContext&)>> actions;
   {
@@ -46,9 +52,10 @@ void report_change(Compound& compound, FileState& file, bool may_resize) {
     }
     Client& client = *holder->client;
     ChangedFiles& changes = client.changed_files;
-    // Past its copy of the size the kernel reads no page, so nothing would renew that watch.
+    // Past its copy of the size the kernel reads no page, so nothing would request a watch.
     const bool is_triggered =
-        std::exchange(holder->is_watching, false) || (may_resize && holder->is_watching_size);
+        std::exchange(holder->is_watching, false) ||
+        (may_resize && (holder->is_watching_size || has_readable_open(*holder)));
     bool needs_callback = false;
     {
       const std::scoped_lock lock{client.mutex};

@@ -1,8 +1,9 @@
 #pragma once
 
-// Tells a mount which of its open files other clients have changed. A new size only sets a flag in
-// the mount's replies, and so reaches it with its next grant. New data in a watched file also sends
-// a callback, and delays the writer's reply until the mount has dropped its cached pages.
+// Tells a mount which of its open files other clients have changed. A new size sets a flag in the
+// mount's replies, and so reaches it with its next grant. If the mount can read the file, that also
+// sends a callback, as does new data in a watched file, and the writer's reply waits until the
+// mount has updated its kernel's size and dropped its cached pages.
 
 #include "state/model/compound.h"
 #include "wire/change_types.h"

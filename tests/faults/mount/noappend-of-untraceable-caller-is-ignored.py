@@ -1,7 +1,11 @@
 #!/usr/bin/env python3
-"""RWF_NOAPPEND from outside the mount's PID namespace appends. With --control it is inside."""
+"""RWF_NOAPPEND from outside the mount's PID namespace appends. With --control it is inside.
+
+With --former-end its offset is the size from before another client's write.
+"""
 
 import os
+import sys
 
 from harness import IS_CONTROL, Deployment, get_outcome, read_file, run_scenario
 
@@ -13,7 +17,10 @@ def overwrite_record():
         prefix = () if IS_CONTROL else ("unshare", "--pid", "--fork", "--kill-child")
         mount = deployment.start_mount("first", prefix=prefix)
         descriptor = os.open(mount / "ledger", os.O_RDWR | os.O_CREAT | os.O_APPEND)
-        os.write(descriptor, b"old record")
+        writer = descriptor
+        if "--former-end" in sys.argv:
+            writer = os.open(deployment.start_mount("second") / "ledger", os.O_WRONLY)
+        os.write(writer, b"old record")
         outcome = get_outcome(lambda: os.pwritev(descriptor, [b"new"], 0, RWF_NOAPPEND))
         print("pwritev2:", outcome)
         return b"new record" if outcome == 3 else b"old record", read_file(mount / "ledger")

@@ -4,7 +4,7 @@
 A proxy withholds the read's reply while a second process locks, writes and unlocks another record,
 on the same mount or, with --other-mount, on another. That drops the page that the read has pinned.
 With --other-source the read is through another mount than the mapping's. With --control it is into
-private memory.
+private memory. One thread reads several records, because the mount treats its first read specially.
 """
 
 import os
@@ -13,8 +13,8 @@ import sys
 from harness import IS_CONTROL, Deployment, Worker, hold_lock, read_file, run_scenario, write_file
 from reply_proxy import ReplyProxy
 
-RECORD = b"imported" * 512
-RECORD_SIZE = len(RECORD)
+RECORD_SIZE = 4096
+RECORDS = [b"record %d" % index * (RECORD_SIZE // 8) for index in range(4)]
 
 
 def load_record():
@@ -24,32 +24,40 @@ def load_record():
         source_mount, other_mount = first, second
         if "--other-source" in sys.argv:
             source_mount, other_mount = second, first
-        write_file(other_mount / "source", RECORD)
-        write_file(first / "ledger", bytes(2 * RECORD_SIZE))
+        last_offset = len(RECORDS) * RECORD_SIZE
+        write_file(first / "ledger", bytes(last_offset + RECORD_SIZE))
         writer = os.open((second if "--other-mount" in sys.argv else first) / "ledger", os.O_RDWR)
+        # An open during a read would drop the page too.
+        locker = os.open(first / "ledger", os.O_RDWR)
         reader = Worker(deployment)
         reader.check_code(
-            f"source = os.open({source_mount / 'source'!r}, os.O_RDONLY);"
             f"ledger = os.open({first / 'ledger'!r}, os.O_RDWR);"
-            f"mapping = mmap.mmap(ledger, {RECORD_SIZE});"
-            f"set_lock(ledger, fcntl.F_WRLCK, 0, {RECORD_SIZE})"
+            f"mapping = memoryview(mmap.mmap(ledger, {last_offset}))"
         )
-        code = (
-            f"mapping[:] = os.pread(source, {RECORD_SIZE}, 0)"
-            if IS_CONTROL
-            else f"assert os.preadv(source, [mapping], 0) == {RECORD_SIZE}"
-        )
-        proxy.withhold_reply(RECORD, lambda: reader.send_code(code))
-        with hold_lock(writer, RECORD_SIZE, RECORD_SIZE):
-            os.pwrite(writer, b"x" * RECORD_SIZE, RECORD_SIZE)
-        # A grant waits for the drop that another mount's write has begun.
-        with open(first / "ledger", "r+b") as file, hold_lock(file, RECORD_SIZE, RECORD_SIZE):
-            proxy.deliver_reply()
-            assert reader.receive_outcome() == "success"
-        reader.check_code(f"set_lock(ledger, fcntl.F_UNLCK, 0, {RECORD_SIZE})")
+        for index, record in enumerate(RECORDS):
+            offset = index * RECORD_SIZE
+            write_file(other_mount / f"source-{index}", bytes(offset) + record)
+            reader.check_code(
+                f"source = os.open({source_mount / f'source-{index}'!r}, os.O_RDONLY);"
+                f"record = mapping[{offset}:{offset + RECORD_SIZE}];"
+                f"set_lock(ledger, fcntl.F_WRLCK, {offset}, {RECORD_SIZE})"
+            )
+            code = (
+                f"record[:] = os.pread(source, {RECORD_SIZE}, {offset})"
+                if IS_CONTROL
+                else f"assert os.preadv(source, [record], {offset}) == {RECORD_SIZE}"
+            )
+            proxy.withhold_reply(record, lambda: reader.send_code(code))
+            with hold_lock(writer, last_offset, RECORD_SIZE):
+                os.pwrite(writer, b"x" * RECORD_SIZE, last_offset)
+            # A grant waits for the drop that another mount's write has begun.
+            with hold_lock(locker, last_offset, RECORD_SIZE):
+                proxy.deliver_reply()
+                assert reader.receive_outcome() == "success"
+            reader.check_code(f"set_lock(ledger, fcntl.F_UNLCK, {offset}, {RECORD_SIZE})")
         stored = read_file(second / "ledger")
-        is_complete = stored == RECORD + b"x" * RECORD_SIZE
-        return "both records", "both records" if is_complete else f"{stored.count(0)} zero bytes"
+        is_complete = stored == b"".join(RECORDS) + b"x" * RECORD_SIZE
+        return "all records", "all records" if is_complete else f"{stored.count(0)} zero bytes"
 
 
 run_scenario(load_record)
