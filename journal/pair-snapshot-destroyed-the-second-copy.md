@@ -17,6 +17,11 @@ A side copy of the directory was rejected: it doubles the space and the time in 
 
 **Cost.** Such a snapshot does not resume, and needs free space for the changed blocks.
 
-**Remaining.** With under about 128 MiB left, the standby gives up its previous copy, because the pair would otherwise never
-serve again. If its log is damaged or smaller than `log_size_mib`, the store is incomplete while the log is created
+**Without that space (7.5, fixed).** At first the standby gave up its copy with under about 128 MiB left, and after `ENOSPC` it
+asked for a full copy. It now does neither. The attempt fails, repeats every five leases, and `admin group` names the member. The
+pair does not serve until an administrator adds space or empties the directory. The first standby of a former single server is
+exempt: its copy has never counted. `group/interrupted_snapshot_in_group_of_two --small-disk` used to require the catch-up on the
+small disk. It now requires the intact copy, and the catch-up after the disk has grown.
+
+**Limit.** If the standby's log is damaged or smaller than `log_size_mib`, the store is incomplete while the log is created
 after the last chunk.

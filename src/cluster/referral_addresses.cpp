@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "net/address.h"
+#include "replication/driver/group_config.h"
 
 namespace rangefs {
 namespace {
@@ -28,9 +28,7 @@ ReferralAddresses::Resolutions ReferralAddresses::resolve_missing_names(
                    resolved.error().message);
       continue;
     }
-    for (const SocketAddress& numeric : *resolved) {
-      resolutions[address].push_back(format_endpoint(convert_to_endpoint(numeric)));
-    }
+    resolutions[address] = *resolved;
   }
   return resolutions;
 }
@@ -54,9 +52,23 @@ std::vector<std::string> ReferralAddresses::list_addresses(bool includes_host_na
   const auto add_address = [&](const std::string& address) {
     if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
   };
+  const bool has_remote_member = std::ranges::any_of(resolutions_, [](const auto& entry) {
+    return !std::ranges::all_of(entry.second, is_local_address);
+  });
+  std::vector<std::string> aliases;
   for (const std::string& address : configured_) {
-    if (is_resolved(address)) std::ranges::for_each(resolutions_[address], add_address);
+    if (!is_resolved(address)) continue;
+    const bool is_alias =
+        has_remote_member && is_loopback_alias(*parse_endpoint(address), resolutions_[address]);
+    if (is_alias) {
+      aliases.push_back(address);
+      continue;
+    }
+    for (const SocketAddress& numeric : resolutions_[address]) {
+      add_address(format_endpoint(convert_to_endpoint(numeric)));
+    }
   }
+  std::ranges::for_each(aliases, add_address);
   if (includes_host_names) std::ranges::for_each(configured_, add_address);
   return addresses;
 }

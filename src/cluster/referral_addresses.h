@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "net/address.h"
 
 namespace rangefs {
 
@@ -17,11 +18,12 @@ class ReferralAddresses {
   explicit ReferralAddresses(std::vector<std::string> configured);
 
   /// Every numeric address found so far. With `includes_host_names`, the host names follow them.
+  /// A name also replaces its loopback addresses, unless the whole group is on loopback.
   [[nodiscard]] std::vector<std::string> list_addresses(bool includes_host_names);
 
  private:
   /// Numeric addresses by configured address.
-  using Resolutions = std::map<std::string, std::vector<std::string>>;
+  using Resolutions = std::map<std::string, std::vector<SocketAddress>>;
 
   [[nodiscard]] Resolutions resolve_missing_names(Resolutions resolutions) const;
 

@@ -403,7 +403,8 @@ class AbandonedHistoryTest : public GroupDataTest, public testing::WithParamInte
       group_.get_etcd().kill();
       copy_directory(directory_.get_path("etcd"), group_.get_etcd().get_data_directory());
       group_.get_etcd().start();
-      for (const size_t index : {0, 1}) group_.start_member(index);
+      // Copied directories wait for every member.
+      group_.start_all();
       // A member whose log has a later epoch than etcd stays out.
       ASSERT_TRUE(wait_until([&] {
         const size_t primary = group_.wait_for_primary();
@@ -411,7 +412,7 @@ class AbandonedHistoryTest : public GroupDataTest, public testing::WithParamInte
         run_on_member(primary, {"admin", "switchover"});
         return false;
       }));
-      return;
+      return replace_disk(2);
     }
     replace_disk(1);
     group_.get_etcd().erase_data();

@@ -271,6 +271,30 @@ TEST_P(GroupMemberTest, AMajorityOfOldImagesWaitsForTheRecordedPosition) {
   EXPECT_LT(group_.measure_write_stall(), 3s);
 }
 
+TEST_P(GroupMemberTest, AMajorityServesAfterAPowerLossUnlessAllItsDisksAreCopies) {
+  standby_.disk.is_copied = true;
+  for (const bool are_all_copied : {true, false}) {
+    for (Node& node : group_.nodes) group_.crash_node(node);
+    other_standby_.disk.is_copied = are_all_copied;
+    for (Node* node : {&standby_, &other_standby_}) group_.start_node(*node);
+    EXPECT_EQ(group_.measure_write_stall() == kNever, are_all_copied);
+  }
+}
+
+TEST_P(GroupMemberTest, APreviousLeaseDelaysATakeoverOnlyWhileItsHolderMayServe) {
+  primary_.is_paused = true;
+  for (Node* node : {&standby_, &other_standby_}) {
+    group_.crash_node(*node);
+    node->previous_lease = GroupTiming::kMaxLease;
+    group_.start_node(*node);
+  }
+  EXPECT_EQ(group_.measure_write_stall(), kNever);
+  EXPECT_THAT(group_.describe_nodes(), testing::HasSubstr("may hold a lease of up to 60000 ms"));
+  group_.crash_node(primary_);
+  group_.start_node(primary_);
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+}
+
 TEST_P(GroupMemberTest, RecordsTheCommitPositionAtGrowingIntervals) {
   const uint64_t version = group_.etcd_state->version;
   group_.run_for(70s);

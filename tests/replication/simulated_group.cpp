@@ -50,8 +50,10 @@ void SimulatedGroup::set_standalone_data(Node& node) {
 void SimulatedGroup::start_node(Node& node) {
   if (node.member) return;
   node.process_id = random_() | 1;
-  GroupMemberOptions options{
-      .name = node.name, .process_id = node.process_id, .protocol_version = node.protocol_version};
+  GroupMemberOptions options{.name = node.name,
+                             .process_id = node.process_id,
+                             .protocol_version = node.protocol_version,
+                             .previous_lease = node.previous_lease};
   for (const Node& other : nodes) options.members.push_back(other.name);
   node.member = std::make_unique<GroupMember>(options, get_local_time(node));
 }
@@ -134,8 +136,11 @@ void SimulatedGroup::tick_node(Node& node) {
   for (const Node& peer : nodes) {
     node.member->get_packet_loss(peer.name).add_counts(node.segment_counts, kTickInterval);
   }
+  const bool is_log_stopped =
+      stops_log_before_handover && !node.member->get_planned_successor().empty();
   // Only a service logs entries that an earlier version cannot read. Version 1 needs no service.
-  if (node.promoted_epoch != 0 && (node.protocol_version == 1 || node.member->may_serve())) {
+  if (node.promoted_epoch != 0 && !is_log_stopped &&
+      (node.protocol_version == 1 || node.member->may_serve())) {
     for (int count = 0; count < entries_per_tick; ++count) {
       log.push_back(log.back() + 1);
       node.sent_byte_count += entry_size;
@@ -162,6 +167,7 @@ void SimulatedGroup::advance_node(Node& node) {
                                .durable_position = get_position(disk.log, disk.durable_count),
                                .is_promoted = node.is_promoted,
                                .is_out_of_space = node.is_out_of_space,
+                               .is_copied = disk.is_copied,
                                .sent_byte_count = node.sent_byte_count},
                               get_local_time(node));
   const Role role = node.member->get_role();

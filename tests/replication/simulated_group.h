@@ -22,6 +22,7 @@ class SimulatedGroup {
     size_t durable_count = 0;
     bool is_old_image = false;
     bool is_standalone = false;
+    bool is_copied = false;
   };
   struct Node {
     std::string name;
@@ -34,6 +35,7 @@ class SimulatedGroup {
     bool is_disk_stalled = false;
     bool is_out_of_space = false;
     uint32_t protocol_version = 1;  ///< Applies at the next `start_node`.
+    Duration previous_lease{};      ///< Likewise.
     double clock_rate = 1;
     Duration send_delay{};     ///< Added to each message to another node.
     Duration sync_duration{};  ///< Added to each sync of the log.
@@ -78,6 +80,8 @@ class SimulatedGroup {
   Duration etcd_request_delay{};
   uint64_t entry_size = 4096;
   int entries_per_tick = 1;
+  /// As ReplicaNode does. Otherwise a slow primary steps down with entries in flight.
+  bool stops_log_before_handover = false;
   uint64_t epoch_count = 0;  ///< How many epochs etcd has recorded.
   std::string violation;     ///< The first one.
 

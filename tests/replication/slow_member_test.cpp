@@ -252,6 +252,7 @@ TEST_P(SlowMemberTest, ALoadThatSlowsEveryPrimaryCausesOneHandover) {
 }
 
 TEST_P(SlowMemberTest, BurstsThatSlowEveryPrimaryMoveTheRoleAtMostOnceFromEachMember) {
+  group_.stops_log_before_handover = true;
   int handover_count = 0;
   for (int burst = 0; burst < 10; ++burst) {
     Node* primary = group_.find_serving_node();
@@ -263,8 +264,7 @@ TEST_P(SlowMemberTest, BurstsThatSlowEveryPrimaryMoveTheRoleAtMostOnceFromEachMe
     handover_count += group_.find_serving_node() != primary;
   }
   EXPECT_THAT(handover_count, testing::AnyOf(2, 3));
-  // With a slow disk, one elected member is replaced before it serves.
-  EXPECT_LE(group_.etcd_state->epoch, GetParam() == Resource::kDisk ? 5 : 4);
+  EXPECT_EQ(group_.etcd_state->epoch, 1 + handover_count);
 }
 
 TEST_P(SlowMemberTest, APrimaryThatIsSlowedByASurgeOfRequestsStays) {

@@ -25,6 +25,8 @@ GroupMember::GroupMember(GroupMemberOptions options, TimePoint now)
       load_(options_.timing.lag_tolerance / 2),
       // The previous process may have granted a lease just before it ended.
       election_not_before_(now + std::max(options_.timing.lease, options_.previous_lease)),
+      previous_lease_expiry_(now + options_.previous_lease),
+      non_primary_members_{options_.name},
       next_heartbeat_time_(now),
       timer_run_time_(now),
       resume_time_(now) {
@@ -53,6 +55,7 @@ GroupEffects GroupMember::run_timers(const DiskState& disk, TimePoint now) {
     is_disk_verified_ = true;
   }
 
+  expire_previous_lease(now);
   if (may_promote(now)) promote(now);
   yield_to_longer_log(now);
   std::optional<GroupState> desired;
@@ -141,6 +144,9 @@ void GroupMember::receive_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
     link.round_trip = std::max(now - heartbeat.echo_time - heartbeat.echo_delay, Duration{});
   }
   latest = heartbeat;
+  if (heartbeat.echo_process_id == options_.process_id && !heartbeat.is_primary) {
+    non_primary_members_.insert(heartbeat.sender);
+  }
   // An earlier version drops the fields that it does not know. None is set while it is in sync.
   if (heartbeat.state &&
       (heartbeat.protocol_version >= options_.protocol_version ||
@@ -177,6 +183,20 @@ void GroupMember::receive_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
 
 void GroupMember::postpone_election(TimePoint time) {
   election_not_before_ = std::max(election_not_before_, time);
+}
+
+// The lease ends early if its holder has provably stopped serving. A release or a log entry of the
+// current epoch shows that the primaries of all earlier epochs have.
+void GroupMember::expire_previous_lease(TimePoint now) {
+  if (!previous_lease_expiry_) return;
+  const bool has_no_holder =
+      is_state_usable() && (released_epoch_ == state_->epoch ||
+                            (non_primary_members_.contains(state_->primary) &&
+                             (disk_.tail.epoch == state_->epoch ||
+                              non_primary_members_.size() == options_.members.size())));
+  if (!has_no_holder && now < *previous_lease_expiry_) return;
+  previous_lease_expiry_.reset();
+  election_not_before_ = std::min(election_not_before_, now + options_.timing.lease);
 }
 
 void GroupMember::grant_lease(const Heartbeat& heartbeat, TimePoint now) {
@@ -323,6 +343,22 @@ std::string GroupMember::describe_unavailability(TimePoint now) const {
   if (is_etcd_key_missing_) {
     return "the group's etcd key is missing; stop all members, and then start them";
   }
+  for (const std::string& name : options_.members) {
+    const Heartbeat* peer = find_reachable_peer(name, now);
+    if (name == options_.name ? disk_.lacks_snapshot_space
+                              : peer != nullptr && peer->disk.lacks_snapshot_space) {
+      return fmt::format(
+          "{0} has no space for a snapshot beside its previous copy; add space, or back up the "
+          "primary and restart {0} with an empty data directory",
+          name);
+    }
+  }
+  if (has_primary && election_not_before_ > now + options_.timing.lease) {
+    return fmt::format(
+        "the primary {} may hold a lease of up to {} ms from this member's previous process; "
+        "waiting for its end, or for a restart of that member",
+        state_->primary, options_.previous_lease / std::chrono::milliseconds{1});
+  }
   if (has_primary) return fmt::format("the primary {} does not hold its lease", state_->primary);
   if (is_in_sync(options_.name, disk_) && disk_.tail.position < state_->min_commit_position) {
     return "this data directory lacks committed entries, so it is an older image; waiting for a "
@@ -349,6 +385,13 @@ std::string GroupMember::describe_unavailability(TimePoint now) const {
     return fmt::format(
         "waiting for a primary; after quorum commits, it must compare logs with the unreachable "
         "members: [{}]; start them, with an empty data directory if one has lost its disk",
+        fmt::join(unreachable, ", "));
+  }
+  if (disk_.is_copied && !is_disk_verified_ && !unreachable.empty()) {
+    return fmt::format(
+        "waiting for a primary; this data directory was copied, and may be older than those of the "
+        "unreachable members: [{}]; start them, with an empty data directory if one has lost its "
+        "disk",
         fmt::join(unreachable, ", "));
   }
   return fmt::format("{}; unreachable members: [{}]",

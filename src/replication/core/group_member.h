@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <tl/expected.hpp>
 #include <vector>
@@ -12,6 +13,9 @@
 namespace rangefs {
 
 struct GroupTiming {
+  /// No version accepts a longer `lease`.
+  static constexpr std::chrono::milliseconds kMaxLease{60000};
+
   /// How long a standby refrains from becoming primary after a heartbeat from the primary.
   Duration lease = std::chrono::milliseconds{1000};
   /// A standby that is silent or lags for this long leaves the in-sync set. Below `lease`.
@@ -132,6 +136,9 @@ class GroupMember {
 
   [[nodiscard]] const std::optional<GroupState>& get_state() const { return state_; }
   [[nodiscard]] bool is_etcd_available() const { return is_etcd_available_; }
+  [[nodiscard]] bool is_disk_verified() const { return is_disk_verified_; }
+  /// Whether a primary may still rely on `GroupMemberOptions::previous_lease`.
+  [[nodiscard]] bool has_previous_lease() const { return previous_lease_expiry_.has_value(); }
   /// The latest heartbeat of `name`, or null unless messages currently pass in both directions.
   [[nodiscard]] const Heartbeat* find_reachable_peer(const std::string& name, TimePoint now) const;
   /// A position that covers every entry that was acknowledged before `time`. Absent until the
@@ -191,6 +198,7 @@ class GroupMember {
 
   void adopt_state(const GroupState& state, TimePoint now);
   void postpone_election(TimePoint time);
+  void expire_previous_lease(TimePoint now);
   void grant_lease(const Heartbeat& heartbeat, TimePoint now);
   [[nodiscard]] std::vector<Heartbeat> make_heartbeats(TimePoint now);
   [[nodiscard]] bool is_in_sync(const std::string& name, const DiskState& disk) const;
@@ -264,6 +272,10 @@ class GroupMember {
   /// Nor claim an epoch before this one. An elected member may have to wait a lease before its
   /// promotion, and two rivals that each waited exactly as long would depose each other repeatedly.
   TimePoint claim_not_before_;
+  std::optional<TimePoint> previous_lease_expiry_;
+  /// The members that were not primary at some time since this process started. They hold no lease
+  /// of an earlier process.
+  std::set<std::string> non_primary_members_;
   Epoch lease_epoch_ = 0;
   TimePoint lease_expiry_;
   TimePoint primary_lease_time_;  ///< When the epoch began, or its primary last held its lease.

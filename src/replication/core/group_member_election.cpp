@@ -112,9 +112,11 @@ std::optional<GroupState> GroupMember::plan_claim(TimePoint now) const {
 // A restarted process cannot tell whether its disk was restored from an older image. It compares
 // its log with a verified replica, or with a majority of the in-sync set, as they were after the
 // last commit could have happened. A replica that is no longer configured counts as replaced.
+// A majority of only copied directories proves nothing: all may come from one backup.
 bool GroupMember::is_log_confirmed_by_peer(TimePoint now) const {
   size_t witness_count = 1;
   bool has_verified_witness = false;
+  bool has_original_disk = !disk_.is_copied;
   bool have_all_reported = true;
   for (const Replica& replica : state_->in_sync) {
     if (replica.name == options_.name || !is_configured(replica.name)) continue;
@@ -125,9 +127,11 @@ bool GroupMember::is_log_confirmed_by_peer(TimePoint now) const {
       if (peer->disk.tail > disk_.tail) return false;
       ++witness_count;
       has_verified_witness |= peer->is_disk_verified;
+      has_original_disk |= !peer->disk.is_copied;
     }
   }
-  return has_verified_witness || 2 * witness_count > state_->in_sync.size() || have_all_reported;
+  return has_verified_witness || have_all_reported ||
+         (has_original_disk && 2 * witness_count > state_->in_sync.size());
 }
 
 // One replica may lag, and one that is not verified may be an older image of its disk. So any two

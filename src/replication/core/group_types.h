@@ -62,6 +62,10 @@ struct DiskState {
   /// The store does not open, and counts as empty. Its files may still be the last copy.
   bool is_damaged = false;
   std::string damaged_store_id;  ///< Empty if unknown. Not in heartbeats.
+  /// The files were copied into place, and have not been verified since. They may be a backup.
+  bool is_copied = false;
+  /// A snapshot does not fit beside this store, which no third member can replace meanwhile.
+  bool lacks_snapshot_space = false;
   /// What this process has passed to its log streams as primary; not in heartbeats. The position
   /// defaults to that of `tail`.
   std::optional<uint64_t> sent_position;

@@ -82,8 +82,9 @@ class ConfigTable {
                                           int64_t minimum = 100) const {
     if (!table_->contains(key)) return fallback;
     const std::optional<int64_t> value = (*table_)[key].value_exact<int64_t>();
-    if (!value || *value < minimum || *value > 60000) {
-      reject(key, fmt::format("must be between {} and 60000", minimum));
+    if (!value || *value < minimum || *value > GroupTiming::kMaxLease.count()) {
+      reject(key,
+             fmt::format("must be between {} and {}", minimum, GroupTiming::kMaxLease.count()));
     }
     return std::chrono::milliseconds{*value};
   }
@@ -192,6 +193,7 @@ GroupConfig parse_group(const toml::table& root, const std::filesystem::path& di
     MemberConfig member{entry.get_name(), entry.get_endpoint("address", kDefaultReplicationPort)};
     member.listen_address =
         entry.get_endpoint("listen", member.address.port, format_endpoint(member.address));
+    member.has_listen_key = node.as_table()->contains("listen");
     member.nfs_address = format_endpoint(entry.get_endpoint(
         "nfs_address", kNfsPort, format_endpoint({member.address.host, kNfsPort})));
     for (const MemberConfig& other : config.members) {
@@ -221,6 +223,11 @@ const MemberConfig* GroupConfig::find_member(const std::string& member_name) con
     return entry.name == member_name;
   });
   return member == members.end() ? nullptr : &*member;
+}
+
+bool is_loopback_alias(const Endpoint& endpoint, const std::vector<SocketAddress>& addresses) {
+  return endpoint.host != "localhost" && !IpNetwork::parse(endpoint.host) &&
+         std::ranges::all_of(addresses, is_local_address);
 }
 
 tl::expected<GroupConfig, std::string> load_group_config(const std::filesystem::path& path) {

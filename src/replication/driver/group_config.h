@@ -16,6 +16,7 @@ struct MemberConfig {
   Endpoint address;         ///< Where the other members connect.
   Endpoint listen_address;  ///< Where the member binds. Defaults to `address`.
   std::string nfs_address;  ///< Where clients connect. Defaults to port 2049 of `address`.
+  bool has_listen_key = false;
 };
 
 /// The group configuration file, described in docs/replication.md.
@@ -35,6 +36,10 @@ struct GroupConfig {
   /// The key of the GroupState, for EtcdClient.
   [[nodiscard]] std::string get_state_key() const { return "/groups/" + name; }
 };
+
+/// Whether `endpoint` is a host name whose `addresses` are all on loopback. Debian's /etc/hosts
+/// maps a host's own name to 127.0.1.1, while other hosts resolve it to a reachable address.
+bool is_loopback_alias(const Endpoint& endpoint, const std::vector<SocketAddress>& addresses);
 
 /// Reads and validates the file and its secret. An error names the file and the key. Relative
 /// paths in the file are relative to its directory.

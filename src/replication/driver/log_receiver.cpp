@@ -56,6 +56,7 @@ NetResult<std::optional<LogPosition>> receive_log(const LogReceiver& receiver, H
     const auto batch = stream.complete_batch(*message, timeout);
     RANGEFS_RETURN_IF_ERROR(batch);
     if (!connector.joinable() && batch->stream_id != 0) {
+      receiver.disk.set_lacks_snapshot_space(false);
       hello.stream_id = batch->stream_id;
       connector =
           std::jthread(open_further_channels, std::cref(receiver.network), hello, std::ref(stream));
@@ -79,17 +80,22 @@ NetResult<std::optional<LogPosition>> receive_log(const LogReceiver& receiver, H
 NetResult<void> receive_snapshot(const LogReceiver& receiver, const std::string& primary,
                                  Channel& channel, bool needs_full_copy) {
   uint32_t primary_version = 0;
+  const DiskState disk = receiver.disk.get_state();
+  bool keeps_store = receiver.keeps_store_during_snapshot && (!disk.is_empty() || disk.is_damaged);
   receiver.coordinator.update_member([&](GroupMember& member, TimePoint now) {
     const Heartbeat* heartbeat = member.find_reachable_peer(primary, now);
     if (heartbeat != nullptr) primary_version = heartbeat->protocol_version;
+    // The first standby of a former single server has never held a copy that counted.
+    if (member.get_state()->is_single_copy) keeps_store = false;
   });
   if (primary_version == 0) return make_net_error(EAGAIN, "its heartbeats do not arrive");
   const auto convert_error = [](const IoError& error) {
     return NetError{error.kind == IoErrorKind::kNoSpace ? ENOSPC : EIO, error.message};
   };
-  const auto installer = receiver.disk.create_installer(needs_full_copy).map_error(convert_error);
+  const auto installer =
+      receiver.disk.create_installer(needs_full_copy && !keeps_store).map_error(convert_error);
   RANGEFS_RETURN_IF_ERROR(installer);
-  if (receiver.keeps_store_during_snapshot && !needs_full_copy) (*installer)->keep_previous_store();
+  if (keeps_store) (*installer)->keep_previous_store();
   // Version 1 cannot read the manifest. Without one it sends every file.
   const std::string_view manifest =
       primary_version > 1 ? std::string_view{(*installer)->get_manifest()} : std::string_view{};
@@ -104,8 +110,12 @@ NetResult<void> receive_snapshot(const LogReceiver& receiver, const std::string&
     }
     receiver.coordinator.report_catch_up(receiver.name, &chunk->progress);
     const auto is_complete = (*installer)->install_chunk(chunk->bytes).map_error(convert_error);
+    if (!is_complete && is_complete.error().error_number == ENOSPC) {
+      receiver.disk.set_lacks_snapshot_space(keeps_store);
+    }
     RANGEFS_RETURN_IF_ERROR(is_complete);
     if (*is_complete) {
+      receiver.disk.set_lacks_snapshot_space(false);
       spdlog::info("installed a snapshot of {} files and {} MiB", chunk->progress.copied_file_count,
                    chunk->progress.byte_count >> 20);
       return {};
@@ -163,7 +173,9 @@ IoResult<> LogReceiver::follow_primary(const Role& role, const std::stop_token& 
       logged_message = result.error().message;
       spdlog::warn("cannot follow the primary {}: {}", role.primary, logged_message);
     }
-    coordinator.wait_until(stop_token, retry_delay, [](const GroupMember&) { return false; });
+    // Each such attempt fills the disk again.
+    const Duration delay = disk.get_state().lacks_snapshot_space ? 5 * timing.lease : retry_delay;
+    coordinator.wait_until(stop_token, delay, [](const GroupMember&) { return false; });
     retry_delay = std::min(2 * retry_delay, timing.standby_timeout);
   }
   return {};

@@ -130,7 +130,10 @@ NetResult<void> LogSender::answer_requests(Subscriber& subscriber) {
     }
     IoResult<LogBatch> batch = store_.read_batch(log_request.cursor);
     if (batch) return send_log(subscriber, std::move(*batch));
-    if (batch.error().kind != IoErrorKind::kNotInLog) return convert_error(batch.error());
+    // A snapshot does not need the unreadable part of the log.
+    if (batch.error().kind != IoErrorKind::kNotInLog) {
+      spdlog::warn("cannot send the log to {}: {}", subscriber.replica.name, batch.error().message);
+    }
     const std::optional<LogPosition> fork = store_.find_fork_position(log_request.cursor.position);
     if (fork && log_request.can_rewind) {
       RANGEFS_RETURN_IF_ERROR(channel.send_value(PeerMessageType::kRewind, *fork, timing_.lease));

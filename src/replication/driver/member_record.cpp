@@ -1,6 +1,8 @@
 #include "replication/driver/member_record.h"
 
 #include <absl/strings/escaping.h>
+#include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "replication/driver/group_config.h"
@@ -11,8 +13,8 @@
 
 namespace rangefs {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberRecord, format_version, group_config_path, store_id,
-                                   lease_milliseconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberRecord, format_version, group_config_path,
+                                                store_id, lease_milliseconds, fingerprint)
 
 namespace {
 
@@ -39,6 +41,16 @@ IoResult<> add_missing_record(const std::filesystem::path& data_directory) {
 }
 
 }  // namespace
+
+// `cp` over an existing directory rewrites every file in place. `rsync` replaces the changed ones.
+std::string read_directory_fingerprint(const std::filesystem::path& data_directory) {
+  struct statx identity {};
+  struct statx log {};
+  statx(AT_FDCWD, (data_directory / kIdentityFileName).c_str(), 0, STATX_CTIME, &identity);
+  statx(AT_FDCWD, (data_directory / "log").c_str(), 0, STATX_BTIME, &log);
+  return fmt::format("{}.{:09} {}.{:09}", identity.stx_ctime.tv_sec, identity.stx_ctime.tv_nsec,
+                     log.stx_btime.tv_sec, log.stx_btime.tv_nsec);
+}
 
 IoResult<MemberRecord> read_member_record(const std::filesystem::path& data_directory) {
   return read_json_file<MemberRecord>(data_directory / kRecordFileName);

@@ -7,6 +7,8 @@
 
 namespace rangefs {
 
+inline constexpr const char* kIdentityFileName = "replica.json";
+
 /// What later processes of a data directory must know about its membership. It is not part of
 /// replica.json, which an administrator deletes to serve the directory alone.
 struct MemberRecord {
@@ -15,8 +17,14 @@ struct MemberRecord {
   std::string store_id;  ///< Of the group. Empty until the directory holds a copy.
   /// The longest primary lease that a process of this directory may have outstanding.
   int64_t lease_milliseconds = 0;
+  /// Differs in a copy of the directory. See `read_directory_fingerprint`.
+  std::string fingerprint;
   bool operator==(const MemberRecord&) const = default;
 };
+
+/// The inode timestamps of a member's directory that no copying tool can preserve. An image of the
+/// whole file system does preserve them.
+std::string read_directory_fingerprint(const std::filesystem::path& data_directory);
 
 /// The default record if the directory has none.
 IoResult<MemberRecord> read_member_record(const std::filesystem::path& data_directory);

@@ -5,13 +5,13 @@
 
 #include <random>
 
+#include "replication/core/group_member.h"
 #include "replication/driver/json_file.h"
 #include "wire/xdr.h"
 
 namespace rangefs {
 namespace {
 
-constexpr const char* kIdentityFileName = "replica.json";
 constexpr uint32_t kIdentityFormatVersion = 1;
 
 struct Identity {
@@ -49,6 +49,8 @@ IoResult<std::unique_ptr<ReplicaDisk>> ReplicaDisk::open(const std::filesystem::
   auto record = read_member_record(directory);
   RANGEFS_RETURN_IF_ERROR(record);
   std::unique_ptr<ReplicaDisk> replica(new ReplicaDisk);
+  replica->is_copied_ = identity->has_joined && !record->fingerprint.empty() &&
+                        record->fingerprint != read_directory_fingerprint(directory);
   replica->record_ = std::move(*record);
   replica->directory_ = directory;
   replica->group_ = group;
@@ -67,6 +69,8 @@ IoResult<std::unique_ptr<ReplicaDisk>> ReplicaDisk::open(const std::filesystem::
 DiskState ReplicaDisk::get_state() const {
   const std::lock_guard lock(mutex_);
   DiskState state = state_;
+  state.is_copied = is_copied_;
+  state.lacks_snapshot_space = lacks_snapshot_space_;
   if (store_) {
     state.durable_position = store_->get_local_durable_position();
     const LogPosition position = store_->get_last_position();
@@ -111,6 +115,9 @@ IoResult<> ReplicaDisk::reopen_store() {
   is_store_unusable_ = !store;
   // Without the mutex, which a running source takes.
   if (store) (*store)->set_repair_source(repair_source_);
+  std::unique_lock record_lock(record_mutex_);
+  const std::string recorded_store_id = record_.store_id;
+  record_lock.unlock();
   std::unique_lock lock(mutex_);
   state_ = {.is_ready = true, .disk_id = state_.disk_id};
   if (store) {
@@ -119,27 +126,41 @@ IoResult<> ReplicaDisk::reopen_store() {
     state_.store_id = absl::BytesToHexString(std::string{view_bytes(store_->get_store_id())});
   } else if (store.error().kind == IoErrorKind::kCorrupt) {
     state_.is_damaged = true;
-    state_.damaged_store_id = record_.store_id;
+    state_.damaged_store_id = recorded_store_id;
   }
   lock.unlock();
   return has_joined_ && !get_state().is_empty() ? record_store_id() : IoResult<>{};
 }
 
 IoResult<> ReplicaDisk::record_store_id() {
-  MemberRecord record = record_;
-  record.store_id = state_.store_id;
-  return update_record(std::move(record));
+  return update_record([&](MemberRecord& record) { record.store_id = state_.store_id; });
+}
+
+Duration ReplicaDisk::get_previous_lease() const {
+  const std::lock_guard lock(record_mutex_);
+  // Versions up to 0.3.0 recorded none.
+  if (has_joined_ && record_.lease_milliseconds == 0) return GroupTiming::kMaxLease;
+  return std::chrono::milliseconds{record_.lease_milliseconds};
 }
 
 IoResult<> ReplicaDisk::record_settings(const std::filesystem::path& group_config_path,
                                         Duration lease) {
-  MemberRecord record = record_;
-  record.group_config_path = group_config_path;
-  record.lease_milliseconds = std::chrono::ceil<std::chrono::milliseconds>(lease).count();
-  return update_record(std::move(record));
+  return update_record([&](MemberRecord& record) {
+    record.group_config_path = group_config_path;
+    record.lease_milliseconds = std::chrono::ceil<std::chrono::milliseconds>(lease).count();
+  });
 }
 
-IoResult<> ReplicaDisk::update_record(MemberRecord record) {
+IoResult<> ReplicaDisk::record_verification() {
+  is_copied_ = false;
+  return update_record([](MemberRecord&) {});
+}
+
+IoResult<> ReplicaDisk::update_record(absl::FunctionRef<void(MemberRecord&)> change) {
+  const std::lock_guard lock(record_mutex_);
+  MemberRecord record = record_;
+  change(record);
+  if (!is_copied_) record.fingerprint = read_directory_fingerprint(directory_);
   if (record != record_) RANGEFS_RETURN_IF_ERROR(write_member_record(directory_, record));
   record_ = std::move(record);
   return {};

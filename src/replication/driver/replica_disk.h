@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
 #include <filesystem>
 #include <memory>
 #include <mutex>
@@ -14,7 +17,8 @@ namespace rangefs {
 uint64_t generate_random_id();
 
 /// The data directory of a group member: its store, and its identity in the file replica.json.
-/// `get_state` and `get_slot` are thread-safe; one thread makes all other calls.
+/// `get_state`, `get_slot`, `record_settings` and `record_verification` are thread-safe; one thread
+/// makes all other calls.
 class ReplicaDisk {
  public:
   /// Locks the directory and opens or initializes its store.
@@ -45,18 +49,21 @@ class ReplicaDisk {
   /// Durably selects a new disk ID, so that no in-sync set includes this copy.
   IoResult<> discard_identity();
 
-  [[nodiscard]] Duration get_recorded_lease() const {
-    return std::chrono::milliseconds{record_.lease_milliseconds};
-  }
+  void set_lacks_snapshot_space(bool lacks_space) { lacks_snapshot_space_ = lacks_space; }
+
+  /// The longest primary lease that an earlier process of this directory may have granted.
+  [[nodiscard]] Duration get_previous_lease() const;
   /// Durably sets these fields of the MemberRecord.
   IoResult<> record_settings(const std::filesystem::path& group_config_path, Duration lease);
+  /// Durably clears `DiskState::is_copied`.
+  IoResult<> record_verification();
 
  private:
   ReplicaDisk() = default;
   void close_store();
   IoResult<> write_identity(uint64_t disk_id, bool has_joined);
   IoResult<> record_store_id();
-  IoResult<> update_record(MemberRecord record);
+  IoResult<> update_record(absl::FunctionRef<void(MemberRecord&)> change);
 
   std::filesystem::path directory_;
   std::string group_;
@@ -66,8 +73,11 @@ class ReplicaDisk {
   std::unique_ptr<LogStore> store_;
   StoreSlot slot_;
   RepairSource repair_source_;
-  DiskState state_;  ///< Without the positions while `store_` is open.
+  DiskState state_;                  ///< Without the positions while `store_` is open.
+  mutable std::mutex record_mutex_;  ///< Held during I/O, unlike `mutex_`.
   MemberRecord record_;
+  std::atomic<bool> is_copied_ = false;
+  std::atomic<bool> lacks_snapshot_space_ = false;
   bool has_joined_ = false;
   bool is_promoted_ = false;
   bool is_store_unusable_ = false;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "net/socket.h"
 #include "replication/driver/log_receiver.h"
 
@@ -12,6 +14,21 @@ void wait_for_stop(const std::stop_token& stop_token) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any().wait(lock, stop_token, [] { return false; });
+}
+
+Endpoint select_listen_address(const GroupConfig& config, const MemberConfig& member) {
+  if (member.has_listen_key) return member.listen_address;
+  const auto own = resolve_endpoint(member.address);
+  if (!own || !is_loopback_alias(member.address, *own)) return member.address;
+  std::vector<SocketAddress> peers;
+  for (const MemberConfig& other : config.members) {
+    if (&other == &member) continue;
+    if (const auto resolved = resolve_endpoint(other.address)) peers.push_back(resolved->front());
+  }
+  if (!peers.empty() && std::ranges::all_of(peers, is_local_address)) return member.address;
+  const bool has_ipv6_peer = std::ranges::any_of(
+      peers, [](const SocketAddress& peer) { return peer.storage.ss_family == AF_INET6; });
+  return {has_ipv6_peer ? "::" : "0.0.0.0", member.address.port};
 }
 
 }  // namespace
@@ -31,7 +48,7 @@ tl::expected<std::unique_ptr<ReplicaNode>, std::string> ReplicaNode::start(
   auto disk =
       ReplicaDisk::open(options.data_directory, config->name, std::move(options.store_options));
   if (!disk) return tl::make_unexpected(disk.error().message);
-  auto listener = listen_on(member->listen_address);
+  auto listener = listen_on(select_listen_address(*config, *member));
   if (!listener) return tl::make_unexpected("replication: " + listener.error().message);
 
   std::unique_ptr<ReplicaNode> node(new ReplicaNode);
@@ -41,8 +58,7 @@ tl::expected<std::unique_ptr<ReplicaNode>, std::string> ReplicaNode::start(
   node->listener_ = std::move(*listener);
   node->disk_ = std::move(*disk);
   node->config_path_ = absolute(options.group_config_path);
-  const Duration previous_lease = node->disk_->get_recorded_lease();
-  node->previous_lease_expiry_ = BootClock::now() + previous_lease;
+  const Duration previous_lease = node->disk_->get_previous_lease();
   const auto recorded = node->disk_->record_settings(
       node->config_path_, std::max(previous_lease, node->config_.timing.lease));
   if (!recorded) return tl::make_unexpected(recorded.error().message);
@@ -66,6 +82,23 @@ void ReplicaNode::run() {
   disk_->set_repair_source(std::bind_front(&RepairClient::fetch_repair_data, repair_client_.get()));
   coordinator_->start(*network_);
   role_thread_ = std::jthread([this](const std::stop_token& token) { run_roles(token); });
+  record_thread_ = std::jthread(std::bind_front(&ReplicaNode::run_record_updates, this));
+}
+
+// After a failure, the next process only waits longer than necessary.
+void ReplicaNode::run_record_updates(const std::stop_token& stop_token) {
+  const auto wait_for_member = [&](Coordinator::Predicate predicate) {
+    while (!coordinator_->wait_until(stop_token, GroupTiming::kMaxLease, predicate)) {
+      if (stop_token.stop_requested()) return false;
+    }
+    return true;
+  };
+  if (wait_for_member(std::mem_fn(&GroupMember::is_disk_verified))) {
+    static_cast<void>(disk_->record_verification());
+  }
+  if (wait_for_member(std::not_fn(&GroupMember::has_previous_lease))) {
+    static_cast<void>(disk_->record_settings(config_path_, config_.timing.lease));
+  }
 }
 
 void ReplicaNode::stop() {
@@ -73,12 +106,10 @@ void ReplicaNode::stop() {
   is_stopping_ = true;
   static_cast<void>(switch_over({}));  // Fails on a standby, or if nobody can take over.
   role_thread_ = {};
+  record_thread_ = {};
   disk_->set_repair_source({});
   coordinator_->stop();
   network_.reset();
-  if (BootClock::now() < previous_lease_expiry_) return;
-  // After a failure, the next process only waits longer than necessary.
-  static_cast<void>(disk_->record_settings(config_path_, config_.timing.lease));
 }
 
 IoResult<std::shared_ptr<StoreSlot::Reference>> ReplicaNode::acquire_current_store() {

@@ -64,6 +64,8 @@ class ReplicaNode {
  private:
   ReplicaNode() = default;
   void run_roles(const std::stop_token& stop_token);
+  /// Removes each restriction from the MemberRecord once it has ended.
+  void run_record_updates(const std::stop_token& stop_token);
   IoResult<> run_primary(Epoch epoch, const std::stop_token& stop_token);
   /// Returns when `stop_token` is stopped. Steps down if `store` stops accepting writes meanwhile.
   void watch_primary_store(LogStore& store, const std::stop_token& stop_token);
@@ -71,7 +73,6 @@ class ReplicaNode {
 
   GroupConfig config_;
   std::filesystem::path config_path_;
-  TimePoint previous_lease_expiry_;
   std::string name_;
   ReplicaNodeHooks hooks_;
   UniqueFd listener_;
@@ -85,6 +86,7 @@ class ReplicaNode {
   std::string successor_;
   std::atomic<bool> is_stopping_ = false;
   std::jthread role_thread_;
+  std::jthread record_thread_;
 };
 
 }  // namespace rangefs

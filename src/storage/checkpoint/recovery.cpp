@@ -40,6 +40,16 @@ bool needs_legacy_files(const AppliedState& state) {
                      [](const auto& entry) { return entry.second.value->legacy_size > 0; });
 }
 
+IoResult<> replay_frames(AppliedState& state, LogPosition max_position,
+                         absl::FunctionRef<void(const Frame&)> on_frame) {
+  const LogAnchor anchor = state.header.anchor;
+  return LogFile{state.disk, anchor}.replay_frames(anchor, [&](const Frame& frame) {
+    on_frame(frame);
+    state.apply_mutations(frame.get_payload(), max_position);
+    return state.publish_changes();
+  });
+}
+
 }  // namespace
 
 std::unique_ptr<AppliedState> make_empty_state(Disk& disk, const StoreOptions& options) {
@@ -63,11 +73,7 @@ IoResult<std::unique_ptr<AppliedState>> load_applied_state(Disk& disk,
 }
 
 IoResult<> replay_into_state(AppliedState& state, LogPosition max_position) {
-  const LogAnchor anchor = state.header.anchor;
-  return LogFile{state.disk, anchor}.replay_frames(anchor, [&](const Frame& frame) {
-    state.apply_mutations(frame.get_payload(), max_position);
-    return state.publish_changes();
-  });
+  return replay_frames(state, max_position, [](const Frame&) {});
 }
 
 uint64_t make_log_salt(uint64_t old_salt, uint64_t random_value) {
@@ -96,9 +102,18 @@ IoResult<> rewind_store(Disk& disk, LogPosition position, const StoreOptions& op
     return make_io_error(IoErrorKind::kNotInLog, "the checkpoint of {} is past position {}",
                          disk.get_name(), position);
   }
-  RANGEFS_RETURN_IF_ERROR(replay_into_state(**state, position));
+  const LogAnchor anchor = header.anchor;
+  std::optional<uint64_t> fork_offset;
+  if (anchor.cursor.position == position) fork_offset = anchor.log_offset;
+  RANGEFS_RETURN_IF_ERROR(replay_frames(**state, position, [&](const Frame& frame) {
+    if (frame.last.position == position) fork_offset = frame.get_end_offset();
+  }));
+  // A new salt invalidates the discarded frames. If no frame spans the fork, the log continues
+  // there, and the earlier frames stay readable for a standby that lacks them.
+  header.anchor.log_offset = fork_offset.value_or(anchor.log_offset);
   header.anchor.log_salt =
-      make_log_salt(header.anchor.log_salt, make_random_source(options.random_seed)());
+      fork_offset ? anchor.log_salt + 1
+                  : make_log_salt(anchor.log_salt, make_random_source(options.random_seed)());
   return write_first_checkpoint(**state);
 }
 

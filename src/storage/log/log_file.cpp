@@ -147,17 +147,21 @@ IoResult<> LogFile::read_blocks(uint64_t log_offset, std::span<char> output) con
   return {};
 }
 
-std::optional<Frame> LogFile::decode_header(const char* data, uint64_t log_offset) const {
+std::optional<Frame> LogFile::decode_header(const char* data, uint64_t log_offset,
+                                            uint64_t max_rewind_count) const {
   XdrReader reader{{data, Frame::kHeaderSize}};
   const auto header = reader.read_value<FrameHeader>();
   const Frame frame{
       .payload_size = header.payload_size, .log_offset = log_offset, .last = header.last};
   if (header.magic != kFrameMagic || header.log_offset != log_offset ||
-      frame.get_size() > get_max_frame_size() ||
-      reader.read_value<uint64_t>() != compute_checksum({data, kChecksumOffset}, salt_)) {
+      frame.get_size() > get_max_frame_size()) {
     return std::nullopt;
   }
-  return frame;
+  const auto checksum = reader.read_value<uint64_t>();
+  for (uint64_t count = 0; count <= max_rewind_count; ++count) {
+    if (checksum == compute_checksum({data, kChecksumOffset}, salt_ - count)) return frame;
+  }
+  return std::nullopt;
 }
 
 IoResult<Frame> LogFile::reload_frames(std::span<const Frame> frames) const {
@@ -190,7 +194,8 @@ IoResult<> LogFile::visit_earlier_frames(uint64_t end_offset,
     const uint64_t window_end_offset = end_offset;
     for (uint64_t offset = end_offset; offset > window_offset;) {
       offset -= kBlockSize;
-      const auto frame = decode_header(window.get() + (offset - window_offset), offset);
+      const auto frame =
+          decode_header(window.get() + (offset - window_offset), offset, kMaxRewindCount);
       if (!frame || frame->get_end_offset() != end_offset) continue;
       if (later_frame) later_frame->previous = frame->last;
       if (later_frame && !visitor(*later_frame)) return {};

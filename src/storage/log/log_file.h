@@ -55,6 +55,9 @@ struct Frame {
 /// Reads and writes frames in the circular log of a disk. Thread-safe.
 class LogFile {
  public:
+  /// Each rewind adds 1 to the salt. `visit_earlier_frames` reads back through this many.
+  static constexpr uint64_t kMaxRewindCount = 16;
+
   LogFile(Disk& disk, const LogAnchor& anchor)
       : disk_(disk),
         salt_(anchor.log_salt),
@@ -89,7 +92,7 @@ class LogFile {
   IoResult<Frame> reload_frames(std::span<const Frame> frames) const;
   /// Durably records, apart from the log, that the frames up to `log_offset` are durable.
   IoResult<> write_mark(uint64_t log_offset) const;
-  /// The same without a sync, which is enough if only the process ends.
+  /// The same in a second file. Ignores a failure.
   void write_mark_copy(uint64_t log_offset) const;
   /// Visits the intact frames that follow the checkpoint, and returns the offset after them.
   IoResult<uint64_t> visit_frames(const LogAnchor& anchor,
@@ -118,7 +121,8 @@ class LogFile {
   /// Fails if the log is known to have continued past the damaged frame at `log_offset`.
   IoResult<> check_log_end(uint64_t log_offset, uint64_t limit_offset) const;
   /// The frame that the header at `data` describes, if it was written for `log_offset`.
-  [[nodiscard]] std::optional<Frame> decode_header(const char* data, uint64_t log_offset) const;
+  [[nodiscard]] std::optional<Frame> decode_header(const char* data, uint64_t log_offset,
+                                                   uint64_t max_rewind_count = 0) const;
 
   Disk& disk_;
   const uint64_t salt_;

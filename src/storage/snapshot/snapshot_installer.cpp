@@ -1,5 +1,3 @@
-#include <spdlog/spdlog.h>
-
 #include "storage/checkpoint/recovery.h"
 #include "storage/log/log_file.h"
 #include "storage/restore_mark_row.h"
@@ -105,9 +103,9 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
                            "snapshot chunk {} is of the wrong format version", chunk->index);
     }
     if (keeps_previous_store_ && !has_space_for_chunk()) {
-      spdlog::warn("{} has no space to keep its previous store during the snapshot",
-                   disk_->get_name());
-      RANGEFS_RETURN_IF_ERROR(discard_previous_store(false));
+      return make_io_error(IoErrorKind::kNoSpace,
+                           "{} has no space to keep its previous store during the snapshot",
+                           disk_->get_name());
     }
     RANGEFS_RETURN_IF_ERROR(is_for_replica ? apply_replica_operations(chunk->operations)
                                            : apply_operations(chunk->operations));

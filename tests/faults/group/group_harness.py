@@ -168,7 +168,7 @@ class Group:
         if self.run_etcdctl("del", "/rangefs/groups/main").stdout.strip() != "1":
             raise HarnessError("etcdctl did not delete /rangefs/groups/main")
 
-    def start_members(self, names, program=PROGRAM, is_single_server=False):
+    def start_members(self, names, program=PROGRAM, is_single_server=False, wrapper=()):
         for name in names:
             command = [program, "serve", f"--data-dir={self.directory / name}", "--threads=2"]
             command += [f"--listen={get_address(name)}:2049", *self.serve_options]
@@ -182,7 +182,7 @@ class Group:
                 environment["DISK_FAULT_FILE"] = f"{self.directory}/{name}.fault"
                 environment["DISK_FAULT_DIRECTORY"] = f"{self.directory}/{name}"
             self.start_process(
-                name, command, group=BASE_GROUP_ID + get_index(name), env=environment
+                name, [*wrapper, *command], group=BASE_GROUP_ID + get_index(name), env=environment
             )
 
     def enable_disk_faults(self):

@@ -2,8 +2,8 @@
 """The standby of a pair is killed during a snapshot. Its files are unchanged, and it catches up.
 
 b returns with an image from before the ledger was overwritten. With --small-disk, b has no space
-for both versions, and the snapshot must complete without an interruption. --control also leaves
-the interruption out.
+for both versions: it must keep its copy, say so, and catch up once its disk has grown. --control
+leaves the interruption out.
 """
 
 import os
@@ -53,6 +53,14 @@ def run_test(group):
         group.restore_network()
         if export_ledger(group, "previous") != previous_data:
             return False, "b has the ledger of its image", "it has another or none"
+    if not IS_CONTROL and HAS_SMALL_DISK:
+        group.start_members("b")
+        wait_until(lambda: "no space" in group.read_log("b"), "b's report")
+        group.kill_processes("b")
+        if export_ledger(group, "previous") != previous_data:
+            return False, "b has the ledger of its image", "it has another or none"
+    if HAS_SMALL_DISK:
+        subprocess.run(["mount", "-o", "remount,size=600m", paths[1]], check=True, timeout=20)
     log_size = len(group.read_log("b"))
     group.start_members("b")
 

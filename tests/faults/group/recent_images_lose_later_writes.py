@@ -1,8 +1,14 @@
 #!/usr/bin/env python3
 """Two of three members return with images that are newer than the commit position in etcd.
 
-The images are taken while the group is idle. --control gives only a its image.
+The images are taken while the group is idle, and are restored as new directories. With --overwrite
+they are copied over the existing files. With --block-level only the files that differ get their old
+contents, in place, as after a rollback of the device. --control gives only a its image.
 """
+
+import filecmp
+import subprocess
+import sys
 
 from group_harness import IS_CONTROL, poll_until, run_scenario
 
@@ -10,6 +16,19 @@ from group_harness import IS_CONTROL, poll_until, run_scenario
 def write_ledger(group, data):
     with group.connect_client() as client, client.open("ledger", "c+") as ledger:
         ledger.write(0, data)
+
+
+def restore_image(group, name):
+    image, directory = group.directory / f"image-{name}", group.directory / name
+    if "--overwrite" in sys.argv:
+        subprocess.run(["cp", "-aT", image, directory], check=True, timeout=60)
+    elif "--block-level" in sys.argv:
+        for source in image.rglob("*"):
+            target = directory / source.relative_to(image)
+            if source.is_file() and not filecmp.cmp(source, target, shallow=False):
+                target.write_bytes(source.read_bytes())
+    else:
+        group.copy_data(image.name, name)
 
 
 def run_test(group):
@@ -20,11 +39,13 @@ def run_test(group):
     write_ledger(group, b"new")
     group.kill_processes("abc")
     for name in "a" if IS_CONTROL else "ab":
-        group.copy_data(f"image-{name}", name)
+        restore_image(group, name)
     group.start_members("ab")
-    expected = "b'new', or no service"
-    if not poll_until(lambda: group.find_primary(candidates="ab"), 20):
-        return True, expected, "no service"
+    expected = "b'new', at the latest when c returns"
+    timeout = 5 if "--overwrite" in sys.argv else 20
+    if not poll_until(lambda: group.find_primary(candidates="ab"), timeout):
+        group.start_members("c")
+        group.wait_for_primary()
     with group.connect_client() as client, client.open("ledger", "r") as ledger:
         data = ledger.read(0, 3)
     return data == b"new", expected, str(data)

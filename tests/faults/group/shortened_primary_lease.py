@@ -3,13 +3,20 @@
 
 primary_lease_milliseconds is changed from 10000 to 1000 in group.toml. The primary is cut off just
 before the standbys restart. --control restarts them without the change. With --from-release,
-0.3.0 runs until that restart.
+0.3.0 runs until that restart. It records no lease, so the standbys may wait for the primary.
 """
 
 import os
 import sys
 
-from group_harness import IS_CONTROL, PROGRAM, call_with_timeout, make_record, run_scenario
+from group_harness import (
+    IS_CONTROL,
+    PROGRAM,
+    call_with_timeout,
+    make_record,
+    poll_until,
+    run_scenario,
+)
 
 
 def run_test(group):
@@ -31,6 +38,11 @@ def run_test(group):
     for name in "bc":
         group.stop_members(name)
         group.start_members(name)
+    if "--from-release" in sys.argv and not poll_until(lambda: group.find_primary("bc", "bc"), 5):
+        group.kill_processes("a")
+        group.restore_network()
+        group.start_members("a")
+        group.move_primary("b")
     primary = group.wait_for_primary("bc")
     with group.connect_client(primary) as client, client.open("ledger") as ledger:
         ledger.append(make_record("second"))
