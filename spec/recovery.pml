@@ -1,4 +1,4 @@
-/* Recovery records of one file, with wildcard records (docs/architecture.md).
+/* Recovery records of one file, with the wildcard records of 0.3.0 (docs/architecture.md).
  *
  * The log is explicit, so a crash loses any suffix that is not durable. A request and its reply are
  * one step, except that an open or a delegation can wait for the log. delegation.pml and ranges.pml

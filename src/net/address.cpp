@@ -100,8 +100,9 @@ NetResult<std::vector<SocketAddress>> resolve_endpoint(const Endpoint& endpoint)
   const int status =
       getaddrinfo(endpoint.host.c_str(), std::to_string(endpoint.port).c_str(), &hints, &list);
   if (status != 0) {
-    return make_net_error(EHOSTUNREACH, fmt::format("cannot resolve host \"{}\": {}", endpoint.host,
-                                                    gai_strerror(status)));
+    return make_net_error(
+        status == EAI_AGAIN ? EAGAIN : EHOSTUNREACH,
+        fmt::format("cannot resolve host \"{}\": {}", endpoint.host, gai_strerror(status)));
   }
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(list, freeaddrinfo);
   for (const addrinfo* entry = list; entry != nullptr; entry = entry->ai_next) {
@@ -110,6 +111,12 @@ NetResult<std::vector<SocketAddress>> resolve_endpoint(const Endpoint& endpoint)
     address.length = entry->ai_addrlen;
   }
   return addresses;
+}
+
+bool is_numeric_host(const std::string& host) {
+  in6_addr address{};
+  return inet_pton(host.find(':') == std::string::npos ? AF_INET : AF_INET6, host.c_str(),
+                   &address) == 1;
 }
 
 Endpoint convert_to_endpoint(const SocketAddress& address) {

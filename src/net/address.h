@@ -38,8 +38,10 @@ struct SocketAddress {
   sockaddr* get() { return reinterpret_cast<sockaddr*>(&storage); }
 };
 
-/// Returns at least one address. Blocks on DNS unless the host is numeric.
+/// Returns at least one address. Blocks on DNS unless the host is numeric, and fails with EAGAIN
+/// if DNS is unavailable.
 NetResult<std::vector<SocketAddress>> resolve_endpoint(const Endpoint& endpoint);
+bool is_numeric_host(const std::string& host);
 /// The numeric form of `address`. An unnamed Unix socket has the path "(unnamed)".
 Endpoint convert_to_endpoint(const SocketAddress& address);
 /// True for Unix sockets, 127.0.0.0/8 and ::1.

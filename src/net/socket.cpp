@@ -118,7 +118,7 @@ NetResult<UniqueFd> PendingConnection::wait_for_socket(TimePoint deadline) {
 
 NetResult<UniqueFd> connect_to(const Endpoint& endpoint, Duration timeout) {
   const TimePoint deadline = BootClock::now() + timeout;
-  return PendingConnection{endpoint}.wait_for_socket(deadline);
+  return PendingConnection{endpoint, resolve_endpoint(endpoint)}.wait_for_socket(deadline);
 }
 
 NetResult<UniqueFd> start_connect(const SocketAddress& address) {

@@ -25,9 +25,8 @@ NetResult<AcceptedSocket> accept_connection(int listener);
 /// address stays pending beside the next one (RFC 8305).
 class PendingConnection {
  public:
-  /// Blocks for DNS.
-  explicit PendingConnection(const Endpoint& endpoint)
-      : endpoint_(endpoint), addresses_(resolve_endpoint(endpoint)) {}
+  PendingConnection(Endpoint endpoint, NetResult<std::vector<SocketAddress>> addresses)
+      : endpoint_(std::move(endpoint)), addresses_(std::move(addresses)) {}
 
   /// Fails with ETIMEDOUT at `deadline`, and can then be called again.
   NetResult<UniqueFd> wait_for_socket(TimePoint deadline);

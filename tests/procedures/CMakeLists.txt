@@ -8,5 +8,5 @@ foreach(seed 1 2)
            COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run_procedures.py --seed ${seed}
                    --build-directory ${PROJECT_BINARY_DIR})
   set_tests_properties(procedures.seed_${seed}
-                       PROPERTIES LABELS procedures TIMEOUT 600 SKIP_RETURN_CODE 77)
+                       PROPERTIES LABELS procedures COST 150 TIMEOUT 600 SKIP_RETURN_CODE 77)
 endforeach()

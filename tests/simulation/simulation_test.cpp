@@ -33,8 +33,9 @@ TEST(SimulationTest, OneServerKeepsEveryPromise) {
       {// Locks and delegations.
        "local_grants", "server_grants", "recalls_before_grant", "range_grants", "range_recalls",
        "late_range_holders", "local_grants_on_shared_files", "local_grants_to_readers",
-       "local_grants_to_scans", "handoffs_keeping_ranges", "range_upgrades", "wildcard_opens",
-       "read_delegations", "piggybacked_grants", "batched_upgrades", "batched_closes",
+       "local_grants_to_scans", "handoffs_keeping_ranges", "range_upgrades",
+       "opens_beside_delegations", "read_delegations", "piggybacked_grants", "batched_upgrades",
+       "batched_closes",
        // Data and names.
        "checked_reads", "cached_reads", "cached_reads_of_shared_files", "guarded_writes",
        "unlocked_writes", "appends", "combined_calls", "permission_changes", "refused_opens",

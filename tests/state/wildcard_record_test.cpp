@@ -1,4 +1,5 @@
-// Opens and locks that are granted under a wildcard record, before their own entry is durable.
+// Recovery of the opens and locks that 0.3.0 granted under a wildcard record, before their own
+// entries were durable.
 
 #include "state/protocol_fixture.h"
 #include "wire/extensions.h"
@@ -8,8 +9,18 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// `desktop_` has the delegations of three files. `clerk_` has opened "first", and so has a durable
-/// wildcard record.
+constexpr uint64_t kUndelegatedMark = uint64_t{1} << 50;
+
+/// As 0.3.0 stored it.
+struct StoredWildcard {
+  uint32_t version = 0x30001;
+  uint64_t client_record_id = 0;
+  uint32_t uid = 2000;
+  uint32_t gid = 2000;
+  std::vector<uint32_t> groups;
+};
+
+/// `desktop_` has the delegations of three files. `clerk_` has a durable wildcard record.
 class WildcardRecordTest : public ProtocolTest {
  protected:
   WildcardRecordTest() {
@@ -18,6 +29,10 @@ class WildcardRecordTest : public ProtocolTest {
     untouched_ = desktop_.open_file("untouched");
     clerk_.call_server(ExtensionsArgs{});
     close_file(clerk_, clerk_.open_file("first"));
+    constexpr uint64_t kWildcardRecordId = 1000;
+    store->put_client_record(
+        kWildcardRecordId, encode_xdr(StoredWildcard{.client_record_id = find_record_id("clerk")}));
+    sync_log();
   }
 
   static void close_file(TestClient& client, const OpenFile& file) {
@@ -35,9 +50,22 @@ class WildcardRecordTest : public ProtocolTest {
     file.delegation.reset();
     return client.get_reply(client.send_reclaim(file)).status;
   }
-  bool is_open_answered_without_sync(TestClient& client) {
-    is_disk_stalled = true;
-    return client.has_reply(client.send_open("ledger"));
+  uint64_t find_record_id(std::string_view owner) {
+    for (const ClientRecord& record : store->get_recovery_records().clients) {
+      if (record.identity.find(owner) != std::string::npos) return record.record_id;
+    }
+    ADD_FAILURE() << "no recovery record has owner=" << owner;
+    return 0;
+  }
+  FileId get_ledger_id() { return store->lookup_name(kRootFileId, "ledger").value(); }
+  void sync_log() {
+    ASSERT_EQ(desktop_.get_reply(send_mode(desktop_, first_, 0666)).status, Status::kOk);
+  }
+  /// Leaves the records as if a power loss had preceded the sync of the clerk's entry for "ledger".
+  void lose_clerk_entry() {
+    store->remove_client_file(find_record_id("clerk"), get_ledger_id());
+    sync_log();
+    restart_server();
   }
   bool is_served(std::string_view name) {
     return !server->describe_file(store->lookup_name(kRootFileId, name).value()).is_in_grace;
@@ -45,13 +73,12 @@ class WildcardRecordTest : public ProtocolTest {
 
   /// Returns the clerk's open of "ledger", which has a lock on record 0 that no entry records.
   OpenFile hand_over_and_lose_power() {
-    is_disk_stalled = true;
     OpenFile file = clerk_.open_file("ledger");
     const uint32_t xid = clerk_.send_lock(file, 0);
     EXPECT_EQ(desktop_.return_delegation(ledger_), Status::kOk);
     ledger_.delegation.reset();
     EXPECT_EQ(clerk_.get_reply(xid).status, Status::kOk);
-    restart_server();
+    lose_clerk_entry();
     return file;
   }
   /// Leaves the desktop as the only holder of "ledger", without its delegation.
@@ -60,13 +87,8 @@ class WildcardRecordTest : public ProtocolTest {
     desktop_.return_delegation(ledger_);
     ledger_.delegation.reset();
     close_file(clerk_, file);
-    desktop_.open_file("later");  // Syncs the log.
-  }
-  /// Waits for the end of the hold-off, and gives the clerk a new wildcard record.
-  void prepare_next_visit() {
-    advance_time(5s, {&desktop_, &clerk_});
-    desktop_.open_file("second");
-    clerk_.open_file("second");
+    store->add_client_file(find_record_id("desktop"), get_ledger_id() | kUndelegatedMark);
+    sync_log();
   }
   void recover_desktop(std::initializer_list<OpenFile*> files) {
     desktop_.establish_session();
@@ -127,9 +149,8 @@ TEST_F(WildcardRecordTest, ClerkThatMissesTheGracePeriodCannotReclaim) {
 }
 
 TEST_F(WildcardRecordTest, OpenOutlastsAModeChangeARemovalAndAShareReservation) {
-  is_disk_stalled = true;
   const OpenFile file = clerk_.open_file("ledger");
-  restart_server();
+  lose_clerk_entry();
   recover_desktop({&ledger_});
   EXPECT_EQ(desktop_.get_reply(desktop_.send_open("ledger", kShareBoth, kShareBoth)).status,
             Status::kGrace);
@@ -170,100 +191,15 @@ TEST_F(WildcardRecordTest, FileThatItsVisitorsHaveLeftDoesNotWaitForTheClerk) {
   recover_desktop({&ledger_});
   EXPECT_TRUE(is_served("ledger"));
   EXPECT_FALSE(is_served("untouched"));
+  for (const ClientRecord& record : store->get_recovery_records().clients) {
+    EXPECT_EQ(std::ranges::count(record.file_ids, get_ledger_id() | kUndelegatedMark), 0);
+  }
 }
 
-TEST_F(WildcardRecordTest, VisitedFileIsCoveredOnceItIsDelegatedAgain) {
-  visit_ledger();
-  prepare_next_visit();
-  ledger_ = desktop_.open_file("ledger");
-  const OpenFile file = hand_over_and_lose_power();
-  recover_desktop({&ledger_});
-  expect_reclaimed_lock(file);
-}
-
-TEST_F(WildcardRecordTest, VisitedFileIsCoveredOnceItIsDelegatedAfterARestart) {
-  visit_ledger();
-  restart_server();
-  recover_desktop({&ledger_});
-  clerk_.establish_session();
-  clerk_.call_server(ExtensionsArgs{});
-  clerk_.complete_reclaims();
-  prepare_next_visit();
-  ledger_ = desktop_.open_file("ledger");
-  const OpenFile file = hand_over_and_lose_power();
-  recover_desktop({&ledger_});
-  expect_reclaimed_lock(file);
-}
-
-TEST_F(WildcardRecordTest, OpenWaitsIfTheErasureOfTheMarkIsNotDurable) {
-  visit_ledger();
-  prepare_next_visit();
+TEST_F(WildcardRecordTest, EveryHandoffWaitsForItsOwnEntry) {
+  clerk_.open_file("untouched");
   is_disk_stalled = true;
-  ASSERT_TRUE(desktop_.open_file("ledger").delegation);
-  EXPECT_FALSE(is_open_answered_without_sync(clerk_));
-}
-
-TEST_F(WildcardRecordTest, UnusedRecordExpires) {
-  advance_time(2500ms);
-  desktop_.open_file("later");  // Syncs the log.
-  restart_server();
-  recover_desktop({});
-  EXPECT_TRUE(is_served("ledger"));
-}
-
-TEST_F(WildcardRecordTest, DelegationWaitsForTheEntry) {
-  is_disk_stalled = true;
-  clerk_.open_file("ledger");
-  desktop_.return_delegation(ledger_);
-  desktop_.call_server(PutFhArgs{ledger_.filehandle},
-                       OpenDowngradeArgs{.stateid = ledger_.stateid, .share_access = kShareRead});
-  advance_time(5s, {&desktop_, &clerk_});
-  const uint32_t xid = clerk_.send_open("ledger");
-  EXPECT_FALSE(clerk_.has_reply(xid));
-  is_disk_stalled = false;
-  EXPECT_TRUE(clerk_.get_opened_file(xid).delegation);
-}
-
-TEST_F(WildcardRecordTest, OpenWaitsUntilItsUsersRecordIsDurable) {
-  is_disk_stalled = true;
-  clerk_.uid = 3000;
-  EXPECT_FALSE(clerk_.has_reply(clerk_.send_open("untouched")));
-  EXPECT_FALSE(is_open_answered_without_sync(clerk_));
-}
-
-TEST_F(WildcardRecordTest, OpenWaitsIfTheFileHasASecondHolder) {
-  add_client("viewer").open_file("ledger", kShareRead);
-  EXPECT_FALSE(is_open_answered_without_sync(clerk_));
-}
-
-TEST_F(WildcardRecordTest, OpenWaitsIfAnotherClientsCloseIsNotDurable) {
-  TestClient& viewer = add_client("viewer");
-  const OpenFile file = viewer.open_file("ledger", kShareRead);
-  is_disk_stalled = true;
-  close_file(viewer, file);
-  EXPECT_FALSE(is_open_answered_without_sync(clerk_));
-}
-
-TEST_F(WildcardRecordTest, OpenWaitsIfTheModeThatAllowsItIsNotDurable) {
-  ASSERT_EQ(desktop_.get_reply(send_mode(desktop_, ledger_, 0600)).status, Status::kOk);
-  is_disk_stalled = true;
-  send_mode(desktop_, ledger_, 0666);
-  EXPECT_FALSE(is_open_answered_without_sync(clerk_));
-}
-
-TEST_F(WildcardRecordTest, OpenWaitsIfTheHoldersOwnEntryIsNotDurable) {
-  desktop_.return_delegation(ledger_);
-  close_file(desktop_, ledger_);
-  is_disk_stalled = true;
-  desktop_.send_open("ledger");
-  EXPECT_FALSE(is_open_answered_without_sync(clerk_));
-}
-
-TEST_F(WildcardRecordTest, OpenWaitsIfTheHolderIsDormant) {
-  advance_time(12 * kLease, {&clerk_});
-  add_client("active", 1000, true).open_file("active");
-  clerk_.open_file("active");
-  EXPECT_FALSE(is_open_answered_without_sync(clerk_));
+  EXPECT_FALSE(clerk_.has_reply(clerk_.send_open("ledger")));
 }
 
 }  // namespace

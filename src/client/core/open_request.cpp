@@ -149,10 +149,9 @@ class OpenRequest final : public Request {
                                               result.attributes_set.has(nfs::Attr::kTimeModify));
     // A new file needs no truncation. Another empty one may have been emptied by a change that a
     // crash can still undo.
-    if (result.attributes_set.has(nfs::Attr::kMode) && attributes.size == 0 &&
-        !options_.first_lock) {
-      options_.truncate = false;
-    }
+    const bool is_created =
+        creation_ || (result.attributes_set.has(nfs::Attr::kMode) && attributes.size == 0);
+    if (is_created && !options_.first_lock) options_.truncate = false;
     // The call may have created the file, so it succeeds if it has not returned and needs no more.
     if (callback_ && is_recorded && cancellation_.error && status == Status::kOk &&
         !options_.first_lock && !options_.truncate && core_.find_file(handle) == nullptr &&
@@ -425,6 +424,10 @@ class OpenRequest final : public Request {
     if (is_transient(status)) return core_.session.retry_later(shared_from_this());
     if (status == Status::kNoEnt && is_creation_fenced_) return fail_call(make_fence_error());
     if (status != Status::kStale || !creation_) return handle_failure(convert_status(status));
+    if (creation_->second == Creation::kCreateNew) {
+      return handle_failure(
+          make_errno_error(EIO, "the file was created, and removed before it could be opened"));
+    }
     // The created file is gone, so the call counts as one that followed its removal.
     std::tie(location_, options_.creation) = *std::exchange(creation_, std::nullopt);
     fixed_call_serial = core_.session.allocate_call_serial();

@@ -39,11 +39,18 @@ constexpr Duration kMaxStatelessRefreshInterval = 32s;
 /// The TCP handshakes of one `Connector::connect` that have not finished.
 class PendingHandshakes {
  public:
+  explicit PendingHandshakes(HostResolver& resolver) : resolver_(resolver) {}
+
   /// Starts or continues the handshake with `endpoint`. Fails with EINPROGRESS at `wait_end_time`,
   /// and with ETIMEDOUT at the `deadline` of the call that started it.
   NetResult<UniqueFd> wait_for_socket(const Endpoint& endpoint, TimePoint wait_end_time,
                                       TimePoint deadline) {
-    const auto entry = entries_.try_emplace(format_endpoint(endpoint), endpoint, deadline).first;
+    const std::string key = format_endpoint(endpoint);
+    auto entry = entries_.find(key);
+    if (entry == entries_.end()) {
+      PendingConnection started{endpoint, resolver_.resolve_addresses(endpoint, deadline)};
+      entry = entries_.try_emplace(key, std::move(started), deadline).first;
+    }
     auto& [connection, first_deadline] = entry->second;
     auto socket = connection.wait_for_socket(std::min(wait_end_time, first_deadline));
     if (!socket && socket.error().error_number == ETIMEDOUT && wait_end_time < first_deadline) {
@@ -55,6 +62,7 @@ class PendingHandshakes {
   }
 
  private:
+  HostResolver& resolver_;
   std::map<std::string, std::pair<PendingConnection, TimePoint>> entries_;
 };
 
@@ -177,7 +185,7 @@ Result<Stream> Connector::connect(TimePoint deadline, bool has_state,
   Duration pause = last_connect_time_ + kMinConnectInterval - start_time;
   Error error{.code = ErrorCode::kConnectionFailed};
   std::set<std::string> reported_messages;
-  PendingHandshakes handshakes;
+  PendingHandshakes handshakes{resolver_};
   for (size_t attempt_count = 1; sleep_for(pause); ++attempt_count) {
     const std::vector<Endpoint> endpoints = list_candidates();
     if (next_index_ % endpoints.size() == last_index_ && BootClock::now() < skip_end_time_.load()) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/driver/group_addresses.h"
+#include "client/driver/host_resolver.h"
 #include "net/stream.h"
 #include "rangefs/error.h"
 
@@ -66,6 +67,7 @@ class Connector {
   bool sleep_for(Duration duration);
 
   std::optional<TlsSettings> tls_;
+  HostResolver resolver_;
   size_t next_index_ = 0;
   bool is_server_group_member_ = false;
   TimePoint last_connect_time_;

@@ -9,7 +9,6 @@
 #include "state/locking/lock_states.h"
 #include "state/model/file_waits.h"
 #include "state/recovery/grace.h"
-#include "state/recovery/wildcard_records.h"
 #include "state/session/advance_records.h"
 #include "state/session/client_record.h"
 #include "state/session/leases.h"
@@ -79,11 +78,6 @@ NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file, const Fil
         std::max(holder->record_position,
                  record_client_file(compound.get_server(), client, file.id, access));
   }
-  if (is_new && try_cover_new_holder(compound, file)) {
-    // A wildcard record does not authorize the reclaim of a delegation.
-    file.release_position = std::exchange(holder->record_position, 0);
-    compound.add_statistic(&ServerStatistics::wildcard_opens);
-  }
   holder->uid = compound.caller.uid;
   compound.require_durable(holder->record_position);
   return holder;
@@ -93,16 +87,12 @@ void release_holder_if_unused(EventContext& context, FileState& file, Holder& ho
   const std::shared_ptr<Client> client = holder.client;
   if (!holder.opens.empty() || file.delegations.has_delegation(*client)) return;
   end_stale_page_guard(context.server, file, client->record_id);
-  mark_as_undelegated(context.server, file, holder, false);
   {
     const std::scoped_lock lock{client->mutex};
     file.release_position =
         std::max(file.release_position, erase_client_file(context.server, *client, file.id));
   }
   file.holders.erase(client->serial);
-  if (file.holders.size() == 1 && file.delegations.get_writer() == nullptr) {
-    mark_as_undelegated(context.server, file, *file.holders.begin()->second, true);
-  }
   if (!file.holders.empty()) file.contention_time = context.server.get_lease_time();
   remove_lock_waiters(context, file, *client);
   if (!file.holders.empty()) return check_range_upgrade(context, file);

@@ -6,7 +6,6 @@
 #include "state/locking/lock_queue.h"
 #include "state/model/file_waits.h"
 #include "state/model/stateids.h"
-#include "state/recovery/wildcard_records.h"
 #include "state/session/callbacks.h"
 
 namespace rangefs {
@@ -165,7 +164,6 @@ nfs::OpenDelegation grant_delegation(Compound& compound, FileState& file, Holder
                  .granting_call = {compound.session->id, compound.call},
                  .granted_change = metadata.change});
   ++holder.client->delegation_count;
-  if (is_write) mark_as_undelegated(compound.get_server(), file, holder, false);
   if (is_write) remove_lock_waiters(*compound.context, file, *holder.client);
   require_durable_grant(compound, file, metadata);
   compound.add_statistic(&ServerStatistics::delegations_granted);

@@ -121,8 +121,6 @@ using FileAccessMap = absl::btree_map<FileId, uint32_t>;
 struct WildcardRecord {
   uint64_t record_id = 0;
   Credentials user;  ///< The record authorizes the reclaim of what this user could open.
-  LogPosition position = 0;
-  bool is_used = true;
 };
 
 /// Files that a client may have held state on before the restart. Each stays in its grace period
@@ -196,7 +194,6 @@ struct Client {
   AccessReview pending_access_review = AccessReview::kNone;
   ChangedFiles changed_files;
   OpenRun open_run;
-  std::vector<WildcardRecord> wildcards;
 
   Duration longest_recall{};
 

@@ -48,11 +48,10 @@ struct Holder {
   absl::btree_map<std::string, uint64_t> open_serials;
   absl::btree_map<std::string, OwnerId> lock_owner_ids;
   LogPosition record_position = 0;
-  bool has_undelegated_mark = false;  ///< See state/recovery/wildcard_records.h.
-  bool is_watching_size = false;      ///< From the first WATCH_DATA on.
-  bool is_watching = false;           ///< From WATCH_DATA until another client changes the data.
-  uint64_t triggered_serial = 0;      ///< Of that change, while it may be unacknowledged.
-  uint64_t range_sequence = 0;        ///< The highest of the client's range operations on the file.
+  bool is_watching_size = false;  ///< From the first WATCH_DATA on.
+  bool is_watching = false;       ///< From WATCH_DATA until another client changes the data.
+  uint64_t triggered_serial = 0;  ///< Of that change, while it may be unacknowledged.
+  uint64_t range_sequence = 0;    ///< The highest of the client's range operations on the file.
   /// The part of the file's counts that is the client's own, or has been reported to it.
   std::optional<AccessCounts> known_access_counts;
   std::unique_ptr<LockTable> superseded_ranges;  ///< See state/linux_compat/resent_writes.h.
@@ -161,9 +160,8 @@ struct FileState {
   /// By client serial. The inline entries save a cache miss on each request.
   boost::container::small_flat_map<uint64_t, std::unique_ptr<Holder>, 2> holders;
   std::optional<AdvanceRecord> advance_record;  ///< Only while there is no holder.
-  /// Of the last entry in a recovery record that was erased, or that no reply has waited for.
+  /// Of the last entry in a recovery record that was erased.
   LogPosition release_position = 0;
-  LogPosition coverage_position = 0;  ///< Of the last SETATTR or change of an undelegated mark.
   /// A write has had a deadline, so a lock on another server may have guarded it.
   bool has_remotely_guarded_write = false;
   /// Until `append_deadline`, appends wait for the next part of this client's. 0 if there is none.

@@ -115,7 +115,6 @@ struct GraceReport {
   X(compounds, "COMPOUND requests received")                                          \
   X(replays, "Retransmissions answered from the reply cache")                         \
   X(opens, "Successful OPEN operations")                                              \
-  X(wildcard_opens, "First opens that did not wait for their recovery record")        \
   X(lock_requests, "LOCK, LOCKT and LOCKU operations")                                \
   X(locks_granted, "Locks granted, including transfers and reclaims")                 \
   X(locks_denied, "LOCK operations answered with NFS4ERR_DENIED")                     \

@@ -92,7 +92,6 @@ Status execute_operation(Compound& compound, const nfs::SetAttrArgs& args) {
   RANGEFS_ASSIGN_OR_RETURN(position,
                            store.update_metadata(file->id, update, compound.get_call_record()));
   record_update(compound, metadata, update);
-  file->coverage_position = position;
   compound.require_durable(position);
   compound.reply(args.attributes.mask);
   return Status::kOk;

@@ -6,10 +6,6 @@
 namespace rangefs {
 namespace {
 
-/// A record is erased after a whole interval without use, so within two. The third is for the sync.
-constexpr Duration kUseCheckInterval = nfs::kMaxWildcardRecordAge / 3;
-/// For each client. The opens of further users wait for their entries.
-constexpr size_t kMaxWildcardCount = 64;
 constexpr size_t kFilesPerList = 128;
 
 // These are each the `identity` of a ClientRecord, and part of the on-disk format. Their versions
@@ -37,57 +33,6 @@ struct StoredFileList {
   uint32_t version = kVersion;
   std::vector<StoredCoveredFile> files;
 };
-
-/// Whether a crash now would leave `file` covered, with its present permissions.
-bool is_durably_covered(const ServerState& server, const FileState& file) {
-  const Delegation* writer = file.delegations.get_writer();
-  if (writer == nullptr || !writer->client->is_write_through || file.holders.size() != 2 ||
-      file.grace_count > 0 || file.coverage || writer->holder->has_undelegated_mark) {
-    return false;
-  }
-  if (std::max({writer->holder->record_position, file.release_position, file.coverage_position}) >
-      server.store.get_durable_position()) {
-    return false;
-  }
-  const std::scoped_lock lock{writer->client->mutex};
-  return !writer->client->is_dormant && !writer->client->is_revoked;
-}
-
-void erase_unused_wildcards(EventContext& context, const std::shared_ptr<Client>& client) {
-  ServerState& server = context.server;
-  const std::scoped_lock lock{client->mutex};
-  std::vector<WildcardRecord> used;
-  for (WildcardRecord& wildcard : client->wildcards) {
-    if (std::exchange(wildcard.is_used, false)) {
-      used.push_back(std::move(wildcard));
-    } else {
-      // In the log, this follows every entry that the record stood for.
-      server.store.erase_client_record(wildcard.record_id);
-    }
-  }
-  client->wildcards = std::move(used);
-  if (client->wildcards.empty()) return;
-  server.timers.add_timer(server.get_lease_time() + kUseCheckInterval, client,
-                          erase_unused_wildcards);
-}
-
-/// Requires the client's mutex.
-void add_wildcard(Compound& compound) {
-  ServerState& server = compound.get_server();
-  Client& client = compound.get_client();
-  const Credentials& user = compound.caller;
-  if (client.wildcards.empty()) {
-    server.timers.add_timer(server.get_lease_time() + kUseCheckInterval, compound.session->client,
-                            erase_unused_wildcards);
-  }
-  const uint64_t record_id = server.next_record_id++;
-  const StoredWildcard stored{.client_record_id = client.record_id,
-                              .uid = user.uid,
-                              .gid = user.gid,
-                              .groups = {user.groups.begin(), user.groups.end()}};
-  client.wildcards.push_back(
-      {record_id, user, server.store.put_client_record(record_id, encode_xdr(stored))});
-}
 
 void cover_file(ServerState& server, FileState& file, const FilePermissions& permissions) {
   file.coverage = WildcardCoverage{permissions};
@@ -124,35 +69,6 @@ void store_file_lists(ServerState& server, std::span<const StoredCoveredFile> fi
 }
 
 }  // namespace
-
-bool try_cover_new_holder(Compound& compound, const FileState& file) {
-  const ServerState& server = compound.get_server();
-  Client& client = compound.get_client();
-  // A record cannot express a client rule, which depends on the file's path.
-  if ((client.features & nfs::kFeatureWildcardRecords) == 0 || !client.is_write_through ||
-      !client.is_reclaim_complete || !compound.has_full_access ||
-      server.options.has_server_wide_grace || !is_durably_covered(server, file)) {
-    return false;
-  }
-  const std::scoped_lock lock{client.mutex};
-  if (client.is_revoked) return false;
-  const auto wildcard = std::ranges::find(client.wildcards, compound.caller, &WildcardRecord::user);
-  if (wildcard == client.wildcards.end()) {
-    if (client.wildcards.size() < kMaxWildcardCount) add_wildcard(compound);
-    return false;
-  }
-  wildcard->is_used = true;
-  return wildcard->position <= server.store.get_durable_position();
-}
-
-void mark_as_undelegated(ServerState& server, FileState& file, Holder& holder, bool is_marked) {
-  if (!holder.client->is_write_through || holder.recorded_access != nfs::kShareBoth ||
-      std::exchange(holder.has_undelegated_mark, is_marked) == is_marked) {
-    return;
-  }
-  file.coverage_position =
-      set_undelegated_mark(server, holder.client->record_id, file.id, is_marked);
-}
 
 std::map<uint64_t, std::vector<WildcardRecord>> load_wildcard_records(
     const RecoveryRecords& records) {

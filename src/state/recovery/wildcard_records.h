@@ -1,29 +1,18 @@
 #pragma once
 
-// Wildcard records take the log's sync out of a handoff (spec/recovery.pml).
+// Recovery from the wildcard records that version 0.3.0 stored (spec/recovery.pml).
 //
 // A client's wildcard record says that it may have state on any *covered* file: one that exactly
-// one other client's recovery record names. While it is durable, the client's first open of a file
-// that is delegated to its only holder does not wait for the entry that names the file.
+// one other client's recovery record names, without marking it as undelegated.
 //
-// After a restart, a covered file is in grace until the clients with wildcard records are resolved,
-// or until its holder reclaims the delegation, which proves that nobody else got a lock.
-//
-// A file that its visitors have left has one entry again, but no delegation to reclaim. Until it is
-// delegated, a mark in its holder's record therefore excludes it from the covered files.
+// A covered file is in grace until the clients with wildcard records are resolved, or until its
+// holder reclaims the delegation, which proves that nobody else got a lock.
 //
 // A function that takes a FileState requires its mutex. No client's mutex may be held.
 
 #include "state/model/compound.h"
 
 namespace rangefs {
-
-/// Whether a durable wildcard record covers the client's new holder of `file`, whose entry must be
-/// in the log already. Logs a wildcard record for later opens if only that is missing.
-bool try_cover_new_holder(Compound& compound, const FileState& file);
-
-/// Sets or clears the mark in the record of `holder`.
-void mark_as_undelegated(ServerState& server, FileState& file, Holder& holder, bool is_marked);
 
 /// Returns the wildcard records, by the ID of their client's recovery record.
 std::map<uint64_t, std::vector<WildcardRecord>> load_wildcard_records(

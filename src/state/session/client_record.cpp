@@ -79,12 +79,6 @@ LogPosition erase_recorded_file(ServerState& server, uint64_t record_id, FileId 
   return server.store.remove_client_file(record_id, encode_entry(file_id, access));
 }
 
-LogPosition set_undelegated_mark(ServerState& server, uint64_t record_id, FileId file_id,
-                                 bool is_set) {
-  return is_set ? server.store.add_client_file(record_id, file_id | kUndelegatedMark)
-                : server.store.remove_client_file(record_id, file_id | kUndelegatedMark);
-}
-
 absl::btree_set<FileId> take_undelegated_marks(ServerState& server,
                                                const RecoveryRecords& records) {
   absl::btree_set<FileId> file_ids;

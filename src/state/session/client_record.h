@@ -51,11 +51,8 @@ LogPosition add_recorded_file(ServerState& server, uint64_t record_id, FileId fi
 LogPosition erase_recorded_file(ServerState& server, uint64_t record_id, FileId file_id,
                                 uint32_t access);
 
-/// See state/recovery/wildcard_records.h.
-LogPosition set_undelegated_mark(ServerState& server, uint64_t record_id, FileId file_id,
-                                 bool is_set);
-
-/// Returns the marked files, and erases their marks before any reply.
+/// Returns the marked files, and erases their marks before any reply. See
+/// state/recovery/wildcard_records.h.
 absl::btree_set<FileId> take_undelegated_marks(ServerState& server, const RecoveryRecords& records);
 
 /// Writes the whole record of a dormant client again.

@@ -68,7 +68,7 @@ class Frontend::SimulatedConnection final
       }
     }
     frontend_.server_->handle_record(shared_from_this(), record, frontend_.host_.read_clock());
-    if (has_open) frontend_.report_wildcard_opens();
+    if (has_open) frontend_.report_open_beside_delegation();
     frontend_.on_activity_();
     frontend_.world_.invite_fault(frontend_.world_.parameters.request_fault_permille);
   }
@@ -226,10 +226,10 @@ Time Frontend::get_running_time() const {
   return world_.scheduler.get_time() - host_.get_paused_duration();
 }
 
-void Frontend::report_wildcard_opens() {
-  const int64_t count = server_->get_statistics().wildcard_opens;
-  if (std::exchange(wildcard_open_count_, count) < count)
-    world_.on_wildcard_open(address_.volume_index);
+void Frontend::report_open_beside_delegation() {
+  if (server_->get_statistics().delegations == 0) return;
+  world_.scheduler.count_event("opens_beside_delegations");
+  world_.on_open_beside_delegation(address_.volume_index);
 }
 
 void Frontend::record_revocation(const Revocation& revocation) {

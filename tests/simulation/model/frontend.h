@@ -36,7 +36,7 @@ class Frontend final : private ServerObserver {
 
   void record_revocation(const Revocation& revocation) override;
   void record_overdue_recall(const DelegationReport& delegation) override;
-  void report_wildcard_opens();
+  void report_open_beside_delegation();
   void run_tick();
   /// Whether faults have kept the client from ending its reclaim for two grace periods.
   [[nodiscard]] bool check_reclaim_progress(size_t client_index) const;
@@ -56,7 +56,6 @@ class Frontend final : private ServerObserver {
   std::vector<ClientActivity> activities_;
   Time tick_time_ = get_running_time();
   Duration refusal_duration_{};
-  int64_t wildcard_open_count_ = 0;
   Time start_time_ = get_serving_time();
   Time true_start_time_ = world_.scheduler.get_time();
 };

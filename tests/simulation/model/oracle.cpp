@@ -193,7 +193,8 @@ void Oracle::record_read(RecordAccess access, Step start_step, uint64_t value) {
   Write& write = **std::ranges::max_element(candidates, {}, &Write::end_step);
   if (write.read_step == kUnboundedStep && candidates.size() == 1) {
     write.read_step = advance_step();
-    write.read_start_count = volume.start_count;
+    // The reply to a read that spans a restart may come from the previous instance.
+    write.read_start_count = volume.start_count - (volume.start_step > start_step ? 1 : 0);
   }
   // The write has survived until its lock passed to another client.
   if (write.guard_open_id != 0 && write.client_index != file.client_index && is_valid(guard) &&
@@ -266,6 +267,7 @@ void Oracle::record_fence(size_t client_index, size_t volume_index, Time deadlin
 void Oracle::record_server_start(size_t volume_index) {
   volumes_[volume_index].start_time = scheduler_.get_time();
   ++volumes_[volume_index].start_count;
+  volumes_[volume_index].start_step = advance_step();
 }
 
 }  // namespace rangefs::simulation

@@ -109,6 +109,7 @@ class Oracle {
  private:
   struct Volume {
     Time start_time{};
+    Step start_step = 0;
     uint64_t start_count = 0;
     std::vector<Time> revocation_times;  ///< By client index.
   };

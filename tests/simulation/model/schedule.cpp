@@ -23,8 +23,8 @@ class Schedule {
                             if (are_faults_enabled_) inject_fault();
                           });
     };
-    world_.on_wildcard_open = [this](size_t volume_index) {
-      if (are_faults_enabled_ && scheduler_.draw_percent(30)) lose_recovery_entry(volume_index);
+    world_.on_open_beside_delegation = [this](size_t volume_index) {
+      if (are_faults_enabled_ && scheduler_.draw_percent(1)) lose_recovery_entry(volume_index);
     };
     world_.oracle.on_uncommitted_handoff = [this](size_t client_index, size_t volume_index) {
       if (scheduler_.draw_index(1000) >= 3 * world_.parameters.request_fault_permille) return;

@@ -48,8 +48,8 @@ struct World {
   std::function<void(size_t client_index, size_t volume_index)> on_guarded_write;
   /// `volume_index` has executed a grant that shared its compound with another request.
   std::function<void(size_t client_index, size_t volume_index)> on_combined_grant;
-  /// An open is answered although its entry in the recovery record may not be durable.
-  std::function<void(size_t volume_index)> on_wildcard_open;
+  /// An open that may start a handoff has executed. Its recovery entry is not durable yet.
+  std::function<void(size_t volume_index)> on_open_beside_delegation;
 
   /// Until when a fault of that client, or of any server, may delay its calls.
   [[nodiscard]] Time get_fault_end(size_t client_index) const {
