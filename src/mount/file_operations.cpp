@@ -17,6 +17,15 @@ void log_close_failure(const client::Result<void>& result) {
 
 }  // namespace
 
+std::shared_ptr<CompletionGroup> FileSystem::make_commit_reply(fuse_req_t request,
+                                                               const client::File& file) {
+  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKillInOutage,
+                                                file.get_node().handle.group_index);
+  return std::make_shared<CompletionGroup>([this, ticket](int error_number) {
+    if (interrupts_.finish_request(ticket)) fuse_reply_err(ticket.request, error_number);
+  });
+}
+
 void FileSystem::record_truncation(Inode& inode, uint64_t size) {
   inode.kernel_size.record_truncation(size);
   if (inode.is_mapped) inode.mapped_file->clear_failures(size);
@@ -68,10 +77,8 @@ void FileSystem::sync_file(fuse_req_t request, fuse_ino_t node_id, int /*is_data
                            fuse_file_info* info) {
   Inode& inode = inodes_.get_inode(node_id);
   sync_predictor_.record_sync(fuse_req_ctx(request)->pid);
-  const auto reply = std::make_shared<CompletionGroup>(
-      [request](int error_number) { fuse_reply_err(request, error_number); });
-  inode.pending_attributes.call_when_stable(PendingAttributes::kAll, [reply] {});
-  const auto commit = [reply, file = files_.get_handle(info).file](int error_number) {
+  const auto commit = [this, request, file = files_.get_handle(info).file](int error_number) {
+    const auto reply = make_commit_reply(request, file);
     reply->record_error(error_number);
     file.commit_async([reply](const client::Result<void>& result) {
       if (!result) reply->record_error(client::get_errno(result.error()));
@@ -103,6 +110,7 @@ void FileSystem::release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_
     }
   }
   release_description_locks(inode, *handle);
+  description_locks_->remove_description(info->fh);
   if (handle->flock_file) handle->flock_file->close_async(log_close_failure);
   handle->file.close_async(log_close_failure);
   fuse_reply_err(request, 0);

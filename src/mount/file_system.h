@@ -4,6 +4,7 @@
 
 #include "mount/completion_group.h"
 #include "mount/credential_cache.h"
+#include "mount/description_lock_table.h"
 #include "mount/directory_cache.h"
 #include "mount/handle_table.h"
 #include "mount/inode_table.h"
@@ -52,6 +53,8 @@ class FileSystem {
   DirectoryCache& get_directory_cache() { return directory_cache_; }
   SizeRefresher& get_size_refresher() { return size_refresher_; }
   Revalidator& get_revalidator() { return revalidator_; }
+  InterruptMonitor& get_interrupt_monitor() { return interrupts_; }
+  std::shared_ptr<DescriptionLockTable> get_description_locks() { return description_locks_; }
   /// Call once the request loop runs. No path is resolved before it returns.
   void finish_startup(const client::Attributes& root_attributes);
 
@@ -76,20 +79,28 @@ class FileSystem {
   /// Returns the directories on the path of `call` from the name of `lookup` on, as a hint.
   std::vector<std::string> inspect_call(const Lookup& lookup, const std::optional<OpenCall>& call);
   void start_lookup(const std::shared_ptr<Lookup>& lookup, const std::optional<OpenCall>& call);
+  /// The kernel keeps a directory locked during the first LOOKUP of a name. If `lookup` waits for
+  /// another replica group, this restarts its system call. See RestartedCallTable.
+  void restart_volume_lookup(const std::shared_ptr<Lookup>& lookup);
   /// Falls back to `send_lookup`.
   void send_lookup_as_open(const std::shared_ptr<Lookup>& lookup, client::Access access);
   void send_lookup(const std::shared_ptr<Lookup>& lookup);
   /// `link_target` is empty unless `found` is a symbolic link whose target has just been read.
   void finish_lookup(const Lookup& lookup, const client::Result<DirectoryCache::Entry>& found,
                      std::string link_target = {});
+  /// `may_restart` is false if ESTALE would reach the program.
   void reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_view name,
-                   const DirectoryCache::Entry& found, std::string link_target = {});
+                   const DirectoryCache::Entry& found, std::string link_target = {},
+                   bool may_restart = true);
   /// For a LOOKUP that may have overtaken a FORGET. See `InodeTable::replace_directory`.
   void defer_entry(fuse_req_t request, fuse_ino_t parent, const std::string& name,
                    const DirectoryCache::Entry& found);
-  /// For a LOOKUP that has found `node_id`. Returns true, and it must fail with ESTALE, if the
-  /// kernel would next lock that file behind a pending change, while it keeps a directory locked.
-  bool try_restart_call(const RestartedCallTable::Call& call, fuse_ino_t node_id);
+  /// For a LOOKUP that has found `node_id`. Whether the kernel may next lock that file behind a
+  /// pending change, while it keeps a directory locked.
+  bool needs_restart(const RestartedCallTable::Call& call, fuse_ino_t node_id);
+  /// Fails that LOOKUP with ESTALE, unless it is of a link's new name.
+  void restart_call(fuse_req_t request, const RestartedCallTable::Call& call, fuse_ino_t node_id,
+                    const DirectoryCache::Entry& found);
   /// Adds a kernel reference to `node`.
   fuse_entry_param make_entry(fuse_ino_t parent, std::string_view name, const client::Node& node);
   static void reply_attributes(fuse_req_t request, Inode& inode,
@@ -112,10 +123,6 @@ class FileSystem {
   /// Call for a request that is sent under the inode's lock. It extends `file` without data up to
   /// `gap_end_offset`, if that is past its end.
   void record_locked_request(Inode& inode, const client::File& file, uint64_t gap_end_offset);
-  /// Replies once the change is visible. Precondition: it is in `inode.pending_attributes`.
-  void set_attributes_unstable(fuse_req_t request, Inode& inode,
-                               const client::AttributeChanges& changes, int mask,
-                               const client::Caller& caller);
 
   // namespace_operations.cpp
   void get_usage(fuse_req_t request, fuse_ino_t node_id);
@@ -174,6 +181,9 @@ class FileSystem {
   void sync_file(fuse_req_t request, fuse_ino_t node_id, int is_data_only, fuse_file_info* info);
   void release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
 
+  /// Replies to an FSYNC or FLUSH. Their calls use no inode or handle, and can complete after the
+  /// exit of a caller that is killed while the server is unreachable.
+  std::shared_ptr<CompletionGroup> make_commit_reply(fuse_req_t request, const client::File& file);
   void record_truncation(Inode& inode, uint64_t size);
   /// Replies to a direct read, whose buffer can be in a mapping of this mount.
   void reply_read(fuse_req_t request, const Inode& inode, uint64_t offset,
@@ -245,13 +255,17 @@ class FileSystem {
   void set_flock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info, int operation);
   void flush_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
 
-  /// The grant revalidates `inode`, unless that is null. `pending` is null for a flock.
+  using PendingLock = std::shared_ptr<LockOwnerTable::Request>;
+  PendingLock add_pending_lock(fuse_req_t request, Inode& inode, const OpenHandle& handle,
+                               const client::LockRequest& lock);
+  /// The grant revalidates `inode`, unless that is null.
   void acquire_lock(fuse_req_t request, Inode* inode, OpenHandle& handle, const client::File& file,
-                    const client::LockRequest& lock,
-                    const std::shared_ptr<LockOwnerTable::Request>& pending = nullptr);
-  /// Replies to `request` once the kernel's copies of sizes and pages are current.
+                    const client::LockRequest& lock, const PendingLock& pending);
+  /// Replies to `request` once the kernel's copies of sizes and pages are current. If that fails,
+  /// it unlocks the bytes that the grant has added.
   void reply_grant(fuse_req_t request, Inode& inode, OpenHandle& handle,
-                   const client::LockRequest& lock, client::Grantor grantor);
+                   const client::LockRequest& lock, client::Grantor grantor,
+                   const PendingLock& pending);
   /// With a `caller`, it first opens the file again for reading and writing.
   void acquire_flock(fuse_req_t request, Inode& inode, OpenHandle& handle,
                      const client::LockRequest& lock, const client::Caller& caller);
@@ -320,6 +334,8 @@ class FileSystem {
   DirectoryCache directory_cache_;
   RestartedCallTable restarted_calls_;
   HandleTable<OpenHandle> files_;
+  const std::shared_ptr<DescriptionLockTable> description_locks_ =
+      std::make_shared<DescriptionLockTable>();
   SizeRefresher size_refresher_;
   Revalidator revalidator_{client_, invalidator_, size_refresher_};
   HandleTable<DirectoryStream> directories_;

@@ -14,7 +14,6 @@
 #include "mount/last_attributes.h"
 #include "mount/lock_owner_table.h"
 #include "mount/mapped_file.h"
-#include "mount/pending_attributes.h"
 #include "mount/split_append.h"
 #include "rangefs/client.h"
 
@@ -65,7 +64,6 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::atomic<size_t> open_count = 0;
   OpenFileList writable_files;
   OpenFileList read_write_files;  ///< These can be mapped for writing.
-  PendingAttributes pending_attributes;
   /// True from the first read into the kernel's page cache until the last close.
   std::atomic<bool> is_mapped = false;
   std::unique_ptr<MappedFile> mapped_file;  ///< Set once, by the request loop, before `is_mapped`.

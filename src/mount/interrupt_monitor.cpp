@@ -24,14 +24,23 @@ InterruptMonitor::~InterruptMonitor() {
   for (const auto& [request, entry] : entries_) fuse_reply_err(request, ENOTCONN);
 }
 
-InterruptMonitor::Ticket InterruptMonitor::watch_request(fuse_req_t request,
-                                                         InterruptPolicy policy) {
+InterruptMonitor::Ticket InterruptMonitor::watch_request(fuse_req_t request, InterruptPolicy policy,
+                                                         uint32_t group_index) {
   std::unique_lock lock(mutex_);
   const Ticket ticket{request, ++last_serial_number_};
-  entries_[request] = {ticket.serial_number, policy, fuse_req_ctx(request)->pid};
+  entries_[request] = {ticket.serial_number, policy, fuse_req_ctx(request)->pid, group_index};
   lock.unlock();
   fuse_req_interrupt_func(request, record_interrupt, this);
   return ticket;
+}
+
+void InterruptMonitor::handle_event(const client::Event& event) {
+  const std::lock_guard lock(mutex_);
+  if (event.type == client::EventType::kDisconnected) {
+    disconnected_group_indexes_.insert(event.file.group_index);
+  } else if (event.type == client::EventType::kRecovered) {
+    disconnected_group_indexes_.erase(event.file.group_index);
+  }
 }
 
 InterruptMonitor::Entry* InterruptMonitor::find_entry(Ticket ticket) {
@@ -85,12 +94,18 @@ void InterruptMonitor::run_thread() {
     for (const auto& [request, entry] : entries_) {
       if (entry.is_interrupted) interrupted.emplace_back(request, entry);
     }
+    const auto disconnected_group_indexes = disconnected_group_indexes_;
     lock.unlock();
     for (const auto& [request, entry] : interrupted) {
+      if (entry.policy == InterruptPolicy::kAbandonOnKillInOutage &&
+          !disconnected_group_indexes.contains(entry.group_index)) {
+        continue;
+      }
       if (entry.policy != InterruptPolicy::kCancelOnSignal && !has_fatal_signal(entry.thread_id)) {
         continue;
       }
-      if (entry.policy != InterruptPolicy::kAbandonOnKill) {
+      if (entry.policy == InterruptPolicy::kCancelOnSignal ||
+          entry.policy == InterruptPolicy::kCancelOnKill) {
         client_.cancel(entry.request_id);
       } else if (finish_request({request, entry.serial_number})) {
         fuse_reply_err(request, EINTR);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <fuse_lowlevel.h>
 
 #include <condition_variable>
@@ -17,6 +18,8 @@ enum class InterruptPolicy : uint8_t {
   kCancelOnSignal,  ///< Any signal cancels the client request, whose callback then replies.
   kCancelOnKill,    ///< The same, but only for a fatal signal.
   kAbandonOnKill,   ///< On a fatal signal the monitor replies, and the result is discarded.
+  /// The same, but only while the request's replica group is disconnected.
+  kAbandonOnKillInOutage,
 };
 
 /// Ends pending FUSE requests whose caller received a signal. Without a reply, not even SIGKILL
@@ -33,7 +36,10 @@ class InterruptMonitor {
   ~InterruptMonitor();
 
   /// Call before anything can reply to `request`.
-  [[nodiscard]] Ticket watch_request(fuse_req_t request, InterruptPolicy policy);
+  [[nodiscard]] Ticket watch_request(fuse_req_t request, InterruptPolicy policy,
+                                     uint32_t group_index = 0);
+  /// For `ClientOptions::on_event`.
+  void handle_event(const client::Event& event);
   /// Names the client request to cancel. Does nothing if the request has finished.
   void set_request_id(Ticket ticket, client::RequestId request_id);
   /// A stop is requested when the request is finished or abandoned.
@@ -46,6 +52,7 @@ class InterruptMonitor {
     uint64_t serial_number = 0;
     InterruptPolicy policy{};
     pid_t thread_id = 0;
+    uint32_t group_index = 0;
     client::RequestId request_id{};
     bool is_interrupted = false;
     std::stop_source stop_source{std::nostopstate};
@@ -59,6 +66,7 @@ class InterruptMonitor {
   std::mutex mutex_;
   std::condition_variable state_changed_;
   absl::flat_hash_map<fuse_req_t, Entry> entries_;
+  absl::flat_hash_set<uint32_t> disconnected_group_indexes_;
   uint64_t last_serial_number_ = 0;
   bool has_new_interrupt_ = false;
   bool is_stopping_ = false;

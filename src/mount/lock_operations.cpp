@@ -7,6 +7,7 @@
 
 #include <sys/file.h>
 
+#include "mount/call_arguments.h"
 #include "mount/file_system.h"
 #include "mount/thread_status.h"
 
@@ -85,30 +86,54 @@ void FileSystem::test_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_inf
   });
 }
 
+FileSystem::PendingLock FileSystem::add_pending_lock(fuse_req_t request, Inode& inode,
+                                                     const OpenHandle& handle,
+                                                     const client::LockRequest& lock) {
+  std::shared_ptr<LockOwnerTable> owners{inode.shared_from_this(), &inode.lock_owners};
+  const OpenPredictor::Thread thread = get_thread(request);
+  description_locks_->record_request(
+      reinterpret_cast<uint64_t>(&handle),
+      {owners, inode.inode_number, handle.process_id, handle.open_time}, lock.owner.id,
+      thread.process_id, thread.thread_id);
+  return std::make_shared<LockOwnerTable::Request>(std::move(owners), handle, lock,
+                                                   thread.thread_id);
+}
+
 void FileSystem::acquire_lock(fuse_req_t request, Inode* inode, OpenHandle& handle,
                               const client::File& file, const client::LockRequest& lock,
-                              const std::shared_ptr<LockOwnerTable::Request>& pending) {
+                              const PendingLock& pending) {
+  if (pending->is_cancelled()) {
+    pending->record_failure();
+    return static_cast<void>(fuse_reply_err(request, EBADF));
+  }
   const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kCancelOnSignal);
   const auto file_handle = reinterpret_cast<uint64_t>(&handle);
   fence_.record_lock_request(file_handle, file, lock.owner);
   const auto reply = [=, this, &handle](const client::Result<client::Grantor>& result) {
     interrupts_.finish_request(ticket);
-    if (result && pending) pending->record_grant();
-    if (result && fence_.release_if_revoked(file_handle, lock.owner)) {
-      return static_cast<void>(fuse_reply_err(ticket.request, EIO));
+    if (!result || fence_.release_if_revoked(file_handle, lock.owner)) {
+      pending->record_failure();
+      const int error_number = result ? EIO : client::get_errno(result.error());
+      return static_cast<void>(
+          fuse_reply_err(ticket.request, pending->is_cancelled() ? EBADF : error_number));
     }
-    if (result && inode != nullptr) {
+    if (inode != nullptr) {
       inode->exclusive_locks.record_change(lock.owner.id, lock.range,
                                            lock.type == client::LockType::kExclusive);
-      return reply_grant(ticket.request, *inode, handle, lock, *result);
+      return reply_grant(ticket.request, *inode, handle, lock, *result, pending);
     }
-    fuse_reply_err(ticket.request, result ? 0 : client::get_errno(result.error()));
+    pending->record_grant();
+    fuse_reply_err(ticket.request, 0);
   };
-  interrupts_.set_request_id(ticket, file.lock_async(lock, reply));
+  const client::RequestId request_id = file.lock_async(lock, reply);
+  interrupts_.set_request_id(ticket, request_id);
+  pending->set_request_id(request_id);
+  if (pending->is_cancelled()) client_.cancel(request_id);
 }
 
 void FileSystem::reply_grant(fuse_req_t request, Inode& inode, OpenHandle& handle,
-                             const client::LockRequest& lock, client::Grantor grantor) {
+                             const client::LockRequest& lock, client::Grantor grantor,
+                             const PendingLock& pending) {
   const bool is_local = grantor == client::Grantor::kLocal;
   const uint64_t serial = handle.file.get_delegation_serial();
   // Another client can extend the file without recalling a range.
@@ -118,6 +143,7 @@ void FileSystem::reply_grant(fuse_req_t request, Inode& inode, OpenHandle& handl
       (length == client::kToEndOfFile || inode.kernel_size.may_be_within(offset, offset + length));
   if (is_local && serial == handle.validated_serial && !may_have_unreported_size &&
       !revalidator_.has_pending_update()) {
+    pending->record_grant();
     return reply_status(request, {});
   }
   const Revalidator::Grant grant{inode.shared_from_this(),
@@ -127,9 +153,20 @@ void FileSystem::reply_grant(fuse_req_t request, Inode& inode, OpenHandle& handl
   const auto reply = [=, this, &handle](int error_number) {
     if (!interrupts_.finish_request(ticket)) return;
     if (error_number == 0 && is_local) handle.validated_serial = serial;
+    const auto added_ranges =
+        error_number == 0 ? std::vector<client::Range>{} : pending->list_added_ranges();
+    error_number == 0 ? pending->record_grant() : pending->record_failure();
+    for (const client::Range range : added_ranges) {
+      grant.inode->exclusive_locks.record_change(lock.owner.id, range, /*is_exclusive=*/false);
+      handle.file.unlock_async(range, lock.owner, [](const client::Result<void>& /*result*/) {});
+    }
     fuse_reply_err(request, error_number);
   };
-  revalidator_.revalidate_files(grant, reply);
+  revalidator_.revalidate_files(grant, [this, reply](int error_number) {
+    if (error_number == 0) return reply(0);
+    // On the request loop, no new request of the owner can precede the unlock.
+    client_.call_after({}, [=] { reply(error_number); });
+  });
 }
 
 void FileSystem::call_when_written_back(fuse_req_t request, const WriteBackCall& call, Inode& inode,
@@ -159,9 +196,7 @@ void FileSystem::set_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info
   }
   change.timeout = should_wait != 0 ? client::kWaitForever : client::kNoWait;
   if (should_wait != 0 && fence_.has_transferred_lock(lock->l_pid)) change.timeout = kFlockTimeout;
-  const auto pending = std::make_shared<LockOwnerTable::Request>(
-      std::shared_ptr<LockOwnerTable>{inode.shared_from_this(), &inode.lock_owners}, handle,
-      change);
+  const auto pending = add_pending_lock(request, inode, handle, change);
   const TimePoint start_time = BootClock::now();
   if (wal_shift != 0) {
     file.lock_async(
@@ -180,12 +215,15 @@ void FileSystem::set_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info
 
 void FileSystem::acquire_flock(fuse_req_t request, Inode& inode, OpenHandle& handle,
                                const client::LockRequest& lock, const client::Caller& caller) {
-  if (!caller || handle.file.is_lost())
-    return acquire_lock(request, &inode, handle, handle.file, lock);
+  const auto acquire = [&](const client::File& file) {
+    acquire_lock(request, &inode, handle, file, lock,
+                 add_pending_lock(request, inode, handle, lock));
+  };
+  if (!caller || handle.file.is_lost()) return acquire(handle.file);
   std::unique_lock guard(handle.flock_mutex);
   const std::optional<client::File> file = handle.flock_file;
   guard.unlock();
-  if (file) return acquire_lock(request, &inode, handle, *file, lock);
+  if (file) return acquire(*file);
   const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kCancelOnSignal);
   const client::Callback<client::File> on_opened =
       [=, this, &inode, &handle](const client::Result<client::File>& opened) {
@@ -207,14 +245,17 @@ void FileSystem::set_flock(fuse_req_t request, fuse_ino_t node_id, fuse_file_inf
   Inode& inode = inodes_.get_inode(node_id);
   OpenHandle& handle = files_.get_handle(info);
   if (handle.flock_owner_id == 0) handle.flock_owner_id = kWalIndexOwner.id + ++flock_owner_count_;
+  const auto [process_id, thread_id] = get_thread(request);
   const bool is_exclusive = (operation & LOCK_EX) != 0;
   const client::LockRequest lock{
       .type = is_exclusive ? client::LockType::kExclusive : client::LockType::kShared,
-      .owner = {handle.flock_owner_id, static_cast<uint32_t>(fuse_req_ctx(request)->pid)},
+      .owner = {handle.flock_owner_id,
+                static_cast<uint32_t>(process_id != 0 ? process_id : thread_id)},
       .timeout = operation & LOCK_NB ? client::kNoWait : kFlockTimeout};
   const WriteBackCall call = make_write_back_call(request, inode, handle, lock.owner.id);
   const auto unlock = [lock, &inode, file = handle.file](client::Callback<void> callback) {
     inode.exclusive_locks.remove_owner(lock.owner.id);
+    inode.lock_owners.record_unlock(lock.owner.id, lock.range);
     file.unlock_async(lock.range, lock.owner, std::move(callback));
   };
   const bool was_shared = std::exchange(handle.has_shared_flock, (operation & LOCK_SH) != 0);
@@ -242,11 +283,17 @@ void FileSystem::flush_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_in
   const OpenHandle& handle = files_.get_handle(info);
   const bool may_release_locks = handle.flock_owner_id != 0 || !inode.lock_owners.is_empty();
   const client::LockOwner owner{get_owner_id(info)};
+  // The kernel would fail these calls after their grant, and send no unlock.
+  for (const client::RequestId request_id :
+       inode.lock_owners.cancel_requests(owner.id, handle, [&](pid_t thread_id) {
+         return is_locking_closed_descriptor(thread_id, inode.inode_number);
+       })) {
+    client_.cancel(request_id);
+  }
   inode.lock_owners.record_close(owner.id);
   // Unlike an unlock, a close cannot keep its locks after a failed write-back.
-  const auto unlock = [=, file = handle.file, access = handle.access](int error_number) {
-    const auto reply = std::make_shared<CompletionGroup>(
-        [request](int result) { fuse_reply_err(request, result); });
+  const auto unlock = [=, this, file = handle.file, access = handle.access](int error_number) {
+    const auto reply = make_commit_reply(request, file);
     reply->record_error(error_number);
     const auto record_result = [reply](const client::Result<void>& result) {
       if (!result) reply->record_error(client::get_errno(result.error()));
@@ -281,7 +328,6 @@ void FileSystem::release_description_locks(Inode& inode, const OpenHandle& handl
     // A failure means that the state is lost, so the locks are gone anyway.
     handle.file.unlock_all_async({owner_id}, [](const client::Result<void>& /*result*/) {});
   };
-  if (handle.flock_owner_id != 0) release_locks(handle.flock_owner_id);
   for (const auto& [owner_id, range] : inode.lock_owners.remove_handle(handle)) {
     if (!range) {
       release_locks(owner_id);

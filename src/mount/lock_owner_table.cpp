@@ -15,17 +15,20 @@ LockRange convert_range(client::Range range) {
 }  // namespace
 
 LockOwnerTable::Request::Request(std::shared_ptr<LockOwnerTable> table, const OpenHandle& handle,
-                                 const client::LockRequest& lock)
+                                 const client::LockRequest& lock, pid_t thread_id)
     : table_(std::move(table)),
       owner_id_(lock.owner.id),
-      use_{get_handle_id(handle), convert_range(lock.range), LockKind::kShared} {
+      use_{get_handle_id(handle), convert_range(lock.range), LockKind::kShared},
+      thread_id_(thread_id) {
   const std::lock_guard guard(table_->mutex_);
   Owner& owner = table_->owners_[owner_id_];
   owner.handles.insert(use_.owner);
   owner.pending_requests.push_back(this);
 }
 
-LockOwnerTable::Request::~Request() {
+LockOwnerTable::Request::~Request() { record_failure(); }
+
+void LockOwnerTable::Request::record_failure() {
   const std::lock_guard guard(table_->mutex_);
   const auto entry = table_->owners_.find(owner_id_);
   if (entry != table_->owners_.end()) std::erase(entry->second.pending_requests, this);
@@ -36,6 +39,44 @@ void LockOwnerTable::Request::record_grant() {
   Owner& owner = table_->owners_[owner_id_];
   std::erase(owner.pending_requests, this);
   std::ignore = owner.granted_ranges.acquire_lock(use_);
+}
+
+std::vector<client::Range> LockOwnerTable::Request::list_added_ranges() const {
+  const std::lock_guard guard(table_->mutex_);
+  const Owner& owner = table_->owners_[owner_id_];
+  LockTable added;
+  std::ignore = added.acquire_lock(use_);
+  for (const HeldLock& held : owner.granted_ranges.list_overlapping_locks(use_.range)) {
+    added.release_lock(use_.owner, held.range);
+  }
+  for (const Request* request : owner.pending_requests) {
+    if (request != this) added.release_lock(use_.owner, request->use_.range);
+  }
+  std::vector<client::Range> ranges;
+  for (const HeldLock& lock : added.list_locks()) {
+    ranges.push_back({lock.range.first, lock.range.get_length()});
+  }
+  return ranges;
+}
+
+bool LockOwnerTable::has_lock(uint64_t owner_id) const {
+  const std::lock_guard guard(mutex_);
+  const auto entry = owners_.find(owner_id);
+  return entry != owners_.end() && entry->second.granted_ranges.get_lock_count() > 0;
+}
+
+std::vector<client::RequestId> LockOwnerTable::cancel_requests(
+    uint64_t owner_id, const OpenHandle& handle, const std::function<bool(pid_t)>& predicate) {
+  const std::lock_guard guard(mutex_);
+  const auto entry = owners_.find(owner_id);
+  if (entry == owners_.end()) return {};
+  std::vector<client::RequestId> request_ids;
+  for (Request* request : entry->second.pending_requests) {
+    if (request->use_.owner != get_handle_id(handle) || !predicate(request->thread_id_)) continue;
+    request->is_cancelled_ = true;
+    request_ids.push_back(request->request_id_);
+  }
+  return request_ids;
 }
 
 bool LockOwnerTable::is_empty() const {
@@ -65,7 +106,7 @@ void LockOwnerTable::record_close(uint64_t owner_id) {
   const std::lock_guard guard(mutex_);
   const auto entry = owners_.extract(owner_id);
   if (!entry) return;
-  for (const Request* request : entry.mapped().pending_requests) {
+  for (Request* request : entry.mapped().pending_requests) {
     Owner& owner = owners_[owner_id];
     owner.handles.insert(request->use_.owner);
     owner.pending_requests.push_back(request);

@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <atomic>
+#include <functional>
 #include <memory>
 #include <mutex>
 
@@ -13,23 +15,29 @@ namespace rangefs::mount {
 
 struct OpenHandle;
 
-/// The open file descriptions through which each owner has requested fcntl locks on one file.
+/// The open file descriptions through which each owner has requested locks on one file.
 ///
-/// An OFD lock ends at its description's RELEASE. So does a POSIX lock that was granted after its
-/// descriptor was closed: the kernel fails that call with EBADF, and sends no unlock. The same
-/// owner's locks through other descriptions must stay. Thread-safe.
+/// An OFD lock or a flock ends at its description's RELEASE. So does a POSIX lock that was granted
+/// after its descriptor was closed, unless `cancel_requests` has prevented that: the kernel fails
+/// the call with EBADF, and sends no unlock. The same owner's locks through other descriptions must
+/// stay. Thread-safe.
 class LockOwnerTable {
  public:
-  /// A lock request, which is pending until this is destroyed.
+  /// A lock request, which is pending until its result is recorded or this is destroyed.
   class Request {
    public:
     Request(std::shared_ptr<LockOwnerTable> table, const OpenHandle& handle,
-            const client::LockRequest& lock);
+            const client::LockRequest& lock, pid_t thread_id);
     ~Request();
     Request(const Request&) = delete;
     Request& operator=(const Request&) = delete;
 
+    void set_request_id(client::RequestId request_id) { request_id_ = request_id; }
+    [[nodiscard]] bool is_cancelled() const { return is_cancelled_; }
     void record_grant();
+    void record_failure();
+    /// The parts of its range that the owner's other requests neither hold nor await.
+    [[nodiscard]] std::vector<client::Range> list_added_ranges() const;
 
    private:
     friend LockOwnerTable;
@@ -37,6 +45,9 @@ class LockOwnerTable {
     std::shared_ptr<LockOwnerTable> table_;
     uint64_t owner_id_;
     HeldLock use_;
+    pid_t thread_id_;
+    std::atomic<client::RequestId> request_id_{};
+    std::atomic<bool> is_cancelled_ = false;
   };
 
   struct Release {
@@ -47,6 +58,11 @@ class LockOwnerTable {
   [[nodiscard]] bool is_empty() const;
   [[nodiscard]] std::vector<uint64_t> list_owners(const OpenHandle& handle) const;
   void record_unlock(uint64_t owner_id, client::Range range);
+  [[nodiscard]] bool has_lock(uint64_t owner_id) const;
+  /// Cancels the owner's pending requests through `handle` whose thread satisfies `predicate`.
+  /// Returns their calls, which the caller must cancel in the library.
+  [[nodiscard]] std::vector<client::RequestId> cancel_requests(
+      uint64_t owner_id, const OpenHandle& handle, const std::function<bool(pid_t)>& predicate);
   /// For a FLUSH, which ends the owner's locks but not its pending requests.
   void record_close(uint64_t owner_id);
   /// For a RELEASE. Returns what must be unlocked.
@@ -56,7 +72,7 @@ class LockOwnerTable {
   /// Each OwnerId in here is the address of an OpenHandle.
   struct Owner {
     absl::flat_hash_set<OwnerId> handles;
-    std::vector<const Request*> pending_requests;
+    std::vector<Request*> pending_requests;
     LockTable granted_ranges;  ///< All are shared, whatever the type of the lock.
   };
 

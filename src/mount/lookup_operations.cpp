@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "mount/call_arguments.h"
 #include "mount/file_system.h"
 #include "mount/thread_status.h"
 
@@ -9,7 +10,9 @@ namespace rangefs::mount {
 namespace {
 
 constexpr size_t kMaxPrefetchDepth = 32;
-constexpr std::chrono::milliseconds kSlowChangeDuration{100};
+constexpr std::chrono::milliseconds kSlowLookupDuration{500};
+/// The resolution of a link's new path can need a directory's lock that the link holds.
+constexpr std::chrono::seconds kLinkInspectionTimeout{10};
 /// A refresh can need the root directory's lock, which the caller of a GETATTR can hold.
 constexpr std::chrono::seconds kRefreshTimeout{10};
 constexpr std::chrono::seconds kPrivateDirectoryRestoreInterval{1};
@@ -77,6 +80,9 @@ void FileSystem::look_up_name(fuse_req_t request, fuse_ino_t parent, const char*
                 .thread = get_thread(request)};
   lookup.ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
   const auto shared = std::make_shared<Lookup>(std::move(lookup));
+  client_.call_after(kSlowLookupDuration, [this, weak = std::weak_ptr<Lookup>{shared}] {
+    if (const auto pending = weak.lock()) restart_volume_lookup(pending);
+  });
   if (!directory_cache_.is_distant(directory) ||
       (open_predictor_.has_history(shared->thread) &&
        !directory_cache_.may_have_subdirectories(directory)) ||
@@ -178,20 +184,57 @@ void FileSystem::finish_lookup(const Lookup& lookup,
               std::move(link_target));
 }
 
-bool FileSystem::try_restart_call(const RestartedCallTable::Call& call, fuse_ino_t node_id) {
-  if (!fence_.has_change_before(node_id, TimePoint::max()) ||
-      !restarted_calls_.may_restart_at(call) || !is_changing_name(call.thread_id)) {
-    return false;
-  }
+bool FileSystem::needs_restart(const RestartedCallTable::Call& call, fuse_ino_t node_id) {
+  return fence_.has_change_before(node_id, TimePoint::max()) &&
+         restarted_calls_.may_restart_at(call) && is_changing_name(call.thread_id);
+}
+
+void FileSystem::restart_call(fuse_req_t request, const RestartedCallTable::Call& call,
+                              fuse_ino_t node_id, const DirectoryCache::Entry& found) {
+  const bool is_link = is_linking(call.thread_id);
+  const auto directory = inodes_.get_inode(call.directory).shared_from_this();
+  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
+  const auto reply = [=, this](bool may_restart) {
+    if (!interrupts_.finish_request(ticket)) return;
+    if (!may_restart)
+      return reply_entry(request, call.directory, call.existing_name, found, {}, may_restart);
+    restarted_calls_.add_call(call, [=, this](const std::stop_token&, std::function<void()> next) {
+      fence_.call_after_changes(node_id, std::move(next));
+    });
+    fuse_reply_err(request, ESTALE);
+  };
+  if (!is_link) return reply(true);
+  client_.call_after(kLinkInspectionTimeout, [reply] { reply(false); });
   // The kernel does not restart a link whose new name, which should give EEXIST, is this one.
-  if (!fence_.has_change_before(node_id, BootClock::now() - kSlowChangeDuration) &&
-      is_linking(call.thread_id)) {
-    return false;
-  }
-  restarted_calls_.add_call(call, [=, this](const std::stop_token&, std::function<void()> next) {
-    fence_.call_after_changes(node_id, std::move(next));
-  });
-  return true;
+  invalidator_.run_task(
+      reinterpret_cast<uint64_t>(directory.get()),
+      [=] { return is_link_source(call.thread_id, directory->inode_number, call.existing_name); },
+      reply);
+}
+
+void FileSystem::restart_volume_lookup(const std::shared_ptr<Lookup>& lookup) {
+  const RestartedCallTable::Call call{lookup->thread.thread_id, lookup->directory->node_id,
+                                      lookup->name};
+  // The kernel revalidates a known entry without the lock, and would drop it after ESTALE.
+  if (inodes_.find_directory(call.directory, lookup->name)) return;
+  const auto wait = [=, this](const std::stop_token&, const std::function<void()>& next) {
+    directory_cache_.look_up_entry(
+        *lookup->directory, lookup->name, lookup->caller,
+        [next](const client::Result<DirectoryCache::Entry>& /*found*/) { next(); });
+  };
+  client_.test_referral_async(
+      lookup->directory->handle, lookup->name, lookup->caller,
+      [=, this](const client::Result<bool>& is_referral) {
+        if (!is_referral.value_or(false) || !interrupts_.finish_request(lookup->ticket)) return;
+        fuse_req_t request = lookup->ticket.request;
+        if (restarted_calls_.may_restart_at(call) && repeats_stale_lookup(call.thread_id)) {
+          restarted_calls_.add_call(call, wait, read_call_hash(call.thread_id));
+          return static_cast<void>(fuse_reply_err(request, ESTALE));
+        }
+        const auto repeated = std::make_shared<Lookup>(*lookup);
+        repeated->ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
+        send_lookup(repeated);
+      });
 }
 
 void FileSystem::defer_entry(fuse_req_t request, fuse_ino_t parent, const std::string& name,
@@ -204,7 +247,8 @@ void FileSystem::defer_entry(fuse_req_t request, fuse_ino_t parent, const std::s
 }
 
 void FileSystem::reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_view name,
-                             const DirectoryCache::Entry& found, std::string link_target) {
+                             const DirectoryCache::Entry& found, std::string link_target,
+                             bool may_restart) {
   const client::Node& node = found.node;
   const pid_t thread_id = fuse_req_ctx(request)->pid;
   const RestartedCallTable::Call call{thread_id, parent, std::string{name}};
@@ -235,9 +279,9 @@ void FileSystem::reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_
   } else {
     entry = make_entry(parent, name, node);
     Inode& inode = inodes_.get_inode(entry.ino);
-    if (!inode.directory_id && try_restart_call(call, inode.node_id)) {
-      inodes_.remove_references(inode.node_id, 1);
-      return static_cast<void>(fuse_reply_err(request, ESTALE));
+    if (may_restart && !inode.directory_id && needs_restart(call, entry.ino)) {
+      inodes_.remove_references(entry.ino, 1);
+      return restart_call(request, call, entry.ino, found);
     }
     if (!link_target.empty()) inodes_.set_link_target(inode, std::move(link_target));
     // The kernel does not report the open of a FIFO or a device, which would end the timeout.

@@ -12,6 +12,7 @@
 #include <future>
 
 #include "base/check.h"
+#include "client/driver/deadlock_detector.h"
 #include "mount/exit_watchdog.h"
 #include "mount/file_system.h"
 #include "mount/kernel_channel.h"
@@ -116,10 +117,12 @@ tl::expected<void, std::string> run_mount(MountOptions options,
   // No process has a lock before the file system exists, or after the client has shut down.
   std::atomic<ProcessFence*> fence = nullptr;
   std::atomic<Revalidator*> revalidator = nullptr;
-  options.client.on_event = [&fence, &revalidator,
+  std::atomic<InterruptMonitor*> interrupts = nullptr;
+  options.client.on_event = [&fence, &revalidator, &interrupts,
                              logger = spdlog::default_logger()](const client::Event& event) {
     log_event(*logger, event);
     if (Revalidator* listener = revalidator) listener->handle_event(event);
+    if (InterruptMonitor* listener = interrupts) listener->handle_event(event);
     ProcessFence* current = fence;
     if (current != nullptr && event.type == client::EventType::kLocksLost)
       current->handle_lost_file(event);
@@ -179,6 +182,11 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     fence = &file_system.get_fence();
     directory_cache = &file_system.get_directory_cache();
     revalidator = &file_system.get_revalidator();
+    interrupts = &file_system.get_interrupt_monitor();
+    client::set_shared_lock_check(
+        [locks = file_system.get_description_locks()](uint32_t process_id) {
+          return locks->has_shared_lock(static_cast<pid_t>(process_id));
+        });
     RequestLoop loop(client, session.get(), channel->get_reply_writer());
     spdlog::info("mounted {} at {}", options.source, options.mountpoint);
     const ExitWatchdog watchdog(fuse_session_fd(session.get()));

@@ -265,7 +265,8 @@ void ProcessFence::record_lock_request(uint64_t file_handle, const client::File&
                                        client::LockOwner owner) {
   const auto thread_id = static_cast<pid_t>(owner.process_id);
   const std::lock_guard lock{mutex_};
-  const auto [entry, is_new] = lockers_[file_handle].try_emplace(owner.id, Locker{file, thread_id});
+  const auto [entry, is_new] = lockers_[file_handle].try_emplace(owner.id, Locker{file});
+  const bool is_new_requester = entry->second.requester_ids.insert(thread_id).second;
   if (is_new) {
     const auto status = get_recent_process_status(thread_id);
     entry->second.process_id = status ? status->process_id : thread_id;
@@ -273,7 +274,7 @@ void ProcessFence::record_lock_request(uint64_t file_handle, const client::File&
   }
   // The request may have been admitted just before its process was revoked.
   for (Fence& fence : fences_) {
-    if (!is_new || !fence.has_thread(thread_id)) continue;
+    if (!is_new_requester || !fence.has_thread(thread_id)) continue;
     entry->second.is_revoked = true;
     fence.file_handles.insert(file_handle);
   }
@@ -340,7 +341,7 @@ bool ProcessFence::drop_mappings(Fence& fence) {
 }
 
 void ProcessFence::revoke_process(pid_t named_id) {
-  // The lock owner of a flock names a thread.
+  // The lock owner of a flock names a thread if /proc hides its process.
   const auto status = read_process_status(named_id);
   const pid_t process_id = status ? status->process_id : named_id;
   spdlog::error("the administrator has ended the locks of process {}; its calls fail with EIO",
@@ -357,7 +358,10 @@ void ProcessFence::revoke_process(pid_t named_id) {
   Fence& fence = fences_.emplace_back(Fence{process_id, open_pidfd(process_id)});
   for (auto& [file_handle, lockers] : lockers_) {
     for (auto& [owner_id, locker] : lockers) {
-      if (locker.thread_id != named_id && !fence.has_thread(locker.thread_id)) continue;
+      if (std::ranges::none_of(locker.requester_ids, [&](pid_t requester_id) {
+            return requester_id == named_id || fence.has_thread(requester_id);
+          }))
+        continue;
       locker.is_revoked = true;
       locker.release = release;
       fence.file_handles.insert(file_handle);

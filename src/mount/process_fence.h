@@ -76,8 +76,8 @@ class ProcessFence final : public RequestFilter {
   };
   struct Locker {
     client::File file;
-    pid_t thread_id = 0;
-    pid_t process_id = 0;
+    absl::flat_hash_set<pid_t> requester_ids;  ///< Each `LockOwner::process_id` so far.
+    pid_t process_id = 0;                      ///< Of the first request.
     TimePoint request_time;
     bool is_revoked = false;
     std::weak_ptr<CompletionGroup> release;  ///< Releases the owner's locks when it ends.

@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include "mount/kernel_channel.h"
+#include "mount/thread_status.h"
 
 namespace rangefs::mount {
 namespace {
@@ -12,11 +13,11 @@ constexpr std::chrono::seconds kCheckInterval{10};
 
 }  // namespace
 
-void RestartedCallTable::add_call(const Call& call, Wait wait) {
+void RestartedCallTable::add_call(const Call& call, Wait wait, std::optional<size_t> call_hash) {
   {
     const std::lock_guard lock(mutex_);
-    entry_by_thread_id_[call.thread_id] = {call, std::move(wait),
-                                           BootClock::now() + kCheckInterval};
+    entry_by_thread_id_[call.thread_id] = {call, std::move(wait), BootClock::now() + kCheckInterval,
+                                           call_hash};
     is_empty_ = false;
   }
   KernelChannel::invalidate_attributes(call.directory);
@@ -27,7 +28,7 @@ bool RestartedCallTable::remove_call(pid_t thread_id) {
   const std::lock_guard lock(mutex_);
   const auto entry = entry_by_thread_id_.extract(thread_id);
   is_empty_ = entry_by_thread_id_.empty();
-  return !entry.empty();
+  return entry && !entry.mapped().call_hash;
 }
 
 bool RestartedCallTable::has_call(const Call& call) {
@@ -39,7 +40,9 @@ bool RestartedCallTable::has_call(const Call& call) {
 bool RestartedCallTable::may_restart_at(const Call& lookup) {
   const std::lock_guard lock(mutex_);
   const auto entry = entry_by_thread_id_.find(lookup.thread_id);
-  return entry == entry_by_thread_id_.end() || (entry->second.wait && entry->second.call == lookup);
+  if (entry == entry_by_thread_id_.end()) return true;
+  if (entry->second.call_hash) return entry->second.call_hash != read_call_hash(lookup.thread_id);
+  return entry->second.wait && entry->second.call == lookup;
 }
 
 RestartedCallTable::Wait RestartedCallTable::take_wait(pid_t thread_id, fuse_ino_t directory) {

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <stop_token>
 
 #include "base/time.h"
@@ -31,8 +32,8 @@ class RestartedCallTable {
   /// been killed.
   using Wait = std::function<void(const std::stop_token&, std::function<void()>)>;
 
-  /// Call before the ESTALE reply.
-  void add_call(const Call& call, Wait wait);
+  /// Call before the ESTALE reply. `call_hash` is for a system call whose end no request shows.
+  void add_call(const Call& call, Wait wait, std::optional<size_t> call_hash = std::nullopt);
   /// For the request that ends a call. Returns whether that call has been restarted.
   bool remove_call(pid_t thread_id);
   [[nodiscard]] bool has_call(const Call& call);
@@ -49,6 +50,7 @@ class RestartedCallTable {
     Call call;
     Wait wait;
     TimePoint check_time;
+    std::optional<size_t> call_hash;  ///< From `read_call_hash`.
   };
 
   void remove_exited_threads(TimePoint now);

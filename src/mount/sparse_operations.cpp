@@ -23,12 +23,10 @@ void FileSystem::allocate_range(fuse_req_t request, fuse_ino_t node_id, int mode
       reply_status(request, result);
     });
   };
-  inode.pending_attributes.call_when_stable(FUSE_SET_ATTR_MTIME, [=, this, &inode] {
-    if (!zeroes_range) return extend_file();
-    file.deallocate_async(range, [=, this, &inode](const client::Result<void>& result) {
-      if (!result) return reply_error(request, result.error());
-      drop_changed_pages(inode, range, extend_file);
-    });
+  if (!zeroes_range) return extend_file();
+  file.deallocate_async(range, [=, this, &inode](const client::Result<void>& result) {
+    if (!result) return reply_error(request, result.error());
+    drop_changed_pages(inode, range, extend_file);
   });
 }
 

@@ -141,16 +141,13 @@ void FileSystem::write_with_unknown_flags(const WritePointer& write) {
 
 void FileSystem::start_write(const WritePointer& write, const std::optional<WriteCall>& call,
                              bool is_append_mode) {
-  write->inode.pending_attributes.call_when_stable(FUSE_SET_ATTR_MTIME, [=, this] {
-    const KernelFileSize& kernel_size = write->inode.kernel_size;
-    // Only RWF_NOAPPEND gives an offset that is not a size of the kernel's.
-    if (call ? call->is_append
-             : is_append_mode && kernel_size.may_be_append_offset(write->offset)) {
-      return append_part(write, call ? call->size : 0);
-    }
-    if (!call && kernel_size.may_have_been(write->offset)) return write_with_unknown_flags(write);
-    write_at_offset(write, write->offset);
-  });
+  const KernelFileSize& kernel_size = write->inode.kernel_size;
+  // Only RWF_NOAPPEND gives an offset that is not a size of the kernel's.
+  if (call ? call->is_append : is_append_mode && kernel_size.may_be_append_offset(write->offset)) {
+    return append_part(write, call ? call->size : 0);
+  }
+  if (!call && kernel_size.may_have_been(write->offset)) return write_with_unknown_flags(write);
+  write_at_offset(write, write->offset);
 }
 
 void FileSystem::write_file(fuse_req_t request, fuse_ino_t node_id, const char* data, size_t size,

@@ -36,6 +36,7 @@ struct Registry {
   uint64_t process_secret = 0;
   std::vector<std::weak_ptr<Driver>> drivers;
   absl::btree_set<pid_t> waiting_thread_ids;
+  std::function<bool(uint32_t)> shared_lock_check;
   bool is_thread_running = false;
   bool is_pass_requested = false;
 };
@@ -121,6 +122,14 @@ std::optional<uint64_t> examine_own_threads(const Snapshot& snapshot) {
   return states.empty() ? std::nullopt : std::optional{switch_count + snapshot.started_call_count};
 }
 
+bool has_shared_lock(uint32_t process_id) {
+  Registry& registry = Registry::get_instance();
+  std::unique_lock lock{registry.mutex};
+  const auto check = registry.shared_lock_check;
+  lock.unlock();
+  return check && check(process_id);
+}
+
 /// The same for another process, each of whose `wait_count` calls blocks one thread.
 std::optional<uint64_t> examine_other_threads(uint32_t process_id, size_t wait_count) {
   uint64_t switch_count = 0;
@@ -129,7 +138,8 @@ std::optional<uint64_t> examine_other_threads(uint32_t process_id, size_t wait_c
     calling_count += state.awaits_sibling ? 0 : 1;
     switch_count += state.switch_count;
   }
-  return calling_count == wait_count ? std::optional{switch_count} : std::nullopt;
+  if (calling_count != wait_count || has_shared_lock(process_id)) return std::nullopt;
+  return switch_count;
 }
 
 /// Calls `start(core, callback)` on one core of `driver`, and waits for the callback.
@@ -228,6 +238,12 @@ void register_for_deadlock_detection(const std::shared_ptr<Driver>& driver) {
   const std::scoped_lock lock{registry.mutex};
   std::erase_if(registry.drivers, [](const auto& weak) { return weak.expired(); });
   registry.drivers.push_back(driver);
+}
+
+void set_shared_lock_check(std::function<bool(uint32_t)> check) {
+  Registry& registry = Registry::get_instance();
+  const std::scoped_lock lock{registry.mutex};
+  registry.shared_lock_check = std::move(check);
 }
 
 void start_deadlock_detection() {

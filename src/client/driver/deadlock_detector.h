@@ -7,6 +7,7 @@
 // answers to the client's first group, which finds the cycles. All functions are thread-safe.
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 
 namespace rangefs::client {
@@ -17,6 +18,10 @@ class Driver;
 [[nodiscard]] uint64_t get_process_secret();
 
 void register_for_deadlock_detection(const std::shared_ptr<Driver>& driver);
+
+/// For a client that serves other processes. `check(process_id)` says whether another process can
+/// release a lock of that one, which is then in no deadlock. It runs on the detector's thread.
+void set_shared_lock_check(std::function<bool(uint32_t)> check);
 
 /// Starts the thread, unless it runs. It ends when no such call is left.
 void start_deadlock_detection();

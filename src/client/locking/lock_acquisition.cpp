@@ -463,6 +463,22 @@ class AcquireOperation final : public LockOperation {
   bool is_notification_expected_ = false;
 };
 
+/// An owner's name includes a process ID. If another process now uses an owner that has no lock and
+/// no pending call, this ends the owner, so that it gets a new name.
+void finish_transferred_owner(FileState& file, OwnerId owner, uint32_t process_id) {
+  const auto& contents = file.locks.take_contents();
+  const auto entry = contents.process_ids.find(owner);
+  const auto has_owner = [&](const auto& operation) {
+    return operation->get_lock().owner == owner;
+  };
+  if (entry != contents.process_ids.end() && entry->second != process_id &&
+      !contents.table.has_locks(owner) && std::ranges::none_of(file.lock_operations, has_owner) &&
+      std::ranges::none_of(file.submitted_lock_operations, has_owner) &&
+      std::ranges::count(file.finished_owners, owner) == 0) {
+    file.finished_owners.push_back(owner);
+  }
+}
+
 }  // namespace
 
 void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,
@@ -477,6 +493,9 @@ void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,
   if (!reserve_lock(core, *open->file, false)) {
     core.schedule_advance(*open->file);
     return callback(tl::make_unexpected(convert_status(Status::kNoSpc)));
+  }
+  if (request.owner.process_id != 0) {
+    finish_transferred_owner(*open->file, lock->owner, request.owner.process_id);
   }
   free_finished_owners(core, open, request.owner);
   if (request.owner.process_id != 0) {

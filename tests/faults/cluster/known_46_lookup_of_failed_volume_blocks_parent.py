@@ -2,7 +2,8 @@
 """A call that waits for group west, which is down, blocks other names on the mount.
 
 The first lookup of /west blocks mkdir in "/". With --rename, a rename between directories of west
-blocks one in east. With --control no call waits for west.
+blocks one in east. With --control no call waits for west. With --mkdir the first lookup is that of
+a mkdir below /west. The waiting call must succeed when west returns.
 """
 
 import signal
@@ -27,14 +28,19 @@ def check_other_name(cluster):
         )
         blocked_source = source = "os.rename('a/entry', 'b/entry') or 'done'"
     else:
-        blocked_source = f"os.stat('{mount_point}/west')"
+        blocked_source = f"os.stat('{mount_point}/west') and 'done'"
+        if "--mkdir" in sys.argv:
+            blocked_source = f"os.mkdir('{mount_point}/west/reports') or 'done'"
         source = f"os.mkdir('{mount_point}/reports') or 'done'"
     for member in cluster.groups["west"].members:
         member.process.send_signal(signal.SIGSTOP)
-    if not IS_CONTROL:
-        blocked.start_source(blocked_source)
+    call = blocked.start_source("'done'" if IS_CONTROL else blocked_source)
     time.sleep(1)
     actual = program.try_source(source, 10)
+    for member in cluster.groups["west"].members:
+        member.process.send_signal(signal.SIGCONT)
+    if actual == "'done'":
+        actual = call.wait_for_result(60)
     return actual == "'done'", "'done' within 10 s", actual
 
 

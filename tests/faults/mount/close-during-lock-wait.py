@@ -7,6 +7,9 @@ With --mapping the other one is closed: the lock's final close must write a mapp
 With --signal a signal ends the wait on the closed one: a lock that a third thread was granted
 through the other descriptor after the close must stay.
 With --duplicate the closed descriptor has a duplicate, which keeps its description open.
+With --untraceable the process is outside the mount's PID namespace, so the wait on a closed
+descriptor continues until its grant. --signal needs such a wait, and implies that option.
+With --close-duplicate only a duplicate is closed: the call must succeed, and keep its lock.
 """
 
 import fcntl
@@ -15,6 +18,7 @@ import sys
 
 from harness import (
     IS_CONTROL,
+    UNTRACEABLE_PREFIX,
     Deployment,
     Worker,
     get_outcome,
@@ -48,6 +52,16 @@ def check_failed_lock(deployment, worker, holder):
     return (
         "waiter: EBADF; next lock: success",
         f"waiter: {wait_outcome}; next lock: {next_outcome or 'success'}",
+    )
+
+
+def check_closed_duplicate(deployment, worker, holder):
+    start_wait(deployment, worker, "first")
+    worker.check_code("os.close(os.dup(first))")
+    set_lock(holder, fcntl.F_UNLCK)
+    return ("success", "EAGAIN"), (
+        worker.run_code("wait.result()"),
+        get_outcome(lambda: set_lock(holder, fcntl.F_WRLCK, 0, 1, fcntl.F_SETLK)),
     )
 
 
@@ -91,7 +105,9 @@ def check_other_lock(deployment, worker, holder):
 
 def close_during_wait():
     with Deployment() as deployment:
-        local, remote = deployment.start_mount("local"), deployment.start_mount("remote")
+        prefix = UNTRACEABLE_PREFIX if {"--untraceable", "--signal"} & set(sys.argv) else ()
+        local = deployment.start_mount("local", prefix=prefix)
+        remote = deployment.start_mount("remote")
         holder = os.open(remote / "guard", os.O_RDWR | os.O_CREAT)
         set_lock(holder, fcntl.F_WRLCK, 0, 1)
         worker = Worker(deployment)
@@ -102,6 +118,8 @@ def close_during_wait():
             return check_write_back(deployment, worker, holder)
         if "--signal" in sys.argv:
             return check_other_lock(deployment, worker, holder)
+        if "--close-duplicate" in sys.argv:
+            return check_closed_duplicate(deployment, worker, holder)
         if "--duplicate" in sys.argv:
             worker.check_code("duplicate = os.dup(first)")
         return check_failed_lock(deployment, worker, holder)

@@ -1,0 +1,24 @@
+#pragma once
+
+// What a FUSE request does not say about its lock call or path. Each function returns false if this
+// process may not trace the thread, which must be waiting for a reply.
+
+#include <sys/types.h>
+
+#include <string>
+
+namespace rangefs::mount {
+
+/// Whether the thread requests an OFD lock or a flock.
+[[nodiscard]] bool is_locking_description(pid_t thread_id);
+/// Whether it requests a POSIX lock through a descriptor that no longer refers to `inode_number`.
+[[nodiscard]] bool is_locking_closed_descriptor(pid_t thread_id, ino_t inode_number);
+
+/// Whether the kernel restarts its call after ESTALE from the LOOKUP of any component. It does not
+/// for the last component of a call that changes names.
+[[nodiscard]] bool repeats_stale_lookup(pid_t thread_id);
+/// The thread is in a link call. Whether its new name differs from `name` in the directory with
+/// `directory_number`. Accesses the process's memory, and can wait for requests to this mount.
+[[nodiscard]] bool is_link_source(pid_t thread_id, ino_t directory_number, const std::string& name);
+
+}  // namespace rangefs::mount
