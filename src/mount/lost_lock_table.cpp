@@ -97,7 +97,8 @@ void LostLockTable::add_lost_lock(uint64_t file_handle, uint64_t owner_id, pid_t
       origin->second.cgroups.insert(read_cgroups(process_id));
     }
   }
-  lost_locks_[last_serial_] = {file_handle, owner_id, locker_id, lock_time, &origin->second};
+  lost_locks_[last_serial_] = {file_handle, owner_id,        locker_id,
+                               lock_time,   &origin->second, BootClock::now()};
   schedule_examination();
 }
 
@@ -138,6 +139,24 @@ bool LostLockTable::may_share_lost_lock(const ProcessNode& process) const {
   });
 }
 
+bool LostLockTable::may_share_description(const std::vector<ProcessNode>& ancestry,
+                                          const LostLock& lost, size_t description_count) const {
+  if (description_count == 0) return false;
+  const Description& description = descriptions_.at(lost.file_handle);
+  const pid_t process_id = ancestry.front().process_id;
+  if (description.opener_id == process_id) return true;
+  const bool may_have_inherited = description.may_belong_to(ancestry);
+  const auto is_other_description = [&](uint64_t file_handle) {
+    const Description& other = descriptions_.at(file_handle);
+    return other.lost_lock_serials.empty() && other.may_belong_to(ancestry) &&
+           (!may_have_inherited || other.opener_id == process_id ||
+            other.open_time > lost.loss_time);
+  };
+  return std::cmp_greater(description_count,
+                          std::ranges::count_if(file_handles_by_inode_.at(description.inode.get()),
+                                                is_other_description));
+}
+
 bool LostLockTable::may_be_orphan(const std::vector<ProcessNode>& ancestry,
                                   const LostLock& lost) const {
   const TimePoint open_time = descriptions_.at(lost.file_handle).open_time;
@@ -166,24 +185,19 @@ void LostLockTable::examine_process(const std::vector<ProcessNode>& ancestry,
       inherited_serials.insert(entry->second.serials.begin(), entry->second.serials.end());
     }
   }
-  absl::flat_hash_set<ino_t> open_files;
-  for (const OpenDescriptor& descriptor : descriptors) open_files.insert(descriptor.inode_number);
-  absl::flat_hash_set<ino_t> unattributed_files = open_files;
-  for (const auto& [file_handle, description] : descriptions_) {
-    const ino_t inode_number = description.inode->inode_number;
-    if (!description.lost_lock_serials.empty() || !open_files.contains(inode_number)) continue;
-    if (description.may_belong_to(ancestry)) unattributed_files.erase(inode_number);
-  }
+  absl::flat_hash_map<ino_t, size_t> description_counts;
+  for (const OpenDescriptor& descriptor : descriptors)
+    ++description_counts[descriptor.inode_number];
 
   Dependencies& dependencies = dependencies_[make_key(process)];
   for (auto entry = lost_locks_.upper_bound(dependencies.last_examined_serial);
        entry != lost_locks_.end(); ++entry) {
     auto& [serial, lost] = *entry;
     const Description& description = descriptions_.at(lost.file_handle);
-    const auto& files =
-        description.opener_id == process.process_id ? open_files : unattributed_files;
     if (has_process(ancestry, lost.locker_id, lost.lock_time) ||
-        inherited_serials.contains(serial) || files.contains(description.inode->inode_number) ||
+        inherited_serials.contains(serial) ||
+        may_share_description(ancestry, lost,
+                              description_counts[description.inode->inode_number]) ||
         may_be_orphan(ancestry, lost)) {
       dependencies.serials.push_back(serial);
     }
@@ -192,6 +206,7 @@ void LostLockTable::examine_process(const std::vector<ProcessNode>& ancestry,
 }
 
 bool LostLockTable::depends_on_lost_lock(pid_t thread_id) {
+  if (predecessor_ && predecessor_->is_fenced(thread_id, kAncestorTimeout)) return true;
   std::unique_lock lock{mutex_};
   if (lost_locks_.empty()) return false;
   const ProcessNode process = identify_process(thread_id);

@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "mount/page_invalidator.h"
+#include "mount/predecessor_fence.h"
 #include "mount/process_tree.h"
 #include "rangefs/client.h"
 
@@ -24,7 +25,7 @@ struct Inode;
 /// - each process that can be an orphaned descendant: see `may_be_orphan`.
 ///
 /// /proc shows only the file of a descriptor. So a process is taken to share the description unless
-/// it can have opened or inherited another one of that file. Thread-safe.
+/// others that it has opened or inherited account for its descriptors of that file. Thread-safe.
 class LostLockTable {
  public:
   /// For the tasks that examine other processes. They can wait for an execve, whose FLUSH can need
@@ -35,6 +36,8 @@ class LostLockTable {
 
   /// Of the mount. Call it before the first request.
   void set_device(dev_t device) { device_ = device; }
+  /// Call it before the first request. See PredecessorFence.
+  void set_predecessor(UniqueFd root) { predecessor_.emplace(std::move(root)); }
 
   void add_description(uint64_t file_handle, std::shared_ptr<Inode> inode, client::File file,
                        pid_t opener_id);
@@ -74,6 +77,7 @@ class LostLockTable {
     std::optional<pid_t> locker_id;  ///< Until it closes the descriptor.
     TimePoint lock_time;
     const Origin* origin = nullptr;
+    TimePoint loss_time;
   };
   /// A process that does not depend on a lost lock cannot come to, so it is examined once for each.
   struct Dependencies {
@@ -90,6 +94,9 @@ class LostLockTable {
   void examine_process(const std::vector<ProcessNode>& ancestry,
                        const std::vector<OpenDescriptor>& descriptors);
   [[nodiscard]] bool may_share_lost_lock(const ProcessNode& process) const;
+  /// The first process of `ancestry` has `description_count` descriptions of the lock's file.
+  [[nodiscard]] bool may_share_description(const std::vector<ProcessNode>& ancestry,
+                                           const LostLock& lost, size_t description_count) const;
   /// /proc does not show a former parent. An orphan keeps its cgroup, and an ancestor adopts it:
   /// process 1, or a subreaper, which is taken to be in another session.
   [[nodiscard]] bool may_be_orphan(const std::vector<ProcessNode>& ancestry,
@@ -99,6 +106,7 @@ class LostLockTable {
 
   PageInvalidator& invalidator_;
   dev_t device_ = 0;
+  std::optional<PredecessorFence> predecessor_;
   std::mutex mutex_;
   bool is_examination_scheduled_ = false;
   absl::flat_hash_map<uint64_t, Description> descriptions_;  // By file handle.

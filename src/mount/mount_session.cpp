@@ -44,14 +44,17 @@ void log_event(spdlog::logger& logger, const client::Event& event) {
 }
 
 /// Also detaches the remains of a killed mount process, which would otherwise block every restart.
-tl::expected<void, std::string> prepare_mountpoint(const std::string& path) {
+/// Returns a descriptor of its root, if there is one.
+tl::expected<UniqueFd, std::string> prepare_mountpoint(const std::string& path) {
   std::error_code error;
   // Unlike stat, statfs is never answered from the kernel's cache.
   std::ignore = std::filesystem::space(path, error);
+  UniqueFd killed_root;
   if (error == std::errc::not_connected || error == std::errc::connection_aborted) {
+    killed_root = UniqueFd{open(path.c_str(), O_PATH | O_CLOEXEC)};
     umount2(path.c_str(), MNT_DETACH);
   }
-  if (std::filesystem::is_directory(path, error)) return {};
+  if (std::filesystem::is_directory(path, error)) return {std::move(killed_root)};
   if (!error) error = std::make_error_code(std::errc::not_a_directory);
   return tl::make_unexpected(fmt::format("mountpoint {}: {}", path, error.message()));
 }
@@ -111,7 +114,8 @@ UniqueFd block_termination_signals() {
 
 tl::expected<void, std::string> run_mount(MountOptions options,
                                           const std::function<void()>& on_mounted) {
-  if (auto prepared = prepare_mountpoint(options.mountpoint); !prepared) return prepared;
+  auto killed_root = prepare_mountpoint(options.mountpoint);
+  if (!killed_root) return tl::make_unexpected(killed_root.error());
   std::signal(SIGPIPE, SIG_IGN);
   raise_priority();  // Before any thread starts.
   // No process has a lock before the file system exists, or after the client has shut down.
@@ -176,6 +180,8 @@ tl::expected<void, std::string> run_mount(MountOptions options,
       return tl::make_unexpected(fmt::format("cannot read the device of {}", options.mountpoint));
     }
     file_system.get_fence().get_lost_locks().set_device(*device);
+    if (*killed_root)
+      file_system.get_fence().get_lost_locks().set_predecessor(std::move(*killed_root));
     file_system.get_size_refresher().set_device(*device);
     channel.emplace(session.get(), file_system.get_fence());
     invalidator.set_session(session.get());

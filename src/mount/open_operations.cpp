@@ -53,8 +53,9 @@ void FileSystem::open_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_inf
     return send_open(shared);
   // A later write-back would undo the truncation, or report the loss of revoked stores to this
   // open.
-  drop_pages(inode, std::make_shared<CompletionGroup>(
-                        [=, this](int /*error_number*/) { send_open(shared); }));
+  drop_pages(inode, std::make_shared<CompletionGroup>([=, this](int /*error_number*/) {
+               client_.call_after({}, [=, this] { send_open(shared); });
+             }));
 }
 
 void FileSystem::create_file(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
@@ -68,6 +69,11 @@ void FileSystem::create_file(fuse_req_t request, fuse_ino_t parent, const char* 
 }
 
 void FileSystem::send_open(const std::shared_ptr<Open>& open) {
+  // The library would take a deferred or repeated open for one that began after a loss.
+  if ((open->options.truncate || !open->name.empty()) &&
+      fence_.has_stale_request(open->thread.thread_id)) {
+    return static_cast<void>(fuse_reply_err(open->request, EIO));
+  }
   const client::Handle handle = get_handle(open->node_id);
   const auto ticket = interrupts_.watch_request(open->request, InterruptPolicy::kCancelOnKill);
   const uint64_t open_token = revalidator_.begin_open();

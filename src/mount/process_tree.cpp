@@ -3,13 +3,16 @@
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/kcmp.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <filesystem>
 #include <fstream>
 #include <future>
+#include <set>
 #include <thread>
 
 #include "base/process_status.h"
@@ -18,12 +21,15 @@
 namespace rangefs::mount {
 namespace {
 
-/// The device and the inode number.
-std::optional<std::pair<dev_t, ino_t>> read_file_identity(const char* path) {
+std::optional<struct statx> read_cached_status(const char* path) {
   struct statx status {};
-  if (statx(AT_FDCWD, path, AT_STATX_DONT_SYNC, STATX_INO, &status) != 0) return std::nullopt;
-  return std::pair<dev_t, ino_t>{makedev(status.stx_dev_major, status.stx_dev_minor),
-                                 status.stx_ino};
+  if (statx(AT_FDCWD, path, AT_STATX_DONT_SYNC, STATX_INO | STATX_TYPE, &status) != 0)
+    return std::nullopt;
+  return status;
+}
+
+dev_t get_device_number(const struct statx& status) {
+  return makedev(status.stx_dev_major, status.stx_dev_minor);
 }
 
 }  // namespace
@@ -78,15 +84,23 @@ std::vector<pid_t> list_process_ids() {
 
 std::vector<OpenDescriptor> list_descriptors(pid_t thread_id, dev_t device) {
   constexpr mode_t kReadWriteMode = S_IRUSR | S_IWUSR;
+  using Description = std::pair<ino_t, int>;  // The inode number, and a descriptor.
+  const auto is_less = [thread_id](const Description& left, const Description& right) {
+    if (left.first != right.first) return left.first < right.first;
+    return syscall(SYS_kcmp, thread_id, thread_id, KCMP_FILE, left.second, right.second) == 1;
+  };
+  std::set<Description, decltype(is_less)> descriptions{is_less};
   std::vector<OpenDescriptor> descriptors;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error), end;
        entry != end; entry.increment(error)) {
-    const auto identity = read_file_identity(entry->path().c_str());
+    const auto status = read_cached_status(entry->path().c_str());
     // The mode of the link shows the descriptor's access.
     struct stat link {};
-    if (identity && identity->first == device && lstat(entry->path().c_str(), &link) == 0) {
-      descriptors.push_back({identity->second, (link.st_mode & kReadWriteMode) == kReadWriteMode});
+    if (status && get_device_number(*status) == device && S_ISREG(status->stx_mode) &&
+        lstat(entry->path().c_str(), &link) == 0 &&
+        descriptions.emplace(status->stx_ino, std::stoi(entry->path().filename())).second) {
+      descriptors.push_back({status->stx_ino, (link.st_mode & kReadWriteMode) == kReadWriteMode});
     }
   }
   return descriptors;
@@ -102,8 +116,8 @@ std::optional<std::vector<OpenDescriptor>> try_list_descriptors(pid_t thread_id,
 }
 
 std::optional<dev_t> read_device_number(const char* path) {
-  const auto identity = read_file_identity(path);
-  return identity ? std::optional{identity->first} : std::nullopt;
+  const auto status = read_cached_status(path);
+  return status ? std::optional{get_device_number(*status)} : std::nullopt;
 }
 
 }  // namespace rangefs::mount

@@ -36,8 +36,8 @@ struct OpenDescriptor {
   bool is_read_write = false;
 };
 
-/// The thread's descriptors of files on `device`. Sends no request to a file system, but can wait
-/// for an execve of that process.
+/// The thread's descriptors of regular files on `device`, one for each open file description. Sends
+/// no request to a file system, but can wait for an execve of that process.
 [[nodiscard]] std::vector<OpenDescriptor> list_descriptors(pid_t thread_id, dev_t device);
 /// The same, but no value after `timeout`.
 [[nodiscard]] std::optional<std::vector<OpenDescriptor>> try_list_descriptors(pid_t thread_id,
