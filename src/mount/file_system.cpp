@@ -14,6 +14,12 @@ void call_method(fuse_req_t request, Arguments... arguments) {
   (get_file_system(request).*kMethod)(request, arguments...);
 }
 
+template <auto kMethod>
+void call_close_method(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
+  if (!SizeRefresher::try_answer_close(request, *info))
+    call_method<kMethod>(request, node_id, info);
+}
+
 void configure_connection(void* /*file_system*/, fuse_conn_info* connection) {
   // libfuse enables POSIX and flock locks because their handlers exist.
   connection->want &= ~(FUSE_CAP_SPLICE_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_AUTO_INVAL_DATA);
@@ -53,13 +59,16 @@ fuse_lowlevel_ops FileSystem::get_operations() {
   operations.opendir = call_method<&FileSystem::open_directory>;
   operations.readdir = call_method<&FileSystem::read_directory>;
   operations.releasedir = call_method<&FileSystem::release_directory>;
-  operations.open = call_method<&FileSystem::open_file>;
+  operations.open = [](fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
+    FileSystem& self = get_file_system(request);
+    if (!self.size_refresher_.try_answer_open(request)) self.open_file(request, node_id, info);
+  };
   operations.create = call_method<&FileSystem::create_file>;
   operations.read = call_method<&FileSystem::read_file>;
   operations.write = call_method<&FileSystem::write_file>;
   operations.fsync = call_method<&FileSystem::sync_file>;
-  operations.flush = call_method<&FileSystem::flush_file>;
-  operations.release = call_method<&FileSystem::release_file>;
+  operations.flush = call_close_method<&FileSystem::flush_file>;
+  operations.release = call_close_method<&FileSystem::release_file>;
   operations.fallocate = call_method<&FileSystem::allocate_range>;
   operations.lseek = call_method<&FileSystem::seek_file>;
   operations.getlk = call_method<&FileSystem::test_lock>;

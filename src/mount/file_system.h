@@ -18,6 +18,7 @@
 #include "mount/sync_predictor.h"
 #include "mount/thread_status.h"
 #include "mount/wal_index_registry.h"
+#include "mount/write_back_batcher.h"
 #include "rangefs/client.h"
 
 namespace rangefs::mount {
@@ -338,6 +339,7 @@ class FileSystem {
       std::make_shared<DescriptionLockTable>();
   SizeRefresher size_refresher_;
   Revalidator revalidator_{client_, invalidator_, size_refresher_};
+  WriteBackBatcher write_back_batcher_{client_, invalidator_, size_refresher_};
   HandleTable<DirectoryStream> directories_;
   ProcessFence fence_{inodes_, invalidator_};
   InterruptMonitor interrupts_;

@@ -45,6 +45,7 @@ void FileSystem::read_pages(fuse_req_t request, fuse_ino_t node_id, size_t size,
   }
   if (!inode.mapped_file) inode.mapped_file = std::make_unique<MappedFile>();
   inodes_.set_mapped(inode, true);
+  revalidator_.start_heartbeats(inode.handle.group_index);
   const client::File file = files_.get_handle(info).file;
   const auto buffer = std::make_shared_for_overwrite<char[]>(size);
   const auto reply = [=, this, inode = inode.shared_from_this()](size_t read_size) {

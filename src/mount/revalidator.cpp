@@ -9,8 +9,14 @@ namespace {
 constexpr client::Timeout kListTimeout = std::chrono::seconds{1};
 /// The server's limit on a writer's wait for the acknowledgement of a round.
 constexpr Duration kWriterTimeout = std::chrono::seconds{1};
+constexpr Duration kHeartbeatInterval = std::chrono::milliseconds{250};
+/// From the sending of the last answered heartbeat. The pages are gone before kWriterTimeout.
+constexpr Duration kPageLeaseDuration = std::chrono::milliseconds{800};
 
-bool is_shared(const OpenHandle* handle) { return !handle->file.is_delegated(); }
+bool is_shared(const OpenHandle* handle) {
+  return !handle->file.is_delegated() ||
+         handle->file.get_lease_deadline() <= BootClock::now().time_since_epoch();
+}
 
 bool is_shared_and_readable(const OpenHandle* handle) {
   return is_shared(handle) && handle->access != client::Access::kWrite;
@@ -200,9 +206,57 @@ void Revalidator::drop_group_pages(uint32_t group_index, const Completion& compl
   for (const Update& update : updates) update_kernel(update, completion);
 }
 
+void Revalidator::start_heartbeats(uint32_t group_index) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (std::exchange(groups_[group_index].has_heartbeats, true)) return;
+  }
+  schedule_heartbeat(group_index, BootClock::now());
+}
+
+void Revalidator::schedule_heartbeat(uint32_t group_index, TimePoint previous_send_time) {
+  const Duration round_trip_time = BootClock::now() - previous_send_time;
+  // On a slower link, each page would be dropped as soon as it has arrived.
+  std::optional<TimePoint> deadline;
+  if (2 * round_trip_time < kPageLeaseDuration) deadline = previous_send_time + kPageLeaseDuration;
+  client_.call_after(std::max(kHeartbeatInterval - round_trip_time, Duration{}),
+                     [=, this] { send_heartbeat(group_index, deadline); });
+}
+
+void Revalidator::send_heartbeat(uint32_t group_index, std::optional<TimePoint> deadline) {
+  const TimePoint now = BootClock::now();
+  std::optional<client::File> shared_file;
+  {
+    const std::lock_guard lock(mutex_);
+    Group& group = groups_[group_index];
+    group.has_heartbeats = false;
+    for (const auto& [filehandle, file] : group.files) {
+      if (!file.inode->is_mapped) continue;
+      group.has_heartbeats = true;
+      const OpenHandle* handle = file.handles.back();
+      if (is_shared(handle) && !handle->file.is_lost()) shared_file = handle->file;
+    }
+    if (!group.has_heartbeats) return;
+  }
+  // A write to a delegated file waits for the whole lease.
+  if (!shared_file) return schedule_heartbeat(group_index, now);
+  const auto is_answered = std::make_shared<std::atomic<bool>>();
+  if (deadline) {
+    client_.call_after(std::max(*deadline - now, Duration{}), [=, this] {
+      if (*is_answered) return;
+      drop_group_pages(group_index, std::make_shared<CompletionGroup>([](int /*error_number*/) {}));
+    });
+  }
+  shared_file->watch_data_async([=, this](const client::Result<void>& /*result*/) {
+    *is_answered = true;
+    schedule_heartbeat(group_index, now);
+  });
+}
+
 void Revalidator::handle_event(const client::Event& event) {
   const uint32_t group_index = event.file.group_index;
-  if (event.type == client::EventType::kDisconnected) {
+  if (event.type == client::EventType::kDisconnected ||
+      event.type == client::EventType::kLeaseExpired) {
     drop_group_pages(group_index, std::make_shared<CompletionGroup>([](int /*error_number*/) {}));
   }
   if (event.type != client::EventType::kRecovered) return;

@@ -50,6 +50,9 @@ class Revalidator {
   };
   /// Calls `callback` once the kernel has all that the lock's earlier holders can have changed.
   void revalidate_files(const Grant& grant, StatusCallback callback);
+  /// Call when the kernel caches a page. While it has any of a file that is not delegated, the
+  /// replica group must keep answering, or its pages are dropped.
+  void start_heartbeats(uint32_t group_index);
   /// For `ClientOptions::on_event`. A server that restarts forgets all watches.
   void handle_event(const client::Event& event);
   /// For `ClientOptions::on_files_changed`.
@@ -100,6 +103,7 @@ class Revalidator {
     bool needs_round = false;              ///< Another one, after the running round.
     bool needs_list = false;               ///< The next round must ask the server.
     bool is_unreachable = false;
+    bool has_heartbeats = false;
     bool has_waiting_writer = false;  ///< For the acknowledgement of the running round.
     uint64_t listed_serial = 0;
     std::vector<Waiter> waiters;  ///< For the running round.
@@ -115,6 +119,8 @@ class Revalidator {
   void finish_round(uint32_t group_index, int error_number, bool is_complete, bool is_timed_out);
   /// Without its pages, a mapping waits for its replica group instead of showing old data.
   void drop_group_pages(uint32_t group_index, const Completion& completion);
+  void schedule_heartbeat(uint32_t group_index, TimePoint previous_send_time);
+  void send_heartbeat(uint32_t group_index, std::optional<TimePoint> deadline);
   void release_writers_during_write_back();
   /// An update waits for its group, and a mapped file's also for its pages in flight, which can
   /// wait for another client. After a timeout it no longer holds `completion`, and delays only the

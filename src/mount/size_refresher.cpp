@@ -1,6 +1,8 @@
 #include "mount/size_refresher.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/syscall.h>
 #include <sys/xattr.h>
 
 #include <filesystem>
@@ -18,6 +20,8 @@ namespace {
 constexpr double kDirectoryTimeoutSeconds = 1e9;
 /// The kernel discards a size if another reply has overtaken it.
 constexpr int kMaxAttemptCount = 100;
+/// No OpenHandle has this address.
+constexpr uint64_t kOwnFileHandle = 0;
 
 std::string make_random_name() {
   std::random_device device;
@@ -31,6 +35,13 @@ struct stat make_directory_status() {
   status.st_uid = geteuid();
   status.st_gid = getegid();
   return status;
+}
+
+/// For a reply that the kernel discards, because this invalidation overtakes it.
+struct stat make_discarded_status(const Inode& inode) {
+  KernelChannel::invalidate_attributes(inode.node_id);
+  return convert_attributes(
+      inode, {.type = client::FileType::kRegular, .size = inode.kernel_size.get_latest()});
 }
 
 bool read_cached_status(const std::string& path, struct statx& status) {
@@ -84,6 +95,33 @@ bool SizeRefresher::wait_for_inode_lock(const Inode& inode) {
     // The kernel checks no permission for the "system" namespace.
     return removexattr(path.c_str(), "system.rangefs") != 0 && errno == ENODATA;
   });
+}
+
+bool SizeRefresher::write_back_pages(const Inode& inode) {
+  return call_with_path(inode, /*sets_size=*/false, [&](const std::string& path) {
+    {
+      const std::lock_guard lock(mutex_);
+      attempt_by_thread_id_[gettid()].opened_inode = &inode;
+    }
+    // ThreadSanitizer's `open` and `close` assume that all threads share their descriptors.
+    const auto descriptor = static_cast<int>(syscall(SYS_openat, AT_FDCWD, path.c_str(), O_RDONLY));
+    if (descriptor < 0) return false;
+    const int result = sync_file_range(descriptor, 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT);
+    syscall(SYS_close, descriptor);
+    return result == 0;
+  });
+}
+
+bool SizeRefresher::try_answer_open(fuse_req_t request) {
+  if (!find_attempt(fuse_req_ctx(request)->pid)) return false;
+  const fuse_file_info info{.direct_io = 1, .keep_cache = 1, .noflush = 1, .fh = kOwnFileHandle};
+  fuse_reply_open(request, &info);
+  return true;
+}
+
+bool SizeRefresher::try_answer_close(fuse_req_t request, const fuse_file_info& info) {
+  if (info.fh == kOwnFileHandle) fuse_reply_err(request, 0);
+  return info.fh == kOwnFileHandle;
 }
 
 int SizeRefresher::get_removexattr_error(fuse_req_t request) {
@@ -145,6 +183,15 @@ bool SizeRefresher::try_answer_lookup(fuse_req_t request, fuse_ino_t parent) {
     return true;
   }
   const client::Handle handle = attempt->handle;
+  if (const Inode* inode = attempt->opened_inode) {
+    fuse_entry_param entry{};
+    if (inode->open_count > 0) {
+      entry = {.ino = inodes_.add_reference({handle}).node_id,
+               .attr = make_discarded_status(*inode)};
+    }
+    fuse_reply_entry(request, &entry);
+    return true;
+  }
   client_.get_attributes_async(
       handle, {}, [=, this](const client::Result<client::Attributes>& attributes) {
         {
@@ -166,7 +213,12 @@ bool SizeRefresher::try_answer_lookup(fuse_req_t request, fuse_ino_t parent) {
 
 bool SizeRefresher::try_answer_getattr(fuse_req_t request, fuse_ino_t node_id) {
   const bool is_root = node_id == FUSE_ROOT_ID;
-  const auto attempt = is_root ? find_attempt(fuse_req_ctx(request)->pid) : std::nullopt;
+  const auto attempt = find_attempt(fuse_req_ctx(request)->pid);
+  if (attempt && attempt->opened_inode != nullptr && attempt->opened_inode->node_id == node_id) {
+    const struct stat status = make_discarded_status(*attempt->opened_inode);
+    fuse_reply_attr(request, &status, 0);
+    return true;
+  }
   if (is_root ? !attempt : node_id != directory_->node_id) return false;
   // The root's replica group need not be reachable: the kernel discards a reply that an
   // invalidation has overtaken, and checks the search permission against its own copy.

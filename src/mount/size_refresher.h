@@ -37,12 +37,19 @@ class SizeRefresher {
   /// REMOVEXATTR request under that lock. Must be a task in the queue from `get_barrier_queue_id`.
   /// Returns false if the file is gone, or the mount has been moved or detached.
   bool wait_for_inode_lock(const Inode& inode);
+  /// Makes the kernel write back the dirty pages of an open file, which it keeps. Needs the server
+  /// only for those. Must be a task in the file's queue. Returns false if the mount has been moved
+  /// or detached, or its user may not read the file.
+  [[nodiscard]] bool write_back_pages(const Inode& inode);
   /// The error for a REMOVEXATTR request.
   [[nodiscard]] int get_removexattr_error(fuse_req_t request);
 
   /// If this class has caused the request, these answer it and return true.
   [[nodiscard]] bool try_answer_lookup(fuse_req_t request, fuse_ino_t parent);
   [[nodiscard]] bool try_answer_getattr(fuse_req_t request, fuse_ino_t node_id);
+  [[nodiscard]] bool try_answer_open(fuse_req_t request);
+  /// For FLUSH and RELEASE.
+  [[nodiscard]] static bool try_answer_close(fuse_req_t request, const fuse_file_info& info);
 
  private:
   /// The state of a running `call_with_path`.
@@ -53,6 +60,7 @@ class SizeRefresher {
     client::Attributes reported{};
     bool is_file_gone = false;
     bool sets_root_status = false;
+    const Inode* opened_inode = nullptr;  ///< In `write_back_pages`.
   };
 
   /// Returns `action(path)` for a private path of `inode`, or false if the mountpoint is gone.

@@ -72,7 +72,7 @@ void FileSystem::write_back_pages(const WriteBackCall& call, Inode& inode,
   std::erase_if(inodes, [](const auto& mapped) { return mapped->is_wal_index.load(); });
   if (inodes.empty()) return;
 
-  // A lock in one file can guard another, also for a child. munmap and exit write back by
+  // A lock in one file can guard another, also for another process. munmap and exit write back by
   // themselves.
   const auto write_back_others = [=, this] {
     const auto numbers =
@@ -94,6 +94,12 @@ void FileSystem::write_back_pages(const WriteBackCall& call, Inode& inode,
       if (has_mapped ||
           (call.has_exclusive_lock && (has_opened || mapped->mapped_file->has_failures()))) {
         write_back_file(mapped, user);
+      } else if (call.has_exclusive_lock) {
+        write_back_batcher_.write_back_file(mapped, [=](bool is_written) {
+          record_result(is_written);
+          resend_own_changes(user, *mapped,
+                             [group](int error_number) { group->record_error(error_number); });
+        });
       }
     }
     return true;

@@ -309,6 +309,22 @@ TEST_F(FileSizeTest, StoppedMountWithCachedPagesDoesNotBlockWrites) {
   EXPECT_TRUE(wait_until([&] { return copy_with_sendfile(file.get()) == "tail"; }));
 }
 
+TEST_F(FileSizeTest, MountThatIsCutOffDropsItsPagesBeforeItDisconnects) {
+  TcpProxy proxy(server_->get_address());
+  const MountProcess mount(proxy.get_address(), "nodelegations");
+  const UniqueFd file = open_path(mount.get_path());
+  void* address = mmap(nullptr, 1, PROT_READ, MAP_PRIVATE | MAP_POPULATE, file.get(), 0);
+  proxy.hold_traffic(Direction::kToClient);
+  EXPECT_TRUE(wait_until(
+      [&] {
+        unsigned char is_cached = 1;
+        return mincore(address, 1, &is_cached) == 0 && is_cached == 0;
+      },
+      kTestTimeout / 3));
+  proxy.release_traffic();
+  munmap(address, 1);
+}
+
 TEST_F(FileSizeTest, AppendsWithoutALockLoseNoLine) {
   constexpr int kLineCount = 300;
   for (const auto& [open_flags, write_flags] : {std::pair{O_APPEND, 0}, {0, RWF_APPEND}}) {

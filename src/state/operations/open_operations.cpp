@@ -243,6 +243,8 @@ Status open_file(Compound& compound, FileState& file, const FileMetadata& metada
     result.delegation = offer_delegation(compound, file, *holder, opened, access,
                                          args.share_access & nfs::kWantMask);
   } else if (is_reclaim) {
+    // The restart has lost the watches, and a mount may not have dropped its pages yet.
+    holder->is_watching |= (client.features & nfs::kFeatureChangeReports) != 0;
     if (client.is_linux && is_lock_user(compound.get_server(), client))
       begin_resend_window(*holder);
     result.delegation =
