@@ -25,7 +25,8 @@ void PageInvalidator::run_task(uint64_t queue_id, std::function<bool()> task,
   queue->second.push_back({std::move(task), std::move(callback)});
   if (!is_new) return;
   ready_queue_ids_.push_back(queue_id);
-  if (threads_.size() < std::min(queues_.size(), kMaxThreadCount)) {
+  if ((queue_id & kBarrierQueueFlag) != 0) ++barrier_queue_count_;
+  if (threads_.size() < std::min(queues_.size(), kMaxThreadCount + barrier_queue_count_)) {
     threads_.emplace_back(&PageInvalidator::run_thread, this);
   }
   state_changed_.notify_one();
@@ -60,6 +61,7 @@ void PageInvalidator::run_thread() {
     lock.lock();
     std::deque<Task>& queue = queues_.at(queue_id);
     queue.pop_front();
+    if (queue.empty() && (queue_id & kBarrierQueueFlag) != 0) --barrier_queue_count_;
     queue.empty() ? static_cast<void>(queues_.erase(queue_id))
                   : ready_queue_ids_.push_back(queue_id);
   }

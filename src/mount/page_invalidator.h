@@ -33,7 +33,7 @@ class PageInvalidator {
   }
   /// For a task that waits for a system call on a file. That call can need the file's own queue.
   [[nodiscard]] static uint64_t get_barrier_queue_id(fuse_ino_t node_id) {
-    return 2 * kSharedQueueCount + node_id % kSharedQueueCount;
+    return node_id | kBarrierQueueFlag;
   }
   /// For tasks. They return true when the pages are gone.
   bool invalidate_pages(fuse_ino_t node_id, MappedFile& file);
@@ -49,7 +49,9 @@ class PageInvalidator {
     std::function<void(bool)> callback;
   };
 
+  /// Each barrier queue adds one, because its call can wait for a stopped client.
   static constexpr size_t kMaxThreadCount = 64;
+  static constexpr uint64_t kBarrierQueueFlag = uint64_t{1} << 62;
   /// Of each kind. A prime, which leaves threads for the files' queues.
   static constexpr uint64_t kSharedQueueCount = 19;
 
@@ -60,6 +62,7 @@ class PageInvalidator {
   std::condition_variable state_changed_;
   absl::flat_hash_map<uint64_t, std::deque<Task>> queues_;  // Each is ready, or has a running task.
   std::deque<uint64_t> ready_queue_ids_;
+  size_t barrier_queue_count_ = 0;
   bool is_stopping_ = false;
   std::vector<std::jthread> threads_;
 };

@@ -14,7 +14,7 @@ constexpr ByteRange kWholeFile{0, UINT64_MAX};
 class RangeDelegationTest : public ProtocolTest {
  protected:
   RangeDelegationTest() {
-    desktop_.call_server(ExtensionsArgs{kAllFeatures & ~kFeatureHandOver});
+    desktop_.call_server(ExtensionsArgs{kAllFeatures & ~kFeatureHandOver & ~kFeatureChangeReports});
     held_ = desktop_.open_file("ledger", kShareBoth | kWantNoDelegation);
     visited_ = clerk_.open_file("ledger");
     const WriteArgs write{.stateid = held_.stateid, .offset = 8 * kRecordSize, .data = "end"};

@@ -44,6 +44,9 @@ void run_due_waiters(EventContext& context, Client& client) {
 
 void report_change(Compound& compound, FileState& file, bool may_resize) {
   ServerState& server = compound.get_server();
+  // A resend has waited before. Two mounts that both resend could not answer each other.
+  const bool is_resend = !compound.get_client().is_reclaim_complete &&
+                         (compound.get_client().features & nfs::kFeatureCallRecords) != 0;
   for (const auto& [client_serial, holder] : file.holders) {
     if (client_serial == compound.get_client().serial ||
         !(may_resize || holder->is_watching || holder->triggered_serial != 0) ||
@@ -71,7 +74,7 @@ void report_change(Compound& compound, FileState& file, bool may_resize) {
       if (holder->triggered_serial <= changes.acknowledged_serial) holder->triggered_serial = 0;
     }
     // Until the acknowledgement, the pages from before an earlier writer's change are still cached.
-    if (holder->triggered_serial != 0) {
+    if (holder->triggered_serial != 0 && !is_resend) {
       compound.triggered_watches.push_back({holder->client, holder->triggered_serial});
     }
     if (!needs_callback) continue;
