@@ -17,10 +17,12 @@ void check_server_health(const AttachedServer& attached, Health& health) {
   }
   if (const auto file_ids = attached.server.list_restore_marks(); !file_ids.empty()) {
     const auto paths = attached.store.list_paths(file_ids.front());
-    health.warnings.push_back(fmt::format(
-        "{} files, such as {}, are partly restored and cannot be locked; unless a restore is "
-        "running, restore them again or replace them",
-        file_ids.size(), paths.empty() ? "" : paths.front()));
+    health.warnings.push_back(
+        fmt::format("{} files, such as {}, are partly restored and cannot be locked or read; "
+                    "unless a restore is "
+                    "running, restore them again, replace them, or run `rangefs admin "
+                    "accept-partial-restore PATH`",
+                    file_ids.size(), paths.empty() ? "" : paths.front()));
   }
   const GraceReport grace = attached.server.get_grace_report();
   if (grace.is_active && grace.waiting_file_count > 0) {

@@ -102,6 +102,15 @@ void add_snapshot_commands(CLI::App& app) {
                        build_arguments)
       ->add_option("NAME", *name, "The snapshot")
       ->required();
+  const auto path = std::make_shared<std::string>();
+  add_admin_subcommand(app, "accept-partial-restore",
+                       "Let clients use the files of an interrupted restore as they are",
+                       [path] {
+                         return AdminJson{{"path", *path}};
+                       })
+      ->add_option("PATH", *path, "A file or subtree within the store")
+      ->check(check_not_empty)
+      ->required();
 }
 
 }  // namespace

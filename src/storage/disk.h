@@ -76,7 +76,7 @@ class Disk {
   virtual IoResult<> write_log_mark(std::string_view mark) = 0;
   /// Empty if there is none.
   virtual IoResult<std::string> read_log_mark() = 0;
-  /// Replaces a second such value without a sync, so it survives at least the end of the process.
+  /// Durably replaces a second such value. After a failure, the previous one may remain.
   virtual void write_log_mark_copy(std::string_view /*mark*/) {}
   /// Empty if there is none.
   virtual std::string read_log_mark_copy() { return {}; }
@@ -114,11 +114,16 @@ class Disk {
 struct DirectoryOptions {
   /// If false, a directory that holds no store is an error.
   bool may_create = true;
+  /// If true, the directory is not changed: writes stay in memory until the Disk is destroyed.
+  bool is_read_only = false;
 };
 
 /// Opens a data directory, sets its mode to 0700 and locks it until the Disk is destroyed.
 /// Fails with kLocked if it is in use, and with kInvalid if it holds files but no store.
 IoResult<std::shared_ptr<Disk>> open_data_directory(const std::filesystem::path& path,
                                                     const DirectoryOptions& options = {});
+
+/// Whether a checkpoint would convert the directory from the format of version 0.2.0.
+bool has_version2_metadata(const std::filesystem::path& data_directory);
 
 }  // namespace rangefs

@@ -4,16 +4,10 @@
 #include <memory>
 
 #include "storage/disk.h"
+#include "storage/log_position.h"
 #include "storage/store_view.h"
 
 namespace rangefs {
-
-/// A position is (epoch << kEpochShift) + index, so positions increase but are not consecutive.
-inline constexpr int kEpochShift = 40;
-inline constexpr uint64_t kMaxEpoch = (uint64_t{1} << 23) - 1;
-constexpr uint64_t get_epoch(LogPosition position) { return position >> kEpochShift; }
-/// Since version 0.3.0, only the epochs of a single server have such indexes.
-inline constexpr uint64_t kMinStandaloneIndex = uint64_t{1} << (kEpochShift - 1);
 
 /// Consecutive mutations: self-delimiting and checksummed. Consecutive batches can be concatenated.
 struct LogBatch {
@@ -158,6 +152,8 @@ class LogStore : public Store {
   /// The first range at or after `offset` that may hold data; its length is 0 if there is none.
   /// Waits for the disk.
   virtual IoResult<DataExtent> find_data_extent(FileId file_id, uint64_t offset) = 0;
+  /// See `StoreView::get_lost_length`. Waits for the disk.
+  virtual uint64_t get_lost_length(FileId file_id, uint64_t offset) = 0;
   /// For bulk readers, between their reads: blocks while requests need the device. In the long run
   /// that is at most half of the time.
   virtual void yield_to_requests() const = 0;
@@ -277,8 +273,9 @@ class SnapshotInstaller {
   /// Changes the manifest so that the sender first discards every file here, which needs the least
   /// space. Call it before the first chunk.
   virtual void request_full_copy() = 0;
-  /// Makes an interrupted installation leave the previous store instead of a part to resume from,
-  /// for as long as the disk has space for both. Call it before the first chunk.
+  /// Makes an interrupted installation leave the previous store instead of a part to resume from.
+  /// `install_chunk` fails with kNoSpace if the disk has no space for both. Call it before the
+  /// first chunk.
   virtual void keep_previous_store() = 0;
   /// Takes the chunks in order. Returns true after the last one, when the copy is durable.
   virtual IoResult<bool> install_chunk(std::string_view chunk) = 0;

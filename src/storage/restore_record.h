@@ -9,8 +9,14 @@
 namespace rangefs {
 
 /// The `identity` of the first ClientRecord of a restored store. It stands for the unknown clients
-/// of the backup's source, whose leases may not have ended. Part of the on-disk format.
+/// of the backup's source, whose leases may not have ended. It names every regular file, because
+/// that gives them a grace period in 0.3.0 too. Part of the on-disk format.
 inline constexpr std::string_view kRestoreRecordIdentity = "restored";
+
+/// The `identity` of a ClientRecord that tells standbys that clients may still resend unstable
+/// writes to the primary. The next primary of any version erases it.
+inline constexpr std::string_view kGraceRecordIdentity = "in grace";
+inline constexpr uint64_t kGraceRecordId = 0;
 
 /// The `identity` of a ClientRecord, and part of the on-disk format. See
 /// state/recovery/restore_marks.h.

@@ -72,6 +72,9 @@ class StoreView {
   /// The first range at or after `offset` that may hold data; its length is 0 if there is none.
   [[nodiscard]] virtual IoResult<DataExtent> find_data_extent(FileId file_id,
                                                               uint64_t offset) const = 0;
+  /// The number of bytes from `offset` on that are known to be unreadable without reading their
+  /// data blocks, after an attempt to repair them. An unreadable index node can cover terabytes.
+  [[nodiscard]] virtual uint64_t get_lost_length(FileId file_id, uint64_t offset) const = 0;
   /// Ascending disjoint ranges within the file, holes included, that cover every byte that differs
   /// from the file at `since_position`, where bytes past its end count as zeros. The whole file
   /// unless `has_ancestor(since_position)`. Reads only the changed part of the block index.

@@ -11,6 +11,7 @@
 
 #include "admin/admin_client.h"
 #include "net/socket.h"
+#include "replication/driver/replica_disk.h"
 #include "storage/file_io.h"
 #include "transfer/backup_ancestry.h"
 #include "transfer/backup_service.h"
@@ -84,9 +85,16 @@ class BackupOutput {
     return {};
   }
 
-  /// The header of the backup that `finish_output` would replace.
-  [[nodiscard]] const std::optional<BackupHeader>& get_replaced_header() const {
-    return replaced_header_;
+  /// A snapshot's backup does not supersede the later increments that need the destination.
+  [[nodiscard]] IoResult<> check_keeps_later_states(const BackupHeader& snapshot) const {
+    if (!replaced_header_) return {};
+    const auto later_path = find_later_increment(fs::absolute(path_).parent_path(),
+                                                 *replaced_header_, snapshot.cursor.position);
+    if (!later_path) return {};
+    return make_io_error(IoErrorKind::kInvalid,
+                         "replacing {} would lose the backup {}, which is newer than the snapshot; "
+                         "choose another name",
+                         path_.native(), *later_path);
   }
 
   [[nodiscard]] IoResult<> check_replaced_store(const StoreId& store_id) const {
@@ -238,18 +246,18 @@ IoResult<std::string> select_base(const BackupOptions& options, const BackupOutp
   if (!base->get_header()) return "it has format version 1";
   ancestry = trace_ancestry(*base);
   RANGEFS_RETURN_IF_ERROR(output.check_keeps_bases(ancestry));
-  if (const auto& replaced = output.get_replaced_header();
-      replaced && ancestry.may_continue_with(*replaced)) {
-    return fmt::format("it may need the backup in {}", options.backup_path.native());
-  }
   if (const auto checked = ancestry.check_not_replaced(); !checked) return checked.error().message;
   if (ancestry.defect.empty()) ancestry.defect = find_defect(*base);
   if (!ancestry.defect.empty()) return ancestry.defect;
+  if (!ancestry.reaches_full_backup()) {
+    return "an earlier file of its chain is absent, and cannot be verified";
+  }
+  if (!base->get_epoch_start() && !check_not_group_member(options.data_directory)) {
+    return "an earlier version wrote it, so it cannot reveal a rollback of the whole group";
+  }
   request.base = base->get_header();
   request.base_epoch_start = base->get_epoch_start();
-  request.lineage.full_position = ancestry.reaches_full_backup()
-                                      ? ancestry.headers.back().cursor.position
-                                      : ancestry.lineage.full_position;
+  request.lineage.full_position = ancestry.headers.back().cursor.position;
   if (std::error_code error; base->is_regular_file()) {
     request.lineage.base_path = fs::canonical(options.base_path, error);
   }
@@ -300,6 +308,7 @@ IoResult<> create_backup(const BackupOptions& options, TransferReport& report) {
     }
     header = file->get_header();
     if (header) written = output.check_replaced_store(header->store_id);
+    if (written && request.snapshot_name) written = output.check_keeps_later_states(*header);
     RANGEFS_RETURN_IF_ERROR(written);
     if (!options.base_path.empty() &&
         file->get_header().value_or(BackupHeader{}).base_backup_id == 0) {

@@ -15,6 +15,14 @@ std::optional<BackupFile> open_regular_backup(const fs::path& path) {
   return std::move(*file);
 }
 
+void visit_backups(const fs::path& directory, absl::FunctionRef<void(const BackupFile&)> visitor) {
+  std::error_code error;
+  for (fs::directory_iterator entry{directory, error}, end; !error && entry != end;
+       entry.increment(error)) {
+    if (const auto file = open_regular_backup(*entry)) visitor(*file);
+  }
+}
+
 class BaseFinder {
  public:
   std::optional<BackupFile> find_base(const BackupFile& increment) {
@@ -31,14 +39,10 @@ class BaseFinder {
 
  private:
   void scan_directory(const fs::path& directory) {
-    std::error_code error;
-    for (fs::directory_iterator entry{directory, error}, end; !error && entry != end;
-         entry.increment(error)) {
-      if (const auto file = open_regular_backup(*entry)) {
-        const auto [path, is_new] = paths_.try_emplace(file->get_header()->backup_id);
-        if (is_new || file->has_complete_end()) path->second = *entry;
-      }
-    }
+    visit_backups(directory, [&](const BackupFile& file) {
+      const auto [path, is_new] = paths_.try_emplace(file.get_header()->backup_id);
+      if (is_new || file.has_complete_end()) path->second = file.get_name();
+    });
   }
 
   absl::flat_hash_map<uint64_t, fs::path> paths_;  ///< By backup ID.
@@ -51,12 +55,6 @@ bool BackupAncestry::includes(const BackupHeader& backup) const {
          std::ranges::count(headers, backup.backup_id, &BackupHeader::base_backup_id) > 0;
 }
 
-bool BackupAncestry::may_continue_with(const BackupHeader& backup) const {
-  return !reaches_full_backup() && backup.store_id == headers.back().store_id &&
-         backup.cursor.position >= lineage.full_position &&
-         backup.cursor.position <= headers.back().cursor.position;
-}
-
 IoResult<> BackupAncestry::check_not_replaced() const {
   for (const auto& [backup_id, path] : paths) {
     if (!is_byte_locked(UniqueFd{open(path.c_str(), O_RDONLY | O_CLOEXEC)},
@@ -67,6 +65,27 @@ IoResult<> BackupAncestry::check_not_replaced() const {
     return make_io_error(IoErrorKind::kInvalid, "another backup replaces the base {}", path);
   }
   return {};
+}
+
+std::optional<std::string> find_later_increment(const fs::path& directory, const BackupHeader& base,
+                                                LogPosition position) {
+  absl::btree_multimap<uint64_t, std::pair<BackupHeader, std::string>> backups_by_base;
+  visit_backups(directory, [&](const BackupFile& file) {
+    backups_by_base.emplace(file.get_header()->base_backup_id,
+                            std::pair{*file.get_header(), file.get_name()});
+  });
+  for (std::vector<uint64_t> base_ids = {base.backup_id}; !base_ids.empty();) {
+    const auto increment = backups_by_base.find(base_ids.back());
+    if (increment == backups_by_base.end()) {
+      base_ids.pop_back();
+      continue;
+    }
+    const auto& [header, path] = increment->second;
+    if (header.cursor.position > position) return path;
+    base_ids.push_back(header.backup_id);
+    backups_by_base.erase(increment);
+  }
+  return std::nullopt;
 }
 
 std::string find_defect(BackupFile& backup) {

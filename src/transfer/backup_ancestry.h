@@ -21,8 +21,6 @@ struct BackupAncestry {
 
   [[nodiscard]] bool reaches_full_backup() const { return headers.back().base_backup_id == 0; }
   [[nodiscard]] bool includes(const BackupHeader& backup) const;
-  /// Whether `backup` could be one of the bases that were not found.
-  [[nodiscard]] bool may_continue_with(const BackupHeader& backup) const;
   /// Fails if another backup has replaced one of `paths` since the trace, or is about to.
   [[nodiscard]] IoResult<> check_not_replaced() const;
 };
@@ -31,6 +29,10 @@ struct BackupAncestry {
 /// Verifies the contents of the bases, up to the first defect, but not those of `backup`.
 /// Precondition: `backup` has a header.
 BackupAncestry trace_ancestry(const BackupFile& backup);
+
+/// The path of an increment in `directory` that needs `base` and is later than `position`.
+std::optional<std::string> find_later_increment(const std::filesystem::path& directory,
+                                                const BackupHeader& base, LogPosition position);
 
 /// Reads the rest of `backup`. Returns why it cannot be restored completely, or an empty string.
 std::string find_defect(BackupFile& backup);

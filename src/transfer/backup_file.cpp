@@ -26,13 +26,21 @@ IoResult<> BackupFile::read_header() {
   if (!read && read.error().kind != IoErrorKind::kCorrupt) return read;
   if (buffer_ == kVersion1BackupSignature) return {};
   is_version2_ = buffer_ == kVersion2BackupSignature;
-  if (buffer_ != kBackupSignature && !is_version2_) {
-    return make_io_error(IoErrorKind::kInvalid,
+  if (buffer_ == kBackupSignature || is_version2_) {
+    read = read_prefix().and_then([&] { return read_header_payload(); });
+    if (read || read.error().kind != IoErrorKind::kCorrupt) return read;
+  } else {
+    read = make_io_error(IoErrorKind::kInvalid,
                          "{} is not a rangefs backup of format version 1 to 3; if it is "
                          "compressed, decompress it first",
                          name_);
   }
-  RANGEFS_RETURN_IF_ERROR(read_prefix());
+  if (!read_header_copy()) return read;
+  data_status_ = make_io_error(IoErrorKind::kCorrupt, "{} is damaged in its header", name_);
+  return {};
+}
+
+IoResult<> BackupFile::read_header_payload() {
   RANGEFS_RETURN_IF_ERROR(read_payload());
   XdrReader reader{buffer_};
   if (prefix_.kind != FrameKind::kHeader || !reader(header_.emplace()) ||
@@ -40,6 +48,20 @@ IoResult<> BackupFile::read_header() {
     return make_damage_error();
   }
   return {};
+}
+
+bool BackupFile::read_header_copy() {
+  is_version2_ = false;
+  header_.reset();
+  if (!read_bytes(FramePrefix::kEncodedSize) ||
+      !find_prefix(0, 2 * kHeaderCopyGapSize + PATH_MAX) || !read_header_payload()) {
+    return false;
+  }
+  frame_count_ = 2;
+  // At any other offset, the input only contains a backup, as an archive does.
+  const size_t frame_size = FramePrefix::kEncodedSize + std::exchange(prefix_.payload_size, 0);
+  return read_size_ == kBackupSignature.size() + 2 * frame_size + FramePrefix::kEncodedSize +
+                           encode_value(BackupRow{}).size() + kHeaderCopyGapSize;
 }
 
 bool BackupFile::is_regular_file() const {
@@ -80,6 +102,7 @@ IoResult<> BackupFile::check_no_backup_follows() {
 IoResult<> BackupFile::read_bytes(size_t size) {
   buffer_.resize(size);
   if (std::fread(buffer_.data(), 1, size, input_.get()) == size) {
+    read_size_ += size;
     return observer_ ? observer_(buffer_) : IoResult<>{};
   }
   if (std::ferror(input_.get()) != 0) return make_system_error(errno, "read", name_);
@@ -103,19 +126,23 @@ IoResult<> BackupFile::read_prefix() {
   return {};
 }
 
-IoResult<bool> BackupFile::read_next_intact_prefix() {
+bool BackupFile::find_prefix(uint64_t frame_index, size_t max_size) {
   constexpr size_t kXdrAlignment = 4;
+  std::string window = buffer_;
+  for (size_t size = 0; size < max_size && read_bytes(kXdrAlignment); size += kXdrAlignment) {
+    window.erase(0, kXdrAlignment).append(buffer_);
+    if (decode_prefix(window, frame_index)) return true;
+  }
+  return false;
+}
+
+IoResult<bool> BackupFile::read_next_intact_prefix() {
   RANGEFS_RETURN_IF_ERROR(read_bytes(FramePrefix::kEncodedSize));
   if (decode_prefix(buffer_, frame_count_++)) return true;
   if (data_status_) data_status_ = make_damage_error();
-  std::string window = buffer_;
-  for (size_t size = 0; size < kMaxFrameSize && read_bytes(kXdrAlignment); size += kXdrAlignment) {
-    window.erase(0, kXdrAlignment).append(buffer_);
-    if (!decode_prefix(window, frame_count_)) continue;
-    ++frame_count_;
-    return false;
-  }
-  return make_damage_error();
+  if (!find_prefix(frame_count_, kMaxFrameSize)) return make_damage_error();
+  ++frame_count_;
+  return false;
 }
 
 IoResult<> BackupFile::read_payload() {
@@ -129,23 +156,44 @@ IoResult<> BackupFile::skip_payload() {
   return read_bytes(prefix_.payload_size);
 }
 
+IoResult<> BackupFile::visit_payload_rows(StoreView::RowVisitor visitor) {
+  for (XdrReader reader{buffer_}; !reader.get_remaining().empty();) {
+    BackupRow row;
+    if (!reader(row)) return make_damage_error();
+    if (row.key == kHeaderCopyKey) continue;
+    if (row.key == kEpochStartKey) {
+      if (!decode_value(row.value, epoch_start_.emplace())) return make_damage_error();
+      continue;
+    }
+    if (const auto file = decode_file_row(row.key, row.value);
+        file && file->type == FileType::kRegular) {
+      file_sizes_.emplace(file->file_id, file->size);
+    }
+    RANGEFS_RETURN_IF_ERROR(visitor(row.key, row.value));
+  }
+  return {};
+}
+
 IoResult<> BackupFile::visit_rows(StoreView::RowVisitor visitor) {
-  while (true) {
-    RANGEFS_RETURN_IF_ERROR(read_prefix());
-    if (prefix_.kind != FrameKind::kRows) return {};
-    RANGEFS_RETURN_IF_ERROR(read_payload());
-    for (XdrReader reader{buffer_}; !reader.get_remaining().empty();) {
-      BackupRow row;
-      if (!reader(row)) return make_damage_error();
-      if (row.key == kEpochStartKey) {
-        if (!decode_value(row.value, epoch_start_.emplace())) return make_damage_error();
-        continue;
-      }
-      if (const auto file = decode_file_row(row.key, row.value);
-          file && file->type == FileType::kRegular) {
-        file_sizes_.emplace(file->file_id, file->size);
-      }
-      RANGEFS_RETURN_IF_ERROR(visitor(row.key, row.value));
+  for (uint64_t visited_number = 0;;) {
+    const IoResult<bool> is_consecutive = read_next_intact_prefix();
+    RANGEFS_RETURN_IF_ERROR(is_consecutive);
+    if (prefix_.kind != FrameKind::kRows) {
+      const uint64_t first_data_index = 2 + kRowCopyCount * visited_number;
+      has_skipped_data_frame_ = !*is_consecutive && frame_count_ - 1 != first_data_index;
+      // The epoch's start is the last row, so it proves that no damaged frame had further ones.
+      return epoch_start_ ? IoResult<>{} : data_status_;
+    }
+    const uint64_t frame_number = prefix_.last_file_id;
+    if (frame_number > visited_number + 1) return make_damage_error();
+    // A frame without a number does not tell whether the damaged one had a copy.
+    if (frame_number == 0) RANGEFS_RETURN_IF_ERROR(data_status_);
+    RANGEFS_RETURN_IF_ERROR(read_bytes(prefix_.payload_size));
+    if (compute_checksum(buffer_) != prefix_.payload_checksum) {
+      if (data_status_) data_status_ = make_damage_error();
+    } else if (frame_number == 0 || frame_number > visited_number) {
+      RANGEFS_RETURN_IF_ERROR(visit_payload_rows(visitor));
+      visited_number = frame_number;
     }
   }
 }
@@ -185,7 +233,7 @@ IoResult<> BackupFile::visit_ranges(const FileIdSet* file_ids, RangeVisitor visi
   };
   // Ranges ascend, so those of a damaged frame lie between the intact ones around it.
   DataPosition position;
-  DataPosition damage_end;
+  DataPosition damage_end = has_skipped_data_frame_ ? kLastPosition : DataPosition{};
   const auto finish_damage = [&](DataPosition next_position) {
     return visit_lost_ranges(position, std::min(std::exchange(damage_end, {}), next_position),
                              visit_if_selected);
@@ -241,7 +289,7 @@ IoResult<> BackupFile::skip_contents() {
   if (struct stat status{}; fstat(fileno(input_.get()), &status) == 0 && S_ISREG(status.st_mode)) {
     // Saves a seek for each frame, if the file ends with a frame of this backup.
     const std::string last_prefix = read_last_prefix();
-    for (uint64_t index = 0; index < status.st_size / kTargetFrameSize + 8; ++index) {
+    for (uint64_t index = 0; index < status.st_size / kTargetFrameSize + 10; ++index) {
       if (decode_prefix(last_prefix, index)) return {};
     }
   }

@@ -14,8 +14,9 @@ using StoreId = decltype(BackupHeader::store_id);
 using FileIdSet = absl::btree_set<FileId>;
 
 /// Reads one backup from its start, and verifies each part before passing it on. Whatever a damaged
-/// data frame may have held becomes lost ranges. Other damage, or a missing end, gives kCorrupt. A
-/// second backup in the same input gives kInvalid. Not thread-safe.
+/// data frame may have held becomes lost ranges. A damaged header or row frame is read from its
+/// copy. Other damage, or a missing end, gives kCorrupt. A second backup in the same input gives
+/// kInvalid. Not thread-safe.
 class BackupFile {
  public:
   /// Gets every byte that is read.
@@ -43,7 +44,7 @@ class BackupFile {
   [[nodiscard]] Timestamp get_create_time() const {
     return header_ ? header_->create_time : last_change_time_;
   }
-  /// The error for the first damaged data frame that has been read.
+  /// The error for the first damaged frame that has been read.
   [[nodiscard]] const IoResult<>& get_data_status() const { return data_status_; }
   /// Known once the rows are read. Absent in a backup of 0.3.0 or earlier. See kEpochStartKey.
   [[nodiscard]] std::optional<LogPosition> get_epoch_start() const { return epoch_start_; }
@@ -71,13 +72,18 @@ class BackupFile {
       : input_(std::move(input)), name_(std::move(name)), observer_(std::move(observer)) {}
 
   IoResult<> read_header();
+  IoResult<> read_header_payload();
+  bool read_header_copy();
   IoResult<> read_bytes(size_t size);
   IoResult<> read_prefix();
   bool decode_prefix(std::string_view bytes, uint64_t frame_index);
+  /// Reads up to `max_size` bytes past the prefix-sized `buffer_`, until that frame's prefix ends.
+  bool find_prefix(uint64_t frame_index, size_t max_size);
   /// Returns false if it has skipped a frame whose prefix is damaged.
   IoResult<bool> read_next_intact_prefix();
   [[nodiscard]] std::string read_last_prefix() const;
   IoResult<> check_no_backup_follows();
+  IoResult<> visit_payload_rows(StoreView::RowVisitor visitor);
   IoResult<> visit_payload_ranges(RangeVisitor visitor);
   IoResult<> visit_lost_ranges(DataPosition start, DataPosition end, RangeVisitor visitor);
   IoResult<> read_payload();
@@ -93,6 +99,8 @@ class BackupFile {
   std::string buffer_;
   FramePrefix prefix_;  ///< Of the frame whose payload is next.
   uint64_t frame_count_ = 0;
+  uint64_t read_size_ = 0;
+  bool has_skipped_data_frame_ = false;           ///< By `visit_rows`.
   absl::btree_map<FileId, uint64_t> file_sizes_;  ///< Of the regular files.
   std::optional<LogPosition> epoch_start_;
   Timestamp last_change_time_;

@@ -29,7 +29,8 @@ struct FramePrefix {
 
   FrameKind kind = FrameKind::kEnd;
   uint32_t payload_size = 0;
-  FileId last_file_id = 0;  ///< In a kData frame.
+  /// In a kRows frame, the number from 1 on that its copies share, or 0 if it has no copy.
+  FileId last_file_id = 0;
   uint64_t payload_checksum = 0;
 };
 
@@ -51,6 +52,13 @@ struct BackupLineage {
 /// distinguishes two histories that reach one position after a rollback. It is in a table that the
 /// restore of every version ignores.
 inline constexpr MetadataKey kEpochStartKey{MetadataTable::kSnapshots, 0};
+
+/// The only row of the second frame: `kHeaderCopyGapSize` zeros, so that one bad sector spares a
+/// copy, and then the header's frame. Absent in a backup of 0.3.0 or earlier.
+inline constexpr MetadataKey kHeaderCopyKey{MetadataTable::kSnapshots, 1};
+inline constexpr size_t kHeaderCopyGapSize = 4096;
+/// Each later kRows frame is written this many times in a row. Earlier versions apply every copy.
+inline constexpr uint64_t kRowCopyCount = 2;
 
 struct BackupRow {
   MetadataKey key;

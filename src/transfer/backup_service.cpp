@@ -5,13 +5,18 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <thread>
+
+#include "admin/server_slot.h"
 #include "net/socket.h"
+#include "storage/restore_record.h"
 
 namespace rangefs {
 namespace {
 
 constexpr int kCancellationPollMilliseconds = 20;
 constexpr std::chrono::seconds kProgressInterval{2};
+constexpr std::chrono::milliseconds kGracePollInterval{100};
 /// Each has a connection of the administration socket, and buffers, for as long as it is stalled.
 constexpr size_t kMaxBackupCount = 32;
 
@@ -52,6 +57,28 @@ IoResult<> serve_backup(const std::filesystem::path& data_directory,
                                                 progress.total_file_count));
   };
   return send_backup(reference.store, *backup_request, socket->get(), is_cancelled);
+}
+
+bool is_primary_in_grace(const Store& store) {
+  return std::ranges::any_of(store.get_recovery_records().clients, [](const ClientRecord& record) {
+    return record.identity == kGraceRecordIdentity;
+  });
+}
+
+/// A standby's equivalent of `AdminService::wait_for_resent_writes`.
+IoResult<> wait_for_primary_grace(const StoreSlot::Reference& reference,
+                                  const AdminRequest& request) {
+  for (TimePoint report_time; is_primary_in_grace(reference.store);) {
+    const bool is_report_due = BootClock::now() >= report_time;
+    if (is_report_due) report_time = BootClock::now() + kProgressInterval;
+    if (reference.stop_token.stop_requested() ||
+        !request.report_progress(
+            is_report_due ? "waiting for clients that may resend writes to the primary" : "")) {
+      return make_io_error(IoErrorKind::kIo, "the server closed its store during the backup");
+    }
+    std::this_thread::sleep_for(kGracePollInterval);
+  }
+  return {};
 }
 
 }  // namespace
@@ -96,7 +123,10 @@ void add_backup_command(AdminService& admin, const std::filesystem::path& data_d
         if (!request.arguments.contains("snapshot")) {
           RANGEFS_RETURN_IF_ERROR(admin.wait_for_resent_writes(request));
         }
-        const IoResult<> sent = acquire_store().and_then([&](const auto& reference) {
+        const IoResult<> sent = acquire_store().and_then([&](const auto& reference) -> IoResult<> {
+          if (!request.arguments.contains("snapshot") && !admin.get_server_slot().get_server()) {
+            RANGEFS_RETURN_IF_ERROR(wait_for_primary_grace(*reference, request));
+          }
           return serve_backup(data_directory, *reference, request);
         });
         if (!sent) return tl::make_unexpected(sent.error().message);

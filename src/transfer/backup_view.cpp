@@ -32,7 +32,9 @@ class BackupView final : public VerifiedView {
     RANGEFS_RETURN_IF_ERROR(file_ids);
     return chain.visit_data(&*file_ids, [&](const BackupRange& range) {
       if (!range.is_lost) return write_region(range.file_id, range.offset, range.data);
-      lost_offsets_[{range.file_id, range.offset + range.length}] = range.offset;
+      const auto previous = lost_offsets_.extract({range.file_id, range.offset});
+      lost_offsets_[{range.file_id, range.offset + range.length}] =
+          previous ? previous.mapped() : range.offset;
       return IoResult<>{};
     });
   }
@@ -42,6 +44,11 @@ class BackupView final : public VerifiedView {
     const bool is_lost =
         lost != lost_offsets_.end() && lost->first.first == file_id && lost->second <= offset;
     return is_lost ? lost->first.second - offset : 0;
+  }
+
+  [[nodiscard]] bool has_lost_range(FileId file_id) const override {
+    const auto lost = lost_offsets_.upper_bound({file_id, 0});
+    return lost != lost_offsets_.end() && lost->first.first == file_id;
   }
 
   [[nodiscard]] bool is_partly_restored(FileId file_id) const override {

@@ -7,8 +7,7 @@ namespace rangefs {
 /// A view whose defects are known without reading its data.
 class VerifiedView : public StoreView {
  public:
-  /// The length of the lost range that continues from `offset`, or 0.
-  [[nodiscard]] virtual uint64_t get_lost_length(FileId file_id, uint64_t offset) const = 0;
+  [[nodiscard]] virtual bool has_lost_range(FileId file_id) const = 0;
   [[nodiscard]] virtual bool is_partly_restored(FileId file_id) const = 0;
 };
 

@@ -54,6 +54,7 @@ struct PlannedRange {
   FileId file_id = 0;
   DataExtent extent;
   bool is_hole = false;
+  bool is_lost = false;
 };
 
 class BackupWriter {
@@ -79,9 +80,13 @@ class BackupWriter {
       base_position_ = base->cursor.position;
     }
     RANGEFS_RETURN_IF_ERROR(write_bytes_(kBackupSignature, progress_));
-    RANGEFS_RETURN_IF_ERROR(write_frame(encode_frame(
-        FrameKind::kHeader, encode_xdr(header, base_position_ ? lineage : BackupLineage{}), 0)));
+    const std::string header_frame = encode_frame(
+        FrameKind::kHeader, encode_xdr(header, base_position_ ? lineage : BackupLineage{}), 0);
+    RANGEFS_RETURN_IF_ERROR(write_frame(header_frame));
     next_seed_ = header.backup_id + 1;
+    const std::string header_copy = std::string(kHeaderCopyGapSize, '\0') + header_frame;
+    RANGEFS_RETURN_IF_ERROR(write_frame(encode_frame(
+        FrameKind::kRows, encode_value(BackupRow{kHeaderCopyKey, header_copy}), next_seed_++)));
     RANGEFS_RETURN_IF_ERROR(write_rows());
     progress_.total_file_count = files_.size();
     for (const auto& [file_id, size] : files_) {
@@ -123,10 +128,15 @@ class BackupWriter {
   /// Lock recovery records are left out: the locks may have other holders by the time of a restore.
   IoResult<> write_rows() {
     XdrWriter rows;
-    const auto flush_rows = [&] {
-      const std::string frame = encode_frame(FrameKind::kRows, rows.get_bytes(), next_seed_++);
+    uint64_t frame_number = 0;
+    const auto flush_rows = [&]() -> IoResult<> {
+      ++frame_number;
+      for (uint64_t index = 0; index < kRowCopyCount; ++index) {
+        RANGEFS_RETURN_IF_ERROR(write_frame(
+            encode_frame(FrameKind::kRows, rows.get_bytes(), next_seed_++, frame_number)));
+      }
       rows.truncate(0);
-      return write_frame(frame);
+      return {};
     };
     RANGEFS_RETURN_IF_ERROR(view_.visit_rows([&](const MetadataKey& key, std::string_view value) {
       if (key.table == MetadataTable::kSettings || key.table == MetadataTable::kFiles ||
@@ -159,6 +169,15 @@ class BackupWriter {
           data = next->length > 0 ? *next : DataExtent{size, 1};
         }
         const bool is_hole = offset < data.offset;
+        if (!is_hole && data.length > kTargetFrameSize) {
+          const uint64_t lost_end =
+              std::min(end_offset, offset + view_.get_lost_length(file_id, offset));
+          if (lost_end > offset) {
+            RANGEFS_RETURN_IF_ERROR(
+                plan_lost_range(file_id, std::exchange(offset, lost_end), lost_end));
+            continue;
+          }
+        }
         const uint64_t part_end = std::min(
             end_offset,
             is_hole ? data.offset : std::min(data.offset + data.length, offset + kTargetFrameSize));
@@ -171,9 +190,19 @@ class BackupWriter {
     return {};
   }
 
+  IoResult<> plan_lost_range(FileId file_id, uint64_t offset, uint64_t end_offset) {
+    for (; offset < end_offset; offset += kMaxFrameSize) {
+      RANGEFS_RETURN_IF_ERROR(
+          plan_range({.file_id = file_id,
+                      .extent = {offset, std::min(kMaxFrameSize, end_offset - offset)},
+                      .is_lost = true}));
+    }
+    return {};
+  }
+
   IoResult<> plan_range(const PlannedRange& range) {
     planned_ranges_.push_back(range);
-    planned_size_ += kRangeHeaderSize + (range.is_hole ? 0 : range.extent.length);
+    planned_size_ += kRangeHeaderSize + (range.is_hole || range.is_lost ? 0 : range.extent.length);
     return planned_size_ < kTargetFrameSize ? IoResult<>{} : start_frame(kMaxPendingFrameCount);
   }
 
@@ -202,9 +231,10 @@ class BackupWriter {
         payload(BackupRange{range.file_id, part.offset, part.length, data, is_lost});
         return IoResult<>{};
       };
-      const auto read = range.is_hole ? add_range(range.extent, {})
-                                      : visit_readable_parts(view_, range.file_id, range.extent,
-                                                             buffer, add_range);
+      const auto read =
+          range.is_hole || range.is_lost
+              ? add_range(range.extent, {})
+              : visit_readable_parts(view_, range.file_id, range.extent, buffer, add_range);
       if (!read) return describe_failure(range.file_id, read.error());
     }
     return encode_frame(FrameKind::kData, payload.get_bytes(), seed, ranges.back().file_id);

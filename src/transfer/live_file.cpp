@@ -10,26 +10,51 @@
 namespace rangefs {
 namespace {
 
+enum class CopyMode : uint8_t { kCompare, kWrite };
+
 class DifferenceCopier {
  public:
   DifferenceCopier(const StoreView& source, FileId file_id, const client::File& target,
                    uint64_t target_size, absl::FunctionRef<IoResult<>()> on_first_change,
-                   TransferReport& report)
+                   TransferReport& report, CopyMode mode)
       : source_(source),
         verified_source_(dynamic_cast<const VerifiedView*>(&source)),
         file_id_(file_id),
         target_(target),
         target_size_(target_size),
         on_first_change_(on_first_change),
-        report_(report) {}
+        report_(report),
+        mode_(mode) {}
 
   IoResult<> begin_change() {
     return std::exchange(outcome_.has_changed, true) ? IoResult<>{} : on_first_change_();
   }
 
+  IoResult<> copy_file(uint64_t size, const std::optional<std::vector<DataExtent>>& changes) {
+    outcome_.has_wrong_data = is_source_partly_restored();
+    if (target_size_ != size) {
+      RANGEFS_RETURN_IF_ERROR(begin_change());
+      if (mode_ == CopyMode::kWrite)
+        RANGEFS_RETURN_IF_ERROR(convert_result(target_.set_size(size)));
+    }
+    const uint64_t tail_offset = changes ? target_size_ / kBlockSize * kBlockSize : 0;
+    const bool has_tail = !changes || target_size_ < size;
+    for (const DataExtent& range : changes.value_or(std::vector<DataExtent>{})) {
+      RANGEFS_RETURN_IF_ERROR(copy_range(
+          range.offset, std::min(range.offset + range.length, has_tail ? tail_offset : size)));
+    }
+    if (has_tail) RANGEFS_RETURN_IF_ERROR(copy_range(tail_offset, size));
+    if (mode_ == CopyMode::kCompare || !outcome_.has_changed || target_size_ > size ||
+        size == Store::kMaxFileSize)
+      return {};
+    // A damaged index node also covers blocks past the end, which only a truncation clears.
+    RANGEFS_RETURN_IF_ERROR(convert_result(target_.set_size(size + 1)));
+    return convert_result(target_.set_size(size)).map([](const client::Attributes&) {});
+  }
+
   /// Ranges must ascend.
   IoResult<> copy_range(uint64_t offset, uint64_t end_offset) {
-    while (offset < end_offset) {
+    while (offset < end_offset && !is_comparison_complete()) {
       const auto extent = source_.find_data_extent(file_id_, offset);
       RANGEFS_RETURN_IF_ERROR(extent);
       const uint64_t data_offset =
@@ -37,9 +62,10 @@ class DifferenceCopier {
       const uint64_t data_end = std::min(data_offset + extent->length, end_offset);
       // Also past the former end of the target, which a damaged index node may cover.
       RANGEFS_RETURN_IF_ERROR(clear_range(offset, data_offset));
-      for (offset = data_offset; offset < data_end;) {
-        // A damaged frame also loses the holes between its ranges, which can be terabytes.
-        if (const uint64_t lost_length = std::min(get_lost_length(offset), data_end - offset);
+      for (offset = data_offset; offset < data_end && !is_comparison_complete();) {
+        // A damaged frame or index node also loses the holes in its range, which can be terabytes.
+        if (const uint64_t lost_length =
+                std::min(source_.get_lost_length(file_id_, offset), data_end - offset);
             lost_length > kMaxFrameSize) {
           add_damage({offset, lost_length});
           outcome_.has_wrong_data = true;
@@ -56,10 +82,8 @@ class DifferenceCopier {
     return {};
   }
 
-  void report_partly_restored_source(std::string_view target_path) {
-    if (verified_source_ == nullptr || !verified_source_->is_partly_restored(file_id_)) return;
-    outcome_.has_wrong_data = true;
-    report_.add_problem(describe_partly_restored_file(target_path));
+  [[nodiscard]] bool is_source_partly_restored() const {
+    return verified_source_ != nullptr && verified_source_->is_partly_restored(file_id_);
   }
 
   [[nodiscard]] CopyOutcome get_outcome() const { return outcome_; }
@@ -67,13 +91,16 @@ class DifferenceCopier {
   [[nodiscard]] DataExtent get_damage() const { return damage_; }
 
  private:
-  [[nodiscard]] uint64_t get_lost_length(uint64_t offset) const {
-    return verified_source_ != nullptr ? verified_source_->get_lost_length(file_id_, offset) : 0;
+  /// After the first difference, only damage in the source can change the outcome.
+  [[nodiscard]] bool is_comparison_complete() const {
+    return mode_ == CopyMode::kCompare && outcome_.has_changed && verified_source_ != nullptr &&
+           !verified_source_->has_lost_range(file_id_);
   }
 
   void add_damage(DataExtent range) {
     if (damage_.length == 0) damage_.offset = range.offset;
     damage_.length += range.length;
+    outcome_.has_source_damage = true;
   }
 
   IoResult<> clear_range(uint64_t offset, uint64_t end_offset) {
@@ -86,6 +113,7 @@ class DifferenceCopier {
     }
     if (next_target_data_ >= end_offset) return {};
     RANGEFS_RETURN_IF_ERROR(begin_change());
+    if (mode_ == CopyMode::kCompare) return {};
     return convert_result(target_.deallocate({offset, end_offset - offset}));
   }
 
@@ -100,6 +128,7 @@ class DifferenceCopier {
       }
       return {};
     }
+    if (mode_ == CopyMode::kCompare && outcome_.has_changed) return {};
     current_.resize(length);
     const bool is_comparable =
         offset < target_size_ &&
@@ -113,6 +142,7 @@ class DifferenceCopier {
       while (end < length && !is_block_equal(end)) end = std::min(end + kBlockSize, length);
       if (end == start) continue;
       RANGEFS_RETURN_IF_ERROR(begin_change());
+      if (mode_ == CopyMode::kCompare) return {};
       const auto promise = std::make_shared<std::promise<client::Result<void>>>();
       writes.push_back(promise->get_future());
       target_.write_async(
@@ -134,6 +164,7 @@ class DifferenceCopier {
   uint64_t target_size_;  ///< Before the restore.
   absl::FunctionRef<IoResult<>()> on_first_change_;
   TransferReport& report_;
+  CopyMode mode_;
   uint64_t next_target_data_ = 0;  ///< The target has a hole from the last range up to here.
   CopyOutcome outcome_;
   DataExtent damage_;
@@ -148,25 +179,28 @@ IoResult<CopyOutcome> copy_differences(const StoreView& source, const FileMetada
                                        const std::optional<std::vector<DataExtent>>& changes,
                                        absl::FunctionRef<IoResult<>()> on_first_change,
                                        std::string_view target_path, TransferReport& report) {
-  DifferenceCopier copier{source, file.file_id, target, target_size, on_first_change, report};
-  if (target_size != file.size) {
-    RANGEFS_RETURN_IF_ERROR(copier.begin_change());
-    RANGEFS_RETURN_IF_ERROR(convert_result(target.set_size(file.size)));
-  }
-  const uint64_t tail_offset = changes ? target_size / kBlockSize * kBlockSize : 0;
-  const bool has_tail = !changes || target_size < file.size;
-  for (const DataExtent& range : changes.value_or(std::vector<DataExtent>{})) {
-    RANGEFS_RETURN_IF_ERROR(copier.copy_range(
-        range.offset, std::min(range.offset + range.length, has_tail ? tail_offset : file.size)));
-  }
-  if (has_tail) RANGEFS_RETURN_IF_ERROR(copier.copy_range(tail_offset, file.size));
+  DifferenceCopier copier(source, file.file_id, target, target_size, on_first_change, report,
+                          CopyMode::kWrite);
+  RANGEFS_RETURN_IF_ERROR(copier.copy_file(file.size, changes));
   if (const DataExtent damage = copier.get_damage(); damage.length > 0) {
     report.add_problem(
         fmt::format("{}: {} bytes, the first at offset {}, are damaged in the snapshot or backup "
                     "and were not restored; restore the file from another one",
                     target_path, damage.length, damage.offset));
   }
-  copier.report_partly_restored_source(target_path);
+  if (copier.is_source_partly_restored())
+    report.add_problem(describe_partly_restored_file(target_path));
+  return copier.get_outcome();
+}
+
+IoResult<CopyOutcome> compare_contents(const StoreView& source, const FileMetadata& file,
+                                       const client::File& target, uint64_t target_size,
+                                       const std::optional<std::vector<DataExtent>>& changes,
+                                       TransferReport& report) {
+  const auto ignore_change = [] { return IoResult<>{}; };
+  DifferenceCopier copier(source, file.file_id, target, target_size, ignore_change, report,
+                          CopyMode::kCompare);
+  RANGEFS_RETURN_IF_ERROR(copier.copy_file(file.size, changes));
   return copier.get_outcome();
 }
 

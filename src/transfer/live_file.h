@@ -21,6 +21,7 @@ struct CopyOutcome {
   /// The source is damaged in a range where the target has zeros or the data of another version,
   /// or is itself partly restored.
   bool has_wrong_data = false;
+  bool has_source_damage = false;
 };
 
 /// Gives `target`, of `target_size` bytes, the size and contents of `file`, durably, by writing
@@ -32,5 +33,11 @@ IoResult<CopyOutcome> copy_differences(const StoreView& source, const FileMetada
                                        const std::optional<std::vector<DataExtent>>& changes,
                                        absl::FunctionRef<IoResult<>()> on_first_change,
                                        std::string_view target_path, TransferReport& report);
+
+/// The outcome that `copy_differences` would have. Changes nothing, and reports no problem.
+IoResult<CopyOutcome> compare_contents(const StoreView& source, const FileMetadata& file,
+                                       const client::File& target, uint64_t target_size,
+                                       const std::optional<std::vector<DataExtent>>& changes,
+                                       TransferReport& report);
 
 }  // namespace rangefs

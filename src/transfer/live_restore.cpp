@@ -21,6 +21,13 @@ constexpr size_t kWorkerCount = 32;
 /// One owner for all locks, so that two links to a file do not conflict.
 constexpr client::LockRequest kWholeFileLock{.owner = {.id = 1}, .timeout = client::kNoWait};
 
+/// Of a regular file that exists on the server.
+enum class RewriteState : uint8_t {
+  kNone,  ///< There is no such file, or a step has failed.
+  kPlanned,
+  kComplete,
+};
+
 struct Entry {
   Entry* parent = nullptr;
   std::string name;
@@ -35,6 +42,12 @@ struct Entry {
   client::File unlinked_file;
   Entry* first_link =
       nullptr;  ///< An entry of the same source file that this one becomes a link to.
+  RewriteState rewrite_state = RewriteState::kNone;
+  std::optional<std::vector<DataExtent>> changes;  ///< See `copy_differences`.
+  bool is_different = false;
+  bool is_marked = false;  ///< By this restore.
+  bool is_source_incomplete =
+      false;  ///< The existing file is kept, and a new one gets another name.
 
   [[nodiscard]] const std::optional<client::Node>& get_named_node() const {
     return node ? node : unlinked_node;
@@ -70,9 +83,17 @@ class LiveRestore {
       run_in_parallel(&LiveRestore::close_file);
       return make_io_error(IoErrorKind::kInvalid, "nothing was restored");
     }
+    for (const std::string& path : damaged_paths_) {
+      report_.add_problem(
+          fmt::format("the snapshot or backup is damaged at {}, which was not restored", path));
+    }
+    run_in_parallel(&LiveRestore::plan_rewrite);
+    // All marks span all changes, so an interruption leaves no readable files of two versions.
+    run_in_parallel(&LiveRestore::mark_file);
     for (Entry& entry : entries_) run_step(&LiveRestore::create_directory, entry);
     run_in_parallel(&LiveRestore::restore_file);
     run_in_parallel(&LiveRestore::create_link);
+    run_in_parallel(&LiveRestore::finish_rewrite);
     run_in_parallel(&LiveRestore::finish_directory);
     run_in_parallel(&LiveRestore::close_file);
     return {};
@@ -162,9 +183,15 @@ class LiveRestore {
       cookie = page->entries.back().cookie;
     }
     const auto children = source_.list_directory(directory.source.file_id, 0, SIZE_MAX);
-    if (!children) return make_source_error(directory.path);
+    if (!children) {
+      damaged_paths_.push_back(directory.path + "/");
+      return {};
+    }
     for (const StoredEntry& child : *children) {
-      RANGEFS_RETURN_IF_ERROR(add_entry(&directory, child.name, child.file_id));
+      if (!add_entry(&directory, child.name, child.file_id)) {
+        damaged_paths_.push_back(directory.path + "/" + child.name);
+        continue;
+      }
       Entry& entry = entries_.back();
       const auto node = nodes.find(child.name);
       if (is_referral(entry.source) || (node != nodes.end() && is_remote_volume(node->second))) {
@@ -384,9 +411,10 @@ class LiveRestore {
     RANGEFS_RETURN_IF_ERROR(node);
     entry.node = *node;
     std::string name = entry.name;
-    const auto outcome =
-        entry.source.type == FileType::kRegular ? restore_data(entry) : CopyOutcome{};
-    if (outcome && outcome->has_wrong_data) {
+    const auto outcome = entry.source.type == FileType::kRegular
+                             ? restore_data(entry, [] { return IoResult<>{}; })
+                             : CopyOutcome{};
+    if (outcome && (outcome->has_wrong_data || entry.is_source_incomplete)) {
       const std::string suffix = fmt::format(".incomplete-{}", node->attributes.file_id);
       name = name.substr(0, NAME_MAX - suffix.size()) + suffix;
       report_.print_note(
@@ -410,35 +438,91 @@ class LiveRestore {
     });
   }
 
-  IoResult<> restore_file(Entry& entry) {
-    if (is_directory(entry) || entry.first_link != nullptr) return {};
-    RANGEFS_RETURN_IF_ERROR(check_path(entry));
-    const bool is_regular = entry.source.type == FileType::kRegular;
-    if (entry.node && !is_regular && !is_special_file_equal(entry)) {
-      entry.unlinked_node = std::exchange(entry.node, std::nullopt);
-    }
-    if (!entry.node) return create_complete_node(entry);
-    if (!is_regular) return restore_attributes(entry, false);
-    const auto outcome = restore_data(entry);
+  IoResult<> plan_rewrite(Entry& entry) {
+    if (entry.source.type != FileType::kRegular || !entry.node || entry.first_link != nullptr)
+      return {};
+    RANGEFS_RETURN_IF_ERROR(load_changes(entry));
+    const auto outcome = compare_contents(source_, entry.source, entry.file,
+                                          entry.node->attributes.size, entry.changes, report_);
     RANGEFS_RETURN_IF_ERROR(outcome);
-    const bool is_marked =
-        outcome->has_changed || marked_ids_.contains(entry.node->attributes.file_id);
-    if (is_marked && !outcome->has_wrong_data) RANGEFS_RETURN_IF_ERROR(set_mark(entry, false));
+    if (outcome->has_wrong_data) {
+      entry.is_source_incomplete = true;
+      entry.unlinked_node = std::exchange(entry.node, std::nullopt);
+      std::swap(entry.file, entry.unlinked_file);
+      return {};
+    }
+    entry.is_different = outcome->has_changed;
+    // The rewrite reports the damage.
+    entry.rewrite_state = entry.is_different || outcome->has_source_damage
+                              ? RewriteState::kPlanned
+                              : RewriteState::kComplete;
+    return {};
+  }
+
+  IoResult<> mark_file(Entry& entry) {
+    if (!entry.is_different) return {};
+    IoResult<> marked = set_mark(entry, true);
+    entry.is_marked = marked.has_value();
+    if (!marked) entry.rewrite_state = RewriteState::kNone;
+    return marked;
+  }
+
+  IoResult<> rewrite_file(Entry& entry) {
+    if (entry.rewrite_state != RewriteState::kPlanned) return {};
+    entry.rewrite_state = RewriteState::kNone;
+    bool has_changed = false;
+    // The server refuses the mark if its disk has filled meanwhile.
+    const auto begin_change = [&] {
+      return set_mark(entry, true).map([&] { entry.is_marked = has_changed = true; });
+    };
+    const auto outcome =
+        check_path(entry).and_then([&] { return restore_data(entry, begin_change); });
+    if (outcome && !outcome->has_wrong_data) {
+      entry.rewrite_state = RewriteState::kComplete;
+    } else if (entry.is_marked && !has_changed &&
+               !marked_ids_.contains(entry.node->attributes.file_id)) {
+      RANGEFS_RETURN_IF_ERROR(set_mark(entry, false));
+    }
+    return outcome.map([](CopyOutcome) {});
+  }
+
+  IoResult<> finish_rewrite(Entry& entry) {
+    if (entry.rewrite_state != RewriteState::kComplete) return {};
+    if (!entry.is_marked) RANGEFS_RETURN_IF_ERROR(check_path(entry));
+    const bool is_marked = entry.is_marked || marked_ids_.contains(entry.node->attributes.file_id);
+    if (is_marked) RANGEFS_RETURN_IF_ERROR(set_mark(entry, false));
     // This also makes the removal of the mark durable.
     return restore_attributes(entry, is_marked);
   }
 
-  IoResult<CopyOutcome> restore_data(Entry& entry) {
+  IoResult<> restore_file(Entry& entry) {
+    if (is_directory(entry) || entry.first_link != nullptr) return {};
+    if (entry.node && entry.source.type == FileType::kRegular) return rewrite_file(entry);
+    RANGEFS_RETURN_IF_ERROR(check_path(entry));
+    if (entry.node && !is_special_file_equal(entry)) {
+      entry.unlinked_node = std::exchange(entry.node, std::nullopt);
+    }
+    return entry.node ? restore_attributes(entry, false) : create_complete_node(entry);
+  }
+
+  /// Updates the attributes and `changes` of an open file. A writer without a lock can change them.
+  IoResult<> load_changes(Entry& entry) const {
     const auto attributes = convert_result(entry.file.get_attributes());
     RANGEFS_RETURN_IF_ERROR(attributes);
-    entry.node->attributes = *attributes;
-    std::optional<std::vector<DataExtent>> changes;
-    if (options_.list_changes && attributes->file_id == entry.source.file_id) {
-      changes = options_.list_changes(entry.source);
+    const uint64_t previous_change = std::exchange(entry.node->attributes, *attributes).change;
+    if (!options_.list_changes || attributes->file_id != entry.source.file_id) {
+      entry.changes.reset();
+    } else if (!entry.changes || attributes->change != previous_change) {
+      entry.changes = options_.list_changes(entry.source);
     }
-    const auto mark_file = [&] { return entry.is_created ? IoResult<>{} : set_mark(entry, true); };
-    return copy_differences(source_, entry.source, entry.file, attributes->size, changes, mark_file,
-                            entry.path, report_);
+    return {};
+  }
+
+  IoResult<CopyOutcome> restore_data(Entry& entry,
+                                     absl::FunctionRef<IoResult<>()> on_first_change) {
+    RANGEFS_RETURN_IF_ERROR(load_changes(entry));
+    return copy_differences(source_, entry.source, entry.file, entry.node->attributes.size,
+                            entry.changes, on_first_change, entry.path, report_);
   }
 
   bool is_special_file_equal(const Entry& entry) {
@@ -506,6 +590,7 @@ class LiveRestore {
   client::Client& client_;
   TransferReport& report_;
   const std::atomic<bool>& is_cancelled_;
+  std::vector<std::string> damaged_paths_;  ///< Whose rows the source cannot read.
   absl::flat_hash_set<FileId> marked_ids_;  ///< By earlier restores.
   std::deque<Entry> entries_;               ///< A parent precedes its children.
 };

@@ -120,6 +120,33 @@ AdminResult run_restore_step(const ServerSlot& slot, bool serves_root, const Ref
   return AdminJson::object();
 }
 
+/// Erases the marks of the files at or below the path.
+AdminResult accept_partial_restore(const ServerSlot& slot, const Reference& reference,
+                                   const AdminRequest& request) {
+  const std::string path = request.arguments.at("path");
+  const auto names = split_store_path(path);
+  if (!names) return tl::make_unexpected(names.error().message);
+  std::string prefix = "/";
+  for (const std::string& name : *names) prefix += name + "/";
+  const auto is_selected = [&](const std::string& other) {
+    return (other + "/").starts_with(prefix);
+  };
+  size_t file_count = 0;
+  {
+    const auto attached = slot.get_server();
+    if (!attached) return tl::make_unexpected(kNotServingMessage);
+    for (const FileId file_id : attached->server.list_restore_marks()) {
+      if (std::ranges::none_of(reference.store.list_paths(file_id), is_selected)) continue;
+      attached->server.set_restore_mark(file_id, false);
+      ++file_count;
+    }
+  }
+  if (file_count == 0)
+    return tl::make_unexpected(fmt::format("{} has no partly restored file", path));
+  return reply_when_durable(reference, reference.store.get_last_position(),
+                            {{"accepted_files", file_count}});
+}
+
 using StoreHandler = std::function<AdminResult(const Reference&, const AdminRequest&)>;
 
 AdminResult restore_from_snapshot(const std::filesystem::path& data_directory,
@@ -179,6 +206,8 @@ void add_snapshot_commands(AdminService& admin, const std::filesystem::path& dat
   add_command("create-snapshot", AdminAccess::kPrivileged,
               std::bind_front(create_snapshot, std::cref(admin)));
   add_command("delete-snapshot", AdminAccess::kPrivileged, delete_snapshot);
+  add_command("accept-partial-restore", AdminAccess::kPrivileged,
+              std::bind_front(accept_partial_restore, std::cref(admin.get_server_slot())));
   const StoreHandler run_step =
       std::bind_front(run_restore_step, std::cref(admin.get_server_slot()), serves_root);
   add_command(kRestoreStepCommandName, AdminAccess::kInternal, run_step);

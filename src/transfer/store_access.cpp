@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "replication/driver/replica_disk.h"
 
@@ -22,13 +23,16 @@ constexpr std::array<std::pair<FileType, mode_t>, 7> kFileTypes = {{
 
 IoResult<OfflineStore> open_offline_store(const std::filesystem::path& data_directory,
                                           bool ignores_log_corruption) {
-  const auto disk = open_data_directory(data_directory, {.may_create = false});
+  const bool is_read_only = (access(data_directory.c_str(), W_OK) != 0 && errno == EROFS) ||
+                            has_version2_metadata(data_directory);
+  const auto disk =
+      open_data_directory(data_directory, {.may_create = false, .is_read_only = is_read_only});
   RANGEFS_RETURN_IF_ERROR(disk);
   auto store = LogStore::open(*disk, {.role = StoreRole::kStandby,
                                       .has_threads = false,
                                       .ignores_log_corruption = ignores_log_corruption});
   RANGEFS_RETURN_IF_ERROR(store);
-  return OfflineStore{*disk, std::move(*store)};
+  return OfflineStore{*disk, std::move(*store), is_read_only};
 }
 
 std::optional<std::string> describe_staleness(const std::filesystem::path& data_directory) {

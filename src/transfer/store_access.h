@@ -14,6 +14,8 @@ inline constexpr size_t kCopyBufferSize = size_t{1} << 20;
 struct OfflineStore {
   std::shared_ptr<Disk> disk;
   std::unique_ptr<LogStore> store;
+  /// The file system is read-only, or a write would convert the directory from version 0.2.0.
+  bool is_read_only = false;
 };
 
 /// Fails with kLocked while a server uses the directory.

@@ -22,22 +22,54 @@ IoResult<> check_call(int result, std::string_view action, const fs::path& path)
   return {};
 }
 
+/// The arguments of an `*at` system call for a path of any length.
+struct ShortPath {
+  UniqueFd directory;  ///< Invalid if `name` is absolute.
+  std::string name;
+};
+
+/// `path` must be absolute.
+IoResult<ShortPath> shorten_path(const fs::path& path) {
+  ShortPath result{.name = path};
+  while (result.name.size() >= PATH_MAX) {
+    const size_t length = result.name.rfind('/', PATH_MAX - 1);
+    UniqueFd directory{openat(result.directory.get(), result.name.substr(0, length).c_str(),
+                              O_PATH | O_DIRECTORY | O_CLOEXEC)};
+    RANGEFS_RETURN_IF_ERROR(check_call(directory.get(), "open", path));
+    result = {std::move(directory), result.name.substr(length + 1)};
+  }
+  return result;
+}
+
+using PathCall = absl::FunctionRef<int(int directory, const char* name)>;
+
+IoResult<> call_on_path(std::string_view action, const fs::path& path, PathCall call) {
+  const auto short_path = shorten_path(path);
+  RANGEFS_RETURN_IF_ERROR(short_path);
+  return check_call(call(short_path->directory.get(), short_path->name.c_str()), action, path);
+}
+
 IoResult<> set_attributes(const fs::path& path, const FileMetadata& file) {
   mode_t mode = file.mode;
   if (geteuid() == 0) {
     RANGEFS_RETURN_IF_ERROR(
-        check_call(lchown(path.c_str(), file.uid, file.gid), "set the owner of", path));
+        call_on_path("set the owner of", path, [&](int directory, const char* name) {
+          return fchownat(directory, name, file.uid, file.gid, AT_SYMLINK_NOFOLLOW);
+        }));
   } else if (file.type != FileType::kDirectory) {
     mode &= ~(S_ISUID | S_ISGID);  // They would confer the rights of the exporting user.
   }
   if (file.type != FileType::kSymlink) {
-    RANGEFS_RETURN_IF_ERROR(check_call(chmod(path.c_str(), mode), "set the mode of", path));
+    RANGEFS_RETURN_IF_ERROR(call_on_path(
+        "set the mode of", path,
+        [&](int directory, const char* name) { return fchmodat(directory, name, mode, 0); }));
   }
   const std::array<timespec, 2> times = {
       {{file.access_time.seconds, file.access_time.nanoseconds},
        {file.modify_time.seconds, file.modify_time.nanoseconds}}};
-  return check_call(utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW),
-                    "set the times of", path);
+  return call_on_path("set the times of", path, [&](int directory, const char* name) {
+    return utimensat(directory, name, times.data(), AT_SYMLINK_NOFOLLOW);
+  });
 }
 
 class TreeExporter {
@@ -83,11 +115,17 @@ class TreeExporter {
       return make_io_error(IoErrorKind::kCorrupt, "the entry for {} is corrupt", path.native());
     }
     if (file->type == FileType::kDirectory) {
-      RANGEFS_RETURN_IF_ERROR(check_call(mkdir(path.c_str(), 0700), "create", path));
+      RANGEFS_RETURN_IF_ERROR(call_on_path("create", path, [](int directory, const char* name) {
+        return mkdirat(directory, name, 0700);
+      }));
       return file->type;
     }
     if (const auto linked = linked_paths_.find(file->file_id); linked != linked_paths_.end()) {
-      RANGEFS_RETURN_IF_ERROR(check_call(link(linked->second.c_str(), path.c_str()), "link", path));
+      const auto source = shorten_path(linked->second);
+      RANGEFS_RETURN_IF_ERROR(source);
+      RANGEFS_RETURN_IF_ERROR(call_on_path("link", path, [&](int directory, const char* name) {
+        return linkat(source->directory.get(), source->name.c_str(), directory, name, 0);
+      }));
     } else {
       RANGEFS_RETURN_IF_ERROR(create_file(*file, path));
       RANGEFS_RETURN_IF_ERROR(set_attributes(path, *file));
@@ -99,15 +137,21 @@ class TreeExporter {
 
   IoResult<> create_file(const FileMetadata& file, const fs::path& path) {
     if (const auto target = store_.read_symlink(file.file_id)) {
-      return check_call(symlink(target->c_str(), path.c_str()), "create", path);
+      return call_on_path("create", path, [&](int directory, const char* name) {
+        return symlinkat(target->c_str(), directory, name);
+      });
     }
     if (file.type != FileType::kRegular) {
       const dev_t device = makedev(file.device_major, file.device_minor);
-      return check_call(mknod(path.c_str(), get_mode_type(file.type) | 0600, device), "create",
-                        path);
+      return call_on_path("create", path, [&](int directory, const char* name) {
+        return mknodat(directory, name, get_mode_type(file.type) | 0600, device);
+      });
     }
-    const UniqueFd output{open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)};
-    RANGEFS_RETURN_IF_ERROR(check_call(output.get(), "create", path));
+    UniqueFd output;
+    RANGEFS_RETURN_IF_ERROR(call_on_path("create", path, [&](int directory, const char* name) {
+      output = UniqueFd{openat(directory, name, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)};
+      return output.get();
+    }));
     const auto copied = copy_data(file.file_id, output.get(), path);
     if (!copied) {
       return make_io_error(copied.error().kind, "{} is incomplete: {}", path.native(),
@@ -139,9 +183,13 @@ class TreeExporter {
         if (extent->length == 0) break;
         remaining = *extent;
       }
-      const uint64_t length = std::min<uint64_t>(remaining.length, kCopyBufferSize);
+      const uint64_t lost_length = store_.get_lost_length(file_id, remaining.offset);
+      const uint64_t length =
+          std::min(remaining.length, lost_length > 0 ? lost_length : kCopyBufferSize);
+      const DataExtent part{remaining.offset, length};
       RANGEFS_RETURN_IF_ERROR(
-          visit_readable_parts(store_, file_id, {remaining.offset, length}, buffer_, write_part));
+          lost_length > 0 ? write_part(part, {})
+                          : visit_readable_parts(store_, file_id, part, buffer_, write_part));
       remaining = {remaining.offset + length, remaining.length - length};
     }
     if (damage.length > 0) {
@@ -172,7 +220,12 @@ IoResult<FileId> resolve_directory(const Store& store, std::string_view path) {
 }  // namespace
 
 IoResult<> export_tree(const ExportOptions& options, TransferReport& report) {
-  const auto offline = open_offline_store(options.data_directory, options.ignores_log_corruption);
+  auto offline = open_offline_store(options.data_directory);
+  if (!offline && offline.error().kind != IoErrorKind::kLocked && options.ignores_log_corruption) {
+    offline = open_offline_store(options.data_directory, /*ignores_log_corruption=*/true);
+    if (offline)
+      report.add_problem("the export lacks the acknowledged changes from the log's damage on");
+  }
   RANGEFS_RETURN_IF_ERROR(offline);
   const auto directory_id = resolve_directory(*offline->store, options.source_path);
   RANGEFS_RETURN_IF_ERROR(directory_id);

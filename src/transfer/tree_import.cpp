@@ -19,6 +19,7 @@
 #include "replication/driver/replica_disk.h"
 #include "state/model/server_options.h"
 #include "storage/file_io.h"
+#include "storage/restore_record.h"
 #include "transfer/store_access.h"
 
 namespace rangefs {
@@ -172,6 +173,7 @@ class TreeImporter {
     // The server keeps flags above the bits of a FileId.
     constexpr FileId kFileIdMask = (FileId{1} << 48) - 1;
     for (const ClientRecord& client : store_->get_recovery_records().clients) {
+      if (client.identity == kRestoreRecordIdentity) continue;
       for (const FileId file_id : client.file_ids) reclaimable_ids_.insert(file_id & kFileIdMask);
     }
     return {};

@@ -4,7 +4,7 @@
 #include "rangefs/client.h"
 #include "storage/random_workload.h"
 #include "support/server_process.h"
-#include "transfer/backup_format.h"
+#include "transfer/backup_file.h"
 #include "transfer/transfer_fixture.h"
 
 namespace rangefs {
@@ -124,6 +124,7 @@ TEST_F(BackupTest, ABackupWithDamagedRowsOrNoEndGivesNoUsableStore) {
   const std::string contents = read_text_file(backup_);
   std::string damaged_contents = contents;
   damaged_contents[contents.find("ledger")] ^= 1;
+  damaged_contents[contents.rfind("ledger")] ^= 1;
   const std::pair<std::string, const char*> test_cases[] = {
       {damaged_contents, "is damaged"},
       {contents.substr(0, contents.size() - 1), "is incomplete"},
@@ -139,6 +140,41 @@ TEST_F(BackupTest, ABackupWithDamagedRowsOrNoEndGivesNoUsableStore) {
   write_text_file(backup_, contents);
   run_rangefs(0, {"restore", backup_, "--data-dir", restored_});
   run_rangefs(0, {"check", "--data-dir", restored_});
+}
+
+TEST_F(BackupTest, AFlippedBitLosesOnlyTheDataOfItsOwnFrame) {
+  const FileId file_id = create_file(*open_store(), "ledger");
+  write_blocking(*open_store(), file_id, 0, "a record");
+  run_rangefs(0, {"backup", backup_, "--data-dir", data_});
+  // Returns the rows, the data, and whether no damage was seen.
+  const auto read_backup = [](std::string bytes) {
+    std::string rows;
+    std::string data;
+    BackupFile file = unwrap(
+        BackupFile::open({fmemopen(bytes.data(), bytes.size(), "r"), std::fclose}, "backup"));
+    EXPECT_TRUE(file.visit_rows([&](const MetadataKey& key, std::string_view value) {
+      rows += encode_value(BackupRow{key, value});
+      return IoResult<>{};
+    }));
+    EXPECT_TRUE(file.visit_ranges(nullptr, [&](const BackupRange& range) {
+      data += range.is_lost ? "lost" : range.data;
+      return IoResult<>{};
+    }));
+    return std::tuple{rows, data, file.get_data_status().has_value()};
+  };
+  const std::string contents = read_text_file(backup_);
+  const std::string expected_rows = std::get<0>(read_backup(contents));
+  // The file ID, offset, length and data size precede the data.
+  const size_t data_frame_offset = contents.find("a record") - 28 - FramePrefix::kEncodedSize;
+  for (size_t offset = 0; offset < contents.size() - FramePrefix::kEncodedSize; ++offset) {
+    std::string damaged_contents = contents;
+    damaged_contents[offset] ^= 1;
+    const std::string expected_data = offset < data_frame_offset ? "a record" : "lost";
+    ASSERT_EQ(read_backup(damaged_contents), std::tuple(expected_rows, expected_data, false))
+        << "offset=" << offset;
+  }
+  write_text_file(backup_, std::string(512, 't') + contents);
+  EXPECT_EQ(get_error_kind(BackupFile::open(backup_)), IoErrorKind::kInvalid);
 }
 
 TEST_F(BackupTest, OverwritesNeitherAStoreNorAFileThatIsNoBackup) {

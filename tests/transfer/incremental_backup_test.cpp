@@ -169,11 +169,11 @@ TEST_F(IncrementalBackupTest, NeverReplacesABackupThatItsChainNeeds) {
   }
   ASSERT_EQ(restore_and_describe(names), expected);
 
-  // With a link of the chain elsewhere, only the positions tell what it may need.
+  // A link of the chain that is elsewhere cannot be verified.
   fs::create_directory(get_path("tape"));
   fs::rename(get_path("tuesday"), get_path("tape/tuesday"));
-  EXPECT_THAT(back_up("thursday", "wednesday"), testing::Not(HasSubstr("full backup")));
-  EXPECT_THAT(back_up("sunday", "thursday"), HasSubstr("this is a full backup"));
+  EXPECT_THAT(back_up("thursday", "wednesday"), HasSubstr("chain is absent"));
+  EXPECT_THAT(back_up("sunday", "wednesday"), HasSubstr("this is a full backup"));
   EXPECT_EQ(restore_and_describe({"sunday"}), expected);
 }
 

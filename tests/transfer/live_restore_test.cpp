@@ -1,8 +1,10 @@
 // Restoring files on a running server, from a snapshot and from a backup.
 
+#include "admin/admin_client.h"
 #include "rangefs/client.h"
 #include "support/server_process.h"
 #include "support/tcp_proxy.h"
+#include "transfer/snapshot_service.h"
 #include "transfer/transfer_fixture.h"
 
 namespace rangefs {
@@ -346,14 +348,14 @@ TEST_F(RunningServerTest, ABackupOfADamagedStoreHasEverythingElseAndNamesTheFile
 
 TEST_F(RunningServerTest, APartlyRestoredFileCannotBeLockedUntilARestoreCompletes) {
   const std::string intact_backup = directory_.get_path("intact");
-  const std::string damaged_backup = directory_.get_path("damaged");
   const std::string ledger = std::string(8192, 'a') + "marker";
   write_file("/ledger", ledger);
   run_on_server(0, {"backup", intact_backup});
-  damage_block("marker");
-  run_on_server(1, {"backup", damaged_backup});
   write_file("/ledger", std::string(12288, 'n'));
-  run_on_server(1, {"restore", damaged_backup, "--path", "/ledger"});
+  ASSERT_TRUE(call_admin_command(
+      server_.get_data_directory(), kRestoreStepCommandName,
+      {{"file_id", get_node("/ledger").attributes.file_id}, {"is_marked", true}}));
+  write_file("/other", "makes the mark durable");
   const auto lock_after_restart = [&] {
     client_.reset();
     server_.restart();

@@ -249,7 +249,7 @@ TEST_F(TreeTest, SalvageExportsWhatPrecedesACorruptFrame) {
   const std::string log = read_text_file(data_ / "log");
   EXPECT_THAT(run_rangefs(1, {"check", "--data-dir", data_}), HasSubstr("the log is corrupt"));
   EXPECT_THAT(run_export(1), HasSubstr("--salvage"));
-  run_export(0, {"--salvage"});
+  EXPECT_THAT(run_export(1, {"--salvage"}), HasSubstr("lacks the acknowledged changes"));
   EXPECT_TRUE(fs::exists(output_ / "intact.dat"));
   EXPECT_FALSE(fs::exists(output_ / "damaged.dat"));
   EXPECT_TRUE(read_text_file(data_ / "log") == log);

@@ -10,6 +10,7 @@
 #include "state/operations/operations.h"
 #include "state/recovery/call_records.h"
 #include "state/recovery/grace.h"
+#include "state/recovery/restore_marks.h"
 
 namespace rangefs {
 namespace {
@@ -94,6 +95,7 @@ Status execute_operation(Compound& compound, const nfs::ReadArgs& args) {
   RANGEFS_ASSIGN_OR_RETURN(metadata, store.get_metadata(file->id));
   RANGEFS_RETURN_IF_ERROR(authorize_io(compound, *file, metadata, args.stateid, nfs::kShareRead,
                                        get_io_range(args.offset, args.count)));
+  RANGEFS_RETURN_IF_ERROR(check_restore_mark_for_read(*file, compound.get_client()));
 
   XdrWriter& reply = compound.reply;
   const size_t header_offset = reply.get_size();

@@ -10,6 +10,7 @@
 #include "state/session/client_record.h"
 #include "state/session/leases.h"
 #include "state/session/sessions.h"
+#include "storage/log_position.h"
 #include "storage/restore_record.h"
 
 namespace rangefs {
@@ -20,6 +21,10 @@ namespace {
 constexpr int kMaxGracePeriodCount = 2;
 /// More than a client needs between two reclaims.
 constexpr uint64_t kMaxRequestCountWithoutReclaim = 8;
+
+bool is_group_primary(const ServerState& server) {
+  return (server.store.get_last_position() & kMinStandaloneIndex) == 0;
+}
 
 void expire_absent_clients(EventContext& context) {
   revoke_absent_clients(context, RevocationReason::kMissedGrace,
@@ -95,6 +100,7 @@ void release_recovery(EventContext& context, const Recovery& recovery, Client* c
   server.completed_clients.erase(recovery.record_id);
   if (--server.unresolved_recovery_count == 0) {
     server.is_in_server_wide_grace = false;
+    if (is_group_primary(server)) server.store.erase_client_record(kGraceRecordId);
     // A client that lost its last reply relies on the previous lease period until `grace_end`.
     server.timers.add_timer(server.grace_end, [](EventContext& later) {
       later.server.store.put_lease_seconds(later.server.options.lease.count());
@@ -139,6 +145,7 @@ void start_grace(ServerState& server) {
   std::ranges::sort(records.clients, {}, &ClientRecord::record_id);
   auto wildcards = load_wildcard_records(records);
   bool is_restored = false;
+  bool has_files_in_grace = false;
   for (const ClientRecord& record : records.clients) {
     server.next_record_id = std::max(server.next_record_id.load(), record.record_id + 1);
     StoredIdentity identity;
@@ -154,7 +161,9 @@ void start_grace(ServerState& server) {
     // No client matches an unreadable identity, so its files wait for the whole grace period.
     if (!is_readable) identity = {};
     if (is_restore_record) identity.host = "(clients from before the restore)";
-    FileAccessMap files = load_recorded_files(server, record);
+    // Nobody can reclaim or resend after a restore, so its files stay readable.
+    FileAccessMap files = is_restore_record ? FileAccessMap{} : load_recorded_files(server, record);
+    has_files_in_grace |= !files.empty();
     for (const auto& [file_id, access] : files) {
       add_grace_reference(server, *server.files.lock_file(file_id));
     }
@@ -168,6 +177,9 @@ void start_grace(ServerState& server) {
                      identity.version == StoredIdentity::kFencedVersion}));
   }
   load_file_records(server, records);
+  if (has_files_in_grace && is_group_primary(server)) {
+    server.store.put_client_record(kGraceRecordId, kGraceRecordIdentity);
+  }
   for (const FileId file_id : server.store.list_orphans()) {
     server.files.lock_file(file_id)->is_orphan = true;
   }

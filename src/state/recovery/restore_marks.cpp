@@ -30,6 +30,14 @@ std::vector<FileId> list_restore_marks(ServerState& server) {
   return file_ids;
 }
 
+Status check_restore_mark_for_read(const FileState& file, const Client& client) {
+  if (!is_refused_by_restore_mark(file, client)) return Status::kOk;
+  for (const auto& [serial, holder] : file.holders) {
+    if (!is_refused_by_restore_mark(file, *holder->client)) return Status::kDelay;
+  }
+  return Status::kIo;
+}
+
 bool load_restore_mark(ServerState& server, const ClientRecord& record) {
   const auto file_id = decode_restore_mark(record.identity);
   if (!file_id) return false;

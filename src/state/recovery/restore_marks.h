@@ -1,8 +1,8 @@
 #pragma once
 
-// A live restore rewrites a file in place, and marks it durably from before its first change until
-// after its last. Only a restore can lock a marked file, and nobody gets a delegation of it. So a
-// program that locks never sees a mixture of two versions, even after a crash of either process.
+// A live restore rewrites files in place, and marks them durably from before its first change until
+// after its last. Only a restore can lock or read a marked file, and nobody gets a delegation of
+// it. So no program sees a mixture of two versions, even after a crash of either process.
 
 #include "state/model/server_state.h"
 
@@ -17,9 +17,14 @@ std::vector<FileId> list_restore_marks(ServerState& server);
 /// Returns false if `record` is of another kind.
 bool load_restore_mark(ServerState& server, const ClientRecord& record);
 
-/// A client that imitates the name gains only a lock on a file that it may open anyway.
+/// A client that imitates the name gains only a lock on, or a read of, a file that it may open
+/// anyway.
 inline bool is_refused_by_restore_mark(const FileState& file, const Client& client) {
   return file.has_restore_mark && !client.name.owner.starts_with(kRestoreClientName);
 }
+
+/// For a READ of a marked file: kDelay while a restore has it open, and kIo afterwards. Requires
+/// the file's mutex.
+Status check_restore_mark_for_read(const FileState& file, const Client& client);
 
 }  // namespace rangefs

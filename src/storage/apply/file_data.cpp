@@ -251,10 +251,27 @@ void FileData::erase_file(FileId file_id, LogPosition position) {
   }
 }
 
+void FileData::release_subtree(const LocatedBlock& root) {
+  const auto postpone_if_unreadable = [&](const LocatedBlock& block) {
+    IndexNode node;
+    if (block.level == 0 || writer_.read_block(block.pointer, node.get_bytes())) return false;
+    unreleased_nodes_.push_back(block);
+    return true;
+  };
+  visit_subtree(writer_, root, postpone_if_unreadable,
+                [&](const BlockPointer& pointer) { writer_.release_block(pointer); });
+}
+
 void FileData::erase_version(VersionKey key, const std::vector<BlockPointer>* unshared_blocks) {
   const auto release_block = [&](const BlockPointer& pointer) { writer_.release_block(pointer); };
   if (unshared_blocks != nullptr) {
     std::ranges::for_each(*unshared_blocks, release_block);
+  } else if (const FileId file_id = key.key.id;
+             list_versions(file_id).size() == 1 && !archive_.find_head(file_id) &&
+             !retained_.has_records(file_id) && !edits_.contains(file_id)) {
+    const BlockMap& map = *maps_.get_versions().at(key).value;
+    for (const BlockEntry& entry : map.recent_entries) release_subtree({entry.pointer});
+    release_subtree({map.root, map.root_level});
   } else {
     OtherVersions others{writer_, maps_, archive_, retained_, key};
     visit_unshared_blocks(

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
+#include <deque>
 #include <mutex>
 
 #include "storage/apply/retained_blocks.h"
@@ -95,6 +96,12 @@ class FileData {
   /// The limit on the recent entries of one block map. Thread-safe.
   [[nodiscard]] size_t get_max_recent_count() const { return max_recent_count_; }
 
+  /// Frees a subtree that shares no block with any version or retained record.
+  void release_subtree(const LocatedBlock& root);
+  /// The nodes that `release_subtree` could not read. They and their subtrees are still allocated.
+  /// No checkpoint has the list.
+  std::deque<LocatedBlock>& get_unreleased_nodes() { return unreleased_nodes_; }
+
  private:
   /// The new contents of a block.
   struct DirtyBlock {
@@ -145,6 +152,7 @@ class FileData {
   absl::btree_set<VersionKey> queued_erasures_;
   absl::btree_set<FileId> unpublished_file_ids_;
   std::array<Shard, 256> published_shards_;
+  std::deque<LocatedBlock> unreleased_nodes_;
 };
 
 }  // namespace rangefs

@@ -207,6 +207,18 @@ BlockRange FileReader::find_data_blocks(BlockRange range, uint64_t max_block_cou
   return result;
 }
 
+uint64_t FileReader::find_lost_end(BlockRange range) {
+  uint64_t end = range.first;
+  walker_.visit_runs(range, std::nullopt, [&](const BlockRun& run) {
+    const bool is_lost =
+        run.kind == kLost ||
+        (run.kind == kUnreadable && walker_.get_node_error().kind != IoErrorKind::kWouldBlock);
+    if (is_lost) end = run.range.end;
+    return is_lost;
+  });
+  return end;
+}
+
 void FileReader::list_changed_blocks(BlockRange range, LogPosition since_position, size_t max_count,
                                      std::vector<BlockRange>& ranges) {
   const auto add_blocks = [&](BlockRange blocks) {

@@ -27,6 +27,8 @@ class FileReader {
   /// The first blocks of `range` that may hold data, at most `max_block_count` of them unless one
   /// run is longer; an empty range if there are none. Whatever cannot be read counts as data.
   BlockRange find_data_blocks(BlockRange range, uint64_t max_block_count);
+  /// The end of the blocks at the start of `range` that are lost or below an unreadable node.
+  uint64_t find_lost_end(BlockRange range);
   /// Appends to `ranges` the blocks of `range` that may have changed after `since_position`.
   /// Beyond `max_count` ranges, the last one extends to the end of `range`.
   void list_changed_blocks(BlockRange range, LogPosition since_position, size_t max_count,

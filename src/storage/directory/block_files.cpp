@@ -35,10 +35,12 @@ Duration read_thread_cpu_time() {
 }  // namespace
 
 IoResult<std::unique_ptr<BlockFiles>> BlockFiles::open(const std::filesystem::path& path,
-                                                       const std::string& prefix) {
+                                                       const std::string& prefix,
+                                                       bool is_read_only) {
   auto files = std::make_unique<BlockFiles>();
   files->path_ = path;
   files->prefix_ = prefix;
+  files->is_read_only_ = is_read_only;
   std::error_code error;
   for (std::filesystem::directory_iterator entry{path, error}, end; !error && entry != end;
        entry.increment(error)) {
@@ -68,13 +70,13 @@ IoResult<BlockFiles::File*> BlockFiles::open_file(uint64_t index) {
   const std::filesystem::path path = path_ / (prefix_ + std::to_string(index));
   const std::lock_guard lock{mutex_};
   if (File* file = files_[index]) return file;
-  auto descriptor = open_path(path, O_RDWR | O_CREAT | O_NOFOLLOW);
+  auto descriptor = open_path(path, (is_read_only_ ? O_RDONLY : O_RDWR | O_CREAT) | O_NOFOLLOW);
   RANGEFS_RETURN_IF_ERROR(descriptor);
   fcntl(descriptor->get(), F_SETFL, O_NOATIME);
   // Neighboring blocks belong to unrelated files.
   posix_fadvise(descriptor->get(), 0, 0, POSIX_FADV_RANDOM);
   const uint64_t size = lseek(descriptor->get(), 0, SEEK_END);
-  if (size == 0) RANGEFS_RETURN_IF_ERROR(sync_path(path_));
+  if (size == 0 && !is_read_only_) RANGEFS_RETURN_IF_ERROR(sync_path(path_));
   auto mapping = ResidencyReader::map_file(descriptor->get(), kFileSize, path);
   RANGEFS_RETURN_IF_ERROR(mapping);
   const off_t hole_offset =

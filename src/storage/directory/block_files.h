@@ -14,7 +14,8 @@ class BlockFiles {
  public:
   /// Opens every file, so that no read has to. A name is `prefix` and a number.
   static IoResult<std::unique_ptr<BlockFiles>> open(const std::filesystem::path& path,
-                                                    const std::string& prefix = "");
+                                                    const std::string& prefix = "",
+                                                    bool is_read_only = false);
   ~BlockFiles();
 
   IoResult<> read_blocks(uint64_t offset, std::span<char> output, ReadMode mode);
@@ -59,6 +60,7 @@ class BlockFiles {
 
   std::filesystem::path path_;
   std::string prefix_;
+  bool is_read_only_ = false;
   std::array<std::atomic<File*>, kMaxFileCount> files_{};  ///< Owned.
   /// On overlayfs or with DAX, cachestat(2) never finds a page.
   std::atomic<bool> reports_cached_pages_ = false;

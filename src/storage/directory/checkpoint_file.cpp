@@ -70,16 +70,23 @@ IoResult<CheckpointFile::Tail> CheckpointFile::write_record(int descriptor,
   return next;
 }
 
+uint32_t CheckpointFile::read_version(const std::filesystem::path& path) {
+  std::string bytes = encode_header({});
+  const auto descriptor = open_path(path, O_RDONLY | O_NOFOLLOW);
+  if (!descriptor || read_fully(descriptor->get(), 0, bytes) != bytes.size()) return 0;
+  return XdrReader{bytes}.read_value<FileHeader>().version;
+}
+
 IoResult<> CheckpointFile::read_records(Disk::RecordVisitor visitor) {
   const std::lock_guard lock{mutex_};
   if (std::error_code error; !std::filesystem::exists(path_, error) && !error) return {};
-  auto descriptor = open_path(path_, O_RDWR | O_NOFOLLOW);
+  auto descriptor = open_path(path_, (is_read_only_ ? O_RDONLY : O_RDWR) | O_NOFOLLOW);
   RANGEFS_RETURN_IF_ERROR(descriptor);
   descriptor_ = std::move(*descriptor);
   const uint64_t file_size = lseek(descriptor_.get(), 0, SEEK_END);
   if (file_size == 0) return {};
   // A killed process may have renamed the file without syncing the directory.
-  RANGEFS_RETURN_IF_ERROR(sync_path(path_.parent_path()));
+  if (!is_read_only_) RANGEFS_RETURN_IF_ERROR(sync_path(path_.parent_path()));
   std::string bytes;
   const auto read_bytes = [&](uint64_t offset, size_t size) {
     bytes.resize(size);
@@ -110,7 +117,7 @@ IoResult<> CheckpointFile::read_records(Disk::RecordVisitor visitor) {
     RANGEFS_RETURN_IF_ERROR(read_bytes(record_offset, size));
     if (checksum != compute_checksum(bytes, tail_.checksum)) break;
     // The append was interrupted, and the record may be only in the page cache.
-    if (tail_.offset >= header.min_file_size) {
+    if (tail_.offset >= header.min_file_size && !is_read_only_) {
       RANGEFS_RETURN_IF_ERROR(write_record(descriptor_.get(), path_, tail_, bytes));
     }
     RANGEFS_RETURN_IF_ERROR(visitor(bytes));

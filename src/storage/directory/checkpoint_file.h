@@ -14,7 +14,11 @@ namespace rangefs {
 /// its checksum is seeded with that of the previous one.
 class CheckpointFile {
  public:
-  explicit CheckpointFile(std::filesystem::path path) : path_(std::move(path)) {}
+  explicit CheckpointFile(std::filesystem::path path, bool is_read_only = false)
+      : path_(std::move(path)), is_read_only_(is_read_only) {}
+
+  /// The unverified format version in the file's header, or 0 if that is unreadable.
+  static uint32_t read_version(const std::filesystem::path& path);
 
   /// An absent or empty file has no records.
   IoResult<> read_records(Disk::RecordVisitor visitor);
@@ -32,6 +36,7 @@ class CheckpointFile {
                                      std::string_view record);
 
   const std::filesystem::path path_;
+  const bool is_read_only_;
   std::mutex mutex_;
   UniqueFd descriptor_;
   Tail tail_;

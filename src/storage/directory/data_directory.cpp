@@ -8,6 +8,7 @@
 #include "storage/directory/block_files.h"
 #include "storage/directory/checkpoint_file.h"
 #include "storage/directory/legacy_directory.h"
+#include "storage/directory/overlay_disk.h"
 #include "storage/log/log_file.h"
 
 namespace rangefs {
@@ -54,7 +55,8 @@ class DataDirectory final : public Disk {
  public:
   DataDirectory(fs::path path, UniqueFd directory, UniqueFd log, UniqueFd log_mark,
                 UniqueFd log_mark_copy, std::unique_ptr<BlockFiles> block_files,
-                std::unique_ptr<BlockFiles> history_files, std::unique_ptr<LegacyDirectory> legacy)
+                std::unique_ptr<BlockFiles> history_files, std::unique_ptr<LegacyDirectory> legacy,
+                bool is_read_only)
       : path_(std::move(path)),
         log_path_(path_ / kLogName),
         directory_(std::move(directory)),
@@ -63,7 +65,7 @@ class DataDirectory final : public Disk {
         log_mark_copy_(std::move(log_mark_copy)),
         block_files_(std::move(block_files)),
         history_files_(std::move(history_files)),
-        checkpoints_(path_ / kMetadataName),
+        checkpoints_(path_ / kMetadataName, is_read_only),
         legacy_(std::move(legacy)) {}
 
   [[nodiscard]] std::string get_name() const override { return path_; }
@@ -141,7 +143,7 @@ class DataDirectory final : public Disk {
 
   void write_log_mark_copy(std::string_view mark) override {
     // It may fail on a full disk: an older mark is still true.
-    std::ignore = write_fully(log_mark_copy_.get(), 0, mark);
+    if (write_fully(log_mark_copy_.get(), 0, mark)) fdatasync(log_mark_copy_.get());
   }
 
   std::string read_log_mark_copy() override {
@@ -266,30 +268,42 @@ IoResult<std::shared_ptr<Disk>> open_data_directory(const fs::path& path,
     RANGEFS_RETURN_IF_ERROR(open_path(path / kMetadataName, O_WRONLY | O_CREAT));
     RANGEFS_RETURN_IF_ERROR(sync_path(path));
   }
-  if (fchmod(directory->get(), 0700) != 0) {
+  if (!options.is_read_only && fchmod(directory->get(), 0700) != 0) {
     return make_system_error(errno, "set mode 0700 on", path.native());
   }
 
-  auto log = open_path(path / kLogName, O_RDWR | O_CREAT);
+  const int flags = options.is_read_only ? O_RDONLY : O_RDWR | O_CREAT;
+  auto log = open_path(path / kLogName, flags);
   RANGEFS_RETURN_IF_ERROR(log);
   // The log works through the page cache on a file system that refuses direct I/O.
   fcntl(log->get(), F_SETFL, O_DIRECT | O_NOATIME);
-  auto log_mark = open_path(path / kLogMarkName, O_RDWR | O_CREAT);
+  auto log_mark = open_path(path / kLogMarkName, flags);
+  if (options.is_read_only && !fs::exists(path / kLogMarkName, error)) log_mark = UniqueFd{};
   RANGEFS_RETURN_IF_ERROR(log_mark);
-  // Otherwise the directory must exist: it may be a mount point whose file system is absent.
-  if (has_legacy_table || lseek(log->get(), 0, SEEK_END) == 0) {
-    mkdirat(directory->get(), kBlocksName, 0700);
+  if (!options.is_read_only) {
+    // Otherwise the directory must exist: it may be a mount point whose file system is absent.
+    if (has_legacy_table || lseek(log->get(), 0, SEEK_END) == 0) {
+      mkdirat(directory->get(), kBlocksName, 0700);
+    }
+    for (const char* name : {kMetadataName, kBlocksName}) inherit_owner(directory->get(), name);
   }
-  for (const char* name : {kMetadataName, kBlocksName}) inherit_owner(directory->get(), name);
-  auto block_files = BlockFiles::open(path / kBlocksName);
+  // A store of format version 1 has no pool.
+  auto block_files = options.is_read_only && has_legacy_table
+                         ? std::make_unique<BlockFiles>()
+                         : BlockFiles::open(path / kBlocksName, "", options.is_read_only);
   RANGEFS_RETURN_IF_ERROR(block_files);
-  auto history_files = BlockFiles::open(path, kHistoryPrefix);
+  auto history_files = BlockFiles::open(path, kHistoryPrefix, options.is_read_only);
   RANGEFS_RETURN_IF_ERROR(history_files);
   if (!has_legacy_table && !fs::exists(path / LegacyDirectory::kDataName, error)) legacy.reset();
-  return std::make_shared<DataDirectory>(
+  std::shared_ptr<Disk> disk = std::make_shared<DataDirectory>(
       path, std::move(*directory), std::move(*log), std::move(*log_mark),
-      open_path(path / kLogMarkCopyName, O_RDWR | O_CREAT | O_NOFOLLOW).value_or(UniqueFd{}),
-      std::move(*block_files), std::move(*history_files), std::move(legacy));
+      open_path(path / kLogMarkCopyName, flags | O_NOFOLLOW).value_or(UniqueFd{}),
+      std::move(*block_files), std::move(*history_files), std::move(legacy), options.is_read_only);
+  return options.is_read_only ? make_overlay_disk(disk) : disk;
+}
+
+bool has_version2_metadata(const fs::path& data_directory) {
+  return CheckpointFile::read_version(data_directory / kMetadataName) == 2;
 }
 
 }  // namespace rangefs

@@ -116,6 +116,16 @@ StoreResult<DataExtent> DataReader::find_data_range(FileId file_id, uint64_t off
   return result.clip_extent(offset, file->size);
 }
 
+uint64_t DataReader::get_lost_length(FileId file_id, uint64_t offset) {
+  const uint64_t size = files_.get_metadata(file_id).value_or(FileMetadata{}).size;
+  const uint64_t length = repairer_.get_lost_length(file_id, kCurrentPosition, offset, size);
+  if (length == 0) return 0;
+  const auto changes = files_.list_buffered_changes(file_id, {offset, length});
+  const uint64_t end_offset = changes.empty() ? offset + length : changes.front().extent.offset;
+  // A write may have left the buffer since the first search.
+  return repairer_.get_lost_length(file_id, kCurrentPosition, offset, end_offset);
+}
+
 std::vector<DataExtent> DataReader::list_changed_ranges(const FileMetadata& file,
                                                         uint64_t since_change, size_t max_count) {
   const BlockRange range{0, count_blocks(file.size)};

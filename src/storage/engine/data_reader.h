@@ -20,6 +20,7 @@ class DataReader {
   /// Blocks until the next `read_file` of the range can succeed, or will fail with kIo.
   void load_range(FileId file_id, uint64_t offset, size_t length);
   StoreResult<DataExtent> find_data_range(FileId file_id, uint64_t offset, ReadMode mode);
+  uint64_t get_lost_length(FileId file_id, uint64_t offset);
   /// Precondition: the store has passed through `since_change`.
   std::vector<DataExtent> list_changed_ranges(const FileMetadata& file, uint64_t since_change,
                                               size_t max_count);

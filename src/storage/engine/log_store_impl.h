@@ -78,6 +78,9 @@ class LogStoreImpl final : public LogStore {
   IoResult<DataExtent> find_data_extent(FileId file_id, uint64_t offset) override {
     return reader_->find_data_range(file_id, offset, ReadMode::kBlocking).value_or(DataExtent{});
   }
+  uint64_t get_lost_length(FileId file_id, uint64_t offset) override {
+    return reader_->get_lost_length(file_id, offset);
+  }
   void yield_to_requests() const override { pipeline_->yield_to_requests(); }
   IoResult<> scrub_data(absl::FunctionRef<void(uint64_t byte_count)> on_progress) override {
     return pipeline_->scrub_data(on_progress);

@@ -96,6 +96,7 @@ IoResult<std::vector<std::string>> check_allocation(AppliedState& state) {
     }
   }
   if (!problems.empty()) return problems;
+  state.files.get_unreleased_nodes().clear();
   // Blocks below an index node, or in a history, that was lost to damage.
   if (const uint64_t count = pool.release_unmarked_blocks() + histories.release_unmarked_blocks()) {
     problems.push_back(fmt::format("{} blocks belonged to no file, and are freed", count));

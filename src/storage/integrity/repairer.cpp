@@ -275,6 +275,23 @@ bool Repairer::release_retained_blocks() {
   return false;
 }
 
+uint64_t Repairer::get_lost_length(FileId file_id, LogPosition position, uint64_t offset,
+                                   uint64_t end_offset) {
+  const auto find_lost_blocks = [&] {
+    BlockRange lost{offset / kBlockSize, offset / kBlockSize};
+    static_cast<void>(
+        state_.read_version(file_id, position, ReadMode::kBlocking, [&](FileReader& reader) {
+          lost.end = reader.find_lost_end({lost.first, count_blocks(end_offset)});
+          return lost.get_count() == 0 ? IoResult<>{} : tl::make_unexpected(IoError{});
+        }));
+    return lost;
+  };
+  const BlockRange lost = find_lost_blocks();
+  if (lost.get_count() == 0) return 0;
+  repair_range(file_id, position, lost);
+  return find_lost_blocks().clip_extent(offset, end_offset).length;
+}
+
 IoResult<> Repairer::read_range(FileId file_id, LogPosition position, uint64_t offset,
                                 std::span<char> output) {
   const auto read_data = [&] {

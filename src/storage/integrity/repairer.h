@@ -34,6 +34,9 @@ class Repairer {
   /// Reads file data, after repairing it if necessary.
   IoResult<> read_range(FileId file_id, LogPosition position, uint64_t offset,
                         std::span<char> output);
+  /// See `StoreView::get_lost_length`. Counts no byte from `end_offset` on.
+  uint64_t get_lost_length(FileId file_id, LogPosition position, uint64_t offset,
+                           uint64_t end_offset);
   /// Verifies and repairs up to 1 MiB from the start of `range`; see `FileReader::verify_blocks`.
   Check check_blocks(FileId file_id, LogPosition position, BlockRange range,
                      const BlockMap* skipped_map, ReadMode mode);

@@ -5,6 +5,7 @@ namespace {
 
 constexpr size_t kVersionsPerStep = 1024;
 constexpr size_t kMaxBlocksPerStep = 65536;
+constexpr size_t kMaxSkippedRetryCount = 120;
 
 /// Visits a few old versions from `next_key` on, and advances that.
 template <typename Table, typename Eraser>
@@ -72,6 +73,31 @@ void VersionEraser::erase_map(std::unique_lock<std::mutex>& lock, VersionKey key
   state_.files.shrink_version(key);
 }
 
+bool VersionEraser::retry_release(std::unique_lock<std::mutex>& lock) {
+  std::deque<LocatedBlock>& nodes = state_.files.get_unreleased_nodes();
+  if (nodes.empty() || ++skipped_retry_count_ <= failed_retry_count_) return false;
+  skipped_retry_count_ = 0;
+  const LocatedBlock block = nodes.front();
+  // A bad sector can take seconds.
+  lock.unlock();
+  IndexNode node;
+  const auto read =
+      BlockSource{state_.disk, ReadMode::kBlocking}.read_block(block.pointer, node.get_bytes());
+  lock.lock();
+  if (nodes.empty() || nodes.front().pointer != block.pointer) return false;
+  nodes.pop_front();
+  if (!read) {
+    failed_retry_count_ = std::min(failed_retry_count_ + 1, kMaxSkippedRetryCount);
+    // A wrong checksum is permanent, so only `check_allocation` can free those blocks.
+    if (read.error().kind != IoErrorKind::kCorrupt) nodes.push_back(block);
+    return false;
+  }
+  failed_retry_count_ = 0;
+  state_.files.release_subtree(block);
+  static_cast<void>(state_.publish_changes());
+  return true;
+}
+
 bool VersionEraser::erase_versions() {
   std::unique_lock lock{state_.mutex};
   if (const auto& queue = state_.files.get_queued_erasures(); !queue.empty()) {
@@ -81,7 +107,8 @@ bool VersionEraser::erase_versions() {
     return true;
   }
   if (!next_row_key_ && !next_map_key_) {
-    if (std::exchange(unpin_count_, state_.unpin_count) == state_.unpin_count) return false;
+    if (std::exchange(unpin_count_, state_.unpin_count) == state_.unpin_count)
+      return retry_release(lock);
     if (state_.rows.get_old_keys().empty() && state_.files.get_maps().get_old_keys().empty())
       return false;
     next_row_key_ = next_map_key_ = VersionKey{};

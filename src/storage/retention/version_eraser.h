@@ -15,6 +15,8 @@ class VersionEraser {
   bool erase_versions();
 
  private:
+  /// Frees one of `FileData::get_unreleased_nodes`, if it has become readable.
+  bool retry_release(std::unique_lock<std::mutex>& lock);
   void erase_map(std::unique_lock<std::mutex>& lock, VersionKey key);
 
   AppliedState& state_;
@@ -22,6 +24,8 @@ class VersionEraser {
   /// Where that pass continues, in the rows and in the block maps.
   std::optional<VersionKey> next_row_key_;
   std::optional<VersionKey> next_map_key_;
+  size_t failed_retry_count_ = 0;  ///< As many calls of `retry_release` are skipped.
+  size_t skipped_retry_count_ = 0;
 };
 
 }  // namespace rangefs

@@ -170,6 +170,11 @@ IoResult<DataExtent> PinnedView::find_data_extent(FileId file_id, uint64_t offse
   return blocks.clip_extent(offset, *size);
 }
 
+uint64_t PinnedView::get_lost_length(FileId file_id, uint64_t offset) const {
+  return repairer_.get_lost_length(file_id, cursor_.position, offset,
+                                   get_file_size(file_id).value_or(0));
+}
+
 IoResult<std::vector<DataExtent>> PinnedView::list_changed_ranges(
     FileId file_id, LogPosition since_position) const {
   const auto size = get_file_size(file_id);

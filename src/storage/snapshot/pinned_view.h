@@ -26,6 +26,7 @@ class PinnedView final : public StoreView {
                                 std::span<char> output) const override;
   [[nodiscard]] IoResult<DataExtent> find_data_extent(FileId file_id,
                                                       uint64_t offset) const override;
+  [[nodiscard]] uint64_t get_lost_length(FileId file_id, uint64_t offset) const override;
   [[nodiscard]] IoResult<std::vector<DataExtent>> list_changed_ranges(
       FileId file_id, LogPosition since_position) const override;
 

@@ -129,7 +129,13 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
   }
 
   void mark_lost_range(FileId file_id, DataExtent range) override {
-    lost_ranges_.emplace_back(file_id, BlockRange::cover_extent(range));
+    const BlockRange blocks = BlockRange::cover_extent(range);
+    if (!lost_ranges_.empty() && lost_ranges_.back().first == file_id &&
+        lost_ranges_.back().second.end == blocks.first) {
+      lost_ranges_.back().second.end = blocks.end;
+    } else {
+      lost_ranges_.emplace_back(file_id, blocks);
+    }
   }
 
  private:
@@ -166,6 +172,19 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
     return disk_->create_log(anchor->log_bytes);
   }
 
+  void put_restore_record() {
+    std::vector<MetadataKey> keys;
+    for (const auto& [key, row] : state_->rows.get_versions()) {
+      if (FileMetadata file; key.key == make_file_key(key.key.id) &&
+                             decode_value(row.value, file) && file.type == FileType::kRegular) {
+        keys.push_back(make_client_file_key(1, file.file_id));
+      }
+    }
+    state_->apply_operation({OperationKind::kPutRow, make_client_key(1), 0, kRestoreRecordIdentity},
+                            0);
+    for (const MetadataKey& key : keys) state_->apply_operation({OperationKind::kPutRow, key}, 0);
+  }
+
   IoResult<> complete_installation(LogCursor cursor) {
     if (std::exchange(keeps_previous_store_, false)) {
       // As in `rewind_store`, a new salt invalidates the frames in the log.
@@ -176,8 +195,7 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
     }
     if (use_ == SnapshotUse::kRestore) {
       cursor.position += (kMinSkippedEpochs + random_source_() % kMinSkippedEpochs) << kEpochShift;
-      state_->apply_operation(
-          {OperationKind::kPutRow, make_client_key(1), 0, kRestoreRecordIdentity}, 0);
+      put_restore_record();
     }
     for (const auto& [file_id, range] : lost_ranges_) {
       state_->files.fill_blocks(file_id, range, BlockPointer::kLost, 0);

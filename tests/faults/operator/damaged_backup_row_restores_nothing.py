@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """One flipped bit in a file's name in a backup prevents the restore of another file.
 
---control flips no bit.
+--control flips no bit. With --data the bit is in the data of one file, whose frame has both.
 """
+import sys
 
-from operator_harness import Agent, HarnessError, IS_CONTROL, Server, flip_bit, run_scenario
+from operator_harness import Agent, IS_CONTROL, Server, read_file, run_scenario, write_file
 
 
 def check_restore(workspace):
@@ -15,8 +16,10 @@ def check_restore(workspace):
     )
     backup = workspace.get_path("sunday.rangefs")
     server.run_command("backup", backup, check=True)
-    if not IS_CONTROL and flip_bit(backup, b"journal") == 0:
-        raise HarnessError("the backup lacks the name of /journal")
+    contents = bytearray(read_file(backup))
+    offset = contents.rindex(b"record") if "--data" in sys.argv else contents.index(b"journal")
+    contents[offset] ^= 0 if IS_CONTROL else 1
+    write_file(backup, contents)
     result = server.run_command("restore", backup, "--path", "/ledger", "--to", "/copy")
     return (
         Agent(workspace).try_source(f"rangefs.Client('{server.address}').open('/copy').read(0, 6)")

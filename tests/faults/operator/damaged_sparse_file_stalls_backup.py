@@ -34,7 +34,14 @@ def check_backup(workspace):
         result = server.run_command("backup", workspace.get_path("full"), timeout=TIMEOUT_SECONDS)
     except subprocess.TimeoutExpired:
         return False, expected, "it still runs"
-    return True, expected, f"status {result.returncode}: {result.stderr.strip()}"
+    backup_path = workspace.get_path("full")
+    results = [result, server.run_command("restore", backup_path, "--path", "/", "--to", "/copy")]
+    server.stop()
+    results.append(server.run_command("export", workspace.get_path("export")))
+    results.append(Server(workspace, "restored").run_command("restore", backup_path))
+    actual = [(each.returncode, "/sparse" in each.stderr) for each in results]
+    expected = [(0, False) if IS_CONTROL else (1, True)] * len(results)
+    return actual == expected, f"(status, is_named) = {expected}", actual
 
 
 run_scenario(check_backup)

@@ -2,8 +2,10 @@
 """`export` fails on a data directory that is read-only, as ext4 is after a disk error.
 
 So do `backup` and `check`. --control leaves the directory writable.
+With --from-release, 0.1.0 writes the directory.
 """
 import subprocess
+import sys
 
 from operator_harness import Agent, IS_CONTROL, Server, read_file, run_scenario
 
@@ -11,20 +13,21 @@ from operator_harness import Agent, IS_CONTROL, Server, read_file, run_scenario
 def check_export(workspace):
     disk_directory = workspace.mount_tmpfs("disk", "256m")
     output_directory = workspace.mount_tmpfs("output", "1m")
-    server = Server(workspace, data_directory=disk_directory + "/data").start()
-    Agent(workspace).run_source(
+    version = "0.1.0" if "--from-release" in sys.argv else "current"
+    server = Server(workspace, version=version, data_directory=disk_directory + "/data").start()
+    Agent(workspace, version).run_source(
         f"rangefs.Client('{server.address}').open('/ledger', 'x+').write(0, b'sunday')"
     )
     server.stop()
     if not IS_CONTROL:
         subprocess.run(["mount", "-o", "remount,ro", disk_directory], check=True)
-    for arguments in ["check"], ["backup", workspace.get_path("full.rangefs")]:
-        print(arguments[0], "status", server.run_command(*arguments).returncode)
-    result = server.run_command("export", "--salvage", output_directory)
-    if result.returncode != 0:
-        return False, b"sunday", result.stderr.strip()
-    data = read_file(output_directory + "/ledger")
-    return data == b"sunday", b"sunday", data
+    backup_path = workspace.get_path("full.rangefs")
+    for arguments in ["check"], ["backup", backup_path], ["export", "--salvage", output_directory]:
+        result = server.run_command(*arguments, version="current")
+        if result.returncode != 0:
+            return False, f"{arguments[0]} succeeds", result.stderr.strip()
+    actual = (read_file(output_directory + "/ledger"), b"sunday" in read_file(backup_path))
+    return actual == (b"sunday", True), "the export and the backup have b'sunday'", actual
 
 
 run_scenario(check_export)

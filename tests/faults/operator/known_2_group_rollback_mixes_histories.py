@@ -3,13 +3,23 @@
 history.
 
 The documented probability is n / 2^38 after n changes, so this normally passes. --control omits the
-rollback.
+rollback. With --same-positions a shim forces the collision, and 0.3.0 writes the full backup.
+With --returning-replica it does too, and one member returns with the abandoned history.
 """
 import os
 import shutil
 import subprocess
+import sys
 
-from operator_harness import Agent, Group, IS_CONTROL, read_file, run_rangefs, run_scenario
+from operator_harness import (
+    Agent,
+    Group,
+    IS_CONTROL,
+    read_file,
+    run_rangefs,
+    run_scenario,
+    wait_until,
+)
 
 NAMES = ["a", "b", "c", "etcd"]
 
@@ -22,8 +32,14 @@ def stop_group(group):
 
 
 def check_increment(workspace):
-    group = Group(workspace).start()
+    has_returning_replica = "--returning-replica" in sys.argv
+    group = Group(workspace, "0.3.0" if "--same-positions" in sys.argv else "current").start()
     agent = Agent(workspace)
+    if "--same-positions" in sys.argv or has_returning_replica:
+        library_path = workspace.get_path("constant_entropy.so")
+        source_path = os.path.join(os.path.dirname(__file__), "constant_entropy.c")
+        subprocess.run(["gcc", "-shared", "-fPIC", "-o", library_path, source_path], check=True)
+        os.environ["LD_PRELOAD"] = library_path
 
     def write_records(value, indexes):
         agent.run_source(
@@ -43,10 +59,25 @@ def check_increment(workspace):
     group.wait_in_sync().run_command("backup", full, check=True)
     stop_group(group)
     for name in [] if IS_CONTROL else NAMES:
-        shutil.rmtree(workspace.get_path(name))
+        os.rename(workspace.get_path(name), workspace.get_path("abandoned-" + name))
         os.rename(workspace.get_path("image", name), workspace.get_path(name))
+    for member in group.members:
+        member.version = "current"
     group.start()
     expected = write_records(b"2", [1] + [2] * 500)
+    if has_returning_replica:
+        standby = next(iter(set(group.members) - {group.wait_in_sync()}))
+        standby.stop()
+        wait_until(lambda: not group.find_primary(3), 60, "the standby's absence is noticed")
+        if not IS_CONTROL:
+            shutil.rmtree(standby.data_directory)
+            os.rename(workspace.get_path("abandoned-" + standby.name), standby.data_directory)
+        standby.start(waits=False)
+        group.wait_in_sync()
+        standby.stop()
+        standby.run_command("export", workspace.get_path("tree"), check=True)
+        actual = read_file(workspace.get_path("tree", "ledger"))[::4096]
+        return actual == expected, expected, actual
     print(
         group.wait_in_sync()
         .run_command("backup", increment, "--base", full, check=True)

@@ -3,7 +3,7 @@
 
 A sparse file is shortened after the backup, and its index node is damaged.
 --snapshot restores from a snapshot instead of the backup. --control does not shorten the file.
---append also appends to the restored file.
+--append also appends to the restored file, and --extend writes after a hole past its end.
 """
 import os
 import sys
@@ -53,6 +53,10 @@ def check_restore(workspace):
     if "--append" in sys.argv and read == ("ok", True):
         agent.try_source(f"file.write({FILE_SIZE}, b'appended')")
         read = agent.try_source(f"file.read({FILE_SIZE}, 4096) == b'appended'")
+    if "--extend" in sys.argv and read == ("ok", True):
+        agent.try_source(f"file.write({FILE_SIZE + 9000}, b'appended'); client.close()")
+        agent.run_source(open_source)
+        read = agent.try_source(f"file.read({FILE_SIZE}, 16384) == bytes(9000) + b'appended'")
     return (
         read == ("ok", True) or result.returncode != 0,
         "after status 0, the file reads back as it was",

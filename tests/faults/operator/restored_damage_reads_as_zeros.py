@@ -3,7 +3,7 @@
 
 The restore names the file and exits with 1, but clients and later backups see an intact
 file. --snapshot restores from a snapshot. --control leaves the damage out.
-With --overwrite the file still exists, and a reader without a lock gets its newer block.
+With --overwrite the file still exists, and a reader without a lock gets a mixture of versions.
 """
 import os
 import sys
@@ -44,6 +44,10 @@ def check_record(workspace):
     print(f"restore: status {restore.returncode}: {restore.stderr.strip()}")
     print("health: status", server.run_command("admin", "health").returncode)
     print("next backup: status", server.run_command("backup", backup_path).returncode)
+    if "--overwrite" in sys.argv and not IS_CONTROL:
+        data = reader.run_source("client.open('/ledger', 'r').read(0, 1 << 20)")
+        actual = (restore.returncode, ".incomplete-" in restore.stderr, data == b"n" * 12288)
+        return actual == (1, True, True), "status 1, a copy, and an unchanged file", actual
     status, data = reader.try_source(f"client.open('/ledger', 'r').read(4096, {len(RECORD)})")
     is_correct = data == RECORD or (not IS_CONTROL and status.endswith("Error"))
     return is_correct, f"{RECORD}, or an error", f"{status}: {data}"

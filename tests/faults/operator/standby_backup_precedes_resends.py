@@ -5,7 +5,15 @@
 """
 import signal
 
-from operator_harness import Agent, Group, IS_CONTROL, get_program, run_scenario, wait_until
+from operator_harness import (
+    Agent,
+    Group,
+    IS_CONTROL,
+    get_program,
+    read_file,
+    run_scenario,
+    wait_until,
+)
 
 
 def check_backup(workspace):
@@ -14,7 +22,7 @@ def check_backup(workspace):
     writer = Agent(workspace)
     writer.run_source(
         f"file = rangefs.Client({group.address.split(',')}).open('/ledger', 'c+');"
-        "lock = file.lock(); file.write(0, b'new', stable=False)"
+        "lock = file.lock(); file.write(0, b'unstable record', stable=False)"
     )
     writer.process.send_signal(signal.SIGSTOP)
     failed.stop(signal.SIGKILL)
@@ -25,7 +33,11 @@ def check_backup(workspace):
         [get_program(), "backup", workspace.get_path("full"), "--data-dir", data_directory], "log"
     )
     wait_until(lambda: backup.poll() is not None or "may resend" in workspace.read_log("log"), 60)
-    return backup.poll() != 0, "the backup waits or fails", f"status {backup.poll()}"
+    early_status = backup.poll()
+    writer.process.send_signal(signal.SIGCONT)
+    status = backup.wait(120)
+    actual = (early_status, status, b"unstable record" in read_file(workspace.get_path("full")))
+    return actual == (None, 0, True), "the backup waits for the writer, and has its write", actual
 
 
 run_scenario(check_backup)

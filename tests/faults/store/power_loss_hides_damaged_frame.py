@@ -1,22 +1,45 @@
 #!/usr/bin/env python3
 """After a power loss just after a stable write, a flipped bit in its frame passes for a torn write.
 
-The power loss is modeled by restoring both marks, which no reply waits to be synced.
+The syncs of both marks are stalled. If the write returns meanwhile, the power loss is modeled by
+restoring both. Otherwise the copy's sync completes, and only `log.mark` is restored.
 --control keeps the marks.
 """
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from store_harness import IS_CONTROL, Server, StartError, find_bytes, flip_bit, run_scenario
+from store_harness import (
+    DiskFaults,
+    IS_CONTROL,
+    Server,
+    StartError,
+    find_bytes,
+    flip_bit,
+    run_scenario,
+    wait_until,
+)
 
 
 def check_last_write(workspace):
-    server = Server(workspace, workspace.mount_tmpfs(700) + "/data", ["--lease-seconds=5"]).start()
+    faults = DiskFaults(workspace)
+    data_directory = workspace.mount_tmpfs(700) + "/data"
+    server = Server(workspace, data_directory, ["--lease-seconds=10"], faults.environment).start()
     client = server.connect()
     handle = client.create_file("ledger")
     marks = {path: path.read_bytes() for path in Path(server.data_directory).glob("log.mark*")}
     expected_data = b"balance=999 final version"
-    client.write_data(handle, 0, expected_data)
+    for index, name in enumerate(("/log.mark", "/log.mark.copy")):
+        faults.set_rule(index, faults.SYNC, name, error_number=0, delay_ms=100_000)
+    with ThreadPoolExecutor() as executor:
+        write = executor.submit(client.write_data, handle, 0, expected_data)
+        wait_until(lambda: write.done() or faults.get_hit_count(1) > 0, 50)
+        if not wait_until(write.done, 1):
+            faults.clear_rule(1)
+            del marks[Path(data_directory, "log.mark.copy")]
+        write.result()
     server.kill()
+    for index in range(2):
+        faults.clear_rule(index)
     if not IS_CONTROL:
         for path, mark in marks.items():
             path.write_bytes(mark)
