@@ -91,6 +91,12 @@ class File {
                     Callback<uint64_t> callback) const;
   void append_async(std::span<const std::byte> data, Stability stability, AppendOptions options,
                     Callback<uint64_t> callback) const;
+  /// For a mount. `may_send` runs under the library's mutex before each request of the call. If it
+  /// returns false, the call fails with kCancelled.
+  void write_async(uint64_t offset, std::span<const std::byte> data, Stability stability,
+                   std::function<bool()> may_send, Callback<void> callback) const;
+  void append_async(std::span<const std::byte> data, Stability stability, AppendOptions options,
+                    std::function<bool()> may_send, Callback<uint64_t> callback) const;
   RequestId lock_and_read_async(const LockRequest& request, std::span<std::byte> buffer,
                                 Callback<LockedRead> callback) const;
   void write_and_unlock_async(Range range, std::span<const std::byte> data, Stability stability,

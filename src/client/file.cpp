@@ -191,8 +191,23 @@ void File::append_async(std::span<const std::byte> data, Stability stability,
 
 void File::append_async(std::span<const std::byte> data, Stability stability, AppendOptions options,
                         Callback<uint64_t> callback) const {
-  call_async(open_file_, std::move(callback),
-             bind_request(open_file_, append_file, data, stability, options));
+  append_async(data, stability, options, nullptr, std::move(callback));
+}
+
+void File::append_async(std::span<const std::byte> data, Stability stability, AppendOptions options,
+                        std::function<bool()> may_send, Callback<uint64_t> callback) const {
+  const auto start = [&](CoreState& core, const OpenReference& open, Callback<uint64_t> done) {
+    append_file(core, open, data, stability, options, std::move(done), std::move(may_send));
+  };
+  call_async(open_file_, std::move(callback), bind_request(open_file_, start));
+}
+
+void File::write_async(uint64_t offset, std::span<const std::byte> data, Stability stability,
+                       std::function<bool()> may_send, Callback<void> callback) const {
+  const auto start = [&](CoreState& core, const OpenReference& open, Callback<void> done) {
+    write_file(core, open, offset, data, stability, std::move(done), std::move(may_send));
+  };
+  call_async(open_file_, std::move(callback), bind_request(open_file_, start));
 }
 
 Result<LockedRead> File::lock_and_read(const LockRequest& request,

@@ -55,8 +55,25 @@ void InterruptMonitor::set_request_id(Ticket ticket, client::RequestId request_i
   if (Entry* entry = find_entry(ticket)) entry->request_id = request_id;
 }
 
+bool InterruptMonitor::try_begin_change(Ticket ticket) {
+  const std::lock_guard lock(mutex_);
+  Entry* entry = find_entry(ticket);
+  if (entry != nullptr) entry->has_begun_change = true;
+  return entry != nullptr;
+}
+
+bool InterruptMonitor::try_abandon_request(Ticket ticket) {
+  const std::lock_guard lock(mutex_);
+  const Entry* entry = find_entry(ticket);
+  return entry != nullptr && !entry->has_begun_change && remove_entry(ticket);
+}
+
 bool InterruptMonitor::finish_request(Ticket ticket) {
   const std::lock_guard lock(mutex_);
+  return remove_entry(ticket);
+}
+
+bool InterruptMonitor::remove_entry(Ticket ticket) {
   Entry* entry = find_entry(ticket);
   if (entry == nullptr) return false;
   entry->stop_source.request_stop();
@@ -107,7 +124,7 @@ void InterruptMonitor::run_thread() {
       if (entry.policy == InterruptPolicy::kCancelOnSignal ||
           entry.policy == InterruptPolicy::kCancelOnKill) {
         client_.cancel(entry.request_id);
-      } else if (finish_request({request, entry.serial_number})) {
+      } else if (try_abandon_request({request, entry.serial_number})) {
         fuse_reply_err(request, EINTR);
       }
     }

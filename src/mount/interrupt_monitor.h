@@ -44,6 +44,9 @@ class InterruptMonitor {
   void set_request_id(Ticket ticket, client::RequestId request_id);
   /// A stop is requested when the request is finished or abandoned.
   [[nodiscard]] std::stop_token get_stop_token(Ticket ticket);
+  /// Call before the request's change is sent: it would take effect after the caller's exit. From
+  /// then on the request is not abandoned. Returns false if it has been.
+  [[nodiscard]] bool try_begin_change(Ticket ticket);
   /// Call before replying. Returns false if the request was abandoned and must not be used.
   bool finish_request(Ticket ticket);
 
@@ -55,11 +58,15 @@ class InterruptMonitor {
     uint32_t group_index = 0;
     client::RequestId request_id{};
     bool is_interrupted = false;
+    bool has_begun_change = false;
     std::stop_source stop_source{std::nostopstate};
   };
 
   static void record_interrupt(fuse_req_t request, void* monitor);
   Entry* find_entry(Ticket ticket);
+  bool try_abandon_request(Ticket ticket);
+  /// Requires `mutex_`.
+  bool remove_entry(Ticket ticket);
   void run_thread();
 
   client::Client& client_;

@@ -156,11 +156,13 @@ void FileSystem::reply_grant(fuse_req_t request, Inode& inode, OpenHandle& handl
     const auto added_ranges =
         error_number == 0 ? std::vector<client::Range>{} : pending->list_added_ranges();
     error_number == 0 ? pending->record_grant() : pending->record_failure();
+    const auto unlocks = std::make_shared<CompletionGroup>(
+        [=](int /*result*/) { fuse_reply_err(request, error_number); });
     for (const client::Range range : added_ranges) {
       grant.inode->exclusive_locks.record_change(lock.owner.id, range, /*is_exclusive=*/false);
-      handle.file.unlock_async(range, lock.owner, [](const client::Result<void>& /*result*/) {});
+      handle.file.unlock_async(range, lock.owner,
+                               [unlocks](const client::Result<void>& /*result*/) {});
     }
-    fuse_reply_err(request, error_number);
   };
   revalidator_.revalidate_files(grant, [this, reply](int error_number) {
     if (error_number == 0) return reply(0);

@@ -13,6 +13,28 @@ namespace {
 /// A part that another follows has 256 pages, with at least one byte in each.
 constexpr size_t kMinSplitPartSize = 256;
 
+/// Calls `start(may_send, callback)` for `write`. A fatal signal ends the request during an outage,
+/// unless the library has sent it. `finish` then does not run.
+template <typename Value>
+void send_write(InterruptMonitor& interrupts, const auto& write, const auto& start,
+                client::Callback<Value> finish) {
+  const auto ticket =
+      interrupts.watch_request(write->request, InterruptPolicy::kAbandonOnKillInOutage,
+                               write->file.get_node().handle.group_index);
+  start([&interrupts, ticket] { return interrupts.try_begin_change(ticket); },
+        [&interrupts, ticket, finish = std::move(finish)](client::Result<Value> result) {
+          if (interrupts.finish_request(ticket)) finish(std::move(result));
+        });
+}
+
+void send_append(InterruptMonitor& interrupts, const auto& write, client::AppendOptions options,
+                 client::Callback<uint64_t> finish) {
+  const auto start = [&](auto may_send, auto callback) {
+    write->file.append_async(write->data, write->stability, options, may_send, std::move(callback));
+  };
+  send_write<uint64_t>(interrupts, write, start, std::move(finish));
+}
+
 }  // namespace
 
 /// One WRITE request.
@@ -55,10 +77,12 @@ void FileSystem::finish_write(const WritePointer& write, const client::Result<ui
 }
 
 void FileSystem::write_at_offset(const WritePointer& write, uint64_t offset) {
-  write->file.write_async(offset, write->data, write->stability,
-                          [=, this](const client::Result<void>& result) {
-                            finish_write(write, result.map([&] { return offset; }));
-                          });
+  const auto start = [&](auto may_send, auto callback) {
+    write->file.write_async(offset, write->data, write->stability, may_send, std::move(callback));
+  };
+  send_write<void>(interrupts_, write, start, [=, this](const client::Result<void>& result) {
+    finish_write(write, result.map([&] { return offset; }));
+  });
 }
 
 void FileSystem::end_split_append(const std::optional<SplitAppend::Progress>& progress,
@@ -113,7 +137,7 @@ void FileSystem::append_part(const WritePointer& write, uint64_t call_size) {
     }
     finish_write(write, offset);
   };
-  write->file.append_async(write->data, write->stability, options, finish);
+  send_append(interrupts_, write, options, finish);
 }
 
 void FileSystem::write_with_unknown_flags(const WritePointer& write) {
@@ -136,7 +160,7 @@ void FileSystem::write_with_unknown_flags(const WritePointer& write) {
     });
   };
   // While the offset is the file's size, an append and a positioned write are the same.
-  write->file.append_async(write->data, write->stability, {.expected_size = write->offset}, finish);
+  send_append(interrupts_, write, {.expected_size = write->offset}, finish);
 }
 
 void FileSystem::start_write(const WritePointer& write, const std::optional<WriteCall>& call,

@@ -26,6 +26,7 @@ struct WriteCall : Transfer {
   std::span<const std::byte> data;
   Stability stability = Stability::kStable;
   Callback<void> callback;
+  std::function<bool()> may_send;
   bool is_changing = false;  ///< A WRITE has been sent.
 };
 
@@ -52,7 +53,12 @@ class WriteStream final : public TransferStream {
     return {offset, offset + get_attempt_size() - 1};
   }
 
-  bool defer_chunk() override { return defer_overlapping_write(file_, get_chunk_range(), *this); }
+  bool defer_chunk() override {
+    if (defer_overlapping_write(file_, get_chunk_range(), *this)) return true;
+    if (!call_->may_send || call_->may_send()) return false;
+    handle_failure({.code = ErrorCode::kCancelled});
+    return true;
+  }
 
   void encode_chunk(nfs::CompoundBuilder& builder, size_t position, uint32_t size) override {
     const uint64_t offset = call_->offset + position;
@@ -108,14 +114,16 @@ class WriteStream final : public TransferStream {
 class AppendRequest final : public Request {
  public:
   AppendRequest(CoreState& core, const OpenReference& open, std::span<const std::byte> data,
-                Stability stability, AppendOptions options, Callback<uint64_t> callback)
+                Stability stability, AppendOptions options, Callback<uint64_t> callback,
+                std::function<bool()> may_send)
       : core_(core),
         file_(open->file),
         pin_(core, file_),
         data_(data),
         stability_(stability),
         options_(options),
-        callback_(std::move(callback)) {
+        callback_(std::move(callback)),
+        may_send_(std::move(may_send)) {
     credentials = open->credentials;
     priority = Priority::kStorage;
     is_recorded = true;
@@ -134,6 +142,10 @@ class AppendRequest final : public Request {
     if (!state.unstable_ranges.empty()) {
       stability_ = Stability::kStable;  // So that concurrent appends share their commits.
       state.drain_waiters.emplace_back([self = share(this)] { self->core_.session.submit(self); });
+      return false;
+    }
+    if (may_send_ && !may_send_()) {
+      handle_failure({.code = ErrorCode::kCancelled});
       return false;
     }
     attempt_ = begin_write_attempt(
@@ -225,6 +237,7 @@ class AppendRequest final : public Request {
   Stability stability_;
   AppendOptions options_;
   Callback<uint64_t> callback_;
+  std::function<bool()> may_send_;
   std::optional<Stability> attempt_;  // Set while an APPEND is in flight.
 };
 
@@ -244,7 +257,8 @@ void note_unstable_write(CoreState& core, FileState& file, LockRange range) {
 }  // namespace
 
 void write_file(CoreState& core, const OpenReference& open, uint64_t offset,
-                std::span<const std::byte> data, Stability stability, Callback<void> callback) {
+                std::span<const std::byte> data, Stability stability, Callback<void> callback,
+                std::function<bool()> may_send) {
   if (auto usable = check_change(core, *open); !usable || data.empty()) {
     return callback(std::move(usable));
   }
@@ -258,19 +272,21 @@ void write_file(CoreState& core, const OpenReference& open, uint64_t offset,
   start_transfer<WriteStream>(core, WriteCall{{.open = open, .offset = offset, .size = data.size()},
                                               data,
                                               stability,
-                                              std::move(callback)});
+                                              std::move(callback),
+                                              std::move(may_send)});
 }
 
 void append_file(CoreState& core, const OpenReference& open, std::span<const std::byte> data,
-                 Stability stability, AppendOptions options, Callback<uint64_t> callback) {
+                 Stability stability, AppendOptions options, Callback<uint64_t> callback,
+                 std::function<bool()> may_send) {
   if (const auto usable = check_change(core, *open); !usable) {
     return callback(tl::make_unexpected(usable.error()));
   }
   // The offset is not known yet. Only a lock without an end is certain to cover it.
   callback = get_pending_changes(core).track_change(core, *open->file, {LockRange::kLastOffset},
                                                     std::move(callback));
-  core.session.submit(
-      std::make_shared<AppendRequest>(core, open, data, stability, options, std::move(callback)));
+  core.session.submit(std::make_shared<AppendRequest>(core, open, data, stability, options,
+                                                      std::move(callback), std::move(may_send)));
 }
 
 void commit_file(CoreState& core, const OpenReference& open, Callback<void> callback) {
