@@ -7,7 +7,7 @@
 **Cause.** The undo recorded the owner's locks when the call began, while the earlier lock was in flight.
 
 **Fix.** It records them at the grant, and leaves out the bytes of the owner's later calls. If such a
-later call fails too, those bytes stay locked until the owner unlocks them.
+later call fails too, its exemption ends and the undo runs again. The first version left those bytes locked.
 
 **Tests.** `CallOrderTest`, and the fault case 1.7.
 

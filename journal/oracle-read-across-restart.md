@@ -9,6 +9,7 @@ write B, and the repeated A executed last.
 orders A first only if the same server instance served the read and B. But it noted the instance when the read's reply
 arrived, which was after the restart.
 
-**Fix.** A read that spans a restart counts as served by the earlier instance. The product is unchanged.
+**Fix.** A read that spans a restart counts as served by the earlier instance. The product is unchanged. With
+only this change, 4eff7bf passes that seed.
 
 **Cost.** None.

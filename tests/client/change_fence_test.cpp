@@ -179,6 +179,44 @@ TEST_F(CallOrderTest, WriteAndUnlockPrecedesTheOwnersNextLock) {
   clients_.clear();
 }
 
+TEST_F(CallOrderTest, OverlappingCallsThatAllFailLeaveNothingLocked) {
+  TcpProxy proxy{server_.get_address()};
+  for (int variant = 0; variant < 4; ++variant) {
+    const bool is_second_reading = (variant & 1) != 0;
+    const std::string name = std::to_string(variant);
+    const File other = open_undelegated(name);
+    get_value(write_text(other, 0, std::string(2 * kRecordSize, 'x')));
+    get_value(other.close());
+    Client& client = connect_client({.addresses = {proxy.get_address()}});
+    const File file = open_file(client, name);
+    ASSERT_TRUE(wait_until([&] {
+      get_value(file.lock({get_record(9)}));
+      get_value(file.unlock(get_record(9)));
+      return file.is_delegated();
+    }));
+    get_value(file.lock({.range = get_record(5), .owner = {7}}));
+    proxy.hold_traffic();
+    std::vector<std::byte> buffer(kRecordSize);
+    std::array<PendingResult<void>, 2> results;
+    const auto first_done = discard_value(results[0].make_callback());
+    const auto second_done = discard_value(results[1].make_callback());
+    std::array ids{file.lock_and_read_async({get_record(0), LockType::kShared}, buffer, first_done),
+                   is_second_reading
+                       ? file.lock_and_read_async({get_record(0)}, buffer, second_done)
+                       : file.lock_async({}, second_done)};
+    if ((variant & 2) != 0) std::swap(ids[0], ids[1]);
+    for (const RequestId id : ids) client.cancel(id);
+    for (auto& result : results) {
+      EXPECT_EQ(get_error_code(result.wait_for_result()), ErrorCode::kCancelled);
+    }
+    proxy.release_traffic();
+    EXPECT_TRUE(
+        file.lock({.range = get_record(0), .owner = {8}, .timeout = std::chrono::seconds{10}}))
+        << variant;
+  }
+  clients_.clear();
+}
+
 TEST_F(CallOrderTest, CancelledLockAndReadKeepsALockThatItsOwnerTookDuringTheRead) {
   const File other = open_undelegated();
   get_value(write_text(other, 0, std::string(2 * kRecordSize, 'x')));

@@ -502,10 +502,16 @@ void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,
     open->file->locks.take_contents().process_ids.try_emplace(lock->owner,
                                                               request.owner.process_id);
   }
+  const auto end_exemption = LockUndo::note_call(*open->file, lock->owner, lock->range);
+  if (end_exemption) {
+    callback = [end_exemption, callback = std::move(callback)](Result<Grantor> result) {
+      if (!result) end_exemption();
+      callback(std::move(result));
+    };
+  }
   auto operation =
       std::make_shared<AcquireOperation>(core, open, *lock, std::move(callback), std::move(read));
-  LockUndo::note_call(*open->file, lock->owner, lock->range);
-  if (undo) undo->watch_later_calls(*open->file);
+  if (undo) undo->watch_later_calls(*open->file, end_exemption);
   operation->start(id, request, parent, undo);
   enqueue_operation(core, *open->file, std::move(operation));
 }

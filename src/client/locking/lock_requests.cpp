@@ -248,7 +248,9 @@ void release_locks(CoreState& core, const OpenReference& open, OwnerId owner,
 }
 
 void LockUndo::restore_locks(CoreState& core, const OpenReference& open,
-                             std::function<void()> on_done) const {
+                             std::function<void()> on_done) {
+  if (const auto end_exemption = std::exchange(end_exemption_, nullptr)) end_exemption();
+  repeat_restore_ = [this, &core, open] { restore_locks(core, open, [] {}); };
   const std::vector<LockRange> unlocks = subtract_later_calls(unlocked_ranges_);
   const std::vector<LockRange> downgrades = subtract_later_calls(upgraded_ranges_);
   const auto pending_count = std::make_shared<size_t>(unlocks.size() + downgrades.size() + 1);
@@ -256,6 +258,7 @@ void LockUndo::restore_locks(CoreState& core, const OpenReference& open,
                             on_done = std::move(on_done)](const auto&... /*result*/) {
     if (--*pending_count == 0) on_done();
   };
+  is_restoring_ = true;
   for (const LockRange range : downgrades) {
     const LockRequest request{{range.first, range.get_length()},
                               LockType::kShared,
@@ -264,6 +267,7 @@ void LockUndo::restore_locks(CoreState& core, const OpenReference& open,
     acquire_lock(core, RequestId{}, open, request, finish_step);
   }
   for (const LockRange range : unlocks) release_locks(core, open, lock_.owner, range, finish_step);
+  is_restoring_ = false;
   finish_step();
 }
 

@@ -2,17 +2,33 @@
 
 namespace rangefs::client {
 
-void LockUndo::watch_later_calls(FileState& file) {
+void LockUndo::watch_later_calls(FileState& file, std::function<void()> end_exemption) {
+  end_exemption_ = std::move(end_exemption);
   file.locks.disable_fast_path();
   file.lock_undos.push_back(weak_from_this());
 }
 
-void LockUndo::note_call(FileState& file, OwnerId owner, LockRange range) {
+std::function<void()> LockUndo::note_call(FileState& file, OwnerId owner, LockRange range) {
+  std::vector<std::shared_ptr<LockUndo>> undos;
+  bool is_undo_step = false;
   for (const auto& entry : file.lock_undos) {
-    if (const auto undo = entry.lock(); undo && undo->lock_.owner == owner) {
-      static_cast<void>(undo->later_calls_.acquire_lock({owner, range, LockKind::kExclusive}));
-    }
+    const auto undo = entry.lock();
+    if (!undo || undo->lock_.owner != owner || !undo->lock_.range.overlaps(range)) continue;
+    // The steps of an undo only return to the state that the earlier calls have left.
+    if (undo->is_restoring_) undos.clear();
+    is_undo_step = is_undo_step || undo->is_restoring_;
+    undos.push_back(undo);
   }
+  if (undos.empty()) return {};
+  const auto call = std::make_shared<LaterCall>(LaterCall{range});
+  for (const auto& undo : undos) undo->later_calls_.push_back(call);
+  if (is_undo_step) return {};
+  return [undos, call] {
+    if (std::exchange(call->has_failed, true)) return;
+    for (const auto& undo : undos) {
+      if (const auto repeat_restore = undo->repeat_restore_) repeat_restore();
+    }
+  };
 }
 
 void LockUndo::record_locks(const LockTable& table) {
@@ -27,9 +43,14 @@ void LockUndo::record_locks(const LockTable& table) {
 }
 
 std::vector<LockRange> LockUndo::subtract_later_calls(std::span<const LockRange> ranges) const {
+  LockTable exempt_ranges;
+  for (const auto& call : later_calls_) {
+    if (call->has_failed) continue;
+    static_cast<void>(exempt_ranges.acquire_lock({lock_.owner, call->range, LockKind::kExclusive}));
+  }
   std::vector<LockRange> remainder;
   for (const LockRange range : ranges) {
-    std::ranges::copy(later_calls_.list_gaps(lock_.owner, range), std::back_inserter(remainder));
+    std::ranges::copy(exempt_ranges.list_gaps(lock_.owner, range), std::back_inserter(remainder));
   }
   return remainder;
 }

@@ -2,9 +2,11 @@
 """open_and_lock of a file that the client has open already releases its grant and locks again.
 
 So a later waiter is served first. With --control the client does not have the file open.
+With --other-path it has opened the file under its previous name.
 """
 
 import re
+import sys
 
 import harness
 
@@ -19,13 +21,16 @@ def check_order(environment, is_control):
     )
     second.run_command("file = client.open('ledger')")
     first.run_command(f"earlier_file = client.open({'other' if is_control else 'ledger'!r}, 'c+')")
+    name = "renamed" if "--other-path" in sys.argv else "ledger"
+    if name != "ledger":
+        holder.run_command(f"client.rename('ledger', {name!r})")
 
     def count_waiters():
         output = environment.run_admin("waits").stdout
         process_ids = re.findall(r"\bpid (\d+)", output)
         return sum(str(agent.process.pid) in process_ids for agent in (first, second))
 
-    first.send_command(f"file, lock, _ = client.open_and_lock('ledger', 0, 10); {HOLD_SOURCE}")
+    first.send_command(f"file, lock, _ = client.open_and_lock({name!r}, 0, 10); {HOLD_SOURCE}")
     harness.wait_until(lambda: count_waiters() == 1, 10, "the first waiter")
     second.send_command(f"lock = file.lock(0, 10); {HOLD_SOURCE}")
     harness.wait_until(lambda: count_waiters() == 2, 10, "the second waiter")
