@@ -14,9 +14,12 @@ namespace rangefs::mount {
 /// Whether it requests a POSIX lock through a descriptor that no longer refers to `inode_number`.
 [[nodiscard]] bool is_locking_closed_descriptor(pid_t thread_id, ino_t inode_number);
 
-/// Whether the kernel restarts its call after ESTALE from the LOOKUP of any component. It does not
-/// for the last component of a call that changes names.
-[[nodiscard]] bool repeats_stale_lookup(pid_t thread_id);
+/// Whether its call adds, removes or renames an entry called `name`. The kernel does not repeat
+/// that LOOKUP after ESTALE. Accesses the process's memory.
+[[nodiscard]] bool is_changing_entry(pid_t thread_id, const std::string& name);
+/// Whether the kernel restarts its call after ESTALE from the LOOKUP of `name`. Accesses the
+/// process's memory.
+[[nodiscard]] bool repeats_stale_lookup(pid_t thread_id, const std::string& name);
 /// The thread is in a link call. Whether its new name differs from `name` in the directory with
 /// `directory_number`. Accesses the process's memory, and can wait for requests to this mount.
 [[nodiscard]] bool is_link_source(pid_t thread_id, ino_t directory_number, const std::string& name);

@@ -93,6 +93,9 @@ class FileSystem {
   void reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_view name,
                    const DirectoryCache::Entry& found, std::string link_target = {},
                    bool may_restart = true);
+  /// Gives the directory a new node ID, unless the kernel cannot be repeating this LOOKUP.
+  void reply_last_move_attempt(fuse_req_t request, const RestartedCallTable::Call& call,
+                               const DirectoryCache::Entry& found);
   /// For a LOOKUP that may have overtaken a FORGET. See `InodeTable::replace_directory`.
   void defer_entry(fuse_req_t request, fuse_ino_t parent, const std::string& name,
                    const DirectoryCache::Entry& found);

@@ -222,18 +222,36 @@ void FileSystem::restart_volume_lookup(const std::shared_ptr<Lookup>& lookup) {
         *lookup->directory, lookup->name, lookup->caller,
         [next](const client::Result<DirectoryCache::Entry>& /*found*/) { next(); });
   };
-  client_.test_referral_async(
-      lookup->directory->handle, lookup->name, lookup->caller,
-      [=, this](const client::Result<bool>& is_referral) {
-        if (!is_referral.value_or(false) || !interrupts_.finish_request(lookup->ticket)) return;
-        fuse_req_t request = lookup->ticket.request;
-        if (restarted_calls_.may_restart_at(call) && repeats_stale_lookup(call.thread_id)) {
-          restarted_calls_.add_call(call, wait, read_call_hash(call.thread_id));
-          return static_cast<void>(fuse_reply_err(request, ESTALE));
-        }
-        const auto repeated = std::make_shared<Lookup>(*lookup);
-        repeated->ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
-        send_lookup(repeated);
+  const auto restart = [=, this](bool is_repeated) {
+    if (!is_repeated || !interrupts_.finish_request(lookup->ticket)) return;
+    restarted_calls_.add_call(call, wait, read_call_hash(call.thread_id));
+    fuse_reply_err(lookup->ticket.request, ESTALE);
+  };
+  const auto may_restart = [=, this] {
+    return restarted_calls_.may_restart_at(call) &&
+           repeats_stale_lookup(call.thread_id, call.existing_name);
+  };
+  client_.test_referral_async(lookup->directory->handle, lookup->name, lookup->caller,
+                              [=, this](const client::Result<bool>& is_referral) {
+                                if (!is_referral.value_or(false)) return;
+                                invalidator_.run_task(
+                                    PageInvalidator::get_memory_queue_id(lookup->thread.process_id),
+                                    may_restart, restart);
+                              });
+}
+
+void FileSystem::reply_last_move_attempt(fuse_req_t request, const RestartedCallTable::Call& call,
+                                         const DirectoryCache::Entry& found) {
+  const pid_t process_id = get_thread(request).process_id;
+  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
+  invalidator_.run_task(
+      PageInvalidator::get_memory_queue_id(process_id),
+      [call] { return is_changing_entry(call.thread_id, call.existing_name); },
+      [=, this](bool is_new_call) {
+        if (!interrupts_.finish_request(ticket)) return;
+        if (!is_new_call) inodes_.replace_directory(found.node.handle);
+        const fuse_entry_param entry = make_entry(call.directory, call.existing_name, found.node);
+        fuse_reply_entry(request, &entry);
       });
 }
 
@@ -265,7 +283,7 @@ void FileSystem::reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_
         (attempt != MoveAttempt::kNone && is_renaming(thread_id))) {
       inodes_.detach_directory(node.handle);
     } else if (attempt == MoveAttempt::kLast) {
-      inodes_.replace_directory(node.handle);
+      return reply_last_move_attempt(request, call, found);
     }
   } else {
     inodes_.clear_location(parent, call.existing_name);

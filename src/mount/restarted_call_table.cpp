@@ -38,10 +38,13 @@ bool RestartedCallTable::has_call(const Call& call) {
 }
 
 bool RestartedCallTable::may_restart_at(const Call& lookup) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   const auto entry = entry_by_thread_id_.find(lookup.thread_id);
   if (entry == entry_by_thread_id_.end()) return true;
-  if (entry->second.call_hash) return entry->second.call_hash != read_call_hash(lookup.thread_id);
+  if (const std::optional<size_t> call_hash = entry->second.call_hash) {
+    lock.unlock();
+    return call_hash != read_call_hash(lookup.thread_id);
+  }
   return entry->second.wait && entry->second.call == lookup;
 }
 

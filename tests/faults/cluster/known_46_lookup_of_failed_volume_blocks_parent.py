@@ -3,7 +3,8 @@
 
 The first lookup of /west blocks mkdir in "/". With --rename, a rename between directories of west
 blocks one in east. With --control no call waits for west. With --mkdir the first lookup is that of
-a mkdir below /west. The waiting call must succeed when west returns.
+a mkdir below /west, and with --existing that of a mkdir of /west.
+The waiting call must succeed when west returns.
 """
 
 import signal
@@ -32,6 +33,8 @@ def check_other_name(cluster):
         if "--mkdir" in sys.argv:
             blocked_source = f"os.mkdir('{mount_point}/west/reports') or 'done'"
         source = f"os.mkdir('{mount_point}/reports') or 'done'"
+        if "--existing" in sys.argv:
+            blocked_source = f"os.makedirs('{mount_point}/west', exist_ok=True) or 'done'"
     for member in cluster.groups["west"].members:
         member.process.send_signal(signal.SIGSTOP)
     call = blocked.start_source("'done'" if IS_CONTROL else blocked_source)
