@@ -67,8 +67,16 @@ void FileSystem::read_file(fuse_req_t request, fuse_ino_t node_id, size_t size, 
   // The copy outlives the call; the handle can be released as soon as the reply is sent.
   const client::File file = files_.get_handle(info).file;
   const auto buffer = std::make_shared_for_overwrite<char[]>(size);
+  // The kernel has written back the range, and does not know of the stores that the server refused.
+  std::vector<MappedFile::Change> failed_changes;
+  if (const Inode& inode = inodes_.get_inode(node_id); inode.is_mapped) {
+    failed_changes = inode.mapped_file->list_failed_changes(offset, offset + size);
+  }
   file.read_async(offset, std::as_writable_bytes(std::span{buffer.get(), size}),
                   make_query_callback<size_t>(request, [=, this](size_t read_size) {
+                    for (const MappedFile::Change& change : failed_changes) {
+                      std::ranges::copy(change.bytes, buffer.get() + (change.offset - offset));
+                    }
                     reply_read(request, inodes_.get_inode(node_id), offset, buffer, read_size);
                   }));
 }
@@ -94,8 +102,14 @@ void FileSystem::release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_
   inode.writable_files.remove_file(handle->file);
   inode.read_write_files.remove_file(handle->file);
   end_split_append(inode.split_append.take_progress_of(info->fh), [] {});
-  if (inode.is_mapped && inode.read_write_files.is_empty() &&
-      inode.mapped_file->discard_failures()) {
+  discard_notices_.remove_description(info->fh);
+  if (inode.is_mapped && inode.read_write_files.is_empty() && inode.mapped_file->has_failures()) {
+    // SQLite rebuilds a WAL index after its last close.
+    if (!inode.is_wal_index) {
+      for (const uint64_t file_handle : revalidator_.list_exclusive_lock_handles())
+        discard_notices_.add_description(file_handle);
+    }
+    inode.mapped_file->discard_failures();
     spdlog::error("discarding the stores into inode {} that the server refused",
                   inode.inode_number);
     drop_pages(inode, nullptr);

@@ -6,6 +6,7 @@
 #include "mount/credential_cache.h"
 #include "mount/description_lock_table.h"
 #include "mount/directory_cache.h"
+#include "mount/discard_notice_table.h"
 #include "mount/handle_table.h"
 #include "mount/inode_table.h"
 #include "mount/interrupt_monitor.h"
@@ -227,7 +228,7 @@ class FileSystem {
                    fuse_file_info* info);
   /// Calls `next` once the cached pages that a change of `range` has made stale are gone.
   void drop_changed_pages(Inode& inode, client::Range range, std::function<void()> next);
-  static void resend_failed_changes(Inode& inode, const std::shared_ptr<CompletionGroup>& group);
+  void resend_failed_changes(Inode& inode, const std::shared_ptr<CompletionGroup>& group);
   /// Drops the cached pages of `inode`, and keeps `group` until then.
   void drop_pages(Inode& inode, const std::shared_ptr<CompletionGroup>& group);
 
@@ -247,7 +248,7 @@ class FileSystem {
   /// Sends the server all stores into `inode` and into the other files that its locks may guard.
   void write_back_pages(const WriteBackCall& call, Inode& inode, StatusCallback callback);
   /// Sends the failed changes of the call's own file again, and reports a loss of stores.
-  static void resend_own_changes(const WriteBackCall& call, Inode& inode, StatusCallback callback);
+  void resend_own_changes(const WriteBackCall& call, Inode& inode, StatusCallback callback);
   /// Call before an exclusive lock ends without a successful write-back. Sent later, the stores
   /// could replace the next holder's data. `reporter`, if not null, is about to fail.
   void discard_failed_changes(const WriteBackCall* reporter, const std::function<void()>& next);
@@ -342,6 +343,7 @@ class FileSystem {
       std::make_shared<DescriptionLockTable>();
   SizeRefresher size_refresher_;
   Revalidator revalidator_{client_, invalidator_, size_refresher_};
+  DiscardNoticeTable discard_notices_;
   WriteBackBatcher write_back_batcher_{client_, invalidator_, size_refresher_};
   HandleTable<DirectoryStream> directories_;
   ProcessFence fence_{inodes_, invalidator_};

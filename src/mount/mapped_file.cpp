@@ -49,14 +49,16 @@ bool MappedFile::record_pages(uint64_t offset, size_t page_bytes, std::span<char
 }
 
 std::optional<std::vector<MappedFile::Change>> MappedFile::take_changes(uint64_t offset,
-                                                                        std::string_view data) {
+                                                                        std::string_view data,
+                                                                        bool includes_failures) {
   const std::lock_guard lock(mutex_);
   std::vector<Change> changes;
   while (!data.empty()) {
     const size_t start = offset % kPageSize;
     const auto page = pages_.find(offset - start);
     if (page == pages_.end()) return std::nullopt;
-    const auto failed = failed_bytes_.find(offset - start);
+    const auto failed =
+        includes_failures ? failed_bytes_.find(offset - start) : failed_bytes_.end();
     const size_t size = std::min(data.size(), kPageSize - start);
     Page& copy = page->second;
     for (size_t index = 0; index < size; ++index, ++offset) {
@@ -123,12 +125,16 @@ bool MappedFile::mark_loss_reported(LossRecipient recipient) {
   return loss_recipients_.insert(recipient).second;
 }
 
-std::vector<MappedFile::Change> MappedFile::list_failed_changes() {
+std::vector<MappedFile::Change> MappedFile::list_failed_changes(uint64_t offset,
+                                                                uint64_t end_offset) {
   const std::lock_guard lock(mutex_);
   std::vector<Change> changes;
-  for (const auto& [page_offset, is_failed] : failed_bytes_) {
+  for (auto entry = failed_bytes_.lower_bound(offset - offset % kPageSize);
+       entry != failed_bytes_.end() && entry->first < end_offset; ++entry) {
+    const auto& [page_offset, is_failed] = *entry;
     const std::string& bytes = pages_.at(page_offset).bytes;
-    for (size_t index = 0; index < kPageSize; ++index) {
+    const uint64_t end_index = std::min<uint64_t>(end_offset - page_offset, kPageSize);
+    for (uint64_t index = offset - std::min(offset, page_offset); index < end_index; ++index) {
       if (is_failed[index]) add_byte(changes, page_offset + index, bytes[index]);
     }
   }

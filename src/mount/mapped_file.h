@@ -37,16 +37,18 @@ class MappedFile {
   /// kMaxCopiedBytes.
   [[nodiscard]] bool record_pages(uint64_t offset, size_t page_bytes, std::span<char> data,
                                   const KernelFileSize::UnstableBytes& unstable_bytes);
-  /// Returns the runs of `data` that differ from the copies or have failed before, and updates the
-  /// copies. Returns no value if a page has no copy.
+  /// Returns the runs of `data` that differ from the copies or, if `includes_failures`, have failed
+  /// before, and updates the copies. Returns no value if a page has no copy.
   [[nodiscard]] std::optional<std::vector<Change>> take_changes(uint64_t offset,
-                                                                std::string_view data);
+                                                                std::string_view data,
+                                                                bool includes_failures);
 
   /// The kernel never repeats a write-back, so the copies keep a change that the server refused.
   /// Past kMaxCopiedBytes of such pages it is dropped instead, which is a loss.
   void record_failure(const Change& change);
   [[nodiscard]] bool has_failures();
-  [[nodiscard]] std::vector<Change> list_failed_changes();
+  [[nodiscard]] std::vector<Change> list_failed_changes(uint64_t offset = 0,
+                                                        uint64_t end_offset = UINT64_MAX);
   /// Call when the range has been written or truncated, or its failed changes are abandoned.
   void clear_failures(uint64_t offset = 0, uint64_t end_offset = UINT64_MAX);
   /// Drops the failed changes, also those being resent. Returns true, and records a loss, if any.

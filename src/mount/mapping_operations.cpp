@@ -80,7 +80,8 @@ void FileSystem::write_pages(fuse_req_t request, fuse_ino_t node_id, std::string
                              off_t offset, fuse_file_info* info) {
   Inode& inode = inodes_.get_inode(node_id);
   const auto& mapped = inode.mapped_file;
-  auto changes = mapped ? mapped->take_changes(offset, data) : std::nullopt;
+  const bool includes_failures = !fence_.has_change_before(node_id, TimePoint::max());
+  auto changes = mapped ? mapped->take_changes(offset, data, includes_failures) : std::nullopt;
   // The next unlock, fsync or close reports a failure. The kernel would report it to an unrelated
   // call, and would then skip the FLUSH that releases a close's locks.
   const auto reply = [request, size = data.size(), write_back = revalidator_.begin_write_back()](
@@ -108,14 +109,21 @@ void FileSystem::write_pages(fuse_req_t request, fuse_ino_t node_id, std::string
 
 void FileSystem::resend_failed_changes(Inode& inode,
                                        const std::shared_ptr<CompletionGroup>& group) {
-  if (!inode.is_mapped) return;
-  auto changes = inode.mapped_file->list_failed_changes();
-  if (changes.empty()) return;
-  if (inode.read_write_files.has_lost_file()) {
-    inode.mapped_file->discard_failures();
-    return group->record_error(EIO);
-  }
-  write_changes(inode, inode.read_write_files.get_any_file(), std::move(changes), group);
+  if (!inode.is_mapped || !inode.mapped_file->has_failures()) return;
+  // On the request loop, so that no direct change begins between the check and the resend.
+  client_.call_after({}, [=, this, file = inode.shared_from_this()] {
+    // That change can replace the failed bytes, which must not be sent behind it.
+    if (fence_.has_change_before(file->node_id, TimePoint::max())) {
+      return fence_.call_after_changes(file->node_id,
+                                       [=, this] { resend_failed_changes(*file, group); });
+    }
+    if (file->read_write_files.has_lost_file()) {
+      file->mapped_file->discard_failures();
+      return group->record_error(EIO);
+    }
+    write_changes(*file, file->read_write_files.get_any_file(),
+                  file->mapped_file->list_failed_changes(), group);
+  });
 }
 
 // The kernel drops the range's pages before a direct write, but a fault can read them again before

@@ -99,6 +99,24 @@ std::vector<Revalidator::Opener> Revalidator::list_read_write_openers(const Inod
   return openers;
 }
 
+std::vector<uint64_t> Revalidator::list_exclusive_lock_handles() {
+  const std::lock_guard lock(mutex_);
+  std::vector<uint64_t> file_handles;
+  for (const auto& [group_index, group] : groups_) {
+    for (const OpenHandle* handle : group.handles) {
+      const Inode& inode = *group.files.at(handle->file.get_node().handle.bytes).inode;
+      const auto has_lock = [&](uint64_t owner_id) {
+        return inode.exclusive_locks.has_lock(owner_id);
+      };
+      if (has_lock(handle->flock_owner_id) ||
+          std::ranges::any_of(inode.lock_owners.list_owners(*handle), has_lock)) {
+        file_handles.push_back(reinterpret_cast<uint64_t>(handle));
+      }
+    }
+  }
+  return file_handles;
+}
+
 bool Revalidator::has_locked_file(pid_t process_id) {
   std::vector<client::File> files;
   {

@@ -41,6 +41,8 @@ class Revalidator {
     TimePoint open_time;
   };
   [[nodiscard]] std::vector<Opener> list_read_write_openers(const Inode& inode);
+  /// The file handles through which the holders of exclusive locks have locked. Request loop only.
+  [[nodiscard]] std::vector<uint64_t> list_exclusive_lock_handles();
 
   struct Grant {
     std::shared_ptr<Inode> inode;

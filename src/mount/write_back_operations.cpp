@@ -41,11 +41,12 @@ FileSystem::WriteBackCall FileSystem::make_write_back_call(fuse_req_t request, c
 
 void FileSystem::resend_own_changes(const WriteBackCall& call, Inode& inode,
                                     StatusCallback callback) {
-  const auto finish = [call, file = inode.shared_from_this(),
+  const auto finish = [this, call, file = inode.shared_from_this(),
                        callback = std::move(callback)](int error_number) {
     const bool has_loss =
         take_loss(*file, {call.thread.process_id, call.file_handle}, call.mappable_time);
-    callback(has_loss ? EIO : error_number);
+    const bool has_notice = discard_notices_.take_notice(call.file_handle, call.thread.process_id);
+    callback(has_loss || has_notice ? EIO : error_number);
   };
   resend_failed_changes(inode, std::make_shared<CompletionGroup>(finish));
 }
@@ -54,8 +55,12 @@ void FileSystem::write_back_pages(const WriteBackCall& call, Inode& inode,
                                   StatusCallback callback) {
   auto inodes = inodes_.list_mapped_inodes();
   std::erase_if(inodes, [](const auto& mapped) { return mapped->read_write_files.is_empty(); });
-  if (inodes.empty()) return callback(0);
-  const auto group = std::make_shared<CompletionGroup>(std::move(callback));
+  const auto finish = [this, call, callback = std::move(callback)](int error_number) {
+    const bool has_notice = discard_notices_.take_notice(call.file_handle, call.thread.process_id);
+    callback(has_notice ? EIO : error_number);
+  };
+  if (inodes.empty()) return finish(0);
+  const auto group = std::make_shared<CompletionGroup>(finish);
   const auto record_result = [group](bool is_done) { group->record_error(is_done ? 0 : EIO); };
   const auto write_back_file = [=, this](const std::shared_ptr<Inode>& mapped,
                                          const WriteBackCall& user) {
@@ -95,7 +100,7 @@ void FileSystem::write_back_pages(const WriteBackCall& call, Inode& inode,
           (call.has_exclusive_lock && (has_opened || mapped->mapped_file->has_failures()))) {
         write_back_file(mapped, user);
       } else if (call.has_exclusive_lock) {
-        write_back_batcher_.write_back_file(mapped, [=](bool is_written) {
+        write_back_batcher_.write_back_file(mapped, [=, this](bool is_written) {
           record_result(is_written);
           resend_own_changes(user, *mapped,
                              [group](int error_number) { group->record_error(error_number); });

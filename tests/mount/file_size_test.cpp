@@ -313,16 +313,20 @@ TEST_F(FileSizeTest, MountThatIsCutOffDropsItsPagesBeforeItDisconnects) {
   TcpProxy proxy(server_->get_address());
   const MountProcess mount(proxy.get_address(), "nodelegations");
   const UniqueFd file = open_path(mount.get_path());
-  void* address = mmap(nullptr, 1, PROT_READ, MAP_PRIVATE | MAP_POPULATE, file.get(), 0);
-  proxy.hold_traffic(Direction::kToClient);
-  EXPECT_TRUE(wait_until(
-      [&] {
-        unsigned char is_cached = 1;
-        return mincore(address, 1, &is_cached) == 0 && is_cached == 0;
-      },
-      kTestTimeout / 3));
-  proxy.release_traffic();
-  munmap(address, 1);
+  const auto is_dropped_during_partition = [&] {
+    void* address = mmap(nullptr, 1, PROT_READ, MAP_PRIVATE | MAP_POPULATE, file.get(), 0);
+    const auto is_dropped = [&] {
+      unsigned char is_cached = 1;
+      return mincore(address, 1, &is_cached) == 0 && is_cached == 0;
+    };
+    proxy.hold_traffic(Direction::kToClient);
+    // The library disconnects after 10 s.
+    const bool result = wait_until(is_dropped, std::chrono::seconds{4});
+    proxy.release_traffic();
+    munmap(address, 1);
+    return result;
+  };
+  EXPECT_TRUE(wait_until(is_dropped_during_partition));
 }
 
 TEST_F(FileSizeTest, AppendsWithoutALockLoseNoLine) {
