@@ -31,17 +31,33 @@ std::shared_ptr<const AccessPolicy> AccessControl::get_policy() const {
   return policy_;
 }
 
+void AccessControl::set_mount_hosts(MountHosts hosts) {
+  const std::lock_guard lock{mutex_};
+  mount_hosts_ = std::move(hosts);
+}
+
+bool AccessControl::is_mount_key(std::string_view public_key) const {
+  const std::lock_guard lock{mutex_};
+  return std::ranges::count(mount_hosts_.public_keys, public_key) > 0;
+}
+
+bool AccessControl::is_mount_host(const SocketAddress& address) const {
+  const std::lock_guard lock{mutex_};
+  return std::ranges::any_of(mount_hosts_.addresses,
+                             [&](const IpNetwork& host) { return host.contains(address); });
+}
+
 AccessControl::Decision AccessControl::decide_access(const AccessPolicy& policy, const Peer& peer) {
   const PeerIdentity& identity = peer.identity;
   if (!identity.unix_path.empty() && identity.unix_path == policy.administrator_socket_path &&
       peer.local_peer && policy.is_trusted_user(*peer.local_peer)) {
     return {.access = {.squash_root = false}};
   }
+  if (peer.has_mount_key) return {.access = {.squash_root = policy.squash_root}};
   Decision decision;
   if (!policy.allows_network(identity.address)) {
-    return {make_refusal("its network is not listed in allow_network")};
+    return {make_refusal(kUnlistedNetworkReason)};
   }
-  if (peer.has_mount_key) return {.access = {.squash_root = policy.squash_root}};
   if (peer.certificate) {
     if (!policy.tls) return {make_refusal("the server no longer offers TLS")};
     const auto expiry = policy.tls->get_trust_store().verify_client(*peer.certificate);
@@ -106,8 +122,12 @@ void AccessControl::release_connection(Connection& connection) {
 size_t AccessControl::replace_policy(AccessPolicy policy) {
   const std::lock_guard replace_lock{replace_mutex_};
   const auto replacement = std::make_shared<const AccessPolicy>(std::move(policy));
-  group_cache_.clear_entries();
   std::unique_lock lock{mutex_};
+  std::set<uint32_t> connected_uids;
+  for (const auto& [connection, entry] : entries_) {
+    if (connection->access.local_user) connected_uids.insert(connection->access.local_user->uid);
+  }
+  group_cache_.expire_entries(connected_uids);
   // Destroyed without the mutex.
   const auto previous_policy = std::exchange(policy_, replacement);
   const auto entries = entries_;

@@ -38,6 +38,14 @@ struct AccessPolicy {
   [[nodiscard]] bool is_trusted_user(const LocalPeer& peer) const;
 };
 
+inline constexpr const char* kUnlistedNetworkReason = "its network is not listed in allow_network";
+
+/// The servers of the cluster that have a mount. See MountKey.
+struct MountHosts {
+  std::vector<std::string> public_keys;
+  std::vector<IpNetwork> addresses;
+};
+
 /// A connection that was refused, or closed because it is no longer allowed.
 struct ConnectionRefusal {
   std::string address;
@@ -60,6 +68,16 @@ class AccessControl {
   /// connections that it closed.
   size_t replace_policy(AccessPolicy policy);
   void close_expired_connections(CalendarTime now);
+  /// Call several times a second. See `GroupCache::wake_overdue_waits`.
+  void resume_overdue_admissions() { group_cache_.wake_overdue_waits(); }
+  /// If true, `replace_policy` must run again. See `GroupCache::take_outdated_flag`.
+  bool take_outdated_groups_flag() { return group_cache_.take_outdated_flag(); }
+
+  void set_mount_hosts(MountHosts hosts);
+  [[nodiscard]] bool is_mount_key(std::string_view public_key) const;
+  /// Such a peer may connect from any network, but then gets nothing without a mount key.
+  [[nodiscard]] bool is_mount_host(const SocketAddress& address) const;
+
   /// The expiry of each connected client's certificate, by subject.
   [[nodiscard]] std::map<std::string, CalendarTime> list_client_expiries() const;
 
@@ -100,6 +118,7 @@ class AccessControl {
   mutable std::mutex mutex_;  ///< Guards the members below. Taken before a connection's mutex.
   std::shared_ptr<const AccessPolicy> policy_;
   absl::flat_hash_map<Connection*, Entry> entries_;
+  MountHosts mount_hosts_;
 };
 
 }  // namespace rangefs

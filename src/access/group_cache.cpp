@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <condition_variable>
 #include <mutex>
 #include <system_error>
 #include <thread>
@@ -14,6 +15,7 @@ namespace rangefs {
 namespace {
 
 constexpr Duration kEntryTimeout = std::chrono::seconds{10};
+constexpr Duration kLookupTimeout = std::chrono::seconds{1};
 
 }  // namespace
 
@@ -28,32 +30,43 @@ struct GroupCache::State {
   };
 
   /// Requires `mutex`.
-  [[nodiscard]] std::optional<Groups> find_entry(uint32_t uid) const {
+  [[nodiscard]] std::optional<Groups> find_entry(uint32_t uid) {
     const auto entry = entries.find(uid);
-    if (entry == entries.end() || BootClock::now() >= entry->second.expiry) return std::nullopt;
+    const TimePoint now = BootClock::now();
+    if (entry == entries.end() || (now >= entry->second.expiry && now < lookup_deadline)) {
+      return std::nullopt;
+    }
+    if (now >= entry->second.expiry) unverified_uids.insert(uid);
     return entry->second.groups;
   }
 
   /// Releases `lock` during the lookup.
-  Groups load_entry(std::unique_lock<std::mutex>& lock, uint32_t uid) {
+  void load_entry(std::unique_lock<std::mutex>& lock, uint32_t uid) {
     const uint64_t start_generation = generation;
+    lookup_deadline = BootClock::now() + kLookupTimeout;
     lock.unlock();
     Groups groups = list_user_groups(uid);
     lock.lock();
-    if (generation == start_generation) entries[uid] = {BootClock::now() + kEntryTimeout, groups};
-    return groups;
+    lookup_deadline = TimePoint::max();
+    if (generation != start_generation) return;
+    is_outdated |= unverified_uids.erase(uid) > 0 && entries[uid].groups != groups;
+    entries[uid] = {BootClock::now() + kEntryTimeout, std::move(groups)};
+  }
+
+  void wake_waits(const std::function<bool(uint32_t uid)>& is_ready) {
+    absl::erase_if(waits, [&](const auto& item) {
+      if (!is_ready(item.second.uid)) return false;
+      item.second.on_ready();
+      return true;
+    });
   }
 
   void serve_waits() {
     std::unique_lock lock{mutex};
-    while (!waits.empty()) {
-      const uint32_t uid = waits.begin()->second.uid;
+    while (!waits.empty() || !unverified_uids.empty()) {
+      const uint32_t uid = waits.empty() ? *unverified_uids.begin() : waits.begin()->second.uid;
       load_entry(lock, uid);
-      absl::erase_if(waits, [uid](const auto& item) {
-        if (item.second.uid != uid) return false;
-        item.second.on_ready();
-        return true;
-      });
+      wake_waits([uid](uint32_t waiting_uid) { return waiting_uid == uid; });
     }
     has_thread = false;
   }
@@ -62,16 +75,25 @@ struct GroupCache::State {
   std::mutex mutex;  ///< Guards the members below.
   absl::flat_hash_map<uint32_t, Entry> entries;
   absl::flat_hash_map<const void*, Wait> waits;
-  uint64_t generation = 0;  ///< Counts the calls of `clear_entries`.
+  uint64_t generation = 0;                       ///< Counts the calls of `expire_entries`.
+  TimePoint lookup_deadline = TimePoint::max();  ///< Of the lookup in progress.
+  std::set<uint32_t> unverified_uids;            ///< Users whose expired entry was used.
+  bool is_outdated = false;
   bool has_thread = false;
 };
 
 GroupCache::GroupCache() : state_(std::make_shared<State>()) {}
 
 GroupCache::Groups GroupCache::get_groups(uint32_t uid) {
-  std::unique_lock lock{state_->mutex};
-  if (auto groups = state_->find_entry(uid)) return std::move(*groups);
-  return state_->load_entry(lock, uid);
+  std::condition_variable ready;
+  while (true) {
+    if (auto groups = find_groups(uid, &ready, [&ready] { ready.notify_one(); })) {
+      cancel_wait(&ready);
+      return std::move(*groups);
+    }
+    std::unique_lock lock{state_->mutex};
+    ready.wait_for(lock, kLookupTimeout, [&] { return !state_->waits.contains(&ready); });
+  }
 }
 
 std::optional<GroupCache::Groups> GroupCache::find_groups(uint32_t uid, const void* waiter,
@@ -94,9 +116,21 @@ void GroupCache::cancel_wait(const void* waiter) {
   state_->waits.erase(waiter);
 }
 
-void GroupCache::clear_entries() {
+void GroupCache::wake_overdue_waits() {
   const std::lock_guard lock{state_->mutex};
-  state_->entries.clear();
+  state_->wake_waits([this](uint32_t uid) { return state_->find_entry(uid).has_value(); });
+}
+
+bool GroupCache::take_outdated_flag() {
+  const std::lock_guard lock{state_->mutex};
+  return std::exchange(state_->is_outdated, false);
+}
+
+void GroupCache::expire_entries(const std::set<uint32_t>& kept_uids) {
+  const std::lock_guard lock{state_->mutex};
+  absl::erase_if(state_->entries,
+                 [&](const auto& item) { return !kept_uids.contains(item.first); });
+  for (auto& [uid, entry] : state_->entries) entry.expiry = {};
   ++state_->generation;
 }
 

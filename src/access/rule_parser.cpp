@@ -5,6 +5,8 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <filesystem>
+
 #include "access/user_database.h"
 
 namespace rangefs {
@@ -135,7 +137,13 @@ class RuleParser {
     }
     for (const std::string& text : read_texts("network")) {
       if (text == "unix" || text.starts_with("unix:")) {
-        rule_.unix_paths.push_back(text.substr(std::min(text.size(), std::strlen("unix:"))));
+        const std::string path = text.substr(std::min(text.size(), std::strlen("unix:")));
+        // The same relative path as in the option --listen, or as in the key listen.
+        rule_.unix_paths.push_back(path);
+        if (!path.empty() && table_.source().path) {
+          rule_.unix_paths.push_back(std::filesystem::path(*table_.source().path).parent_path() /
+                                     path);
+        }
         continue;
       }
       const auto network = IpNetwork::parse(text);

@@ -68,6 +68,11 @@ AccessService::AccessService(const ServeConfig& config, ConfigLoader load_config
   });
   expiry_thread_ = start_periodic_thread([this] {
     control_->close_expired_connections(get_calendar_time());
+    control_->resume_overdue_admissions();
+    if (control_->take_outdated_groups_flag()) {
+      const std::lock_guard lock{mutex_};
+      apply_policy();
+    }
     return kExpiryCheckInterval;
   });
 }
@@ -84,8 +89,9 @@ size_t AccessService::apply_policy() {
 }
 
 AdminResult AccessService::reload_policy() {
-  const std::lock_guard lock{mutex_};
+  const std::lock_guard reload_lock{reload_mutex_};
   auto config = load_config_();
+  const std::lock_guard lock{mutex_};
   if (!config) {
     reload_warning_ = "the settings were not reloaded: " + config.error();
     spdlog::error("{}", reload_warning_);

@@ -49,6 +49,7 @@ class AccessService {
   const AdminSocketPath socket_directory_;
   const std::shared_ptr<AccessControl> control_;
 
+  std::mutex reload_mutex_;   ///< Precedes `mutex_`. Held while user names are looked up.
   mutable std::mutex mutex_;  ///< Guards the next members.
   AccessPolicy own_policy_;
   std::string own_rule_text_;

@@ -127,6 +127,12 @@ class ConfigLoader {
       }
       read_key(fmt::format("{}:{}: {}", path, key.source().begin.line, key.str()), key.str(), node);
     }
+    if (!origins_.contains("listen")) return;
+    for (std::string& text : settings_.listen) {
+      if (const auto endpoint = parse_endpoint(text); endpoint && endpoint->is_unix()) {
+        text = format_endpoint({.unix_path = fs::path(path).parent_path() / endpoint->unix_path});
+      }
+    }
   }
 
   ServeConfig convert_settings() {

@@ -5,6 +5,7 @@
 
 #include <cstdlib>
 
+#include "cluster/mount_hosts.h"
 #include "replication/driver/replica_disk.h"
 #include "replication/driver/replication_admin.h"
 #include "transfer/backup_service.h"
@@ -91,8 +92,7 @@ tl::expected<void, std::string> ServerDaemon::start_group_member() {
     node_->record_bulk_reply(byte_count);
   };
   config_.transport.list_members = [this] { return node_->get_member_list(); };
-  config_.transport.mount_key.emplace(TlsRole::kServer,
-                                      derive_mount_secret(node_->get_config().secret));
+  config_.transport.mount_key.emplace(derive_mount_secret(node_->get_config().secret));
   standby_listener_ = std::make_unique<StandbyListener>(config_.transport);
   delay_standby_listener();
 
@@ -127,6 +127,13 @@ tl::expected<void, std::string> ServerDaemon::start_group_member() {
             return service_ != nullptr;
           },
       .on_rules_changed = [this](const std::string& rules) { access_->inherit_rules(rules); }};
+  rule_options.update_mount_hosts = [this, group](EtcdClient& etcd, bool is_primary) {
+    return exchange_mount_hosts(etcd, group,
+                                {config_.node_name, !config_.mountpoint.empty(), is_primary})
+        .map([this](MountHosts hosts) {
+          access_->get_control()->set_mount_hosts(std::move(hosts));
+        });
+  };
   shared_rules_ = std::make_unique<SharedRules>(std::move(rule_options), saved_rules_);
   access_->set_copy_waiter([this] { return shared_rules_->wait_until_copied(); });
   node_->run();

@@ -1,1 +1,1 @@
-rangefs_add_library(cluster rangefs_replication_driver rangefs_state absl::strings)
+rangefs_add_library(cluster rangefs_access rangefs_replication_driver rangefs_state absl::strings)

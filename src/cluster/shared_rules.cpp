@@ -125,6 +125,12 @@ Duration SharedRules::update_rules() {
   auto result = exchange_rules(options_.group, known_.own_group);
   if (result && !is_root) result = exchange_rules(options_.root_group, known_.root_group);
   if (!result) known_ = previous;
+  if (result && options_.update_mount_hosts) {
+    const auto updated = options_.update_mount_hosts(etcd_, options_.is_primary());
+    if (!std::exchange(has_mount_host_update_failed_, !updated) && !updated) {
+      spdlog::warn("the keys of the servers' mounts were not updated: {}", updated.error());
+    }
+  }
 
   if (known_.get_inherited_rules() != previous.get_inherited_rules()) {
     options_.on_rules_changed(known_.get_inherited_rules());

@@ -54,6 +54,8 @@ struct SharedRulesOptions {
   std::function<std::string()> get_own_rules;
   std::function<bool()> is_primary;
   std::function<void(const std::string&)> on_rules_changed;
+  /// If set, runs after each exchange of the rules, and before they are applied.
+  std::function<EtcdClient::Result<void>(EtcdClient&, bool is_primary)> update_mount_hosts;
 };
 
 /// Carries the client rules of a group to all its members, and those of the root group to all
@@ -93,6 +95,7 @@ class SharedRules {
   SavedRules known_;
   SavedRules saved_;
   bool has_failed_ = false;
+  bool has_mount_host_update_failed_ = false;
   std::jthread thread_;
 };
 

@@ -129,6 +129,24 @@ ClusterResult<> restore_referral(Store& store, const VolumeEntry& volume) {
   return create_volume_directory(store, volume, volume.id | kReferralVolumeFlag);
 }
 
+std::map<std::string, ParentEntry> list_private_parents(const Store& store, const VolumeMap& map) {
+  std::map<std::string, ParentEntry> parents;
+  for (const VolumeEntry& volume : map.volumes) {
+    FileId directory_id = kRootFileId;
+    std::string path;
+    for (const std::string& name : split_volume_path(volume.path)) {
+      const auto directory = store.get_metadata(directory_id);
+      if (!directory || directory->type != FileType::kDirectory) break;
+      if ((directory->mode & 0111) != 0111) {
+        parents[path.empty() ? "/" : path] = {directory->uid, directory->gid, directory->mode};
+      }
+      path += "/" + name;
+      directory_id = store.lookup_name(directory_id, name).value_or(0);
+    }
+  }
+  return parents;
+}
+
 std::vector<RemoteVolume> list_remote_volumes(const VolumeMap& map, const std::string& root_group) {
   std::vector<RemoteVolume> remote_volumes;
   for (const VolumeEntry& volume : map.volumes) {

@@ -18,6 +18,9 @@ StoreResult<FileMetadata> lookup_volume_path(const Store& store, const std::stri
 /// data that occupies the path is renamed to NAME.displaced-FILE_ID.
 ClusterResult<> restore_referral(Store& store, const VolumeEntry& volume);
 
+/// The value for `map.parents`. `store` is the root group's.
+std::map<std::string, ParentEntry> list_private_parents(const Store& store, const VolumeMap& map);
+
 /// The referrals that `root_group` serves.
 std::vector<RemoteVolume> list_remote_volumes(const VolumeMap& map, const std::string& root_group);
 

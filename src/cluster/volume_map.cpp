@@ -16,7 +16,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(VolumeState, {{VolumeState::kFailed, "failed"},
                                            {VolumeState::kActive, "active"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeEntry, id, path, group, uid, gid, mode, state, error)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GroupEntry, nfs_addresses, monitor_addresses)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeMap, last_volume_id, groups, volumes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ParentEntry, uid, gid, mode)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeMap, last_volume_id, groups, volumes, parents)
 
 namespace {
 
@@ -110,7 +111,8 @@ VolumeMapClient::VolumeMapClient(EtcdOptions options, const std::string& root_gr
 ClusterResult<VolumeMap> VolumeMapClient::decode_map(const EtcdClient::Entry& entry) const {
   if (!entry) return VolumeMap{};
   try {
-    const auto json = nlohmann::json::parse(entry->value);
+    auto json = nlohmann::json::parse(entry->value);
+    json.emplace("parents", nlohmann::json::object());  // Absent before version 0.4.0.
     if (json.at("version") == VolumeMap::kFormatVersion) return json.get<VolumeMap>();
     return tl::make_unexpected(
         fmt::format("etcd key {} has format version {}; this program reads version {}", key_,

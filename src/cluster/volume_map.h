@@ -44,6 +44,14 @@ struct GroupEntry {
   bool operator==(const GroupEntry&) const = default;
 };
 
+/// A directory of the root group that is above a volume, and that not everyone may search.
+struct ParentEntry {
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  uint32_t mode = 0;
+  bool operator==(const ParentEntry&) const = default;
+};
+
 struct VolumeMap {
   static constexpr int kFormatVersion = 1;
   static constexpr size_t kMaxVolumeCount = 1000;
@@ -51,6 +59,8 @@ struct VolumeMap {
   uint32_t last_volume_id = 0;
   std::map<std::string, GroupEntry> groups;
   std::vector<VolumeEntry> volumes;  ///< In the order of their paths.
+  /// By path. A write by version 0.3.0 drops them, and the root group's primary restores them.
+  std::map<std::string, ParentEntry> parents;
   bool operator==(const VolumeMap&) const = default;
 
   /// Null if there is none.

@@ -88,6 +88,7 @@ ClusterResult<> VolumeService::update_entries(VolumeMap& map) {
     check_active_volume(volume);
     advance_volume(volume);
   }
+  if (is_root_group()) map.parents = list_private_parents(*store_, map);
   return {};
 }
 
@@ -168,6 +169,12 @@ void VolumeService::apply_map() {
   server_->set_remote_volumes(is_root_group() ? list_remote_volumes(*map_, options_.group.name)
                                               : std::vector<RemoteVolume>{},
                               local_paths);
+  std::map<std::vector<std::string>, FileMetadata> parents;
+  for (const auto& [path, entry] : map_->parents) {
+    parents[split_volume_path(path)] = {
+        .type = FileType::kDirectory, .mode = entry.mode, .uid = entry.uid, .gid = entry.gid};
+  }
+  if (!is_root_group()) server_->set_volume_parents(parents);
   server_->set_holds_namespace_root(is_root_group());
   is_map_applied_ = true;
 }

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <arpa/inet.h>
+#include <ifaddrs.h>
 #include <netdb.h>
 #include <sys/un.h>
 
@@ -136,6 +137,24 @@ bool is_local_address(const SocketAddress& address) {
   static const IpNetwork ipv6_loopback = *IpNetwork::parse("::1");
   return address.storage.ss_family == AF_UNIX || ipv4_loopback.contains(address) ||
          ipv6_loopback.contains(address);
+}
+
+NetResult<std::vector<std::string>> list_interface_addresses() {
+  ifaddrs* entry = nullptr;
+  if (getifaddrs(&entry) != 0) return make_system_error(errno, "getifaddrs");
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> entries{entry, freeifaddrs};
+  std::vector<std::string> hosts;
+  for (; entry != nullptr; entry = entry->ifa_next) {
+    const int family = entry->ifa_addr == nullptr ? AF_UNSPEC : entry->ifa_addr->sa_family;
+    if (family != AF_INET && family != AF_INET6) continue;
+    SocketAddress address;
+    address.length = family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6);
+    std::memcpy(&address.storage, entry->ifa_addr, address.length);
+    const std::string host = convert_to_endpoint(address).host;
+    if (!is_local_address(address)) hosts.push_back(host.substr(0, host.find('%')));
+  }
+  std::ranges::sort(hosts);
+  return hosts;
 }
 
 NetResult<IpNetwork> IpNetwork::parse(std::string_view text) {

@@ -46,6 +46,9 @@ bool is_numeric_host(const std::string& host);
 Endpoint convert_to_endpoint(const SocketAddress& address);
 /// True for Unix sockets, 127.0.0.0/8 and ::1.
 bool is_local_address(const SocketAddress& address);
+/// The numeric addresses of this host's interfaces, sorted, without those for which
+/// `is_local_address` is true.
+NetResult<std::vector<std::string>> list_interface_addresses();
 
 /// An IPv4 or IPv6 network. IPv4-mapped IPv6 addresses match IPv4 networks.
 class IpNetwork {

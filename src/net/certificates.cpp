@@ -182,7 +182,36 @@ NetResult<PemObjects> PemObjects::parse(std::string_view text) {
   return objects;
 }
 
-NetResult<TrustStore> TrustStore::create(PemObjects objects) {
+NetResult<void> PemObjects::check_chain_completeness() const {
+  const auto find_certificate = [this](const X509_NAME* subject) -> X509* {
+    const auto found = std::ranges::find_if(certificates, [&](const Certificate& certificate) {
+      return X509_NAME_cmp(subject, X509_get_subject_name(certificate.get())) == 0;
+    });
+    return found == certificates.end() ? nullptr : found->get();
+  };
+  for (const Certificate& certificate : certificates) {
+    const X509_NAME* issuer = X509_get_issuer_name(certificate.get());
+    if (find_certificate(issuer) != nullptr) continue;
+    for (const auto& list : revocation_lists) {
+      // Neither the absent issuer nor an authority below it can revoke that issuer.
+      const X509_NAME* top_name = X509_CRL_get_issuer(list.get());
+      for (size_t depth = 0; depth < certificates.size(); ++depth) {
+        const X509* top = find_certificate(top_name);
+        if (top == nullptr) break;
+        top_name = X509_get_issuer_name(top);
+      }
+      if (X509_NAME_cmp(top_name, issuer) == 0) continue;
+      return make_net_error(EINVAL, fmt::format("the list of {0} may revoke {1}, which issued {2}; "
+                                                "append the certificate of {1} to this file",
+                                                format_name(X509_CRL_get_issuer(list.get())),
+                                                format_name(issuer), certificate.get_identity()));
+    }
+  }
+  return {};
+}
+
+NetResult<TrustStore> TrustStore::create(PemObjects objects,
+                                         const std::vector<Certificate>& ancestors) {
   for (const auto& list : objects.revocation_lists) {
     const X509_NAME* issuer = X509_CRL_get_issuer(list.get());
     bool has_issuer = false;
@@ -200,7 +229,7 @@ NetResult<TrustStore> TrustStore::create(PemObjects objects) {
   }
   TrustStore trust;
   trust.objects_ = std::move(objects);
-  trust.remove_revoked_authorities();
+  trust.remove_revoked_authorities(ancestors);
   trust.store_.reset(X509_STORE_new(), X509_STORE_free);
   for (const Certificate& authority : trust.objects_.certificates) {
     RANGEFS_CHECK(X509_STORE_add_cert(trust.get(), authority.get()) == 1);
@@ -209,18 +238,21 @@ NetResult<TrustStore> TrustStore::create(PemObjects objects) {
 }
 
 /// Verification ends at the first authority, so it would not notice that one above is revoked.
-void TrustStore::remove_revoked_authorities() {
+void TrustStore::remove_revoked_authorities(std::vector<Certificate> ancestors) {
   std::vector<Certificate> revoked;
   const auto has_revoked_chain = [&](const Certificate& authority) {
     return is_revoked(authority.get()) || std::ranges::any_of(revoked, [&](const auto& issuer) {
              return X509_check_issued(issuer.get(), authority.get()) == X509_V_OK;
            });
   };
-  std::vector<Certificate>& authorities = objects_.certificates;
-  for (auto found = authorities.begin();
-       (found = std::ranges::find_if(authorities, has_revoked_chain)) != authorities.end();) {
+  const auto remove_revoked = [&](std::vector<Certificate>& authorities) {
+    const auto found = std::ranges::find_if(authorities, has_revoked_chain);
+    if (found == authorities.end()) return false;
     revoked.push_back(*found);
     authorities.erase(found);
+    return true;
+  };
+  while (remove_revoked(ancestors) || remove_revoked(objects_.certificates)) {
   }
 }
 

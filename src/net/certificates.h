@@ -57,6 +57,9 @@ struct PemObjects {
 
   /// Fails if any object is damaged, truncated or DER-encoded.
   static NetResult<PemObjects> parse(std::string_view text);
+  /// Fails if one of the lists may revoke an absent certificate above one of the certificates. A
+  /// list has only serial numbers, so that revocation would go unnoticed.
+  [[nodiscard]] NetResult<void> check_chain_completeness() const;
 };
 
 /// Converts any unencrypted PEM key to PKCS #8. An EC key gets its uncompressed public point.
@@ -77,7 +80,9 @@ struct CertificateRejection {
 class TrustStore {
  public:
   /// Fails if a revocation list names one of the authorities but lacks its signature.
-  static NetResult<TrustStore> create(PemObjects objects);
+  /// `ancestors` are above the authorities. They are not trusted, but their revocation counts.
+  static NetResult<TrustStore> create(PemObjects objects,
+                                      const std::vector<Certificate>& ancestors = {});
 
   /// Verifies the DER certificates that a peer has sent, and returns the first, which must name
   /// `peer_name` unless that is empty. A client's issuer must be one of the authorities: otherwise
@@ -94,7 +99,7 @@ class TrustStore {
   /// On failure, sets the error of `context`.
   bool verify_peer(x509_store_ctx_st* context, TlsRole peer_role) const;
   [[nodiscard]] bool is_revoked(x509_st* certificate) const;
-  void remove_revoked_authorities();
+  void remove_revoked_authorities(std::vector<Certificate> ancestors);
 
   PemObjects objects_;
   std::shared_ptr<x509_store_st> store_;

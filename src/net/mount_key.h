@@ -4,13 +4,22 @@
 
 namespace rangefs {
 
-/// How the mount of `serve --mount` authenticates itself to the other members of its group.
-struct MountKey {
+/// How the mount of `serve --mount` authenticates itself to the other servers of its cluster: the
+/// X25519 key pair of a replica group. Thread-safe.
+class MountKey {
+ public:
   /// `mount_secret` is a result of `derive_mount_secret`.
-  MountKey(TlsRole role, std::string_view mount_secret);
+  explicit MountKey(std::string_view mount_secret);
 
-  std::string id;  ///< Sent in cleartext, so that a server can tell whether it has the same key.
-  TlsContext context;
+  /// In hexadecimal. It is sent in cleartext and stored in etcd.
+  [[nodiscard]] const std::string& get_public_key() const { return public_key_; }
+  /// For TLS with the secret that only the holders of this key and of the peer's can compute.
+  [[nodiscard]] NetResult<TlsContext> create_context(TlsRole role,
+                                                     std::string_view peer_public_key) const;
+
+ private:
+  std::string private_key_;
+  std::string public_key_;
 };
 
 /// The result gives no access to the replication protocol.

@@ -89,12 +89,19 @@ PemObjects load_certificates(std::string_view description, const std::string& pa
 
 TrustStore load_trust_store(const TlsFiles& files) {
   PemObjects objects = load_certificates("certificate authority", files.ca_file);
+  PemObjects revocations;
   if (!files.crl_file.empty()) {
-    const auto lists = load_objects("revocation list", files.crl_file).revocation_lists;
+    revocations = load_objects("revocation list", files.crl_file);
+    const auto& lists = revocations.revocation_lists;
     if (lists.empty()) throw LoadError("revocation list", files.crl_file, "it has no PEM X509 CRL");
     objects.revocation_lists.insert(objects.revocation_lists.end(), lists.begin(), lists.end());
+    PemObjects all_objects = objects;
+    std::ranges::copy(revocations.certificates, std::back_inserter(all_objects.certificates));
+    if (const auto result = all_objects.check_chain_completeness(); !result) {
+      throw LoadError("revocation list", files.crl_file, result.error().message);
+    }
   }
-  auto trust = TrustStore::create(std::move(objects));
+  auto trust = TrustStore::create(std::move(objects), revocations.certificates);
   if (trust) return std::move(*trust);
   throw LoadError("revocation list", files.crl_file.empty() ? files.ca_file : files.crl_file,
                   trust.error().message);

@@ -232,22 +232,33 @@ bool SocketConnection::answer_before_admission(std::string_view record) {
   XdrReader reader(record);
   MessagePrefix prefix;
   CallHeader call;
-  if (!reader(prefix, call) || prefix.type != MessageType::kCall) return is_tls_required;
-
-  const bool is_nfs_call =
-      call.rpc_version == kRpcVersion && call.program == kNfsProgram && call.version == kNfsVersion;
-  const auto start_tls = [&](const TlsContext& context) {
-    send_record(encode_reply(prefix.xid, {.verifier = {.body = kStartTlsVerifier}}));
+  const bool is_call = reader(prefix, call) && prefix.type == MessageType::kCall;
+  const bool is_nfs_call = is_call && call.rpc_version == kRpcVersion &&
+                           call.program == kNfsProgram && call.version == kNfsVersion;
+  const auto start_tls = [&](const TlsContext& context, const auto&... results) {
+    send_record(encode_reply(prefix.xid, {.verifier = {.body = kStartTlsVerifier}}, results...));
     auto tls = std::make_unique<TlsState>(TlsState{TlsSession(context)});
     const std::lock_guard lock(mutex_);
     tls_ = std::move(tls);
   };
   const std::optional<MountKey>& mount_key = context_.options.mount_key;
-  if (std::string_view key_id; is_nfs_call && call.procedure == kListMembersProcedure &&
-                               mount_key && !tls_ && reader(key_id) && key_id == mount_key->id) {
-    start_tls(mount_key->context);
+  if (std::string_view peer_key; is_nfs_call && call.procedure == kListMembersProcedure &&
+                                 mount_key && !tls_ && reader(peer_key) &&
+                                 (peer_key == mount_key->get_public_key() ||
+                                  context_.options.access->is_mount_key(peer_key))) {
+    if (const auto context = mount_key->create_context(TlsRole::kServer, peer_key)) {
+      start_tls(*context, mount_key->get_public_key());
+      return true;
+    }
+  }
+  // The host of a server's mount may have connected without being listed.
+  if (!tls_ && !policy->allows_network(peer_)) {
+    context_.options.access->report_refusal(
+        {.address = peer_address, .reason = kUnlistedNetworkReason});
+    close_connection();
     return true;
   }
+  if (!is_call) return is_tls_required;
   const auto& list_members = context_.options.list_members;
   if (is_nfs_call && call.procedure == kListMembersProcedure && list_members && !is_tls_required) {
     MemberList list = list_members();

@@ -7,7 +7,7 @@ namespace rangefs {
 bool TransportContext::admit_peer(const SocketAddress& peer) {
   const TransportLimits& limits = options.limits;
   const bool is_local = is_local_address(peer);
-  if (!options.access->get_policy()->allows_network(peer)) {
+  if (!options.access->get_policy()->allows_network(peer) && !options.access->is_mount_host(peer)) {
     const std::string reason = "its network is not listed in allow_network (--allow-network)";
     options.access->report_refusal(
         {.address = format_endpoint(convert_to_endpoint(peer)), .reason = reason});

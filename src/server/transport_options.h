@@ -52,7 +52,7 @@ struct TransportOptions {
   TransportLimits limits;
   /// Set on the members of a replica group. Runs on an event loop, which sets `is_serving` itself.
   std::function<MemberList()> list_members;
-  /// A peer with this key needs no certificate and no client rule.
+  /// A peer with this key, or one of `MountHosts`, needs no certificate and no client rule.
   std::optional<MountKey> mount_key;
   /// If set, gets the size of each send of at least 16 KiB. Must not block.
   std::function<void(size_t)> on_bulk_send;

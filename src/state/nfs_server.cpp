@@ -108,6 +108,20 @@ void NfsServer::set_remote_volumes(std::vector<RemoteVolume> volumes,
   }
 }
 
+void NfsServer::set_volume_parents(
+    const std::map<std::vector<std::string>, FileMetadata>& parents) {
+  const std::unique_lock lock{state_->volume_mutex};
+  state_->volume_parents.clear();
+  for (const auto& [path, metadata] : parents) {
+    FileId directory_id = kRootFileId;
+    for (const std::string& name : path) {
+      directory_id = state_->store.lookup_name(directory_id, name).value_or(0);
+    }
+    state_->volume_parents[directory_id] = metadata;
+  }
+  state_->has_volume_parents = !parents.empty();
+}
+
 TimePoint NfsServer::expire_directory_caches() {
   const std::scoped_lock lock{state_->namespace_mutex};
   return state_->directory_caches.end_epochs();

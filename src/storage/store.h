@@ -181,12 +181,14 @@ class Store {
   [[nodiscard]] virtual StoreResult<std::string> read_symlink(FileId file_id) const = 0;
   /// Passes the path of each link of the file to `visit`, until that returns false: such as "/a/b",
   /// or "/" for the root. An orphan or an unknown file has none. Takes no store-wide lock, so a
-  /// concurrent rename may show under both names.
-  virtual void visit_paths(FileId file_id, const std::function<bool(std::string)>& visit) const = 0;
+  /// concurrent rename may show under both names. A `max_size` cuts each path to that many bytes,
+  /// and each ancestor is then read only once.
+  virtual void visit_paths(FileId file_id, std::optional<size_t> max_size,
+                           const std::function<bool(std::string)>& visit) const = 0;
   /// The first `max_count` of those paths. All of them together can exceed the server's memory.
   [[nodiscard]] std::vector<std::string> list_paths(FileId file_id, size_t max_count = 2) const {
     std::vector<std::string> paths;
-    visit_paths(file_id, [&](std::string path) {
+    visit_paths(file_id, std::nullopt, [&](std::string path) {
       paths.push_back(std::move(path));
       return paths.size() < max_count;
     });

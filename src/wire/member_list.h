@@ -9,7 +9,7 @@
 namespace rangefs {
 
 /// A procedure of the NFS program. It needs no session, and returns a MemberList. Its optional
-/// argument is the ID of a MountKey: a server with that key starts TLS instead.
+/// argument is a public MountKey: a server that accepts it replies with its own, and starts TLS.
 inline constexpr uint32_t kListMembersProcedure = 0x52460051;
 
 struct MemberList {

@@ -65,12 +65,64 @@ TEST_F(LinuxRecoveryTest, WriteOfALockThatWasNotReclaimedHarmsNoOtherClient) {
   EXPECT_EQ(write_record(kernel, file, 0), Status::kIo);
   ASSERT_EQ(write_record(clerk, other, 0), Status::kOk);
   clerk.unlock_record(other, 0);
+  ASSERT_EQ(write_record(clerk, other, 2), Status::kOk);
   advance_time(3 * kLease, {&clerk});
   EXPECT_EQ(write_record(kernel, file, 0), Status::kIo);
   EXPECT_EQ(write_record(kernel, file, 1), Status::kOk);
+  EXPECT_EQ(write_record(kernel, file, 2), Status::kIo);
 
+  // The new lock may guard record 2, but record 0 has a lock of its own.
   ASSERT_EQ(kernel.lock_record(kernel.open_file("guard"), 0), Status::kOk);
+  EXPECT_EQ(write_record(kernel, file, 2), Status::kOk);
+  EXPECT_EQ(write_record(kernel, file, 0), Status::kIo);
+  ASSERT_EQ(kernel.lock_record(file, 0), Status::kOk);
   EXPECT_EQ(write_record(kernel, file, 0), Status::kOk);
+}
+
+TEST_F(LinuxRecoveryTest, NewVerifierAtTheSameAddressWaitsForALockUsersLease) {
+  constexpr const char* kOwner = "Linux NFSv4.2 desktop";
+  TestClient& kernel = add_client(kOwner);
+  const OpenFile file = kernel.open_file("ledger");
+  TestClient other{*this, kOwner};
+  other.verifier = kernel.verifier;
+  ++other.verifier[0];
+  const auto exchange_id = [&] {
+    other.replace_connection();
+    return other.get_reply(
+        other.send_without_sequence(ExchangeIdArgs{.verifier = other.verifier, .owner = kOwner}));
+  };
+  const auto unconfirmed = exchange_id().get_result<ExchangeIdResult>(Op::kExchangeId);
+  ASSERT_EQ(kernel.lock_record(file, 0), Status::kOk);
+  const CreateSessionArgs create{
+      .client_id = unconfirmed.client_id,
+      .sequence_id = unconfirmed.sequence_id,
+      .fore_channel = {.max_request_size = 4096,
+                       .max_response_size = 4096,
+                       .max_operations = 8,
+                       .max_requests = 1},
+      .back_channel = {.max_request_size = 4096, .max_response_size = 4096}};
+  EXPECT_EQ(other.get_reply(other.send_without_sequence(create)).status, Status::kDelay);
+  EXPECT_EQ(exchange_id().status, Status::kDelay);
+
+  restart_server();
+  EXPECT_EQ(exchange_id().status, Status::kDelay);
+  EXPECT_EQ(kernel.lock_record(reclaim_open(kernel, file), 0, LockType::kWrite, true), Status::kOk);
+  kernel.complete_reclaims();
+  advance_time(kLease + 1s);
+  EXPECT_EQ(exchange_id().status, Status::kOk);
+}
+
+TEST_F(LinuxRecoveryTest, ClientThatRebootsDuringGraceReclaimsAfterTheNextRestart) {
+  TestClient& kernel = add_client("Linux NFSv4.2 desktop");
+  kernel.open_file("ledger");
+  restart_server();
+  ++kernel.verifier[0];
+  kernel.establish_session();
+  kernel.complete_reclaims();
+  const OpenFile file = kernel.open_file("ledger");
+  ASSERT_EQ(kernel.lock_record(file, 0), Status::kOk);
+  restart_server();
+  EXPECT_EQ(kernel.lock_record(reclaim_open(kernel, file), 0, LockType::kWrite, true), Status::kOk);
 }
 
 TEST_F(LinuxRecoveryTest, DowngradeSurvivesTheLossOfItsReplyInEitherOrderOfReclaims) {

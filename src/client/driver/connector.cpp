@@ -72,18 +72,18 @@ std::string mount_key_path;
 std::optional<MountKey> read_mount_key() {
   std::string secret;
   if (mount_key_path.empty() || !(std::ifstream(mount_key_path) >> secret)) return std::nullopt;
-  return MountKey(TlsRole::kClient, secret);
+  return MountKey(secret);
 }
 
 /// Returns nothing if the server rejects the procedure. That still shows that it runs, whereas the
-/// kernel of a paused server accepts connections too. Starts TLS if the server also has `key`.
+/// kernel of a paused server accepts connections too. Starts TLS if the server accepts `key`.
 NetResult<std::optional<MemberList>> request_member_list(Stream& stream,
                                                          const std::optional<MountKey>& key,
                                                          TimePoint deadline) {
   XdrWriter writer;
   begin_record(writer, 0, MessageType::kCall);
   writer(CallHeader{.procedure = kListMembersProcedure});
-  if (key) writer(key->id);
+  if (key) writer(key->get_public_key());
   if (auto sent = stream.write_all(finish_record(writer), deadline); !sent) {
     return tl::make_unexpected(sent.error());
   }
@@ -99,10 +99,12 @@ NetResult<std::optional<MemberList>> request_member_list(Stream& stream,
       MessagePrefix prefix;
       ReplyHeader header;
       MemberList list;
-      if (key && XdrReader{record}(prefix, header) && header.verifier.body == kStartTlsVerifier) {
-        return stream.start_tls(key->context, {}, deadline).and_then([&] {
-          return request_member_list(stream, std::nullopt, deadline);
-        });
+      if (std::string_view server_key; key && XdrReader{record}(prefix, header, server_key) &&
+                                       header.verifier.body == kStartTlsVerifier) {
+        return key->create_context(TlsRole::kClient, server_key)
+            .and_then(
+                [&](const TlsContext& context) { return stream.start_tls(context, {}, deadline); })
+            .and_then([&] { return request_member_list(stream, std::nullopt, deadline); });
       }
       const bool has_list = XdrReader{record}(prefix, header, list) && header.is_success();
       return has_list ? std::optional{std::move(list)} : std::nullopt;

@@ -39,7 +39,12 @@ std::optional<AccessLevel> find_link_level(const Store& store, const ClientAcces
   const AccessLevel root_level = get_root_level(access);
   if (root_level != kNone && access.subtrees.size() == 1) return root_level;
   std::optional<AccessLevel> level;
-  store.visit_paths(file_id, [&](std::string path) {
+  size_t max_subtree_size = 0;
+  for (const auto& subtree : access.subtrees) {
+    max_subtree_size = std::max(max_subtree_size, subtree.first.size());
+  }
+  // One more byte tells a path below the longest subtree from that of a longer name.
+  store.visit_paths(file_id, max_subtree_size + 1, [&](std::string path) {
     if (file_id == kRootFileId) path.clear();
     if (!name.empty()) path.append("/").append(name);
     level = std::max(level.value_or(kNone), get_path_level(access, path));

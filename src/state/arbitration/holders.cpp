@@ -33,8 +33,8 @@ Holder* find_share_conflict(const FileState& file, const Client& client, uint32_
 
 /// Undoes one lock stateid's use of its owner. Returns whether that released locks.
 bool release_lock_owner(ServerState& server, FileState& file, Holder& holder, OwnerId owner_id) {
-  --holder.client->stateid_count;
   LockOwner& owner = file.lock_owners.at(owner_id);
+  release_stateid(*holder.client, owner.name);
   if (--owner.stateid_count > 0) return false;
   erase_downgrade(server, *holder.client, file.id, owner.name);
   holder.lock_owner_ids.erase(owner.name);
@@ -134,8 +134,8 @@ void drop_open_state(EventContext& context, FileState& file, Holder& holder, uin
   }
   set_share_mode(file, open, 0, 0);
   holder.open_serials.erase(open.owner);
+  release_stateid(*holder.client, open.owner);
   holder.opens.erase(serial);
-  --holder.client->stateid_count;
   context.server.statistics.add(&ServerStatistics::open_states, -1);
 }
 

@@ -7,6 +7,7 @@
 #include "state/model/file_waits.h"
 #include "state/model/stateids.h"
 #include "state/session/callbacks.h"
+#include "state/session/state_limits.h"
 
 namespace rangefs {
 namespace {
@@ -105,7 +106,7 @@ void preserve_holdoff(ServerState& server, FileState& file) {
 
 std::optional<NoDelegationReason> find_policy_refusal(Compound& compound, const FileState& file,
                                                       uint32_t want) {
-  const ServerState& server = compound.get_server();
+  ServerState& server = compound.get_server();
   Client& client = compound.get_client();
   if (want == nfs::kWantNoDelegation) return NoDelegationReason::kNotWanted;
   if (want == nfs::kWantCancel) return NoDelegationReason::kCancelled;
@@ -126,8 +127,7 @@ std::optional<NoDelegationReason> find_policy_refusal(Compound& compound, const 
     return NoDelegationReason::kContention;
   }
   if (!may_receive_delegations(server, client) ||
-      check_client_limit(client.stateid_count, server.options.limits.max_stateids_per_client,
-                         false) != Status::kOk) {
+      check_stateid_limit(server, client, false) != Status::kOk) {
     return NoDelegationReason::kResource;
   }
   return std::nullopt;

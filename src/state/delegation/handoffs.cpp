@@ -3,6 +3,7 @@
 #include "state/delegation/delegation_edit.h"
 #include "state/delegation/lock_transfer.h"
 #include "state/model/stateids.h"
+#include "state/session/state_limits.h"
 
 namespace rangefs {
 
@@ -29,6 +30,9 @@ NfsResult<uint64_t> transfer_handoff_locks(ServerState& server, FileState& file,
   if (args.kept_extents.size() > nfs::kMaxExtentCount ||
       (!args.kept_extents.empty() && file.delegations.get_count() > 1)) {
     return Failure{Status::kInval};
+  }
+  if (!args.kept_extents.empty() && !has_host_capacity(server, *holder.client, true)) {
+    return Failure{Status::kNoSpc};
   }
   for (const nfs::Extent& extent : args.kept_extents) {
     RANGEFS_RETURN_IF_ERROR(check_open_mode(*state.open, extent.is_exclusive));

@@ -18,8 +18,7 @@ Status transfer_lock(ServerState& server, FileState& file, Client& client,
                                               [](const HeldLock& held) { return held.range.last; });
        extent != extents.end() && extent->range.first <= range.last; ++extent) {
     if (lock.kind > extent->kind || ++part_count > kMaxTransferPartCount) return Status::kInval;
-    RANGEFS_RETURN_IF_ERROR(
-        check_client_limit(client.lock_count, server.options.limits.max_locks_per_client, true));
+    RANGEFS_RETURN_IF_ERROR(check_lock_limit(server, client, true));
     lock.range = range.clip_to(extent->range);
     bool is_acquired = false;
     change_locks(server, file, client,
@@ -50,8 +49,7 @@ NfsResult<std::vector<nfs::Stateid>> transfer_locks(ServerState& server, FileSta
   size_t part_count = 0;
   for (const auto& [owner, locks] : owners) {
     if (owner.size() > nfs::kMaxOwnerSize) return Failure{Status::kBadXdr};
-    RANGEFS_RETURN_IF_ERROR(check_client_limit(
-        client.stateid_count, server.options.limits.max_stateids_per_client, !extents.empty()));
+    RANGEFS_RETURN_IF_ERROR(check_stateid_limit(server, client, !extents.empty()));
     const LockState& lock_state =
         update_lock_state(file, holder, open, owner, find_owner_id(file, client, owner));
     for (const auto& [range, is_exclusive] : locks) {

@@ -6,6 +6,7 @@
 #include "state/model/filehandles.h"
 #include "state/model/stateids.h"
 #include "state/session/callbacks.h"
+#include "state/session/state_limits.h"
 
 namespace rangefs {
 namespace {
@@ -324,7 +325,8 @@ bool release_ranges(EventContext& context, FileState& file, const Delegation& de
   const auto is_whole_file = [](const nfs::ByteRange& range) {
     return LockRange{range.first, range.last} == LockRange{};
   };
-  if (table.list_extents(delegation).size() > kMaxFragmentCount &&
+  if ((table.list_extents(delegation).size() > kMaxFragmentCount ||
+       !has_host_capacity(context.server, *delegation.client, true)) &&
       std::ranges::none_of(ranges, is_whole_file)) {
     return false;
   }
@@ -384,7 +386,7 @@ void end_delegation(EventContext& context, FileState& file, const Delegation& de
   if (delegation.kind == DelegationKind::kRanges) {
     context.server.statistics.add(&ServerStatistics::range_delegations, -1);
   } else {
-    --client.stateid_count;
+    release_stateid(client);
     context.server.statistics.add(&ServerStatistics::delegations, -1);
   }
   file.delegations.remove_delegation(kEditKey, client);

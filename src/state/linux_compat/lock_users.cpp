@@ -63,9 +63,9 @@ void record_lock_user(Compound& compound) {
   compound.require_durable(user.position);
 }
 
-bool is_lock_user(ServerState& server, const Client& client) {
+bool is_lock_user(ServerState& server, const std::string& owner, const Principal& principal) {
   const std::scoped_lock lock{server.linux_records.mutex};
-  return server.linux_records.lock_users.contains({client.name.owner, client.principal});
+  return server.linux_records.lock_users.contains({owner, principal});
 }
 
 void start_lock_user_expiry(ServerState& server, const std::shared_ptr<Client>& client) {

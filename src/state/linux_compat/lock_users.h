@@ -14,7 +14,10 @@ namespace rangefs {
 /// Call before the compound's client gets a lock. The reply waits for the record.
 void record_lock_user(Compound& compound);
 
-bool is_lock_user(ServerState& server, const Client& client);
+bool is_lock_user(ServerState& server, const std::string& owner, const Principal& principal);
+inline bool is_lock_user(ServerState& server, const Client& client) {
+  return is_lock_user(server, client.name.owner, client.principal);
+}
 
 /// Call once the client has completed its reclaims. Erases its record whenever it has had no lock
 /// for a lease period.

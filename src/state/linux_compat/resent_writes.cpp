@@ -7,9 +7,12 @@ namespace {
 constexpr int kWindowSize = 4096;
 /// Linux sends a SEQUENCE alone when it is idle, and also to check its state after a recovery.
 constexpr int kRenewalWeight = kWindowSize / 4;
-/// Past this, the whole file counts as superseded.
+/// Past this, a superseded range extends to the whole file.
 constexpr size_t kMaxRangeCount = 4096;
-constexpr OwnerId kOtherClients{};
+// The owners in `Holder::superseded_ranges`: all writes of other clients, and those of them that
+// were under an exclusive lock on their bytes.
+constexpr OwnerId kAllWrites{0};
+constexpr OwnerId kLockedWrites{1};
 
 /// Returns null, and frees the table, once the holder's window has ended.
 LockTable* find_superseded_ranges(Holder& holder) {
@@ -25,7 +28,26 @@ bool is_superseded(const FileState& file, Holder& holder, LockRange range) {
   const bool has_own_lock = std::ranges::any_of(locks, [&](const HeldLock& lock) {
     return file.lock_owners.at(lock.owner).holder == &holder;
   });
-  return !has_own_lock && (!locks.empty() || superseded->find_first_lock(kOtherClients, range));
+  if (has_own_lock) return false;
+  if (!holder.client->has_lock_in_resend_window) {
+    return !locks.empty() || superseded->find_first_lock(kAllWrites, range);
+  }
+  return std::ranges::count(locks, LockKind::kExclusive, &HeldLock::kind) > 0 ||
+         superseded->find_first_lock(kLockedWrites, range);
+}
+
+void record_write(LockTable& superseded, const FileState& file, const Holder* writer,
+                  LockRange range) {
+  const auto add_range = [&](OwnerId owner, LockRange added) {
+    if (superseded.get_lock_count() >= kMaxRangeCount) added = {};
+    static_cast<void>(superseded.acquire_lock({owner, added, LockKind::kShared}));
+  };
+  for (const HeldLock& lock : file.locks.list_overlapping_locks(range)) {
+    if (lock.kind == LockKind::kExclusive && file.lock_owners.at(lock.owner).holder == writer) {
+      add_range(kLockedWrites, range.clip_to(lock.range));
+    }
+  }
+  add_range(kAllWrites, range);
 }
 
 }  // namespace
@@ -41,17 +63,15 @@ void advance_resend_window(Client& client, uint32_t operation_count) {
   }
 }
 
-void end_resend_window(Client& client) {
-  if (client.resend_window > 0) client.resend_window = 0;
+void record_lock_in_resend_window(Client& client) {
+  if (client.resend_window > 0) client.has_lock_in_resend_window = true;
 }
 
 Status check_resent_write(FileState& file, Holder* holder, LockRange range) {
   if (holder != nullptr && is_superseded(file, *holder, range)) return Status::kIo;
   for (const auto& [client_serial, other] : file.holders) {
     LockTable* superseded = other.get() == holder ? nullptr : find_superseded_ranges(*other);
-    if (superseded == nullptr) continue;
-    static_cast<void>(superseded->acquire_lock(
-        {kOtherClients, superseded->get_lock_count() < kMaxRangeCount ? range : LockRange{}}));
+    if (superseded != nullptr) record_write(*superseded, file, holder, range);
   }
   return Status::kOk;
 }

@@ -19,8 +19,9 @@ void begin_resend_window(Holder& holder);
 /// Counts a request of `client`. Requires its mutex.
 void advance_resend_window(Client& client, uint32_t operation_count);
 
-/// For a new lock, which may guard writes of any file. Linux sent it after the older requests.
-void end_resend_window(Client& client);
+/// For a new lock, which may guard writes of any file. From then on, the window protects only bytes
+/// that other clients guard with an exclusive lock on those same bytes.
+void record_lock_in_resend_window(Client& client);
 
 /// Fails for a write that may be resent and superseded. Otherwise records it for the other holders.
 /// `holder` is null for an anonymous stateid.

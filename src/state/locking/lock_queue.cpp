@@ -4,6 +4,7 @@
 #include "state/model/file_waits.h"
 #include "state/model/filehandles.h"
 #include "state/session/callbacks.h"
+#include "state/session/state_limits.h"
 
 namespace rangefs {
 namespace {
@@ -130,10 +131,12 @@ bool wait_for_lock(Compound& compound, FileState& file, WaiterPosition position,
   if (position == file.lock_waiters.end()) {
     Client& client = compound.get_client();
     if (compound.is_wait_cancelled || file.lock_waiters.size() >= kMaxWaiterCount ||
-        client.lock_waiter_count >= server.options.limits.max_lock_waiters_per_client) {
+        client.lock_waiter_count >= server.options.limits.max_lock_waiters_per_client ||
+        !has_host_capacity(server, client, false)) {
       return false;
     }
     ++client.lock_waiter_count;
+    client.host_usage->state_bytes += estimate_state_bytes(request.owner);
     position = file.lock_waiters.insert(
         position,
         {.client = compound.session->client,
@@ -165,6 +168,7 @@ void erase_lock_waiter(EventContext& context, FileState& file, WaiterPosition po
     wake_compound(context, std::move(position->parked_compound));
   }
   --position->client->lock_waiter_count;
+  position->client->host_usage->state_bytes -= estimate_state_bytes(position->owner);
   auto entry = file.lock_waiter_index.lower_bound({position->client->serial, position->owner});
   while (entry->second != position) ++entry;
   file.lock_waiter_index.erase(entry);

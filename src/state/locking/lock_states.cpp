@@ -1,7 +1,6 @@
 #include "state/locking/lock_states.h"
 
 #include "state/locking/lock_queue.h"
-#include "state/model/stateids.h"
 
 namespace rangefs {
 
@@ -17,7 +16,7 @@ LockState& update_lock_state(FileState& file, Holder& holder, OpenState& open,
     state.version.increment_seqid();
     return state;
   }
-  const StateVersion version = allocate_stateid(*holder.client);
+  const StateVersion version = allocate_stateid(*holder.client, owner_name);
   open.lock_serials[owner_id] = version.serial;
   LockOwner& owner = file.lock_owners.at(owner_id);
   ++owner.stateid_count;

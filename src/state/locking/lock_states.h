@@ -2,7 +2,7 @@
 
 // The server's locks and their stateids. Every function requires the file's mutex.
 
-#include "state/model/server_state.h"
+#include "state/session/state_limits.h"
 
 namespace rangefs {
 
@@ -17,6 +17,7 @@ void change_locks(ServerState& server, FileState& file, Client& client, auto cha
   change(file.locks);
   const auto difference = static_cast<int64_t>(file.locks.get_lock_count() - previous_count);
   client.lock_count += difference;
+  client.host_usage->state_bytes += difference * kEstimatedLockBytes;
   server.statistics.add(&ServerStatistics::locks, difference);
 }
 

@@ -55,6 +55,9 @@ struct CallbackSlot {
   bool is_reassigned = false;
 };
 
+/// For a locked or a delegated range.
+inline constexpr int64_t kEstimatedLockBytes = 128;
+
 /// What all client IDs of one host use. Each certificate at an address, and each ordinary user of
 /// the server host, counts as a host of its own.
 struct HostUsage {
@@ -63,6 +66,8 @@ struct HostUsage {
   std::string key;
   size_t client_count = 0;  ///< Guarded by `ServerState::registry_mutex`.
   std::atomic<int64_t> reply_cache_bytes = 0;
+  std::atomic<int64_t> state_bytes = 0;  ///< See state/session/state_limits.h.
+  std::atomic<LeaseTime> next_eviction_time{};
 
   [[nodiscard]] bool is_reply_cache_full() const {
     return reply_cache_bytes >= kMaxReplyCacheBytes;
@@ -132,6 +137,7 @@ struct Recovery {
   std::vector<WildcardRecord> wildcards;
   /// The client may not reclaim, but may grant locks until it learns that or its lease ends.
   bool is_fenced = false;
+  std::optional<nfs::Verifier> verifier;  ///< See `Client::get_identifying_verifier`.
 };
 
 /// Which delegations are recalled after a client's rights may have changed.
@@ -204,6 +210,7 @@ struct Client {
   std::atomic<int> own_connection_count = 0;
   /// See state/linux_compat/resent_writes.h.
   std::atomic<int> resend_window = 0;
+  std::atomic<bool> has_lock_in_resend_window = false;
   std::atomic<uint64_t> next_stateid_serial = 0;
   std::atomic<uint32_t> recorded_slot_count = 0;  ///< No higher slot has stored a call record.
   std::atomic<size_t> reserved_bytes = 0;
@@ -213,6 +220,13 @@ struct Client {
   std::atomic<int64_t> delegation_count = 0;
   std::atomic<int64_t> overdue_recall_count = 0;
   std::atomic<LeaseTime> range_holdoff_end{};  ///< Until then it gets no range delegations.
+
+  /// The verifier, if nothing else tells this client from one that claims its owner and user. The
+  /// library's owner is a secret, and it changes its verifier after each idle period.
+  [[nodiscard]] std::optional<nfs::Verifier> get_identifying_verifier() const {
+    if (is_write_through || !principal.peer_identity.empty()) return std::nullopt;
+    return verifier;
+  }
 };
 
 }  // namespace rangefs

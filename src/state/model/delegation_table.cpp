@@ -16,6 +16,14 @@ bool may_resend_writes(const Delegation& delegation) {
 
 OwnerId get_extent_owner(const Client& client) { return OwnerId{client.serial}; }
 
+/// Runs `change` on `extents`, and charges the difference in size to the host of `client`.
+void change_extents(const LockTable& extents, const Client& client, auto change) {
+  const size_t previous_count = extents.get_lock_count();
+  change();
+  const auto difference = static_cast<int64_t>(extents.get_lock_count() - previous_count);
+  if (difference != 0) client.host_usage->state_bytes += difference * kEstimatedLockBytes;
+}
+
 }  // namespace
 
 DelegationTable::List DelegationTable::list_delegations() const {
@@ -103,19 +111,22 @@ Delegation& DelegationTable::add_delegation(const EditKey& /*key*/, Delegation d
 void DelegationTable::remove_delegation(const EditKey& /*key*/, const Client& client) {
   if (writer_ != nullptr && writer_->client == &client) writer_ = nullptr;
   delegations_.erase(client.serial);
-  extents_.release_owner(get_extent_owner(client));
+  change_extents(extents_, client, [&] { extents_.release_owner(get_extent_owner(client)); });
 }
 
 void DelegationTable::add_extent(const EditKey& /*key*/, Delegation& delegation, LockRange range,
                                  LockKind kind) {
-  RANGEFS_CHECK(
-      extents_.acquire_lock({get_extent_owner(*delegation.client), range, kind}).has_value());
+  change_extents(extents_, *delegation.client, [&] {
+    RANGEFS_CHECK(
+        extents_.acquire_lock({get_extent_owner(*delegation.client), range, kind}).has_value());
+  });
   if (kind == LockKind::kExclusive) delegation.extent_kind = kind;
 }
 
 void DelegationTable::remove_extents(const EditKey& /*key*/, const Delegation& delegation,
                                      LockRange range) {
-  extents_.release_lock(get_extent_owner(*delegation.client), range);
+  change_extents(extents_, *delegation.client,
+                 [&] { extents_.release_lock(get_extent_owner(*delegation.client), range); });
 }
 
 bool DelegationTable::has_extent(const Delegation& delegation, LockRange range) const {

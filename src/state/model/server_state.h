@@ -110,6 +110,9 @@ struct ServerState {
   std::shared_mutex volume_mutex;
   std::map<uint32_t, RemoteVolume> remote_volumes;
   absl::btree_set<FileId> referral_ancestor_ids;
+  /// For each directory above a local volume: its owner and mode in the root group.
+  absl::btree_map<FileId, FileMetadata> volume_parents;
+  std::atomic<bool> has_volume_parents = false;
 
   std::mutex wait_graph_mutex;  ///< Taken with no other mutex held.
   WaitGraph wait_graph;

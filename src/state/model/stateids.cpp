@@ -22,16 +22,6 @@ FileId get_file_id(const nfs::Stateid& stateid) {
   return boost::endian::load_big_u48(stateid.other.data());
 }
 
-StateVersion allocate_stateid(Client& client) {
-  ++client.stateid_count;
-  return {.serial = client.next_stateid_serial++};
-}
-
-Status check_client_limit(int64_t count, size_t limit, bool is_transfer) {
-  const size_t effective_limit = is_transfer ? limit * StateLimits::kTransferFactor : limit;
-  return static_cast<size_t>(count) < effective_limit ? Status::kOk : Status::kNoSpc;
-}
-
 nfs::Stateid resolve_current_stateid(const Compound& compound, const nfs::Stateid& stateid,
                                      bool keep_seqid) {
   if (stateid != nfs::kCurrentStateid) return stateid;

@@ -16,13 +16,6 @@ struct NamedState {
 nfs::Stateid encode_stateid(FileId file_id, StateVersion version);
 FileId get_file_id(const nfs::Stateid& stateid);
 
-/// Returns a new version for the client and counts it against the client's limit.
-StateVersion allocate_stateid(Client& client);
-
-/// Fails with kNoSpc if the client may not have one more of what `count` counts. `is_transfer` is
-/// true for a reclaim, a delegation return or an unlock.
-Status check_client_limit(int64_t count, size_t limit, bool is_transfer);
-
 /// Replaces the special current stateid with its value, with seqid 0 unless `keep_seqid`.
 nfs::Stateid resolve_current_stateid(const Compound& compound, const nfs::Stateid& stateid,
                                      bool keep_seqid = false);

@@ -250,7 +250,7 @@ Status execute_operation(Compound& compound, const nfs::ReadDirArgs& args) {
   RANGEFS_ASSIGN_OR_RETURN(directory, store.get_metadata(compound.current.file_id));
   RANGEFS_RETURN_IF_ERROR(check_permissions(compound.caller, directory, kMayRead));
   // Attributes include filehandles, which only search permission may reveal.
-  const bool may_search = check_permissions(compound.caller, directory, kMayExecute) == Status::kOk;
+  const bool may_search = check_search_permission(compound, directory) == Status::kOk;
   const nfs::Bitmap mask = may_search
                                ? args.mask
                                : args.mask & nfs::Bitmap{nfs::Attr::kType, nfs::Attr::kFileid,

@@ -106,16 +106,14 @@ Status arbitrate_lock(Compound& compound, FileState& file, const nfs::LockArgs& 
 Status check_lock_limits(const Compound& compound, const FileState& file, const nfs::LockArgs& args,
                          const HeldLock& lock) {
   const Client& client = compound.get_client();
-  const StateLimits& limits = compound.get_server().options.limits;
   // A downgrade gives something up, as an unlock does.
   const bool is_transfer =
       args.is_reclaim || file.is_delegated_to(client) ||
       (lock.kind == LockKind::kShared && file.locks.find_covering_kind(lock.owner, lock.range));
   if (args.locker.is_new_owner) {
-    RANGEFS_RETURN_IF_ERROR(
-        check_client_limit(client.stateid_count, limits.max_stateids_per_client, is_transfer));
+    RANGEFS_RETURN_IF_ERROR(check_stateid_limit(compound.get_server(), client, is_transfer));
   }
-  return check_client_limit(client.lock_count, limits.max_locks_per_client, is_transfer);
+  return check_lock_limit(compound.get_server(), client, is_transfer);
 }
 
 /// Enters a granted request in the file's table.
@@ -129,7 +127,7 @@ void apply_lock(Compound& compound, FileState& file, const LockRequest& request,
     std::ranges::for_each(apply_downgrade(compound, request.owner, request.lock), acquire_lock);
     return;
   }
-  end_resend_window(compound.get_client());
+  record_lock_in_resend_window(compound.get_client());
   record_downgrade(compound, file, request.owner, request.lock);
   acquire_lock(request.lock);
 }
@@ -138,8 +136,7 @@ void apply_lock(Compound& compound, FileState& file, const LockRequest& request,
 /// ordinary limit can still unlock.
 Status check_unlock_limit(const Compound& compound, const FileState& file, OwnerId owner_id,
                           LockRange range) {
-  const size_t limit = compound.get_server().options.limits.max_locks_per_client;
-  if (check_client_limit(compound.get_client().lock_count, limit, true) == Status::kOk) {
+  if (check_lock_limit(compound.get_server(), compound.get_client(), true) == Status::kOk) {
     return Status::kOk;
   }
   const auto held = file.locks.list_locks(owner_id, {range.first, range.first});

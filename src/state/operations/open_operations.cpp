@@ -17,6 +17,7 @@
 #include "state/operations/operations.h"
 #include "state/recovery/grace.h"
 #include "state/session/change_reports.h"
+#include "state/session/state_limits.h"
 
 namespace rangefs {
 namespace {
@@ -186,7 +187,7 @@ StateVersion update_open_state(Compound& compound, FileState& file, Holder& hold
   if (serial) {
     holder.opens.at(*serial).version.increment_seqid();
   } else {
-    const StateVersion version = allocate_stateid(*holder.client);
+    const StateVersion version = allocate_stateid(*holder.client, args.owner.name);
     serial = version.serial;
     holder.opens[version.serial] = {.version = version, .owner = std::string{args.owner.name}};
     holder.open_serials.emplace(args.owner.name, version.serial);
@@ -211,9 +212,7 @@ Status open_file(Compound& compound, FileState& file, const FileMetadata& metada
                          args.share_deny, serial)) {
     return is_reclaim ? Status::kReclaimConflict : Status::kShareDenied;
   }
-  RANGEFS_RETURN_IF_ERROR(check_client_limit(
-      client.stateid_count, compound.get_server().options.limits.max_stateids_per_client,
-      is_transfer));
+  RANGEFS_RETURN_IF_ERROR(check_stateid_limit(compound.get_server(), client, is_transfer));
 
   nfs::OpenResult result{.change_info = target.change_info,
                          .flags = nfs::kOpenResultPosixLocks | nfs::kOpenResultPreserveUnlinked |

@@ -1,6 +1,7 @@
 // The operations that create, bind and destroy client IDs and sessions.
 
 #include "state/arbitration/access_review.h"
+#include "state/linux_compat/lock_users.h"
 #include "state/operations/operations.h"
 #include "state/recovery/call_records.h"
 #include "state/recovery/grace.h"
@@ -82,15 +83,31 @@ std::shared_ptr<Client> create_client(Compound& compound, const nfs::ExchangeIdA
   return client;
 }
 
-/// Without a certificate, any host can claim the owner and the user of `client`. So a new verifier
-/// from another address proves no restart, and must wait until the lease of `client` has expired.
-/// The library's owner is a secret, and it changes its verifier after each idle period.
-bool must_await_expiry(Compound& compound, const std::shared_ptr<Client>& client,
-                       const nfs::ExchangeIdArgs& args) {
-  return client && !client->is_write_through && client->principal == get_principal(compound) &&
-         client->principal.peer_identity.empty() && client->verifier != args.verifier &&
-         get_peer_host(client->name.address) != get_peer_host(compound.connection->peer_address) &&
-         !revoke_if_expired(*compound.context, client) && has_state(*client);
+/// Without a certificate, anybody can claim a client's owner and user. A new `verifier` counts as
+/// that client's restart only from its address, and only if it is no lock user. Otherwise the
+/// caller must wait until the client's lease or grace period has expired.
+bool must_await_expiry(Compound& compound, const std::string& owner,
+                       const nfs::Verifier& verifier) {
+  ServerState& server = compound.get_server();
+  const Principal principal = get_principal(compound);
+  const auto is_protected = [&](const ClientName& name, std::optional<nfs::Verifier> expected) {
+    return expected && *expected != verifier &&
+           (get_peer_host(name.address) != get_peer_host(compound.connection->peer_address) ||
+            is_lock_user(server, owner, principal));
+  };
+  if (const auto absent = server.absent_clients.find({owner, principal});
+      absent != server.absent_clients.end() &&
+      is_protected(absent->second->name, absent->second->verifier)) {
+    return true;
+  }
+  const auto holds_lease = [&](const std::shared_ptr<Client>& client) {
+    return client && client->principal == principal &&
+           is_protected(client->name, client->get_identifying_verifier()) &&
+           !revoke_if_expired(*compound.context, client) && has_state(*client);
+  };
+  const auto record = server.owners.find(owner);
+  return record != server.owners.end() &&
+         (holds_lease(record->second.confirmed) || holds_lease(record->second.fenced));
 }
 
 /// Fails if a client with `owner` has yet to return after the server's restart. With its `uid`, the
@@ -117,9 +134,7 @@ NfsResult<std::shared_ptr<Client>> select_client(Compound& compound,
     if (confirmed->verifier != args.verifier) return Failure{Status::kNotSame};
     return confirmed;
   }
-  if (iterator != server.owners.end() &&
-      (must_await_expiry(compound, confirmed, args) ||
-       must_await_expiry(compound, iterator->second.fenced, args))) {
+  if (must_await_expiry(compound, std::string{args.owner}, args.verifier)) {
     return Failure{Status::kDelay};
   }
   if (is_same_principal) {
@@ -220,7 +235,11 @@ Status execute_operation(Compound& compound, const nfs::CreateSessionArgs& args)
   RANGEFS_ASSIGN_OR_RETURN(back_channel,
                            negotiate_channel(args.back_channel, kMaxCallbackSlotCount));
   if (fore_channel.max_requests == 0 || fore_channel.max_operations == 0) return Status::kInval;
-  if (!client->is_confirmed) confirm_client(*compound.context, client);
+  if (!client->is_confirmed) {
+    // The client that this one replaces may have got a lock since the EXCHANGE_ID.
+    if (must_await_expiry(compound, client->name.owner, client->verifier)) return Status::kDelay;
+    confirm_client(*compound.context, client);
+  }
 
   const std::scoped_lock client_lock{client->mutex};
   if (client->is_revoked) return Status::kStaleClientid;

@@ -149,9 +149,10 @@ void start_grace(ServerState& server) {
   for (const ClientRecord& record : records.clients) {
     server.next_record_id = std::max(server.next_record_id.load(), record.record_id + 1);
     StoredIdentity identity;
-    const bool is_readable = XdrReader{record.identity}(identity) &&
-                             (identity.version == StoredIdentity::kVersion ||
-                              identity.version == StoredIdentity::kFencedVersion);
+    XdrReader reader{record.identity};
+    const bool is_readable =
+        reader(identity) && (identity.version == StoredIdentity::kVersion ||
+                             identity.version == StoredIdentity::kFencedVersion);
     const bool is_restore_record = record.identity == kRestoreRecordIdentity;
     is_restored |= is_restore_record;
     if (!is_restore_record && record.file_ids.empty() && !wildcards.contains(record.record_id) &&
@@ -164,6 +165,8 @@ void start_grace(ServerState& server) {
     // Nobody can reclaim or resend after a restore, so its files stay readable.
     FileAccessMap files = is_restore_record ? FileAccessMap{} : load_recorded_files(server, record);
     has_files_in_grace |= !files.empty();
+    std::optional<nfs::Verifier> verifier{std::in_place};
+    if (!is_readable || !reader(*verifier)) verifier.reset();
     for (const auto& [file_id, access] : files) {
       add_grace_reference(server, *server.files.lock_file(file_id));
     }
@@ -174,7 +177,8 @@ void start_grace(ServerState& server) {
                      {.owner = identity.owner, .host = identity.host, .address = identity.address},
                      std::move(files),
                      std::move(wildcards[record.record_id]),
-                     identity.version == StoredIdentity::kFencedVersion}));
+                     identity.version == StoredIdentity::kFencedVersion,
+                     verifier}));
   }
   load_file_records(server, records);
   if (has_files_in_grace && is_group_primary(server)) {
@@ -207,6 +211,9 @@ void adopt_recovery(ServerState& server, const std::shared_ptr<Client>& client) 
   const std::scoped_lock lock{client->mutex};
   client->recovery = std::move(node.mapped());
   client->record_id = client->recovery->record_id;
+  if (client->recovery->verifier != client->get_identifying_verifier()) {
+    record_fence_state(server, *client);  // Stores the whole identity.
+  }
   client->min_lease_expiry = server.grace_end;
   renew_lease(server, *client);
   client->reclaim_time = server.get_lease_time();

@@ -17,6 +17,7 @@ uint64_t encode_entry(FileId file_id, uint32_t access) {
 
 LogPosition put_identity(ServerState& server, const Client& client) {
   const bool may_reclaim = !client.is_fenced && client.unconfirmed_revocations.empty();
+  const auto verifier = client.get_identifying_verifier();
   return server.store.put_client_record(
       client.record_id,
       encode_xdr(StoredIdentity{
@@ -24,7 +25,8 @@ LogPosition put_identity(ServerState& server, const Client& client) {
           .owner = client.name.owner,
           .principal = client.principal,
           .host = client.name.host,
-          .address = client.name.address}));
+          .address = client.name.address}) +
+          (verifier ? encode_xdr(*verifier) : ""));
 }
 
 /// The access that the client had on the file before the restart, or null.

@@ -9,7 +9,8 @@
 
 namespace rangefs {
 
-/// The `identity` of a ClientRecord. Part of the on-disk format.
+/// The `identity` of a ClientRecord. The client's identifying verifier follows, if it has one, and
+/// releases before 0.4.0 ignore it. Part of the on-disk format.
 struct StoredIdentity {
   static constexpr uint32_t kVersion = 1;
   /// The same fields, of a client that may not reclaim. Earlier releases take it for unreadable,

@@ -26,22 +26,35 @@ LinkIndex::Links LinkIndex::copy_links(FileId file_id) const {
   return entry == shard.links_by_file.end() ? Links{} : entry->second;
 }
 
-void LinkIndex::visit_paths(FileId file_id, const std::function<bool(std::string)>& visit) const {
+void LinkIndex::visit_paths(FileId file_id, std::optional<size_t> max_size,
+                            const std::function<bool(std::string)>& visit) const {
   if (file_id == kRootFileId) return static_cast<void>(visit("/"));
-  for (const Link& link : copy_links(file_id)) {
+  const Links links = copy_links(file_id);
+  absl::flat_hash_map<FileId, std::string> cached_paths;
+  for (const Link& link : links) {
     // Built backwards, so that the time is linear in the length.
-    std::string path{link.name.rbegin(), link.name.rend()};
+    std::string suffix = std::string{link.name.rbegin(), link.name.rend()} + '/';
+    std::vector<std::pair<FileId, size_t>> suffix_sizes;
     FileId directory_id = link.directory_id;
-    while (directory_id != kRootFileId) {
+    while (directory_id != kRootFileId && !cached_paths.contains(directory_id)) {
       const Links parents = copy_links(directory_id);
       if (parents.empty()) break;
+      if (max_size && links.size() > 1) suffix_sizes.emplace_back(directory_id, suffix.size());
       // A rename adds the new link before it removes the old one.
-      path.append("/").append(parents.back().name.rbegin(), parents.back().name.rend());
+      suffix.append(parents.back().name.rbegin(), parents.back().name.rend()).append("/");
       directory_id = parents.back().directory_id;
     }
-    if (directory_id != kRootFileId) continue;
-    path += '/';
-    if (!visit({path.rbegin(), path.rend()})) return;
+    const auto cached = cached_paths.find(directory_id);
+    if (directory_id != kRootFileId && cached == cached_paths.end()) continue;
+    std::string path = cached == cached_paths.end() ? "" : cached->second;
+    path.append(suffix.rbegin(), suffix.rend());
+    if (max_size) {
+      for (const auto& [ancestor_id, suffix_size] : suffix_sizes) {
+        cached_paths[ancestor_id] = path.substr(0, std::min(*max_size, path.size() - suffix_size));
+      }
+      path.resize(std::min(*max_size, path.size()));
+    }
+    if (!visit(std::move(path))) return;
   }
 }
 

@@ -16,7 +16,8 @@ class LinkIndex {
   void add_link(FileId file_id, FileId directory_id, std::string_view name);
   void remove_link(FileId file_id, FileId directory_id, std::string_view name);
   /// See `Store::visit_paths`.
-  void visit_paths(FileId file_id, const std::function<bool(std::string)>& visit) const;
+  void visit_paths(FileId file_id, std::optional<size_t> max_size,
+                   const std::function<bool(std::string)>& visit) const;
 
  private:
   struct Link {

@@ -109,8 +109,9 @@ class LogStoreImpl final : public LogStore {
   [[nodiscard]] StoreResult<std::string> read_symlink(FileId file_id) const override {
     return state_.files.read_symlink(file_id);
   }
-  void visit_paths(FileId file_id, const std::function<bool(std::string)>& visit) const override {
-    state_.files.get_links().visit_paths(file_id, visit);
+  void visit_paths(FileId file_id, std::optional<size_t> max_size,
+                   const std::function<bool(std::string)>& visit) const override {
+    state_.files.get_links().visit_paths(file_id, max_size, visit);
   }
 
   [[nodiscard]] StoreStatistics get_statistics() const override {

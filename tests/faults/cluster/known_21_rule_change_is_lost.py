@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """A reloaded rule is lost with etcd's data and its member, so the older rule applies.
 
-With --control both are lost 4 s after the reload.
+With --control both are lost 4 s after the reload. With --etcd-outage etcd is lost before it.
 """
 
 import shutil
+import sys
 import time
 
 from cluster_harness import IS_CONTROL, run_scenario
@@ -16,6 +17,8 @@ def check_rules(cluster):
         publisher.settings_path.write_text(
             f'[[client]]\nnetwork = "127.0.0.0/8"\nread_only = {is_read_only}\n'
         )
+        if "--etcd-outage" in sys.argv and delay_seconds == 0:
+            cluster.stop_etcd()
         publisher.run_admin("reload").check_returncode()
         time.sleep(delay_seconds)
     publisher.stop_server()

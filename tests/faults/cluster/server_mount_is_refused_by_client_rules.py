@@ -5,14 +5,34 @@ refused.
 The root group's primary has `--mount` and one rule, for a desktop network. A program on that mount
 opens a file in group east. With --failover it instead holds a lock in the root group across a
 switchover. With --control there is no rule. --separate-secrets gives east its own group secret.
+With --unlisted-host, connections to east come from an address that allow_network omits.
 """
 
+import contextlib
 import pathlib
 import signal
+import socket
+import struct
+import subprocess
 import sys
 import time
 
 from cluster_harness import IS_CONTROL, run_scenario, wait_until
+
+SOURCE_ADDRESS_COMMANDS = """
+ip address add 192.0.2.1/32 dev lo
+nft 'table ip nat { chain postrouting { type nat hook postrouting priority 100;
+  ip daddr 127.0.2.0/24 tcp dport 2049 snat to 192.0.2.1; }; }'
+"""
+NULL_CALL = struct.pack(">11I", 0x80000028, 1, 0, 2, 100003, 4, 0, 0, 0, 0, 0)
+
+
+def is_answered_without_key(member):
+    with contextlib.suppress(ConnectionError):
+        with socket.create_connection((member.host, 2049), 30) as stream:
+            stream.sendall(NULL_CALL)
+            return bool(stream.recv(1))
+    return False
 
 
 def check_server_mount(cluster):
@@ -29,6 +49,8 @@ def check_server_mount(cluster):
     mount_point = cluster.directory / "server-mount"
     mount_point.mkdir()
     cluster.mount_points.append(mount_point)
+    if "--unlisted-host" in sys.argv:
+        subprocess.run(["sh", "-ec", SOURCE_ADDRESS_COMMANDS], check=True)
     member.stop_server(signal.SIGTERM)
     member.extra_arguments = [f"--mount={mount_point}"]
     member.start_server()
@@ -55,6 +77,9 @@ def check_server_mount(cluster):
         actual = program.try_source(
             f"os.write(os.open('{mount_point}/east/ledger', os.O_RDWR | os.O_CREAT), b'record')"
         )
+    if "--unlisted-host" in sys.argv:
+        if is_answered_without_key(cluster.groups["east"].wait_for_primary()):
+            return False, "that host gets nothing without the key", "a NULL call was answered"
     return actual == "6", "a write of 6 bytes", actual
 
 

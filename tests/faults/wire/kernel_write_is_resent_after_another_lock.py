@@ -3,7 +3,10 @@
 
 A raw client sends what Linux does: it reclaims the open but not the dead program's lock. Another
 program on that host gets a lock before the write is resent. --control leaves that lock out.
+With --guard-file the next holder guards its write with that same lock, in another file.
 """
+
+import sys
 
 import wire_format as wire
 from harness import IS_CONTROL, Server, run_scenario
@@ -25,8 +28,12 @@ def check_resent_write() -> tuple[bool, str, str]:
         kernel.complete_reclaim()
 
         holder = server.connect_client(1001).open_file(b"ledger")
-        holder.acquire_lock(RECORD)
+        uses_guard = "--guard-file" in sys.argv
+        locked = holder.client.open_file(b"guard", create=True) if uses_guard else holder
+        locked.acquire_lock(RECORD)
         holder.write_data(0, b"new")
+        if uses_guard:
+            locked.release_lock(RECORD)
         if not IS_CONTROL:
             kernel.open_file(b"guard", create=True).acquire_lock(RECORD)
         reply = file.call(wire.build_write(file.stateid, 0, b"old"))

@@ -8,7 +8,7 @@ import contextlib
 import socket
 
 from harness import IS_CONTROL, Server, run_scenario
-from nfs_client import UnexpectedStatus
+from nfs_client import Client, UnexpectedStatus
 import wire_format as wire
 
 OWNER = b"Linux NFSv4.2 desktop-17"
@@ -23,8 +23,11 @@ def check_grace() -> tuple[bool, str, str]:
         server.start()
         connect = socket.create_connection
         socket.create_connection = lambda peer, timeout: connect(peer, timeout, ("127.0.0.2", 0))
-        with contextlib.suppress(UnexpectedStatus):
-            server.connect_client(0, b"Linux NFSv4.2 guest" if IS_CONTROL else OWNER)
+        with contextlib.suppress(UnexpectedStatus, TimeoutError):
+            other = Client(server.port, 0.5)  # Retries NFS4ERR_DELAY for 3 s.
+            other._owner = b"Linux NFSv4.2 guest" if IS_CONTROL else OWNER
+            other.establish_session()
+            other.complete_reclaim()
         report = server.run_admin("grace", "--json").stdout
         return "desktop-17" in report, "the server still waits for desktop-17", report
 

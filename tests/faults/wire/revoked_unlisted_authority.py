@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Revoking an authority that is not in tls_ca does not end the trust in a listed one below it.
 
+The server must refuse to start without that certificate, which is then appended to tls_crl.
 The control lists the revoked authority too.
 """
 
@@ -26,6 +27,15 @@ def check_revocation() -> tuple[bool, str, str]:
     server = Server("--log-size-mib", "32")
     server.write_config(create_tls_config(server.directory) + 'tls_crl = "crl.pem"\n')
     subprocess.run(["sh", "-ec", COMMANDS], cwd=server.directory, check=True, capture_output=True)
+    if not IS_CONTROL:
+        try:
+            server.start()
+        except RuntimeError as error:
+            if "append the certificate of CN=middle" not in str(error):
+                raise
+            with open(server.directory / "crl.pem", "a") as lists:
+                lists.write((server.directory / "middle.pem").read_text())
+        server.kill()
     with server:
         try:
             server.connect_client(port=start_tls_proxy(server.directory, "laptop", server.port))

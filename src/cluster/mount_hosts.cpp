@@ -1,0 +1,65 @@
+#include "cluster/mount_hosts.h"
+
+#include <nlohmann/json.hpp>
+
+#include "net/mount_key.h"
+
+namespace rangefs {
+namespace {
+
+struct GroupMounts {
+  std::string public_key;
+  std::map<std::string, std::vector<std::string>> addresses;  ///< By member with a mount.
+  bool operator==(const GroupMounts&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GroupMounts, public_key, addresses)
+
+using MountsByGroup = std::map<std::string, GroupMounts>;
+
+EtcdClient::Result<MountsByGroup> decode_mounts(const EtcdClient::Entry& entry) try {
+  return entry ? nlohmann::json::parse(entry->value).get<MountsByGroup>() : MountsByGroup{};
+} catch (const nlohmann::json::exception& error) {
+  return tl::make_unexpected(error.what());
+}
+
+MountHosts collect_hosts(const MountsByGroup& groups) {
+  MountHosts hosts;
+  for (const auto& [group_name, mounts] : groups) {
+    if (!mounts.addresses.empty()) hosts.public_keys.push_back(mounts.public_key);
+    for (const auto& [member_name, addresses] : mounts.addresses) {
+      for (const std::string& text : addresses) {
+        if (const auto address = IpNetwork::parse(text)) hosts.addresses.push_back(*address);
+      }
+    }
+  }
+  return hosts;
+}
+
+}  // namespace
+
+EtcdClient::Result<MountHosts> exchange_mount_hosts(EtcdClient& etcd, const GroupConfig& group,
+                                                    const MountHostRole& role) {
+  const std::string key = "/mount-hosts/" + group.root_group;
+  const auto entry = etcd.get_entry(key);
+  auto groups = entry.and_then(decode_mounts);
+  if (!groups) return tl::make_unexpected(groups.error());
+
+  GroupMounts& own = (*groups)[group.name];
+  const GroupMounts published = own;
+  const std::string public_key = MountKey{derive_mount_secret(group.secret)}.get_public_key();
+  if (own.public_key != public_key && (own.addresses.empty() ? role.has_mount : role.is_primary)) {
+    own = {.public_key = public_key};
+  }
+  own.addresses.erase(role.member_name);
+  if (role.has_mount && own.public_key == public_key) {
+    auto addresses = list_interface_addresses();
+    if (!addresses) return tl::make_unexpected(addresses.error().message);
+    own.addresses[role.member_name] = std::move(*addresses);
+  }
+  if (own == published) return collect_hosts(*groups);
+  return etcd.compare_and_swap(key, *entry, nlohmann::json(*groups).dump())
+      .and_then(decode_mounts)
+      .map(collect_hosts);
+}
+
+}  // namespace rangefs

@@ -1,0 +1,22 @@
+#pragma once
+
+// Tells every server of a cluster the public keys and the addresses of the others' mounts. They are
+// one JSON value in etcd, which each member restores. Reading it gives no access.
+
+#include "access/access_control.h"
+#include "replication/driver/etcd_client.h"
+#include "replication/driver/group_config.h"
+
+namespace rangefs {
+
+struct MountHostRole {
+  std::string member_name;
+  bool has_mount = false;
+  bool is_primary = false;  ///< Only a primary replaces the key of an earlier group secret.
+};
+
+/// Updates this member's entry, and returns those of all members.
+EtcdClient::Result<MountHosts> exchange_mount_hosts(EtcdClient& etcd, const GroupConfig& group,
+                                                    const MountHostRole& role);
+
+}  // namespace rangefs
