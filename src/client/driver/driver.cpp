@@ -29,6 +29,8 @@ constexpr Duration kFailoverTimeout = 1400ms;
 constexpr Duration kTimerPostponement = 300ms;
 constexpr Duration kShutdownTimeout = 2s;
 constexpr Duration kThreadRetryDelay = 100ms;
+/// For this long, the background thread serves no other replica group.
+constexpr Duration kBackgroundConnectTimeout = 500ms;
 /// Room for the largest record behind the start of another. Only the pages in use are resident.
 constexpr size_t kReceiveBufferSize = 2 * (kRecordMarkerSize + kMaxRecordSize);
 constexpr size_t kMaxReceiveSize = kReceiveBufferSize / 2;
@@ -199,6 +201,7 @@ struct Driver::Channel final : CoreEffects {
   std::thread connector_thread;
   bool is_connecting = false;
   bool is_thread_failure_reported = false;
+  bool needs_background_connect = false;  ///< `connector_thread` could not be started.
   uint64_t published_message_count = 0;
   std::shared_ptr<Connection> connection;
   ClientCore core;
@@ -477,6 +480,30 @@ void Driver::detach_connection(Channel& channel) {
   connection->stream.shut_down();
 }
 
+void Driver::reconnect_channel(Channel& channel, bool has_state, TimePoint deadline) {
+  const auto report_error = [&](const std::string& message) {
+    Lock lock{mutex_};
+    if (is_stopping_) return;
+    channel.report_event({.file = {.group_index = channel.index}, .detail = message});
+    // The background thread runs the event, so that this one keeps trying.
+    arm_timer(TimePoint{});
+  };
+  // The group may have moved to other addresses since they were listed.
+  const auto refresh_addresses = [&] {
+    const Lock lock{mutex_};
+    if (is_shutting_down_ || channel.index == 0) return;
+    referrals.refresh_group_servers(BootClock::now(), channel.index);
+    arm_timer(TimePoint{});
+  };
+  Result<Stream> stream =
+      channel.connector.connect(deadline, has_state, report_error, refresh_addresses);
+  Lock lock{mutex_};
+  channel.is_connecting = false;
+  if (is_stopping_) return;
+  if (stream) attach_connection(channel, std::move(*stream));
+  apply_effects(lock);
+}
+
 void Driver::start_reconnect(Channel& channel) {
   channel.is_connecting = true;
   if (channel.index > 0) channel.connector.expire_endpoints();
@@ -485,27 +512,7 @@ void Driver::start_reconnect(Channel& channel) {
   Result<std::thread> thread =
       start_thread([this, &channel, previous, has_state = channel.core.has_open_files()] {
         if (previous->joinable()) previous->join();
-        const auto report_error = [&](const std::string& message) {
-          Lock lock{mutex_};
-          if (is_stopping_) return;
-          channel.report_event({.file = {.group_index = channel.index}, .detail = message});
-          // The background thread runs the event, so that this one keeps trying.
-          arm_timer(TimePoint{});
-        };
-        // The group may have moved to other addresses since they were listed.
-        const auto refresh_addresses = [&] {
-          const Lock lock{mutex_};
-          if (is_shutting_down_ || channel.index == 0) return;
-          referrals.refresh_group_servers(BootClock::now(), channel.index);
-          arm_timer(TimePoint{});
-        };
-        Result<Stream> stream =
-            channel.connector.connect(TimePoint::max(), has_state, report_error, refresh_addresses);
-        Lock lock{mutex_};
-        channel.is_connecting = false;
-        if (!stream || is_stopping_) return;
-        attach_connection(channel, std::move(*stream));
-        apply_effects(lock);
+        reconnect_channel(channel, has_state, TimePoint::max());
       });
   channel.connector_thread = std::move(thread ? *thread : *previous);
   const bool was_reported = std::exchange(channel.is_thread_failure_reported, !thread);
@@ -516,7 +523,7 @@ void Driver::start_reconnect(Channel& channel) {
   }
   channel.core.execute(BootClock::now(), [&channel](CoreState& core) {
     core.timers.add_timer(core.now + kThreadRetryDelay,
-                          [&channel] { channel.is_connecting = false; });
+                          [&channel] { channel.needs_background_connect = true; });
   });
 }
 
@@ -557,7 +564,17 @@ void Driver::wake_waiter(Waiter& waiter) {
 void Driver::run_background_thread() {
   pthread_setname_np(pthread_self(), "rangefs-client");
   Lock lock{mutex_};
-  while (!is_stopping_) poll_events(lock, background_epoll_.get());
+  while (!is_stopping_) {
+    poll_events(lock, background_epoll_.get());
+    for (size_t index = 0; index < channels_.size() && !is_stopping_; ++index) {
+      Channel& channel = *channels_[index];
+      if (!std::exchange(channel.needs_background_connect, false)) continue;
+      const bool has_state = channel.core.has_open_files();
+      lock.unlock();
+      reconnect_channel(channel, has_state, BootClock::now() + kBackgroundConnectTimeout);
+      lock.lock();
+    }
+  }
 }
 
 void Driver::poll_events(Lock& lock, int epoll) {

@@ -169,6 +169,8 @@ class Driver final : private GroupSet {
   void attach_connection(Channel& channel, Stream stream);
   void detach_connection(Channel& channel);
   void start_reconnect(Channel& channel);
+  /// Blocks. The mutex must not be held.
+  void reconnect_channel(Channel& channel, bool has_state, TimePoint deadline);
   [[nodiscard]] uint32_t get_group_count() const override { return channels_.size(); }
   Result<uint32_t> find_or_add_group(const std::vector<std::string>& servers) override;
   void replace_group_servers(uint32_t group_index,
