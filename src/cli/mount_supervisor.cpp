@@ -193,7 +193,18 @@ void MountSupervisor::report_mount_exit(int wait_status) const {
 }
 
 bool MountSupervisor::unmount_if_unused() {
+  constexpr int kMaxAttemptCount = 40;
+  constexpr std::chrono::milliseconds kRetryInterval{50};
   thread_ = {};
+  // Any call in progress makes the mount busy, such as a statx by the starting mount process.
+  for (int attempt_count = 1; !try_unmount(); ++attempt_count) {
+    if (attempt_count == kMaxAttemptCount) return false;
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+  return true;
+}
+
+bool MountSupervisor::try_unmount() const {
   if (umount2(options_.mountpoint.c_str(), 0) == 0) return true;
   if (errno != EPERM) return false;
   const auto pid = spawn_process("fusermount3", {"fusermount3", "-u", options_.mountpoint},

@@ -34,6 +34,7 @@ class MountSupervisor {
   bool unmount_if_unused();
 
  private:
+  [[nodiscard]] bool try_unmount() const;
   explicit MountSupervisor(MountSupervisorOptions options) : options_(std::move(options)) {}
 
   void run_supervisor(const std::stop_token& stop_token);

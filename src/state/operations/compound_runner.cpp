@@ -257,6 +257,9 @@ void handle_call(EventContext& context, const std::shared_ptr<Connection>& conne
   compound->context = &context;
   compound->connection = connection;
   ReplyHeader reply_header = authenticate_call(call, *compound);
+  if (!connection->access.refusal.empty() && call.procedure == kCompoundProcedure) {
+    apply_refused_unlock(*compound, reader);
+  }
   const bool is_compound = reply_header.is_success() && call.procedure == kCompoundProcedure;
   nfs::CompoundHeader header;
   if (is_compound && (!reader(header) || header.tag.size() > kMaxTagSize)) {

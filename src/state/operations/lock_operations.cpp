@@ -14,6 +14,7 @@
 #include "state/operations/operations.h"
 #include "state/recovery/grace.h"
 #include "state/recovery/restore_marks.h"
+#include "state/session/sessions.h"
 
 namespace rangefs {
 namespace {
@@ -153,6 +154,27 @@ const Client* find_remaining_reader(const FileState& file, LockRange range) {
   return file.lock_owners.at(held->owner).holder->client.get();
 }
 
+Status release_range(Compound& compound, const nfs::Stateid& stateid, LockRange range,
+                     bool has_reply) {
+  ServerState& server = compound.get_server();
+  const LockedFile file = server.files.lock_file(compound.current.file_id);
+  RANGEFS_ASSIGN_OR_RETURN(state,
+                           find_state(compound, *file, resolve_current_stateid(compound, stateid)));
+  if (state.lock == nullptr) return Status::kBadStateid;
+  RANGEFS_RETURN_IF_ERROR(check_unlock_limit(compound, *file, state.lock->owner_id, range));
+  change_locks(server, *file, compound.get_client(),
+               [&](LockTable& locks) { locks.release_lock(state.lock->owner_id, range); });
+  if (has_reply) {
+    state.lock->version.increment_seqid();
+    reply_stateid(compound, state.lock->version);
+  }
+  if (file->stale_pages) record_lock_request(compound, *file, state.lock->owner_id, false);
+  if (!file->lock_waiters.empty()) {
+    wake_lock_waiters(*compound.context, *file, range, find_remaining_reader(*file, range));
+  }
+  return Status::kOk;
+}
+
 }  // namespace
 
 Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
@@ -241,21 +263,27 @@ Status execute_operation(Compound& compound, const nfs::LockUArgs& args) {
     continue_when_durable(compound, make_wake_callback(compound));
     return kSuspended;
   }
-  const LockedFile file = server.files.lock_file(compound.current.file_id);
-  RANGEFS_ASSIGN_OR_RETURN(
-      state, find_state(compound, *file, resolve_current_stateid(compound, args.stateid)));
-  if (state.lock == nullptr) return Status::kBadStateid;
-  RANGEFS_RETURN_IF_ERROR(check_unlock_limit(compound, *file, state.lock->owner_id, lock.range));
-  change_locks(server, *file, compound.get_client(),
-               [&](LockTable& locks) { locks.release_lock(state.lock->owner_id, lock.range); });
-  state.lock->version.increment_seqid();
-  reply_stateid(compound, state.lock->version);
-  if (file->stale_pages) record_lock_request(compound, *file, state.lock->owner_id, false);
-  if (!file->lock_waiters.empty()) {
-    wake_lock_waiters(*compound.context, *file, lock.range,
-                      find_remaining_reader(*file, lock.range));
+  return release_range(compound, args.stateid, lock.range, /*has_reply=*/true);
+}
+
+void apply_refused_unlock(Compound& compound, XdrReader reader) {
+  const auto read_operation = [&]<typename Args>(Args& args) {
+    return reader.read_value<nfs::Op>() == Args::kOp && reader(args);
+  };
+  nfs::CompoundHeader header;
+  nfs::SequenceArgs sequence;
+  nfs::PutFhArgs put_file;
+  nfs::LockUArgs unlock;
+  if (!reader(header) || !read_operation(sequence) || !read_operation(put_file) ||
+      !read_operation(unlock)) {
+    return;
   }
-  return Status::kOk;
+  compound.session = find_session(compound.get_server(), sequence.session_id, *compound.connection);
+  const auto range = LockRange::from_length(unlock.offset, unlock.length);
+  if (range && compound.session && compound.get_client().is_linux &&
+      execute_operation(compound, put_file) == Status::kOk) {
+    static_cast<void>(release_range(compound, unlock.stateid, *range, /*has_reply=*/false));
+  }
 }
 
 }  // namespace rangefs

@@ -110,6 +110,11 @@ RANGEFS_OPERATIONS_WITHOUT_FILE(RANGEFS_DECLARE_OPERATION)
 RANGEFS_OPERATIONS_ON_FILE(RANGEFS_DECLARE_OPERATION)
 #undef RANGEFS_DECLARE_OPERATION
 
+/// For a compound, at `reader`, that the client's rule refuses. Linux forgets a lock even if its
+/// LOCKU fails, and would renew it for ever once it has a rule again. So this releases the range,
+/// without using the slot, renewing the lease or advancing the stateid.
+void apply_refused_unlock(Compound& compound, XdrReader reader);
+
 /// Frees the slot that SEQUENCE took, caches the reply and extends the lease.
 void release_slot(Compound& compound);
 
