@@ -11,5 +11,5 @@
 
 **Cost.** Such keys and files must be replaced.
 
-**Open.** The revocation of an authority that is not in `tls_ca` does not reach the listed ones below it: without its
-certificate, the server does not know its serial number.
+**Open.** A certificate with a compressed EC point is refused (9.9). The handshake runs in GnuTLS, which must parse the
+peer's key to check its signature. A fix means moving the handshake back to OpenSSL, and was not attempted.

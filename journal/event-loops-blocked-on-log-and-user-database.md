@@ -13,5 +13,4 @@ data races at shutdown.
 
 **Tests.** `wire/blocked_log_stops_service`, `wire/blocked_user_database_stops_service`.
 
-**Cost.** Log messages past 16 MiB are dropped and counted. During an outage of the user database, an ordinary local
-user cannot open a TCP connection, so one that has lost its connection can lose its lease. A reload still waits.
+**Cost.** Log messages past 16 MiB are dropped and counted.

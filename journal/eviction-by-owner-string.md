@@ -13,7 +13,3 @@ A recorded owner is reserved for its principal during grace. Reports omit the wh
 `wire/admin_shows_kernel_client_secret`, `ClientRetentionTest.RestartAtAnotherAddressWaitsForTheLease`.
 
 **Cost.** A kernel client that crashes and returns at another address waits for up to one lease.
-
-**Open.** Without TLS, another host can still take the recovery record after a server restart
-(`wire/other_host_takes_recovery_record`). The record has no verifier, and a check of the address would cost a
-client that has moved its locks.

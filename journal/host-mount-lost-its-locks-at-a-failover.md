@@ -16,5 +16,4 @@ access.
 `group/earlier_host_mount_blocks_conversion`, `group/wrong_mount_key_is_refused`,
 `cluster/server_mount_is_refused_by_client_rules`
 
-**Cost.** The mount encrypts its traffic to other members. In a cluster with rules, the groups need one
-secret. A mount that 0.3.0 started must be remounted.
+**Cost.** The mount encrypts its traffic to other members. A mount that 0.3.0 started must be remounted.

@@ -18,6 +18,8 @@ shared. The owner's next exclusive lock erases it.
 **Cost.** All replies wait for one log sync at a kernel client's downgrade, and for one when its record is erased. Not
 timed.
 
-**Unexplained.** With Linux 6.12 the original script passed four of five runs after the fix. In the other, beside a
-build and 15 other scripts, the guest's downgrade had not returned when the guest ended after about 3 minutes. No log of
-the server or the guest was kept, so the cause is unknown (10.3).
+**A hang of the script.** With Linux 6.12 the original script hung in one of five runs on a busy host. The cause is in the
+script: its proxy discards replies until the script has seen the new server start. If the guest reconnects sooner, its first
+reply is discarded on a connection that stays open, and Linux does not resend on such a connection. With a pause of 5 s at
+that point, the proxy discarded NFS4ERR_BADSESSION and the guest hung until its timeout, as in that run. With the same pause and
+the proxy switched before the start, the script passed.

@@ -19,9 +19,6 @@ two leases without a lock. With it, a refused reclaim of an open gets NFS4ERR_IO
 granted reclaim, the client has a resend window in which an unlocked write fails if another client has locked or
 rewritten the bytes.
 
-**Still open.** The window ends at the first new lock of that host. If another program there gets a lock before the
-resend leaves, the resend is accepted. The request has nothing that tells it from a new write.
-
 **Tests.** `LinuxRecoveryTest`, `RevokedClientNeitherResendsItsWritesNorReclaimsItsLock`. The three original scripts
 pass with Linux 6.12.
 

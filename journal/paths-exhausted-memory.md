@@ -11,5 +11,4 @@ whole path of every file.
 
 **Tests.** `wire/path_list_memory`, `wire/deep_tree_check_memory`.
 
-**Cost.** The audit log omits the middle of a longer path. A rule with `paths` still visits each link until one
-permits writing, so the time of that check grows with links times depth.
+**Cost.** The audit log omits the middle of a longer path.

@@ -17,3 +17,6 @@ restores its rule.
 **Tests.** The fault case 4.7 `privilege_drop_prevents_reclaim`.
 
 **Cost.** None.
+
+**No fix exists for the lost lock.** After a restart, the server knows only the owner of the new socket, who is no longer the
+user of the session. Accepting the claim would let an ordinary user of the host act as another one.

@@ -11,4 +11,8 @@ again every 100 ms, and deadlock detection starts at the next long wait.
 
 **Tests.** The fault case 4.7 `abort_at_thread_limit`.
 
-**Cost.** None. A process that stays at its limit for a lease can still lose its locks, and is told so.
+**Second fix.** A process that stayed at its limit still lost its locks. Now the background thread connects when no thread can
+be started, for 0.5 s at a time (`library/thread_limit_prevents_reclaim`). A spare thread would have doubled the threads of
+every client.
+
+**Cost.** At the limit, renewals and recalls of other replica groups wait for each attempt.

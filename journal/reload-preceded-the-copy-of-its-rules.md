@@ -12,3 +12,7 @@ for that for up to 5 s, and reports `rules_copied`.
 
 **Cost.** The command waits for up to three polls in a group. Members of 0.3.0 confirm nothing. SIGHUP has no reply,
 and so does not wait.
+
+**No fix exists for the rest.** If the publisher's disk and etcd are lost before any other server has the rules, no copy of
+them exists. The publisher could keep the old rules until they are copied, but then no client could be shut out during an outage
+of etcd. `--etcd-outage` is the open case.

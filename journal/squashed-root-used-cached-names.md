@@ -12,6 +12,3 @@ for callers with user or group 0.
 
 **Cost.** Each name in such a directory costs a FUSE request, and root a round trip. Entries that the kernel cached
 before a `chmod` serve root for up to 0.3 s more.
-
-**Open.** A parent's mode does not protect a volume in another group. An earlier attempt opened a private directory
-and was reverted; that needs a protocol change.

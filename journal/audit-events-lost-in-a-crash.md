@@ -1,0 +1,10 @@
+# A crash loses the last audit events (9.10)
+
+**Found by** earlier work. With a blocked write of `audit.log` and SIGKILL, a removal survived and its event did not.
+
+**Cause.** Another thread writes the events, and syncs them once a second. No reply waits for it.
+
+**Not attempted.** Waiting before the reply would not suffice, because the change is durable by then. The event would have to be
+part of the change's log record, which changes the log and the replication protocol.
+
+**Test.** `wire/crash_loses_audit_event` stays open.
