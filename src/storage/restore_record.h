@@ -28,6 +28,9 @@ struct StoredRestoreMark {
   FileId file_id = 0;
 };
 
+/// Starts with `kRestoreClientName`, the whole name of a restore of 0.3.0, which erases no marks.
+inline constexpr std::string_view kMarkingRestoreClientName = "rangefs restore-v2";
+
 /// The partly restored file, if `identity` is a mark.
 inline std::optional<FileId> decode_restore_mark(std::string_view identity) {
   StoredRestoreMark mark;

@@ -215,7 +215,7 @@ IoResult<> receive_from_server(const fs::path& data_directory, const BackupReque
   auto listener = listen_on({.unix_path = socket_path});
   if (!listener) return make_io_error(IoErrorKind::kIo, "{}", listener.error().message);
   chmod(socket_path.c_str(), 0666);  // The server may be another user. The directory is private.
-  AdminJson arguments = {{"socket_id", socket_id}};
+  AdminJson arguments = {{"socket_id", socket_id}, {"reads_restore_marks", true}};
   if (request.snapshot_name) arguments["snapshot"] = *request.snapshot_name;
   if (request.base) arguments["base"] = absl::BytesToHexString(encode_value(*request.base));
   if (request.base_epoch_start) arguments["base_epoch_start"] = *request.base_epoch_start;

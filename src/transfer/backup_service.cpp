@@ -21,7 +21,7 @@ constexpr std::chrono::milliseconds kGracePollInterval{100};
 constexpr size_t kMaxBackupCount = 32;
 
 IoResult<BackupRequest> parse_request(const AdminJson& arguments) {
-  BackupRequest request;
+  BackupRequest request{.refuses_restore_marks = !arguments.contains("reads_restore_marks")};
   if (arguments.contains("snapshot")) request.snapshot_name = arguments["snapshot"];
   if (arguments.contains("base_epoch_start")) {
     request.base_epoch_start = arguments["base_epoch_start"].get<LogPosition>();

@@ -46,11 +46,6 @@ class BackupView final : public VerifiedView {
     return is_lost ? lost->first.second - offset : 0;
   }
 
-  [[nodiscard]] bool has_lost_range(FileId file_id) const override {
-    const auto lost = lost_offsets_.upper_bound({file_id, 0});
-    return lost != lost_offsets_.end() && lost->first.first == file_id;
-  }
-
   [[nodiscard]] bool is_partly_restored(FileId file_id) const override {
     return marked_ids_.contains(file_id);
   }

@@ -7,7 +7,6 @@ namespace rangefs {
 /// A view whose defects are known without reading its data.
 class VerifiedView : public StoreView {
  public:
-  [[nodiscard]] virtual bool has_lost_range(FileId file_id) const = 0;
   [[nodiscard]] virtual bool is_partly_restored(FileId file_id) const = 0;
 };
 

@@ -54,7 +54,7 @@ class DifferenceCopier {
 
   /// Ranges must ascend.
   IoResult<> copy_range(uint64_t offset, uint64_t end_offset) {
-    while (offset < end_offset && !is_comparison_complete()) {
+    while (offset < end_offset) {
       const auto extent = source_.find_data_extent(file_id_, offset);
       RANGEFS_RETURN_IF_ERROR(extent);
       const uint64_t data_offset =
@@ -62,7 +62,7 @@ class DifferenceCopier {
       const uint64_t data_end = std::min(data_offset + extent->length, end_offset);
       // Also past the former end of the target, which a damaged index node may cover.
       RANGEFS_RETURN_IF_ERROR(clear_range(offset, data_offset));
-      for (offset = data_offset; offset < data_end && !is_comparison_complete();) {
+      for (offset = data_offset; offset < data_end;) {
         // A damaged frame or index node also loses the holes in its range, which can be terabytes.
         if (const uint64_t lost_length =
                 std::min(source_.get_lost_length(file_id_, offset), data_end - offset);
@@ -91,12 +91,6 @@ class DifferenceCopier {
   [[nodiscard]] DataExtent get_damage() const { return damage_; }
 
  private:
-  /// After the first difference, only damage in the source can change the outcome.
-  [[nodiscard]] bool is_comparison_complete() const {
-    return mode_ == CopyMode::kCompare && outcome_.has_changed && verified_source_ != nullptr &&
-           !verified_source_->has_lost_range(file_id_);
-  }
-
   void add_damage(DataExtent range) {
     if (damage_.length == 0) damage_.offset = range.offset;
     damage_.length += range.length;
@@ -128,7 +122,6 @@ class DifferenceCopier {
       }
       return {};
     }
-    if (mode_ == CopyMode::kCompare && outcome_.has_changed) return {};
     current_.resize(length);
     const bool is_comparable =
         offset < target_size_ &&
@@ -142,7 +135,11 @@ class DifferenceCopier {
       while (end < length && !is_block_equal(end)) end = std::min(end + kBlockSize, length);
       if (end == start) continue;
       RANGEFS_RETURN_IF_ERROR(begin_change());
-      if (mode_ == CopyMode::kCompare) return {};
+      outcome_.written_bytes += end - start;
+      if (mode_ == CopyMode::kCompare) {
+        start = end;
+        continue;
+      }
       const auto promise = std::make_shared<std::promise<client::Result<void>>>();
       writes.push_back(promise->get_future());
       target_.write_async(

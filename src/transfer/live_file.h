@@ -22,6 +22,7 @@ struct CopyOutcome {
   /// or is itself partly restored.
   bool has_wrong_data = false;
   bool has_source_damage = false;
+  uint64_t written_bytes = 0;
 };
 
 /// Gives `target`, of `target_size` bytes, the size and contents of `file`, durably, by writing

@@ -10,6 +10,7 @@
 #include "admin/admin_socket.h"
 #include "state/model/server_options.h"
 #include "storage/format.h"
+#include "storage/restore_record.h"
 #include "transfer/live_file.h"
 #include "transfer/store_access.h"
 
@@ -18,6 +19,7 @@ namespace {
 
 /// Concurrent files share the server's syncs.
 constexpr size_t kWorkerCount = 32;
+constexpr uint64_t kDataBytesPerIndexByte = 100;
 /// One owner for all locks, so that two links to a file do not conflict.
 constexpr client::LockRequest kWholeFileLock{.owner = {.id = 1}, .timeout = client::kNoWait};
 
@@ -44,6 +46,7 @@ struct Entry {
       nullptr;  ///< An entry of the same source file that this one becomes a link to.
   RewriteState rewrite_state = RewriteState::kNone;
   std::optional<std::vector<DataExtent>> changes;  ///< See `copy_differences`.
+  uint64_t needed_bytes = 0;                       ///< Of free space, for the rewrite.
   bool is_different = false;
   bool is_marked = false;  ///< By this restore.
   bool is_source_incomplete =
@@ -88,8 +91,10 @@ class LiveRestore {
           fmt::format("the snapshot or backup is damaged at {}, which was not restored", path));
     }
     run_in_parallel(&LiveRestore::plan_rewrite);
+    for (Entry& entry : entries_) run_step(&LiveRestore::reserve_space, entry);
     // All marks span all changes, so an interruption leaves no readable files of two versions.
     run_in_parallel(&LiveRestore::mark_file);
+    run_in_parallel(&LiveRestore::rewrite_file);  // Before new files take the reserved space.
     for (Entry& entry : entries_) run_step(&LiveRestore::create_directory, entry);
     run_in_parallel(&LiveRestore::restore_file);
     run_in_parallel(&LiveRestore::create_link);
@@ -218,6 +223,8 @@ class LiveRestore {
     RANGEFS_RETURN_IF_ERROR(state);
     for (const AdminJson& file_id : state->at("marked_files"))
       marked_ids_.insert(file_id.get<FileId>());
+    available_bytes_ = state->at("available_bytes");
+    last_snapshot_position_ = state->at("last_snapshot_position");
     return state->at("serves_root") == true ? IoResult<>{} : check_is_within_volumes();
   }
 
@@ -438,6 +445,31 @@ class LiveRestore {
     });
   }
 
+  /// A replaced block is freed unless a snapshot has it. One that differs from the source's version
+  /// of the same file is newer than the source.
+  [[nodiscard]] uint64_t estimate_needed_bytes(const Entry& entry, uint64_t written_bytes) const {
+    uint64_t byte_count = round_up_to_block(written_bytes);
+    if (last_snapshot_position_ <= (has_source_file(&entry) ? source_.get_cursor().position : 0)) {
+      const uint64_t used_bytes = entry.source.space_used;
+      byte_count = std::min(byte_count,
+                            used_bytes - std::min(used_bytes, entry.node->attributes.space_used));
+    }
+    return byte_count + byte_count / kDataBytesPerIndexByte;
+  }
+
+  IoResult<> reserve_space(Entry& entry) {
+    if (entry.needed_bytes <= available_bytes_) {
+      available_bytes_ -= entry.needed_bytes;
+      return {};
+    }
+    entry.rewrite_state = RewriteState::kNone;
+    entry.is_different = false;
+    return make_io_error(
+        IoErrorKind::kNoSpace,
+        "the disk of the data directory is too full: the file needs {} bytes, and {} remain",
+        entry.needed_bytes, available_bytes_);
+  }
+
   IoResult<> plan_rewrite(Entry& entry) {
     if (entry.source.type != FileType::kRegular || !entry.node || entry.first_link != nullptr)
       return {};
@@ -452,6 +484,7 @@ class LiveRestore {
       return {};
     }
     entry.is_different = outcome->has_changed;
+    entry.needed_bytes = estimate_needed_bytes(entry, outcome->written_bytes);
     // The rewrite reports the damage.
     entry.rewrite_state = entry.is_different || outcome->has_source_damage
                               ? RewriteState::kPlanned
@@ -497,7 +530,7 @@ class LiveRestore {
 
   IoResult<> restore_file(Entry& entry) {
     if (is_directory(entry) || entry.first_link != nullptr) return {};
-    if (entry.node && entry.source.type == FileType::kRegular) return rewrite_file(entry);
+    if (entry.node && entry.source.type == FileType::kRegular) return {};
     RANGEFS_RETURN_IF_ERROR(check_path(entry));
     if (entry.node && !is_special_file_equal(entry)) {
       entry.unlinked_node = std::exchange(entry.node, std::nullopt);
@@ -590,6 +623,8 @@ class LiveRestore {
   client::Client& client_;
   TransferReport& report_;
   const std::atomic<bool>& is_cancelled_;
+  uint64_t available_bytes_ = 0;
+  LogPosition last_snapshot_position_ = 0;
   std::vector<std::string> damaged_paths_;  ///< Whose rows the source cannot read.
   absl::flat_hash_set<FileId> marked_ids_;  ///< By earlier restores.
   std::deque<Entry> entries_;               ///< A parent precedes its children.
@@ -610,7 +645,7 @@ IoResult<> restore_live_tree(const StoreView& source, const LiveRestoreOptions& 
       client::Client::connect({.addresses = {"unix:" + directory.get_path(kAdminNfsSocketName)},
                                .use_delegations = false,
                                .credentials = client::Credentials{},
-                               .name = kRestoreClientName,
+                               .name = std::string{kMarkingRestoreClientName},
                                .on_event = on_event});
   if (!client) return make_io_error(IoErrorKind::kIo, "{}", format_error(client.error()));
   auto result = std::async(std::launch::async, [&] {

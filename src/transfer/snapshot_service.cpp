@@ -107,7 +107,10 @@ AdminResult run_restore_step(const ServerSlot& slot, bool serves_root, const Ref
   const auto attached = slot.get_server();
   if (!attached) return tl::make_unexpected(kNotServingMessage);
   if (!request.arguments.contains("file_id")) {
+    const auto snapshots = reference.store.list_named_snapshots();
     return AdminJson{{"marked_files", attached->server.list_restore_marks()},
+                     {"available_bytes", reference.store.get_space_usage().available_bytes},
+                     {"last_snapshot_position", snapshots.empty() ? 0 : snapshots.back().position},
                      {"serves_root", serves_root}};
   }
   const bool is_marked = request.arguments.at("is_marked");

@@ -5,6 +5,7 @@
 // it. So no program sees a mixture of two versions, even after a crash of either process.
 
 #include "state/model/server_state.h"
+#include "storage/restore_record.h"
 
 namespace rangefs {
 
@@ -20,7 +21,7 @@ bool load_restore_mark(ServerState& server, const ClientRecord& record);
 /// A client that imitates the name gains only a lock on, or a read of, a file that it may open
 /// anyway.
 inline bool is_refused_by_restore_mark(const FileState& file, const Client& client) {
-  return file.has_restore_mark && !client.name.owner.starts_with(kRestoreClientName);
+  return file.has_restore_mark && !client.name.owner.starts_with(kMarkingRestoreClientName);
 }
 
 /// For a READ of a marked file: kDelay while a restore has it open, and kIo afterwards. Requires

@@ -2,6 +2,25 @@
 
 namespace rangefs {
 
+namespace {
+
+/// After the rollback of a whole group, an epoch can run twice, from different random positions.
+/// `boundaries` has the first position of each of the receiver's epochs at an odd index.
+bool has_ambiguous_positions(const PinnedView& view, const std::vector<LogPosition>& boundaries) {
+  const std::vector<LogPosition>& own_boundaries = view.get_epochs().boundaries;
+  for (size_t index = 1; index + 1 < boundaries.size(); index += 2) {
+    const LogPosition start = boundaries[index];
+    const auto own_start =
+        std::ranges::lower_bound(own_boundaries, get_epoch(start) << kEpochShift);
+    if ((own_start - own_boundaries.begin()) % 2 == 0 || *own_start == start) continue;
+    if (*own_start < start ? view.has_ancestor(start) : *own_start <= boundaries[index + 1])
+      return true;
+  }
+  return false;
+}
+
+}  // namespace
+
 CopyPlan::CopyPlan(AppliedState& state, Repairer& repairer) : state_(state) {
   views_.push_back(std::make_unique<PinnedView>(state, repairer, std::nullopt));
   pins_.views.insert(get_view().get_cursor().position);
@@ -15,14 +34,20 @@ CopyPlan::CopyPlan(AppliedState& state, Repairer& repairer) : state_(state) {
 IoResult<> CopyPlan::load_manifest(std::string_view manifest) {
   XdrReader reader{manifest};
   reader(receiver_);
+  std::vector<LogPosition> boundaries;
   while (!reader.get_remaining().empty()) {
     const auto entry = reader.read_value<ManifestEntry>();
-    receiver_files_.emplace(entry.file_id, entry);
+    if (entry.file_id == ManifestEntry::kEpochBoundaryId) {
+      boundaries.push_back(entry.position);
+    } else {
+      receiver_files_.emplace(entry.file_id, entry);
+    }
   }
   if (!reader.is_valid() || receiver_.magic != ManifestHeader::kMagic) {
     return make_io_error(IoErrorKind::kInvalid,
                          "the snapshot manifest is truncated or not of format version 2");
   }
+  if (has_ambiguous_positions(get_view(), boundaries)) receiver_.store_id = {};
   if (receiver_.position && !get_view().has_ancestor(*receiver_.position)) {
     receiver_.position.reset();
   }

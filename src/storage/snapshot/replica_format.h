@@ -21,6 +21,10 @@ struct ManifestHeader {
 };
 
 struct ManifestEntry {
+  /// The entries with this ID are the receiver's `EpochHistory::boundaries` and last position. A
+  /// sender of 0.3.0 takes them for a file to discard.
+  static constexpr FileId kEpochBoundaryId = 0;
+
   FileId file_id = 0;
   /// The start of its current version or, if it `is_deleted`, the end of its last one.
   LogPosition position = 0;

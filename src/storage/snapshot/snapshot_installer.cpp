@@ -29,6 +29,10 @@ std::string encode_manifest(const AppliedState& state, bool keeps_files) {
   if (state.header.phase == Phase::kComplete) header.position = state.header.anchor.cursor.position;
   XdrWriter writer;
   writer(header);
+  for (const LogPosition position : state.header.epochs.boundaries) {
+    writer(ManifestEntry{ManifestEntry::kEpochBoundaryId, position});
+  }
+  writer(ManifestEntry{ManifestEntry::kEpochBoundaryId, header.position.value_or(0)});
   for (FileId file_id = 0; (file_id = state.find_next_file(file_id)) != UINT64_MAX; ++file_id) {
     const FileData::Maps& maps = state.files.get_maps();
     if (const auto* current = maps.find_version(make_file_key(file_id), kCurrentPosition)) {

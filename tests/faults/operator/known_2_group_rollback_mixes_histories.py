@@ -5,6 +5,7 @@ history.
 The documented probability is n / 2^38 after n changes, so this normally passes. --control omits the
 rollback. With --same-positions a shim forces the collision, and 0.3.0 writes the full backup.
 With --returning-replica it does too, and one member returns with the abandoned history.
+With --shifted the two histories start one position apart.
 """
 import os
 import shutil
@@ -61,6 +62,8 @@ def check_increment(workspace):
     for name in [] if IS_CONTROL else NAMES:
         os.rename(workspace.get_path(name), workspace.get_path("abandoned-" + name))
         os.rename(workspace.get_path("image", name), workspace.get_path(name))
+    if "--shifted" in sys.argv:
+        os.environ["SHIFTS_ENTROPY"] = "1"
     for member in group.members:
         member.version = "current"
     group.start()

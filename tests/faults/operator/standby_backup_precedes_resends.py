@@ -19,6 +19,7 @@ from operator_harness import (
 def check_backup(workspace):
     group = Group(workspace).start()
     failed = group.wait_in_sync()
+    failed.run_command("admin", "create-snapshot", "earlier", check=True)
     writer = Agent(workspace)
     writer.run_source(
         f"file = rangefs.Client({group.address.split(',')}).open('/ledger', 'c+');"
@@ -27,6 +28,8 @@ def check_backup(workspace):
     writer.process.send_signal(signal.SIGSTOP)
     failed.stop(signal.SIGKILL)
     primary = wait_until(lambda: group.find_primary(2), 60)
+    # The backup must then show an instant after the failover.
+    primary.run_command("admin", "delete-snapshot", "earlier", check=True)
     (standby,) = set(group.members) - {failed, primary}
     data_directory = (primary if IS_CONTROL else standby).data_directory
     backup = workspace.start_process(
