@@ -20,6 +20,8 @@ descendants. It refuses their opens for writing, because it cannot attribute the
 detached process that has no descriptor of the locked file is not fenced.
 
 **Tests.** `ChangeFenceTest`, `LostLockTest`, `MountLostLockTest`, and the fault cases 1.1 and 1.2.
+`WriteDeadlineTest` fails without the deadline on CREATE and LINK, and `mount/lookup-pending-at-lock-loss`
+without the marking of pending lookups.
 
 **Cost.** A program must close its files with lost locks before it changes anything. On a mount, another
 process's `mkdir`, `chmod` or exclusive creation that is pending at the loss fails with `EIO`, as a

@@ -12,3 +12,7 @@ for callers with user or group 0.
 
 **Cost.** Each name in such a directory costs a FUSE request, and root a round trip. Entries that the kernel cached
 before a `chmod` serve root for up to 0.3 s more.
+
+**After a `chmod`.** The 0.3 s ended with [the kernel's entry timeouts](kernel-entry-timeouts.md).
+`mount/squashed-root-after-chmod` gets `EACCES` at once, after a `chmod` on the same mount and on another, with no
+further change of the code.

@@ -55,6 +55,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   /// By the mode that the kernel was last given. The kernel lets root search any directory, but
   /// only the server knows whether root is squashed.
   std::atomic<bool> is_searchable_by_all = false;
+  std::atomic<bool> has_had_several_links = false;
   LastAttributes last_attributes;
   KernelFileSize kernel_size;
   KernelPermissions kernel_permissions;

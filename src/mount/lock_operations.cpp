@@ -111,6 +111,8 @@ void FileSystem::acquire_lock(fuse_req_t request, Inode* inode, OpenHandle& hand
   fence_.record_lock_request(file_handle, file, lock.owner);
   const auto reply = [=, this, &handle](const client::Result<client::Grantor>& result) {
     interrupts_.finish_request(ticket);
+    // The close of a duplicate during the wait has removed the owner's record.
+    if (result) fence_.record_lock_request(file_handle, file, lock.owner);
     if (!result || fence_.release_if_revoked(file_handle, lock.owner)) {
       pending->record_failure();
       const int error_number = result ? EIO : client::get_errno(result.error());

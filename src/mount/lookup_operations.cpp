@@ -57,6 +57,7 @@ fuse_entry_param FileSystem::make_entry(fuse_ino_t parent, std::string_view name
                                         const client::Node& node) {
   Inode& inode = inodes_.add_reference(node);
   if (!inode.directory_id) wal_indexes_.record_name(inode, parent, name);
+  if (!inode.directory_id && node.attributes.link_count > 1) inode.has_had_several_links = true;
   if (inode.directory_id) inodes_.set_location(inode, parent, name);
   return {.ino = inode.node_id, .attr = make_stat_with_kernel_size(inode, node.attributes)};
 }
@@ -302,6 +303,19 @@ void FileSystem::reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_
       return restart_call(request, call, entry.ino, found);
     }
     if (!link_target.empty()) inodes_.set_link_target(inode, std::move(link_target));
+    // If a reply with the new link count overtook that of an UNLINK, the kernel has decremented its
+    // copy to 0. It would fail the link with ENOENT if it discarded this reply.
+    if (inode.has_had_several_links && node.attributes.link_count == 1 && is_linking(thread_id)) {
+      const auto reply = [=,
+                          has_replied = std::make_shared<std::atomic<bool>>()](bool /*is_done*/) {
+        if (!has_replied->exchange(true)) fuse_reply_entry(request, &entry);
+      };
+      const auto refresh = [this, thread_id, file = inode.shared_from_this()] {
+        return revalidator_.refresh_file(*file) || size_refresher_.refresh_size(*file, thread_id);
+      };
+      client_.call_after(kRefreshTimeout, [reply] { reply(false); });
+      return invalidator_.run_task(entry.ino, refresh, reply);
+    }
     // The kernel does not report the open of a FIFO or a device, which would end the timeout.
     if (node.attributes.type == client::FileType::kRegular ||
         node.attributes.type == client::FileType::kSymlink) {

@@ -157,7 +157,8 @@ bool SizeRefresher::look_up_file(Inode& inode, const std::string& path) {
     if (!read_cached_status(path, cached)) return find_attempt(gettid())->is_file_gone;
     const client::Attributes reported = find_attempt(gettid())->reported;
     if (cached.stx_size == reported.size && (cached.stx_mode & ALLPERMS) == reported.mode &&
-        cached.stx_uid == reported.uid && cached.stx_gid == reported.gid) {
+        cached.stx_uid == reported.uid && cached.stx_gid == reported.gid &&
+        (cached.stx_nlink > 0 || reported.link_count == 0)) {
       inode.kernel_permissions.confirm_report(reported);
       return true;
     }

@@ -1,0 +1,18 @@
+# `EDEADLK` although a child could unlock a shared description (4.8)
+
+**Found by.** A reading of [the earlier fix](deadlock-with-inherited-lock.md).
+
+**Cause.** A process left deadlock detection only when it closed its descriptor. FUSE does not report `fork`.
+
+**Fix.** `DescriptionLockTable` records OFD and `flock` requests. Before the detector reports a process that holds
+such a lock, it compares that file's descriptors by `kcmp` with those of the opener and of both processes'
+descendants.
+
+**Tests.** `mount/false-deadlock-with-inherited-lock --keep`. `mount/deadlock-beside-idle-child` checks that other
+children suppress no report.
+
+**Open, not attempted.** A sharer that is no descendant (`--orphan`). To find it, each examination would have to
+read every descriptor on the host.
+
+**Cost.** One read of /proc for each new lock owner, and a scan of the processes at each examination of such a
+holder. A real deadlock is not reported while that holder shares a description of the file.

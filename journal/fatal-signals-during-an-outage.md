@@ -1,0 +1,21 @@
+# A killed process could not exit during an outage (4.6)
+
+**Found by.** Earlier work on the mount.
+
+**Cause.** The mount answered WRITE, FSYNC and FLUSH only after the server, and an exit sends a FLUSH for each
+descriptor.
+
+**Fix.** While the file's group is disconnected, a fatal signal ends those requests. A commit and an unlock continue
+in the library. A write ends only if the library has not sent it, and is then never sent.
+
+**Tests.** `mount/kill-does-not-end-close-during-outage` and `mount/kill-does-not-end-write-during-outage`, which
+now also checks that the write has no effect.
+
+**Open.** For a change that has been sent (`--sent`) no fix can exist. It may still be in the network, and would
+take effect after its process had been reaped. Unsent changes of names and attributes were not attempted.
+
+**Failed attempt for Python.** A prototype ran each call on a worker thread. A cached read of 4 KiB took 47 µs
+instead of 2.9 µs on a busy host. Ctrl-C in a write still left `with file.lock(...)` only when the server returned,
+because the release must wait for that write. The open case is `library/interrupt_ignored_in_write`.
+
+**Cost.** Each of those requests is registered with the interrupt monitor.

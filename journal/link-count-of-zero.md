@@ -1,0 +1,18 @@
+# `link` gave `ENOENT` for an existing file (4.24)
+
+**Found by.** An independent model tester of the mount.
+
+**Symptom.** 155 of 2,042 links failed in a loop of `link` and `unlink`, beside a writer and a reader of attributes.
+
+**Cause.** A reply with the new link count overtakes that of the UNLINK, and the kernel then decrements its copy to
+0. A concurrent write makes it discard the next LOOKUP's attributes, and `vfs_link` refuses the file.
+
+**Fix.** If a file has one link and has had more, a link's LOOKUP waits until a refresh has corrected the kernel's
+copy.
+
+**Test.** `mount/link-of-existing-file-fails`.
+
+**Open, not attempted.** An untraceable caller (`--untraceable`), for which every LOOKUP of such a file would need
+the refresh.
+
+**Cost.** For such a file, a read of /proc at each LOOKUP and a round trip for each link.
