@@ -29,9 +29,10 @@ bool admit_resend(Compound& compound) {
   return true;
 }
 
-/// `holder` is null for an anonymous stateid.
+/// `state` is empty for an anonymous stateid.
 Status wait_for_io_conflicts(Compound& compound, FileState& file, const FileMetadata& metadata,
-                             Holder* holder, uint32_t access, LockRange range) {
+                             const NamedState& state, uint32_t access, LockRange range) {
+  Holder* holder = state.holder;
   const bool is_write = access == nfs::kShareWrite;
   FileUse use = is_write ? FileUse::kWrite : FileUse::kRead;
   // The holder of a range caches neither the size nor anything past it.
@@ -46,7 +47,7 @@ Status wait_for_io_conflicts(Compound& compound, FileState& file, const FileMeta
                                         : wait_for_grace_and_recall(compound, file, use, range));
   if (is_write) {
     RANGEFS_RETURN_IF_ERROR(wait_for_record_leases(compound, file, range));
-    RANGEFS_RETURN_IF_ERROR(check_resent_write(file, holder, range));
+    RANGEFS_RETURN_IF_ERROR(check_resent_write(file, holder, state.open, range));
   }
   if (use == FileUse::kWrite && (holder == nullptr || holder->lock_states.empty())) {
     file.count_access(holder, LockKind::kExclusive);
@@ -70,8 +71,7 @@ Status authorize_io(Compound& compound, FileState& file, const FileMetadata& met
   if (access == nfs::kShareWrite) RANGEFS_RETURN_IF_ERROR(check_write_deadline(compound, file));
   if (stateid == nfs::kAnonymousStateid || stateid == nfs::kBypassStateid) {
     RANGEFS_RETURN_IF_ERROR(check_io_permissions(compound.caller, metadata, access));
-    RANGEFS_RETURN_IF_ERROR(
-        wait_for_io_conflicts(compound, file, metadata, nullptr, access, range));
+    RANGEFS_RETURN_IF_ERROR(wait_for_io_conflicts(compound, file, metadata, {}, access, range));
     const bool bypasses_reservations = stateid == nfs::kBypassStateid && access == nfs::kShareRead;
     return !bypasses_reservations && has_share_conflict(compound, file, access, 0) ? Status::kLocked
                                                                                    : Status::kOk;
@@ -96,7 +96,7 @@ Status authorize_io(Compound& compound, FileState& file, const FileMetadata& met
       has_share_conflict(compound, file, access, 0, open->version.serial)) {
     return Status::kLocked;
   }
-  return wait_for_io_conflicts(compound, file, metadata, state.holder, access, range);
+  return wait_for_io_conflicts(compound, file, metadata, state, access, range);
 }
 
 Status clear_set_id_bits(Compound& compound, const FileMetadata& metadata) {

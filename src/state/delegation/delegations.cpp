@@ -2,6 +2,7 @@
 
 #include "state/delegation/delegation_edit.h"
 #include "state/delegation/recalls.h"
+#include "state/linux_compat/lock_users.h"
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/locking/lock_queue.h"
 #include "state/model/file_waits.h"
@@ -164,6 +165,7 @@ nfs::OpenDelegation grant_delegation(Compound& compound, FileState& file, Holder
                  .granting_call = {compound.session->id, compound.call},
                  .granted_change = metadata.change});
   ++holder.client->delegation_count;
+  record_lock_user(compound);
   if (is_write) remove_lock_waiters(*compound.context, file, *holder.client);
   require_durable_grant(compound, file, metadata);
   compound.add_statistic(&ServerStatistics::delegations_granted);

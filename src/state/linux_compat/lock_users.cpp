@@ -29,7 +29,8 @@ void expire_lock_user(EventContext& context, const std::shared_ptr<Client>& clie
   {
     auto& users = server.linux_records.lock_users;
     const std::scoped_lock lock{server.linux_records.mutex};
-    const bool has_locks = client->lock_count > 0;  // First: a revocation releases them.
+    // First, because a revocation releases them.
+    const bool has_locks = client->delegation_count > 0 || client->lock_count > 0;
     if (client->is_revoked || client->is_fenced) return;
     const auto entry = users.find({client->name.owner, client->principal});
     if (entry != users.end() && has_locks) {
@@ -41,6 +42,16 @@ void expire_lock_user(EventContext& context, const std::shared_ptr<Client>& clie
     }
   }
   start_lock_user_expiry(server, client);
+}
+
+/// The record with an empty owner, which no client can have, stands for all unknown lock users.
+void add_unknown_lock_users(ServerState& server, uint64_t record_id) {
+  server.linux_records.lock_users[{}] = {.record_id = record_id, .lock_time = kNever};
+  server.timers.add_timer(server.options.retention_period, [record_id](EventContext& context) {
+    const std::scoped_lock lock{context.server.linux_records.mutex};
+    context.server.linux_records.lock_users.erase({std::string{}, Principal{}});
+    context.server.store.erase_client_record(record_id);
+  });
 }
 
 }  // namespace
@@ -68,6 +79,17 @@ bool is_lock_user(ServerState& server, const std::string& owner, const Principal
   return server.linux_records.lock_users.contains({owner, principal});
 }
 
+void record_unknown_lock_users(ServerState& server) {
+  if (is_lock_user(server, {}, {})) return;
+  const uint64_t record_id = server.next_record_id++;
+  server.raise_barrier(server.store.put_client_record(record_id, encode_xdr(StoredLockUser{})));
+  add_unknown_lock_users(server, record_id);
+}
+
+bool may_be_lock_user(ServerState& server, const Client& client) {
+  return client.is_linux && (is_lock_user(server, client) || is_lock_user(server, {}, {}));
+}
+
 void start_lock_user_expiry(ServerState& server, const std::shared_ptr<Client>& client) {
   if (!client->is_linux) return;
   server.timers.add_timer(server.get_lease_time() + server.options.lease, client, expire_lock_user);
@@ -77,6 +99,7 @@ bool load_lock_user(ServerState& server, const ClientRecord& record) {
   const auto stored = decode_identity<StoredLockUser>(record);
   if (!stored) return false;
   server.linux_records.lock_users[{stored->owner, stored->principal}].record_id = record.record_id;
+  if (stored->owner.empty()) add_unknown_lock_users(server, record.record_id);
   return true;
 }
 

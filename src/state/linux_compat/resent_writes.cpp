@@ -52,7 +52,9 @@ void record_write(LockTable& superseded, const FileState& file, const Holder* wr
 
 }  // namespace
 
-void begin_resend_window(Holder& holder) {
+void begin_resend_window(Holder& holder, OpenState& open) {
+  if ((open.access & nfs::kShareWrite) == 0) return;
+  open.may_resend_writes = true;
   holder.client->resend_window = kWindowSize;
   if (!holder.superseded_ranges) holder.superseded_ranges = std::make_unique<LockTable>();
 }
@@ -67,8 +69,9 @@ void record_lock_in_resend_window(Client& client) {
   if (client.resend_window > 0) client.has_lock_in_resend_window = true;
 }
 
-Status check_resent_write(FileState& file, Holder* holder, LockRange range) {
-  if (holder != nullptr && is_superseded(file, *holder, range)) return Status::kIo;
+Status check_resent_write(FileState& file, Holder* holder, const OpenState* open, LockRange range) {
+  const bool may_be_resent = holder != nullptr && (open == nullptr || open->may_resend_writes);
+  if (may_be_resent && is_superseded(file, *holder, range)) return Status::kIo;
   for (const auto& [client_serial, other] : file.holders) {
     LockTable* superseded = other.get() == holder ? nullptr : find_superseded_ranges(*other);
     if (superseded != nullptr) record_write(*superseded, file, holder, range);

@@ -13,8 +13,8 @@
 
 namespace rangefs {
 
-/// For a lock user's reclaim of an open.
-void begin_resend_window(Holder& holder);
+/// For a lock user's reclaim of `open`.
+void begin_resend_window(Holder& holder, OpenState& open);
 
 /// Counts a request of `client`. Requires its mutex.
 void advance_resend_window(Client& client, uint32_t operation_count);
@@ -24,7 +24,7 @@ void advance_resend_window(Client& client, uint32_t operation_count);
 void record_lock_in_resend_window(Client& client);
 
 /// Fails for a write that may be resent and superseded. Otherwise records it for the other holders.
-/// `holder` is null for an anonymous stateid.
-Status check_resent_write(FileState& file, Holder* holder, LockRange range);
+/// `holder` is null for an anonymous stateid, and `open` also for a delegation's.
+Status check_resent_write(FileState& file, Holder* holder, const OpenState* open, LockRange range);
 
 }  // namespace rangefs

@@ -25,6 +25,7 @@ struct OpenState {
   uint32_t deny = 0;
   std::string owner;
   absl::btree_map<OwnerId, uint64_t> lock_serials;
+  bool may_resend_writes = false;  ///< See state/linux_compat/resent_writes.h.
 };
 
 struct LockState {

@@ -149,6 +149,9 @@ Status execute_next_operation(Compound& compound) {
 
   if (compound.progress.parked_file_id != 0) leave_parked_file(compound);
   Status status = dispatch_operation(compound, op, reader);
+  // After NFS4ERR_EXPIRED, Linux opens the file again without a reclaim, and resends its writes. A
+  // retry fails at SEQUENCE instead. See state/linux_compat/lock_users.h.
+  if (status == Status::kExpired && compound.get_client().is_linux) status = Status::kDelay;
   if (status == kSuspended) {
     reply.truncate(result_offset);
     return status;

@@ -236,8 +236,8 @@ Status open_file(Compound& compound, FileState& file, const FileMetadata& metada
   }
 
   RANGEFS_ASSIGN_OR_RETURN(holder, acquire_holder(compound, file, opened, access));
-  result.stateid =
-      encode_stateid(file.id, update_open_state(compound, file, *holder, args, serial));
+  const StateVersion version = update_open_state(compound, file, *holder, args, serial);
+  result.stateid = encode_stateid(file.id, version);
   if (!is_transfer) {
     result.delegation = offer_delegation(compound, file, *holder, opened, access,
                                          args.share_access & nfs::kWantMask);
@@ -245,7 +245,7 @@ Status open_file(Compound& compound, FileState& file, const FileMetadata& metada
     // The restart has lost the watches, and a mount may not have dropped its pages yet.
     holder->is_watching |= (client.features & nfs::kFeatureChangeReports) != 0;
     if (client.is_linux && is_lock_user(compound.get_server(), client))
-      begin_resend_window(*holder);
+      begin_resend_window(*holder, holder->opens.at(version.serial));
     result.delegation =
         reclaim_delegation(compound, file, *holder, opened, args.claim.previous_delegation);
   }

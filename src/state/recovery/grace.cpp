@@ -181,6 +181,7 @@ void start_grace(ServerState& server) {
                      verifier}));
   }
   load_file_records(server, records);
+  if (is_restored) record_unknown_lock_users(server);
   if (has_files_in_grace && is_group_primary(server)) {
     server.store.put_client_record(kGraceRecordId, kGraceRecordIdentity);
   }
@@ -272,7 +273,7 @@ Status authorize_open_reclaim(Compound& compound, FileState& file, uint32_t acce
   }
   if (const Status status = authorize_reclaim(compound, is_delegated ? nfs::kShareBoth : access);
       status != Status::kOk) {
-    return is_lock_user(compound.get_server(), client) ? Status::kIo : status;
+    return may_be_lock_user(compound.get_server(), client) ? Status::kIo : status;
   }
   if (is_delegated || !client.is_write_through) rule_out_unrecorded_locks(*compound.context, file);
   return Status::kOk;

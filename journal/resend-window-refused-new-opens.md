@@ -1,0 +1,12 @@
+# The resend window refused the writes of new opens (9.19)
+
+**Found by** an independent model tester of the fence, with Linux 6.12. A file was open for reading across a restart, and another client
+rewrote it. For minutes, the kernel client's writes to it failed with `EIO`. The fix of 2.2 had caused this.
+
+**Cause.** Any reclaim began the window, for all of that client's opens of the file.
+
+**Fix.** The window applies only to an open that was reclaimed with write access.
+
+**Test.** `wire/new_kernel_open_cannot_write_after_restart`.
+
+**Cost.** None. Linux shares one open among a user's descriptors, so new ones beside a reclaimed writable one are still in the window.

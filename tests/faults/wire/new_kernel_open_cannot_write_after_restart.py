@@ -1,0 +1,39 @@
+#!/usr/bin/env python3
+"""After a restart, a kernel client cannot write through a new open of a file that it was reading.
+
+A raw client sends what Linux does. It reclaims a read-only open, so it has no write to resend.
+Another client then rewrites the file. With --control no program on that host has used a lock.
+"""
+
+import wire_format as wire
+from harness import IS_CONTROL, Server, run_scenario
+from nfs_client import expect_status
+
+
+def check_new_write() -> tuple[bool, str, str]:
+    with Server("--log-size-mib", "32") as server:
+        kernel = server.connect_client(owner=b"Linux NFSv4.1 desktop")
+        if not IS_CONTROL:
+            kernel.open_file(b"unrelated", create=True).acquire_lock(wire.ByteRange(0, 1))
+        request = kernel.build_open_request(b"report", wire.SHARE_READ, create_mode=0o666)
+        handle = kernel.adopt_open(expect_status(kernel.call(request), "OPEN")).handle
+        kernel.disconnect()
+        server.kill()
+        server.start()
+        kernel.establish_session()
+        claim = wire.pack_claim_previous(wire.DELEGATE_NONE)
+        reclaim = wire.build_open(kernel.client_id, b"reader", wire.SHARE_READ, claim)
+        expect_status(kernel.call([wire.build_putfh(handle), reclaim]), "reclaim")
+        kernel.complete_reclaim()
+
+        other = server.connect_client(1001).open_file(b"report")
+        other.write_data(0, b"v2")
+        other.close()
+        file = kernel.open_file(b"report")
+        assert file.read_data(0, 2) == b"v2"
+        status = file.call(wire.build_write(file.stateid, 0, b"v3")).status
+        data = file.read_data(0, 2)
+        return data == b"v3", "b'v3'", f"{data}; WRITE: {wire.format_status(status)}"
+
+
+run_scenario(check_new_write)
