@@ -9,4 +9,7 @@ rewrote it. For minutes, the kernel client's writes to it failed with `EIO`. The
 
 **Test.** `wire/new_kernel_open_cannot_write_after_restart`.
 
-**Cost.** None. Linux shares one open among a user's descriptors, so new ones beside a reclaimed writable one are still in the window.
+**Cost.** None.
+
+**No fix exists for the rest** (`--writable`). A new write through a reclaimed writable open looks like a resent one, so accepting it
+would reopen 2.2. Linux shares one open among a user's descriptors.

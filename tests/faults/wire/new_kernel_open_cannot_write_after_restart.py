@@ -3,11 +3,17 @@
 
 A raw client sends what Linux does. It reclaims a read-only open, so it has no write to resend.
 Another client then rewrites the file. With --control no program on that host has used a lock.
+With --writable the reclaimed open has write access, and the new write uses it.
 """
+
+import sys
 
 import wire_format as wire
 from harness import IS_CONTROL, Server, run_scenario
-from nfs_client import expect_status
+from nfs_client import DEFAULT_OWNER, expect_status
+
+IS_WRITABLE = "--writable" in sys.argv
+OWNER, ACCESS = (DEFAULT_OWNER, wire.SHARE_BOTH) if IS_WRITABLE else (b"reader", wire.SHARE_READ)
 
 
 def check_new_write() -> tuple[bool, str, str]:
@@ -15,14 +21,14 @@ def check_new_write() -> tuple[bool, str, str]:
         kernel = server.connect_client(owner=b"Linux NFSv4.1 desktop")
         if not IS_CONTROL:
             kernel.open_file(b"unrelated", create=True).acquire_lock(wire.ByteRange(0, 1))
-        request = kernel.build_open_request(b"report", wire.SHARE_READ, create_mode=0o666)
+        request = kernel.build_open_request(b"report", ACCESS, create_mode=0o666)
         handle = kernel.adopt_open(expect_status(kernel.call(request), "OPEN")).handle
         kernel.disconnect()
         server.kill()
         server.start()
         kernel.establish_session()
         claim = wire.pack_claim_previous(wire.DELEGATE_NONE)
-        reclaim = wire.build_open(kernel.client_id, b"reader", wire.SHARE_READ, claim)
+        reclaim = wire.build_open(kernel.client_id, OWNER, ACCESS, claim)
         expect_status(kernel.call([wire.build_putfh(handle), reclaim]), "reclaim")
         kernel.complete_reclaim()
 
