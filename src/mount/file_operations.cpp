@@ -102,6 +102,8 @@ void FileSystem::release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_
   inode.writable_files.remove_file(handle->file);
   inode.read_write_files.remove_file(handle->file);
   end_split_append(inode.split_append.take_progress_of(info->fh), [] {});
+  if (inode.mapped_file && inode.read_write_files.is_empty())
+    inode.mapped_file->may_have_writable_mapping = false;
   discard_notices_.remove_description(info->fh);
   if (inode.is_mapped && inode.read_write_files.is_empty() && inode.mapped_file->has_failures()) {
     // SQLite rebuilds a WAL index after its last close.

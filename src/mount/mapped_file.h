@@ -65,6 +65,9 @@ class MappedFile {
   [[nodiscard]] uint64_t begin_invalidation();
   void finish_invalidation(uint64_t generation);
 
+  /// A read-write descriptor has read a page, and some are still open. Request loop only.
+  bool may_have_writable_mapping = false;
+
  private:
   struct Page {
     std::string bytes;

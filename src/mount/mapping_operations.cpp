@@ -38,12 +38,14 @@ void FileSystem::read_pages(fuse_req_t request, fuse_ino_t node_id, size_t size,
                             fuse_file_info* info) {
   Inode& inode = inodes_.get_inode(node_id);
   if (!fence_.may_read_pages(inode)) return static_cast<void>(fuse_reply_err(request, EIO));
-  // Its stores could not be written back.
-  if (files_.get_handle(info).access == client::Access::kReadWrite &&
+  if (!inode.mapped_file) inode.mapped_file = std::make_unique<MappedFile>();
+  const bool is_read_write = files_.get_handle(info).access == client::Access::kReadWrite;
+  // A store could not be written back, and a revoked process's would show in every mapping.
+  if ((is_read_write || inode.mapped_file->may_have_writable_mapping) &&
       inode.read_write_files.has_lost_file()) {
     return static_cast<void>(fuse_reply_err(request, EIO));
   }
-  if (!inode.mapped_file) inode.mapped_file = std::make_unique<MappedFile>();
+  if (is_read_write) inode.mapped_file->may_have_writable_mapping = true;
   inodes_.set_mapped(inode, true);
   revalidator_.start_heartbeats(inode.handle.group_index);
   const client::File file = files_.get_handle(info).file;

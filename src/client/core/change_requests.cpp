@@ -41,14 +41,18 @@ class ListRequest final : public Request {
       if (is_transient(reply.get_status())) return core_.session.retry_later(shared_from_this());
       return handle_failure(convert_status(reply.get_status()));
     }
-    notices_.listed_gap_count = gap_count_;
     notices_.listed_serial = result.serial;
     notices_.listed_epoch = core_.session.get_epoch();
-    ChangedFiles changed{.has_more = result.has_more,
+    ChangedFiles changed{.has_more = result.has_more || gap_count_ != notices_.gap_count,
                          .has_waiting_writer = result.has_waiting_writer,
                          .serial = result.serial};
     for (auto& [filehandle, size] : result.files) {
       changed.files.push_back({{std::move(filehandle), core_.options.group_index}, size});
+    }
+    if (notices_.listed_gap_count != gap_count_ && add_reopening_files(changed)) {
+      ++notices_.count;
+    } else {
+      notices_.listed_gap_count = gap_count_;
     }
     finish_call(std::move(changed));
   }
@@ -56,6 +60,17 @@ class ListRequest final : public Request {
   void handle_failure(const Error& error) override { finish_call(tl::make_unexpected(error)); }
 
  private:
+  /// Until they are open again, the server records none of their changes. They get a size that no
+  /// file has. Returns whether there are any.
+  bool add_reopening_files(ChangedFiles& changed) const {
+    const size_t listed_count = changed.files.size();
+    for (const auto& [key, file] : core_.files) {
+      if (file->reopen_count == 0) continue;
+      changed.files.push_back({{file->handle, core_.options.group_index}, UINT64_MAX});
+    }
+    return changed.files.size() > listed_count;
+  }
+
   void finish_call(Result<ChangedFiles> result) {
     interruption_.disarm(core_);
     complete_once(callback_, std::move(result));
