@@ -13,3 +13,9 @@ can end it.
 **Tests:** `core/mount_killed_with_watchdog_hangs`.
 
 **Cost:** A short-lived thread for each refresh.
+
+## The drop of mapped pages
+
+It did not reproduce on Linux 7.3, with a withheld write-back or a withheld page read. The thread's stack showed
+`invalidate_inode_pages2_range_killable`, and the callers got `ECONNABORTED`. The source of 6.12 has no killable form, so
+`mount/mount-killed-during-page-drop-hangs` stays open. It has not run on such a kernel, and no fix for one was attempted.

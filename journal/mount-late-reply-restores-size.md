@@ -14,3 +14,6 @@ and its effect, and it holds the inode's lock until then. If a refresh finds ano
 can also meet a preempted caller. Both run with `--link` too.
 
 **Cost:** One round trip at the next lock after such a truncation, and two more if the size has changed since a SETATTR.
+
+`mount/preempted-caller-restores-old-size` forces the preempted caller, by withholding the mount's reply to the kernel. Without the wait
+for the inode's lock it fails, while the case with the late reply passes.

@@ -17,3 +17,13 @@ Still open: reads that this mount does not serve, or whose caller it cannot trac
 `MappingTest.ReadIntoAMappingSurvivesTheDropOfItsPage`.
 
 **Cost:** Each thread's first read after a write-back reads `/proc/PID/maps`.
+
+## The remainder
+
+**Failed attempt:** A mount that looks for a shared mapping behind every read passes `--other-source`. But its median cached `pread`
+took 456 µs instead of 16 on a busy host, for all programs, so that was undone.
+
+**No fix for other readers:** `fuse_file_mmap` drops a file's pages at any process's `mmap`, without a request, and
+`invalidate_complete_folio2` ignores pins. The mount sees neither the read nor the later store into the dropped page.
+
+The forced case now reads four records in one thread. With one record, it passed on a mount that protected only a thread's first read.

@@ -14,3 +14,7 @@ get SIGBUS: the kernel shares the pages, and names no process in a write-back.
 **Tests.** The fault cases 1.9.
 
 **Cost.** That SIGBUS now extends to read-write mappings of files that the revoked process only has open.
+
+**Failed attempt at the SIGBUS.** A mount that keeps filling pages passes `mount/process-revocation-kills-bystander`. But in
+`ProgramCannotStoreIntoItsMappingAfterwards`, the revoked process then stored into the bystander's page without a request, and those
+bytes reached the server. FUSE cannot unmap a page from one process.
