@@ -4,7 +4,8 @@
 The source is open, another mount has extended it, and the caller is not its owner. So with
 fs.protected_hardlinks the kernel reads its attributes while it holds the directory's lock. The wait
 would end only with the refresh's timeout of 10 s. With --control the size is unchanged.
-With --untraceable the caller is outside the mount's PID namespace. With --evicted the kernel has
+With --untraceable the caller is outside the mount's PID namespace, and the mode changes instead:
+the server reports a new size, whose refresh would precede the link. With --evicted the kernel has
 just dropped its unused entries, and with --idle the link begins 2 s after that.
 """
 
@@ -33,7 +34,10 @@ def link_extended_file():
                 command = ["mount", "-i", "--options-mode", "ignore", "-o", "remount", mount.path]
                 subprocess.run(command, check=True)
                 time.sleep(2 if "--idle" in sys.argv else 0)
-            write_file(writer / name, b"record" if IS_CONTROL else b"two records")
+            if prefix:
+                os.chmod(writer / name, 0o666 if IS_CONTROL else 0o766)
+            else:
+                write_file(writer / name, b"record" if IS_CONTROL else b"two records")
             outcome = linker.run_code(f"os.link({name!r}, 'link-{name}')", timeout=9)
             if outcome != "timeout" or sys.argv[-1] == "--evicted":
                 break
