@@ -12,4 +12,5 @@
 **Cost.** Such keys and files must be replaced.
 
 **Open.** A certificate with a compressed EC point is refused (9.9). The handshake runs in GnuTLS, which must parse the
-peer's key to check its signature. A fix means moving the handshake back to OpenSSL, and was not attempted.
+peer's key to check its signature, and `gnutls_pubkey_import` of 3.7.9 fails on such a key.
+A fix means moving the handshake back to OpenSSL, and was not attempted.

@@ -13,3 +13,6 @@ secret keys TLS. A published address may connect, and is closed at its first rec
 
 **Cost.** Each member reads one more etcd key a second. Whoever can write etcd can admit a mount, as they could already
 replace the shared rules. An address behind NAT must still be listed.
+
+**No fix exists for the upgrade.** An independent model tester of upgrades found that a rolling upgrade with client rules still costs that
+mount its locks. A mount of 0.3.0 has no key, and a primary of 0.3.0 accepts none. `group/upgrade_revokes_host_mount` is the open case.

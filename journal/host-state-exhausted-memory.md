@@ -7,7 +7,8 @@
 
 **Fix.** `state_limits` keeps an estimate in bytes for each host, because a stateid's owner name can be most of its size.
 Transfers and reclaims have four times the limit, so a host at the limit still returns its delegations. Expired clients
-keep their state for 14 days, which would have kept their host out, so they are revoked from half of the limit on.
+keep their state for 14 days, which would have kept their host out, so they are revoked from half of the limit on. Delegated
+ranges have a separate count: in the same estimate, 20,000 fragmented files could have made an honest host's locks fail.
 
 **Tests.** `wire/many_client_ids_hold_state`, also with `--expired`.
 

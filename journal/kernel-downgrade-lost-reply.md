@@ -22,4 +22,5 @@ timed.
 script: its proxy discards replies until the script has seen the new server start. If the guest reconnects sooner, its first
 reply is discarded on a connection that stays open, and Linux does not resend on such a connection. With a pause of 5 s at
 that point, the proxy discarded NFS4ERR_BADSESSION and the guest hung until its timeout, as in that run. With the same pause and
-the proxy switched before the start, the script passed.
+the proxy switched before the start, the script passed. Without a pause, the original hung in 2 of 12 further runs, each time after discarding that
+reply, and the corrected order passed 12 of 12.

@@ -31,7 +31,7 @@ NfsResult<uint64_t> transfer_handoff_locks(ServerState& server, FileState& file,
       (!args.kept_extents.empty() && file.delegations.get_count() > 1)) {
     return Failure{Status::kInval};
   }
-  if (!args.kept_extents.empty() && !has_host_capacity(server, *holder.client, true)) {
+  if (!args.kept_extents.empty() && !has_extent_capacity(*holder.client, true)) {
     return Failure{Status::kNoSpc};
   }
   for (const nfs::Extent& extent : args.kept_extents) {

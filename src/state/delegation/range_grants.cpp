@@ -160,7 +160,7 @@ nfs::RangeGetResult grant_ranges(Compound& compound, FileState& file, Holder& ho
   if (!retry_time && result.foreign_access_count > args.max_foreign_access_count) {
     retry_time = kLongRetryTime;
   }
-  if (!has_host_capacity(compound.get_server(), client, false)) retry_time = kLongRetryTime;
+  if (!has_extent_capacity(client, false)) retry_time = kLongRetryTime;
   if (!retry_time) retry_time = delegate_free_bytes(compound, file, holder, open, kind);
   compound.add_statistic(retry_time ? &ServerStatistics::range_refusals
                                     : &ServerStatistics::range_grants);

@@ -326,7 +326,7 @@ bool release_ranges(EventContext& context, FileState& file, const Delegation& de
     return LockRange{range.first, range.last} == LockRange{};
   };
   if ((table.list_extents(delegation).size() > kMaxFragmentCount ||
-       !has_host_capacity(context.server, *delegation.client, true)) &&
+       !has_extent_capacity(*delegation.client, true)) &&
       std::ranges::none_of(ranges, is_whole_file)) {
     return false;
   }

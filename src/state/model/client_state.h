@@ -55,9 +55,6 @@ struct CallbackSlot {
   bool is_reassigned = false;
 };
 
-/// For a locked or a delegated range.
-inline constexpr int64_t kEstimatedLockBytes = 128;
-
 /// What all client IDs of one host use. Each certificate at an address, and each ordinary user of
 /// the server host, counts as a host of its own.
 struct HostUsage {
@@ -66,7 +63,8 @@ struct HostUsage {
   std::string key;
   size_t client_count = 0;  ///< Guarded by `ServerState::registry_mutex`.
   std::atomic<int64_t> reply_cache_bytes = 0;
-  std::atomic<int64_t> state_bytes = 0;  ///< See state/session/state_limits.h.
+  std::atomic<int64_t> state_bytes = 0;   ///< See state/session/state_limits.h.
+  std::atomic<int64_t> extent_count = 0;  ///< Of range delegations.
   std::atomic<LeaseTime> next_eviction_time{};
 
   [[nodiscard]] bool is_reply_cache_full() const {

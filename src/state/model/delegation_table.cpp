@@ -21,7 +21,7 @@ void change_extents(const LockTable& extents, const Client& client, auto change)
   const size_t previous_count = extents.get_lock_count();
   change();
   const auto difference = static_cast<int64_t>(extents.get_lock_count() - previous_count);
-  if (difference != 0) client.host_usage->state_bytes += difference * kEstimatedLockBytes;
+  if (difference != 0) client.host_usage->extent_count += difference;
 }
 
 }  // namespace

@@ -8,6 +8,7 @@ namespace {
 constexpr int64_t kMinHostLimitBytes = int64_t{512} << 20;
 /// With an owner of 40 bytes.
 constexpr int64_t kTypicalStateidBytes = 400;
+constexpr size_t kMaxHostExtentCount = 8'000'000;
 constexpr Duration kEvictionInterval = std::chrono::seconds{1};
 
 /// A host has room for at least one client at both of its limits.
@@ -57,6 +58,11 @@ bool has_host_capacity(ServerState& server, const Client& client, bool is_transf
     server.timers.add_timer(now, client.host_usage, revoke_expired_clients);
   }
   return usage_ratio < static_cast<double>(get_limit_factor(is_transfer));
+}
+
+bool has_extent_capacity(const Client& client, bool is_transfer) {
+  return static_cast<size_t>(client.host_usage->extent_count) <
+         kMaxHostExtentCount * get_limit_factor(is_transfer);
 }
 
 Status check_stateid_limit(ServerState& server, const Client& client, bool is_transfer) {
