@@ -68,6 +68,7 @@ tl::expected<void, std::string> ServerDaemon::start_single_server() {
   auto store = LogStore::open(config_.data_directory, config_.store);
   if (!store) return tl::make_unexpected(store.error().message);
   store_ = std::move(*store);
+  complete_membership_end(config_.data_directory, *store_);
   RANGEFS_RETURN_IF_ERROR(start_admin());
   RANGEFS_RETURN_IF_ERROR(start_service(*store_, {}));
   return start_mount({format_endpoint(config_.get_mount_endpoint())});
@@ -82,15 +83,14 @@ tl::expected<void, std::string> ServerDaemon::start_group_member() {
              stop_service();
              delay_standby_listener();
            },
+       .is_service_ready = [this] { return is_service_ready(); },
        .on_primary_lost = [this] { delay_standby_listener(); },
        .on_failure = exit_after_failure});
   if (!node) return tl::make_unexpected(node.error());
   node_ = std::move(*node);
   RANGEFS_RETURN_IF_ERROR(start_admin());
   add_replication_admin(*admin_, *node_);
-  config_.transport.on_bulk_send = [this](size_t byte_count) {
-    node_->record_bulk_reply(byte_count);
-  };
+  config_.transport.on_send = [this](size_t byte_count) { node_->record_reply(byte_count); };
   config_.transport.list_members = [this] { return node_->get_member_list(); };
   config_.transport.mount_key.emplace(derive_mount_secret(node_->get_config().secret));
   standby_listener_ = std::make_unique<StandbyListener>(config_.transport);
@@ -197,9 +197,7 @@ tl::expected<void, std::string> ServerDaemon::start_service(LogStore& store,
                                                             std::function<bool()> may_reply) {
   const std::function<bool()> has_lease = may_reply;
   if (shared_rules_) {
-    may_reply = [this, has_lease] {
-      return shared_rules_->are_rules_known() && volumes_->is_map_applied() && has_lease();
-    };
+    may_reply = [this, has_lease] { return is_service_ready() && has_lease(); };
   }
   NfsServerOptions options = config_.nfs;
   options.may_reply = may_reply;
@@ -214,6 +212,10 @@ tl::expected<void, std::string> ServerDaemon::start_service(LogStore& store,
   const std::lock_guard lock(service_mutex_);
   service_ = std::move(*service);
   return {};
+}
+
+bool ServerDaemon::is_service_ready() const {
+  return shared_rules_->are_rules_known() && volumes_->is_map_applied();
 }
 
 void ServerDaemon::stop_service() {

@@ -42,6 +42,8 @@ class ServerDaemon {
   tl::expected<void, std::string> start_mount(const std::vector<std::string>& addresses);
   std::unique_ptr<MountSupervisor> take_mount();
   tl::expected<void, std::string> start_service(LogStore& store, std::function<bool()> may_reply);
+  /// Only for a group member.
+  [[nodiscard]] bool is_service_ready() const;
   void stop_service();
   void delay_standby_listener();
   IoResult<std::shared_ptr<StoreSlot::Reference>> acquire_current_store();

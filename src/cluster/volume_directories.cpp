@@ -158,6 +158,7 @@ std::vector<RemoteVolume> list_remote_volumes(const VolumeMap& map, const std::s
     const std::vector<std::string> path = split_volume_path(volume.path);
     RemoteVolume& remote =
         remote_volumes.emplace_back(RemoteVolume{volume.id | kReferralVolumeFlag, path, path});
+    remote.store_id = group->second.store_id;
     for (const std::string& address : group->second.nfs_addresses) {
       if (const auto endpoint = parse_endpoint(address)) {
         remote.servers.push_back(format_server(*endpoint));

@@ -41,6 +41,8 @@ struct VolumeEntry {
 struct GroupEntry {
   std::vector<std::string> nfs_addresses;                ///< HOST:PORT, numeric hosts first.
   std::map<std::string, std::string> monitor_addresses;  ///< By member name.
+  /// As in the group's MemberList. Empty until a primary after version 0.3.0 has set it.
+  std::string store_id;
   bool operator==(const GroupEntry&) const = default;
 };
 

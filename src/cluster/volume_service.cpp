@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/volume_directories.h"
+#include "replication/driver/member_record.h"
 
 namespace rangefs {
 namespace {
@@ -81,6 +82,7 @@ ClusterResult<> VolumeService::update_entries(VolumeMap& map) {
     group.nfs_addresses = addresses;
   }
   if (server_ == nullptr) return {};
+  group.store_id = format_store_id(*store_);
   std::erase_if(group.monitor_addresses, [&](const auto& entry) {
     return options_.group.find_member(entry.first) == nullptr;
   });

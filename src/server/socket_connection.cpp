@@ -5,7 +5,6 @@
 namespace rangefs {
 namespace {
 
-constexpr ssize_t kMinBulkSendSize = 16 << 10;
 /// An idle connection keeps output buffers up to this capacity.
 constexpr size_t kRetainedCapacity = 1024;
 
@@ -124,9 +123,7 @@ void SocketConnection::write_output(std::unique_lock<std::mutex>& lock) {
   for (std::string_view output; !(output = take_output_locked()).empty(); lock.lock()) {
     lock.unlock();
     const ssize_t byte_count = send(socket_.get(), output.data(), output.size(), MSG_NOSIGNAL);
-    if (byte_count >= kMinBulkSendSize && context_.options.on_bulk_send) {
-      context_.options.on_bulk_send(byte_count);
-    }
+    if (byte_count > 0 && context_.options.on_send) context_.options.on_send(byte_count);
     if (byte_count < 0 && errno != EAGAIN) {
       close_connection();
       continue;

@@ -54,8 +54,8 @@ struct TransportOptions {
   std::function<MemberList()> list_members;
   /// A peer with this key, or one of `MountHosts`, needs no certificate and no client rule.
   std::optional<MountKey> mount_key;
-  /// If set, gets the size of each send of at least 16 KiB. Must not block.
-  std::function<void(size_t)> on_bulk_send;
+  /// If set, gets the size of each send. Must not block.
+  std::function<void(size_t)> on_send;
 };
 
 struct TransportStatistics {

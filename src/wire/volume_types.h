@@ -7,6 +7,21 @@
 
 namespace rangefs::nfs {
 
+/// Addresses can pass to another group. So a list of servers, in `server_lists` or `locations`, may
+/// be followed by one that has only this prefix and the group's store ID. Clients up to 0.3.0 skip
+/// it.
+inline constexpr std::string_view kStoreIdPrefix = "store-id:";
+
+inline FsLocation encode_store_id(const std::string& store_id) {
+  return {{std::string{kStoreIdPrefix} + store_id}};
+}
+
+/// Empty if `servers` is an ordinary list.
+inline std::string decode_store_id(const std::vector<std::string>& servers) {
+  if (servers.empty() || !servers.front().starts_with(kStoreIdPrefix)) return {};
+  return servers.front().substr(kStoreIdPrefix.size());
+}
+
 /// The result is a vector of FsLocations, one for each referral that every user can reach.
 struct ListReferralsArgs {
   static constexpr Op kOp = Op::kListReferrals;

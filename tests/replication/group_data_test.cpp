@@ -430,6 +430,7 @@ INSTANTIATE_TEST_SUITE_P(Rollbacks, AbandonedHistoryTest,
                                          Rollback::kRestoreImagesWithEtcd));
 
 TEST_P(AbandonedHistoryTest, NeitherAnIncrementNorAReturningMemberMixesTwoHistories) {
+  group_.has_short_client_lease = true;
   group_.start_all();
   write_ledger("ledger", ledger_);
   group_.wait_until_logs_are_equal();

@@ -16,6 +16,7 @@ class SharedRulesTest : public testing::Test {
   static constexpr std::chrono::seconds kObservationTime{3};
 
   void SetUp() override {
+    group_.has_short_client_lease = true;
     write_text_file(settings_path_, "");
     start_publisher();
     group_.start_all();

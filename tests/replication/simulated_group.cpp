@@ -131,6 +131,7 @@ void SimulatedGroup::tick_node(Node& node) {
   node.member->get_process_load().add_interval(
       kTickInterval, std::chrono::duration_cast<Duration>(kTickInterval * node.used_core_count),
       std::chrono::duration_cast<Duration>(kTickInterval * node.stall_fraction));
+  node.small_reply_byte_count += small_reply_bytes_per_tick;
   node.segment_counts.sent += 100;
   node.segment_counts.retransmitted += node.reported_loss_percent;
   for (const Node& peer : nodes) {
@@ -168,7 +169,8 @@ void SimulatedGroup::advance_node(Node& node) {
                                .is_promoted = node.is_promoted,
                                .is_out_of_space = node.is_out_of_space,
                                .is_copied = disk.is_copied,
-                               .sent_byte_count = node.sent_byte_count},
+                               .sent_byte_count = node.sent_byte_count,
+                               .small_reply_byte_count = node.small_reply_byte_count},
                               get_local_time(node));
   const Role role = node.member->get_role();
   if (role.kind != Role::Kind::kPrimary) {

@@ -43,6 +43,7 @@ class SimulatedGroup {
     double stall_fraction = 0;  ///< What the node reports to its ProcessLoad, like the next field.
     double used_core_count = 0;
     uint64_t sent_byte_count = 0;
+    uint64_t small_reply_byte_count = 0;
     uint64_t reported_loss_percent = 0;  ///< TCP hides the loss itself.
     SegmentCounts segment_counts;
   };
@@ -80,6 +81,7 @@ class SimulatedGroup {
   Duration etcd_request_delay{};
   uint64_t entry_size = 4096;
   int entries_per_tick = 1;
+  uint64_t small_reply_bytes_per_tick = 0;
   /// As ReplicaNode does. Otherwise a slow primary steps down with entries in flight.
   bool stops_log_before_handover = false;
   uint64_t epoch_count = 0;  ///< How many epochs etcd has recorded.

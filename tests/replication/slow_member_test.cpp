@@ -282,6 +282,17 @@ TEST_F(SlowMemberTest, APrimaryWhoseLinkIsSaturatedByASurgeOfWritesStays) {
   EXPECT_EQ(count_state_changes(2s), 0);
 }
 
+TEST_F(SlowMemberTest, SmallRepliesExplainASlowLinkOnlyAtARateThatItHasNotCarried) {
+  group_.small_reply_bytes_per_tick = 240'000;  // 20 MB/s.
+  primary_.send_delay = kDelay;
+  EXPECT_EQ(count_state_changes(60s), 0);
+  primary_.send_delay = {};
+  EXPECT_EQ(count_state_changes(60s), 0);
+  primary_.send_delay = kDelay;
+  group_.run_for(3s);
+  EXPECT_THAT(group_.find_serving_node(), testing::AnyOf(&standby_, &other_standby_));
+}
+
 TEST_F(SlowMemberTest, APrimaryWhoseCpuIsTakenHandsOverButNotForOnePause) {
   primary_.is_paused = true;
   group_.run_for(600ms);

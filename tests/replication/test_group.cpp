@@ -76,13 +76,15 @@ void TestGroup::write_config(size_t index, const std::vector<size_t>& member_ind
 }
 
 std::vector<std::string> TestGroup::make_standalone_command(size_t index) const {
-  return {get_program_path(),
-          "serve",
-          "--data-dir=" + get_data_directory(index).string(),
-          "--listen=" + get_nfs_address(index),
-          "--threads=2",
-          "--log-size-mib=16",
-          "--no-root-squash"};
+  std::vector<std::string> command = {get_program_path(),
+                                      "serve",
+                                      "--data-dir=" + get_data_directory(index).string(),
+                                      "--listen=" + get_nfs_address(index),
+                                      "--threads=2",
+                                      "--log-size-mib=16",
+                                      "--no-root-squash"};
+  if (has_short_client_lease) command.emplace_back("--lease-seconds=8");
+  return command;
 }
 
 void TestGroup::start_member(size_t index) {

@@ -99,9 +99,11 @@ class TestGroup {
   }
   [[nodiscard]] std::vector<std::string> get_nfs_addresses() const;
 
-  /// Both apply to the members that start afterwards.
+  /// These apply to the members that start afterwards.
   std::string program_path = get_program_path();
   std::vector<std::string> extra_arguments;
+  /// Shortens the grace period that follows the continuation from a last copy.
+  bool has_short_client_lease = false;
 
  private:
   struct Member {

@@ -7,6 +7,7 @@
 #include "client/core/simple_request.h"
 #include "client/model/pending_changes.h"
 #include "wire/name_types.h"
+#include "wire/volume_types.h"
 
 namespace rangefs::client {
 namespace {
@@ -266,7 +267,9 @@ void find_referral(CoreState& core, RequestId id, Timeout timeout, Location loca
           Reply lookahead = reply;
           if (!lookahead.take_result(handle) && lookahead.get_status() == Status::kMoved &&
               !locations.empty()) {
-            Referral referral{.component_count = count, .root_path = locations.front().root_path};
+            Referral referral{.component_count = count,
+                              .root_path = locations.front().root_path,
+                              .store_id = nfs::decode_store_id(locations.back().servers)};
             for (const nfs::FsLocation& replica : locations) {
               if (replica.root_path != referral.root_path) continue;
               referral.servers.insert(referral.servers.end(), replica.servers.begin(),

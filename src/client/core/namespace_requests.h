@@ -15,6 +15,7 @@ struct Referral {
   size_t component_count = 0;  ///< Of the prefix, which names the root of the absent file system.
   std::vector<std::string> servers;
   std::vector<std::string> root_path;
+  std::string store_id;  ///< Of the group at `servers`. Empty if unknown.
 };
 
 [[nodiscard]] inline bool is_referral(const Error& error) {

@@ -266,6 +266,16 @@ void Connector::expire_endpoints() {
   addresses_.expire_configured();
 }
 
+void Connector::set_expected_store_id(std::string store_id) {
+  const std::lock_guard lock{mutex_};
+  addresses_.set_expected_store_id(std::move(store_id));
+}
+
+std::string Connector::get_expected_store_id() {
+  const std::lock_guard lock{mutex_};
+  return addresses_.get_expected_store_id();
+}
+
 void Connector::cancel() {
   const std::lock_guard lock{mutex_};
   is_cancelled_ = true;

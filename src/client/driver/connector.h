@@ -54,6 +54,9 @@ class Connector {
   void replace_endpoints(std::vector<Endpoint> endpoints);
   /// See `GroupAddresses::expire_configured`. Thread-safe.
   void expire_endpoints();
+  /// See `GroupAddresses::set_expected_store_id`. Both are thread-safe.
+  void set_expected_store_id(std::string store_id);
+  [[nodiscard]] std::string get_expected_store_id();
 
  private:
   NetResult<Stream> open_stream(const Endpoint& endpoint, NetResult<UniqueFd> socket,

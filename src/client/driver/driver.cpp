@@ -357,10 +357,10 @@ ClientCore& Driver::get_core(uint32_t group_index) {
   return channels_[group_index < channels_.size() ? group_index : 0]->core;
 }
 
-Result<uint32_t> Driver::find_or_add_group(const std::vector<std::string>& servers) {
-  auto endpoints = parse_location_servers(servers);
+Result<uint32_t> Driver::find_or_add_group(const Referral& referral) {
+  auto endpoints = parse_location_servers(referral.servers);
   if (!endpoints) return tl::make_unexpected(endpoints.error());
-  return find_or_add_channel(std::move(*endpoints));
+  return find_or_add_channel(referral.store_id, std::move(*endpoints));
 }
 
 std::optional<DeathProof> Driver::prove_death(std::string_view name) {
@@ -376,9 +376,10 @@ std::optional<DeathProof> Driver::prove_death(std::string_view name) {
       return core->session.get_server_scope() == group.server_scope;
     });
     const Result<uint32_t> index =
-        known != cores.end() ? (*known)->options.group_index
-                             : parse_addresses(group.addresses)
-                                   .and_then(std::bind_front(&Driver::find_or_add_channel, this));
+        known != cores.end()
+            ? (*known)->options.group_index
+            : parse_addresses(group.addresses)
+                  .and_then(std::bind_front(&Driver::find_or_add_channel, this, std::string{}));
     if (!index) return std::nullopt;
     indexes.push_back(*index);
   }
@@ -386,8 +387,11 @@ std::optional<DeathProof> Driver::prove_death(std::string_view name) {
   return proof;
 }
 
-Result<uint32_t> Driver::find_or_add_channel(std::vector<Endpoint> endpoints) {
+Result<uint32_t> Driver::find_or_add_channel(const std::string& store_id,
+                                             std::vector<Endpoint> endpoints) {
   for (const auto& channel : channels_) {
+    const std::string known_id = channel->connector.get_expected_store_id();
+    if (!known_id.empty() && !store_id.empty() && known_id != store_id) continue;
     const std::vector<Endpoint> known = channel->connector.get_endpoints();
     if (std::find_first_of(known.begin(), known.end(), endpoints.begin(), endpoints.end()) !=
         known.end()) {
@@ -395,12 +399,15 @@ Result<uint32_t> Driver::find_or_add_channel(std::vector<Endpoint> endpoints) {
     }
   }
   if (is_shutting_down_) return tl::make_unexpected(Error{.code = ErrorCode::kShutDown});
-  return add_channel(std::move(endpoints)).index;
+  Channel& channel = add_channel(std::move(endpoints));
+  channel.connector.set_expected_store_id(store_id);
+  return channel.index;
 }
 
-void Driver::replace_group_servers(uint32_t group_index, const std::vector<std::string>& servers) {
-  auto endpoints = parse_location_servers(servers);
+void Driver::replace_group_servers(uint32_t group_index, const Referral& referral) {
+  auto endpoints = parse_location_servers(referral.servers);
   if (endpoints && group_index > 0) {
+    channels_[group_index]->connector.set_expected_store_id(referral.store_id);
     channels_[group_index]->connector.replace_endpoints(std::move(*endpoints));
   }
 }

@@ -163,7 +163,9 @@ class Driver final : private GroupSet {
   static tl::unexpected<Error> make_inherited_error();
   Result<void> start();
   Channel& add_channel(std::vector<Endpoint> endpoints);
-  Result<uint32_t> find_or_add_channel(std::vector<Endpoint> endpoints);
+  /// `store_id` is empty if it is unknown.
+  Result<uint32_t> find_or_add_channel(const std::string& store_id,
+                                       std::vector<Endpoint> endpoints);
   /// Implements `CoreOptions::prove_death`.
   std::optional<DeathProof> prove_death(std::string_view name);
   void attach_connection(Channel& channel, Stream stream);
@@ -172,9 +174,8 @@ class Driver final : private GroupSet {
   /// Blocks. The mutex must not be held.
   void reconnect_channel(Channel& channel, bool has_state, TimePoint deadline);
   [[nodiscard]] uint32_t get_group_count() const override { return channels_.size(); }
-  Result<uint32_t> find_or_add_group(const std::vector<std::string>& servers) override;
-  void replace_group_servers(uint32_t group_index,
-                             const std::vector<std::string>& servers) override;
+  Result<uint32_t> find_or_add_group(const Referral& referral) override;
+  void replace_group_servers(uint32_t group_index, const Referral& referral) override;
 
   void wait_for_completion(Lock& lock, Waiter& waiter);
   void wake_waiter(Waiter& waiter);

@@ -14,6 +14,9 @@ std::vector<Endpoint> GroupAddresses::list_endpoints() const {
 
 bool GroupAddresses::record_answer(const Endpoint& source, const MemberList* list,
                                    bool has_mount_key) {
+  if (list != nullptr && !expected_store_id_.empty() && list->store_id != expected_store_id_) {
+    return false;
+  }
   const bool is_same_group = list != nullptr && list->store_id == store_id_;
   const bool is_trusted = are_configured_current_ && std::ranges::count(configured_, source) > 0;
   if (!is_same_group && !is_trusted) return false;

@@ -18,6 +18,9 @@ class GroupAddresses {
     configured_ = std::move(endpoints);
     are_configured_current_ = true;
   }
+  /// Unless `store_id` is empty, a group member with another store is refused at any address.
+  void set_expected_store_id(std::string store_id) { expected_store_id_ = std::move(store_id); }
+  [[nodiscard]] const std::string& get_expected_store_id() const { return expected_store_id_; }
   /// Until `replace_configured`, checks the configured addresses like learned ones, if a member has
   /// answered before. Those of a referral may have passed to another group.
   void expire_configured() { are_configured_current_ = store_id_.empty(); }
@@ -35,6 +38,7 @@ class GroupAddresses {
   std::vector<Endpoint> configured_;
   std::vector<Endpoint> learned_;
   std::string store_id_;
+  std::string expected_store_id_;
   uint64_t version_ = 0;
   bool are_configured_current_ = true;
 };

@@ -56,7 +56,7 @@ void ReferralTable::apply_known_referrals(Location& location) {
 
 Result<void> ReferralTable::add_referral(const Location& location, const Referral& referral,
                                          const Caller& caller) {
-  return groups_.find_or_add_group(referral.servers).map([&](uint32_t group_index) {
+  return groups_.find_or_add_group(referral).map([&](uint32_t group_index) {
     const auto prefix = std::span{location.components}.first(referral.component_count);
     const Handle base = normalize_base(location.base);
     referrals_[{base.group_index, base.bytes, {prefix.begin(), prefix.end()}}] =
@@ -77,7 +77,7 @@ void ReferralTable::refresh_group_servers(TimePoint now, uint32_t group_index) {
                   [this, group_index, &source](const Result<Referral>& referral) {
                     source.is_refreshing = false;
                     if (referral && referral->root_path == source.root_path) {
-                      groups_.replace_group_servers(group_index, referral->servers);
+                      groups_.replace_group_servers(group_index, *referral);
                     }
                   });
   });
@@ -98,9 +98,10 @@ void ReferralTable::fetch_referrals(TimePoint now) {
     is_fetching_ = false;
     for (const auto& [path, locations] : result.value_or(Referrals{})) {
       if (locations.empty()) continue;
-      listed_referrals_[path] = {path.size(), locations[0].servers, locations[0].root_path};
+      listed_referrals_[path] = {path.size(), locations[0].servers, locations[0].root_path,
+                                 nfs::decode_store_id(locations.back().servers)};
       if (const auto used = referrals_.find({0, {}, path}); used != referrals_.end()) {
-        groups_.replace_group_servers(used->second.base.group_index, locations[0].servers);
+        groups_.replace_group_servers(used->second.base.group_index, listed_referrals_[path]);
       }
     }
   };
@@ -132,6 +133,10 @@ void ReferralTable::fetch_referrals_at_connect(TimePoint now) {
         if (index >= description.server_lists.size()) continue;
         listed_referrals_[path] = {path.size(), description.server_lists[index],
                                    remote_path.value_or(path)};
+        if (index + 1 < description.server_lists.size()) {
+          listed_referrals_[path].store_id =
+              nfs::decode_store_id(description.server_lists[index + 1]);
+        }
       }
     });
   });

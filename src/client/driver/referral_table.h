@@ -13,12 +13,10 @@ class GroupSet {
   [[nodiscard]] virtual uint32_t get_group_count() const = 0;
   /// An index that is no group's gives the first group, which rejects the foreign handle.
   [[nodiscard]] virtual ClientCore& get_core(uint32_t group_index) = 0;
-  /// Returns the index of the group with these servers, connecting to it if it is new.
-  [[nodiscard]] virtual Result<uint32_t> find_or_add_group(
-      const std::vector<std::string>& servers) = 0;
+  /// Returns the index of the group of `referral`, connecting to it if it is new.
+  [[nodiscard]] virtual Result<uint32_t> find_or_add_group(const Referral& referral) = 0;
   /// Applies to later connection attempts. Ignores malformed servers, and the first group.
-  virtual void replace_group_servers(uint32_t group_index,
-                                     const std::vector<std::string>& servers) = 0;
+  virtual void replace_group_servers(uint32_t group_index, const Referral& referral) = 0;
 
  protected:
   ~GroupSet() = default;

@@ -281,6 +281,18 @@ bool GroupMember::is_in_sync(const std::string& name, const DiskState& disk) con
          std::count(in_sync.begin(), in_sync.end(), Replica{name, disk.disk_id}) > 0;
 }
 
+bool GroupMember::must_keep_store(TimePoint now) const {
+  // The first standby of a former single server has never held a copy that counted.
+  if (!state_ || state_->is_single_copy || (disk_.is_empty() && !disk_.is_damaged)) return false;
+  // All in-sync standbys may need a snapshot at once.
+  if (is_in_sync(options_.name, disk_)) return true;
+  return std::ranges::none_of(state_->in_sync, [&](const Replica& replica) {
+    const Heartbeat* peer = find_reachable_peer(replica.name, now);
+    return replica.name != state_->primary && peer != nullptr &&
+           is_in_sync(replica.name, peer->disk);
+  });
+}
+
 bool GroupMember::is_configured(const std::string& name) const {
   return std::ranges::count(options_.members, name) > 0;
 }

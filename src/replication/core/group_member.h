@@ -103,6 +103,10 @@ class GroupMember {
   /// the only other copy of committed entries, so it must first leave the set.
   [[nodiscard]] bool may_overwrite(const Replica& replica) const;
 
+  /// Whether this standby's store must survive an interrupted snapshot, because it may be the only
+  /// copy beside the primary's.
+  [[nodiscard]] bool must_keep_store(TimePoint now) const;
+
   /// Whether a member of `protocol_version` is certain to understand this primary's log. Streams
   /// for which this has become false must end before the NFS server starts.
   [[nodiscard]] bool may_stream_to(const Replica& replica, uint32_t protocol_version) const;
@@ -115,12 +119,20 @@ class GroupMember {
   /// The driver must publish the new `get_lease_deadline` before it sends the next heartbeats.
   void step_down(const std::string& successor, TimePoint now);
 
+  /// The driver has ended its replies, and calls `step_down` once its log has stopped. If that
+  /// takes a lease, the member steps down itself.
+  void begin_handover(const std::string& successor, TimePoint now);
+
   /// If not empty, this primary is slow. The driver should stop its log, let the standbys catch up
   /// and call `step_down`, so that the logs are equal. After a timeout, the member does the last
   /// itself.
   [[nodiscard]] std::string get_planned_successor() const {
     return primary_ ? primary_->planned_successor : std::string{};
   }
+
+  /// Whether this primary has started the group anew, and some member has no copy to compare with.
+  /// The log may then lack entries that an earlier group committed.
+  [[nodiscard]] bool is_rebuilt_without_all_copies() const;
 
   [[nodiscard]] Role get_role() const;
   /// Whether this primary's epoch record is committed.
@@ -189,6 +201,7 @@ class GroupMember {
     uint64_t local_position = 0;
     TimePoint free_space_time;  ///< When this disk last had free space.
     std::string planned_successor;
+    std::string requested_successor;  ///< See `begin_handover`.
     TimePoint handover_deadline = TimePoint::max();
     TimePoint commit_time;  ///< When `commit_position` last advanced, or covered the durable log.
     /// When `GroupState::min_commit_position` may next be raised, and the interval before that.

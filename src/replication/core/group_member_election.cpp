@@ -47,6 +47,14 @@ std::optional<GroupState> GroupMember::plan_bootstrap(TimePoint now) const {
                     .log_protocol_version = options_.protocol_version};
 }
 
+bool GroupMember::is_rebuilt_without_all_copies() const {
+  return primary_ && state_->in_sync.size() == 1 && !state_->is_single_copy &&
+         std::ranges::any_of(options_.members, [&](const std::string& name) {
+           const auto peer = peers_.find(name);
+           return name != options_.name && (peer == peers_.end() || peer->second.disk.is_empty());
+         });
+}
+
 const Heartbeat* GroupMember::find_longer_log(TimePoint now) const {
   const Heartbeat* longest = nullptr;
   for (const Replica& replica : state_->in_sync) {

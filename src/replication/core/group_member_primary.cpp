@@ -33,8 +33,8 @@ void GroupMember::promote(TimePoint now) {
 
 bool GroupMember::may_overwrite(const Replica& replica) const {
   if (!primary_) return false;
-  // Once this epoch is established, a replica that needs a snapshot holds no current copy. In a
-  // group of two, no third member can ever take its place.
+  // In these cases an in-sync replica keeps its copy until the snapshot is complete: see
+  // `must_keep_store`. In a group of two, no third member can ever take its place.
   if (is_established() || options_.members.size() == 2 ||
       std::ranges::count(state_->in_sync, replica) == 0) {
     return true;
@@ -154,8 +154,15 @@ std::optional<std::string> GroupMember::plan_handover(TimePoint now) const {
       now < primary_->handover_deadline) {
     return std::nullopt;
   }
-  auto successor = find_successor({}, now);
+  auto successor = find_successor(primary_->requested_successor, now);
+  if (!successor) successor = find_successor({}, now);
   return successor ? std::optional{std::move(*successor)} : std::nullopt;
+}
+
+void GroupMember::begin_handover(const std::string& successor, TimePoint now) {
+  if (!primary_) return;
+  primary_->requested_successor = successor;
+  primary_->handover_deadline = std::min(primary_->handover_deadline, now + options_.timing.lease);
 }
 
 void GroupMember::step_down(const std::string& successor, TimePoint now) {

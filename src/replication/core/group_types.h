@@ -71,6 +71,8 @@ struct DiskState {
   std::optional<uint64_t> sent_position;
   uint64_t sent_byte_count = 0;
   uint64_t reply_byte_count = 0;  ///< Sent to clients in large replies; not in heartbeats.
+  /// Likewise for the other replies.
+  uint64_t small_reply_byte_count = 0;
 
   [[nodiscard]] bool is_empty() const { return tail.position == 0; }
 };

@@ -121,6 +121,7 @@ void SlowMemberDetector::judge_members(std::span<const StandbySample> standbys,
   sent_entry_rate_.add_count(progress.sent, elapsed);
   sent_byte_rate_.add_count(disk.sent_byte_count, elapsed);
   reply_byte_rate_.add_count(disk.reply_byte_count, elapsed);
+  small_reply_byte_rate_.add_count(disk.small_reply_byte_count, elapsed);
   usual_byte_rate_.add_count(disk.sent_byte_count, elapsed);
   const Duration latency = get_lag(&Progress::sent, progress.on_half_of_standbys, now);
   latency_nanoseconds_.add_sample(static_cast<double>(latency.count()), elapsed);
@@ -174,12 +175,19 @@ void SlowMemberDetector::judge_primary(std::span<const StandbySample> standbys,
   };
   // Readers would saturate the link of any successor too.
   const bool has_bulk_reads = reply_byte_rate_.average.value > kMinSurgeBytesPerSecond;
+  const bool is_network_late = holds_for_two_standbys([&](const StandbySample& standby) {
+    return is_much_longer(standby.round_trip, standby.peer_round_trip) ||
+           standby.loss_fraction > kSlowLossFraction;
+  });
+  // Record reads are the normal load. They explain a delay only at a rate that the link has not
+  // carried without one.
+  const double small_reply_rate = small_reply_byte_rate_.average.value;
+  if (!is_network_late) baseline_reply_byte_rate_.add_sample(small_reply_rate, elapsed);
+  const bool has_read_surge =
+      small_reply_rate >
+      std::max(kMinSurgeBytesPerSecond, kMinSurgeFactor * baseline_reply_byte_rate_.value);
   const bool is_behind = is_late(&Progress::on_two_standbys, durable_position, now) ||
-                         holds_for_two_standbys([&](const StandbySample& standby) {
-                           if (has_bulk_reads) return false;
-                           return is_much_longer(standby.round_trip, standby.peer_round_trip) ||
-                                  standby.loss_fraction > kSlowLossFraction;
-                         });
+                         (is_network_late && !has_bulk_reads && !has_read_surge);
   const bool is_loaded = has_large_entries() || has_write_surge() || load.has_surged();
   primary_late_fraction_.add_sample(is_behind && !is_loaded ? 1 : 0, elapsed);
   is_primary_suspect_ = is_behind || primary_late_fraction_.value > kSlowStandbyFraction ||

@@ -114,6 +114,9 @@ class SlowMemberDetector {
   MovingRate sent_entry_rate_{{std::chrono::seconds{1}}};
   MovingRate sent_byte_rate_{{std::chrono::seconds{1}}};
   MovingRate reply_byte_rate_{{std::chrono::milliseconds{500}}};
+  MovingRate small_reply_byte_rate_{{std::chrono::milliseconds{500}}};
+  /// The same, over the time in which the network was not late.
+  MovingAverage baseline_reply_byte_rate_{std::chrono::seconds{10}};
   MovingRate usual_byte_rate_{{std::chrono::seconds{10}}};
   std::map<std::string, StandbyRecord> standbys_;
   MovingAverage primary_late_fraction_{std::chrono::seconds{2}};

@@ -10,6 +10,8 @@
 namespace rangefs {
 namespace {
 
+constexpr size_t kMinBulkReplySize = 16 << 10;
+
 GroupMemberOptions make_member_options(const GroupConfig& config, const std::string& name,
                                        Duration previous_lease) {
   GroupMemberOptions options{.name = name,
@@ -89,6 +91,7 @@ void Coordinator::update_member(Action action) {
   disk.sent_position = sent_position_;
   disk.sent_byte_count = sent_byte_count_;
   disk.reply_byte_count = reply_byte_count_;
+  disk.small_reply_byte_count = small_reply_byte_count_;
   GroupEffects effects = member_.run_timers(disk, now);
   publish_commit();
   if (Role role = member_.get_role(); role != role_) {
@@ -138,6 +141,19 @@ void Coordinator::record_acknowledgement(Epoch epoch, const Replica& replica,
   member_.record_acknowledgement(epoch, replica, position, BootClock::now());
   publish_commit();
   if (!was_serving) member_condition_.notify_all();
+}
+
+void Coordinator::record_reply(size_t byte_count) {
+  // Keeps the shared cache line off the path of most lock replies.
+  thread_local size_t pending_byte_count = 0;
+  if (byte_count >= kMinBulkReplySize) {
+    reply_byte_count_ += byte_count;
+    return;
+  }
+  pending_byte_count += byte_count;
+  if (pending_byte_count >= kMinBulkReplySize) {
+    small_reply_byte_count_ += std::exchange(pending_byte_count, 0);
+  }
 }
 
 bool Coordinator::record_local_position(Epoch epoch, LogPosition position) {

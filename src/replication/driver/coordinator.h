@@ -65,7 +65,7 @@ class Coordinator {
     sent_position_ = batch.last.position;
     sent_byte_count_ += batch.bytes.size();
   }
-  void record_bulk_reply(size_t byte_count) { reply_byte_count_ += byte_count; }
+  void record_reply(size_t byte_count);
   /// Returns whether the group is still a single copy.
   bool record_local_position(Epoch epoch, LogPosition position);
   /// Returns false if `stop_token` or the timeout ends the wait.
@@ -117,6 +117,7 @@ class Coordinator {
   std::atomic<LogPosition> sent_position_ = 0;
   std::atomic<uint64_t> sent_byte_count_ = 0;
   std::atomic<uint64_t> reply_byte_count_ = 0;
+  std::atomic<uint64_t> small_reply_byte_count_ = 0;
 
   std::mutex mutex_;
   std::condition_variable_any member_condition_;

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "replication/driver/striped_stream.h"
+#include "storage/snapshot_format.h"
 
 namespace rangefs {
 namespace {
@@ -80,14 +81,16 @@ NetResult<std::optional<LogPosition>> receive_log(const LogReceiver& receiver, H
 NetResult<void> receive_snapshot(const LogReceiver& receiver, const std::string& primary,
                                  Channel& channel, bool needs_full_copy) {
   uint32_t primary_version = 0;
-  const DiskState disk = receiver.disk.get_state();
-  bool keeps_store = receiver.keeps_store_during_snapshot && (!disk.is_empty() || disk.is_damaged);
+  bool keeps_store = false;
   receiver.coordinator.update_member([&](GroupMember& member, TimePoint now) {
     const Heartbeat* heartbeat = member.find_reachable_peer(primary, now);
     if (heartbeat != nullptr) primary_version = heartbeat->protocol_version;
-    // The first standby of a former single server has never held a copy that counted.
-    if (member.get_state()->is_single_copy) keeps_store = false;
   });
+  // The previous call has given the member the current state of the disk.
+  receiver.coordinator.update_member(
+      [&](GroupMember& member, TimePoint now) { keeps_store = member.must_keep_store(now); });
+  // After an interruption, such a copy can still take over.
+  const bool keeps_identity = keeps_store && receiver.disk.get_store() != nullptr;
   if (primary_version == 0) return make_net_error(EAGAIN, "its heartbeats do not arrive");
   const auto convert_error = [](const IoError& error) {
     return NetError{error.kind == IoErrorKind::kNoSpace ? ENOSPC : EIO, error.message};
@@ -105,7 +108,8 @@ NetResult<void> receive_snapshot(const LogReceiver& receiver, const std::string&
     const auto chunk =
         channel.receive_value<SnapshotMessage>(PeerMessageType::kSnapshotChunk, kTransferTimeout);
     RANGEFS_RETURN_IF_ERROR(chunk);
-    if (is_first_chunk) {
+    if (keeps_identity ? XdrReader{chunk->bytes}.read_value<SnapshotChunk>().is_last
+                       : is_first_chunk) {
       RANGEFS_RETURN_IF_ERROR(receiver.disk.discard_identity().map_error(convert_error));
     }
     receiver.coordinator.report_catch_up(receiver.name, &chunk->progress);
@@ -152,6 +156,7 @@ IoResult<> LogReceiver::follow_primary(const Role& role, const std::stop_token& 
         can_rewind = *is_rewound;
       }
       if (result) {
+        const bool had_store = disk.get_store() != nullptr;
         result =
             receive_snapshot(*this, role.primary, **channel, std::exchange(needs_full_copy, false));
         // A file can grow before another shrinks. A second failure shows that the disk is too
@@ -162,6 +167,11 @@ IoResult<> LogReceiver::follow_primary(const Role& role, const std::stop_token& 
         if (result) has_lacked_space = false;
         coordinator.report_catch_up(name, nullptr);
         RANGEFS_RETURN_IF_ERROR(disk.reopen_store());
+        // The installer cannot keep a store that it finds damaged.
+        if (had_store && disk.get_store() == nullptr &&
+            disk.get_state().disk_id == hello.sender.disk_id) {
+          RANGEFS_RETURN_IF_ERROR(disk.discard_identity());
+        }
       }
       (*channel)->shut_down();
     }

@@ -14,8 +14,6 @@ struct LogReceiver {
   Coordinator& coordinator;
   ReplicaDisk& disk;
   std::function<void()> on_stream_end;  ///< Runs if the connection had lasted for a lease.
-  /// In a group of two, no third copy exists while a snapshot replaces this one.
-  bool keeps_store_during_snapshot = false;
 
   /// Keeps `disk` a copy of the primary of `role`, reconnecting as necessary, until `stop_token` is
   /// stopped. Fails only if the local disk does.

@@ -8,7 +8,9 @@
 #include "replication/driver/group_config.h"
 #include "replication/driver/group_state_client.h"
 #include "replication/driver/json_file.h"
-#include "storage/log_store.h"
+#include "storage/checkpoint/epoch_start.h"
+#include "storage/file_io.h"
+#include "storage/restore_record.h"
 #include "wire/xdr.h"
 
 namespace rangefs {
@@ -22,25 +24,44 @@ constexpr const char* kRecordFileName = "replica-group.json";
 constexpr std::chrono::seconds kEtcdTimeout{5};
 /// If this file exists, an absent record was deleted on purpose.
 constexpr const char* kCheckedFileName = "replica-group.checked";
+/// Exists until `complete_membership_end`, also if an administrator deletes the record.
+constexpr const char* kEndingFileName = "replica-group.ending";
 /// Every member of version 0.3.0 writes this file, and it remains after the membership.
 constexpr const char* kRulesFileName = "replica-rules.json";
 
-/// Version 0.3.0 wrote no record. Adds one, without a `group_config_path`, if a group wrote the
-/// last epoch of the log.
-IoResult<> add_missing_record(const std::filesystem::path& data_directory) {
-  const auto disk = open_data_directory(data_directory);
+/// In version 0.2.0, only a group starts an epoch at index 0. In 0.1.0 a single server does too, so
+/// a store that still has files of that version shows nothing.
+IoResult<bool> is_version2_member(Disk& disk) {
+  if (disk.get_legacy_files() != nullptr) return false;
+  return read_last_epoch_start(disk).map([](std::optional<LogPosition> start) {
+    return start && *start == get_epoch(*start) << kEpochShift;
+  });
+}
+
+/// Versions up to 0.3.0 wrote no record. Adds one, without a `group_config_path`, if a group wrote
+/// the last epoch of the log.
+IoResult<> add_missing_record(const std::filesystem::path& data_directory, bool has_rules_file) {
+  const bool is_version2 = has_version2_metadata(data_directory);
+  const auto disk = open_data_directory(data_directory, {.is_read_only = is_version2});
   RANGEFS_RETURN_IF_ERROR(disk);
   if (!has_complete_store(**disk).value_or(true)) return {};
+  if (is_version2 && !has_rules_file) {
+    const IoResult<bool> is_member = is_version2_member(**disk);
+    RANGEFS_RETURN_IF_ERROR(is_member);
+    if (!*is_member) return {};
+  }
   const auto store = LogStore::open(*disk, {.role = StoreRole::kStandby, .has_threads = false});
   RANGEFS_RETURN_IF_ERROR(store);
   const LogPosition position = (*store)->get_last_position();
   if (position == 0 || (position & kMinStandaloneIndex) != 0) return {};
-  return write_member_record(
-      data_directory,
-      {.store_id = absl::BytesToHexString(std::string{view_bytes((*store)->get_store_id())})});
+  return write_member_record(data_directory, {.store_id = format_store_id(**store)});
 }
 
 }  // namespace
+
+std::string format_store_id(const Store& store) {
+  return absl::BytesToHexString(std::string{view_bytes(store.get_store_id())});
+}
 
 // `cp` over an existing directory rewrites every file in place. `rsync` replaces the changed ones.
 std::string read_directory_fingerprint(const std::filesystem::path& data_directory) {
@@ -62,10 +83,12 @@ IoResult<> write_member_record(const std::filesystem::path& data_directory,
 }
 
 IoResult<> end_membership(const std::filesystem::path& data_directory) {
-  if (std::error_code error; exists(data_directory / kRulesFileName, error) &&
-                             !exists(data_directory / kCheckedFileName, error)) {
+  std::error_code error;
+  const bool has_rules_file = exists(data_directory / kRulesFileName, error);
+  if ((has_rules_file || has_version2_metadata(data_directory)) &&
+      !exists(data_directory / kCheckedFileName, error)) {
     if (!exists(data_directory / kRecordFileName, error)) {
-      RANGEFS_RETURN_IF_ERROR(add_missing_record(data_directory));
+      RANGEFS_RETURN_IF_ERROR(add_missing_record(data_directory, has_rules_file));
     }
     // After a failure, the next start repeats the check.
     std::ofstream(data_directory / kCheckedFileName).close();
@@ -73,6 +96,8 @@ IoResult<> end_membership(const std::filesystem::path& data_directory) {
   const auto record = read_member_record(data_directory);
   RANGEFS_RETURN_IF_ERROR(record);
   if (record->store_id.empty()) return {};
+  RANGEFS_RETURN_IF_ERROR(open_path(data_directory / kEndingFileName, O_WRONLY | O_CREAT));
+  RANGEFS_RETURN_IF_ERROR(sync_path(data_directory));
   const std::string path = data_directory / kRecordFileName;
   const auto make_refusal = [&](const std::string& reason) {
     return make_io_error(
@@ -84,7 +109,8 @@ IoResult<> end_membership(const std::filesystem::path& data_directory) {
   };
   if (record->group_config_path.empty()) {
     return make_refusal(
-        "stop them, and delete the group's etcd key, whose location version 0.3.0 did not record");
+        "stop them, and delete the group's etcd key, whose location earlier versions did not "
+        "record");
   }
   const auto config = load_group_config(record->group_config_path);
   if (!config) return make_refusal(config.error());
@@ -101,6 +127,26 @@ IoResult<> end_membership(const std::filesystem::path& data_directory) {
   }
   if (unlink(path.c_str()) != 0) return make_system_error(errno, "remove", path);
   return {};
+}
+
+void complete_membership_end(const std::filesystem::path& data_directory, LogStore& store) {
+  const std::string path = data_directory / kEndingFileName;
+  if (access(path.c_str(), F_OK) != 0) return;
+  record_unknown_clients(store);
+  // After a failure, the next start only has a grace period too.
+  store.call_when_durable(store.get_last_position(), [path] { unlink(path.c_str()); });
+}
+
+void record_unknown_clients(Store& store) {
+  const RecoveryRecords records = store.get_recovery_records();
+  // Every server stores its lease period before its first reply.
+  if (records.lease_seconds == 0) return;
+  uint64_t record_id = 1;
+  for (const ClientRecord& record : records.clients) {
+    if (record.identity == kRestoreRecordIdentity) return;
+    record_id = std::max(record_id, record.record_id + 1);
+  }
+  store.put_client_record(record_id, kRestoreRecordIdentity);
 }
 
 }  // namespace rangefs

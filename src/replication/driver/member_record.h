@@ -7,6 +7,9 @@
 
 namespace rangefs {
 
+class LogStore;
+class Store;
+
 inline constexpr const char* kIdentityFileName = "replica.json";
 
 /// What later processes of a data directory must know about its membership. It is not part of
@@ -22,6 +25,9 @@ struct MemberRecord {
   bool operator==(const MemberRecord&) const = default;
 };
 
+/// The form of a store ID in records, heartbeats and member lists.
+std::string format_store_id(const Store& store);
+
 /// The inode timestamps of a member's directory that no copying tool can preserve. An image of the
 /// whole file system does preserve them.
 std::string read_directory_fingerprint(const std::filesystem::path& data_directory);
@@ -34,5 +40,12 @@ IoResult<> write_member_record(const std::filesystem::path& data_directory,
 /// Removes the record before a former member serves alone. Fails unless etcd confirms that the
 /// other members cannot elect a primary for the same store.
 IoResult<> end_membership(const std::filesystem::path& data_directory);
+/// Call it with the opened store after `end_membership`. For a former member, calls
+/// `record_unknown_clients`.
+void complete_membership_end(const std::filesystem::path& data_directory, LogStore& store);
+
+/// A copy that was not in sync lacks the records of clients that may still hold locks. Gives the
+/// next server on `store` the grace period of a restored one.
+void record_unknown_clients(Store& store);
 
 }  // namespace rangefs

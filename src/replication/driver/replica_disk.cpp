@@ -1,13 +1,11 @@
 #include "replication/driver/replica_disk.h"
 
-#include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
 #include <random>
 
 #include "replication/core/group_member.h"
 #include "replication/driver/json_file.h"
-#include "wire/xdr.h"
 
 namespace rangefs {
 namespace {
@@ -123,7 +121,7 @@ IoResult<> ReplicaDisk::reopen_store() {
   if (store) {
     store_ = std::move(*store);
     slot_.attach_store(*store_);
-    state_.store_id = absl::BytesToHexString(std::string{view_bytes(store_->get_store_id())});
+    state_.store_id = format_store_id(*store_);
   } else if (store.error().kind == IoErrorKind::kCorrupt) {
     state_.is_damaged = true;
     state_.damaged_store_id = recorded_store_id;
@@ -134,6 +132,11 @@ IoResult<> ReplicaDisk::reopen_store() {
 
 IoResult<> ReplicaDisk::record_store_id() {
   return update_record([&](MemberRecord& record) { record.store_id = state_.store_id; });
+}
+
+bool ReplicaDisk::is_former_member() const {
+  const std::lock_guard lock(record_mutex_);
+  return !has_joined_ && !record_.store_id.empty();
 }
 
 Duration ReplicaDisk::get_previous_lease() const {

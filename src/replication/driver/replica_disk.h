@@ -43,14 +43,17 @@ class ReplicaDisk {
   IoResult<> promote_store(Epoch epoch);
   /// Discards the log after `position`, and reopens the store. Returns false if that is impossible.
   IoResult<bool> rewind_log(LogPosition position);
-  /// Closes the store. Call `discard_identity` before the first chunk, and `reopen_store` after
-  /// destroying the installer. `needs_full_copy` is for a disk that an earlier attempt has filled.
+  /// Closes the store. Call `discard_identity` before the chunk that ends this copy, and
+  /// `reopen_store` after destroying the installer. `needs_full_copy` is for a disk that an earlier
+  /// attempt has filled.
   IoResult<std::unique_ptr<SnapshotInstaller>> create_installer(bool needs_full_copy);
   /// Durably selects a new disk ID, so that no in-sync set includes this copy.
   IoResult<> discard_identity();
 
   void set_lacks_snapshot_space(bool lacks_space) { lacks_snapshot_space_ = lacks_space; }
 
+  /// Whether an administrator has deleted the identity of this copy of a group's store.
+  [[nodiscard]] bool is_former_member() const;
   /// The longest primary lease that an earlier process of this directory may have granted.
   [[nodiscard]] Duration get_previous_lease() const;
   /// Durably sets these fields of the MemberRecord.

@@ -151,13 +151,8 @@ void ReplicaNode::serve_standby(const std::shared_ptr<Channel>& channel, const H
 }
 
 void ReplicaNode::run_roles(const std::stop_token& stop_token) {
-  const LogReceiver receiver{name_,
-                             config_.timing,
-                             *network_,
-                             *coordinator_,
-                             *disk_,
-                             hooks_.on_primary_lost,
-                             config_.members.size() == 2};
+  const LogReceiver receiver{name_,         config_.timing, *network_,
+                             *coordinator_, *disk_,         hooks_.on_primary_lost};
   while (!stop_token.stop_requested()) {
     std::pair<Role, std::stop_source> current = coordinator_->get_role();
     const std::stop_callback on_stop(stop_token, [&] { current.second.request_stop(); });
@@ -202,11 +197,15 @@ void ReplicaNode::watch_primary_store(LogStore& store, const std::stop_token& st
       probe = next_probe;
       store.call_when_writable([next_probe] {});
     }
-    if (stall_duration < config_.timing.disk_timeout) continue;
+    const bool has_store_failed = stall_duration >= config_.timing.disk_timeout;
+    if (!has_store_failed && hooks_.is_service_ready()) continue;
     coordinator_->update_member([&](GroupMember& member, TimePoint now) {
       const auto successor = member.find_successor({}, now);
-      if (!successor) return;
-      spdlog::warn("the store accepts no writes; handing over to {}", *successor);
+      if (!successor || (!has_store_failed && member.is_etcd_available())) return;
+      spdlog::warn("{}; handing over to {}",
+                   has_store_failed ? "the store accepts no writes"
+                                    : "the service cannot start without etcd",
+                   *successor);
       member.step_down(*successor, now);
     });
   }
@@ -215,9 +214,15 @@ void ReplicaNode::watch_primary_store(LogStore& store, const std::stop_token& st
 IoResult<> ReplicaNode::run_primary(Epoch epoch, const std::stop_token& stop_token) {
   LogStore& store = *disk_->get_store();
   const auto sender = std::make_shared<LogSender>(epoch, store, *coordinator_, config_.timing);
+  bool may_lack_clients = disk_->is_former_member();
+  coordinator_->update_member([&](GroupMember& member, TimePoint) {
+    may_lack_clients |= member.is_rebuilt_without_all_copies();
+  });
   IoResult<> result = disk_->promote_store(epoch);
   bool is_serving = false;
   if (result) {
+    // Before any standby can copy the store.
+    if (may_lack_clients) record_unknown_clients(store);
     coordinator_->set_primary_store(epoch, &store);
     coordinator_->update_member([&](GroupMember& member, TimePoint) {
       member.set_epoch_start(epoch, store.get_last_position());
@@ -245,9 +250,15 @@ IoResult<> ReplicaNode::run_primary(Epoch epoch, const std::stop_token& stop_tok
 
   // Replies end first. The NFS server is destroyed last, so that no successor waits for that.
   coordinator_->set_primary_store(0, nullptr);
-  store.stop();
   std::unique_lock lock(mutex_);
   std::string successor = std::exchange(successor_, {});
+  lock.unlock();
+  // `stop` waits for reads of the block pool, which may have stalled.
+  coordinator_->update_member([&](GroupMember& member, TimePoint now) {
+    if (member.get_role().epoch == epoch) member.begin_handover(successor, now);
+  });
+  store.stop();
+  lock.lock();
   sender_.reset();
   lock.unlock();
   coordinator_->update_member([&](GroupMember& member, TimePoint) {

@@ -28,6 +28,8 @@ struct ReplicaNodeHooks {
       start_service;
   /// Destroys that instance. `may_reply` is already false and the store is already stopped.
   std::function<void()> stop_service;
+  /// Whether that instance has everything from etcd that it needs to reply.
+  std::function<bool()> is_service_ready = [] { return true; };
   /// A log stream from the primary has ended, so a failover may have begun. On the node's thread.
   std::function<void()> on_primary_lost = [] {};
   /// The node cannot continue, and the process should exit. Runs on any thread; must not block.
@@ -58,7 +60,7 @@ class ReplicaNode {
   /// confirmed by a primary that holds its lease. Fails after three leases.
   [[nodiscard]] IoResult<> wait_for_acknowledged_entries();
   /// Replies to clients share the link with the log streams, and so explain a slow network.
-  void record_bulk_reply(size_t byte_count) { coordinator_->record_bulk_reply(byte_count); }
+  void record_reply(size_t byte_count) { coordinator_->record_reply(byte_count); }
   [[nodiscard]] const GroupConfig& get_config() const { return config_; }
 
  private:
@@ -67,7 +69,8 @@ class ReplicaNode {
   /// Removes each restriction from the MemberRecord once it has ended.
   void run_record_updates(const std::stop_token& stop_token);
   IoResult<> run_primary(Epoch epoch, const std::stop_token& stop_token);
-  /// Returns when `stop_token` is stopped. Steps down if `store` stops accepting writes meanwhile.
+  /// Returns when `stop_token` is stopped. Steps down if `store` stops accepting writes meanwhile,
+  /// or if the service waits for an unreachable etcd.
   void watch_primary_store(LogStore& store, const std::stop_token& stop_token);
   void serve_standby(const std::shared_ptr<Channel>& channel, const Hello& hello);
 

@@ -89,6 +89,7 @@ struct RemoteVolume {
   std::vector<std::string> path;         ///< Of the volume's root on this server.
   std::vector<std::string> remote_path;  ///< Of the volume's root on `servers`.
   std::vector<std::string> servers;      ///< fs_location4 server strings of one replica group.
+  std::string store_id;                  ///< As in that group's MemberList. Empty if unknown.
 };
 
 }  // namespace rangefs

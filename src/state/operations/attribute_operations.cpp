@@ -27,6 +27,16 @@ NfsResult<nfs::Attributes> query_current_attributes(Compound& compound, const Bi
   return get_attributes(compound.get_server(), file, mask);
 }
 
+void append_store_id(ServerState& server, nfs::FsLocations& referral) {
+  auto& [path, locations] = referral;
+  const std::shared_lock lock{server.volume_mutex};
+  for (const auto& [volume_id, volume] : server.remote_volumes) {
+    if (volume.path == path && !volume.store_id.empty()) {
+      locations.push_back(nfs::encode_store_id(volume.store_id));
+    }
+  }
+}
+
 NfsResult<bool> compare_attributes(Compound& compound, const nfs::EncodedAttributes& expected) {
   if ((expected.mask - nfs::get_known_attributes()).has_any()) return Failure{Status::kAttrNotSupp};
   if (expected.mask.has(Attr::kRdattrError)) return Failure{Status::kInval};
@@ -41,6 +51,9 @@ Status execute_operation(Compound& compound, const nfs::GetAttrArgs& args) {
   if (compound.current.is_referral && !is_referral_request(args.mask)) return Status::kMoved;
   RANGEFS_ASSIGN_OR_RETURN(attributes, query_current_attributes(compound, args.mask));
   RANGEFS_RETURN_IF_ERROR(attributes.rdattr_error);
+  if (compound.current.is_referral && compound.get_client().features != 0) {
+    append_store_id(compound.get_server(), attributes.fs_locations);
+  }
   compound.reply(attributes);
   return Status::kOk;
 }

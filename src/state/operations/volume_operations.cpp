@@ -35,8 +35,12 @@ std::vector<nfs::FsLocations> list_referrals(Compound& compound) {
   const std::shared_lock lock{server.volume_mutex};
   for (const auto& [volume_id, volume] : server.remote_volumes) {
     if (encoding.get_size() > kMaxListSize || !is_reachable_by_all(compound, volume)) continue;
-    encoding(referrals.emplace_back(
-        nfs::FsLocations{volume.path, {{volume.servers, volume.remote_path}}}));
+    nfs::FsLocations& referral = referrals.emplace_back(
+        nfs::FsLocations{volume.path, {{volume.servers, volume.remote_path}}});
+    if (!volume.store_id.empty()) {
+      referral.locations.push_back(nfs::encode_store_id(volume.store_id));
+    }
+    encoding(referral);
   }
   return referrals;
 }
@@ -50,13 +54,16 @@ Status execute_operation(Compound& compound, const nfs::ListReferralsArgs& /*arg
 
 Status execute_operation(Compound& compound, const nfs::DescribeNamespaceArgs& /*args*/) {
   RANGEFS_ASSIGN_OR_RETURN(root, compound.get_store().get_metadata(kRootFileId));
-  std::map<std::vector<std::string>, uint32_t> server_list_indexes;
+  std::map<std::pair<std::vector<std::string>, std::string>, uint32_t> server_list_indexes;
   std::vector<std::vector<std::string>> server_lists;
   std::vector<nfs::VolumeLocation> volumes;
   for (const auto& [path, locations] : list_referrals(compound)) {
     const auto& [servers, remote_path] = locations.front();
-    const auto [entry, is_new] = server_list_indexes.try_emplace(servers, server_lists.size());
-    if (is_new) server_lists.push_back(servers);
+    const auto [entry, is_new] = server_list_indexes.try_emplace(
+        {servers, nfs::decode_store_id(locations.back().servers)}, server_lists.size());
+    if (is_new) {
+      for (const nfs::FsLocation& location : locations) server_lists.push_back(location.servers);
+    }
     volumes.push_back({path, entry->second});
     if (remote_path != path) volumes.back().remote_path = remote_path;
   }

@@ -60,7 +60,7 @@ def run_test(group):
         if export_ledger(group, "previous") != previous_data:
             return False, "b has the ledger of its image", "it has another or none"
     if HAS_SMALL_DISK:
-        subprocess.run(["mount", "-o", "remount,size=600m", paths[1]], check=True, timeout=20)
+        subprocess.run(["mount", "-o", "remount,size=2g", paths[1]], check=True, timeout=20)
     log_size = len(group.read_log("b"))
     group.start_members("b")
 

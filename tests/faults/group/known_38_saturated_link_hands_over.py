@@ -2,15 +2,19 @@
 """A healthy primary hands over when readers saturate its link.
 
 Each member's outgoing traffic is limited to 200 Mbit/s on the namespace's loopback device, and
-eight clients read for 20 s. --control paces the readers below that rate.
+eight clients read for 20 s. --control paces the readers below that rate. With --small-replies,
+96 clients read 12 KiB at a time.
 """
 
 import os
 import subprocess
+import sys
 import threading
 import time
 
 from group_harness import BASE_GROUP_ID, IS_CONTROL, get_index, run_scenario
+
+READER_COUNT, READ_SIZE = (96, 12 << 10) if "--small-replies" in sys.argv else (8, 1 << 19)
 
 
 def limit_member_links(group):
@@ -40,10 +44,10 @@ def run_test(group):
     def read_ledger():
         ledger = group.connect_client(delegations=False).open("ledger", "r")
         while time.monotonic() < deadline:
-            ledger.read(0, 1 << 15 if IS_CONTROL else 1 << 19)
+            ledger.read(0, READ_SIZE // 16 if IS_CONTROL else READ_SIZE)
             time.sleep(0.1 if IS_CONTROL else 0)
 
-    for _ in range(8):
+    for _ in range(READER_COUNT):
         threading.Thread(target=read_ledger, daemon=True).start()
     time.sleep(21)
     handover_count = group.get_status(group.wait_for_primary())["epoch"] - first_epoch

@@ -3,7 +3,8 @@
 
 All members lose power, and only c boots. It continues alone, and the etcd key is deleted only if c
 asks for that. Then a and b boot too. Both clients have all three addresses.
---control also deletes the etcd key. With --from-release, 0.3.0 runs until the power loss.
+--control also deletes the etcd key. With --from-release, 0.3.0 runs until the power loss, or the
+version that follows that option.
 """
 
 import os
@@ -23,15 +24,18 @@ from group_harness import (
 
 
 def run_test(group):
-    earlier_program = os.environ["RANGEFS_0_3_0"] + "/build/rangefs"
+    release = next((name for name in ("0.1.0", "0.2.0") if name in sys.argv), "0.3.0")
+    earlier_program = os.environ[f"RANGEFS_{release.replace('.', '_')}"] + "/build/rangefs"
+    group.serve_options = ["--lease-seconds=5"]  # Each restart below has a grace period.
     group.write_config("abc")
     group.start_etcd()
     group.start_members("abc", earlier_program if "--from-release" in sys.argv else PROGRAM)
     group.move_primary("a")
     with group.connect_client() as client, client.open("ledger", "c+") as ledger:
         ledger.write(0, make_record("written in the group"))
-    group.wait_for_full_commit("c")
-    wait_until((group.directory / "c/replica-rules.json").exists, "c's copy of the rules")
+    if release == "0.3.0":
+        group.wait_for_full_commit("c")
+        wait_until((group.directory / "c/replica-rules.json").exists, "c's copy of the rules")
     group.kill_processes("abc")
     (group.directory / "c/replica.json").unlink()
     if IS_CONTROL:
@@ -58,11 +62,12 @@ def run_test(group):
     first_ledger.write(0, make_record("written on the last copy"))
 
     group.start_members("ab")
-    poll_until(lambda: group.find_primary(candidates="ab"), 10)
+    # A second primary's grace period must not pass for a conflict.
+    timeout = 30 if poll_until(lambda: group.find_primary(candidates="ab"), 10) else 3
     second_ledger = group.connect_client().open("ledger")
     expected = "the second client's lock conflicts"
     try:
-        _, record = second_ledger.lock_and_read(0, RECORD_SIZE, timeout=3)
+        _, record = second_ledger.lock_and_read(0, RECORD_SIZE, timeout=timeout)
     except rangefs.WaitTimeoutError:
         return True, expected, "it conflicts"
     first_ledger.write(0, make_record("written under the first lock"))
