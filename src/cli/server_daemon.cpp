@@ -99,6 +99,7 @@ tl::expected<void, std::string> ServerDaemon::start_group_member() {
   // The mount shows the whole namespace, so it starts at the root group.
   const GroupConfig& group = node_->get_config();
   VolumeServiceOptions volume_options{group, config_.node_name, config_.monitor};
+  volume_options.has_lease = [this] { return node_->get_status().is_serving; };
   volume_options.has_tls_certificate = [this] {
     return access_->get_control()->get_policy()->tls.has_value();
   };
@@ -123,6 +124,7 @@ tl::expected<void, std::string> ServerDaemon::start_group_member() {
       .get_own_rules = [this] { return access_->get_own_rule_text(); },
       .is_primary =
           [this] {
+            if (!node_->get_status().is_serving) return false;
             const std::lock_guard lock(service_mutex_);
             return service_ != nullptr;
           },

@@ -76,12 +76,14 @@ ClusterResult<> VolumeService::update_entries(VolumeMap& map) {
   } else {
     group.monitor_addresses.erase(options_.member_name);
   }
+  const bool has_lease = options_.has_lease();
   const std::scoped_lock lock{mutex_};
+  const bool is_primary = server_ != nullptr && has_lease;
   // Members' files differ during a rolling change of addresses, so the primary's prevails.
-  if (group.nfs_addresses.empty() || (server_ != nullptr && !addresses.empty())) {
+  if (group.nfs_addresses.empty() || (is_primary && !addresses.empty())) {
     group.nfs_addresses = addresses;
   }
-  if (server_ == nullptr) return {};
+  if (!is_primary) return {};
   group.store_id = format_store_id(*store_);
   std::erase_if(group.monitor_addresses, [&](const auto& entry) {
     return options_.group.find_member(entry.first) == nullptr;

@@ -22,6 +22,8 @@ struct VolumeServiceOptions {
   /// Whether referrals also have host names, which clients need to verify a TLS certificate.
   /// Runs on the service's thread.
   std::function<bool()> has_tls_certificate = [] { return false; };
+  /// A replaced primary keeps its server while its disk stalls, and must not change the map.
+  std::function<bool()> has_lease = [] { return true; };
 };
 
 /// Keeps one group member and the volume map in step, on its own thread: registers the member, and

@@ -62,12 +62,12 @@ def run_test(group):
     first_ledger.write(0, make_record("written on the last copy"))
 
     group.start_members("ab")
-    # A second primary's grace period must not pass for a conflict.
-    timeout = 30 if poll_until(lambda: group.find_primary(candidates="ab"), 10) else 3
+    if primary := poll_until(lambda: group.find_primary(candidates="ab"), 10):
+        return False, "only c serves", f"{primary} serves too"
     second_ledger = group.connect_client().open("ledger")
     expected = "the second client's lock conflicts"
     try:
-        _, record = second_ledger.lock_and_read(0, RECORD_SIZE, timeout=timeout)
+        _, record = second_ledger.lock_and_read(0, RECORD_SIZE, timeout=3)
     except rangefs.WaitTimeoutError:
         return True, expected, "it conflicts"
     first_ledger.write(0, make_record("written under the first lock"))
