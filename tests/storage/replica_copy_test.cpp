@@ -28,6 +28,31 @@ void promote_node(Node& node, uint64_t epoch) {
   node.store->set_replicated_position(UINT64_MAX);
 }
 
+TEST(RolledBackGroupTest, AReplicaOfAnOverlappingHistoryBecomesExact) {
+  // With these seeds, an epoch starts at consecutive indexes.
+  for (const auto& [source_seed, target_seed] : {std::pair{225779, 73311}, {73311, 225779}}) {
+    Node source{1};
+    Node target{2};
+    promote_node(source, 1);
+    const FileId file_id = create_file(*source.store, "ledger");
+    write_blocking(*source.store, file_id, 0, std::string(3 * kBlockSize, 'a'));
+    copy_snapshot(source, target);
+    const auto run_second_epoch = [&](Node& node, uint64_t seed, uint64_t offset, int write_count) {
+      node.options.random_seed = seed;
+      node.open_store();
+      promote_node(node, 2);
+      write_blocking(*node.store, file_id, offset, "early");
+      while (write_count-- > 0) write_blocking(*node.store, file_id, 2 * kBlockSize, "late");
+      node.store->run_pending_tasks();
+    };
+    run_second_epoch(source, source_seed, 0, 10);
+    run_second_epoch(target, target_seed, kBlockSize, 3);
+    ASSERT_TRUE(unwrap(source.store->open_view())->has_ancestor(target.store->get_last_position()));
+    copy_snapshot(source, target);
+    EXPECT_TRUE(read_all(*target.store, file_id) == read_all(*source.store, file_id));
+  }
+}
+
 TEST(RandomReplicaCopyTest, StaleDivergedAndInterruptedReplicasBecomeExact) {
   for (uint64_t seed = 1; seed <= get_seed_count(8) && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
