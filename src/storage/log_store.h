@@ -88,6 +88,12 @@ inline constexpr std::array kStoreTasks = {StoreTask::kWriteLog,  StoreTask::kSy
                                            StoreTask::kCallbacks, StoreTask::kPrefetch,
                                            StoreTask::kApply,     StoreTask::kCheckpoint};
 
+struct PoolSpace {
+  uint64_t used_bytes = 0;
+  uint64_t capacity_bytes = 0;  ///< The `used_bytes` at which this disk refuses writes.
+  bool is_at_limit = false;     ///< Only `set_pool_limit` refuses writes.
+};
+
 struct StoreStatistics {
   uint64_t log_sync_count = 0;
   uint64_t log_sync_nanoseconds = 0;
@@ -152,6 +158,10 @@ class LogStore : public Store {
   /// The first range at or after `offset` that may hold data; its length is 0 if there is none.
   /// Waits for the disk.
   virtual IoResult<DataExtent> find_data_extent(FileId file_id, uint64_t offset) = 0;
+  /// Takes no mutex.
+  [[nodiscard]] virtual PoolSpace get_pool_space() const = 0;
+  /// Makes the store refuse writes, as on a full disk, while its blocks take `byte_count`.
+  virtual void set_pool_limit(uint64_t byte_count) = 0;
   /// See `StoreView::get_lost_length`. Waits for the disk.
   virtual uint64_t get_lost_length(FileId file_id, uint64_t offset) = 0;
   /// For bulk readers, between their reads: blocks while requests need the device. In the long run

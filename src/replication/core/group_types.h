@@ -59,6 +59,9 @@ struct DiskState {
   uint64_t durable_position = 0;  ///< On this disk, whether committed or not.
   bool is_promoted = false;       ///< The store accepts mutations, so its tail can still grow.
   bool is_out_of_space = false;
+  /// See PoolSpace. Both are UINT64_MAX if unknown.
+  uint64_t pool_used_bytes = UINT64_MAX;
+  uint64_t pool_capacity_bytes = UINT64_MAX;
   /// The store does not open, and counts as empty. Its files may still be the last copy.
   bool is_damaged = false;
   std::string damaged_store_id;  ///< Empty if unknown. Not in heartbeats.

@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <future>
+#include <thread>
 
 #include "replication/driver/striped_stream.h"
 #include "storage/snapshot_format.h"
@@ -12,10 +14,18 @@ namespace {
 
 /// Waits for room in the write buffer if necessary. Fails after `timeout`: room may depend on a
 /// later commit position, which only a new stream can bring.
-IoResult<LogPosition> append_batch(LogStore& store, std::string_view bytes, Duration timeout) {
+IoResult<LogPosition> append_batch(LogStore& store, std::string_view bytes, Duration timeout,
+                                   const std::stop_token& stop_token) {
+  const TimePoint deadline = BootClock::now() + timeout;
   while (true) {
     IoResult<LogPosition> position = store.append_batch(bytes);
     if (position || position.error().kind != IoErrorKind::kWouldBlock) return position;
+    // A full store calls back at once.
+    if (store.get_space_usage().available_bytes == 0) {
+      if (stop_token.stop_requested()) return position;
+      if (BootClock::now() >= deadline) return make_system_error(ENOSPC, "append to", "the log");
+      std::this_thread::sleep_for(std::chrono::milliseconds{1});
+    }
     auto writable = std::make_shared<std::promise<void>>();
     const std::future<void> future = writable->get_future();
     store.call_when_writable([writable = std::move(writable)] { writable->set_value(); });
@@ -65,8 +75,11 @@ NetResult<std::optional<LogPosition>> receive_log(const LogReceiver& receiver, H
     store.set_replicated_position(batch->commit_position);
     const bool is_keepalive = batch->bytes.empty();
     if (!is_keepalive) {
-      const IoResult<LogPosition> appended = append_batch(store, batch->bytes, timeout);
-      if (!appended) return make_net_error(EIO, appended.error().message);
+      const IoResult<LogPosition> appended = append_batch(store, batch->bytes, timeout, stop_token);
+      if (!appended) {
+        return make_net_error(appended.error().kind == IoErrorKind::kNoSpace ? ENOSPC : EIO,
+                              appended.error().message);
+      }
       position = *appended;
     }
     store.call_when_durable(position, [=, &store] {
@@ -127,12 +140,36 @@ NetResult<void> receive_snapshot(const LogReceiver& receiver, const std::string&
   }
 }
 
+/// UINT64_MAX if unknown.
+uint64_t get_primary_used_bytes(const LogReceiver& receiver, const std::string& primary) {
+  uint64_t used_bytes = UINT64_MAX;
+  receiver.coordinator.wait_until({}, {}, [&](const GroupMember& member) {
+    const Heartbeat* heartbeat = member.find_reachable_peer(primary, BootClock::now());
+    if (heartbeat != nullptr) used_bytes = heartbeat->disk.pool_used_bytes;
+    return true;
+  });
+  return used_bytes;
+}
+
+/// A full disk cannot apply the log up to a deletion, but a snapshot skips the deleted data.
+bool should_skip_log(const LogReceiver& receiver, const std::string& primary) {
+  const DiskState disk = receiver.disk.get_state();
+  return get_primary_used_bytes(receiver, primary) <
+             std::min(disk.pool_capacity_bytes, disk.pool_used_bytes) &&
+         receiver.coordinator.wait_until({}, {}, [&](const GroupMember& member) {
+           return member.get_state() && std::ranges::count(member.get_state()->in_sync,
+                                                           receiver.name, &Replica::name) == 0;
+         });
+}
+
 }  // namespace
 
 IoResult<> LogReceiver::follow_primary(const Role& role, const std::stop_token& stop_token) const {
   std::string logged_message;
   bool has_lacked_space = false;
   bool needs_full_copy = false;
+  bool skips_log = false;
+  uint64_t full_copy_bytes = 0;  // The primary's used bytes at the last full copy.
   // A new primary accepts streams a moment after it is announced.
   constexpr Duration kMinRetryDelay = std::chrono::milliseconds{2};
   Duration retry_delay = kMinRetryDelay;
@@ -147,8 +184,10 @@ IoResult<> LogReceiver::follow_primary(const Role& role, const std::stop_token& 
       const std::stop_callback on_stop(stop_token, [&] { (*channel)->shut_down(); });
       coordinator.watch_stream(role.primary, *channel);
       // An empty store has its own store ID, so the log alone cannot make it a copy.
-      for (bool can_rewind = true; !disk.get_state().is_empty();) {
+      for (bool can_rewind = true; !skips_log && !disk.get_state().is_empty();) {
         const auto fork = receive_log(*this, hello, *channel, can_rewind, stop_token);
+        if (!fork && fork.error().error_number == ENOSPC && should_skip_log(*this, role.primary))
+          skips_log = true;
         if (!fork) result = tl::make_unexpected(fork.error());
         if (!fork || !*fork) break;
         const IoResult<bool> is_rewound = disk.rewind_log(**fork);
@@ -160,11 +199,15 @@ IoResult<> LogReceiver::follow_primary(const Role& role, const std::stop_token& 
         result =
             receive_snapshot(*this, role.primary, **channel, std::exchange(needs_full_copy, false));
         // A file can grow before another shrinks. A second failure shows that the disk is too
-        // small.
+        // small, until the data has shrunk by a tenth.
         if (!result && result.error().error_number == ENOSPC) {
-          needs_full_copy = !std::exchange(has_lacked_space, true);
+          const uint64_t used_bytes = get_primary_used_bytes(*this, role.primary);
+          needs_full_copy =
+              !std::exchange(has_lacked_space, true) || used_bytes < full_copy_bytes / 10 * 9;
+          if (needs_full_copy) full_copy_bytes = used_bytes == UINT64_MAX ? 0 : used_bytes;
         }
         if (result) has_lacked_space = false;
+        skips_log &= needs_full_copy;
         coordinator.report_catch_up(name, nullptr);
         RANGEFS_RETURN_IF_ERROR(disk.reopen_store());
         // The installer cannot keep a store that it finds damaged.
@@ -179,12 +222,16 @@ IoResult<> LogReceiver::follow_primary(const Role& role, const std::stop_token& 
     if (result || was_established) retry_delay = kMinRetryDelay;
     if (result) continue;
     if (channel && was_established) on_stream_end();
-    if (retry_delay == timing.standby_timeout && result.error().message != logged_message) {
+    const bool lacks_space = result.error().error_number == ENOSPC;
+    if ((lacks_space || retry_delay == timing.standby_timeout) &&
+        result.error().message != logged_message) {
       logged_message = result.error().message;
       spdlog::warn("cannot follow the primary {}: {}", role.primary, logged_message);
     }
     // Each such attempt fills the disk again.
-    const Duration delay = disk.get_state().lacks_snapshot_space ? 5 * timing.lease : retry_delay;
+    const bool is_too_small = has_lacked_space && !needs_full_copy && lacks_space;
+    const Duration delay =
+        is_too_small || disk.get_state().lacks_snapshot_space ? 5 * timing.lease : retry_delay;
     coordinator.wait_until(stop_token, delay, [](const GroupMember&) { return false; });
     retry_delay = std::min(2 * retry_delay, timing.standby_timeout);
   }

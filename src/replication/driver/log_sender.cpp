@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/periodic_thread.h"
+
 namespace rangefs {
 namespace {
 
@@ -20,6 +22,26 @@ LogSender::LogSender(Epoch epoch, LogStore& store, Coordinator& coordinator, Gro
     : epoch_(epoch), store_(store), coordinator_(coordinator), timing_(timing) {
   store_.set_batch_listener([this](const LogBatch& batch) { publish_batch(batch); });
   single_copy_thread_ = std::jthread(std::bind_front(&LogSender::commit_single_copy, this));
+  pool_limit_thread_ = start_periodic_thread([this] {
+    update_pool_limit();
+    return timing_.lease / 4;
+  });
+}
+
+// A write that no standby can store would block every later commit, including the deletions.
+void LogSender::update_pool_limit() {
+  std::optional<uint64_t> limit_bytes;
+  coordinator_.wait_until({}, {}, [&](const GroupMember& member) {
+    if (!member.get_state()) return true;
+    for (const Replica& replica : member.get_state()->in_sync) {
+      if (replica.name == member.get_state()->primary) continue;
+      const Heartbeat* peer = member.find_reachable_peer(replica.name, BootClock::now());
+      limit_bytes = std::max(limit_bytes.value_or(0),
+                             peer != nullptr ? peer->disk.pool_capacity_bytes : UINT64_MAX);
+    }
+    return true;
+  });
+  store_.set_pool_limit(limit_bytes.value_or(UINT64_MAX));
 }
 
 // Takes the place of a standby's acknowledgements until the first one has joined.
@@ -241,6 +263,7 @@ void LogSender::wait_for_acknowledgements(Duration timeout) {
 void LogSender::stop() {
   store_.set_batch_listener({});
   single_copy_thread_ = {};
+  pool_limit_thread_ = {};
   std::unique_lock lock(mutex_);
   is_stopped_ = true;
   for (Subscriber& subscriber : subscribers_) close_subscriber(subscriber);

@@ -51,6 +51,7 @@ class LogSender {
 
   void publish_batch(const LogBatch& batch);
   void commit_single_copy(const std::stop_token& stop_token);
+  void update_pool_limit();
   void serve_further_channel(const std::shared_ptr<Channel>& channel, const Hello& hello);
   void close_subscriber(Subscriber& subscriber);
   NetResult<void> answer_requests(Subscriber& subscriber);
@@ -71,6 +72,7 @@ class LogSender {
   bool is_stopped_ = false;
   std::condition_variable_any batch_condition_;
   std::jthread single_copy_thread_;
+  std::jthread pool_limit_thread_;
 };
 
 }  // namespace rangefs

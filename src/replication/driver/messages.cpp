@@ -33,7 +33,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Replica, name, disk_id)
 // An absent member has its default value, which is its meaning for the versions that lack it.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskState, is_ready, is_standalone, store_id,
                                                 disk_id, tail, durable_position, is_out_of_space,
-                                                is_damaged, is_copied, lacks_snapshot_space)
+                                                pool_used_bytes, pool_capacity_bytes, is_damaged,
+                                                is_copied, lacks_snapshot_space)
 
 void to_json(nlohmann::json& output, const GroupState& state) {
   output = {{"version", state.version},   {"epoch", state.epoch},

@@ -74,7 +74,10 @@ DiskState ReplicaDisk::get_state() const {
     const LogPosition position = store_->get_last_position();
     state.tail = {get_epoch(position), position};
     state.is_promoted = is_promoted_;
-    state.is_out_of_space = store_->get_space_usage().available_bytes == 0;
+    const PoolSpace space = store_->get_pool_space();
+    state.is_out_of_space = store_->get_space_usage().available_bytes == 0 && !space.is_at_limit;
+    state.pool_used_bytes = space.used_bytes;
+    state.pool_capacity_bytes = space.capacity_bytes;
     state.is_standalone = !has_joined_ && !state.is_empty();
   }
   return state;

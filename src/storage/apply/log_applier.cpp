@@ -21,7 +21,7 @@ bool LogApplier::apply_frames(size_t max_size) {
   if (!published) return space_.handle_write_error(published.error());
 
   space_.handle_write_success();
-  space_.refresh_space();
+  space_.refresh_space(/*is_between_batches=*/true);
   space_.release_merge_space(merge_bytes_);
   const std::vector<Frame> frames = std::exchange(unpublished_frames_, {});
   for (const Frame& frame : frames) {

@@ -58,7 +58,7 @@ bool SpaceMonitor::is_file_system_full() const {
          (is_reserve_missing_ ? 2 : 1) * reserve_bytes_ + get_checkpoint_headroom();
 }
 
-void SpaceMonitor::refresh_space() {
+void SpaceMonitor::refresh_space(bool is_between_batches) {
   const std::lock_guard lock{mutex_};
   Disk& disk = state_.disk;
   const uint64_t pool_free_bytes = state_.counters.free_bytes;
@@ -82,15 +82,30 @@ void SpaceMonitor::refresh_space() {
   spare_bytes_ = subtract_saturating(growth_bytes + pool_free_bytes, reserve_bytes_);
   // The pool may have taken or returned space during the query.
   unused_bytes = std::max(unused_bytes, state_.counters.unused_bytes.load());
-  available_bytes_ = subtract_saturating(growth_bytes + unused_bytes, reserve_bytes_);
-  usable_bytes_ = growth_bytes + pool_free_bytes;
+  const uint64_t used_bytes = state_.counters.used_bytes;
+  // During a batch, its blocks count as used before the file system has allocated them.
+  if (is_between_batches || pending_bytes_ == 0 || is_stalled()) {
+    capacity_bytes_ = subtract_saturating(used_bytes + growth_bytes + unused_bytes,
+                                          (is_reserve_missing_ ? 2 : 1) * reserve_bytes_);
+  }
+  const uint64_t disk_bytes = subtract_saturating(growth_bytes + unused_bytes, reserve_bytes_);
+  const uint64_t permitted_bytes = subtract_saturating(limit_bytes_, used_bytes);
+  available_bytes_ = std::min(disk_bytes, permitted_bytes);
+  const uint64_t usable_bytes = growth_bytes + pool_free_bytes;
+  usable_bytes_ =
+      std::min(usable_bytes, std::min(usable_bytes, permitted_bytes) + reserve_bytes_ / 2);
   // For the sake of sequential writes, the pool takes at most half of the space that is free.
   state_.counters.may_grow_pool = growth_bytes >= std::max(pool_free_bytes, 4 * reserve_bytes_);
-  const bool is_out_of_space = error_count_ > 0 || !*has_reserve_ || available_bytes_ == 0 ||
-                               available_file_count_ < kMinAvailableFileCount;
+  const bool is_disk_full = error_count_ > 0 || !*has_reserve_ || disk_bytes == 0 ||
+                            available_file_count_ < kMinAvailableFileCount;
+  is_at_limit_ = permitted_bytes == 0 && !is_disk_full;
+  const bool is_out_of_space = is_disk_full || is_at_limit_;
   if (is_out_of_space_.exchange(is_out_of_space) == is_out_of_space) return;
   log_.set_out_of_space(is_out_of_space);
-  if (is_out_of_space) {
+  if (is_at_limit_) {
+    spdlog::error("no in-sync standby has space for more than {} bytes: refusing writes",
+                  limit_bytes_.load());
+  } else if (is_out_of_space) {
     spdlog::error("{} is out of space (available_bytes={}, available_inodes={}): refusing writes",
                   disk.get_name(), unallocated_bytes_.load(), available_file_count_.load());
   } else {

@@ -14,8 +14,13 @@ class SpaceMonitor {
   SpaceMonitor(AppliedState& state, LogWriter& log, uint64_t reserve_bytes)
       : state_(state), log_(log), reserve_bytes_(reserve_bytes) {}
 
-  /// Queries the disk.
-  void refresh_space();
+  /// Queries the disk. `is_between_batches` tells that the apply thread is not writing blocks.
+  void refresh_space(bool is_between_batches = false);
+  /// Takes effect at the next `refresh_space`.
+  void set_pool_limit(uint64_t byte_count) { limit_bytes_ = byte_count; }
+  [[nodiscard]] PoolSpace get_pool_space() const {
+    return {state_.counters.used_bytes, capacity_bytes_, is_at_limit_};
+  }
   /// Releases the reserve if `error` is kNoSpace, and otherwise stops the store unless the error is
   /// transient. Returns whether anything changed, so that the task should be tried again at once.
   bool handle_write_error(const IoError& error);
@@ -67,6 +72,9 @@ class SpaceMonitor {
   std::atomic<uint64_t> available_bytes_ = 0;  ///< `spare_bytes_` after the next checkpoint.
   std::atomic<uint64_t> usable_bytes_ = 0;     ///< For new blocks, without the reserve.
   std::atomic<uint64_t> pending_bytes_ = 0;
+  std::atomic<uint64_t> capacity_bytes_ = 0;
+  std::atomic<uint64_t> limit_bytes_ = UINT64_MAX;
+  std::atomic<bool> is_at_limit_ = false;
   std::atomic<uint64_t> available_file_count_ = 0;
 
   std::mutex mutex_;

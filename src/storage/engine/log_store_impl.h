@@ -81,6 +81,8 @@ class LogStoreImpl final : public LogStore {
   uint64_t get_lost_length(FileId file_id, uint64_t offset) override {
     return reader_->get_lost_length(file_id, offset);
   }
+  [[nodiscard]] PoolSpace get_pool_space() const override { return pipeline_->get_pool_space(); }
+  void set_pool_limit(uint64_t byte_count) override { pipeline_->set_pool_limit(byte_count); }
   void yield_to_requests() const override { pipeline_->yield_to_requests(); }
   IoResult<> scrub_data(absl::FunctionRef<void(uint64_t byte_count)> on_progress) override {
     return pipeline_->scrub_data(on_progress);

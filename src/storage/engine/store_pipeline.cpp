@@ -87,7 +87,7 @@ IoResult<> StorePipeline::start() {
     RANGEFS_RETURN_IF_ERROR(applied_.write_checkpoint());
   }
   checkpointer_.emplace(applied_, log_, space_, options_.has_threads);
-  space_.refresh_space();
+  space_.refresh_space(/*is_between_batches=*/true);
   // The pool's files may hold blocks that were written after the checkpoint.
   while (!options_.ignores_log_corruption && space_.is_file_system_full() &&
          applied_.discard_excess_region(true)) {

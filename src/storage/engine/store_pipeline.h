@@ -44,6 +44,12 @@ class StorePipeline {
   [[nodiscard]] LogWriter& get_log() { return log_; }
   [[nodiscard]] const SpaceMonitor& get_space() const { return space_; }
   [[nodiscard]] Repairer& get_repairer() { return repairer_; }
+  [[nodiscard]] PoolSpace get_pool_space() const {
+    PoolSpace space = space_.get_pool_space();
+    space.capacity_bytes += migrator_.get_remaining_bytes();
+    return space;
+  }
+  void set_pool_limit(uint64_t byte_count) { space_.set_pool_limit(byte_count); }
 
  private:
   void start_threads();

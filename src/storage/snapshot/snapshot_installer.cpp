@@ -64,13 +64,16 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
   }
 
   /// Starts with nothing if the disk holds no usable store.
-  IoResult<> load_state() {
+  IoResult<> load_state(bool replays_log = true) {
     auto state = load_applied_state(*disk_, options_);
     if (state) {
       state_ = std::move(*state);
+      if (!has_space_for_chunk()) discard_unreferenced_blocks();
       // The checkpoint is exact at its own position, whether or not the log is intact.
-      if (state_->header.phase == Phase::kComplete) {
-        is_log_intact_ = replay_into_state(*state_, kCurrentPosition).has_value();
+      if (state_->header.phase == Phase::kComplete && replays_log) {
+        const IoResult<> replayed = replay_into_state(*state_, kCurrentPosition);
+        if (!replayed && replayed.error().kind == IoErrorKind::kNoSpace) return load_state(false);
+        is_log_intact_ = replayed.has_value();
       }
     } else if (state.error().kind == IoErrorKind::kCorrupt) {
       state_ = make_empty_state(*disk_, options_);
@@ -89,10 +92,7 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
   void keep_previous_store() override {
     const StateHeader& header = state_->header;
     keeps_previous_store_ = header.phase == Phase::kComplete && header.anchor.cursor.position != 0;
-    const uint64_t pool_size = state_->allocator.get_end_index() * kBlockSize;
-    const uint64_t history_size = state_->archive.allocator.get_end_index() * kBlockSize;
-    unreferenced_extents_ = {{pool_size, kHistoryOffset - pool_size},
-                             {kHistoryOffset + history_size, kHistoryOffset - history_size}};
+    unreferenced_extents_ = list_extents_past_end();
   }
 
   IoResult<bool> install_chunk(std::string_view bytes) override {
@@ -143,6 +143,20 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
   }
 
  private:
+  [[nodiscard]] std::vector<DataExtent> list_extents_past_end() const {
+    const uint64_t pool_size = state_->allocator.get_end_index() * kBlockSize;
+    const uint64_t history_size = state_->archive.allocator.get_end_index() * kBlockSize;
+    return {{pool_size, kHistoryOffset - pool_size},
+            {kHistoryOffset + history_size, kHistoryOffset - history_size}};
+  }
+
+  /// The blocks that were written after the checkpoint may have filled the disk.
+  void discard_unreferenced_blocks() {
+    for (const DataExtent extent : list_extents_past_end()) disk_->discard_blocks(extent);
+    while (state_->discard_excess_region(true)) {
+    }
+  }
+
   IoResult<> begin_installation(Phase phase) {
     log_salt_ = make_log_salt(state_->header.anchor.log_salt, random_source_());
     const bool is_new =
