@@ -38,6 +38,11 @@ void FileSystem::read_pages(fuse_req_t request, fuse_ino_t node_id, size_t size,
                             fuse_file_info* info) {
   Inode& inode = inodes_.get_inode(node_id);
   if (!fence_.may_read_pages(inode)) return static_cast<void>(fuse_reply_err(request, EIO));
+  // SQLite would die of SIGBUS. With an empty index, it gets EIO from its next read, write or lock.
+  if (inode.is_wal_index && files_.get_handle(info).file.is_lost() &&
+      inode.read_write_files.has_lost_file()) {
+    return static_cast<void>(fuse_reply_buf(request, std::string(size, '\0').data(), size));
+  }
   if (!inode.mapped_file) inode.mapped_file = std::make_unique<MappedFile>();
   const bool is_read_write = files_.get_handle(info).access == client::Access::kReadWrite;
   // A store could not be written back, and a revoked process's would show in every mapping.

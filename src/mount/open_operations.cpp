@@ -39,6 +39,11 @@ FileSystem::Open FileSystem::make_open(fuse_req_t request, fuse_ino_t node_id, i
 }
 
 void FileSystem::open_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
+  Inode& inode = inodes_.get_inode(node_id);
+  // A new connection would share its pages with the revoked ones. See `read_pages`.
+  if (inode.is_wal_index && inode.read_write_files.has_lost_file()) {
+    return static_cast<void>(fuse_reply_err(request, EIO));
+  }
   Open open = make_open(request, node_id, info->flags);
   open.prepared = open_predictor_.take_open(open.thread, open.options.access);
   if (auto& prepared = open.prepared;
@@ -48,7 +53,6 @@ void FileSystem::open_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_inf
     return finish_open(open, std::move(prepared->file), prepared->open_token);
   }
   const auto shared = std::make_shared<Open>(std::move(open));
-  Inode& inode = inodes_.get_inode(node_id);
   if (!inode.is_mapped || !(shared->options.truncate || inode.read_write_files.has_lost_file()))
     return send_open(shared);
   // A later write-back would undo the truncation, or report the loss of revoked stores to this
@@ -83,9 +87,10 @@ void FileSystem::send_open(const std::shared_ptr<Open>& open) {
     if (!file && credentials_.should_retry(file.error(), *open->options.caller)) {
       return send_open(open);
     }
-    // The library fails the pending opens of all processes when any of them loses a lock.
+    // The library fails the pending opens of all processes when any of them loses a lock. An
+    // exclusive creation or a truncation may have taken effect.
     if (!file && file.error().code == client::ErrorCode::kLockLost &&
-        open->options.creation != client::Creation::kCreateNew &&
+        open->options.creation != client::Creation::kCreateNew && !open->options.truncate &&
         !fence_.has_stale_request(open->thread.thread_id)) {
       return send_open(open);
     }
