@@ -10,3 +10,6 @@
   space is freed.
 - **Tests:** `group/full_standby_stops_group`, also with `--pair --restart`.
 - **Cost:** A group holds no more than its second largest in-sync disk.
+- **Second trigger:** A slow backup on a standby kept overwritten blocks there only, which the limit does not
+  see. That backup now fails when the pool passes its capacity, and the standby appends nothing more until
+  those blocks are free. Test: `group/standby_backup_stops_pair`.

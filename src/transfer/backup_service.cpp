@@ -37,7 +37,8 @@ IoResult<BackupRequest> parse_request(const AdminJson& arguments) {
 }
 
 IoResult<> serve_backup(const std::filesystem::path& data_directory,
-                        const StoreSlot::Reference& reference, const AdminRequest& request) {
+                        const StoreSlot::Reference& reference, const AdminRequest& request,
+                        bool is_standby) {
   const auto backup_request = parse_request(request.arguments);
   RANGEFS_RETURN_IF_ERROR(backup_request);
   const AdminSocketPath directory{data_directory};
@@ -48,15 +49,25 @@ IoResult<> serve_backup(const std::filesystem::path& data_directory,
   if (!socket) return make_io_error(IoErrorKind::kIo, "{}", socket.error().message);
 
   TimePoint progress_time = BootClock::now();
+  const uint64_t initial_used_bytes = reference.store.get_pool_space().used_bytes;
+  bool has_filled_disk = false;
   const auto is_cancelled = [&](const SnapshotProgress& progress) {
-    if (reference.stop_token.stop_requested()) return true;
+    // The primary does not keep the blocks that this backup pins, so it would not refuse writes.
+    const PoolSpace space = reference.store.get_pool_space();
+    has_filled_disk = is_standby && !backup_request->snapshot_name &&
+                      space.used_bytes > std::max(initial_used_bytes, space.capacity_bytes);
+    if (has_filled_disk || reference.stop_token.stop_requested()) return true;
     if (BootClock::now() - progress_time < kProgressInterval) return false;
     progress_time = BootClock::now();
     return !request.report_progress(fmt::format("the server has sent {} of {} files",
                                                 progress.copied_file_count,
                                                 progress.total_file_count));
   };
-  return send_backup(reference.store, *backup_request, socket->get(), is_cancelled);
+  IoResult<> sent = send_backup(reference.store, *backup_request, socket->get(), is_cancelled);
+  if (!has_filled_disk) return sent;
+  return make_io_error(IoErrorKind::kNoSpace,
+                       "the standby's disk filled during the backup, which keeps every overwritten "
+                       "block; add space, or use a faster destination");
 }
 
 bool is_primary_in_grace(const Store& store) {
@@ -124,10 +135,11 @@ void add_backup_command(AdminService& admin, const std::filesystem::path& data_d
           RANGEFS_RETURN_IF_ERROR(admin.wait_for_resent_writes(request));
         }
         const IoResult<> sent = acquire_store().and_then([&](const auto& reference) -> IoResult<> {
-          if (!request.arguments.contains("snapshot") && !admin.get_server_slot().get_server()) {
+          const bool is_standby = !admin.get_server_slot().get_server();
+          if (!request.arguments.contains("snapshot") && is_standby) {
             RANGEFS_RETURN_IF_ERROR(wait_for_primary_grace(*reference, request));
           }
-          return serve_backup(data_directory, *reference, request);
+          return serve_backup(data_directory, *reference, request, is_standby);
         });
         if (!sent) return tl::make_unexpected(sent.error().message);
         return AdminJson::object();

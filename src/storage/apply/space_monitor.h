@@ -38,9 +38,11 @@ class SpaceMonitor {
   [[nodiscard]] bool is_overcommitted() const {
     return pending_bytes_ + reserve_bytes_ / 4 > usable_bytes_;
   }
-  /// Whether the pool is overcommitted until those are applied, or a checkpoint frees blocks.
+  /// Whether the pool is overcommitted until those are applied, or a checkpoint or the end of a
+  /// view frees blocks.
   [[nodiscard]] bool must_writes_wait() const {
-    return is_overcommitted() && (pending_bytes_ > 0 || !is_out_of_space_);
+    return is_overcommitted() &&
+           (pending_bytes_ > 0 || !is_out_of_space_ || state_.counters.may_have_view_blocks);
   }
   [[nodiscard]] bool is_out_of_space() const { return is_out_of_space_; }
   /// Whether a write has failed even without the reserve.

@@ -107,6 +107,9 @@ bool VersionEraser::erase_versions() {
     return true;
   }
   if (!next_row_key_ && !next_map_key_) {
+    if (unpin_count_ == state_.unpin_count && state_.pins.views.empty()) {
+      state_.counters.may_have_view_blocks = false;
+    }
     if (std::exchange(unpin_count_, state_.unpin_count) == state_.unpin_count)
       return retry_release(lock);
     if (state_.rows.get_old_keys().empty() && state_.files.get_maps().get_old_keys().empty())

@@ -18,6 +18,7 @@ PinnedView::PinnedView(AppliedState& state, Repairer& repairer,
       cursor_(snapshot_position ? LogCursor{*snapshot_position} : state.header.anchor.cursor),
       epochs_(state.header.epochs) {
   (is_snapshot_ ? state.pins.snapshots : state.pins.views).insert(cursor_.position);
+  if (!is_snapshot_) state.counters.may_have_view_blocks = true;
   if (const auto* row = state.rows.find_version(kStoreIdKey, cursor_.position)) {
     static_cast<void>(decode_value(row->second.value, store_id_));
   }
