@@ -9,6 +9,7 @@
 
 #include "client/core/lock_waits.h"
 #include "client/driver/driver.h"
+#include "client/driver/library_thread.h"
 #include "client/driver/thread_states.h"
 
 namespace rangefs::client {

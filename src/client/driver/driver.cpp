@@ -13,6 +13,7 @@
 #include "base/process_status.h"
 #include "client/driver/addresses.h"
 #include "client/driver/epoll_events.h"
+#include "client/driver/library_thread.h"
 #include "client/model/file_state.h"
 #include "client/session/errors.h"
 #include "net/socket.h"
@@ -87,21 +88,6 @@ CoreOptions make_core_options(const ClientOptions& options, const InstanceFile* 
 }
 
 }  // namespace
-
-Result<std::thread> start_thread(std::function<void()> body) {
-  sigset_t all_signals;
-  sigset_t previous_signals;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  Result<std::thread> thread;
-  try {
-    *thread = std::thread{std::move(body)};
-  } catch (const std::system_error& error) {
-    thread = tl::make_unexpected(make_errno_error(error.code().value(), "starting a thread"));
-  }
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
-  return thread;
-}
 
 struct Driver::Connection {
   explicit Connection(Stream connected_stream) : stream(std::move(connected_stream)) {}

@@ -18,9 +18,6 @@ struct epoll_event;
 
 namespace rangefs::client {
 
-/// Starts a thread on which none of the application's signals is delivered.
-[[nodiscard]] Result<std::thread> start_thread(std::function<void()> body);
-
 /// How a driver takes part in deadlock detection, which spans all clients of the process.
 struct DetectionLink {
   uint64_t process_secret = 0;           ///< See `CoreOptions`.

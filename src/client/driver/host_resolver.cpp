@@ -1,6 +1,6 @@
 #include "client/driver/host_resolver.h"
 
-#include "client/driver/driver.h"
+#include "client/driver/library_thread.h"
 
 namespace rangefs::client {
 namespace {
