@@ -148,7 +148,12 @@ std::optional<std::string> GroupMember::plan_handover(TimePoint now) const {
   const bool is_disk_stalled =
       now - std::max(primary_->disk_progress_time, resume_time_) > timing.disk_timeout ||
       now - std::max(primary_->disk_parity_time, resume_time_) > timing.lease;
-  const bool needs_etcd = !is_etcd_available_ && now - primary_->serving_time > timing.lease;
+  // A standby whose disk stalls still renews the lease, and only etcd can remove it. The wait lets
+  // the successor notice if it has lost etcd too.
+  const bool are_commits_stalled =
+      now - std::max(primary_->commit_time, resume_time_) > 3 * timing.lease;
+  const bool needs_etcd =
+      !is_etcd_available_ && (now - primary_->serving_time > timing.lease || are_commits_stalled);
   const bool is_too_new = is_established() && !primary_->may_serve && has_older_standby();
   if (!is_disk_stalled && !needs_etcd && !is_too_new && !needs_handover_for_space(now) &&
       now < primary_->handover_deadline) {
