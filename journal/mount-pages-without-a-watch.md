@@ -1,4 +1,4 @@
-# Pages stayed cached without a watch
+# Pages stayed cached without a watch (3.5)
 
 **Found by:** Independent model testers of the mount and the cluster. Mappings were stale under a lock after a
 revocation, and while their replica group was silent. After a restart, `sendfile` never saw appends. Under a delegated

@@ -1,4 +1,4 @@
-# Refused stores were discarded silently, or sent too late
+# Refused stores were discarded silently, or sent too late (3.3)
 
 **Found by:** An independent model tester of the mount. On a full disk SQLite kept 1 of 101 rows, and an exited job's
 stores replaced the next holder's record.

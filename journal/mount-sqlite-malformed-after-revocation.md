@@ -1,4 +1,4 @@
-# SQLite reports a malformed database after a revocation
+# SQLite reports a malformed database after a revocation (3.13)
 
 **Found by:** Earlier testing of the mount. Workers with a rollback journal reported it under repeated revocations.
 

@@ -1,4 +1,4 @@
-# A standby trusted a primary without its lease
+# A standby trusted a primary without its lease (7.13)
 
 Found by an independent model tester of replica groups. A standby that was cut off together with the previous
 primary wrote a stale backup with status 0. Another reported `health` ok while nobody served.
