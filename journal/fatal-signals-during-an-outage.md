@@ -19,3 +19,6 @@ instead of 2.9 µs on a busy host. Ctrl-C in a write still left `with file.lock(
 because the release must wait for that write. The open case is `library/interrupt_ignored_in_write`.
 
 **Cost.** Each of those requests is registered with the interrupt monitor.
+
+**A race in the test.** `mount/kill-does-not-end-close-during-outage` failed if the mount's commit, 1 s after the write,
+preceded the server's end. A proxy now drops that commit.

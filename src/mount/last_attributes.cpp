@@ -18,6 +18,11 @@ void LastAttributes::record_report(const client::Attributes& attributes) {
   *attributes_ = attributes;
 }
 
+timespec LastAttributes::get_modify_time() {
+  const std::lock_guard lock(mutex_);
+  return attributes_ ? attributes_->modify_time : timespec{};
+}
+
 client::Result<client::Attributes> LastAttributes::substitute_if_removed(
     client::Result<client::Attributes> result, const client::AttributeChanges& changes) {
   if (result || !is_stale(result.error())) return result;

@@ -20,6 +20,7 @@ namespace rangefs::mount {
 class LastAttributes {
  public:
   void record_report(const client::Attributes& attributes);
+  [[nodiscard]] timespec get_modify_time();
   /// Returns `result`, unless it shows that the file was removed. Then
   /// applies `changes` to the copy, and returns that with a link count of 0.
   [[nodiscard]] client::Result<client::Attributes> substitute_if_removed(

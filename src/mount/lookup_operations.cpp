@@ -314,7 +314,16 @@ void FileSystem::reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_
         return revalidator_.refresh_file(*file) || size_refresher_.refresh_size(*file, thread_id);
       };
       client_.call_after(kRefreshTimeout, [reply] { reply(false); });
-      return invalidator_.run_task(entry.ino, refresh, reply);
+      // The lookup of the new name holds its directory's lock, which the refresh can need.
+      const Inode& directory = inodes_.get_inode(parent);
+      return invalidator_.run_task(
+          reinterpret_cast<uint64_t>(&directory),
+          [call, directory_number = directory.inode_number] {
+            return is_link_source(call.thread_id, directory_number, call.existing_name);
+          },
+          [=, this](bool is_source) {
+            is_source ? invalidator_.run_task(entry.ino, refresh, reply) : reply(false);
+          });
     }
     // The kernel does not report the open of a FIFO or a device, which would end the timeout.
     if (node.attributes.type == client::FileType::kRegular ||

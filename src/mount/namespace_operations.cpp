@@ -12,6 +12,7 @@ using client::Caller;
 using client::NameOptions;
 
 constexpr unsigned long kUsageBlockSize = 4096;
+constexpr uint32_t kFirstPageSize = 4096;
 
 /// After a successful RMDIR, or a RENAME over `directory`, the kernel marks that inode as dead. So
 /// the call must fail if another client has moved the directory away.
@@ -20,9 +21,25 @@ uint64_t get_expected_id(const std::shared_ptr<Inode>& directory, const client::
                                                                           : 0;
 }
 
-/// If true, the reply must be ESTALE, which makes the kernel resolve the path again.
+/// If true, the reply ESTALE makes the kernel resolve the path again, but only once.
 bool has_directory_moved(const auto& result) {
   return !result && result.error().nfs_status == static_cast<uint32_t>(nfs::Status::kNotSame);
+}
+
+/// For a rename whose target `directory` was moved away after the kernel's lookup, which found it
+/// with `modify_time`. If it had entries then, the rename counts as failed at that moment.
+void reply_moved_target(fuse_req_t request, client::Client& client, const client::Handle& directory,
+                        timespec modify_time, const client::Caller& caller) {
+  const auto reply = [=](const client::Result<client::Attributes>& attributes) {
+    const bool is_unchanged = attributes && attributes->modify_time.tv_sec == modify_time.tv_sec &&
+                              attributes->modify_time.tv_nsec == modify_time.tv_nsec;
+    fuse_reply_err(request, is_unchanged ? ENOTEMPTY : ESTALE);
+  };
+  client.read_directory_async(directory, 0, kFirstPageSize, caller,
+      [=, &client](const client::Result<client::DirectoryPage>& page) {
+        if (!page || page->entries.empty()) return static_cast<void>(fuse_reply_err(request, ESTALE));
+        client.get_attributes_async(directory, caller, reply);
+      });
 }
 
 }  // namespace
@@ -126,8 +143,8 @@ void FileSystem::change_name(fuse_req_t request, fuse_ino_t parent, const char* 
   // All threads outside the mount's PID namespace have the ID 0.
   options.no_wait = call.thread_id != 0 && !restarted_calls_.remove_call(call.thread_id);
   start(options, [=, this, callback = std::move(callback)](client::Result<Value> result) {
-    if (has_directory_moved(result)) {
-      if (options.no_wait) restarted_calls_.add_call(call, {});
+    if (options.no_wait && has_directory_moved(result)) {
+      restarted_calls_.add_call(call, {});
       return static_cast<void>(fuse_reply_err(request, ESTALE));
     }
     if (result || !options.no_wait || client::get_errno(result.error()) != EAGAIN) {
@@ -193,19 +210,23 @@ void FileSystem::rename_entry(fuse_req_t request, fuse_ino_t source_parent, cons
   const std::string source = source_name;
   const std::string target = target_name;
   const auto replaced = inodes_.find_directory(target_parent, target);
+  const timespec modify_time = replaced ? replaced->last_attributes.get_modify_time() : timespec{};
+  const client::Caller caller = credentials_.read_credentials(request);
   change_name<void>(
       request, source_parent, source_name,
       {.no_replace = flags != 0,
        .expected_directory_id = get_expected_id(replaced, get_handle(target_parent))},
       [=, this, source_directory = get_handle(source_parent),
-       target_directory = get_handle(target_parent),
-       caller = credentials_.read_credentials(request)](const NameOptions& options,
+       target_directory = get_handle(target_parent)](const NameOptions& options,
                                                         client::Callback<void> callback) {
         client_.rename_async(source_directory, source, target_directory, target, caller,
                              std::move(callback), options);
       },
       [=, this,
        moved = inodes_.find_directory(source_parent, source)](const client::Result<void>& result) {
+        if (replaced && has_directory_moved(result)) {
+          return reply_moved_target(request, client_, replaced->handle, modify_time, caller);
+        }
         if (moved) directory_cache_.record_relocation(*moved);
         if (replaced) record_directory_removal(*replaced, result.has_value());
         if (moved && result) inodes_.set_location(*moved, target_parent, target);

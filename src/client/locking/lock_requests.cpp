@@ -251,6 +251,7 @@ void LockUndo::restore_locks(CoreState& core, const OpenReference& open,
                              std::function<void()> on_done) {
   if (const auto end_exemption = std::exchange(end_exemption_, nullptr)) end_exemption();
   repeat_restore_ = [this, &core, open] { restore_locks(core, open, [] {}); };
+  defer_to_later_calls();
   const std::vector<LockRange> unlocks = subtract_later_calls(unlocked_ranges_);
   const std::vector<LockRange> downgrades = subtract_later_calls(upgraded_ranges_);
   const auto pending_count = std::make_shared<size_t>(unlocks.size() + downgrades.size() + 1);

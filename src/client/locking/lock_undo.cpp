@@ -9,7 +9,7 @@ void LockUndo::watch_later_calls(FileState& file, std::function<void()> end_exem
 }
 
 std::function<void()> LockUndo::note_call(FileState& file, OwnerId owner, LockRange range) {
-  std::vector<std::shared_ptr<LockUndo>> undos;
+  List undos;
   bool is_undo_step = false;
   for (const auto& entry : file.lock_undos) {
     const auto undo = entry.lock();
@@ -20,15 +20,24 @@ std::function<void()> LockUndo::note_call(FileState& file, OwnerId owner, LockRa
     undos.push_back(undo);
   }
   if (undos.empty()) return {};
-  const auto call = std::make_shared<LaterCall>(LaterCall{range});
+  const auto deferred_undos = std::make_shared<List>();
+  const auto call = std::make_shared<LaterCall>(LaterCall{range, deferred_undos});
   for (const auto& undo : undos) undo->later_calls_.push_back(call);
   if (is_undo_step) return {};
-  return [undos, call] {
-    if (std::exchange(call->has_failed, true)) return;
-    for (const auto& undo : undos) {
-      if (const auto repeat_restore = undo->repeat_restore_) repeat_restore();
+  return [deferred_undos, call] {
+    call->has_failed = true;
+    for (const auto& undo : std::exchange(*deferred_undos, {})) {
+      std::exchange(undo->repeat_restore_, nullptr)();
     }
   };
+}
+
+void LockUndo::defer_to_later_calls() {
+  const auto self = shared_from_this();
+  for (const auto& call : later_calls_) {
+    const auto undos = call->deferred_undos.lock();
+    if (undos && !call->has_failed && std::ranges::count(*undos, self) == 0) undos->push_back(self);
+  }
 }
 
 void LockUndo::record_locks(const LockTable& table) {

@@ -24,11 +24,17 @@ class LockUndo : public std::enable_shared_from_this<LockUndo> {
   void restore_locks(CoreState& core, const OpenReference& open, std::function<void()> on_done);
 
  private:
+  using List = std::vector<std::shared_ptr<LockUndo>>;
+
   struct LaterCall {
     LockRange range;
+    /// The undos that its failure repeats. The call owns the list.
+    std::weak_ptr<List> deferred_undos;
     bool has_failed = false;
   };
 
+  /// Keeps this undo alive until its pending later calls have ended.
+  void defer_to_later_calls();
   [[nodiscard]] std::vector<LockRange> subtract_later_calls(
       std::span<const LockRange> ranges) const;
 

@@ -1,5 +1,6 @@
 // The C++ side of the reproduction scripts. Usage: PROGRAM SCENARIO ADDRESS [--control]
 // Each scenario prints its result as one line.
+#include <malloc.h>
 #include <rangefs/client.h>
 
 #include <array>
@@ -148,6 +149,32 @@ void unlock_after_async_truncation(Client& client, bool is_control) {
   std::getchar();
 }
 
+/// Keeps two `lock_and_read` calls of one owner pending, and prints the heap's growth in bytes.
+void pipeline_lock_and_read(Client& client, bool is_control) {
+  constexpr int kCallCount = 2000;
+  const File file = require_value(client.open("ledger", {.want_delegation = false}));
+  std::array<std::byte, 8> buffer{};
+  const size_t initial_size = mallinfo2().uordblks;
+  size_t peak_size = initial_size;
+  int started_count = 0;
+  int finished_count = 0;
+  std::promise<void> completion;
+  const std::function<void()> start_call = [&] {
+    if (started_count++ >= kCallCount) return;
+    file.lock_and_read_async({kRecord, LockType::kShared}, buffer, [&](Result<LockedRead> result) {
+      require_value(result);
+      peak_size = std::max(peak_size, mallinfo2().uordblks);
+      ++finished_count == kCallCount ? completion.set_value() : start_call();
+    });
+  };
+  client.call_after({}, [&] {
+    start_call();
+    if (!is_control) start_call();
+  });
+  completion.get_future().wait();
+  std::printf("%zu\n", peak_size - initial_size);
+}
+
 }  // namespace
 
 int main(int argument_count, char** arguments) {
@@ -160,6 +187,7 @@ int main(int argument_count, char** arguments) {
       {"time_out_overlapping_lock", time_out_overlapping_lock},
       {"close_after_async_write", close_after_async_write},
       {"unlock_after_async_truncation", unlock_after_async_truncation},
+      {"pipeline_lock_and_read", pipeline_lock_and_read},
   };
   const auto client = require_value(Client::connect({.addresses = {arguments[2]}}));
   scenarios.at(arguments[1])(*client, argument_count > 3);

@@ -28,8 +28,10 @@ def crash_with_wildcard_record(workspace, index):
         agent.run_source("file = client.open('/journal', 'c+'); file.lock(0, 1).release()")
     clerk.process.send_signal(signal.SIGSTOP)
     os.waitpid(clerk.process.pid, os.WUNTRACED)
-    server.stop(signal.SIGKILL)
-    return (server, clerk, user) if time.monotonic() - open_time < MAX_RECORD_AGE_SECONDS else None
+    server.process.kill()
+    record_age = time.monotonic() - open_time
+    server.process.wait()
+    return (server, clerk, user) if record_age < MAX_RECORD_AGE_SECONDS else None
 
 
 def check_covered_file(workspace):

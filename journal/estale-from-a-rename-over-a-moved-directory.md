@@ -1,0 +1,18 @@
+# A rename gave `ESTALE` while another client moved its target (4.25)
+
+**Found by.** An independent model tester of [the fix of 4.4](removal-of-a-moved-directory.md), which caused it.
+
+**Symptom.** Four processes on two mounts took a lock by renaming their directories to one name. 53 of 2,841 attempts
+gave `ESTALE` instead of success or `ENOTEMPTY`.
+
+**Cause.** The server refuses the rename if its target has moved, and the kernel repeats the call only once.
+
+**Fix.** On the last attempt, the mount lists the moved directory. If it has entries, and the modification time that
+the kernel was last given, the rename fails with `ENOTEMPTY`, as it would have at the lookup.
+
+**Open, not attempted.** A target that is empty, unreadable or has changed still gives `ESTALE`, and nothing changes
+(`--empty`). A last attempt without the server's check would bring 4.4 back.
+
+**Test.** `mount/rename-over-twice-moved-directory`.
+
+**Cost.** Two round trips for such a rename.
