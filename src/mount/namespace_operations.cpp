@@ -35,11 +35,11 @@ void reply_moved_target(fuse_req_t request, client::Client& client, const client
                               attributes->modify_time.tv_nsec == modify_time.tv_nsec;
     fuse_reply_err(request, is_unchanged ? ENOTEMPTY : ESTALE);
   };
-  client.read_directory_async(directory, 0, kFirstPageSize, caller,
-      [=, &client](const client::Result<client::DirectoryPage>& page) {
-        if (!page || page->entries.empty()) return static_cast<void>(fuse_reply_err(request, ESTALE));
-        client.get_attributes_async(directory, caller, reply);
-      });
+  const auto handle_page = [=, &client](const client::Result<client::DirectoryPage>& page) {
+    if (!page || page->entries.empty()) return static_cast<void>(fuse_reply_err(request, ESTALE));
+    client.get_attributes_async(directory, caller, reply);
+  };
+  client.read_directory_async(directory, 0, kFirstPageSize, caller, handle_page);
 }
 
 }  // namespace
