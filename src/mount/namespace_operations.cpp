@@ -218,7 +218,7 @@ void FileSystem::rename_entry(fuse_req_t request, fuse_ino_t source_parent, cons
        .expected_directory_id = get_expected_id(replaced, get_handle(target_parent))},
       [=, this, source_directory = get_handle(source_parent),
        target_directory = get_handle(target_parent)](const NameOptions& options,
-                                                        client::Callback<void> callback) {
+                                                     client::Callback<void> callback) {
         client_.rename_async(source_directory, source, target_directory, target, caller,
                              std::move(callback), options);
       },
