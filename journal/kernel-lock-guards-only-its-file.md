@@ -1,11 +1,12 @@
-# On a kernel client, a lock guards only its own file (9.22 to 9.24)
+# On a kernel client, a lock guards only its own file (9.22)
 
-**Found by** an independent model tester of the fence, with Linux 6.12. Each overwrote the next holder's data.
+**Found by** an independent model tester of the fence, with Linux 6.12. A buffered write under a lock in another file
+arrived after the unlock, and overwrote the next holder's data. Reads under that lock were stale.
 
-| ID | Cause | State |
-|---|---|---|
-| 9.22 | Linux writes back and refreshes only the locked file. | The server cannot see or flush the client's other pages. |
-| 9.23 | A killed program's lock is released while Linux still retries its direct write to another file. | Not attempted. Delaying the LOCKU would delay all of that host's unlocks for the recall. |
-| 9.24 | Linux repeats a RENAME or a SETATTR without a stateid in its new session. | Not attempted. The request looks like a new one. |
+**Cause.** In `fs/nfs/file.c`, `do_unlk` and `do_setlk` write back and revalidate only `filp->f_mapping`, the locked file.
+The version that was read is older than 6.12, which behaves alike.
 
-**Tests.** None. The scripts that showed them need the Linux client in a virtual machine.
+**No fix exists.** At the LOCKU, the dirty page has caused no request, and neither does a cached read. The later WRITE has
+the open's stateid, as an ordinary unlocked write does. Refusing it would refuse those too.
+
+**Test.** `wire/kernel_guard_lock_skips_write_back` stays open. It replays Linux's requests with a raw client.

@@ -12,6 +12,3 @@ whole path of every file.
 **Tests.** `wire/path_list_memory`, `wire/deep_tree_check_memory`.
 
 **Cost.** The audit log omits the middle of a longer path.
-
-**Not attempted.** The rest of 9.11, which has no case. A fixed limit on a stale page guard would fail the write-back of pages that
-a kernel client has locked.

@@ -209,6 +209,7 @@ struct Client {
   /// See state/linux_compat/resent_writes.h.
   std::atomic<int> resend_window = 0;
   std::atomic<bool> has_lock_in_resend_window = false;
+  std::atomic<TimePoint> last_unlock_time{TimePoint::min()};  ///< Only of a Linux client.
   std::atomic<uint64_t> next_stateid_serial = 0;
   std::atomic<uint32_t> recorded_slot_count = 0;  ///< No higher slot has stored a call record.
   std::atomic<size_t> reserved_bytes = 0;

@@ -41,6 +41,14 @@ struct AccessCounts {
   uint32_t exclusive = 0;
 };
 
+/// See state/linux_compat/delayed_writes.h.
+struct DelayedWrite {
+  LockRange range;
+  TimePoint start_time;
+  LeaseTime expiry;
+  bool is_superseded = false;
+};
+
 /// One client's state on one file. The client's recovery record names the file while it exists.
 struct Holder {
   std::shared_ptr<Client> client;
@@ -58,6 +66,7 @@ struct Holder {
   std::unique_ptr<LockTable> superseded_ranges;  ///< See state/linux_compat/resent_writes.h.
   uint32_t recorded_access = 0;                  ///< The kShare* bits that the client may reclaim.
   uint32_t uid = 0;                              ///< Of the latest open, for administrators.
+  std::vector<DelayedWrite> delayed_writes;
 };
 
 /// One byte-range map, shared by all the owner's lock stateids (RFC 8881 section 9.5).

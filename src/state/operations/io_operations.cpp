@@ -3,6 +3,7 @@
 #include "state/arbitration/conflicts.h"
 #include "state/arbitration/io_access.h"
 #include "state/delegation/delegations.h"
+#include "state/linux_compat/delayed_writes.h"
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/model/file_waits.h"
 #include "state/model/filehandles.h"
@@ -67,8 +68,11 @@ Status store_guarded_data(Compound& compound, FileState& file, const FileMetadat
 Status write_data(Compound& compound, FileState& file, const FileMetadata& metadata,
                   const nfs::WriteArgs& args) {
   if (args.stability > nfs::Stability::kFileSync) return Status::kBadXdr;
-  RANGEFS_RETURN_IF_ERROR(authorize_io(compound, file, metadata, args.stateid, nfs::kShareWrite,
-                                       get_io_range(args.offset, args.data.size())));
+  const LockRange range = get_io_range(args.offset, args.data.size());
+  const Status status =
+      authorize_io(compound, file, metadata, args.stateid, nfs::kShareWrite, range);
+  record_write_attempt(compound, file, range, status);
+  RANGEFS_RETURN_IF_ERROR(status);
 
   const std::string_view data = args.data.substr(0, kMaxIoSize);
   const bool is_stable =

@@ -164,6 +164,9 @@ Status release_range(Compound& compound, const nfs::Stateid& stateid, LockRange 
   RANGEFS_RETURN_IF_ERROR(check_unlock_limit(compound, *file, state.lock->owner_id, range));
   change_locks(server, *file, compound.get_client(),
                [&](LockTable& locks) { locks.release_lock(state.lock->owner_id, range); });
+  if (Client& client = compound.get_client(); client.is_linux) {
+    client.last_unlock_time = compound.context->now;
+  }
   if (has_reply) {
     state.lock->version.increment_seqid();
     reply_stateid(compound, state.lock->version);

@@ -24,12 +24,24 @@ except OSError as error:
     print("fails with " + type(error).__name__, flush=True)
 sys.stdin.readline()
 """
+# It stops itself, because it would return its idle range after 2 s.
+DELEGATION_PROGRAM_TEXT = """
+import os, signal, sys, time, rangefs
+client = rangefs.Client(sys.argv[1])
+file = client.open("ledger", "r+")
+while client.get_statistics().local_lock_count < 10:
+    file.lock(0, 4096).release()
+    time.sleep(0.002)
+print("locked", flush=True)
+os.kill(os.getpid(), signal.SIGSTOP)
+sys.stdin.readline()
+"""
 
 
 class LockHolder:
-    def __init__(self, port: int) -> None:
+    def __init__(self, port: int, program_text: str = PROGRAM_TEXT) -> None:
         self.process = subprocess.Popen(
-            [sys.executable, "-B", "-c", PROGRAM_TEXT, f"127.0.0.1:{port}"],
+            [sys.executable, "-B", "-c", program_text, f"127.0.0.1:{port}"],
             text=True,
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
@@ -49,3 +61,11 @@ class LockHolder:
     def __exit__(self, *exception: object) -> None:
         self.process.kill()
         self.process.wait()
+
+
+class StoppedDelegationHolder(LockHolder):
+    """Has the first record delegated, and so delays others' I/O until it gets SIGCONT."""
+
+    def __init__(self, port: int) -> None:
+        super().__init__(port, DELEGATION_PROGRAM_TEXT)
+        os.waitid(os.P_PID, self.process.pid, os.WSTOPPED)

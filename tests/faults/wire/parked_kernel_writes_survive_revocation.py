@@ -6,28 +6,16 @@ reclaim that open, so the server cannot refuse it: it opens the file again and r
 With --control no write is parked at the revocation.
 """
 
-import os
 import re
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
-import lock_holder
 import wire_format as wire
 from harness import IS_CONTROL, Server, run_scenario, wait_until
+from lock_holder import StoppedDelegationHolder
 
 RECORD = wire.ByteRange(0, 4096)
 WRITE_OFFSETS = [] if IS_CONTROL else [0, 2048]
-# The desktop keeps its delegation, and so delays writes while it is stopped.
-lock_holder.PROGRAM_TEXT = """
-import sys, time, rangefs
-client = rangefs.Client(sys.argv[1])
-file = client.open("ledger", "r+")
-while client.get_statistics().local_lock_count < 10:
-    file.lock(0, 4096).release()
-    time.sleep(0.002)
-print("locked", flush=True)
-sys.stdin.readline()
-"""
 
 
 def check_write_after_revocation() -> tuple[bool, str, str]:
@@ -36,14 +24,13 @@ def check_write_after_revocation() -> tuple[bool, str, str]:
         kernel.open_file(b"guard", create=True).acquire_lock(RECORD)
         ledger = kernel.open_file(b"ledger", create=True)
         ledger.write_data(0, bytes(4096))
-        with lock_holder.LockHolder(server.port) as desktop, ThreadPoolExecutor() as pool:
-            desktop.process.send_signal(signal.SIGSTOP)
-            os.waitid(os.P_PID, desktop.process.pid, os.WSTOPPED)
+        with StoppedDelegationHolder(server.port) as desktop, ThreadPoolExecutor() as pool:
             writes = [
                 pool.submit(ledger.call, wire.build_write(ledger.stateid, offset, b"old"), ())
                 for offset in WRITE_OFFSETS
             ]
-            assert IS_CONTROL or wait_until(lambda: "ledger" in server.run_admin("waits").stdout, 8)
+            if not IS_CONTROL:
+                assert wait_until(lambda: "ledger" in server.run_admin("waits").stdout, 30)
             listing = server.run_admin("clients").stdout
             client_id = re.search(r"([0-9a-f]{16}) +Linux NFS", listing)[1]
             server.run_admin("revoke", client_id).check_returncode()

@@ -1,0 +1,54 @@
+#!/usr/bin/env python3
+"""A killed program's delayed write overwrites the data of the next holder of its guard lock.
+
+A raw client sends what Linux 6.12 does for O_DIRECT: it unlocks at the kill, and then retries the
+WRITE that got NFS4ERR_DELAY. With --same-host the next holder is on that client too.
+With --control the retry precedes the unlock.
+"""
+
+import signal
+import sys
+
+import wire_format as wire
+from harness import IS_CONTROL, Server, run_scenario
+from lock_holder import StoppedDelegationHolder
+from nfs_client import expect_status
+
+RECORD = wire.ByteRange(0, 4096)
+SUPERSEDED_OFFSET, UNCHANGED_OFFSET, EARLIER_OFFSET = 0, 100, 200
+
+
+def check_retried_write() -> tuple[bool, str, str]:
+    with Server("--log-size-mib", "32", "--park-timeout-ms", "200") as server:
+        kernel = server.connect_client(owner=b"Linux NFSv4.1 desktop")
+        guard = kernel.open_file(b"guard", create=True)
+        guard.acquire_lock(RECORD)
+        ledger = kernel.open_file(b"ledger", create=True)
+        ledger.write_data(0, bytes(4096))
+
+        def build_old_write(offset: int) -> wire.Operation:
+            return wire.build_write(ledger.stateid.replace_seqid(0), offset, b"old")
+
+        with StoppedDelegationHolder(server.port) as desktop:
+            for offset in (SUPERSEDED_OFFSET, UNCHANGED_OFFSET, EARLIER_OFFSET):
+                expect_status(ledger.call(build_old_write(offset), ()), "WRITE", wire.Status.DELAY)
+            desktop.process.send_signal(signal.SIGCONT)
+
+            holder = kernel if "--same-host" in sys.argv else server.connect_client(1001)
+            holder_ledger = holder.open_file(b"ledger")
+            holder_ledger.write_data(EARLIER_OFFSET, b"before the unlock")
+            if IS_CONTROL:
+                expect_status(ledger.call(build_old_write(SUPERSEDED_OFFSET)), "WRITE")
+            guard.release_lock(RECORD)
+            expect_status(holder.open_file(b"guard").request_lock(RECORD, owner=b"next"), "LOCK")
+            holder_ledger.write_data(SUPERSEDED_OFFSET, b"new data")
+            if not IS_CONTROL:
+                ledger.call(build_old_write(SUPERSEDED_OFFSET))
+            data = holder_ledger.read_data(SUPERSEDED_OFFSET, 8)
+            # The other retries succeed, and so does a new write of the same bytes.
+            for offset in (UNCHANGED_OFFSET, EARLIER_OFFSET, SUPERSEDED_OFFSET):
+                expect_status(ledger.call(build_old_write(offset)), f"WRITE at {offset}")
+        return data == b"new data", "b'new data'", str(data)
+
+
+run_scenario(check_retried_write)
