@@ -41,6 +41,7 @@ def check_handoff() -> tuple[bool, str, str]:
             for byte_range in (wire.ByteRange(offset, 1) for offset in offsets)
         )
         lost_count = sum(other.call(request).status != wire.Status.DENIED for request in requests)
+        client.close()  # Its finalizers would wait for the stopped server.
         return lost_count == 0, "0 locks lost", f"{lost_count} of {len(offsets)} locks lost"
 
 
