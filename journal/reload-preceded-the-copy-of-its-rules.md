@@ -16,3 +16,5 @@ and so does not wait.
 **No fix exists for the rest.** If the publisher's disk and etcd are lost before any other server has the rules, no copy of
 them exists. The publisher could keep the old rules until they are copied, but then no client could be shut out during an outage
 of etcd. `--etcd-outage` is the open case.
+
+**Not attempted.** Making a reload wait for the recalls from a client that it refuses.
