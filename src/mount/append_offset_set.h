@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 namespace rangefs::mount {
@@ -12,20 +13,19 @@ namespace rangefs::mount {
 class AppendOffsetSet {
  public:
   void add_size(uint64_t size) {
-    if (may_contain(size)) return;
-    ranges_.insert(std::ranges::upper_bound(ranges_, size, {}, &Range::first), {size, size});
-    if (ranges_.size() <= kMaxRangeCount) return;
-    ranges_[1].first = ranges_[0].first;
-    ranges_.erase(ranges_.begin());
+    insert_size(size);
+    // The last write's caller may not have run since the reply, and then raises this size.
+    if (size < write_end_offset_) insert_size(std::exchange(write_end_offset_, 0));
   }
   void remove_sizes_below(uint64_t size) {
     std::erase_if(ranges_, [&](const Range& range) { return range.last < size; });
   }
   /// The kernel positions no other append during a write, and then raises its size to `end_offset`.
   void record_write(uint64_t end_offset) {
+    write_end_offset_ = end_offset;
     if (!ranges_.empty() && ranges_.front().first > end_offset) return;
     remove_sizes_below(end_offset);
-    add_size(end_offset);
+    insert_size(end_offset);
   }
 
   [[nodiscard]] bool may_contain(uint64_t offset) const {
@@ -41,6 +41,15 @@ class AppendOffsetSet {
 
   static constexpr size_t kMaxRangeCount = 64;
 
+  void insert_size(uint64_t size) {
+    if (may_contain(size)) return;
+    ranges_.insert(std::ranges::upper_bound(ranges_, size, {}, &Range::first), {size, size});
+    if (ranges_.size() <= kMaxRangeCount) return;
+    ranges_[1].first = ranges_[0].first;
+    ranges_.erase(ranges_.begin());
+  }
+
+  uint64_t write_end_offset_ = 0;
   std::vector<Range> ranges_;  // Sorted and disjoint.
 };
 

@@ -61,7 +61,9 @@ void FileSystem::set_attributes(fuse_req_t request, fuse_ino_t node_id, struct s
                                     ? credentials_.read_credentials(request)
                                     : credentials_.get_credentials(request);
   record_locked_request(inode, inode.writable_files.get_any_file(), changes.size.value_or(0));
+  inode.kernel_size.set_resizing(changes.size.has_value());
   const auto callback = [=, this, &inode](client::Result<client::Attributes> result) {
+    inode.kernel_size.set_resizing(false);
     const auto attributes = substitute_if_removed(inode, std::move(result), changes);
     record_change(inode);
     if (!attributes) return reply_error(request, attributes.error());
@@ -73,6 +75,7 @@ void FileSystem::set_attributes(fuse_req_t request, fuse_ino_t node_id, struct s
       info != nullptr && changes.size ? std::optional{files_.get_handle(info).file} : std::nullopt;
   if (file) return file->set_size_async(*changes.size, callback);
   if (fence_.has_stale_request(fuse_req_ctx(request)->pid)) {
+    inode.kernel_size.set_resizing(false);
     return static_cast<void>(fuse_reply_err(request, EIO));
   }
   client_.set_attributes_async(inode.handle, changes, caller, callback);

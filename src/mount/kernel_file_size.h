@@ -62,6 +62,11 @@ class KernelFileSize {
     const std::lock_guard lock(mutex_);
     if (end_offset > gap_offset_) gap_end_offset_ = 0;
   }
+  /// The kernel ignores all sizes from the request of a truncation or fallocate to its reply.
+  void set_resizing(bool is_resizing) {
+    const std::lock_guard lock(mutex_);
+    is_resizing_ = is_resizing;
+  }
   /// Call before the reply to a truncation, during which the kernel allows no write.
   void record_truncation(uint64_t size) {
     const std::lock_guard lock(mutex_);
@@ -148,6 +153,10 @@ class KernelFileSize {
     const std::lock_guard lock(mutex_);
     return is_refreshing_;
   }
+  [[nodiscard]] bool is_resizing() const {
+    const std::lock_guard lock(mutex_);
+    return is_resizing_;
+  }
   [[nodiscard]] bool is_exactly(uint64_t size) const {
     const std::lock_guard lock(mutex_);
     return minimum_ == size && maximum_ == size && !is_refreshing_;
@@ -197,6 +206,7 @@ class KernelFileSize {
   std::vector<uint64_t> sizes_;           // That the kernel may have, oldest first.
   std::vector<uint64_t> replaced_sizes_;  // That it may have had since the last write ended.
   bool is_refreshing_ = false;
+  bool is_resizing_ = false;
 };
 
 }  // namespace rangefs::mount

@@ -67,6 +67,8 @@ class MappedFile {
 
   /// A read-write descriptor has read a page, and some are still open. Request loop only.
   bool may_have_writable_mapping = false;
+  /// When the Revalidator's last complete invalidation began. Tasks in the file's queue only.
+  TimePoint last_update_time;
 
  private:
   struct Page {

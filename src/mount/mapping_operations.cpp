@@ -91,8 +91,10 @@ void FileSystem::write_pages(fuse_req_t request, fuse_ino_t node_id, std::string
   auto changes = mapped ? mapped->take_changes(offset, data, includes_failures) : std::nullopt;
   // The next unlock, fsync or close reports a failure. The kernel would report it to an unrelated
   // call, and would then skip the FLUSH that releases a close's locks.
-  const auto reply = [request, size = data.size(), write_back = revalidator_.begin_write_back()](
-                         int /*error_number*/) { fuse_reply_write(request, size); };
+  const auto reply = [request, size = data.size(),
+                      write_back = revalidator_.begin_write_back(inode)](int /*error_number*/) {
+    fuse_reply_write(request, size);
+  };
   readers_since_write_back_.clear();
   if (!changes) {
     spdlog::error("refused to write back offset={} size={}: a page has no copy", offset,

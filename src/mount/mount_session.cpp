@@ -164,6 +164,9 @@ tl::expected<void, std::string> run_mount(MountOptions options,
   Session session(nullptr, fuse_session_destroy);  // Outlives the file system's replies.
   // Once mounted, the resolution of a "." in the path would wait for the request loop.
   const auto canonical_path = std::filesystem::weakly_canonical(options.mountpoint);
+  UniqueFd covered_directory{open(options.mountpoint.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+  UniqueFd predecessor =
+      *killed_root ? std::move(*killed_root) : open_unmounted_predecessor(covered_directory);
   std::optional<dev_t> device;
   {
     std::optional<KernelChannel> channel;
@@ -180,8 +183,9 @@ tl::expected<void, std::string> run_mount(MountOptions options,
       return tl::make_unexpected(fmt::format("cannot read the device of {}", options.mountpoint));
     }
     file_system.get_fence().get_lost_locks().set_device(*device);
-    if (*killed_root)
-      file_system.get_fence().get_lost_locks().set_predecessor(std::move(*killed_root));
+    record_mount_device(std::exchange(covered_directory, {}), *device);
+    if (predecessor)
+      file_system.get_fence().get_lost_locks().set_predecessor(std::move(predecessor));
     file_system.get_size_refresher().set_device(*device);
     channel.emplace(session.get(), file_system.get_fence());
     invalidator.set_session(session.get());

@@ -1,9 +1,15 @@
 #include "mount/predecessor_fence.h"
 
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/vfs.h>
+#include <sys/xattr.h>
 
 #include <algorithm>
+#include <array>
 #include <condition_variable>
+#include <future>
 
 namespace rangefs::mount {
 namespace {
@@ -12,8 +18,43 @@ constexpr std::chrono::seconds kScanInterval{1};
 /// A scan misses a descriptor that passes to a new child while it runs.
 constexpr int kEmptyScanCount = 3;
 constexpr size_t kMaxClearedProcessCount = 65'536;
+constexpr const char* kDeviceAttribute = "user.rangefs.device";
+/// The device can belong to a mount that is stopped, or to another file system that hangs.
+constexpr std::chrono::seconds kSearchTimeout{5};
+
+UniqueFd open_file_of_ended_mount(dev_t device) {
+  for (const pid_t process_id : list_process_ids()) {
+    for (const OpenDescriptor& descriptor : list_descriptors(process_id, device)) {
+      const std::string path = fmt::format("/proc/{}/fd/{}", process_id, descriptor.number);
+      UniqueFd file{open(path.c_str(), O_PATH | O_CLOEXEC)};
+      if (!file) continue;
+      struct statfs status {};
+      if (fstatfs(file.get(), &status) != 0 && errno == ENOTCONN) return file;
+      return {};
+    }
+  }
+  return {};
+}
 
 }  // namespace
+
+void record_mount_device(const UniqueFd& directory, dev_t device) {
+  const std::string text = std::to_string(device);
+  fsetxattr(directory.get(), kDeviceAttribute, text.data(), text.size(), 0);
+}
+
+UniqueFd open_unmounted_predecessor(const UniqueFd& directory) {
+  std::array<char, 32> text{};
+  dev_t device = 0;
+  if (fgetxattr(directory.get(), kDeviceAttribute, text.data(), text.size() - 1) < 0 ||
+      !absl::SimpleAtoi(text.data(), &device)) {
+    return {};
+  }
+  std::packaged_task task{[device] { return open_file_of_ended_mount(device); }};
+  auto file = task.get_future();
+  std::thread(std::move(task)).detach();
+  return file.wait_for(kSearchTimeout) == std::future_status::ready ? file.get() : UniqueFd{};
+}
 
 PredecessorFence::PredecessorFence(UniqueFd root)
     : root_(std::move(root)),

@@ -10,19 +10,26 @@
 
 namespace rangefs::mount {
 
-/// The processes that may depend on a lock of a killed mount at the same mountpoint. Its record of
+/// Stores a mount's `device` in an extended attribute of the `directory` that it covers. Does
+/// nothing if that directory is read-only or has no such attributes.
+void record_mount_device(const UniqueFd& directory, dev_t device);
+/// A descriptor of the last mount that covered `directory`, if that has ended while a process still
+/// has one of its files open.
+[[nodiscard]] UniqueFd open_unmounted_predecessor(const UniqueFd& directory);
+
+/// The processes that may depend on a lock of an ended mount at the same mountpoint. Its record of
 /// the lock holders is gone, so these are all that still have one of its files open, and their
 /// descendants. Thread-safe.
 class PredecessorFence {
  public:
-  /// `root` is a descriptor of the killed mount, which keeps its device number from being reused.
+  /// `root` is a descriptor of the ended mount, which keeps its device number from being reused.
   explicit PredecessorFence(UniqueFd root);
 
   /// Can wait for `timeout` for each ancestor, and then returns true.
   [[nodiscard]] bool is_fenced(pid_t thread_id, Duration timeout);
 
  private:
-  /// Ends the fence, and the cost of its checks, once no process has a file of the killed mount.
+  /// Ends the fence, and the cost of its checks, once no process has a file of the ended mount.
   void await_last_close(const std::stop_token& stop_token);
 
   const UniqueFd root_;

@@ -100,7 +100,8 @@ std::vector<OpenDescriptor> list_descriptors(pid_t thread_id, dev_t device) {
     if (status && get_device_number(*status) == device && S_ISREG(status->stx_mode) &&
         lstat(entry->path().c_str(), &link) == 0 &&
         descriptions.emplace(status->stx_ino, std::stoi(entry->path().filename())).second) {
-      descriptors.push_back({status->stx_ino, (link.st_mode & kReadWriteMode) == kReadWriteMode});
+      descriptors.push_back({status->stx_ino, (link.st_mode & kReadWriteMode) == kReadWriteMode,
+                             std::stoi(entry->path().filename())});
     }
   }
   return descriptors;

@@ -34,6 +34,7 @@ struct ProcessNode {
 struct OpenDescriptor {
   ino_t inode_number = 0;
   bool is_read_write = false;
+  int number = -1;
 };
 
 /// The thread's descriptors of regular files on `device`, one for each open file description. Sends

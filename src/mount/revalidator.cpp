@@ -12,6 +12,8 @@ constexpr Duration kWriterTimeout = std::chrono::seconds{1};
 constexpr Duration kHeartbeatInterval = std::chrono::milliseconds{250};
 /// From the sending of the last answered heartbeat. The pages are gone before kWriterTimeout.
 constexpr Duration kPageLeaseDuration = std::chrono::milliseconds{800};
+/// A stream of truncations must not block the file's locks for ever.
+constexpr int kMaxDeferralCount = 100;
 
 bool is_shared(const OpenHandle* handle) {
   return !handle->file.is_delegated() ||
@@ -357,11 +359,14 @@ void Revalidator::apply_list(uint32_t group_index,
   group.has_waiting_writer = changed->has_waiting_writer;
   group.listed_serial = changed->serial;
   lock.unlock();
-  release_writers_during_write_back();
   for (Update& update : updates) {
     if (changed->has_waiting_writer) update.timeout = kWriterTimeout;
-    update_kernel(update, completion);
+    const UpdatePointer running = update_kernel(update, completion);
+    if (!running || !changed->has_waiting_writer) continue;
+    const std::lock_guard update_lock(mutex_);
+    group.awaited_updates.push_back(running);
   }
+  release_writers_during_write_back(group_index);
 }
 
 void Revalidator::finish_round(uint32_t group_index, int error_number, bool is_complete,
@@ -376,6 +381,7 @@ void Revalidator::finish_round(uint32_t group_index, int error_number, bool is_c
     group.is_unreachable = is_timed_out;
     has_waiting_writer = std::exchange(group.has_waiting_writer, false);
     serial = group.listed_serial;
+    group.awaited_updates.clear();
     for (const Waiter& waiter : group.waiters) {
       if (!waiter.is_in_other_group) waiter.completion->record_error(error_number);
     }
@@ -400,41 +406,45 @@ void Revalidator::finish_round(uint32_t group_index, int error_number, bool is_c
   start_round(group_index);
 }
 
-std::shared_ptr<CompletionGroup> Revalidator::begin_write_back() {
+std::shared_ptr<CompletionGroup> Revalidator::begin_write_back(const Inode& inode) {
   {
     const std::lock_guard lock(mutex_);
-    ++write_back_count_;
+    ++write_back_counts_[inode.node_id];
   }
-  release_writers_during_write_back();
-  return std::make_shared<CompletionGroup>([this](int /*error_number*/) {
+  release_writers_during_write_back(inode.handle.group_index);
+  return std::make_shared<CompletionGroup>([this, node_id = inode.node_id](int /*error_number*/) {
     const std::lock_guard lock(mutex_);
-    --write_back_count_;
+    if (--write_back_counts_[node_id] == 0) write_back_counts_.erase(node_id);
   });
 }
 
-void Revalidator::release_writers_during_write_back() {
-  std::vector<std::pair<uint32_t, uint64_t>> serials;
+void Revalidator::release_writers_during_write_back(uint32_t group_index) {
+  std::vector<UpdatePointer> blocked_updates;
   {
     const std::lock_guard lock(mutex_);
-    if (write_back_count_ == 0) return;
-    for (auto& [group_index, group] : groups_) {
-      if (std::exchange(group.has_waiting_writer, false)) {
-        serials.emplace_back(group_index, group.listed_serial);
-      }
+    for (const UpdatePointer& running : groups_[group_index].awaited_updates) {
+      if (write_back_counts_.contains(running->update.file.inode->node_id))
+        blocked_updates.push_back(running);
     }
   }
-  for (const auto& [group_index, serial] : serials)
-    client_.acknowledge_changes(group_index, serial);
+  // The round must end too: the write-back can wait for a mount that waits for the next round.
+  for (const UpdatePointer& running : blocked_updates) mark_update_slow(running);
 }
 
-bool Revalidator::apply_update(const Update& update) {
+bool Revalidator::apply_update(const Update& update, bool* is_deferred) {
   Inode& inode = *update.file.inode;
   const bool has_size =
-      !update.has_stale_size || refresher_.refresh_size(inode, update.file.opener_id);
+      !update.has_stale_size || refresher_.refresh_size(inode, update.file.opener_id, is_deferred);
   if (!has_size) mark_size_stale(inode);
   // Also after a change of the size alone: the kernel may have zeroed the end of the last page.
-  return (!inode.is_mapped || invalidator_.invalidate_pages(inode.node_id, *inode.mapped_file)) &&
-         (has_size || inode.open_count == 0);
+  // An invalidation serves all earlier updates, which can arrive faster than it runs.
+  if (inode.is_mapped &&
+      (update.has_stale_size || inode.mapped_file->last_update_time <= update.creation_time)) {
+    const TimePoint start_time = BootClock::now();
+    if (!invalidator_.invalidate_pages(inode.node_id, *inode.mapped_file)) return false;
+    inode.mapped_file->last_update_time = start_time;
+  }
+  return has_size || inode.open_count == 0 || (is_deferred != nullptr && *is_deferred);
 }
 
 void Revalidator::mark_update_slow(const UpdatePointer& running) {
@@ -453,26 +463,45 @@ void Revalidator::finish_update(const UpdatePointer& running, bool is_done) {
   for (const Completion& waiter : released) waiter->record_error(is_done ? 0 : EIO);
 }
 
-void Revalidator::update_kernel(const Update& update, const Completion& completion) {
-  if (!update.has_stale_size && !update.has_stale_pages) return;
-  const auto running = std::make_shared<RunningUpdate>(RunningUpdate{update, {completion}});
-  const std::shared_ptr<Inode> inode = update.file.inode;
-  client_.call_after(inode->is_mapped ? update.timeout : kListTimeout,
+Revalidator::UpdatePointer Revalidator::update_kernel(const Update& update,
+                                                      const Completion& completion) {
+  if (!update.has_stale_size && !update.has_stale_pages) return nullptr;
+  auto running = std::make_shared<RunningUpdate>(RunningUpdate{update, {completion}});
+  client_.call_after(update.file.inode->is_mapped ? update.timeout : kListTimeout,
                      [=, this] { mark_update_slow(running); });
-  const auto apply = [=, this] { return apply_update(running->update); };
-  const auto finish = [=, this](bool is_done) { finish_update(running, is_done); };
+  start_attempt(running, /*deferral_count=*/0, /*is_applied=*/false);
+  return running;
+}
+
+void Revalidator::start_attempt(const UpdatePointer& running, int deferral_count, bool is_applied) {
+  const std::shared_ptr<Inode> inode = running->update.file.inode;
+  const auto apply = [=, this] {
+    bool is_deferred = false;
+    const bool is_done =
+        apply_update(running->update, deferral_count < kMaxDeferralCount ? &is_deferred : nullptr);
+    const std::lock_guard lock(mutex_);
+    // A file needs only one deferred update, unless grants may already be waiting for this one.
+    running->is_deferred =
+        is_deferred &&
+        (slow_updates_.contains(running) ||
+         std::none_of(slow_updates_.begin(), slow_updates_.end(), [&](const UpdatePointer& other) {
+           return other->is_deferred && other->update.file.inode == inode;
+         }));
+    return is_done;
+  };
   invalidator_.run_task(inode->node_id, apply, [=, this](bool is_done) {
-    if (!is_done || !running->update.has_stale_size || !inode->kernel_size.has_unfinished_call()) {
-      return finish(is_done);
-    }
-    // That call can undo the update, which is therefore repeated after it.
+    const bool may_be_undone =
+        !is_applied && running->update.has_stale_size && inode->kernel_size.has_unfinished_call();
+    if (!is_done || !(running->is_deferred || may_be_undone))
+      return finish_update(running, is_done);
     mark_update_slow(running);
     invalidator_.run_task(
         PageInvalidator::get_barrier_queue_id(inode->node_id),
         [=, this] { return refresher_.wait_for_inode_lock(*inode); },
         [=, this](bool has_waited) {
           if (!has_waited) inode->kernel_size.record_locked_request();
-          invalidator_.run_task(inode->node_id, apply, finish);
+          start_attempt(running, has_waited ? deferral_count + 1 : kMaxDeferralCount,
+                        /*is_applied=*/!running->is_deferred);
         });
   });
 }

@@ -60,9 +60,10 @@ class Revalidator {
   /// For `ClientOptions::on_files_changed`.
   void handle_notification(uint32_t group_index);
 
-  /// Keep the result while pages are written back. That can wait for another mount to drop its own
-  /// pages, and so for its write-back, which must therefore not wait for this mount.
-  [[nodiscard]] std::shared_ptr<CompletionGroup> begin_write_back();
+  /// Keep the result while pages of `inode` are written back. That can wait for another mount to
+  /// drop its own pages of that file, and so for its write-back, which must therefore not wait for
+  /// this mount.
+  [[nodiscard]] std::shared_ptr<CompletionGroup> begin_write_back(const Inode& inode);
 
   /// Whether a file that the process has opened has a lock of this mount. Blocks.
   [[nodiscard]] bool has_locked_file(pid_t process_id);
@@ -85,6 +86,7 @@ class Revalidator {
     bool has_stale_size = false;
     bool has_stale_pages = false;
     Duration timeout = std::chrono::milliseconds{10};
+    TimePoint creation_time = BootClock::now();
   };
   /// Guarded by `mutex_`.
   struct RunningUpdate {
@@ -92,6 +94,7 @@ class Revalidator {
     /// The round, or once the update is slow, the grants to the file's users.
     std::vector<Completion> waiters;
     bool is_finished = false;
+    bool is_deferred = false;  ///< It will be applied again, after a truncation or fallocate.
   };
   using UpdatePointer = std::shared_ptr<RunningUpdate>;
   /// The open files of one replica group, and its rounds, of which one runs at a time.
@@ -108,6 +111,8 @@ class Revalidator {
     bool has_heartbeats = false;
     bool has_waiting_writer = false;  ///< For the acknowledgement of the running round.
     uint64_t listed_serial = 0;
+    std::vector<UpdatePointer>
+        awaited_updates;          ///< Of the running round, if a writer waits for it.
     std::vector<Waiter> waiters;  ///< For the running round.
     std::vector<Waiter> next_waiters;
   };
@@ -123,13 +128,15 @@ class Revalidator {
   void drop_group_pages(uint32_t group_index, const Completion& completion);
   void schedule_heartbeat(uint32_t group_index, TimePoint previous_send_time);
   void send_heartbeat(uint32_t group_index, std::optional<TimePoint> deadline);
-  void release_writers_during_write_back();
+  void release_writers_during_write_back(uint32_t group_index);
   /// An update waits for its group, and a mapped file's also for its pages in flight, which can
   /// wait for another client. After a timeout it no longer holds `completion`, and delays only the
-  /// locks of the file's users.
-  void update_kernel(const Update& update, const Completion& completion);
-  /// A task in the file's queue.
-  bool apply_update(const Update& update);
+  /// locks of the file's users. Returns null if nothing is stale.
+  UpdatePointer update_kernel(const Update& update, const Completion& completion);
+  /// Applies the update, and again after each call that prevents or can undo it.
+  void start_attempt(const UpdatePointer& running, int deferral_count, bool is_applied);
+  /// A task in the file's queue. `is_deferred` is for `SizeRefresher::refresh_size`.
+  bool apply_update(const Update& update, bool* is_deferred);
   void mark_update_slow(const UpdatePointer& running);
   void finish_update(const UpdatePointer& running, bool is_done);
   void await_slow_updates(pid_t locker_id, int error_number, StatusCallback callback);
@@ -143,7 +150,7 @@ class Revalidator {
   std::atomic<uint64_t> unmatched_report_count_ = 0;
   std::mutex mutex_;
   std::map<uint32_t, Group> groups_;
-  size_t write_back_count_ = 0;
+  absl::flat_hash_map<fuse_ino_t, size_t> write_back_counts_;
   /// The running updates that have timed out.
   absl::flat_hash_set<UpdatePointer> slow_updates_;
 };

@@ -73,11 +73,15 @@ void SizeRefresher::cache_directory(const std::optional<struct stat>& root_statu
   });
 }
 
-bool SizeRefresher::refresh_size(Inode& inode, pid_t opener_id) {
+bool SizeRefresher::refresh_size(Inode& inode, pid_t opener_id, bool* is_deferred) {
   return inode.kernel_size.refresh_bounds([&] {
-    return call_with_path(inode, /*sets_size=*/true,
-                          [&](const std::string& path) { return look_up_file(inode, path); }) ||
-           refresh_file_size(opener_id, inode.inode_number) ||
+    if (call_with_path(inode, /*sets_size=*/true, [&](const std::string& path) {
+          return look_up_file(inode, path, is_deferred);
+        })) {
+      return true;
+    }
+    if (is_deferred != nullptr && *is_deferred) return false;
+    return refresh_file_size(opener_id, inode.inode_number) ||
            refresh_through_any_process(inode.inode_number);
   });
 }
@@ -150,7 +154,7 @@ bool SizeRefresher::call_with_path(const Inode& inode, bool sets_size,
   });
 }
 
-bool SizeRefresher::look_up_file(Inode& inode, const std::string& path) {
+bool SizeRefresher::look_up_file(Inode& inode, const std::string& path, bool* is_deferred) {
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
     struct statx cached {};
     // The next use of a file that is gone reports that.
@@ -161,6 +165,10 @@ bool SizeRefresher::look_up_file(Inode& inode, const std::string& path) {
         (cached.stx_nlink > 0 || reported.link_count == 0)) {
       inode.kernel_permissions.confirm_report(reported);
       return true;
+    }
+    if (is_deferred != nullptr && inode.kernel_size.is_resizing()) {
+      *is_deferred = true;
+      return false;
     }
   }
   // Each reply that overtook one of these was requested after the first of them.

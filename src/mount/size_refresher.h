@@ -31,8 +31,9 @@ class SizeRefresher {
 
   /// Waits for requests to this mount, so it must be a task of the PageInvalidator. If the mount
   /// has been moved or detached, it uses the descriptors of the process `opener_id`. Returns false
-  /// if the kernel may still have an older size.
-  [[nodiscard]] bool refresh_size(Inode& inode, pid_t opener_id);
+  /// if the kernel may still have an older size. With `is_deferred`, it sets that and returns false
+  /// as soon as a truncation or fallocate makes the kernel ignore the size.
+  [[nodiscard]] bool refresh_size(Inode& inode, pid_t opener_id, bool* is_deferred = nullptr);
   /// Returns once the calls that hold the kernel's lock of `inode` have ended. It then causes a
   /// REMOVEXATTR request under that lock. Must be a task in the queue from `get_barrier_queue_id`.
   /// Returns false if the file is gone, or the mount has been moved or detached.
@@ -66,7 +67,7 @@ class SizeRefresher {
   /// Returns `action(path)` for a private path of `inode`, or false if the mountpoint is gone.
   bool call_with_path(const Inode& inode, bool sets_size,
                       const std::function<bool(const std::string&)>& action);
-  bool look_up_file(Inode& inode, const std::string& path);
+  bool look_up_file(Inode& inode, const std::string& path, bool* is_deferred);
   /// No value unless the thread is in `call_with_path`.
   [[nodiscard]] std::optional<Attempt> find_attempt(pid_t thread_id);
   /// For a mount that `umount -l` has detached, when the file's latest opener has closed it.

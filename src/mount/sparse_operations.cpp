@@ -14,18 +14,23 @@ void FileSystem::allocate_range(fuse_req_t request, fuse_ino_t node_id, int mode
   const client::File file = files_.get_handle(info).file;
   const client::Range range{static_cast<uint64_t>(offset), static_cast<uint64_t>(length)};
   record_locked_request(inode, file, extends_file ? range.offset + range.length : 0);
+  inode.kernel_size.set_resizing(extends_file);
+  const auto reply = [request, &inode](const client::Result<void>& result) {
+    inode.kernel_size.set_resizing(false);
+    reply_status(request, result);
+  };
   const auto extend_file = [=, this, &inode] {
-    if (!extends_file) return reply_status(request, {});
+    if (!extends_file) return reply({});
     file.allocate_async(range, [=, this, &inode](const client::Result<void>& result) {
       if (result) inode.kernel_size.record_write(range.offset + range.length);
       // The kernel has refused all sizes during this call.
       if (!file.is_delegated()) revalidator_.mark_size_stale(inode);
-      reply_status(request, result);
+      reply(result);
     });
   };
   if (!zeroes_range) return extend_file();
   file.deallocate_async(range, [=, this, &inode](const client::Result<void>& result) {
-    if (!result) return reply_error(request, result.error());
+    if (!result) return reply(result);
     drop_changed_pages(inode, range, extend_file);
   });
 }

@@ -2,16 +2,18 @@
 """An append of over 1 MiB from outside the PID namespace of a moved mount must stay whole.
 
 Its second part waits for a page of a stopped mount, while another client appends. With --control
-the mount stays at its path.
+the mount stays at its path. With --buffers the first part has 256 buffers of one byte.
 """
 
 import os
 import signal
 import subprocess
+import sys
 
 from harness import IS_CONTROL, Deployment, Worker, read_file, run_scenario, wait_until, write_file
 
-PART_SIZE = 1 << 20
+HAS_BUFFERS = "--buffers" in sys.argv
+PART_SIZE = 256 if HAS_BUFFERS else 1 << 20
 
 
 def append_records():
@@ -31,6 +33,8 @@ def append_records():
             f"parts = [mmap.mmap(-1, {PART_SIZE}),"
             f" mmap.mmap(os.open({third / 'source'!r}, os.O_RDWR), 4096)]"
         )
+        if HAS_BUFFERS:
+            appender.check_code(f"parts[:1] = [b'A'] * {PART_SIZE}")
         third.process.send_signal(signal.SIGSTOP)
         os.waitpid(third.process.pid, os.WUNTRACED)
         appender.send_code("os.writev(journal.fileno(), parts)")

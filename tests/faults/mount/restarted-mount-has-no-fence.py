@@ -3,7 +3,8 @@
 
 `serve --mount` restarts the killed mount, and the job, which runs under flock(1), writes through
 the new one. With --control the mount is stopped for a lease instead of killed. With --unmounted the
-killed mount is detached before the new one starts.
+killed mount is detached before the new one starts. With --terminated it gets SIGTERM. With
+--read-only the mountpoint is on a read-only file system.
 """
 
 import fcntl
@@ -17,7 +18,6 @@ from harness import (
     Deployment,
     Mount,
     get_outcome,
-    is_mounted,
     read_file,
     run_scenario,
     wait_until,
@@ -31,11 +31,14 @@ def write_through_new_mount():
     deployment = Deployment("--lease-seconds", "5")
     local = Mount(os.path.join(deployment.directory, "local"), None, None)
     os.mkdir(local.path)
+    if "--read-only" in sys.argv:
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "ro", "tmpfs", local.path], check=True)
     deployment.mounts.append(local)
     deployment.server_options += ["--mount", local.path]
     with deployment:
         second = deployment.start_mount("second")
-        wait_until(lambda: is_mounted(local.path), 20, "the server's mount exists")
+        write_file(second / "guard", b"")
+        wait_until(lambda: os.path.exists(local / "guard"), 20, "the server's mount exists")
         job = deployment.start_process(
             ["flock", local / "guard", "bash", "-c", JOB, "bash", local / "ledger"],
             stdin=subprocess.PIPE,
@@ -46,7 +49,8 @@ def write_through_new_mount():
         mount_id = int(read_file(os.path.join(deployment.data_directory, "mount.lock")).split()[0])
         if "--unmounted" in sys.argv and not IS_CONTROL:
             subprocess.run(["umount", "--lazy", local.path], check=True)
-        os.kill(mount_id, signal.SIGSTOP if IS_CONTROL else signal.SIGKILL)
+        fatal_signal = signal.SIGTERM if "--terminated" in sys.argv else signal.SIGKILL
+        os.kill(mount_id, signal.SIGSTOP if IS_CONTROL else fatal_signal)
         fcntl.flock(os.open(second / "guard", os.O_RDWR), fcntl.LOCK_EX)
         write_file(second / "ledger", b"current\n")
         if IS_CONTROL:
