@@ -8,9 +8,12 @@ under `flock` wrote through the new one, over the next holder's data.
 **Fix:** A mount that detaches a killed one fences each process that still has a file of it open, and its descendants. It keeps
 a descriptor of the old root, so that no other file system gets that device number.
 
-**Not attempted:** If the old mount was unmounted first, also by SIGTERM, the new one does not know its device. That needs a
-record outside both processes. Callers outside the mount's PID namespace are not covered either.
+Each mount also stores its device in the extended attribute `user.rangefs.device` of the directory that it covers. After an unmount,
+also by SIGTERM, its successor looks in `/proc` for a file of that device. The number can have been reused, so it fences only if
+`fstatfs` of that file gives `ENOTCONN`. The search ends after 5 s.
 
-**Tests:** `mount/restarted-mount-has-no-fence`. It is open with `--unmounted`.
+**Not attempted:** A directory that takes no such attribute, a detached mount that still runs, and callers outside the mount's PID namespace.
+
+**Tests:** `mount/restarted-mount-has-no-fence`, also with `--unmounted` and `--terminated`. It is open with `--read-only`.
 
 **Cost:** Processes that had no lock must also close their old files first. Until 3 s after the last has, each change reads `/proc`.
