@@ -6,7 +6,6 @@
 
 **Fix:** Each file has its own, which does not count towards the limit on threads.
 
-**Tests:** `mount/blocked-write-delays-locks-of-other-files`. In 4 of 32 runs the desktop held no ranges when it was stopped, so no
-write waited. The script then repeats its setup, but never its check.
+**Tests:** `mount/blocked-write-delays-locks-of-other-files`.
 
 **Cost:** Two threads for each file with such a blocked call.

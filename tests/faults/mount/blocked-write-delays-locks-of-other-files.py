@@ -6,7 +6,6 @@ a running client has then extended. With --control the blocked writes leave no g
 """
 
 import os
-import select
 import signal
 
 from harness import IS_CONTROL, Deployment, Worker, run_scenario, wait_until, write_file
@@ -14,11 +13,9 @@ from harness import IS_CONTROL, Deployment, Worker, run_scenario, wait_until, wr
 # The mount assigns each file to one of 19 queues by an address, so some of these share a queue.
 BLOCKED_COUNT = 5
 UNRELATED_COUNT = 100
-MAX_SETUP_COUNT = 20
 
 
-def try_lock_unrelated_files():
-    """Returns None if the desktop's idle timer has returned its ranges before the stop."""
+def lock_unrelated_files():
     with Deployment() as deployment:
         batch, desktop, clerk = map(deployment.start_mount, ("batch", "desktop", "clerk"))
         holder, locker = Worker(deployment), Worker(deployment)
@@ -43,32 +40,16 @@ def try_lock_unrelated_files():
         os.waitpid(desktop.process.pid, os.WUNTRACED)
         for writer in writers:
             writer.send_code(f"os.pwrite(ledger, b'record', {100 if IS_CONTROL else 128})")
-
-        def has_finished_write():
-            return select.select([writer.process.stdout for writer in writers], [], [], 0)[0]
-
         wait_until(
-            lambda: has_finished_write()
-            or deployment.run_admin("waits").stdout.count("ledger") >= BLOCKED_COUNT,
+            lambda: deployment.run_admin("waits").stdout.count("ledger") >= BLOCKED_COUNT,
             20,
             "the writes wait",
         )
-        if has_finished_write():
-            desktop.process.send_signal(signal.SIGCONT)
-            return None
         for index in range(UNRELATED_COUNT):
             write_file(clerk / f"unrelated{index}", bytes(20))
         outcome = locker.run_code("set_lock(descriptors[0], fcntl.F_WRLCK)", 15)
         desktop.process.send_signal(signal.SIGCONT)
-        return outcome
-
-
-def lock_unrelated_files():
-    for _ in range(MAX_SETUP_COUNT):
-        if outcome := try_lock_unrelated_files():
-            return "success", outcome
-        print("no write was blocked; repeating the setup")
-    raise RuntimeError(f"no write was blocked in MAX_SETUP_COUNT={MAX_SETUP_COUNT} setups")
+        return "success", outcome
 
 
 run_scenario(lock_unrelated_files)
