@@ -11,8 +11,12 @@ descendants.
 **Tests.** `mount/false-deadlock-with-inherited-lock --keep`. `mount/deadlock-beside-idle-child` checks that other
 children suppress no report.
 
-**Open, not attempted.** A sharer that is no descendant (`--orphan`). To find it, each examination would have to
-read every descriptor on the host.
+**Orphans.** The scan also covers the orphans of the locker's session that started after the open, and their
+descendants. `--keep --orphan` failed without that.
+
+**Open, not attempted.** A sharer that has left that session too (`--daemon`), or got the descriptor over a socket.
+To find it, each examination would have to read every descriptor on the host, and could wait for any process's
+`execve`.
 
 **Cost.** One read of /proc for each new lock owner, and a scan of the processes at each examination of such a
 holder. A real deadlock is not reported while that holder shares a description of the file.

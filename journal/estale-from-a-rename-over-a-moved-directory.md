@@ -10,8 +10,11 @@ gave `ESTALE` instead of success or `ENOTEMPTY`.
 **Fix.** On the last attempt, the mount lists the moved directory. If it has entries, and the modification time that
 the kernel was last given, the rename fails with `ENOTEMPTY`, as it would have at the lookup.
 
-**Open, not attempted.** A target that is empty, unreadable or has changed still gives `ESTALE`, and nothing changes
-(`--empty`). A last attempt without the server's check would bring 4.4 back.
+**Open.** A target that is empty, unreadable or has changed still gives `ESTALE`, and nothing changes (`--empty`).
+
+**Failed attempt.** A prototype sent the last attempt without the server's check. The rename of `--empty` succeeded,
+but the kernel marked the moved directory as dead: `mkdirat` on its descriptor gave `ENOENT`. That is 4.4 again, a
+wrong answer in place of a harmless error.
 
 **Test.** `mount/rename-over-twice-moved-directory`.
 

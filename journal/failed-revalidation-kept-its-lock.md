@@ -11,7 +11,10 @@ unlock had completed, which failed its case once.
 
 **Tests.** `mount/failed-lock-stays-held-after-lazy-unmount --hidden`, also with `--flock`.
 
-**Open, not attempted.** Bytes that the owner held before keep the requested type (`--upgrade`). A downgrade cannot
-be undone, because another reader may have its lock by then.
+**Upgrades.** `LockOwnerTable` also records which bytes are shared, and a failed exclusive request makes those
+shared again. `--hidden --upgrade` failed without that.
+
+**Open.** A failed downgrade leaves the lock shared (`--downgrade`). It cannot be undone, because another reader may
+have its lock by then.
 
 **Cost.** None measured.

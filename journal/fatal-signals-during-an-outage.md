@@ -12,7 +12,11 @@ in the library. A write ends only if the library has not sent it, and is then ne
 now also checks that the write has no effect.
 
 **Open.** For a change that has been sent (`--sent`) no fix can exist. It may still be in the network, and would
-take effect after its process had been reaped. Unsent changes of names and attributes were not attempted.
+take effect after its process had been reaped.
+
+**Names and attributes.** `InterruptMonitor::send_change` gives the rule for writes to unsent changes of names and
+attributes. `mount/kill-does-not-end-metadata-change-during-outage` failed without it, also with `--mkdir` and
+`--rmdir`. Not attempted: `ftruncate`, `fallocate`, and `mknod` of a regular file.
 
 **Failed attempt for Python.** A prototype ran each call on a worker thread. A cached read of 4 KiB took 47 µs
 instead of 2.9 µs on a busy host. Ctrl-C in a write still left `with file.lock(...)` only when the server returned,

@@ -12,7 +12,11 @@ copy.
 
 **Test.** `mount/link-of-existing-file-fails`.
 
-**Open, not attempted.** An untraceable caller (`--untraceable`), for which every LOOKUP of such a file would need
-the refresh.
+**Open.** An untraceable caller (`--untraceable`).
+
+**Failed attempt.** A prototype refreshed such a file at every LOOKUP from outside the PID namespace, and the case
+passed once. But each `stat` of a file that once had two links then took 3.4 to 5.0 ms instead of 0.16 to 0.47 ms
+(three runs of 500 calls each, on a busy host). Programs that publish files by `link` and `unlink` would pay that
+for all of them, so it was dropped.
 
 **Cost.** For such a file, a read of /proc at each LOOKUP and a round trip for each link.

@@ -15,9 +15,16 @@ also does for a caller outside the group. Test: `mount/write-keeps-set-group-id`
 namespace. The kernel sends no request for the first three under `default_permissions`, which FIFOs and sockets
 need, and passes no list of groups.
 
-**Not attempted.** A current `..` needs the mount to find and look up the directory's new path. The last mode of a
-removed directory needs a server that keeps removed directories, so the differential test keeps its refresh (10.1).
-`LOCK_SH` on an unreadable file needs read locks without read access, which the server refuses with
-NFS4ERR_OPENMODE. Each has an open case.
+**Failed attempt for `..`.** A prototype checked a directory's name at each GETATTR, and replied `ESTALE` if it had
+moved. The kernel did not find the new parent: `stat("..")` gave `ESTALE`. The same GETATTR precedes every other use
+of that directory. A search for its new path was not tried.
+
+**Failed attempt for a removed directory's mode.** The server keeps nothing of it, so a prototype passed on the
+server's error instead of the last attributes. `fstat` then gave `ESTALE` even with `--control`, where the mode was
+right.
+
+**Failed attempts for `LOCK_SH`.** A shared lock through the write-only open gave `EBADF`, because NFS requires read
+access for it. An exclusive lock in its place passed the case, but a second `LOCK_SH` got `EAGAIN`. Each of the
+three has an open case.
 
 **Cost.** None measured.

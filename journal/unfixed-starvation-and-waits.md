@@ -13,6 +13,12 @@ other readers must be granted, and nothing can make room for the writer. A local
 **Waits.** A lease counts from the holder's last message, which can arrive just after the wait began, and only then can
 the server revoke it and make that durable. Granting sooner would overlap. Ending a grace period while a live client
 still reclaims would take its acknowledged locks. A stopped desktop may hold any lock in its delegated ranges, and only
-it knows which. A mount gets each 1 MiB of a write as a request of its own; no change was attempted there.
+it knows which.
+
+**Split writes.** A mount gets each 1 MiB of a write as a request of its own. A prototype gave a thread's
+consecutive parts the first one's start time for SET_CALL_AGE. A write of 3 MiB, with two lockers' mounts stopped 4
+s apart and a lease of 5 s, took 5.1 s with it and 5.0 s without. So the second wait did not reproduce, and there is
+no open case. The prototype was dropped: it cannot tell a part from the next sequential write, which would inherit
+an expired bound.
 
 **Tests.** The open cases of 2.16 and 2.17.

@@ -130,6 +130,7 @@ struct AttributeChanges {
   std::optional<uint32_t> gid;
   std::optional<timespec> access_time;
   std::optional<timespec> modify_time;
+  std::function<bool()> may_send;  ///< As in NameOptions.
 };
 
 struct Node {
@@ -144,6 +145,7 @@ struct NodeSpecification {
   std::string link_target;
   uint32_t device_major = 0;
   uint32_t device_minor = 0;
+  std::function<bool()> may_send;  ///< As in NameOptions.
 };
 
 /// For a removal, a rename or a new link. The server checks each condition atomically with the
@@ -160,6 +162,9 @@ struct NameOptions {
   /// Unless 0, a removal or a rename fails with NFS4ERR_NOT_SAME if the directory with this file ID
   /// has been moved away from the name to be removed or replaced. A server before 0.4.0 ignores it.
   uint64_t expected_directory_id = 0;
+  /// For a mount. Runs under the library's mutex before each attempt. If it returns false, the call
+  /// ends with kCancelled.
+  std::function<bool()> may_send;
 };
 
 struct DirectoryEntry {

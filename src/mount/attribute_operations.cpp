@@ -56,7 +56,7 @@ void FileSystem::remove_extended_attribute(fuse_req_t request, fuse_ino_t node_i
 void FileSystem::set_attributes(fuse_req_t request, fuse_ino_t node_id, struct stat* values,
                                 int mask, fuse_file_info* info) {
   Inode& inode = inodes_.get_inode(node_id);
-  const client::AttributeChanges changes = make_changes(*values, mask);
+  client::AttributeChanges changes = make_changes(*values, mask);
   const client::Caller caller = may_depend_on_groups(changes, mask, info)
                                     ? credentials_.read_credentials(request)
                                     : credentials_.get_credentials(request);
@@ -78,7 +78,12 @@ void FileSystem::set_attributes(fuse_req_t request, fuse_ino_t node_id, struct s
     inode.kernel_size.set_resizing(false);
     return static_cast<void>(fuse_reply_err(request, EIO));
   }
-  client_.set_attributes_async(inode.handle, changes, caller, callback);
+  const auto start = [&](std::function<bool()> may_send,
+                         client::Callback<client::Attributes> finish) {
+    changes.may_send = std::move(may_send);
+    client_.set_attributes_async(inode.handle, changes, caller, std::move(finish));
+  };
+  interrupts_.send_change<client::Attributes>(request, inode.handle.group_index, start, callback);
 }
 
 }  // namespace rangefs::mount

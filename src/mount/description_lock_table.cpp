@@ -34,13 +34,21 @@ std::vector<int> list_file_descriptors(pid_t process_id, ino_t inode_number) {
   return descriptors;
 }
 
+/// Whether `process` has been reparented out of the session of `locker_id`, in which it was forked.
+bool is_session_orphan(const ProcessNode& process, pid_t locker_id) {
+  if (process.session_id != getsid(locker_id)) return false;
+  return process.parent_id == 1 || getsid(process.parent_id) != process.session_id;
+}
+
 bool may_have_description(pid_t process_id, pid_t locker_id,
                           const DescriptionLockTable::Description& description) {
   if (process_id == description.opener_id) return true;
   if (read_start_time(process_id) < description.open_time) return false;
   const auto process = read_process_node(process_id);
   return process && std::ranges::any_of(list_ancestry(*process), [&](const ProcessNode& node) {
-           return node.process_id == locker_id || node.process_id == description.opener_id;
+           return node.process_id == locker_id || node.process_id == description.opener_id ||
+                  (node.max_start_time >= description.open_time &&
+                   is_session_orphan(node, locker_id));
          });
 }
 

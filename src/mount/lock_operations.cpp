@@ -157,6 +157,8 @@ void FileSystem::reply_grant(fuse_req_t request, Inode& inode, OpenHandle& handl
     if (error_number == 0 && is_local) handle.validated_serial = serial;
     const auto added_ranges =
         error_number == 0 ? std::vector<client::Range>{} : pending->list_added_ranges();
+    const auto upgraded_ranges =
+        error_number == 0 ? std::vector<client::Range>{} : pending->list_upgraded_ranges();
     error_number == 0 ? pending->record_grant() : pending->record_failure();
     const auto unlocks = std::make_shared<CompletionGroup>(
         [=](int /*result*/) { fuse_reply_err(request, error_number); });
@@ -164,6 +166,14 @@ void FileSystem::reply_grant(fuse_req_t request, Inode& inode, OpenHandle& handl
       grant.inode->exclusive_locks.record_change(lock.owner.id, range, /*is_exclusive=*/false);
       handle.file.unlock_async(range, lock.owner,
                                [unlocks](const client::Result<void>& /*result*/) {});
+    }
+    for (const client::Range range : upgraded_ranges) {
+      grant.inode->exclusive_locks.record_change(lock.owner.id, range, /*is_exclusive=*/false);
+      handle.file.lock_async({.range = range,
+                              .type = client::LockType::kShared,
+                              .owner = lock.owner,
+                              .timeout = client::kNoWait},
+                             [unlocks](const client::Result<client::Grantor>& /*result*/) {});
     }
   };
   revalidator_.revalidate_files(grant, [this, reply](int error_number) {

@@ -19,6 +19,7 @@ LockOwnerTable::Request::Request(std::shared_ptr<LockOwnerTable> table, const Op
     : table_(std::move(table)),
       owner_id_(lock.owner.id),
       use_{get_handle_id(handle), convert_range(lock.range), LockKind::kShared},
+      is_shared_(lock.type == client::LockType::kShared),
       thread_id_(thread_id) {
   const std::lock_guard guard(table_->mutex_);
   Owner& owner = table_->owners_[owner_id_];
@@ -39,6 +40,13 @@ void LockOwnerTable::Request::record_grant() {
   Owner& owner = table_->owners_[owner_id_];
   std::erase(owner.pending_requests, this);
   std::ignore = owner.granted_ranges.acquire_lock(use_);
+  if (is_shared_) {
+    std::ignore = owner.shared_ranges.acquire_lock(use_);
+    return;
+  }
+  for (const OwnerId handle_id : owner.handles) {
+    owner.shared_ranges.release_lock(handle_id, use_.range);
+  }
 }
 
 std::vector<client::Range> LockOwnerTable::Request::list_added_ranges() const {
@@ -49,14 +57,33 @@ std::vector<client::Range> LockOwnerTable::Request::list_added_ranges() const {
   for (const HeldLock& held : owner.granted_ranges.list_overlapping_locks(use_.range)) {
     added.release_lock(use_.owner, held.range);
   }
-  for (const Request* request : owner.pending_requests) {
-    if (request != this) added.release_lock(use_.owner, request->use_.range);
+  return subtract_pending_ranges(added);
+}
+
+std::vector<client::Range> LockOwnerTable::Request::list_upgraded_ranges() const {
+  if (is_shared_) return {};
+  const std::lock_guard guard(table_->mutex_);
+  const Owner& owner = table_->owners_[owner_id_];
+  LockTable upgraded;
+  for (const HeldLock& held : owner.shared_ranges.list_overlapping_locks(use_.range)) {
+    HeldLock overlap = use_;
+    overlap.range.first = std::max(held.range.first, use_.range.first);
+    overlap.range.last = std::min(held.range.last, use_.range.last);
+    std::ignore = upgraded.acquire_lock(overlap);
   }
-  std::vector<client::Range> ranges;
-  for (const HeldLock& lock : added.list_locks()) {
-    ranges.push_back({lock.range.first, lock.range.get_length()});
+  return subtract_pending_ranges(upgraded);
+}
+
+std::vector<client::Range> LockOwnerTable::Request::subtract_pending_ranges(
+    LockTable& ranges) const {
+  for (const Request* request : table_->owners_[owner_id_].pending_requests) {
+    if (request != this) ranges.release_lock(use_.owner, request->use_.range);
   }
-  return ranges;
+  std::vector<client::Range> remainder;
+  for (const HeldLock& lock : ranges.list_locks()) {
+    remainder.push_back({lock.range.first, lock.range.get_length()});
+  }
+  return remainder;
 }
 
 bool LockOwnerTable::has_lock(uint64_t owner_id) const {
@@ -99,6 +126,7 @@ void LockOwnerTable::record_unlock(uint64_t owner_id, client::Range range) {
   if (entry == owners_.end()) return;
   for (const OwnerId handle_id : entry->second.handles) {
     entry->second.granted_ranges.release_lock(handle_id, convert_range(range));
+    entry->second.shared_ranges.release_lock(handle_id, convert_range(range));
   }
 }
 
@@ -136,6 +164,7 @@ std::vector<LockOwnerTable::Release> LockOwnerTable::remove_handle(const OpenHan
       releases.push_back({owner_id, client::Range{use.range.first, use.range.get_length()}});
     }
     ranges.release_owner(handle_id);
+    owner.shared_ranges.release_owner(handle_id);
   }
   absl::erase_if(owners_, [](const auto& entry) { return entry.second.handles.empty(); });
   return releases;

@@ -38,13 +38,20 @@ class LockOwnerTable {
     void record_failure();
     /// The parts of its range that the owner's other requests neither hold nor await.
     [[nodiscard]] std::vector<client::Range> list_added_ranges() const;
+    /// For an exclusive request, the parts of its range that the owner held as shared, and that its
+    /// other requests do not await.
+    [[nodiscard]] std::vector<client::Range> list_upgraded_ranges() const;
 
    private:
     friend LockOwnerTable;
 
+    /// Returns `ranges` without those of the owner's other pending requests. Requires the mutex.
+    [[nodiscard]] std::vector<client::Range> subtract_pending_ranges(LockTable& ranges) const;
+
     std::shared_ptr<LockOwnerTable> table_;
     uint64_t owner_id_;
     HeldLock use_;
+    bool is_shared_;
     pid_t thread_id_;
     std::atomic<client::RequestId> request_id_{};
     std::atomic<bool> is_cancelled_ = false;
@@ -74,6 +81,7 @@ class LockOwnerTable {
     absl::flat_hash_set<OwnerId> handles;
     std::vector<Request*> pending_requests;
     LockTable granted_ranges;  ///< All are shared, whatever the type of the lock.
+    LockTable shared_ranges;   ///< Those whose last grant was a shared lock.
   };
 
   mutable std::mutex mutex_;

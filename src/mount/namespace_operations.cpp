@@ -42,6 +42,20 @@ void reply_moved_target(fuse_req_t request, client::Client& client, const client
   client.read_directory_async(directory, 0, kFirstPageSize, caller, handle_page);
 }
 
+/// `InterruptMonitor::send_change` for a change in `directory` by `start(options, callback)`.
+template <typename Value>
+void send_name_change(InterruptMonitor& interrupts, fuse_req_t request,
+                      const client::Handle& directory, NameOptions options, const auto& start,
+                      client::Callback<Value> finish) {
+  const auto start_with_options = [&](std::function<bool()> may_send,
+                                      client::Callback<Value> callback) {
+    options.may_send = std::move(may_send);
+    start(options, std::move(callback));
+  };
+  interrupts.send_change<Value>(request, directory.group_index, start_with_options,
+                                std::move(finish));
+}
+
 }  // namespace
 
 void FileSystem::record_change(Inode& inode) {
@@ -103,7 +117,13 @@ void FileSystem::create_node(fuse_req_t request, fuse_ino_t parent, const char* 
   const Caller caller = credentials_.read_credentials(request);
   const auto callback = make_creation_callback(request, parent, name);
   if (specification.type != client::FileType::kRegular) {
-    return client_.create_node_async(get_handle(parent), name, specification, caller, callback);
+    const client::Handle directory = get_handle(parent);
+    const auto start = [&](std::function<bool()> may_send, client::Callback<client::Node> finish) {
+      client::NodeSpecification cancellable = specification;
+      cancellable.may_send = std::move(may_send);
+      client_.create_node_async(directory, name, cancellable, caller, std::move(finish));
+    };
+    return interrupts_.send_change<client::Node>(request, directory.group_index, start, callback);
   }
   const client::OpenOptions options{.creation = client::Creation::kCreateNew,
                                     .mode = specification.mode,
@@ -142,7 +162,7 @@ void FileSystem::change_name(fuse_req_t request, fuse_ino_t parent, const char* 
   const RestartedCallTable::Call call{fuse_req_ctx(request)->pid, parent, existing_name};
   // All threads outside the mount's PID namespace have the ID 0.
   options.no_wait = call.thread_id != 0 && !restarted_calls_.remove_call(call.thread_id);
-  start(options, [=, this, callback = std::move(callback)](client::Result<Value> result) {
+  auto finish = [=, this, callback = std::move(callback)](client::Result<Value> result) {
     if (options.no_wait && has_directory_moved(result)) {
       restarted_calls_.add_call(call, {});
       return static_cast<void>(fuse_reply_err(request, ESTALE));
@@ -156,7 +176,9 @@ void FileSystem::change_name(fuse_req_t request, fuse_ino_t parent, const char* 
             [next](const client::Result<Value>& /*result*/) { next(); });
     });
     fuse_reply_err(request, ESTALE);
-  });
+  };
+  send_name_change<Value>(interrupts_, request, get_handle(parent), options, start,
+                          std::move(finish));
 }
 
 void FileSystem::make_link(fuse_req_t request, fuse_ino_t node_id, fuse_ino_t parent,
@@ -191,17 +213,22 @@ void FileSystem::remove_file(fuse_req_t request, fuse_ino_t parent, const char* 
 
 void FileSystem::remove_directory(fuse_req_t request, fuse_ino_t parent, const char* name) {
   const auto removed = inodes_.find_directory(parent, name);
-  client_.remove_async(get_handle(parent), name, credentials_.read_credentials(request),
-                       [=, this](const client::Result<void>& result) {
-                         if (has_directory_moved(result))
-                           return static_cast<void>(fuse_reply_err(request, ESTALE));
-                         if (removed) record_directory_removal(*removed, result.has_value());
-                         record_change(parent);
-                         if (!result) return reply_entry_error(request, result.error());
-                         fuse_reply_err(request, 0);
-                       },
-                       {.is_directory = true,
-                        .expected_directory_id = get_expected_id(removed, get_handle(parent))});
+  const client::Handle directory = get_handle(parent);
+  const Caller caller = credentials_.read_credentials(request);
+  const auto start = [&](const NameOptions& options, client::Callback<void> callback) {
+    client_.remove_async(directory, name, caller, std::move(callback), options);
+  };
+  const auto finish = [=, this](const client::Result<void>& result) {
+    if (has_directory_moved(result)) return static_cast<void>(fuse_reply_err(request, ESTALE));
+    if (removed) record_directory_removal(*removed, result.has_value());
+    record_change(parent);
+    if (!result) return reply_entry_error(request, result.error());
+    fuse_reply_err(request, 0);
+  };
+  send_name_change<void>(
+      interrupts_, request, directory,
+      {.is_directory = true, .expected_directory_id = get_expected_id(removed, directory)}, start,
+      finish);
 }
 
 void FileSystem::rename_entry(fuse_req_t request, fuse_ino_t source_parent, const char* source_name,

@@ -13,26 +13,13 @@ namespace {
 /// A part that another follows has 256 pages, with at least one byte in each.
 constexpr size_t kMinSplitPartSize = 256;
 
-/// Calls `start(may_send, callback)` for `write`. A fatal signal ends the request during an outage,
-/// unless the library has sent it. `finish` then does not run.
-template <typename Value>
-void send_write(InterruptMonitor& interrupts, const auto& write, const auto& start,
-                client::Callback<Value> finish) {
-  const auto ticket =
-      interrupts.watch_request(write->request, InterruptPolicy::kAbandonOnKillInOutage,
-                               write->file.get_node().handle.group_index);
-  start([&interrupts, ticket] { return interrupts.try_begin_change(ticket); },
-        [&interrupts, ticket, finish = std::move(finish)](client::Result<Value> result) {
-          if (interrupts.finish_request(ticket)) finish(std::move(result));
-        });
-}
-
 void send_append(InterruptMonitor& interrupts, const auto& write, client::AppendOptions options,
                  client::Callback<uint64_t> finish) {
   const auto start = [&](auto may_send, auto callback) {
     write->file.append_async(write->data, write->stability, options, may_send, std::move(callback));
   };
-  send_write<uint64_t>(interrupts, write, start, std::move(finish));
+  interrupts.send_change<uint64_t>(write->request, write->inode.handle.group_index, start,
+                                   std::move(finish));
 }
 
 }  // namespace
@@ -80,9 +67,10 @@ void FileSystem::write_at_offset(const WritePointer& write, uint64_t offset) {
   const auto start = [&](auto may_send, auto callback) {
     write->file.write_async(offset, write->data, write->stability, may_send, std::move(callback));
   };
-  send_write<void>(interrupts_, write, start, [=, this](const client::Result<void>& result) {
-    finish_write(write, result.map([&] { return offset; }));
-  });
+  interrupts_.send_change<void>(write->request, write->inode.handle.group_index, start,
+                                [=, this](const client::Result<void>& result) {
+                                  finish_write(write, result.map([&] { return offset; }));
+                                });
 }
 
 void FileSystem::end_split_append(const std::optional<SplitAppend::Progress>& progress,

@@ -101,7 +101,7 @@ void submit_setattr(CoreState& core, const std::string& handle, const OpenRefere
     if (changes.size) callback = keep_writes_stable(*file, std::move(callback));
   }
   auto submit = [&core, handle, open, credentials, pin, values = AttributeValues{changes},
-                 size = changes.size, changed_range, parent, stamp,
+                 size = changes.size, changed_range, parent, stamp, may_send = changes.may_send,
                  callback = std::move(callback)]() mutable {
     const uint64_t write_serial = pin.get() != nullptr ? pin->uncommitted.last_serial : 0;
     const auto invalidate_cache = [&core, handle, changed_range] {
@@ -139,6 +139,7 @@ void submit_setattr(CoreState& core, const std::string& handle, const OpenRefere
       request.wait_start_time = parent->wait_start_time;
     }
     request.requires_open = open != nullptr;
+    request.may_send = may_send;
     if (pin.get() != nullptr) request.bind_to_file(*pin);
     pin.release();
   };
@@ -215,6 +216,7 @@ SimpleRequest<T>& submit_name_change(CoreState& core, const Caller& caller,
       },
       std::move(callback));
   if (options.dry_run) request.stop_token = options.dry_run_stop_token;
+  request.may_send = options.may_send;
   request.may_wait = !options.no_wait || !core.session.has_feature(nfs::kFeatureNameFlags);
   return request;
 }
@@ -383,7 +385,7 @@ void read_directory(CoreState& core, const Handle& directory, uint64_t cookie, u
 void create_node(CoreState& core, const Handle& directory, std::string name,
                  const NodeSpecification& specification, const Caller& caller,
                  Callback<Node> callback) {
-  submit_change<Node>(
+  auto& request = submit_change<Node>(
       core, core.session.encode_credentials(caller), Effect::kModifies, FenceStamp{*core.shared},
       [directory, name = std::move(name), specification](CompoundBuilder& builder) {
         const AttributeValues values{{.mode = specification.mode}};
@@ -402,9 +404,10 @@ void create_node(CoreState& core, const Handle& directory, std::string name,
         reply.take_result(result);
         return take_node(core, reply);
       },
-      std::move(callback))
-      .recover = [&core, caller, type = specification.type, mode = specification.mode](
-                     const nfs::FindCallResult& result, Callback<Node> done) {
+      std::move(callback));
+  request.may_send = specification.may_send;
+  request.recover = [&core, caller, type = specification.type, mode = specification.mode](
+                        const nfs::FindCallResult& result, Callback<Node> done) {
     recover_node(core,
                  {{std::string{result.created_filehandle}, core.options.group_index},
                   {.type = type, .mode = mode}},

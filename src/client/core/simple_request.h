@@ -36,6 +36,10 @@ class SimpleRequest final : public Request {
       handle_failure(*pin_->final_error);
     }
     if (!callback_ || defer_during_recovery(core_, pin_.get(), *this)) return false;
+    if (may_send && !may_send()) {
+      handle_failure({.code = ErrorCode::kCancelled});
+      return false;
+    }
     encoder_(builder);
     return true;
   }
@@ -69,6 +73,9 @@ class SimpleRequest final : public Request {
   bool requires_open = false;
   bool may_wait = true;        ///< If false, it fails with EAGAIN instead of a retry.
   std::stop_token stop_token;  ///< Checked before each attempt.
+  /// If set, it runs just before each attempt is encoded, and cancels the request by returning
+  /// false.
+  std::function<bool()> may_send;
   /// The status that means success if an earlier attempt may have been executed before a restart.
   std::optional<nfs::Status> status_after_repeat;
 
