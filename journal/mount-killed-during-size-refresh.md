@@ -18,4 +18,8 @@ can end it.
 
 It did not reproduce on Linux 7.3, with a withheld write-back or a withheld page read. The thread's stack showed
 `invalidate_inode_pages2_range_killable`, and the callers got `ECONNABORTED`. The source of 6.12 has no killable form, so
-`mount/mount-killed-during-page-drop-hangs` stays open. It has not run on such a kernel, and no fix for one was attempted.
+`mount/mount-killed-during-page-drop-hangs` stays open.
+
+In a Linux 6.12 guest that case did not reach its trigger: the server in the guest refused the mount's session with
+"Permission denied". The likely cause is that the guest does not load `inet_diag`, with which the server identifies
+a local peer. No fix was attempted.
