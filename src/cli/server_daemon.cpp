@@ -155,7 +155,9 @@ tl::expected<void, std::string> ServerDaemon::start_admin() {
   config_.transport.listen_endpoints.push_back(access_->get_administrator_endpoint());
   add_backup_command(*admin_, config_.data_directory, [this] { return acquire_current_store(); });
   const bool serves_root = !node_ || node_->get_config().root_group == node_->get_config().name;
-  add_snapshot_commands(*admin_, config_.data_directory, serving_slot_, serves_root);
+  add_snapshot_commands(*admin_, config_.data_directory, serving_slot_, serves_root, [this] {
+    return volumes_ ? volumes_->list_local_paths() : std::vector<std::string>{};
+  });
   store_monitor_.attach_admin(*admin_, [this](const auto& visit_store) {
     if (store_) return visit_store(*store_);
     if (const auto reference = node_->acquire_current_store()) visit_store((*reference)->store);

@@ -46,6 +46,18 @@ void VolumeService::detach_server() {
   store_ = nullptr;
 }
 
+std::vector<std::string> VolumeService::list_local_paths() {
+  const std::scoped_lock lock{mutex_};
+  std::vector<std::string> paths;
+  if (!map_) return paths;
+  for (const VolumeEntry& volume : map_->volumes) {
+    if (volume.group == options_.group.name && volume.state == VolumeState::kActive) {
+      paths.push_back(volume.path);
+    }
+  }
+  return paths;
+}
+
 void VolumeService::run_updates(const std::stop_token& stop_token) {
   VolumeMapClient client{options_.group.etcd, options_.group.root_group};
   std::condition_variable_any stop_condition;

@@ -40,6 +40,8 @@ class VolumeService {
   /// False until the attached server has the volumes of the map. It must not serve before: a
   /// restored store may have another directory at the path of a volume.
   [[nodiscard]] bool is_map_applied() const { return is_map_applied_; }
+  /// The paths of this group's active volumes.
+  std::vector<std::string> list_local_paths();
 
  private:
   void run_updates(const std::stop_token& stop_token);

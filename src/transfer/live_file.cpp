@@ -1,6 +1,7 @@
 #include "transfer/live_file.h"
 
 #include <future>
+#include <thread>
 
 #include "storage/disk.h"
 #include "transfer/backup_omissions.h"
@@ -129,7 +130,7 @@ class DifferenceCopier {
     const auto is_block_equal = [&](size_t start) {
       return is_comparable && expected.compare(start, kBlockSize, current_, start, kBlockSize) == 0;
     };
-    std::vector<std::future<client::Result<void>>> writes;
+    std::vector<std::pair<DataExtent, std::future<client::Result<void>>>> writes;
     for (size_t start = 0; start < length; start += kBlockSize) {
       size_t end = start;
       while (end < length && !is_block_equal(end)) end = std::min(end + kBlockSize, length);
@@ -141,7 +142,7 @@ class DifferenceCopier {
         continue;
       }
       const auto promise = std::make_shared<std::promise<client::Result<void>>>();
-      writes.push_back(promise->get_future());
+      writes.emplace_back(DataExtent{start, end - start}, promise->get_future());
       target_.write_async(
           offset + start, std::as_bytes(std::span{expected}.subspan(start, end - start)),
           client::Stability::kStable,
@@ -149,9 +150,23 @@ class DifferenceCopier {
       report_.add_bytes(end - start);
       start = end;
     }
-    for (const auto& write : writes) write.wait();  // They refer to the buffer.
-    for (auto& write : writes) RANGEFS_RETURN_IF_ERROR(convert_result(write.get()));
+    for (const auto& [range, write] : writes) write.wait();  // They refer to the buffer.
+    for (auto& [range, write] : writes) {
+      RANGEFS_RETURN_IF_ERROR(retry_write(write.get(), offset + range.offset,
+                                          expected.substr(range.offset, range.length)));
+    }
     return {};
+  }
+
+  /// A nearly full store can refuse a write while it frees blocks.
+  IoResult<> retry_write(client::Result<void> result, uint64_t offset,
+                         std::string_view data) const {
+    const TimePoint deadline = BootClock::now() + kFreeSpaceTimeout;
+    while (!result && get_errno(result.error()) == ENOSPC && BootClock::now() < deadline) {
+      std::this_thread::sleep_for(kFreeSpacePollInterval);
+      result = target_.write(offset, std::as_bytes(std::span{data}), client::Stability::kStable);
+    }
+    return convert_result(result);
   }
 
   const StoreView& source_;

@@ -1,10 +1,16 @@
 #pragma once
 
+#include <chrono>
+
 #include "rangefs/client.h"
 #include "storage/store_view.h"
 #include "transfer/transfer_report.h"
 
 namespace rangefs {
+
+/// The store frees the blocks of a rewritten file asynchronously.
+inline constexpr std::chrono::seconds kFreeSpaceTimeout{3};
+inline constexpr std::chrono::milliseconds kFreeSpacePollInterval{50};
 
 template <typename T>
 IoResult<T> convert_result(const client::Result<T>& result) {

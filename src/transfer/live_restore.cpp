@@ -5,10 +5,12 @@
 
 #include <deque>
 #include <future>
+#include <set>
 #include <thread>
 
 #include "admin/admin_socket.h"
 #include "state/model/server_options.h"
+#include "storage/blocks/block_map.h"
 #include "storage/format.h"
 #include "storage/restore_record.h"
 #include "transfer/live_file.h"
@@ -20,12 +22,17 @@ namespace {
 /// Concurrent files share the server's syncs.
 constexpr size_t kWorkerCount = 32;
 constexpr uint64_t kDataBytesPerIndexByte = 100;
+/// A replaced block stays allocated until the block map merges its recent entries into the tree.
+constexpr uint64_t kMaxUnmergedBytes = BlockMap::kMaxRecentLimit * kBlockSize;
+/// Recent entries are in the checkpoint, for which the store keeps four times its size free.
+constexpr uint64_t kUnmergedBytesPerCheckpointByte = 8;
 /// One owner for all locks, so that two links to a file do not conflict.
 constexpr client::LockRequest kWholeFileLock{.owner = {.id = 1}, .timeout = client::kNoWait};
 
 /// Of a regular file that exists on the server.
 enum class RewriteState : uint8_t {
   kNone,  ///< There is no such file, or a step has failed.
+  kNeedsSpace,
   kPlanned,
   kComplete,
 };
@@ -91,10 +98,8 @@ class LiveRestore {
           fmt::format("the snapshot or backup is damaged at {}, which was not restored", path));
     }
     run_in_parallel(&LiveRestore::plan_rewrite);
-    for (Entry& entry : entries_) run_step(&LiveRestore::reserve_space, entry);
-    // All marks span all changes, so an interruption leaves no readable files of two versions.
-    run_in_parallel(&LiveRestore::mark_file);
-    run_in_parallel(&LiveRestore::rewrite_file);  // Before new files take the reserved space.
+    rewrite_files();  // Before new files take the space.
+    for (Entry& entry : entries_) run_step(&LiveRestore::check_has_space, entry);
     for (Entry& entry : entries_) run_step(&LiveRestore::create_directory, entry);
     run_in_parallel(&LiveRestore::restore_file);
     run_in_parallel(&LiveRestore::create_link);
@@ -225,6 +230,14 @@ class LiveRestore {
       marked_ids_.insert(file_id.get<FileId>());
     available_bytes_ = state->at("available_bytes");
     last_snapshot_position_ = state->at("last_snapshot_position");
+    const auto volume_paths = state->value("volume_paths", std::set<std::string>{});
+    for (const Entry& entry : entries_) {
+      if (entry.node || !volume_paths.contains(entry.path)) continue;
+      return make_io_error(
+          IoErrorKind::kInvalid,
+          "the root directory of the volume {} is missing; run `rangefs cluster add-volume` first",
+          entry.path);
+    }
     return state->at("serves_root") == true ? IoResult<>{} : check_is_within_volumes();
   }
 
@@ -451,19 +464,51 @@ class LiveRestore {
     uint64_t byte_count = round_up_to_block(written_bytes);
     if (last_snapshot_position_ <= (has_source_file(&entry) ? source_.get_cursor().position : 0)) {
       const uint64_t used_bytes = entry.source.space_used;
-      byte_count = std::min(byte_count,
-                            used_bytes - std::min(used_bytes, entry.node->attributes.space_used));
+      const uint64_t growth_bytes =
+          used_bytes - std::min(used_bytes, entry.node->attributes.space_used);
+      byte_count = std::min(byte_count, growth_bytes + kMaxUnmergedBytes);
     }
-    return byte_count + byte_count / kDataBytesPerIndexByte;
+    return byte_count + byte_count / kDataBytesPerIndexByte +
+           std::min(byte_count, kMaxUnmergedBytes) / kUnmergedBytesPerCheckpointByte;
   }
 
-  IoResult<> reserve_space(Entry& entry) {
-    if (entry.needed_bytes <= available_bytes_) {
+  /// Selects the next batch of rewrites. Returns false if no file fits.
+  bool reserve_space() {
+    bool has_batch = false;
+    for (Entry& entry : entries_) {
+      if (entry.rewrite_state != RewriteState::kNeedsSpace || entry.needed_bytes > available_bytes_)
+        continue;
       available_bytes_ -= entry.needed_bytes;
-      return {};
+      entry.rewrite_state = RewriteState::kPlanned;
+      has_batch = true;
     }
-    entry.rewrite_state = RewriteState::kNone;
-    entry.is_different = false;
+    return has_batch;
+  }
+
+  /// Works in batches, because a rewrite can take less than its estimate, or free space.
+  void rewrite_files() {
+    for (TimePoint deadline; !is_cancelled_;) {
+      if (reserve_space()) {
+        // The marks stay until the last change, so an interruption leaves no readable files of
+        // two versions.
+        run_in_parallel(&LiveRestore::mark_file);
+        run_in_parallel(&LiveRestore::rewrite_file);
+        deadline = BootClock::now() + kFreeSpaceTimeout;
+      } else if (BootClock::now() < deadline) {
+        std::this_thread::sleep_for(kFreeSpacePollInterval);
+      } else {
+        return;
+      }
+      if (std::ranges::count(entries_, RewriteState::kNeedsSpace, &Entry::rewrite_state) == 0)
+        return;
+      const auto state = run_server_step({{"waits_until_applied", true}});
+      if (!state) return report_.add_problem(state.error().message);
+      available_bytes_ = state->at("available_bytes");
+    }
+  }
+
+  IoResult<> check_has_space(Entry& entry) {
+    if (entry.rewrite_state != RewriteState::kNeedsSpace) return {};
     return make_io_error(
         IoErrorKind::kNoSpace,
         "the disk of the data directory is too full: the file needs {} bytes, and {} remain",
@@ -487,13 +532,13 @@ class LiveRestore {
     entry.needed_bytes = estimate_needed_bytes(entry, outcome->written_bytes);
     // The rewrite reports the damage.
     entry.rewrite_state = entry.is_different || outcome->has_source_damage
-                              ? RewriteState::kPlanned
+                              ? RewriteState::kNeedsSpace
                               : RewriteState::kComplete;
     return {};
   }
 
   IoResult<> mark_file(Entry& entry) {
-    if (!entry.is_different) return {};
+    if (entry.rewrite_state != RewriteState::kPlanned || !entry.is_different) return {};
     IoResult<> marked = set_mark(entry, true);
     entry.is_marked = marked.has_value();
     if (!marked) entry.rewrite_state = RewriteState::kNone;

@@ -102,15 +102,25 @@ AdminResult delete_snapshot(const Reference& reference, const AdminRequest& requ
   return reply_when_durable(reference, *position, {{"deleted", name}});
 }
 
-AdminResult run_restore_step(const ServerSlot& slot, bool serves_root, const Reference& reference,
+AdminResult run_restore_step(const ServerSlot& slot, bool serves_root,
+                             const VolumePathLister& list_volume_paths, const Reference& reference,
                              const AdminRequest& request) {
+  if (request.arguments.contains("waits_until_applied")) {
+    // The available space does not count the writes that are only in the log.
+    const auto view = reference.store.open_view();
+    if (!view) return tl::make_unexpected(view.error().message);
+  }
+  const bool is_query = !request.arguments.contains("file_id");
+  const auto volume_paths =
+      is_query && list_volume_paths ? list_volume_paths() : std::vector<std::string>{};
   const auto attached = slot.get_server();
   if (!attached) return tl::make_unexpected(kNotServingMessage);
-  if (!request.arguments.contains("file_id")) {
+  if (is_query) {
     const auto snapshots = reference.store.list_named_snapshots();
     return AdminJson{{"marked_files", attached->server.list_restore_marks()},
                      {"available_bytes", reference.store.get_space_usage().available_bytes},
                      {"last_snapshot_position", snapshots.empty() ? 0 : snapshots.back().position},
+                     {"volume_paths", volume_paths},
                      {"serves_root", serves_root}};
   }
   const bool is_marked = request.arguments.at("is_marked");
@@ -131,15 +141,17 @@ AdminResult accept_partial_restore(const ServerSlot& slot, const Reference& refe
   if (!names) return tl::make_unexpected(names.error().message);
   std::string prefix = "/";
   for (const std::string& name : *names) prefix += name + "/";
-  const auto is_selected = [&](const std::string& other) {
-    return (other + "/").starts_with(prefix);
-  };
   size_t file_count = 0;
   {
     const auto attached = slot.get_server();
     if (!attached) return tl::make_unexpected(kNotServingMessage);
     for (const FileId file_id : attached->server.list_restore_marks()) {
-      if (std::ranges::none_of(reference.store.list_paths(file_id), is_selected)) continue;
+      bool is_selected = false;
+      reference.store.visit_paths(file_id, prefix.size(), [&](std::string link_path) {
+        is_selected = link_path.append("/").starts_with(prefix);
+        return !is_selected;
+      });
+      if (!is_selected) continue;
       attached->server.set_restore_mark(file_id, false);
       ++file_count;
     }
@@ -195,7 +207,8 @@ AdminResult restore_from_snapshot(const std::filesystem::path& data_directory,
 }  // namespace
 
 void add_snapshot_commands(AdminService& admin, const std::filesystem::path& data_directory,
-                           const StoreSlot& serving_slot, bool serves_root) {
+                           const StoreSlot& serving_slot, bool serves_root,
+                           const VolumePathLister& list_volume_paths) {
   const auto add_command = [&](const char* name, AdminAccess access, auto handler) {
     admin.add_command(
         name, access, [&serving_slot, handler](const AdminRequest& request) -> AdminResult {
@@ -211,8 +224,8 @@ void add_snapshot_commands(AdminService& admin, const std::filesystem::path& dat
   add_command("delete-snapshot", AdminAccess::kPrivileged, delete_snapshot);
   add_command("accept-partial-restore", AdminAccess::kPrivileged,
               std::bind_front(accept_partial_restore, std::cref(admin.get_server_slot())));
-  const StoreHandler run_step =
-      std::bind_front(run_restore_step, std::cref(admin.get_server_slot()), serves_root);
+  const StoreHandler run_step = std::bind_front(
+      run_restore_step, std::cref(admin.get_server_slot()), serves_root, list_volume_paths);
   add_command(kRestoreStepCommandName, AdminAccess::kInternal, run_step);
   admin.add_command(kRestoreBackupCommandName, AdminAccess::kPrivileged,
                     [](const AdminRequest&) { return AdminJson::object(); });

@@ -12,9 +12,13 @@ inline constexpr const char* kRestoreStepCommandName = "restore-step";
 inline constexpr const char* kRestoreBackupCommandName = "restore-backup";
 inline constexpr const char* kRestoreCommandName = "restore";
 
+/// Returns the paths of the volumes that the volume map assigns to this group.
+using VolumePathLister = std::function<std::vector<std::string>()>;
+
 /// Registers the commands that list, create and delete named snapshots, and restore from one.
 /// `serving_slot` holds the store while this server serves it, and must outlive `admin.stop()`.
 void add_snapshot_commands(AdminService& admin, const std::filesystem::path& data_directory,
-                           const StoreSlot& serving_slot, bool serves_root = true);
+                           const StoreSlot& serving_slot, bool serves_root = true,
+                           const VolumePathLister& list_volume_paths = {});
 
 }  // namespace rangefs
