@@ -46,7 +46,8 @@ def check_increment(workspace):
         agent.run_source(
             f"client = rangefs.Client({group.address.split(',')}); file = client.open('/ledger',"
             f" 'c+')\nfor index in {indexes}: file.write(index * 4096, {value!r} * 4096)\ndata ="
-            " file.read(0, 1 << 20); client.close()"
+            " file.read(0, 1 << 20); client.close()",
+            timeout=200,  # 500 synced writes took over 30 s on a saturated disk.
         )
         return agent.run_source("data[::4096]")
 
