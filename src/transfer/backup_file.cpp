@@ -5,6 +5,26 @@
 #include "storage/file_io.h"
 
 namespace rangefs {
+namespace {
+
+/// The end frame with the checksum seed `seed`, if `bytes` have most of its checksum. The other
+/// fields prove nothing, because they also match if earlier frames are missing.
+std::optional<FramePrefix> recover_end_prefix(std::string_view bytes, uint64_t seed) {
+  constexpr size_t kMinMatchCount = 6;
+  bytes.remove_prefix(bytes.size() - sizeof(uint64_t));
+  for (const FrameKind kind : {FrameKind::kEnd, FrameKind::kEndWithLosses}) {
+    const FramePrefix prefix{.kind = kind, .payload_checksum = compute_checksum({})};
+    const std::string checksum = encode_value(compute_checksum(encode_value(prefix), seed));
+    size_t match_count = 0;
+    for (size_t index = 0; index < checksum.size(); ++index) {
+      if (bytes[index] == checksum[index]) ++match_count;
+    }
+    if (match_count >= kMinMatchCount) return prefix;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 IoResult<BackupFile> BackupFile::open(const std::filesystem::path& path, Observer observer) {
   if (path == "-") {
@@ -140,6 +160,10 @@ IoResult<bool> BackupFile::read_next_intact_prefix() {
   RANGEFS_RETURN_IF_ERROR(read_bytes(FramePrefix::kEncodedSize));
   if (decode_prefix(buffer_, frame_count_++)) return true;
   if (data_status_) data_status_ = make_damage_error();
+  if (const auto end = recover_end_prefix(buffer_, header_->backup_id + frame_count_ - 1)) {
+    prefix_ = *end;
+    return true;
+  }
   if (!find_prefix(frame_count_, kMaxFrameSize)) return make_damage_error();
   ++frame_count_;
   return false;

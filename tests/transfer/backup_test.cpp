@@ -166,10 +166,11 @@ TEST_F(BackupTest, AFlippedBitLosesOnlyTheDataOfItsOwnFrame) {
   const std::string expected_rows = std::get<0>(read_backup(contents));
   // The file ID, offset, length and data size precede the data.
   const size_t data_frame_offset = contents.find("a record") - 28 - FramePrefix::kEncodedSize;
-  for (size_t offset = 0; offset < contents.size() - FramePrefix::kEncodedSize; ++offset) {
+  for (size_t offset = 0; offset < contents.size(); ++offset) {
     std::string damaged_contents = contents;
     damaged_contents[offset] ^= 1;
-    const std::string expected_data = offset < data_frame_offset ? "a record" : "lost";
+    const bool is_in_data_frame = offset >= data_frame_offset && offset < contents.size() - FramePrefix::kEncodedSize;
+    const std::string expected_data = is_in_data_frame ? "lost" : "a record";
     ASSERT_EQ(read_backup(damaged_contents), std::tuple(expected_rows, expected_data, false))
         << "offset=" << offset;
   }
