@@ -10,6 +10,8 @@ namespace {
 
 constexpr uint32_t kMagic = 0x52464d44;  // "RFMD"
 constexpr uint32_t kVersion = 3;
+/// The same format, while a file is partly restored.
+constexpr uint32_t kRestoreMarksVersion = 4;
 /// Its records lack only their last section, so newer ones can follow them in one file.
 constexpr uint32_t kMinVersion = 2;
 constexpr size_t kRecordHeaderSize = 16;
@@ -25,6 +27,16 @@ struct FileHeader {
 
 std::string encode_header(const FileHeader& header) {
   return encode_xdr(header, compute_checksum(encode_value(header)));
+}
+
+tl::expected<void, int> write_header(int descriptor, uint64_t min_file_size, bool has_restore_marks) {
+  return write_fully(descriptor, 0, encode_header({.version = has_restore_marks ? kRestoreMarksVersion : kVersion, .min_file_size = min_file_size}));
+}
+
+tl::expected<void, int> sync_descriptor(int descriptor) {
+  if (fdatasync(descriptor) == 0) return {};
+  // The kernel may have discarded the data, so this must not look like a full disk.
+  return tl::make_unexpected(errno == ENOSPC || errno == EDQUOT ? EIO : errno);
 }
 
 tl::expected<void, int> write_paced(int descriptor, uint64_t offset, std::string_view bytes) {
@@ -49,23 +61,18 @@ void shrink_unlinked_file(int descriptor) {
 
 IoResult<CheckpointFile::Tail> CheckpointFile::write_record(int descriptor,
                                                             const std::filesystem::path& path,
-                                                            Tail tail, std::string_view record) {
+                                                            Tail tail, std::string_view record) const {
   const uint64_t record_offset = tail.offset + kRecordHeaderSize;
   const Tail next{round_up_to_block(record_offset + record.size()),
                   compute_checksum(record, tail.checksum)};
-  const auto sync_file = [&]() -> tl::expected<void, int> {
-    if (fdatasync(descriptor) == 0) return {};
-    // The kernel may have discarded the data, so this must not look like a full disk.
-    return tl::make_unexpected(errno == ENOSPC || errno == EDQUOT ? EIO : errno);
-  };
   const std::string record_header = encode_xdr(uint64_t{record.size()}, next.checksum);
   const std::string padding(next.offset - record_offset - record.size(), '\0');
   auto written = write_fully(descriptor, tail.offset, record_header);
   if (written) written = write_paced(descriptor, record_offset, record);
   if (written) written = write_fully(descriptor, record_offset + record.size(), padding);
-  if (written) written = sync_file();
-  if (written) written = write_fully(descriptor, 0, encode_header({.min_file_size = next.offset}));
-  if (written) written = sync_file();
+  if (written) written = sync_descriptor(descriptor);
+  if (written) written = write_header(descriptor, next.offset, has_restore_marks_);
+  if (written) written = sync_descriptor(descriptor);
   if (!written) return make_system_error(written.error(), "write", path.native());
   return next;
 }
@@ -97,12 +104,13 @@ IoResult<> CheckpointFile::read_records(Disk::RecordVisitor visitor) {
   if (header.magic != kMagic || bytes != encode_header(header)) {
     return make_io_error(IoErrorKind::kCorrupt, "the header of {} is damaged", path_.native());
   }
-  if (header.version < kMinVersion || header.version > kVersion) {
+  if (header.version < kMinVersion || header.version > kRestoreMarksVersion) {
     return make_io_error(IoErrorKind::kInvalid,
                          "the store has format version {}, but this program supports versions 1 "
                          "to {}",
-                         header.version, kVersion);
+                         header.version, kRestoreMarksVersion);
   }
+  has_restore_marks_ = header.version == kRestoreMarksVersion;
   if (file_size < header.min_file_size) {
     return make_io_error(IoErrorKind::kCorrupt, "{} is truncated: it has {} of {} bytes",
                          path_.native(), file_size, header.min_file_size);
@@ -133,6 +141,18 @@ IoResult<> CheckpointFile::append_record(std::string_view record) {
   return write_record(descriptor_.get(), path_, tail_, record).map([&](Tail tail) {
     tail_ = tail;
   });
+}
+
+IoResult<> CheckpointFile::set_has_restore_marks(bool has_marks) {
+  const std::lock_guard lock{mutex_};
+  // A file without records gets its header with the first one.
+  if (has_marks != has_restore_marks_ && tail_.offset != Tail{}.offset) {
+    auto written = write_header(descriptor_.get(), tail_.offset, has_marks);
+    if (written) written = sync_descriptor(descriptor_.get());
+    if (!written) return make_system_error(written.error(), "write", path_.native());
+  }
+  has_restore_marks_ = has_marks;
+  return {};
 }
 
 IoResult<> CheckpointFile::replace_records(std::string_view record) {

@@ -24,6 +24,7 @@ class CheckpointFile {
   IoResult<> read_records(Disk::RecordVisitor visitor);
   IoResult<> append_record(std::string_view record);
   IoResult<> replace_records(std::string_view record);
+  IoResult<> set_has_restore_marks(bool has_marks);
 
  private:
   struct Tail {
@@ -32,14 +33,15 @@ class CheckpointFile {
   };
 
   /// Durably writes `record` at `tail`, and then the header. Returns the new tail.
-  static IoResult<Tail> write_record(int descriptor, const std::filesystem::path& path, Tail tail,
-                                     std::string_view record);
+  IoResult<Tail> write_record(int descriptor, const std::filesystem::path& path, Tail tail,
+                                     std::string_view record) const;
 
   const std::filesystem::path path_;
   const bool is_read_only_;
   std::mutex mutex_;
   UniqueFd descriptor_;
   Tail tail_;
+  bool has_restore_marks_ = false;
 };
 
 }  // namespace rangefs

@@ -302,6 +302,7 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
         VersionKey key;
         std::string value;
         reader(key, position, value);
+        state_->track_restore_mark(key.key, value);
         state_->rows.put_version(key, {position, std::move(value)});
         if (key.key.table == MetadataTable::kSnapshots) state_->pins.snapshots.insert(key.key.id);
         return true;

@@ -2,19 +2,45 @@
 """After an interrupted restore of a tree, clients read restored files beside unrestored ones.
 
 The files outnumber the restore's threads. --control does not interrupt the restore.
-With --serve-with-release, 0.3.0 then serves the directory.
+With --serve-with-release, 0.3.0 must refuse the directory until the files are accepted.
+With --failover, a standby of 0.3.0 takes over.
 """
 import signal
 import sys
 
-from operator_harness import Agent, IS_CONTROL, Server, run_scenario
+from operator_harness import Agent, Group, HarnessError, IS_CONTROL, Server, run_scenario, wait_until
 from stopped_command import start_stopped_command
 
 FILE_COUNT = 200
 
 
+def start_release(workspace, server):
+    """Returns whether 0.3.0 serves the directory. Otherwise the current version does again."""
+    # A backup waits until the store has applied its log.
+    server.run_command("backup", workspace.get_path("applied.rangefs"))
+    server.stop()
+    try:
+        server.start("0.3.0")
+        return True
+    except HarnessError:
+        if "the store has format version 4" not in server.read_log():
+            raise
+    server.start("current")
+    return False
+
+
 def check_tree(workspace):
-    server = Server(workspace, options=["--lease-seconds", "5"]).start()
+    options = ["--lease-seconds", "5"]
+    if "--failover" in sys.argv:
+        group = Group(workspace, options=options).start()
+        server = group.wait_in_sync()
+        for member in set(group.members) - {server}:
+            member.stop()
+            member.start("0.3.0", waits=False)
+            wait_until(lambda: member.call_admin("group"))
+            group.wait_in_sync()
+    else:
+        server = Server(workspace, options=options).start()
     agent = Agent(workspace)
 
     def fill_files(byte):
@@ -41,8 +67,11 @@ def check_tree(workspace):
     restore.send_signal(signal.SIGCONT if IS_CONTROL else signal.SIGKILL)
     restore.wait(60)
     if "--serve-with-release" in sys.argv:
+        start_release(workspace, server)
+    if "--failover" in sys.argv:
+        group.wait_in_sync()
         server.stop()
-        server.start("0.3.0")
+        server = wait_until(group.find_primary, 60)
     readable = [data for data in read_files() if "Input/output error" not in str(data)]
     if len(set(b"".join(readable))) > 1:
         return False, "one version, or EIO", set(readable)
@@ -53,6 +82,8 @@ def check_tree(workspace):
             return False, "only the accepted file is readable", f"{count} are"
         server.run_command("admin", "accept-partial-restore", "/", check=True)
     errors = [data for data in read_files() if not isinstance(data, bytes)]
+    if "--serve-with-release" in sys.argv and not start_release(workspace, server):
+        return False, "0.3.0 serves the accepted files", "it refuses the store"
     return not errors, "accepted files are readable", errors
 
 
