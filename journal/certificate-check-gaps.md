@@ -13,4 +13,7 @@
 
 **Open.** A certificate with a compressed EC point is refused (9.9). The handshake runs in GnuTLS, which must parse the
 peer's key to check its signature, and `gnutls_pubkey_import` of 3.7.9 fails on such a key.
-A fix means moving the handshake back to OpenSSL, and was not attempted.
+
+**Rejected attempt.** A hook before CertificateVerify replaced the peer's certificate inside GnuTLS with an uncompressed copy, and
+restored it for the check of the chain. `wire/known_57_compressed_ec_point` passed. But that writes to the library's private,
+constant data in the middle of authentication, which is riskier than a clear refusal. A sound fix moves the handshake back to OpenSSL.

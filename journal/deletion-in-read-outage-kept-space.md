@@ -7,6 +7,9 @@
   maintenance retries. State: fixed for that case.
 - **Remains:** Truncated and replaced blocks, files with other versions, and a restart before the retry. There
   another version may free a block that it shares with the listed node, so the retry could free it twice and
-  destroy another file. A durable list that takes part in the sharing test was not attempted.
+  destroy another file.
+- **Failed attempt:** The eraser kept a version queued while a node of it was unreadable. `--truncate` passed, but two tests of
+  `RandomDamageTest` had not finished when the run ended at 70 s. A permanently damaged node would block all later erasures.
+  That needs a retry queue of its own, which was not written.
 - **Tests:** `deletion_in_read_outage_keeps_space`; open: its `--truncate`.
 - **Cost:** That path reads each node twice, the second time from the page cache.

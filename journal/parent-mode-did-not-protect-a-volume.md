@@ -12,6 +12,9 @@ attempt had opened a private directory.
 **Open.** A `chmod` reaches the other groups within two polls of etcd, and not during its outage. Making the `chmod` wait for
 every group was not attempted: it would hang while one is down.
 
+**Failed attempt.** SETATTR refused to remove search permission above a volume. In `cluster/private_parent_of_a_volume` the owner's
+`chmod 700` then failed with `EPERM` in a healthy cluster, so the directory stayed open for good instead of for a second.
+
 **Tests.** `cluster/known_19_parent_mode_does_not_protect_a_volume`, and `cluster/private_parent_of_a_volume`, whose
 `--immediate` stays open.
 
