@@ -106,8 +106,8 @@ class Disk {
   virtual IoResult<> append_checkpoint(std::string_view record) = 0;
   /// Atomically and durably makes `record` the only one.
   virtual IoResult<> replace_checkpoints(std::string_view record) = 0;
-  /// Durable. While `has_marks`, version 0.3.0 refuses the store, because it would discard the marks
-  /// of partly restored files.
+  /// Durable. While `has_marks`, version 0.3.0 refuses the store, because it would discard the
+  /// marks of partly restored files.
   virtual IoResult<> set_has_restore_marks(bool /*has_marks*/) { return {}; }
 
   /// Null unless the disk had files of format version 1 when it was opened.

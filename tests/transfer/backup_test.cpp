@@ -169,7 +169,8 @@ TEST_F(BackupTest, AFlippedBitLosesOnlyTheDataOfItsOwnFrame) {
   for (size_t offset = 0; offset < contents.size(); ++offset) {
     std::string damaged_contents = contents;
     damaged_contents[offset] ^= 1;
-    const bool is_in_data_frame = offset >= data_frame_offset && offset < contents.size() - FramePrefix::kEncodedSize;
+    const bool is_in_data_frame =
+        offset >= data_frame_offset && offset < contents.size() - FramePrefix::kEncodedSize;
     const std::string expected_data = is_in_data_frame ? "lost" : "a record";
     ASSERT_EQ(read_backup(damaged_contents), std::tuple(expected_rows, expected_data, false))
         << "offset=" << offset;

@@ -157,7 +157,8 @@ IoResult<> AppliedState::publish_restore_marks() {
   }
   const bool has_marks = !restore_mark_keys_.empty();
   if (has_published_restore_marks_ == has_marks) return {};
-  return disk.set_has_restore_marks(has_marks).map([&] { has_published_restore_marks_ = has_marks; });
+  return disk.set_has_restore_marks(has_marks).map(
+      [&] { has_published_restore_marks_ = has_marks; });
 }
 
 IoResult<> AppliedState::publish_changes() {
@@ -166,7 +167,9 @@ IoResult<> AppliedState::publish_changes() {
   files.finish_edits();
   // The replaced blocks must count as unused before the file system counts the new ones.
   update_counters();
-  return files.publish_edits().and_then([&] { return archive.writer.flush_blocks(); }).and_then([&] { return publish_restore_marks(); });
+  return files.publish_edits()
+      .and_then([&] { return archive.writer.flush_blocks(); })
+      .and_then([&] { return publish_restore_marks(); });
 }
 
 FileId AppliedState::find_next_file(FileId file_id) const {

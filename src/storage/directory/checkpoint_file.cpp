@@ -29,8 +29,11 @@ std::string encode_header(const FileHeader& header) {
   return encode_xdr(header, compute_checksum(encode_value(header)));
 }
 
-tl::expected<void, int> write_header(int descriptor, uint64_t min_file_size, bool has_restore_marks) {
-  return write_fully(descriptor, 0, encode_header({.version = has_restore_marks ? kRestoreMarksVersion : kVersion, .min_file_size = min_file_size}));
+tl::expected<void, int> write_header(int descriptor, uint64_t min_file_size,
+                                     bool has_restore_marks) {
+  return write_fully(descriptor, 0,
+                     encode_header({.version = has_restore_marks ? kRestoreMarksVersion : kVersion,
+                                    .min_file_size = min_file_size}));
 }
 
 tl::expected<void, int> sync_descriptor(int descriptor) {
@@ -61,7 +64,8 @@ void shrink_unlinked_file(int descriptor) {
 
 IoResult<CheckpointFile::Tail> CheckpointFile::write_record(int descriptor,
                                                             const std::filesystem::path& path,
-                                                            Tail tail, std::string_view record) const {
+                                                            Tail tail,
+                                                            std::string_view record) const {
   const uint64_t record_offset = tail.offset + kRecordHeaderSize;
   const Tail next{round_up_to_block(record_offset + record.size()),
                   compute_checksum(record, tail.checksum)};

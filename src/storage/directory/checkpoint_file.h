@@ -34,7 +34,7 @@ class CheckpointFile {
 
   /// Durably writes `record` at `tail`, and then the header. Returns the new tail.
   IoResult<Tail> write_record(int descriptor, const std::filesystem::path& path, Tail tail,
-                                     std::string_view record) const;
+                              std::string_view record) const;
 
   const std::filesystem::path path_;
   const bool is_read_only_;
