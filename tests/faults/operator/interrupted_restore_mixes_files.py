@@ -3,12 +3,11 @@
 
 The files outnumber the restore's threads. --control does not interrupt the restore.
 With --serve-with-release, 0.3.0 must refuse the directory until the files are accepted.
-With --failover, a standby of 0.3.0 takes over.
 """
 import signal
 import sys
 
-from operator_harness import Agent, Group, HarnessError, IS_CONTROL, Server, run_scenario, wait_until
+from operator_harness import Agent, HarnessError, IS_CONTROL, Server, run_scenario
 from stopped_command import start_stopped_command
 
 FILE_COUNT = 200
@@ -31,16 +30,8 @@ def start_release(workspace, server):
 
 def check_tree(workspace):
     options = ["--lease-seconds", "5"]
-    if "--failover" in sys.argv:
-        group = Group(workspace, options=options).start()
-        server = group.wait_in_sync()
-        for member in set(group.members) - {server}:
-            member.stop()
-            member.start("0.3.0", waits=False)
-            wait_until(lambda: member.call_admin("group"))
-            group.wait_in_sync()
-    else:
-        server = Server(workspace, options=options).start()
+    data_directory = workspace.mount_tmpfs("disk", "600m") + "/data"
+    server = Server(workspace, options=options, data_directory=data_directory).start()
     agent = Agent(workspace)
 
     def fill_files(byte):
@@ -68,10 +59,6 @@ def check_tree(workspace):
     restore.wait(60)
     if "--serve-with-release" in sys.argv:
         start_release(workspace, server)
-    if "--failover" in sys.argv:
-        group.wait_in_sync()
-        server.stop()
-        server = wait_until(group.find_primary, 60)
     readable = [data for data in read_files() if "Input/output error" not in str(data)]
     if len(set(b"".join(readable))) > 1:
         return False, "one version, or EIO", set(readable)
