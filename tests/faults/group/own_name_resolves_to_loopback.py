@@ -18,6 +18,12 @@ from group_harness import (
 )
 
 
+def read_published_addresses(group):
+    """The list is empty until a member has resolved the names."""
+    value = group.run_etcdctl("get", "--print-value-only", "/rangefs/namespaces/main").stdout
+    return json.loads(value)["groups"]["main"]["nfs_addresses"] if value else []
+
+
 def run_test(group):
     group.write_config("abc")
     group.start_etcd()
@@ -38,9 +44,7 @@ def run_test(group):
     expected = "a primary, and three addresses for referrals, none on loopback"
     if not poll_until(lambda: group.find_primary("abc"), 40):
         return False, expected, group.describe_member("a")
-    arguments = ["get", "--print-value-only", "/rangefs/namespaces/main"]
-    volume_map = json.loads(wait_until(lambda: group.run_etcdctl(*arguments).stdout, "the map"))
-    published = volume_map["groups"]["main"]["nfs_addresses"]
+    published = wait_until(lambda: read_published_addresses(group), "addresses in the map")
     return len(published) == 3 and "127.0.1.1:2049" not in published, expected, str(published)
 
 

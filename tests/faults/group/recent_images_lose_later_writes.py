@@ -10,12 +10,21 @@ import filecmp
 import subprocess
 import sys
 
-from group_harness import IS_CONTROL, poll_until, run_scenario
+from group_harness import IS_CONTROL, poll_until, run_scenario, wait_until
 
 
 def write_ledger(group, data):
     with group.connect_client() as client, client.open("ledger", "c+") as ledger:
         ledger.write(0, data)
+
+
+def create_image(group, name):
+    """Returns False if `cp` fails, as it does when the running member renames a temporary file."""
+    try:
+        group.copy_data(name, f"image-{name}")
+    except subprocess.CalledProcessError:
+        return False
+    return True
 
 
 def restore_image(group, name):
@@ -35,7 +44,7 @@ def run_test(group):
     group.start_group("abc")
     write_ledger(group, b"old")
     for name in "ab":
-        group.copy_data(name, f"image-{name}")
+        wait_until(lambda: create_image(group, name), f"an image of {name}")
     write_ledger(group, b"new")
     group.kill_processes("abc")
     for name in "a" if IS_CONTROL else "ab":

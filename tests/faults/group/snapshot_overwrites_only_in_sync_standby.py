@@ -3,10 +3,12 @@
 
 Member c is down. The disk of b stalls while a client writes more than one log of unstable data, so
 b needs a snapshot although it is in sync. The disk of a is lost during that snapshot. With
---control the client writes less than one log.
+--control the client writes less than one log. With --after-snapshot the disk is lost after the
+snapshot, before etcd has the new disk ID of b.
 """
 
 import os
+import sys
 import time
 
 from group_harness import (
@@ -43,6 +45,10 @@ def check_record(group):
     is_overwritten = poll_until(lambda: "is catching up" in group.read_log("b")[log_size:], 6)
     print("b receives a snapshot:", is_overwritten)
     time.sleep(0.7)
+    if is_overwritten and "--after-snapshot" in sys.argv:
+        group.partition_network("a", ["etcd"])
+        group.set_disk_fault("b", None)
+        wait_until(lambda: "installed a snapshot" in group.read_log("b")[log_size:], "the snapshot")
     group.kill_processes("a")
     group.delete_data("a")
     group.set_disk_fault("b", None)
