@@ -49,7 +49,7 @@ Status wait_for_io_conflicts(Compound& compound, FileState& file, const FileMeta
   if (is_write) {
     RANGEFS_RETURN_IF_ERROR(wait_for_record_leases(compound, file, range));
     RANGEFS_RETURN_IF_ERROR(check_resent_write(file, holder, state.open, range));
-    RANGEFS_RETURN_IF_ERROR(check_delayed_writes(compound, file, range));
+    supersede_delayed_writes(compound, file, range);
   }
   if (use == FileUse::kWrite && (holder == nullptr || holder->lock_states.empty())) {
     file.count_access(holder, LockKind::kExclusive);

@@ -13,9 +13,14 @@
 namespace rangefs {
 
 /// Call with the `status` of each authorization of a WRITE.
-void record_write_attempt(Compound& compound, FileState& file, LockRange range, Status status);
+void record_write_attempt(Compound& compound, FileState& file, LockRange range,
+                          std::string_view data, Status status);
 
-/// Fails for the retry of a superseded write. Otherwise marks the writes that this one supersedes.
-Status check_delayed_writes(Compound& compound, FileState& file, LockRange range);
+/// Fails for the retry of a superseded write, which has the same `range` and `data`.
+Status check_write_retry(Compound& compound, FileState& file, LockRange range,
+                         std::string_view data);
+
+/// Call for each authorized change of `range`.
+void supersede_delayed_writes(Compound& compound, FileState& file, LockRange range);
 
 }  // namespace rangefs

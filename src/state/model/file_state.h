@@ -44,6 +44,7 @@ struct AccessCounts {
 /// See state/linux_compat/delayed_writes.h.
 struct DelayedWrite {
   LockRange range;
+  size_t data_hash = 0;
   TimePoint start_time;
   LeaseTime expiry;
   bool is_superseded = false;
@@ -109,6 +110,7 @@ struct FileWait {
   WaitCause cause = WaitCause::kRecall;
   FileUse use = FileUse::kMetadata;
   LockRange range;
+  size_t data_hash = 0;
   TimePoint start_time;
   LeaseTime call_start_time = kNever;  ///< See `Compound`.
   std::optional<WaitKind> kind;        ///< How the wait is counted, if at all.

@@ -69,9 +69,10 @@ Status write_data(Compound& compound, FileState& file, const FileMetadata& metad
                   const nfs::WriteArgs& args) {
   if (args.stability > nfs::Stability::kFileSync) return Status::kBadXdr;
   const LockRange range = get_io_range(args.offset, args.data.size());
+  RANGEFS_RETURN_IF_ERROR(check_write_retry(compound, file, range, args.data));
   const Status status =
       authorize_io(compound, file, metadata, args.stateid, nfs::kShareWrite, range);
-  record_write_attempt(compound, file, range, status);
+  record_write_attempt(compound, file, range, args.data, status);
   RANGEFS_RETURN_IF_ERROR(status);
 
   const std::string_view data = args.data.substr(0, kMaxIoSize);

@@ -3,6 +3,7 @@
 
 A raw client sends what Linux 6.12 does for O_DIRECT: it unlocks at the kill, and then retries the
 WRITE that got NFS4ERR_DELAY. With --same-host the next holder is on that client too.
+With --third-holder, that client takes the guard again and writes the same range before the retry.
 With --control the retry precedes the unlock.
 """
 
@@ -40,8 +41,16 @@ def check_retried_write() -> tuple[bool, str, str]:
             if IS_CONTROL:
                 expect_status(ledger.call(build_old_write(SUPERSEDED_OFFSET)), "WRITE")
             guard.release_lock(RECORD)
-            expect_status(holder.open_file(b"guard").request_lock(RECORD, owner=b"next"), "LOCK")
+            holder_guard = holder.open_file(b"guard")
+            expect_status(holder_guard.request_lock(RECORD, owner=b"next"), "LOCK")
             holder_ledger.write_data(SUPERSEDED_OFFSET, b"new data")
+            if "--third-holder" in sys.argv:
+                holder_guard.release_lock(RECORD, b"next")
+                expect_status(kernel.open_file(b"guard").request_lock(RECORD, owner=b"3"), "LOCK")
+                write = wire.build_write(ledger.stateid.replace_seqid(0), SUPERSEDED_OFFSET, b"new")
+                status = ledger.call(write).status
+                if status != wire.Status.OK:
+                    return False, "the third holder's WRITE succeeds", wire.format_status(status)
             if not IS_CONTROL:
                 ledger.call(build_old_write(SUPERSEDED_OFFSET))
             data = holder_ledger.read_data(SUPERSEDED_OFFSET, 8)
