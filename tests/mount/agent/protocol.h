@@ -7,6 +7,10 @@
 
 namespace rangefs {
 
+/// An agent sends this first. Another test's client can connect to the same port, if that was its
+/// server's.
+inline constexpr char kAgentGreeting = '\xa9';
+
 /// Followed by the contents of its buffers. The reply is an int64_t, the result or the negated
 /// errno, followed by the contents of the buffers after the call.
 struct SystemCallRequest {

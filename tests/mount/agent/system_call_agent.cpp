@@ -23,6 +23,7 @@ int connect_to_test(const char* address_text, const char* port_text) {
   }
   const int is_enabled = 1;
   setsockopt(connection, IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof is_enabled);
+  if (write(connection, &rangefs::kAgentGreeting, 1) != 1) err(1, "write");
   return connection;
 }
 

@@ -39,10 +39,15 @@ std::string AgentListener::get_port() const {
 }
 
 UniqueFd AgentListener::accept_agent(Duration timeout) {
-  get_value(wait_for_events(socket_.get(), POLLIN, BootClock::now() + timeout));
-  UniqueFd connection = get_value(accept_connection(socket_.get())).socket;
-  fcntl(connection.get(), F_SETFL, 0);
-  return connection;
+  const TimePoint deadline = BootClock::now() + timeout;
+  while (true) {
+    get_value(wait_for_events(socket_.get(), POLLIN, deadline));
+    UniqueFd connection = get_value(accept_connection(socket_.get())).socket;
+    fcntl(connection.get(), F_SETFL, 0);
+    get_value(wait_for_events(connection.get(), POLLIN, deadline));
+    char greeting = 0;
+    if (read(connection.get(), &greeting, 1) == 1 && greeting == kAgentGreeting) return connection;
+  }
 }
 
 Agent::Agent() : listener_(std::make_shared<AgentListener>()) {
