@@ -16,4 +16,4 @@ also by SIGTERM, its successor looks in `/proc` for a file of that device. The n
 
 **Tests:** `mount/restarted-mount-has-no-fence`, also with `--unmounted` and `--terminated`. It is open with `--read-only`.
 
-**Cost:** Processes that had no lock must also close their old files first. Until 3 s after the last has, each change reads `/proc`.
+**Cost:** Processes that had no lock must also close their old files first ([4.28](remount-fenced-a-process-without-a-lock.md)). Until 3 s after the last has, each change reads `/proc`.

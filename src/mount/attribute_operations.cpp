@@ -47,10 +47,9 @@ void FileSystem::remove_extended_attribute(fuse_req_t request, fuse_ino_t node_i
                                            const char* /*name*/) {
   Inode& inode = inodes_.get_inode(node_id);
   inode.kernel_size.record_locked_request();
+  inode.kernel_size.set_resizing(false);  // A truncation that a fatal signal ended has left it set.
   end_split_append(inode.split_append.finish_wait(),
-                   [request, error_number = size_refresher_.get_removexattr_error(request)] {
-                     fuse_reply_err(request, error_number);
-                   });
+                   [this, request] { size_refresher_.answer_removexattr(request); });
 }
 
 void FileSystem::set_attributes(fuse_req_t request, fuse_ino_t node_id, struct stat* values,

@@ -43,6 +43,15 @@ bool LostLockTable::Description::may_belong_to(const std::vector<ProcessNode>& a
           (has_process(ancestry, opener_id, open_time) || has_exited(opener_id)));
 }
 
+std::optional<dev_t> LostLockTable::find_device_to_fence() {
+  const std::lock_guard lock{mutex_};
+  const auto has_lock_owner = [](const auto& entry) {
+    return !entry.second.inode->lock_owners.is_empty();
+  };
+  if (!lost_locks_.empty() || std::ranges::any_of(descriptions_, has_lock_owner)) return device_;
+  return predecessor_ ? predecessor_->get_device() : std::nullopt;
+}
+
 void LostLockTable::add_description(uint64_t file_handle, std::shared_ptr<Inode> inode,
                                     client::File file, pid_t opener_id) {
   const std::lock_guard lock{mutex_};

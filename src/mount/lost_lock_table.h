@@ -38,6 +38,9 @@ class LostLockTable {
   void set_device(dev_t device) { device_ = device; }
   /// Call it before the first request. See PredecessorFence.
   void set_predecessor(UniqueFd root) { predecessor_.emplace(std::move(root)); }
+  /// After the last request: the device whose users the next mount must fence. That is this mount's
+  /// if an open file has been used for a lock, and otherwise that of a predecessor's fence.
+  [[nodiscard]] std::optional<dev_t> find_device_to_fence();
 
   void add_description(uint64_t file_handle, std::shared_ptr<Inode> inode, client::File file,
                        pid_t opener_id);

@@ -164,10 +164,12 @@ tl::expected<void, std::string> run_mount(MountOptions options,
   Session session(nullptr, fuse_session_destroy);  // Outlives the file system's replies.
   // Once mounted, the resolution of a "." in the path would wait for the request loop.
   const auto canonical_path = std::filesystem::weakly_canonical(options.mountpoint);
-  UniqueFd covered_directory{open(options.mountpoint.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+  const UniqueFd covered_directory{
+      open(options.mountpoint.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
   UniqueFd predecessor =
       *killed_root ? std::move(*killed_root) : open_unmounted_predecessor(covered_directory);
   std::optional<dev_t> device;
+  std::optional<dev_t> device_to_fence;
   {
     std::optional<KernelChannel> channel;
     PageInvalidator invalidator;
@@ -183,7 +185,7 @@ tl::expected<void, std::string> run_mount(MountOptions options,
       return tl::make_unexpected(fmt::format("cannot read the device of {}", options.mountpoint));
     }
     file_system.get_fence().get_lost_locks().set_device(*device);
-    record_mount_device(std::exchange(covered_directory, {}), *device);
+    record_mount_device(covered_directory, *device);
     if (predecessor)
       file_system.get_fence().get_lost_locks().set_predecessor(std::move(predecessor));
     file_system.get_size_refresher().set_device(*device);
@@ -221,10 +223,14 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     invalidator.join_threads();
     loop.join_thread();
     client.shut_down();  // Answers the pending requests.
+    device_to_fence = file_system.get_fence().get_lost_locks().find_device_to_fence();
   }
   // After `umount -l`, the path can lead to another mount.
-  if (read_device_number(canonical_path.c_str()).value_or(*device) != *device)
+  if (read_device_number(canonical_path.c_str()).value_or(*device) != *device) {
     close_connection(session.get());
+  } else {
+    record_mount_device(covered_directory, device_to_fence);
+  }
   fuse_session_unmount(session.get());
   return {};
 }

@@ -38,8 +38,9 @@ UniqueFd open_file_of_ended_mount(dev_t device) {
 
 }  // namespace
 
-void record_mount_device(const UniqueFd& directory, dev_t device) {
-  const std::string text = std::to_string(device);
+void record_mount_device(const UniqueFd& directory, std::optional<dev_t> device) {
+  if (!device) return static_cast<void>(fremovexattr(directory.get(), kDeviceAttribute));
+  const std::string text = std::to_string(*device);
   fsetxattr(directory.get(), kDeviceAttribute, text.data(), text.size(), 0);
 }
 

@@ -11,8 +11,8 @@
 namespace rangefs::mount {
 
 /// Stores a mount's `device` in an extended attribute of the `directory` that it covers. Does
-/// nothing if that directory is read-only or has no such attributes.
-void record_mount_device(const UniqueFd& directory, dev_t device);
+/// nothing if that directory is read-only or has no such attributes. No `device` removes it.
+void record_mount_device(const UniqueFd& directory, std::optional<dev_t> device);
 /// A descriptor of the last mount that covered `directory`, if that has ended while a process still
 /// has one of its files open.
 [[nodiscard]] UniqueFd open_unmounted_predecessor(const UniqueFd& directory);
@@ -27,6 +27,10 @@ class PredecessorFence {
 
   /// Can wait for `timeout` for each ancestor, and then returns true.
   [[nodiscard]] bool is_fenced(pid_t thread_id, Duration timeout);
+  /// No value once the fence has ended.
+  [[nodiscard]] std::optional<dev_t> get_device() const {
+    return has_ended_ ? std::nullopt : std::optional{device_};
+  }
 
  private:
   /// Ends the fence, and the cost of its checks, once no process has a file of the ended mount.

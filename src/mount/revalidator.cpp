@@ -14,6 +14,9 @@ constexpr Duration kHeartbeatInterval = std::chrono::milliseconds{250};
 constexpr Duration kPageLeaseDuration = std::chrono::milliseconds{800};
 /// A stream of truncations must not block the file's locks for ever.
 constexpr int kMaxDeferralCount = 100;
+/// After this many deferrals, an update is also applied under the inode's lock.
+constexpr int kMinDeferralCountForLock = 2;
+constexpr Duration kInodeLockTimeout = std::chrono::seconds{1};
 
 bool is_shared(const OpenHandle* handle) {
   return !handle->file.is_delegated() ||
@@ -473,6 +476,22 @@ Revalidator::UpdatePointer Revalidator::update_kernel(const Update& update,
   return running;
 }
 
+void Revalidator::apply_under_inode_lock(const Update& update,
+                                         const std::function<void()>& unlock) {
+  const auto unlock_once = [unlock, is_unlocked = std::make_shared<std::atomic<bool>>()] {
+    if (!is_unlocked->exchange(true)) unlock();
+  };
+  client_.call_after(kInodeLockTimeout, unlock_once);
+  // The next attempt checks the result.
+  invalidator_.run_task(
+      update.file.inode->node_id,
+      [=, this] {
+        bool is_deferred = false;
+        return apply_update(update, &is_deferred);
+      },
+      [unlock_once](bool /*is_done*/) { unlock_once(); });
+}
+
 void Revalidator::start_attempt(const UpdatePointer& running, int deferral_count, bool is_applied) {
   const std::shared_ptr<Inode> inode = running->update.file.inode;
   const auto apply = [=, this] {
@@ -495,9 +514,15 @@ void Revalidator::start_attempt(const UpdatePointer& running, int deferral_count
     if (!is_done || !(running->is_deferred || may_be_undone))
       return finish_update(running, is_done);
     mark_update_slow(running);
+    SizeRefresher::LockedAction locked_action;
+    if (running->is_deferred && deferral_count >= kMinDeferralCountForLock) {
+      locked_action = [=, this](const std::function<void()>& unlock) {
+        apply_under_inode_lock(running->update, unlock);
+      };
+    }
     invalidator_.run_task(
         PageInvalidator::get_barrier_queue_id(inode->node_id),
-        [=, this] { return refresher_.wait_for_inode_lock(*inode); },
+        [=, this] { return refresher_.wait_for_inode_lock(*inode, locked_action); },
         [=, this](bool has_waited) {
           if (!has_waited) inode->kernel_size.record_locked_request();
           start_attempt(running, has_waited ? deferral_count + 1 : kMaxDeferralCount,

@@ -135,6 +135,8 @@ class Revalidator {
   UpdatePointer update_kernel(const Update& update, const Completion& completion);
   /// Applies the update, and again after each call that prevents or can undo it.
   void start_attempt(const UpdatePointer& running, int deferral_count, bool is_applied);
+  /// A `SizeRefresher::LockedAction`, during which no truncation or fallocate can begin.
+  void apply_under_inode_lock(const Update& update, const std::function<void()>& unlock);
   /// A task in the file's queue. `is_deferred` is for `SizeRefresher::refresh_size`.
   bool apply_update(const Update& update, bool* is_deferred);
   void mark_update_slow(const UpdatePointer& running);

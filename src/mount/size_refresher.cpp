@@ -94,8 +94,12 @@ bool SizeRefresher::refresh_through_any_process(ino_t inode_number) const {
   });
 }
 
-bool SizeRefresher::wait_for_inode_lock(const Inode& inode) {
-  return call_with_path(inode, /*sets_size=*/false, [](const std::string& path) {
+bool SizeRefresher::wait_for_inode_lock(const Inode& inode, const LockedAction& locked_action) {
+  return call_with_path(inode, /*sets_size=*/false, [&](const std::string& path) {
+    {
+      const std::lock_guard lock(mutex_);
+      attempt_by_thread_id_[gettid()].locked_action = locked_action;
+    }
     // The kernel checks no permission for the "system" namespace.
     return removexattr(path.c_str(), "system.rangefs") != 0 && errno == ENODATA;
   });
@@ -128,8 +132,11 @@ bool SizeRefresher::try_answer_close(fuse_req_t request, const fuse_file_info& i
   return info.fh == kOwnFileHandle;
 }
 
-int SizeRefresher::get_removexattr_error(fuse_req_t request) {
-  return find_attempt(fuse_req_ctx(request)->pid) ? ENODATA : EOPNOTSUPP;
+void SizeRefresher::answer_removexattr(fuse_req_t request) {
+  const auto attempt = find_attempt(fuse_req_ctx(request)->pid);
+  if (!attempt) return static_cast<void>(fuse_reply_err(request, EOPNOTSUPP));
+  const auto reply = [request] { fuse_reply_err(request, ENODATA); };
+  attempt->locked_action ? attempt->locked_action(reply) : reply();
 }
 
 bool SizeRefresher::call_with_path(const Inode& inode, bool sets_size,

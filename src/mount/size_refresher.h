@@ -15,6 +15,9 @@ namespace rangefs::mount {
 /// access to the processes that have it open. Thread-safe.
 class SizeRefresher {
  public:
+  /// Must not block. The kernel keeps an inode locked until the one call of `unlock`.
+  using LockedAction = std::function<void(const std::function<void()>& unlock)>;
+
   /// Construct before mounting at `mountpoint`.
   SizeRefresher(client::Client& client, InodeTable& inodes, const std::string& mountpoint);
 
@@ -37,13 +40,13 @@ class SizeRefresher {
   /// Returns once the calls that hold the kernel's lock of `inode` have ended. It then causes a
   /// REMOVEXATTR request under that lock. Must be a task in the queue from `get_barrier_queue_id`.
   /// Returns false if the file is gone, or the mount has been moved or detached.
-  bool wait_for_inode_lock(const Inode& inode);
+  bool wait_for_inode_lock(const Inode& inode, const LockedAction& locked_action = {});
   /// Makes the kernel write back the dirty pages of an open file, which it keeps. Needs the server
   /// only for those. Must be a task in the file's queue. Returns false if the mount has been moved
   /// or detached, or its user may not read the file.
   [[nodiscard]] bool write_back_pages(const Inode& inode);
-  /// The error for a REMOVEXATTR request.
-  [[nodiscard]] int get_removexattr_error(fuse_req_t request);
+  /// Fails the request, after the `locked_action` of a `wait_for_inode_lock` that has caused it.
+  void answer_removexattr(fuse_req_t request);
 
   /// If this class has caused the request, these answer it and return true.
   [[nodiscard]] bool try_answer_lookup(fuse_req_t request, fuse_ino_t parent);
@@ -62,6 +65,7 @@ class SizeRefresher {
     bool is_file_gone = false;
     bool sets_root_status = false;
     const Inode* opened_inode = nullptr;  ///< In `write_back_pages`.
+    LockedAction locked_action{};         ///< In `wait_for_inode_lock`.
   };
 
   /// Returns `action(path)` for a private path of `inode`, or false if the mountpoint is gone.

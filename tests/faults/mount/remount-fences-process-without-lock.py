@@ -1,0 +1,31 @@
+#!/usr/bin/env python3
+"""After SIGTERM of a mount that had no locks, a logger must be able to write through the next one.
+
+It opens its log again before it closes the old descriptor. With --control it closes that first.
+With --other-lock another process has a lock on another file.
+"""
+
+import sys
+
+from harness import IS_CONTROL, Deployment, Worker, run_scenario
+
+
+def reopen_log():
+    with Deployment() as deployment:
+        mount = deployment.start_mount("first")
+        logger = Worker(deployment)
+        open_call = f"os.open({mount / 'log'!r}, os.O_WRONLY | os.O_APPEND | os.O_CREAT)"
+        logger.check_code(f"log = {open_call}")
+        if "--other-lock" in sys.argv:
+            Worker(deployment).check_code(
+                f"guard = open({mount / 'guard'!r}, 'w'); set_lock(guard, fcntl.F_WRLCK)"
+            )
+        mount.process.terminate()
+        assert mount.process.wait(60) == 0
+        deployment.start_mount("first")
+        if IS_CONTROL:
+            logger.run_code("os.close(log)")
+        return "6", logger.run_code(f"os.write({open_call}, b'record')")
+
+
+run_scenario(reopen_log)
