@@ -1,6 +1,7 @@
 // The mount during server restarts, partitions and lock loss.
 
 #include <fmt/core.h>
+#include <sys/mount.h>
 
 #include <csignal>
 
@@ -118,7 +119,28 @@ TEST_F(RecoveryTest, TerminatingTheMountReleasesLocksAndEndsWaits) {
   EXPECT_EQ(open_file(start_mount().get_path()).try_lock(0), 0);
 }
 
-TEST_F(RecoveryTest, SqliteKeepsItsSumAcrossAServerCrash) {
+/// The server's data directory is on a tmpfs, so that a busy disk does not delay its syncs.
+class TmpfsRecoveryTest : public MountFixture {
+ protected:
+  void SetUp() override {
+    if (mount("tmpfs", disk_.get_path().c_str(), "tmpfs", 0, "mode=755,size=1g") != 0) {
+      GTEST_SKIP() << "this test needs root";
+    }
+    const std::string default_directory = std::filesystem::temp_directory_path();
+    setenv("TMPDIR", disk_.get_path().c_str(), 1);
+    MountFixture::SetUp();
+    setenv("TMPDIR", default_directory.c_str(), 1);
+  }
+  void TearDown() override {
+    MountFixture::TearDown();
+    server_.reset();
+    umount2(disk_.get_path().c_str(), MNT_DETACH);
+  }
+
+  TemporaryDirectory disk_;
+};
+
+TEST_F(TmpfsRecoveryTest, SqliteKeepsItsSumAcrossAServerCrash) {
   const std::array paths{start_mount().get_path("bank.db"), start_mount().get_path("bank.db")};
   const auto run_sql = [&](const std::string& sql) {
     return run_command({"sqlite3", "-cmd", ".timeout 60000", paths[0], sql}).output;
@@ -130,21 +152,29 @@ TEST_F(RecoveryTest, SqliteKeepsItsSumAcrossAServerCrash) {
       "");
   constexpr int kProcessCount = 8;
   constexpr int kTransferCount = 20;
+  // Each process commits its last transfer only after the restart, which thus cannot miss them all.
+  const std::string marker_path = disk_.get_path() / "restart-pending";
+  const std::string wait_command =
+      fmt::format(".system while [ -e {} ]; do sleep 0.05; done", marker_path);
+  write_text_file(marker_path, "");
   std::list<ChildProcess> processes;
   for (int process_index = 0; process_index < kProcessCount; ++process_index) {
     std::string sql;
     for (int index = 0; index < kTransferCount; ++index) {
+      if (index > 0) sql += "COMMIT;";
       sql += fmt::format(
           "BEGIN IMMEDIATE; UPDATE account SET balance = balance - 7 WHERE id = {};"
           "UPDATE account SET balance = balance + 7 WHERE id = {};"
-          "INSERT INTO transfer VALUES (7); COMMIT;",
+          "INSERT INTO transfer VALUES (7);",
           index * 7 % 50, (process_index + index * 13) % 50);
     }
     processes.emplace_back(std::vector<std::string>{"sqlite3", "-cmd", ".timeout 60000",
-                                                    paths[process_index % 2], sql});
+                                                    paths[process_index % 2], sql, wait_command,
+                                                    "COMMIT;"});
   }
   ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(paths[0] + "-journal"); }));
   server_->restart();
+  std::filesystem::remove(marker_path);
   for (ChildProcess& process : processes)
     EXPECT_EQ(process.wait_for_exit(), 0) << process.get_output();
   EXPECT_EQ(run_sql("SELECT sum(balance) FROM account; SELECT count(*) FROM transfer;"
