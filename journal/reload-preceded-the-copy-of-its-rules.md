@@ -20,5 +20,3 @@ of etcd. `--etcd-outage` is the open case.
 **Failed attempt to wait for recalls.** `admin reload` waited for a second, and then until no delegation was recalled. A library client
 that had lost its rule still read its cached byte after the reload. Its connection is closed, so no recall reaches it. Only a wait
 for a whole lease would cover it.
-
-**Not attempted.** Making a reload wait for the recalls from a client that it refuses.

@@ -1,4 +1,4 @@
-# Review of the checks that were narrowed before 0.3.0
+# Review of the checks that were narrowed before 0.3.0 (10.1 to 10.3)
 
 **Found by.** A reading of the test history between 0.2.0 and 0.3.0. The reviewer wrote none of these changes.
 
