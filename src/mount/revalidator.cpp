@@ -16,6 +16,8 @@ constexpr Duration kPageLeaseDuration = std::chrono::milliseconds{800};
 constexpr int kMaxDeferralCount = 100;
 /// After this many deferrals, an update is also applied under the inode's lock.
 constexpr int kMinDeferralCountForLock = 2;
+/// Or at this age: behind many other updates, each deferral takes longer than the one before.
+constexpr Duration kMinUpdateAgeForLock = std::chrono::milliseconds{100};
 constexpr Duration kInodeLockTimeout = std::chrono::seconds{1};
 
 bool is_shared(const OpenHandle* handle) {
@@ -466,6 +468,21 @@ void Revalidator::finish_update(const UpdatePointer& running, bool is_done) {
   for (const Completion& waiter : released) waiter->record_error(is_done ? 0 : EIO);
 }
 
+void Revalidator::finish_slow_updates(const Inode& inode, TimePoint start_time) {
+  std::unique_lock lock(mutex_);
+  const std::vector<UpdatePointer> updates(slow_updates_.begin(), slow_updates_.end());
+  lock.unlock();
+  for (const UpdatePointer& running : updates) {
+    if (running->update.file.inode.get() == &inode && running->update.creation_time < start_time)
+      finish_update(running, /*is_done=*/true);
+  }
+}
+
+bool Revalidator::is_update_finished(const UpdatePointer& running) {
+  const std::lock_guard lock(mutex_);
+  return running->is_finished;
+}
+
 Revalidator::UpdatePointer Revalidator::update_kernel(const Update& update,
                                                       const Completion& completion) {
   if (!update.has_stale_size && !update.has_stale_pages) return nullptr;
@@ -478,16 +495,20 @@ Revalidator::UpdatePointer Revalidator::update_kernel(const Update& update,
 
 void Revalidator::apply_under_inode_lock(const Update& update,
                                          const std::function<void()>& unlock) {
-  const auto unlock_once = [unlock, is_unlocked = std::make_shared<std::atomic<bool>>()] {
+  const auto is_unlocked = std::make_shared<std::atomic<bool>>();
+  const auto unlock_once = [unlock, is_unlocked] {
     if (!is_unlocked->exchange(true)) unlock();
   };
   client_.call_after(kInodeLockTimeout, unlock_once);
-  // The next attempt checks the result.
+  // After a failure or the timeout, the next attempt applies the update again.
   invalidator_.run_task(
       update.file.inode->node_id,
       [=, this] {
         bool is_deferred = false;
-        return apply_update(update, &is_deferred);
+        const TimePoint start_time = BootClock::now();
+        if (!apply_update(update, &is_deferred) || is_deferred || *is_unlocked) return false;
+        finish_slow_updates(*update.file.inode, start_time);
+        return true;
       },
       [unlock_once](bool /*is_done*/) { unlock_once(); });
 }
@@ -495,6 +516,7 @@ void Revalidator::apply_under_inode_lock(const Update& update,
 void Revalidator::start_attempt(const UpdatePointer& running, int deferral_count, bool is_applied) {
   const std::shared_ptr<Inode> inode = running->update.file.inode;
   const auto apply = [=, this] {
+    if (is_update_finished(running)) return false;  // No waiter is left to receive the failure.
     bool is_deferred = false;
     const bool is_done =
         apply_update(running->update, deferral_count < kMaxDeferralCount ? &is_deferred : nullptr);
@@ -515,14 +537,14 @@ void Revalidator::start_attempt(const UpdatePointer& running, int deferral_count
       return finish_update(running, is_done);
     mark_update_slow(running);
     SizeRefresher::LockedAction locked_action;
-    if (running->is_deferred && deferral_count >= kMinDeferralCountForLock) {
+    if (running->is_deferred && (deferral_count >= kMinDeferralCountForLock || BootClock::now() - running->update.creation_time >= kMinUpdateAgeForLock)) {
       locked_action = [=, this](const std::function<void()>& unlock) {
         apply_under_inode_lock(running->update, unlock);
       };
     }
     invalidator_.run_task(
         PageInvalidator::get_barrier_queue_id(inode->node_id),
-        [=, this] { return refresher_.wait_for_inode_lock(*inode, locked_action); },
+        [=, this] { return is_update_finished(running) || refresher_.wait_for_inode_lock(*inode, locked_action); },
         [=, this](bool has_waited) {
           if (!has_waited) inode->kernel_size.record_locked_request();
           start_attempt(running, has_waited ? deferral_count + 1 : kMaxDeferralCount,
