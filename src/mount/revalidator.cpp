@@ -537,14 +537,19 @@ void Revalidator::start_attempt(const UpdatePointer& running, int deferral_count
       return finish_update(running, is_done);
     mark_update_slow(running);
     SizeRefresher::LockedAction locked_action;
-    if (running->is_deferred && (deferral_count >= kMinDeferralCountForLock || BootClock::now() - running->update.creation_time >= kMinUpdateAgeForLock)) {
+    if (running->is_deferred &&
+        (deferral_count >= kMinDeferralCountForLock ||
+         BootClock::now() - running->update.creation_time >= kMinUpdateAgeForLock)) {
       locked_action = [=, this](const std::function<void()>& unlock) {
         apply_under_inode_lock(running->update, unlock);
       };
     }
     invalidator_.run_task(
         PageInvalidator::get_barrier_queue_id(inode->node_id),
-        [=, this] { return is_update_finished(running) || refresher_.wait_for_inode_lock(*inode, locked_action); },
+        [=, this] {
+          return is_update_finished(running) ||
+                 refresher_.wait_for_inode_lock(*inode, locked_action);
+        },
         [=, this](bool has_waited) {
           if (!has_waited) inode->kernel_size.record_locked_request();
           start_attempt(running, has_waited ? deferral_count + 1 : kMaxDeferralCount,

@@ -141,8 +141,8 @@ class Revalidator {
   bool apply_update(const Update& update, bool* is_deferred);
   void mark_update_slow(const UpdatePointer& running);
   void finish_update(const UpdatePointer& running, bool is_done);
-  /// Call after an update that ran under the inode's lock from `start_time`. No call can undo it, so
-  /// it serves all earlier updates, which can arrive faster than each could get that lock.
+  /// Call after an update that ran under the inode's lock from `start_time`. No call can undo it,
+  /// so it serves all earlier updates, which can arrive faster than each could get that lock.
   void finish_slow_updates(const Inode& inode, TimePoint start_time);
   [[nodiscard]] bool is_update_finished(const UpdatePointer& running);
   void await_slow_updates(pid_t locker_id, int error_number, StatusCallback callback);
