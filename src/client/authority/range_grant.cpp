@@ -41,6 +41,9 @@ std::optional<LockKind> select_kept_kind(const CoreState& core, FileState& file)
     return std::nullopt;
   }
   for (const LockKind kind : {LockKind::kExclusive, LockKind::kShared}) {
+    // After a revocation, the file is opened again with only the access that is still in use.
+    const uint32_t access = kind == LockKind::kExclusive ? nfs::kShareWrite : nfs::kShareRead;
+    if ((file.share_access & access) == 0) continue;
     if (core.now - contents.grant_times.at(static_cast<size_t>(kind)) < kRangeIdleTime) return kind;
   }
   return std::nullopt;

@@ -5,6 +5,7 @@
 #include "client/authority/delegation.h"
 #include "client/authority/lock_changes.h"
 #include "client/authority/range_delegation.h"
+#include "client/authority/revalidation.h"
 #include "client/core/file_lifecycle.h"
 #include "client/core/open_request.h"
 #include "client/core/reopen_request.h"
@@ -180,6 +181,9 @@ void forget_file_state(CoreState& core, FileState& file) {
   // A file with ranges is in use, so its next lock asks for them again.
   if (file.locks.get_delegated_bytes().has_ranges()) file.ranges.last_use_time = core.now;
   forget_ranges(file);
+  // Reads may have cached the effect of an unanswered change, such as the hole before a write. The
+  // restart may have undone that change, and its repeat can fail.
+  if (file.locks.take_contents().change_count > 0) discard_cache(file);
   for (auto& [owner, state] : file.owners) state.stateid.reset();
   resend_uncommitted_writes(core, file);
 }

@@ -162,7 +162,7 @@ void pipeline_lock_and_read(Client& client, bool is_control) {
   const std::function<void()> start_call = [&] {
     if (started_count++ >= kCallCount) return;
     file.lock_and_read_async({kRecord, LockType::kShared}, buffer, [&](Result<LockedRead> result) {
-      require_value(result);
+      require_value(std::move(result));
       peak_size = std::max(peak_size, mallinfo2().uordblks);
       ++finished_count == kCallCount ? completion.set_value() : start_call();
     });
