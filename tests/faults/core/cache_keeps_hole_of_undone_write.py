@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A client's cache keeps the hole before a write that a crash has undone and a rule then refuses.
 
-The client reads bytes that the file does not have. With --control it reads nothing before the crash.
+The client reads bytes that the file does not have. With --control it reads only after the crash.
 """
 
 import pathlib
