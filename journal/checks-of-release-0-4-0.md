@@ -7,7 +7,8 @@
 11.12 and 11.13.
 
 **Promise check.** With all faults, one server and a group passed at 354fdf5. A cluster broke only the bound on waits
-(8.12). CI now runs a short check of all three. That of a group once failed at a load average of 133, with two waits of
+(8.12). A second run, with new seeds, found 1.21.
+CI now runs a short check of all three. That of a group once failed at a load average of 133, with two waits of
 2.8 s while commits took up to 0.4 s.
 
 **The close.** docs/performance.md has three alternating pairs at 793de41. Three earlier pairs, at dadc244, gave handoff

@@ -57,6 +57,20 @@ struct flock make_flock(const client::ConflictingLock& conflict) {
   return lock;
 }
 
+/// A revalidation can outlast the lease. Calls `finish` with 0 once the locks of `file` are within
+/// their lease deadline, or with an errno if they are lost.
+void confirm_grant(client::Client& client, const client::File& file,
+                   const std::function<void(int)>& finish) {
+  constexpr Duration kPollInterval = std::chrono::milliseconds{50};
+  if (BootClock::now().time_since_epoch() < file.get_lease_deadline()) return finish(0);
+  // Only the error matters: the call fails if the file is lost or closed, or the client shut down.
+  file.commit_async([=, &client](const client::Result<void>& result) {
+    if (!result) return finish(client::get_errno(result.error()));
+    client.call_after(Duration{kPollInterval},
+                      [=, &client] { confirm_grant(client, file, finish); });
+  });
+}
+
 }  // namespace
 
 void FileSystem::test_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info,
@@ -176,10 +190,13 @@ void FileSystem::reply_grant(fuse_req_t request, Inode& inode, OpenHandle& handl
                              [unlocks](const client::Result<client::Grantor>& /*result*/) {});
     }
   };
-  revalidator_.revalidate_files(grant, [this, reply](int error_number) {
+  const auto finish = [this, reply](int error_number) {
     if (error_number == 0) return reply(0);
     // On the request loop, no new request of the owner can precede the unlock.
     client_.call_after({}, [=] { reply(error_number); });
+  };
+  revalidator_.revalidate_files(grant, [=, this, file = handle.file](int error_number) {
+    error_number == 0 ? confirm_grant(client_, file, finish) : finish(error_number);
   });
 }
 
