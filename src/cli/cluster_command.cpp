@@ -7,9 +7,9 @@
 #include <thread>
 
 #include "admin/text_format.h"
+#include "cli/group/local_group.h"
 #include "cli/group_command.h"
 #include "cluster/cluster_admin.h"
-#include "replication/driver/local_group.h"
 
 namespace rangefs {
 namespace {

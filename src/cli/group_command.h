@@ -1,6 +1,6 @@
 #pragma once
 
-#include "replication/driver/local_group.h"
+#include "cli/group/local_group.h"
 
 namespace CLI {
 class App;

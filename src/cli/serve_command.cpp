@@ -8,11 +8,11 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "backup/server_priority.h"
 #include "cli/queued_log_sink.h"
 #include "cli/server_daemon.h"
 #include "heap/heap_reserve.h"
 #include "net/socket.h"
-#include "transfer/server_priority.h"
 
 namespace rangefs {
 namespace {

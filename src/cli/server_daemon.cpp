@@ -5,11 +5,11 @@
 
 #include <cstdlib>
 
+#include "backup/backup_service.h"
+#include "backup/snapshot_service.h"
+#include "cli/group/replication_admin.h"
 #include "cluster/mount_hosts.h"
-#include "replication/driver/replica_disk.h"
-#include "replication/driver/replication_admin.h"
-#include "transfer/backup_service.h"
-#include "transfer/snapshot_service.h"
+#include "replication/membership/replica_disk.h"
 
 namespace rangefs {
 namespace {

@@ -3,12 +3,12 @@
 #include <CLI/CLI.hpp>
 
 #include "admin/admin_command.h"
+#include "backup/backup.h"
+#include "backup/restore.h"
+#include "backup/store_check.h"
+#include "backup/tree_export.h"
+#include "backup/tree_import.h"
 #include "net/socket.h"
-#include "transfer/backup.h"
-#include "transfer/restore.h"
-#include "transfer/store_check.h"
-#include "transfer/tree_export.h"
-#include "transfer/tree_import.h"
 
 namespace rangefs {
 namespace {

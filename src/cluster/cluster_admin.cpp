@@ -5,7 +5,7 @@
 #include <future>
 #include <thread>
 
-#include "replication/driver/group_config.h"
+#include "replication/transport/group_config.h"
 
 namespace rangefs {
 namespace {

@@ -4,8 +4,8 @@
 // one JSON value in etcd, which each member restores. Reading it gives no access.
 
 #include "access/access_control.h"
-#include "replication/driver/etcd_client.h"
-#include "replication/driver/group_config.h"
+#include "etcd/etcd_client.h"
+#include "replication/transport/group_config.h"
 
 namespace rangefs {
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "replication/driver/group_config.h"
+#include "replication/transport/group_config.h"
 
 namespace rangefs {
 namespace {

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/periodic_thread.h"
-#include "replication/driver/json_file.h"
+#include "replication/membership/json_file.h"
 
 namespace rangefs {
 

@@ -8,7 +8,7 @@
 #include <mutex>
 #include <thread>
 
-#include "replication/driver/etcd_client.h"
+#include "etcd/etcd_client.h"
 
 namespace rangefs {
 

@@ -9,7 +9,7 @@
 #include <tl/expected.hpp>
 #include <vector>
 
-#include "replication/driver/etcd_client.h"
+#include "etcd/etcd_client.h"
 
 namespace rangefs {
 

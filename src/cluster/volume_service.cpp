@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/volume_directories.h"
-#include "replication/driver/member_record.h"
+#include "replication/membership/member_record.h"
 
 namespace rangefs {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "cluster/referral_addresses.h"
 #include "cluster/volume_map.h"
-#include "replication/driver/group_config.h"
+#include "replication/transport/group_config.h"
 #include "state/nfs_server.h"
 
 namespace rangefs {

@@ -13,10 +13,10 @@
 
 #include "base/check.h"
 #include "client/driver/deadlock_detector.h"
-#include "mount/exit_watchdog.h"
-#include "mount/file_system.h"
-#include "mount/kernel_channel.h"
-#include "mount/request_loop.h"
+#include "mount/fuse/exit_watchdog.h"
+#include "mount/fuse/kernel_channel.h"
+#include "mount/fuse/request_loop.h"
+#include "mount/handlers/file_system.h"
 #include "mount/suspend_monitor.h"
 
 namespace rangefs::mount {

@@ -1,2 +1,3 @@
-add_subdirectory(core)
-add_subdirectory(driver)
+foreach(directory core transport membership driver)
+  add_subdirectory(${directory})
+endforeach()

@@ -1,2 +1,2 @@
-rangefs_add_test(cluster rangefs_cluster rangefs_client rangefs_memory_disk rangefs_test_support)
+rangefs_add_test(cluster rangefs_cli_group rangefs_cluster rangefs_client rangefs_memory_disk rangefs_test_support)
 add_dependencies(cluster_test rangefs)

@@ -8,8 +8,8 @@
 #include <csignal>
 
 #include "admin/admin_socket.h"
+#include "cli/group/local_group.h"
 #include "cluster/cluster_admin.h"
-#include "replication/driver/local_group.h"
 #include "support/child_process.h"
 #include "support/cluster_process.h"
 #include "support/files.h"

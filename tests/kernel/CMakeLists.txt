@@ -1,1 +1,1 @@
-rangefs_add_test(kernel rangefs_mount_test_support rangefs_client rangefs_replication_driver)
+rangefs_add_test(kernel rangefs_mount_test_support rangefs_client rangefs_cli_group)

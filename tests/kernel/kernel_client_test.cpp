@@ -3,10 +3,10 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "cli/group/local_group.h"
 #include "kernel/guest.h"
 #include "mount/support/mount_fixture.h"
 #include "rangefs/client.h"
-#include "replication/driver/local_group.h"
 #include "support/tcp_proxy.h"
 
 namespace rangefs {

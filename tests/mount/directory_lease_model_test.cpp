@@ -5,7 +5,7 @@
 
 #include <random>
 
-#include "mount/leased_directories.h"
+#include "mount/names/leased_directories.h"
 #include "state/model/client_state.h"
 #include "state/model/directory_cache_table.h"
 

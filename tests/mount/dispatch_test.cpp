@@ -6,8 +6,8 @@
 
 #include "base/scheduling.h"
 #include "base/unique_fd.h"
-#include "mount/poll_policy.h"
-#include "mount/reply_writer.h"
+#include "mount/fuse/poll_policy.h"
+#include "mount/fuse/reply_writer.h"
 #include "support/wait.h"
 
 namespace rangefs::mount {

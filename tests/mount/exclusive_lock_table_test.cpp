@@ -1,4 +1,4 @@
-#include "mount/exclusive_lock_table.h"
+#include "mount/locks/exclusive_lock_table.h"
 
 #include <gtest/gtest.h>
 

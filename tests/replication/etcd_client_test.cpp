@@ -1,8 +1,8 @@
-#include "replication/driver/etcd_client.h"
+#include "etcd/etcd_client.h"
 
 #include <gmock/gmock.h>
 
-#include "replication/driver/local_group.h"
+#include "cli/group/local_group.h"
 #include "replication/test_group.h"
 #include "support/certificates.h"
 

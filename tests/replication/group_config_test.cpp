@@ -1,4 +1,4 @@
-#include "replication/driver/group_config.h"
+#include "replication/transport/group_config.h"
 
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>

@@ -4,10 +4,10 @@
 
 #include <csignal>
 
-#include "replication/driver/etcd_client.h"
-#include "replication/driver/messages.h"
+#include "etcd/etcd_client.h"
 #include "replication/ledger_clients.h"
 #include "replication/test_group.h"
+#include "replication/transport/messages.h"
 
 namespace rangefs {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "replication/driver/messages.h"
+#include "replication/transport/messages.h"
 
 namespace rangefs {
 namespace {

@@ -1,4 +1,4 @@
-#include "replication/driver/striped_stream.h"
+#include "replication/transport/striped_stream.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

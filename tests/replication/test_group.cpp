@@ -5,8 +5,8 @@
 #include <gtest/gtest.h>
 #include <httplib.h>
 
-#include "replication/driver/etcd_client.h"
-#include "replication/driver/local_group.h"
+#include "cli/group/local_group.h"
+#include "etcd/etcd_client.h"
 
 namespace rangefs {
 

@@ -5,10 +5,10 @@
 
 #include <csignal>
 
-#include "replication/driver/group_state_client.h"
-#include "replication/driver/messages.h"
 #include "replication/ledger_clients.h"
+#include "replication/membership/group_state_client.h"
 #include "replication/test_group.h"
+#include "replication/transport/messages.h"
 #include "wire/xdr.h"
 
 namespace rangefs {

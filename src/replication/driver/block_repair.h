@@ -4,7 +4,7 @@
 // The stores make and verify the requests and replies.
 
 #include "replication/driver/coordinator.h"
-#include "replication/driver/store_slot.h"
+#include "replication/membership/store_slot.h"
 
 namespace rangefs {
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <ctime>
 
-#include "replication/driver/group_state_client.h"
+#include "replication/membership/group_state_client.h"
 
 namespace rangefs {
 namespace {

@@ -7,9 +7,9 @@
 #include <mutex>
 #include <thread>
 
-#include "replication/driver/group_config.h"
-#include "replication/driver/peer_network.h"
-#include "replication/driver/replica_disk.h"
+#include "replication/membership/replica_disk.h"
+#include "replication/transport/group_config.h"
+#include "replication/transport/peer_network.h"
 #include "wire/member_list.h"
 
 namespace rangefs {

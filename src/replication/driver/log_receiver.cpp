@@ -6,7 +6,7 @@
 #include <future>
 #include <thread>
 
-#include "replication/driver/striped_stream.h"
+#include "replication/transport/striped_stream.h"
 #include "storage/snapshot_format.h"
 
 namespace rangefs {

@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "replication/driver/coordinator.h"
-#include "replication/driver/striped_stream.h"
+#include "replication/transport/striped_stream.h"
 
 namespace rangefs {
 

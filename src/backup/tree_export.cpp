@@ -1,0 +1,250 @@
+#include "backup/tree_export.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include "backup/store_access.h"
+#include "base/unique_fd.h"
+#include "state/model/server_options.h"
+#include "storage/file_io.h"
+#include "storage/restore_record.h"
+
+namespace rangefs {
+namespace {
+
+namespace fs = std::filesystem;
+
+IoResult<> check_call(int result, std::string_view action, const fs::path& path) {
+  if (result < 0) return make_system_error(errno, action, path.native());
+  return {};
+}
+
+/// The arguments of an `*at` system call for a path of any length.
+struct ShortPath {
+  UniqueFd directory;  ///< Invalid if `name` is absolute.
+  std::string name;
+};
+
+/// `path` must be absolute.
+IoResult<ShortPath> shorten_path(const fs::path& path) {
+  ShortPath result{.name = path};
+  while (result.name.size() >= PATH_MAX) {
+    const size_t length = result.name.rfind('/', PATH_MAX - 1);
+    UniqueFd directory{openat(result.directory.get(), result.name.substr(0, length).c_str(),
+                              O_PATH | O_DIRECTORY | O_CLOEXEC)};
+    RANGEFS_RETURN_IF_ERROR(check_call(directory.get(), "open", path));
+    result = {std::move(directory), result.name.substr(length + 1)};
+  }
+  return result;
+}
+
+using PathCall = absl::FunctionRef<int(int directory, const char* name)>;
+
+IoResult<> call_on_path(std::string_view action, const fs::path& path, PathCall call) {
+  const auto short_path = shorten_path(path);
+  RANGEFS_RETURN_IF_ERROR(short_path);
+  return check_call(call(short_path->directory.get(), short_path->name.c_str()), action, path);
+}
+
+IoResult<> set_attributes(const fs::path& path, const FileMetadata& file) {
+  mode_t mode = file.mode;
+  if (geteuid() == 0) {
+    RANGEFS_RETURN_IF_ERROR(
+        call_on_path("set the owner of", path, [&](int directory, const char* name) {
+          return fchownat(directory, name, file.uid, file.gid, AT_SYMLINK_NOFOLLOW);
+        }));
+  } else if (file.type != FileType::kDirectory) {
+    mode &= ~(S_ISUID | S_ISGID);  // They would confer the rights of the exporting user.
+  }
+  if (file.type != FileType::kSymlink) {
+    RANGEFS_RETURN_IF_ERROR(call_on_path(
+        "set the mode of", path,
+        [&](int directory, const char* name) { return fchmodat(directory, name, mode, 0); }));
+  }
+  const std::array<timespec, 2> times = {
+      {{file.access_time.seconds, file.access_time.nanoseconds},
+       {file.modify_time.seconds, file.modify_time.nanoseconds}}};
+  return call_on_path("set the times of", path, [&](int directory, const char* name) {
+    return utimensat(directory, name, times.data(), AT_SYMLINK_NOFOLLOW);
+  });
+}
+
+class TreeExporter {
+ public:
+  TreeExporter(LogStore& store, TransferReport& report) : store_(store), report_(report) {
+    const RecoveryRecords records = store.get_recovery_records();
+    for (const ClientRecord& record : records.clients) {
+      if (const auto file_id = decode_restore_mark(record.identity)) marked_ids_.insert(*file_id);
+    }
+  }
+
+  /// `path` exists and has mode 0700, so no other user can change the tree until it is complete.
+  IoResult<> export_tree(FileId directory_id, const fs::path& path) {
+    std::vector<std::pair<FileId, fs::path>> directories = {{directory_id, path}};
+    for (size_t index = 0; index < directories.size(); ++index) {
+      if (is_referral(*store_.get_metadata(directories[index].first))) {
+        report_.add_omitted_volume(directories[index].second);
+      }
+      const auto entries = store_.list_directory(directories[index].first, 0, SIZE_MAX).value();
+      for (const StoredEntry& entry : entries) {
+        const fs::path entry_path = directories[index].second / entry.name;
+        const auto type = export_entry(entry, entry_path);
+        if (!type && type.error().kind == IoErrorKind::kNoSpace) RANGEFS_RETURN_IF_ERROR(type);
+        if (!type) report_.add_problem(type.error().message);
+        if (type && *type == FileType::kDirectory)
+          directories.emplace_back(entry.file_id, entry_path);
+      }
+    }
+    // Children first: a directory's final mode may forbid changes inside it.
+    for (auto directory = directories.rbegin(); directory != directories.rend(); ++directory) {
+      const auto updated =
+          set_attributes(directory->second, *store_.get_metadata(directory->first));
+      if (!updated) report_.add_problem(updated.error().message);
+      report_.add_file();
+    }
+    return {};
+  }
+
+ private:
+  IoResult<FileType> export_entry(const StoredEntry& entry, const fs::path& path) {
+    const auto file = store_.get_metadata(entry.file_id);
+    if (!file || entry.name.find('/') != std::string::npos) {
+      return make_io_error(IoErrorKind::kCorrupt, "the entry for {} is corrupt", path.native());
+    }
+    if (file->type == FileType::kDirectory) {
+      RANGEFS_RETURN_IF_ERROR(call_on_path("create", path, [](int directory, const char* name) {
+        return mkdirat(directory, name, 0700);
+      }));
+      return file->type;
+    }
+    if (const auto linked = linked_paths_.find(file->file_id); linked != linked_paths_.end()) {
+      const auto source = shorten_path(linked->second);
+      RANGEFS_RETURN_IF_ERROR(source);
+      RANGEFS_RETURN_IF_ERROR(call_on_path("link", path, [&](int directory, const char* name) {
+        return linkat(source->directory.get(), source->name.c_str(), directory, name, 0);
+      }));
+    } else {
+      RANGEFS_RETURN_IF_ERROR(create_file(*file, path));
+      RANGEFS_RETURN_IF_ERROR(set_attributes(path, *file));
+      if (file->link_count > 1) linked_paths_.emplace(file->file_id, path);
+    }
+    report_.add_file();
+    return file->type;
+  }
+
+  IoResult<> create_file(const FileMetadata& file, const fs::path& path) {
+    if (const auto target = store_.read_symlink(file.file_id)) {
+      return call_on_path("create", path, [&](int directory, const char* name) {
+        return symlinkat(target->c_str(), directory, name);
+      });
+    }
+    if (file.type != FileType::kRegular) {
+      const dev_t device = makedev(file.device_major, file.device_minor);
+      return call_on_path("create", path, [&](int directory, const char* name) {
+        return mknodat(directory, name, get_mode_type(file.type) | 0600, device);
+      });
+    }
+    UniqueFd output;
+    RANGEFS_RETURN_IF_ERROR(call_on_path("create", path, [&](int directory, const char* name) {
+      output = UniqueFd{openat(directory, name, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)};
+      return output.get();
+    }));
+    const auto copied = copy_data(file.file_id, output.get(), path);
+    if (!copied) {
+      return make_io_error(copied.error().kind, "{} is incomplete: {}", path.native(),
+                           copied.error().message);
+    }
+    if (marked_ids_.contains(file.file_id)) {
+      report_.add_problem(
+          fmt::format("{} is partly restored, and may mix two versions", path.native()));
+    }
+    return check_call(ftruncate(output.get(), file.size), "set the size of", path);
+  }
+
+  IoResult<> copy_data(FileId file_id, int output, const fs::path& path) {
+    DataExtent damage;  // The first damaged byte, and the number of them.
+    const auto write_part = [&](DataExtent part, std::string_view data) -> IoResult<> {
+      if (data.empty()) {
+        damage = {damage.length == 0 ? part.offset : damage.offset, damage.length + part.length};
+        return {};
+      }
+      const auto written = write_fully(output, part.offset, data);
+      if (!written) return make_system_error(written.error(), "write", path.native());
+      report_.add_bytes(data.size());
+      return {};
+    };
+    for (DataExtent remaining;;) {
+      if (remaining.length == 0) {
+        const auto extent = store_.find_data_extent(file_id, remaining.offset);
+        RANGEFS_RETURN_IF_ERROR(extent);
+        if (extent->length == 0) break;
+        remaining = *extent;
+      }
+      const uint64_t lost_length = store_.get_lost_length(file_id, remaining.offset);
+      const uint64_t length =
+          std::min(remaining.length, lost_length > 0 ? lost_length : kCopyBufferSize);
+      const DataExtent part{remaining.offset, length};
+      RANGEFS_RETURN_IF_ERROR(
+          lost_length > 0 ? write_part(part, {})
+                          : visit_readable_parts(store_, file_id, part, buffer_, write_part));
+      remaining = {remaining.offset + length, remaining.length - length};
+    }
+    if (damage.length > 0) {
+      report_.add_problem(
+          fmt::format("{} is incomplete: {} bytes, the first at offset {}, are damaged and were "
+                      "exported as zeros",
+                      path.native(), damage.length, damage.offset));
+    }
+    return {};
+  }
+
+  LogStore& store_;
+  TransferReport& report_;
+  std::string buffer_;
+  absl::flat_hash_map<FileId, std::string> linked_paths_;
+  absl::flat_hash_set<FileId> marked_ids_;  ///< Of the partly restored files.
+};
+
+IoResult<FileId> resolve_directory(const Store& store, std::string_view path) {
+  const auto names = split_store_path(path);
+  RANGEFS_RETURN_IF_ERROR(names);
+  FileId file_id = kRootFileId;
+  for (const std::string& name : *names) file_id = store.lookup_name(file_id, name).value_or(0);
+  if (store.list_directory(file_id, 0, 0)) return file_id;
+  return make_io_error(IoErrorKind::kInvalid, "the store has no directory {}", path);
+}
+
+}  // namespace
+
+IoResult<> export_tree(const ExportOptions& options, TransferReport& report) {
+  auto offline = open_offline_store(options.data_directory);
+  if (!offline && offline.error().kind != IoErrorKind::kLocked && options.ignores_log_corruption) {
+    offline = open_offline_store(options.data_directory, /*ignores_log_corruption=*/true);
+    if (offline)
+      report.add_problem("the export lacks the acknowledged changes from the log's damage on");
+  }
+  RANGEFS_RETURN_IF_ERROR(offline);
+  const auto directory_id = resolve_directory(*offline->store, options.source_path);
+  RANGEFS_RETURN_IF_ERROR(directory_id);
+  const fs::path& path = options.output_directory;
+  RANGEFS_RETURN_IF_ERROR(create_empty_directory(path));
+  const UniqueFd directory{open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+  RANGEFS_RETURN_IF_ERROR(check_call(directory.get(), "open", path));
+  RANGEFS_RETURN_IF_ERROR(check_call(fchmod(directory.get(), 0700), "set the mode of", path));
+  // A tree imported from the root of a file system has its own lost+found. If the existing one is
+  // not empty, it stays and the export reports the conflict.
+  if (offline->store->lookup_name(*directory_id, "lost+found")) {
+    unlinkat(directory.get(), "lost+found", AT_REMOVEDIR);
+  }
+  RANGEFS_RETURN_IF_ERROR(
+      TreeExporter(*offline->store, report).export_tree(*directory_id, fs::canonical(path)));
+  if (const auto staleness = describe_staleness(options.data_directory)) {
+    report.print_note(*staleness);
+  }
+  return check_call(syncfs(directory.get()), "sync", path);
+}
+
+}  // namespace rangefs

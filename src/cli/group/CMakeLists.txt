@@ -1,0 +1,1 @@
+rangefs_add_library(cli_group rangefs_admin rangefs_replication_driver)

@@ -1,0 +1,102 @@
+#include "cli/group/replication_admin.h"
+
+#include <fmt/format.h>
+
+namespace rangefs {
+namespace {
+
+AdminJson describe_group(const GroupStatus& status) {
+  AdminJson members = AdminJson::array();
+  for (const MemberStatus& member : status.members) {
+    const uint64_t index = member.tail.position - (member.tail.epoch << kEpochShift);
+    members.push_back({{"name", member.name},
+                       {"role", member.name == status.primary ? "primary" : "standby"},
+                       {"reachable", member.is_reachable},
+                       {"in_sync", member.is_in_sync},
+                       {"slow", member.is_slow},
+                       {"log_position",
+                        member.is_reachable ? fmt::format("{}:{}", member.tail.epoch, index) : ""},
+                       {"protocol_version",
+                        member.is_reachable ? AdminJson(member.protocol_version) : AdminJson{}},
+                       {"catch_up", member.catch_up}});
+  }
+  AdminJson result = {{"group", status.group},        {"node", status.node},
+                      {"epoch", status.epoch},        {"primary", status.primary},
+                      {"serving", status.is_serving}, {"etcd_available", status.is_etcd_available}};
+  result["quorum_commit"] = status.uses_quorum_commit;
+  if (!status.unavailability_reason.empty())
+    result["unavailability_reason"] = status.unavailability_reason;
+  if (!status.etcd_error.empty()) result["etcd_error"] = status.etcd_error;
+  result["members"] = std::move(members);
+  return result;
+}
+
+std::vector<MetricSample> collect_metrics(const GroupStatus& status) {
+  std::vector<MetricSample> samples = {
+      {"replication_epoch", "The group's epoch, which increases with each new primary.",
+       static_cast<double>(status.epoch)},
+      {"replication_serving", "1 if this member is the primary and holds its lease.",
+       static_cast<double>(status.is_serving)},
+      {"replication_quorum_commit", "1 if commits do not wait for the slowest standby.",
+       static_cast<double>(status.uses_quorum_commit)},
+      {"replication_etcd_available", "1 if this member's last etcd request succeeded.",
+       static_cast<double>(status.is_etcd_available)}};
+  for (const MemberStatus& member : status.members) {
+    samples.push_back({"replication_in_sync",
+                       "1 if the member is in the in-sync set.",
+                       static_cast<double>(member.is_in_sync),
+                       {{"member", member.name}}});
+  }
+  return samples;
+}
+
+std::optional<std::string> check_health(const GroupStatus& status) {
+  if (!status.unavailability_reason.empty()) return status.unavailability_reason;
+  for (const MemberStatus& member : status.members) {
+    if (member.is_in_sync) continue;
+    const bool is_older = member.is_reachable && member.protocol_version < kProtocolVersion;
+    return fmt::format("member {} is not in sync{}", member.name,
+                       is_older ? "; it runs an earlier version, so upgrade it" : "");
+  }
+  return std::nullopt;
+}
+
+void warn_of_slow_members(const GroupStatus& status, Health& health) {
+  for (const MemberStatus& member : status.members) {
+    if (!member.is_slow) continue;
+    health.warnings.push_back(fmt::format(
+        "member {} is much slower than the others; check its network, disk and CPU", member.name));
+  }
+}
+
+/// A serving primary reports its own disk as a single server does.
+std::optional<std::string> check_disk_space(const GroupStatus& status) {
+  std::vector<std::string> names;
+  for (const MemberStatus& member : status.members) {
+    if (member.is_out_of_space && !(status.is_serving && member.name == status.node)) {
+      names.push_back(member.name);
+    }
+  }
+  if (names.empty()) return std::nullopt;
+  return fmt::format("the disk of member {} is full", fmt::join(names, ", "));
+}
+
+}  // namespace
+
+void add_replication_admin(AdminService& admin, ReplicaNode& node) {
+  admin.add_command("group", AdminAccess::kReadOnly, [&node](const AdminRequest&) -> AdminResult {
+    return describe_group(node.get_status());
+  });
+  admin.add_command("switchover", AdminAccess::kPrivileged, [&node](const AdminRequest& request) {
+    return node.switch_over(request.arguments.value("to", "")).map([](const std::string& primary) {
+      return AdminJson{{"primary", primary}};
+    });
+  });
+  admin.add_metrics([&node] { return collect_metrics(node.get_status()); });
+  admin.add_health_check([&node] { return check_health(node.get_status()); });
+  admin.add_health_check([&node] { return check_disk_space(node.get_status()); });
+  admin.add_health_source(
+      [&node](Health& health) { warn_of_slow_members(node.get_status(), health); });
+}
+
+}  // namespace rangefs

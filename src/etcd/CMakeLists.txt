@@ -1,0 +1,5 @@
+find_package(nlohmann_json REQUIRED)
+pkg_check_modules(HTTPLIB REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
+
+rangefs_add_library(etcd rangefs_base nlohmann_json::nlohmann_json spdlog::spdlog)
+target_link_libraries(rangefs_etcd PRIVATE PkgConfig::HTTPLIB absl::strings)

@@ -1,0 +1,1 @@
+rangefs_add_library(mount_coherence rangefs_mount_inodes)

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <mutex>
+#include <string>
+
+#include "mount/inodes/inode_table.h"
+
+namespace rangefs::mount {
+
+/// Gives the kernel the current size and permissions of an open file. No notification sets a size:
+/// the kernel takes one only from the reply to its own request. So the mount looks the file up in
+/// itself, under a private directory with a random name. That needs neither a name of the file nor
+/// access to the processes that have it open. Thread-safe.
+class SizeRefresher {
+ public:
+  /// Must not block. The kernel keeps an inode locked until the one call of `unlock`.
+  using LockedAction = std::function<void(const std::function<void()>& unlock)>;
+
+  /// Construct before mounting at `mountpoint`.
+  SizeRefresher(client::Client& client, InodeTable& inodes, const std::string& mountpoint);
+
+  /// Of the mount. Call it before the first request.
+  void set_device(dev_t device) { device_ = device; }
+
+  /// The kernel's first lookup of the private directory needs the root directory's lock, which a
+  /// caller that waits for a refresh can hold. This causes that lookup in advance, and waits for
+  /// it. `root_status` must be given until the kernel has the root's attributes.
+  void cache_directory(const std::optional<struct stat>& root_status = std::nullopt);
+  [[nodiscard]] bool is_private_directory(fuse_ino_t node_id) const {
+    return node_id == directory_->node_id;
+  }
+
+  /// Waits for requests to this mount, so it must be a task of the PageInvalidator. If the mount
+  /// has been moved or detached, it uses the descriptors of the process `opener_id`. Returns false
+  /// if the kernel may still have an older size. With `is_deferred`, it sets that and returns false
+  /// as soon as a truncation or fallocate makes the kernel ignore the size.
+  [[nodiscard]] bool refresh_size(Inode& inode, pid_t opener_id, bool* is_deferred = nullptr);
+  /// Returns once the calls that hold the kernel's lock of `inode` have ended. It then causes a
+  /// REMOVEXATTR request under that lock. Must be a task in the queue from `get_barrier_queue_id`.
+  /// Returns false if the file is gone, or the mount has been moved or detached.
+  bool wait_for_inode_lock(const Inode& inode, const LockedAction& locked_action = {});
+  /// Makes the kernel write back the dirty pages of an open file, which it keeps. Needs the server
+  /// only for those. Must be a task in the file's queue. Returns false if the mount has been moved
+  /// or detached, or its user may not read the file.
+  [[nodiscard]] bool write_back_pages(const Inode& inode);
+  /// Fails the request, after the `locked_action` of a `wait_for_inode_lock` that has caused it.
+  void answer_removexattr(fuse_req_t request);
+
+  /// If this class has caused the request, these answer it and return true.
+  [[nodiscard]] bool try_answer_lookup(fuse_req_t request, fuse_ino_t parent);
+  [[nodiscard]] bool try_answer_getattr(fuse_req_t request, fuse_ino_t node_id);
+  [[nodiscard]] bool try_answer_open(fuse_req_t request);
+  /// For FLUSH and RELEASE.
+  [[nodiscard]] static bool try_answer_close(fuse_req_t request, const fuse_file_info& info);
+
+ private:
+  /// The state of a running `call_with_path`.
+  struct Attempt {
+    client::Handle handle;
+    struct stat root_status {};  ///< The kernel's own copy.
+    bool sets_size = true;
+    client::Attributes reported{};
+    bool is_file_gone = false;
+    bool sets_root_status = false;
+    const Inode* opened_inode = nullptr;  ///< In `write_back_pages`.
+    LockedAction locked_action{};         ///< In `wait_for_inode_lock`.
+  };
+
+  /// Returns `action(path)` for a private path of `inode`, or false if the mountpoint is gone.
+  bool call_with_path(const Inode& inode, bool sets_size,
+                      const std::function<bool(const std::string&)>& action);
+  bool look_up_file(Inode& inode, const std::string& path, bool* is_deferred);
+  /// No value unless the thread is in `call_with_path`.
+  [[nodiscard]] std::optional<Attempt> find_attempt(pid_t thread_id);
+  /// For a mount that `umount -l` has detached, when the file's latest opener has closed it.
+  [[nodiscard]] bool refresh_through_any_process(ino_t inode_number) const;
+
+  dev_t device_ = 0;
+  client::Client& client_;
+  InodeTable& inodes_;
+  const std::string mountpoint_;
+  const std::string directory_path_;
+  const std::shared_ptr<Inode> directory_ = std::make_shared<Inode>();
+  std::mutex mutex_;
+  absl::flat_hash_map<pid_t, Attempt> attempt_by_thread_id_;
+};
+
+}  // namespace rangefs::mount

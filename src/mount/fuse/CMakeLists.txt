@@ -1,0 +1,1 @@
+rangefs_add_library(mount_fuse rangefs_mount_process)

@@ -1,0 +1,95 @@
+#include "mount/fuse/kernel_channel.h"
+
+#include <linux/fuse.h>
+#include <unistd.h>
+
+#include "base/check.h"
+
+namespace rangefs::mount {
+namespace {
+
+/// FUSE_DIRECT_IO_ALLOW_MMAP, in `flags2`.
+constexpr uint32_t kAllowSharedMappings = 1U << (36 - 32);
+/// The protocol version of Linux 6.16. Earlier kernels write back from temporary pages, for which
+/// an invalidation does not wait, so an unlock could overtake stores. See journal/mount-mmap.md.
+constexpr uint32_t kMinSharedMappingMinorVersion = 44;
+
+KernelChannel* instance = nullptr;
+/// Added to the reply that this thread is writing, which ends with a fuse_open_out.
+thread_local uint32_t additional_open_flags = 0;
+
+}  // namespace
+
+KernelChannel::KernelChannel(fuse_session* session, RequestFilter& filter)
+    : session_(session), filter_(filter), writer_(fuse_session_fd(session)) {
+  RANGEFS_CHECK(instance == nullptr);
+  instance = this;
+  const fuse_custom_io functions{.writev = write_reply, .read = read_request};
+  RANGEFS_CHECK(fuse_session_custom_io(session, &functions, fuse_session_fd(session)) == 0);
+}
+
+KernelChannel::~KernelChannel() { instance = nullptr; }
+
+ssize_t KernelChannel::refuse_request(uint64_t unique_id) {
+  fuse_out_header reply{.len = sizeof reply, .error = -EIO, .unique = unique_id};
+  iovec part{&reply, sizeof reply};
+  return writer_.write_reply(unique_id, {&part, 1});
+}
+
+ssize_t KernelChannel::read_request(int descriptor, void* buffer, size_t size,
+                                    void* /*user_data*/) {
+  const ssize_t read_size = read(descriptor, buffer, size);
+  if (read_size <= 0) return read_size;
+  const auto* header = static_cast<const fuse_in_header*>(buffer);
+  instance->writer_.get_colocated_writer().record_request(
+      header->unique, static_cast<pid_t>(header->pid), BootClock::now());
+  if (header->opcode == FUSE_INIT) {
+    instance->kernel_minor_version_ = reinterpret_cast<const fuse_init_in*>(header + 1)->minor;
+  }
+  if (!instance->filter_.admit_request(*header)) {
+    instance->refuse_request(header->unique);
+    errno = EAGAIN;
+    return -1;
+  }
+  return read_size;
+}
+
+ssize_t KernelChannel::write_reply(int descriptor, iovec* parts, int part_count,
+                                   void* /*user_data*/) {
+  // A notification has taken effect when its write returns, so it is never queued.
+  const uint64_t unique_id = static_cast<const fuse_out_header*>(parts[0].iov_base)->unique;
+  if (unique_id == 0) return writev(descriptor, parts, part_count);
+  if (!instance->filter_.finish_request(unique_id, part_count > 1 ? parts[1].iov_base : nullptr)) {
+    return instance->refuse_request(unique_id);
+  }
+  const iovec& last_part = parts[part_count - 1];
+  // The kernel sends no other request before it has the INIT reply.
+  if (!instance->has_sent_init_reply_) {
+    instance->has_sent_init_reply_ = true;
+    if (part_count > 1) {
+      auto& init = *static_cast<fuse_init_out*>(last_part.iov_base);
+      init.flags |= FUSE_PARALLEL_DIROPS | FUSE_INIT_EXT;
+      if (instance->kernel_minor_version_ >= kMinSharedMappingMinorVersion) {
+        init.flags2 |= kAllowSharedMappings;
+      }
+    }
+  } else if (additional_open_flags != 0) {
+    char* end = static_cast<char*>(last_part.iov_base) + last_part.iov_len;
+    (reinterpret_cast<fuse_open_out*>(end) - 1)->open_flags |= additional_open_flags;
+  }
+  return instance->writer_.write_reply(unique_id, {parts, static_cast<size_t>(part_count)});
+}
+
+void KernelChannel::reply_open(fuse_req_t request, uint64_t file_handle,
+                               const fuse_entry_param* entry) {
+  const fuse_file_info info{.direct_io = 1, .fh = file_handle};
+  additional_open_flags = FOPEN_PARALLEL_DIRECT_WRITES;
+  entry != nullptr ? fuse_reply_create(request, entry, &info) : fuse_reply_open(request, &info);
+  additional_open_flags = 0;
+}
+
+void KernelChannel::invalidate_attributes(fuse_ino_t node_id) {
+  fuse_lowlevel_notify_inval_inode(instance->session_, node_id, /*off=*/-1, /*len=*/0);
+}
+
+}  // namespace rangefs::mount

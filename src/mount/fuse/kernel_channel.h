@@ -1,0 +1,52 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <atomic>
+
+#include "mount/fuse/reply_writer.h"
+
+struct fuse_in_header;
+
+namespace rangefs::mount {
+
+/// Sees every request before its handler does, and every reply. Thread-safe.
+class RequestFilter {
+ public:
+  virtual ~RequestFilter() = default;
+  /// The request's arguments follow `header`. False makes it fail with EIO.
+  [[nodiscard]] virtual bool admit_request(const fuse_in_header& header) = 0;
+  /// `result` is null if the reply has no body. False replaces the reply with EIO.
+  [[nodiscard]] virtual bool finish_request(uint64_t unique_id, const void* result) = 0;
+};
+
+/// Takes over libfuse's writes to /dev/fuse, to pass them to a ReplyWriter and to set flags that
+/// libfuse 3.14 cannot. It accepts FUSE_CAP_PARALLEL_DIROPS, for example, but never sends it.
+/// libfuse gives its I/O hooks no context of their own, so a process can have only one instance.
+class KernelChannel {
+ public:
+  /// Construct after mounting and before the first request; destroy after the last reply.
+  KernelChannel(fuse_session* session, RequestFilter& filter);
+  ~KernelChannel();
+
+  ReplyWriter& get_reply_writer() { return writer_; }
+
+  /// Replies to OPEN, or to CREATE if `entry` is not null. The file bypasses the page cache, which
+  /// locking would neither flush nor invalidate. Writes within its size do not exclude each other.
+  static void reply_open(fuse_req_t request, uint64_t file_handle, const fuse_entry_param* entry);
+  /// Discards the kernel's copy of a file's attributes. Waits for no request.
+  static void invalidate_attributes(fuse_ino_t node_id);
+
+ private:
+  ssize_t refuse_request(uint64_t unique_id);
+  static ssize_t read_request(int descriptor, void* buffer, size_t size, void* user_data);
+  static ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* user_data);
+
+  fuse_session* session_;
+  uint32_t kernel_minor_version_ = 0;  ///< Used only by the thread that handles INIT.
+  std::atomic<bool> has_sent_init_reply_ = false;
+  RequestFilter& filter_;
+  ReplyWriter writer_;
+};
+
+}  // namespace rangefs::mount

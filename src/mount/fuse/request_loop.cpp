@@ -1,0 +1,103 @@
+#include "mount/fuse/request_loop.h"
+
+#include <fcntl.h>
+#include <sys/eventfd.h>
+
+#include <cerrno>
+#include <cstdlib>
+
+#include "base/check.h"
+#include "base/time.h"
+
+namespace rangefs::mount {
+namespace {
+
+/// A busy loop polls for the next request, which saves its caller a wakeup.
+constexpr std::chrono::microseconds kPollDuration{200};
+/// It polls for the server's reply too, for about as long as a log sync takes.
+constexpr std::chrono::microseconds kReplyPollDuration{1000};
+/// Reading the device again finds an imminent request sooner than epoll does. The sockets wait for
+/// up to this long.
+constexpr std::chrono::microseconds kDevicePollDuration{100};
+
+constexpr size_t kMaximumBatchSize = 32;
+
+}  // namespace
+
+RequestLoop::RequestLoop(client::Client& client, fuse_session* session, ReplyWriter& replies)
+    : client_loop_(client, fuse_session_fd(session)),
+      session_(session),
+      replies_(replies),
+      stop_event_(eventfd(0, EFD_CLOEXEC)) {
+  RANGEFS_CHECK(stop_event_);
+  RANGEFS_CHECK(fcntl(fuse_session_fd(session), F_SETFL, O_NONBLOCK) == 0);
+  thread_ = std::thread(&RequestLoop::run_thread, this);
+}
+
+void RequestLoop::join_thread() {
+  is_stopping_ = true;
+  client_loop_.wake_thread();
+  if (thread_.joinable()) thread_.join();
+}
+
+bool RequestLoop::handle_requests(fuse_buf& buffer) {
+  const TimePoint start_time = BootClock::now();
+  is_busy_ = start_time < last_request_time_ + kReplyPollDuration;
+  int result = 0;
+  for (size_t count = 0; count < kMaximumBatchSize;) {
+    result = fuse_session_receive_buf(session_, &buffer);
+    if (result > 0) {
+      fuse_session_process_buf(session_, &buffer);
+      ++count;
+      continue;
+    }
+    const TimePoint now = BootClock::now();
+    if (result != -EAGAIN || count == 0 || now > start_time + kDevicePollDuration ||
+        !replies_.get_colocated_writer().expects_request(now)) {
+      break;
+    }
+    client_loop_.flush_calls();
+  }
+  client_loop_.flush_calls();
+  return result > 0 || result == -EAGAIN || result == -EINTR;
+}
+
+TimePoint RequestLoop::get_poll_deadline() const {
+  if (!is_busy_) return {};
+  return std::max(last_activity_time_ + kPollDuration, client_loop_.has_calls_in_flight()
+                                                           ? last_request_time_ + kReplyPollDuration
+                                                           : TimePoint{});
+}
+
+void RequestLoop::run_thread() {
+  pthread_setname_np(pthread_self(), "rangefs-fuse");
+  client_loop_.attach_thread();
+  fuse_buf buffer{};
+  for (bool is_mounted = true, may_block = true; is_mounted && !is_stopping_;) {
+    const TimePoint start_time = BootClock::now();
+    replies_.get_colocated_writer().write_late_replies(may_block ? TimePoint::max() : start_time);
+    replies_.begin_batch();
+    const auto [has_request, has_client_event] = client_loop_.handle_events(may_block);
+    if (has_request) is_mounted = handle_requests(buffer);
+    const TimePoint now = BootClock::now();
+    replies_.end_batch(now);
+    if (has_request || has_client_event) {
+      poll_policy_.record_work(start_time);
+      last_activity_time_ = now;
+      if (has_request) last_request_time_ = now;
+      may_block = !is_busy_ && !replies_.write_next_reply();
+    } else if (replies_.write_next_reply()) {
+      poll_policy_.record_work(start_time);
+      may_block = false;
+    } else {
+      may_block = !poll_policy_.should_poll(now, get_poll_deadline());
+      if (!may_block) std::this_thread::yield();
+    }
+  }
+  replies_.get_colocated_writer().write_late_replies(TimePoint::max());
+  client_loop_.detach_thread();
+  std::free(buffer.mem);
+  eventfd_write(stop_event_.get(), 1);
+}
+
+}  // namespace rangefs::mount

@@ -1,0 +1,1 @@
+rangefs_add_library(mount_handlers rangefs_mount_fencing rangefs_mount_names)

@@ -1,0 +1,372 @@
+// The FileSystem handlers for POSIX, open file description (OFD) and flock locks.
+//
+// The kernel's lock owner identifies the descriptor table for a POSIX lock and the open file
+// description for an OFD lock, and nothing tells the two apart. It sends no unlock on close:
+// FLUSH, sent for every close, names the POSIX owner, and LockOwnerTable finds the locks that end
+// at RELEASE.
+
+#include <sys/file.h>
+
+#include "mount/handlers/file_system.h"
+#include "mount/process/call_arguments.h"
+#include "mount/process/thread_status.h"
+
+namespace rangefs::mount {
+namespace {
+
+constexpr uint64_t kMaximumOffset = std::numeric_limits<off_t>::max();
+/// The kernel's owner IDs are scrambled 64-bit values, so small ones are free.
+constexpr client::LockOwner kWalIndexOwner{.id = 2};
+/// A wait with a timeout is never reported as a deadlock, which flock has no error for. It is
+/// also for a process whose locks another one can release.
+constexpr client::Timeout kFlockTimeout = std::chrono::years{100};
+
+/// The ID 0 would mean a File's private owner.
+uint64_t get_owner_id(const fuse_file_info* info) {
+  return std::max<uint64_t>(info->lock_owner, 1);
+}
+
+client::LockRequest make_lock_request(const fuse_file_info* info, const struct flock& lock) {
+  const uint64_t length = lock.l_len == 0 ? client::kToEndOfFile : lock.l_len;
+  return {.range = {static_cast<uint64_t>(lock.l_start), length},
+          .type = lock.l_type == F_RDLCK ? client::LockType::kShared : client::LockType::kExclusive,
+          .owner = {get_owner_id(info), static_cast<uint32_t>(lock.l_pid)}};
+}
+
+client::LockRequest make_wal_index_lock() {
+  return {
+      .range = WalIndexRegistry::kLockRange, .owner = kWalIndexOwner, .timeout = client::kNoWait};
+}
+
+/// `lock`, for a system call whose earlier steps began at `start_time`.
+client::LockRequest add_prior_wait(client::LockRequest lock, TimePoint start_time) {
+  lock.prior_wait = BootClock::now() - start_time;
+  return lock;
+}
+
+struct flock make_flock(const client::ConflictingLock& conflict) {
+  // Other clients can lock offsets that off_t cannot represent.
+  const uint64_t offset = std::min(conflict.range.offset, kMaximumOffset);
+  const uint64_t length =
+      conflict.range.length > kMaximumOffset - offset ? 0 : conflict.range.length;
+  struct flock lock {};
+  lock.l_type = conflict.type == client::LockType::kShared ? F_RDLCK : F_WRLCK;
+  lock.l_start = static_cast<off_t>(offset);
+  lock.l_len = static_cast<off_t>(length);
+  lock.l_pid = conflict.is_same_client ? static_cast<pid_t>(conflict.process_id) : 0;
+  return lock;
+}
+
+/// A revalidation can outlast the lease. Calls `finish` with 0 once the locks of `file` are within
+/// their lease deadline, or with an errno if they are lost.
+void confirm_grant(client::Client& client, const client::File& file,
+                   const std::function<void(int)>& finish) {
+  constexpr Duration kPollInterval = std::chrono::milliseconds{50};
+  if (BootClock::now().time_since_epoch() < file.get_lease_deadline()) return finish(0);
+  // Only the error matters: the call fails if the file is lost or closed, or the client shut down.
+  file.commit_async([=, &client](const client::Result<void>& result) {
+    if (!result) return finish(client::get_errno(result.error()));
+    client.call_after(Duration{kPollInterval},
+                      [=, &client] { confirm_grant(client, file, finish); });
+  });
+}
+
+}  // namespace
+
+void FileSystem::test_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info,
+                           struct flock* lock) {
+  const off_t wal_shift = wal_indexes_.record_lock_request(inodes_.get_inode(node_id), *lock);
+  lock->l_start += wal_shift;
+  const client::File file = files_.get_handle(info).file;
+  const auto reply = [request, wal_shift](const std::optional<client::ConflictingLock>& conflict) {
+    struct flock result {
+      .l_type = F_UNLCK
+    };
+    if (conflict) result = make_flock(*conflict);
+    if (result.l_start >= wal_shift) result.l_start -= wal_shift;
+    fuse_reply_lock(request, &result);
+  };
+  const auto finish = make_query_callback<std::optional<client::ConflictingLock>>(request, reply);
+  const client::LockRequest query = make_lock_request(info, *lock);
+  if (wal_shift == 0 || files_.get_handle(info).access == client::Access::kRead) {
+    return file.test_lock_async(query, finish);
+  }
+  // SQLite trusts the index if it finds a shared lock, which holds only for one of this mount.
+  file.lock_async(make_wal_index_lock(), [=](const client::Result<client::Grantor>& result) {
+    if (result) return file.test_lock_async(query, finish);
+    if (client::get_errno(result.error()) != EAGAIN)
+      return finish(tl::make_unexpected(result.error()));
+    finish(client::ConflictingLock{.range = query.range, .type = client::LockType::kExclusive});
+  });
+}
+
+FileSystem::PendingLock FileSystem::add_pending_lock(fuse_req_t request, Inode& inode,
+                                                     const OpenHandle& handle,
+                                                     const client::LockRequest& lock) {
+  std::shared_ptr<LockOwnerTable> owners{inode.shared_from_this(), &inode.lock_owners};
+  const OpenPredictor::Thread thread = get_thread(request);
+  description_locks_->record_request(
+      reinterpret_cast<uint64_t>(&handle),
+      {owners, inode.inode_number, handle.process_id, handle.open_time}, lock.owner.id,
+      thread.process_id, thread.thread_id);
+  return std::make_shared<LockOwnerTable::Request>(std::move(owners), handle, lock,
+                                                   thread.thread_id);
+}
+
+void FileSystem::acquire_lock(fuse_req_t request, Inode* inode, OpenHandle& handle,
+                              const client::File& file, const client::LockRequest& lock,
+                              const PendingLock& pending) {
+  if (pending->is_cancelled()) {
+    pending->record_failure();
+    return static_cast<void>(fuse_reply_err(request, EBADF));
+  }
+  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kCancelOnSignal);
+  const auto file_handle = reinterpret_cast<uint64_t>(&handle);
+  fence_.record_lock_request(file_handle, file, lock.owner);
+  const auto reply = [=, this, &handle](const client::Result<client::Grantor>& result) {
+    interrupts_.finish_request(ticket);
+    // The close of a duplicate during the wait has removed the owner's record.
+    if (result) fence_.record_lock_request(file_handle, file, lock.owner);
+    if (!result || fence_.release_if_revoked(file_handle, lock.owner)) {
+      pending->record_failure();
+      const int error_number = result ? EIO : client::get_errno(result.error());
+      return static_cast<void>(
+          fuse_reply_err(ticket.request, pending->is_cancelled() ? EBADF : error_number));
+    }
+    if (inode != nullptr) {
+      inode->exclusive_locks.record_change(lock.owner.id, lock.range,
+                                           lock.type == client::LockType::kExclusive);
+      return reply_grant(ticket.request, *inode, handle, lock, *result, pending);
+    }
+    pending->record_grant();
+    fuse_reply_err(ticket.request, 0);
+  };
+  const client::RequestId request_id = file.lock_async(lock, reply);
+  interrupts_.set_request_id(ticket, request_id);
+  pending->set_request_id(request_id);
+  if (pending->is_cancelled()) client_.cancel(request_id);
+}
+
+void FileSystem::reply_grant(fuse_req_t request, Inode& inode, OpenHandle& handle,
+                             const client::LockRequest& lock, client::Grantor grantor,
+                             const PendingLock& pending) {
+  const bool is_local = grantor == client::Grantor::kLocal;
+  const uint64_t serial = handle.file.get_delegation_serial();
+  // Another client can extend the file without recalling a range.
+  const auto [offset, length] = lock.range;
+  const bool may_have_unreported_size =
+      is_local && !handle.file.is_delegated() &&
+      (length == client::kToEndOfFile || inode.kernel_size.may_be_within(offset, offset + length));
+  if (is_local && serial == handle.validated_serial && !may_have_unreported_size &&
+      !revalidator_.has_pending_update()) {
+    pending->record_grant();
+    return reply_status(request, {});
+  }
+  const Revalidator::Grant grant{inode.shared_from_this(),
+                                 static_cast<pid_t>(lock.owner.process_id), handle.process_id,
+                                 may_have_unreported_size};
+  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
+  const auto reply = [=, this, &handle](int error_number) {
+    if (!interrupts_.finish_request(ticket)) return;
+    if (error_number == 0 && is_local) handle.validated_serial = serial;
+    const auto added_ranges =
+        error_number == 0 ? std::vector<client::Range>{} : pending->list_added_ranges();
+    const auto upgraded_ranges =
+        error_number == 0 ? std::vector<client::Range>{} : pending->list_upgraded_ranges();
+    error_number == 0 ? pending->record_grant() : pending->record_failure();
+    const auto unlocks = std::make_shared<CompletionGroup>(
+        [=](int /*result*/) { fuse_reply_err(request, error_number); });
+    for (const client::Range range : added_ranges) {
+      grant.inode->exclusive_locks.record_change(lock.owner.id, range, /*is_exclusive=*/false);
+      handle.file.unlock_async(range, lock.owner,
+                               [unlocks](const client::Result<void>& /*result*/) {});
+    }
+    for (const client::Range range : upgraded_ranges) {
+      grant.inode->exclusive_locks.record_change(lock.owner.id, range, /*is_exclusive=*/false);
+      handle.file.lock_async({.range = range,
+                              .type = client::LockType::kShared,
+                              .owner = lock.owner,
+                              .timeout = client::kNoWait},
+                             [unlocks](const client::Result<client::Grantor>& /*result*/) {});
+    }
+  };
+  const auto finish = [this, reply](int error_number) {
+    if (error_number == 0) return reply(0);
+    // On the request loop, no new request of the owner can precede the unlock.
+    client_.call_after({}, [=] { reply(error_number); });
+  };
+  revalidator_.revalidate_files(grant, [=, this, file = handle.file](int error_number) {
+    error_number == 0 ? confirm_grant(client_, file, finish) : finish(error_number);
+  });
+}
+
+void FileSystem::call_when_written_back(fuse_req_t request, const WriteBackCall& call, Inode& inode,
+                                        std::function<void()> next) {
+  write_back_pages(call, inode, [request, next = std::move(next)](int error_number) {
+    if (error_number == 0) return next();
+    fuse_reply_err(request, error_number);
+  });
+}
+
+void FileSystem::set_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info,
+                          struct flock* lock, int should_wait) {
+  Inode& inode = inodes_.get_inode(node_id);
+  OpenHandle& handle = files_.get_handle(info);
+  const client::File file = handle.file;
+  const off_t wal_shift = wal_indexes_.record_lock_request(inode, *lock);
+  lock->l_start += wal_shift;
+  client::LockRequest change = make_lock_request(info, *lock);
+  const WriteBackCall call = make_write_back_call(request, inode, handle, change.owner.id);
+  if (lock->l_type == F_UNLCK) {
+    const auto unlock = [=, &inode] {
+      inode.exclusive_locks.record_change(change.owner.id, change.range, /*is_exclusive=*/false);
+      inode.lock_owners.record_unlock(change.owner.id, change.range);
+      file.unlock_async(change.range, change.owner, make_status_callback(request));
+    };
+    return wal_shift != 0 ? unlock() : call_when_written_back(request, call, inode, unlock);
+  }
+  change.timeout = should_wait != 0 ? client::kWaitForever : client::kNoWait;
+  if (should_wait != 0 && fence_.has_transferred_lock(lock->l_pid)) change.timeout = kFlockTimeout;
+  const auto pending = add_pending_lock(request, inode, handle, change);
+  const TimePoint start_time = BootClock::now();
+  if (wal_shift != 0) {
+    file.lock_async(
+        make_wal_index_lock(), [=, this, &handle](const client::Result<client::Grantor>& result) {
+          if (!result) return reply_error(request, result.error());
+          acquire_lock(request, nullptr, handle, file, add_prior_wait(change, start_time), pending);
+        });
+    return;
+  }
+  const auto acquire = [=, this, &inode, &handle] {
+    acquire_lock(request, &inode, handle, file, add_prior_wait(change, start_time), pending);
+  };
+  // A shared lock may be a downgrade.
+  lock->l_type == F_WRLCK ? acquire() : call_when_written_back(request, call, inode, acquire);
+}
+
+void FileSystem::acquire_flock(fuse_req_t request, Inode& inode, OpenHandle& handle,
+                               const client::LockRequest& lock, const client::Caller& caller) {
+  const auto acquire = [&](const client::File& file) {
+    acquire_lock(request, &inode, handle, file, lock,
+                 add_pending_lock(request, inode, handle, lock));
+  };
+  if (!caller || handle.file.is_lost()) return acquire(handle.file);
+  std::unique_lock guard(handle.flock_mutex);
+  const std::optional<client::File> file = handle.flock_file;
+  guard.unlock();
+  if (file) return acquire(*file);
+  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kCancelOnSignal);
+  const client::Callback<client::File> on_opened =
+      [=, this, &inode, &handle](const client::Result<client::File>& opened) {
+        interrupts_.finish_request(ticket);
+        // Even a non-blocking lock waits for an unreachable server.
+        if (!opened && opened.error().code != client::ErrorCode::kTimedOut)
+          return reply_error(request, opened.error());
+        if (const std::lock_guard file_guard(handle.flock_mutex); opened && !handle.flock_file) {
+          handle.flock_file = *opened;
+        }
+        acquire_flock(request, inode, handle, lock, caller);
+      };
+  const client::OpenOptions options{.timeout = lock.timeout, .caller = caller};
+  interrupts_.set_request_id(ticket, client_.open_handle_async(inode.handle, options, on_opened));
+}
+
+void FileSystem::set_flock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info,
+                           int operation) {
+  Inode& inode = inodes_.get_inode(node_id);
+  OpenHandle& handle = files_.get_handle(info);
+  if (handle.flock_owner_id == 0) handle.flock_owner_id = kWalIndexOwner.id + ++flock_owner_count_;
+  const auto [process_id, thread_id] = get_thread(request);
+  const bool is_exclusive = (operation & LOCK_EX) != 0;
+  const client::LockRequest lock{
+      .type = is_exclusive ? client::LockType::kExclusive : client::LockType::kShared,
+      .owner = {handle.flock_owner_id,
+                static_cast<uint32_t>(process_id != 0 ? process_id : thread_id)},
+      .timeout = operation & LOCK_NB ? client::kNoWait : kFlockTimeout};
+  const WriteBackCall call = make_write_back_call(request, inode, handle, lock.owner.id);
+  const auto unlock = [lock, &inode, file = handle.file](client::Callback<void> callback) {
+    inode.exclusive_locks.remove_owner(lock.owner.id);
+    inode.lock_owners.record_unlock(lock.owner.id, lock.range);
+    file.unlock_async(lock.range, lock.owner, std::move(callback));
+  };
+  const bool was_shared = std::exchange(handle.has_shared_flock, (operation & LOCK_SH) != 0);
+  if (operation & LOCK_UN) {
+    return call_when_written_back(request, call, inode,
+                                  [=] { unlock(make_status_callback(request)); });
+  }
+  // flock works on any descriptor, but NFS requires an open whose access matches the lock type.
+  const bool lacks_access =
+      handle.access == (is_exclusive ? client::Access::kRead : client::Access::kWrite);
+  client::Caller caller;
+  if (lacks_access) caller = credentials_.read_credentials(request);
+  const auto acquire = [=, this, &inode, &handle, start_time = BootClock::now()] {
+    acquire_flock(request, inode, handle, add_prior_wait(lock, start_time), caller);
+  };
+  if (!is_exclusive) return call_when_written_back(request, call, inode, acquire);
+  if (!was_shared) return acquire();
+  // As on a local file system, an upgrade first releases the shared lock. Otherwise two holders
+  // that both upgrade would deadlock.
+  unlock([=](const client::Result<void>& result) { reply_result(request, result, acquire); });
+}
+
+void FileSystem::flush_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
+  Inode& inode = inodes_.get_inode(node_id);
+  const OpenHandle& handle = files_.get_handle(info);
+  const bool may_release_locks = handle.flock_owner_id != 0 || !inode.lock_owners.is_empty();
+  const client::LockOwner owner{get_owner_id(info)};
+  // The kernel would fail these calls after their grant, and send no unlock.
+  for (const client::RequestId request_id :
+       inode.lock_owners.cancel_requests(owner.id, handle, [&](pid_t thread_id) {
+         return is_locking_closed_descriptor(thread_id, inode.inode_number);
+       })) {
+    client_.cancel(request_id);
+  }
+  inode.lock_owners.record_close(owner.id);
+  // Unlike an unlock, a close cannot keep its locks after a failed write-back.
+  const auto unlock = [=, this, file = handle.file, access = handle.access](int error_number) {
+    const auto reply = make_commit_reply(request, file);
+    reply->record_error(error_number);
+    const auto record_result = [reply](const client::Result<void>& result) {
+      if (!result) reply->record_error(client::get_errno(result.error()));
+    };
+    // No later call could report the loss of an unstable write.
+    if (access != client::Access::kRead) file.commit_async(record_result);
+    file.unlock_all_async(owner, record_result);
+  };
+  WriteBackCall call = make_write_back_call(request, inode, handle, handle.flock_owner_id);
+  const bool ends_exclusive_lock = inode.exclusive_locks.remove_owner(owner.id);
+  const auto finish = [=, this](int error_number) {
+    if (error_number == 0 || !ends_exclusive_lock) return unlock(error_number);
+    discard_failed_changes(&call, [=] { unlock(error_number); });
+  };
+  if (!may_release_locks || inodes_.list_mapped_inodes().empty())
+    return resend_own_changes(call, inode, finish);
+  // The locks of the description end if this is its last descriptor.
+  call.has_exclusive_lock =
+      call.has_exclusive_lock || ends_exclusive_lock ||
+      std::ranges::any_of(inode.lock_owners.list_owners(handle), [&](uint64_t owner_id) {
+        return inode.exclusive_locks.has_lock(owner_id);
+      });
+  call.has_mappings = has_mapped_program(call.thread.thread_id);
+  // The kernel has written back this file, and at exit and execve all of the process's others too.
+  call.has_mappings || call.has_exclusive_lock ? write_back_pages(call, inode, finish)
+                                               : resend_own_changes(call, inode, finish);
+}
+
+void FileSystem::release_description_locks(Inode& inode, const OpenHandle& handle) {
+  const auto release_locks = [&](uint64_t owner_id) {
+    if (inode.exclusive_locks.remove_owner(owner_id)) discard_failed_changes(nullptr, [] {});
+    // A failure means that the state is lost, so the locks are gone anyway.
+    handle.file.unlock_all_async({owner_id}, [](const client::Result<void>& /*result*/) {});
+  };
+  for (const auto& [owner_id, range] : inode.lock_owners.remove_handle(handle)) {
+    if (!range) {
+      release_locks(owner_id);
+      continue;
+    }
+    inode.exclusive_locks.record_change(owner_id, *range, /*is_exclusive=*/false);
+    handle.file.unlock_async(*range, {owner_id}, [](const client::Result<void>& /*result*/) {});
+  }
+}
+
+}  // namespace rangefs::mount

@@ -1,0 +1,161 @@
+// The FileSystem handlers for the kernel's page cache, which only mappings and sendfile use.
+//
+// Cached pages are written back before an unlock, and dropped when another client changes the file.
+
+#include <spdlog/spdlog.h>
+
+#include "mount/handlers/file_system.h"
+
+namespace rangefs::mount {
+namespace {
+
+void write_changes(Inode& inode, const client::File& file, std::vector<MappedFile::Change> changes,
+                   const std::shared_ptr<CompletionGroup>& group) {
+  const auto buffer = std::make_shared<std::vector<MappedFile::Change>>(std::move(changes));
+  for (const MappedFile::Change& change : *buffer) {
+    file.write_async(
+        change.offset, std::as_bytes(std::span{change.bytes}), client::Stability::kUnstable,
+        [inode = inode.shared_from_this(), buffer, &change,
+         group](const client::Result<void>& result) {
+          // The stores of a revoked holder must never reach the server.
+          if (result || result.error().code == client::ErrorCode::kLockLost) {
+            inode->mapped_file->clear_failures(change.offset, change.offset + change.bytes.size());
+          } else {
+            inode->mapped_file->record_failure(change);
+          }
+          if (result) return;
+          if (result.error().code == client::ErrorCode::kLockLost)
+            inode->mapped_file->record_loss();
+          // No other client reads a WAL index, and the copies keep its bytes for this mount.
+          if (!inode->is_wal_index) group->record_error(client::get_errno(result.error()));
+        });
+  }
+}
+
+}  // namespace
+
+void FileSystem::read_pages(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
+                            fuse_file_info* info) {
+  Inode& inode = inodes_.get_inode(node_id);
+  if (!fence_.may_read_pages(inode)) return static_cast<void>(fuse_reply_err(request, EIO));
+  // SQLite would die of SIGBUS. With an empty index, it gets EIO from its next read, write or lock.
+  if (inode.is_wal_index && files_.get_handle(info).file.is_lost() &&
+      inode.read_write_files.has_lost_file()) {
+    return static_cast<void>(fuse_reply_buf(request, std::string(size, '\0').data(), size));
+  }
+  if (!inode.mapped_file) inode.mapped_file = std::make_unique<MappedFile>();
+  const bool is_read_write = files_.get_handle(info).access == client::Access::kReadWrite;
+  // A store could not be written back, and a revoked process's would show in every mapping.
+  if ((is_read_write || inode.mapped_file->may_have_writable_mapping) &&
+      inode.read_write_files.has_lost_file()) {
+    return static_cast<void>(fuse_reply_err(request, EIO));
+  }
+  if (is_read_write) inode.mapped_file->may_have_writable_mapping = true;
+  inodes_.set_mapped(inode, true);
+  revalidator_.start_heartbeats(inode.handle.group_index);
+  const client::File file = files_.get_handle(info).file;
+  const auto buffer = std::make_shared_for_overwrite<char[]>(size);
+  const auto reply = [=, this, inode = inode.shared_from_this()](size_t read_size) {
+    // The kernel takes a short read for the end of the file.
+    const uint64_t end_offset = offset + read_size;
+    if (read_size < size) inode->kernel_size.record_short_read(end_offset);
+    // A change of the size from before the watch has caused no notification.
+    if (const uint64_t kernel_size = inode->kernel_size.get_latest();
+        (read_size > 0 && end_offset > kernel_size) ||
+        (read_size < size && end_offset < kernel_size)) {
+      revalidator_.start_refresh(*inode);
+    }
+    // Only a read-write descriptor can be mapped for writing, and mmap drops the cached pages.
+    if (!inode->read_write_files.is_empty() &&
+        inode->mapped_file->record_pages(offset, size, {buffer.get(), read_size},
+                                         inode->kernel_size.get_unstable_bytes())) {
+      drop_pages(*inode, nullptr);
+    }
+    fuse_reply_buf(request, buffer.get(), read_size);
+  };
+  const auto finish = make_query_callback<size_t>(request, reply);
+  const uint64_t generation = inode.watch_generation;
+  const auto read = [=, inode = inode.shared_from_this()](const client::Result<void>& watched) {
+    if (!watched) return finish(tl::make_unexpected(watched.error()));
+    inode->watched_generation = generation;
+    file.read_async(offset, std::as_writable_bytes(std::span{buffer.get(), size}), finish);
+  };
+  inode.watched_generation == generation ? read({}) : file.watch_data_async(read);
+}
+
+void FileSystem::write_pages(fuse_req_t request, fuse_ino_t node_id, std::string_view data,
+                             off_t offset, fuse_file_info* info) {
+  Inode& inode = inodes_.get_inode(node_id);
+  const auto& mapped = inode.mapped_file;
+  const bool includes_failures = !fence_.has_change_before(node_id, TimePoint::max());
+  auto changes = mapped ? mapped->take_changes(offset, data, includes_failures) : std::nullopt;
+  // The next unlock, fsync or close reports a failure. The kernel would report it to an unrelated
+  // call, and would then skip the FLUSH that releases a close's locks.
+  const auto reply = [request, size = data.size(),
+                      write_back = revalidator_.begin_write_back(inode)](int /*error_number*/) {
+    fuse_reply_write(request, size);
+  };
+  readers_since_write_back_.clear();
+  if (!changes) {
+    spdlog::error("refused to write back offset={} size={}: a page has no copy", offset,
+                  data.size());
+    if (mapped) mapped->record_loss();
+    return reply(0);
+  }
+  // All mappings share the page, so it may have the stores of a process whose locks were revoked.
+  if (inode.read_write_files.has_lost_file()) {
+    mapped->clear_failures();
+    mapped->record_loss();
+    drop_pages(inode, nullptr);
+    return reply(0);
+  }
+  if (!changes->empty()) {
+    inode.kernel_size.record_store(changes->back().offset + changes->back().bytes.size());
+  }
+  write_changes(inode, files_.get_handle(info).file, std::move(*changes),
+                std::make_shared<CompletionGroup>(reply));
+}
+
+void FileSystem::resend_failed_changes(Inode& inode,
+                                       const std::shared_ptr<CompletionGroup>& group) {
+  if (!inode.is_mapped || !inode.mapped_file->has_failures()) return;
+  // On the request loop, so that no direct change begins between the check and the resend.
+  client_.call_after({}, [=, this, file = inode.shared_from_this()] {
+    // That change can replace the failed bytes, which must not be sent behind it.
+    if (fence_.has_change_before(file->node_id, TimePoint::max())) {
+      return fence_.call_after_changes(file->node_id,
+                                       [=, this] { resend_failed_changes(*file, group); });
+    }
+    if (file->read_write_files.has_lost_file()) {
+      file->mapped_file->discard_failures();
+      return group->record_error(EIO);
+    }
+    write_changes(*file, file->read_write_files.get_any_file(),
+                  file->mapped_file->list_failed_changes(), group);
+  });
+}
+
+// The kernel drops the range's pages before a direct write, but a fault can read them again before
+// the server has the data.
+void FileSystem::drop_changed_pages(Inode& inode, client::Range range, std::function<void()> next) {
+  if (!inode.is_mapped) return next();
+  inode.mapped_file->clear_failures(range.offset, range.offset + range.length);
+  invalidator_.run_task(
+      inode.node_id,
+      [this, range, node_id = inode.node_id] {
+        return invalidator_.invalidate_range(node_id, static_cast<off_t>(range.offset),
+                                             static_cast<off_t>(range.length));
+      },
+      [next = std::move(next)](bool /*is_invalidated*/) { next(); });
+}
+
+void FileSystem::drop_pages(Inode& inode, const std::shared_ptr<CompletionGroup>& group) {
+  invalidator_.run_task(
+      inode.node_id,
+      [this, file = inode.shared_from_this()] {
+        return invalidator_.invalidate_pages(file->node_id, *file->mapped_file);
+      },
+      [group](bool /*is_invalidated*/) {});
+}
+
+}  // namespace rangefs::mount

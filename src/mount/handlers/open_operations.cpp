@@ -1,0 +1,144 @@
+// The FileSystem handlers that open and create regular files.
+
+#include "client/data/read_requests.h"
+#include "mount/fuse/kernel_channel.h"
+#include "mount/handlers/file_system.h"
+
+namespace rangefs::mount {
+namespace {
+
+/// The library fetches all of a small file at its first read. Starting that now overlaps the round
+/// trip with the program's next calls. Under a delegation it delays no other client.
+void prefetch_small_file(const client::File& file) {
+  const uint64_t size = file.get_node().attributes.size;
+  if (size == 0 || size > client::kMaxSmallFileSize || !file.is_delegated()) return;
+  const auto buffer = std::make_shared<std::byte>();
+  file.read_async(0, {buffer.get(), 1}, [buffer](const client::Result<size_t>& /*size*/) {});
+}
+
+}  // namespace
+
+/// One OPEN or CREATE request.
+struct FileSystem::Open {
+  fuse_req_t request;
+  fuse_ino_t node_id = 0;  ///< For a CREATE, of the parent directory.
+  std::string name;        ///< Empty for an OPEN.
+  client::OpenOptions options;
+  OpenPredictor::Thread thread;
+  /// Even if it does not match, it keeps the file from being deleted before the real open.
+  std::optional<OpenPredictor::PreparedOpen> prepared;
+};
+
+FileSystem::Open FileSystem::make_open(fuse_req_t request, fuse_ino_t node_id, int flags) {
+  return {.request = request,
+          .node_id = node_id,
+          .options = {.access = get_access(flags),
+                      .truncate = (flags & O_TRUNC) != 0,
+                      .caller = credentials_.get_credentials(request)},
+          .thread = get_thread(request)};
+}
+
+void FileSystem::open_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
+  Inode& inode = inodes_.get_inode(node_id);
+  // A new connection would share its pages with the revoked ones. See `read_pages`.
+  if (inode.is_wal_index && inode.read_write_files.has_lost_file()) {
+    return static_cast<void>(fuse_reply_err(request, EIO));
+  }
+  Open open = make_open(request, node_id, info->flags);
+  open.prepared = open_predictor_.take_open(open.thread, open.options.access);
+  if (auto& prepared = open.prepared;
+      prepared && prepared->access == open.options.access && !open.options.truncate &&
+      prepared->caller == open.options.caller && !prepared->file.is_lost() &&
+      prepared->file.get_node().handle == get_handle(node_id)) {
+    return finish_open(open, std::move(prepared->file), prepared->open_token);
+  }
+  const auto shared = std::make_shared<Open>(std::move(open));
+  if (!inode.is_mapped || !(shared->options.truncate || inode.read_write_files.has_lost_file()))
+    return send_open(shared);
+  // A later write-back would undo the truncation, or report the loss of revoked stores to this
+  // open.
+  drop_pages(inode, std::make_shared<CompletionGroup>([=, this](int /*error_number*/) {
+               client_.call_after({}, [=, this] { send_open(shared); });
+             }));
+}
+
+void FileSystem::create_file(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
+                             fuse_file_info* info) {
+  const auto open = std::make_shared<Open>(make_open(request, parent, info->flags));
+  open->name = name;
+  open->options.creation =
+      info->flags & O_EXCL ? client::Creation::kCreateNew : client::Creation::kCreateIfMissing;
+  open->options.mode = mode & ALLPERMS;
+  send_open(open);
+}
+
+void FileSystem::send_open(const std::shared_ptr<Open>& open) {
+  // The library would take a deferred or repeated open for one that began after a loss.
+  if ((open->options.truncate || !open->name.empty()) &&
+      fence_.has_stale_request(open->thread.thread_id)) {
+    return static_cast<void>(fuse_reply_err(open->request, EIO));
+  }
+  const client::Handle handle = get_handle(open->node_id);
+  const auto ticket = interrupts_.watch_request(open->request, InterruptPolicy::kCancelOnKill);
+  const uint64_t open_token = revalidator_.begin_open();
+  const bool is_create = !open->name.empty();
+  const auto callback = [=, this](client::Result<client::File> file) {
+    interrupts_.finish_request(ticket);
+    if (!file && credentials_.should_retry(file.error(), *open->options.caller)) {
+      return send_open(open);
+    }
+    // The library fails the pending opens of all processes when any of them loses a lock. An
+    // exclusive creation or a truncation may have taken effect.
+    if (!file && file.error().code == client::ErrorCode::kLockLost &&
+        open->options.creation != client::Creation::kCreateNew && !open->options.truncate &&
+        !fence_.has_stale_request(open->thread.thread_id)) {
+      return send_open(open);
+    }
+    if (!file && is_stale(file.error())) open_predictor_.expect_retry(open->thread);
+    if (is_create) record_new_name(open->node_id, open->name);
+    if (!file) return (is_create ? reply_entry_error : reply_error)(open->request, file.error());
+    finish_open(*open, std::move(*file), open_token);
+  };
+  interrupts_.set_request_id(
+      ticket, is_create ? client_.open_at_async(handle, open->name, open->options, callback)
+                        : client_.open_handle_async(handle, open->options, callback));
+}
+
+void FileSystem::finish_open(const Open& open, client::File file, uint64_t open_token) {
+  const bool is_create = !open.name.empty();
+  fuse_file_info info{};
+  OpenHandle& handle = files_.create_handle(info);
+  handle.file = std::move(file);
+  handle.access = open.options.access;
+  handle.process_id = open.thread.process_id;
+  const auto entry = is_create ? make_entry(open.node_id, open.name, handle.file.get_node())
+                               : fuse_entry_param{.ino = open.node_id};
+  Inode& inode = inodes_.get_inode(entry.ino);
+  fence_.get_lost_locks().add_description(info.fh, inode.shared_from_this(), handle.file,
+                                          handle.process_id);
+  if (open.options.truncate) record_truncation(inode, 0);
+  if (inode.open_count++ == 0) {
+    inode.kernel_size.record_first_open();
+    if (handle.access == client::Access::kReadWrite) prefetch_small_file(handle.file);
+  }
+  inodes_.revoke_attribute_timeout(inode);
+  revalidator_.add_handle(handle, inode, handle.file.get_node().attributes.size, open_token);
+  if (handle.access != client::Access::kRead) inode.writable_files.add_file(handle.file);
+  if (handle.access == client::Access::kReadWrite) inode.read_write_files.add_file(handle.file);
+  // Another client can have changed the size between the kernel's lookup and `add_handle`.
+  const bool has_missed_size =
+      inode.kernel_size.get_latest() != handle.file.get_node().attributes.size ||
+      open_token != revalidator_.begin_open();
+  // A CREATE keeps its directory locked, which the refresh can need.
+  if (has_missed_size && !is_create) {
+    return invalidator_.run_task(
+        inode.node_id, [this, &inode] { return revalidator_.refresh_file(inode); },
+        [request = open.request, file_handle = info.fh](bool /*is_refreshed*/) {
+          KernelChannel::reply_open(request, file_handle, nullptr);
+        });
+  }
+  if (has_missed_size) revalidator_.start_refresh(inode);
+  KernelChannel::reply_open(open.request, info.fh, is_create ? &entry : nullptr);
+}
+
+}  // namespace rangefs::mount

@@ -1,0 +1,208 @@
+// The FileSystem handler for direct writes.
+//
+// A WRITE request has the flags of the descriptor, but not those of the call. For an append, its
+// offset is the last size that the kernel saw. A call with more than 256 pages or buffers arrives
+// in parts, each after the reply to the previous one.
+
+#include "mount/handlers/file_system.h"
+#include "mount/process/thread_status.h"
+
+namespace rangefs::mount {
+namespace {
+
+/// A part that another follows has 256 pages, with at least one byte in each.
+constexpr size_t kMinSplitPartSize = 256;
+
+void send_append(InterruptMonitor& interrupts, const auto& write, client::AppendOptions options,
+                 client::Callback<uint64_t> finish) {
+  const auto start = [&](auto may_send, auto callback) {
+    write->file.append_async(write->data, write->stability, options, may_send, std::move(callback));
+  };
+  interrupts.send_change<uint64_t>(write->request, write->inode.handle.group_index, start,
+                                   std::move(finish));
+}
+
+}  // namespace
+
+/// One WRITE request.
+struct FileSystem::Write {
+  fuse_req_t request;
+  Inode& inode;
+  client::File file;
+  uint64_t file_handle = 0;
+  pid_t opener_id = 0;
+  uint64_t offset = 0;  ///< As the kernel chose it.
+  std::vector<std::byte> data;
+  client::Stability stability{};
+  pid_t thread_id = fuse_req_ctx(request)->pid;
+};
+
+void FileSystem::finish_write(const WritePointer& write, const client::Result<uint64_t>& offset) {
+  if (!offset) return reply_error(write->request, offset.error());
+  Inode& inode = write->inode;
+  const size_t size = write->data.size();
+  const auto reply = [=, this, &inode, is_moved = *offset != write->offset] {
+    inode.kernel_size.record_write(write->offset + size);
+    if (is_moved) revalidator_.mark_size_stale(inode);
+    fuse_reply_write(write->request, size);
+  };
+  // The end of a write makes the kernel discard the size that it is requesting, so a stream of
+  // writes would starve a refresh.
+  if (!inode.is_mapped && inode.kernel_size.is_refreshing()) {
+    return invalidator_.run_task(
+        inode.node_id, [] { return true; }, [reply](bool /*is_done*/) { reply(); });
+  }
+  // Until the kernel has the new size, a write-back of the last page zeroes the new bytes in it.
+  if (const uint64_t kernel_size = inode.kernel_size.get_latest();
+      inode.is_mapped && !inode.read_write_files.is_empty() && *offset + size > kernel_size &&
+      kernel_size % getpagesize() != 0) {
+    invalidator_.run_task(
+        inode.node_id, [this, &inode] { return revalidator_.refresh_file(inode); },
+        [](bool /*is_refreshed*/) {});
+  }
+  drop_changed_pages(inode, {*offset, size}, reply);
+}
+
+void FileSystem::write_at_offset(const WritePointer& write, uint64_t offset) {
+  const auto start = [&](auto may_send, auto callback) {
+    write->file.write_async(offset, write->data, write->stability, may_send, std::move(callback));
+  };
+  interrupts_.send_change<void>(write->request, write->inode.handle.group_index, start,
+                                [=, this](const client::Result<void>& result) {
+                                  finish_write(write, result.map([&] { return offset; }));
+                                });
+}
+
+void FileSystem::end_split_append(const std::optional<SplitAppend::Progress>& progress,
+                                  const std::function<void()>& next) {
+  if (!progress) return next();
+  // After a failure, the server's timeout has the same effect.
+  progress->file.append_async({}, client::Stability::kUnstable,
+                              [next](const client::Result<uint64_t>& /*offset*/) { next(); });
+}
+
+// An append holds the inode's lock from its first part to its last.
+void FileSystem::await_append_end(Inode& inode) {
+  if (!inode.split_append.try_begin_wait()) return;
+  const auto file = inode.shared_from_this();
+  invalidator_.run_task(
+      PageInvalidator::get_barrier_queue_id(inode.node_id),
+      [=, this] { return size_refresher_.wait_for_inode_lock(*file); },
+      [=](bool has_waited) {
+        if (!has_waited) end_split_append(file->split_append.abandon_wait(), [] {});
+      });
+}
+
+void FileSystem::append_part(const WritePointer& write, uint64_t call_size) {
+  // The kernel serializes the appends of this mount.
+  const auto previous = write->inode.split_append.take_progress();
+  const bool is_continuation = previous && previous->thread_id == write->thread_id &&
+                               previous->call_size == call_size &&
+                               previous->kernel_end_offset == write->offset;
+  const size_t size = write->data.size();
+  const uint64_t written_size = (is_continuation ? previous->written_size : 0) + size;
+  client::AppendOptions options{.has_next_part = call_size == 0 ? size >= kMinSplitPartSize
+                                                                : written_size < call_size};
+  if (is_continuation) options.expected_size = previous->end_offset;
+  const auto write_at_end = [=, this](const client::Result<client::Attributes>& attributes) {
+    reply_result(write->request, attributes,
+                 [&](const client::Attributes& values) { write_at_offset(write, values.size); });
+  };
+  const auto finish = [=, this](const client::Result<uint64_t>& offset) {
+    const int error_number = offset ? 0 : client::get_errno(offset.error());
+    // Another client's append has followed the previous part. The caller gets a short count.
+    if (error_number == ERANGE) return static_cast<void>(fuse_reply_err(write->request, EINTR));
+    if (error_number == EOPNOTSUPP) {
+      // An older server, or one of another kind.
+      if (is_continuation) return append_part(write, 0);
+      return client_.get_attributes_async(write->inode.handle, {}, write_at_end);
+    }
+    if (offset && options.has_next_part) {
+      write->inode.split_append.store_progress(
+          {write->thread_id, call_size, written_size, write->offset + size, *offset + size,
+           write->file_handle, write->file, size > (kMinSplitPartSize - 1) * getpagesize()});
+      if (call_size == 0) await_append_end(write->inode);
+    }
+    finish_write(write, offset);
+  };
+  send_append(interrupts_, write, options, finish);
+}
+
+void FileSystem::write_with_unknown_flags(const WritePointer& write) {
+  const auto reject_unless_locked = [=, this] {
+    // Under a lock, the kernel has the size that the previous holder left.
+    if (revalidator_.has_locked_file(write->opener_id)) return true;
+    // The repeated call has the new size as its offset if it is an append, and otherwise the same.
+    if (size_refresher_.refresh_size(write->inode, write->opener_id)) {
+      write->inode.kernel_size.forget_replaced_sizes();
+    }
+    return false;
+  };
+  const auto finish = [=, this](const client::Result<uint64_t>& offset) {
+    const int error_number = offset ? 0 : client::get_errno(offset.error());
+    if (error_number == EOPNOTSUPP) return write_at_offset(write, write->offset);
+    if (error_number != ERANGE) return finish_write(write, offset);
+    invalidator_.run_task(write->inode.node_id, reject_unless_locked, [=, this](bool is_accepted) {
+      if (is_accepted) return write_at_offset(write, write->offset);
+      fuse_reply_err(write->request, EINTR);
+    });
+  };
+  // While the offset is the file's size, an append and a positioned write are the same.
+  send_append(interrupts_, write, {.expected_size = write->offset}, finish);
+}
+
+void FileSystem::start_write(const WritePointer& write, const std::optional<WriteCall>& call,
+                             bool is_append_mode) {
+  const KernelFileSize& kernel_size = write->inode.kernel_size;
+  // Only RWF_NOAPPEND gives an offset that is not a size of the kernel's.
+  if (call ? call->is_append : is_append_mode && kernel_size.may_be_append_offset(write->offset)) {
+    return append_part(write, call ? call->size : 0);
+  }
+  if (!call && kernel_size.may_have_been(write->offset)) return write_with_unknown_flags(write);
+  write_at_offset(write, write->offset);
+}
+
+void FileSystem::write_file(fuse_req_t request, fuse_ino_t node_id, const char* data, size_t size,
+                            off_t offset, fuse_file_info* info) {
+  if (info->writepage) return write_pages(request, node_id, {data, size}, offset, info);
+  const OpenHandle& handle = files_.get_handle(info);
+  Inode& inode = inodes_.get_inode(node_id);
+  record_locked_request(inode, handle.file, offset);
+  const bool is_stable =
+      sync_predictor_.record_write(fuse_req_ctx(request)->pid) || (info->flags & O_DSYNC) != 0;
+  // The next request overwrites `data`.
+  const auto bytes = std::as_bytes(std::span{data, size});
+  const auto write = std::make_shared<const Write>(
+      Write{request,
+            inode,
+            handle.file,
+            info->fh,
+            handle.process_id,
+            static_cast<uint64_t>(offset),
+            {bytes.begin(), bytes.end()},
+            is_stable ? client::Stability::kStable : client::Stability::kUnstable});
+  const bool is_append_mode = (info->flags & O_APPEND) != 0;
+  const bool is_evident = is_append_mode
+                              ? inode.kernel_size.is_exactly(offset) && size < kMinSplitPartSize &&
+                                    !inode.split_append.has_progress()
+                              : !inode.kernel_size.may_be_append_offset(offset);
+  const std::optional<WriteCall> call =
+      is_evident
+          ? WriteCall{is_append_mode}
+          : read_write_call(write->thread_id, offset, is_append_mode, /*may_read_memory=*/false);
+  if (!call || !call->needs_memory) return start_write(write, call, is_append_mode);
+  invalidator_.run_task(
+      PageInvalidator::get_memory_queue_id(get_thread(request).process_id),
+      [=, this] {
+        start_write(
+            write,
+            read_write_call(write->thread_id, offset, is_append_mode, /*may_read_memory=*/true),
+            is_append_mode);
+        return true;
+      },
+      [request](bool is_started) {
+        if (!is_started) fuse_reply_err(request, EIO);
+      });
+}
+
+}  // namespace rangefs::mount

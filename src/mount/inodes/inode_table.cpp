@@ -1,0 +1,299 @@
+#include "mount/inodes/inode_table.h"
+
+#include <sys/sysmacros.h>
+
+#include <algorithm>
+#include <array>
+
+#include "mount/fuse/kernel_channel.h"
+#include "mount/process/thread_status.h"
+
+namespace rangefs::mount {
+namespace {
+
+/// Indexed by FileType.
+constexpr std::array<mode_t, 8> kTypeBits{0,       S_IFREG, S_IFDIR,  S_IFBLK,
+                                          S_IFCHR, S_IFLNK, S_IFSOCK, S_IFIFO};
+constexpr int kVolumeIndexShift = 48;
+/// Rounded up to a tick. Bounds the age of attributes for an O_PATH descriptor, whose open the
+/// kernel does not report.
+constexpr double kLookupTimeoutSeconds = 0.001;
+/// From a reply to the time at which its thread runs and the kernel takes the attributes.
+constexpr std::chrono::seconds kMaxReplyDelay{1};
+/// Programs size their I/O by st_blksize, and each call is a round trip.
+constexpr blksize_t kPreferredIoSize = 128 * 1024;
+
+/// Whether `ancestor` is `directory` or is above it. Stale locations can form a cycle.
+bool is_ancestor(const Inode& ancestor, std::shared_ptr<Inode> directory) {
+  absl::flat_hash_set<const Inode*> visited;
+  while (directory && visited.insert(directory.get()).second) directory = directory->parent.lock();
+  return visited.contains(&ancestor);
+}
+
+}  // namespace
+
+mode_t get_type_bits(client::FileType type) {
+  const auto index = static_cast<size_t>(type);
+  return index < kTypeBits.size() ? kTypeBits[index] : 0;
+}
+
+client::FileType get_file_type(mode_t mode) {
+  return static_cast<client::FileType>(
+      std::find(kTypeBits.begin(), kTypeBits.end(), mode & S_IFMT) - kTypeBits.begin());
+}
+
+void OpenFileList::add_file(const client::File& file) {
+  const std::lock_guard lock(mutex_);
+  files_.push_back(&file);
+}
+
+void OpenFileList::remove_file(const client::File& file) {
+  const std::lock_guard lock(mutex_);
+  std::erase(files_, &file);
+}
+
+bool OpenFileList::is_empty() const {
+  const std::lock_guard lock(mutex_);
+  return files_.empty();
+}
+
+bool OpenFileList::has_lost_file() const {
+  if (revocation_count_ > 0) return true;
+  const std::lock_guard lock(mutex_);
+  return std::any_of(files_.begin(), files_.end(), std::mem_fn(&client::File::is_lost));
+}
+
+client::File OpenFileList::get_any_file() const {
+  const std::lock_guard lock(mutex_);
+  return files_.empty() ? client::File{} : *files_.back();
+}
+
+InodeTable::InodeTable(const client::Node& root) {
+  root_ = &add_reference(root);
+  root_->node_id = FUSE_ROOT_ID;
+}
+
+Inode& InodeTable::add_reference(const client::Node& node) {
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<Inode>& inode = inodes_[std::pair{node.handle.group_index, node.handle.bytes}];
+  if (!inode) {
+    inode = std::make_shared<Inode>();
+    inode->handle = node.handle;
+    inode->node_id = reinterpret_cast<fuse_ino_t>(inode.get());
+    inode->inode_number = make_inode_number(node.attributes);
+    if (node.attributes.type == client::FileType::kDirectory) {
+      inode->directory_id = node.attributes.file_id;
+      inode->has_alias = std::ranges::any_of(
+          detached_directories_, [&](const auto& other) { return other->handle == node.handle; });
+    }
+  }
+  ++inode->lookup_count;
+  return *inode;
+}
+
+void InodeTable::remove_references(fuse_ino_t node_id, uint64_t reference_count) {
+  if (node_id == FUSE_ROOT_ID) return;
+  const std::lock_guard lock(mutex_);
+  Inode& inode = get_inode(node_id);
+  inode.lookup_count -= reference_count;
+  if (inode.lookup_count > 0) return;
+  if (inode.directory_id) move_directory(inode, {});
+  const auto removed = inode.shared_from_this();
+  const std::pair key{inode.handle.group_index, inode.handle.bytes};
+  if (detached_directories_.erase(removed) > 0) {
+    absl::erase_if(replaced_directories_,
+                   [&](const auto& entry) { return entry.second == removed; });
+  } else if (const auto replaced = replaced_directories_.extract(key)) {
+    detached_directories_.erase(replaced.mapped());
+    inodes_[key] = replaced.mapped();
+  } else {
+    inodes_.erase(key);
+  }
+}
+
+void InodeTable::move_directory(Inode& directory, std::pair<fuse_ino_t, std::string> location) {
+  const auto entry = directory_by_location_.find(directory.location);
+  if (entry != directory_by_location_.end() && entry->second == &directory) {
+    directory_by_location_.erase(entry);
+  }
+  directory.location = std::move(location);
+  if (directory.location.first == 0) return;
+  directory_by_location_[directory.location] = &directory;
+  directory.parent = get_inode(directory.location.first).weak_from_this();
+  directory.parent_inode_number = get_inode(directory.location.first).inode_number;
+}
+
+void InodeTable::set_location(Inode& directory, fuse_ino_t parent, std::string_view name) {
+  const std::lock_guard lock(mutex_);
+  move_directory(directory, {parent, std::string{name}});
+}
+
+void InodeTable::clear_location(fuse_ino_t parent, const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  directory_by_location_.erase(std::pair{parent, name});
+}
+
+std::shared_ptr<Inode> InodeTable::find_directory(fuse_ino_t parent, const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = directory_by_location_.find(std::pair{parent, name});
+  return entry == directory_by_location_.end() ? nullptr : entry->second->shared_from_this();
+}
+
+InodeTable::MoveAttempt InodeTable::record_move_attempt(const client::Handle& directory,
+                                                        fuse_ino_t parent, const std::string& name,
+                                                        pid_t thread_id) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = inodes_.find(std::pair{directory.group_index, directory.bytes});
+  if (entry == inodes_.end() || entry->second.get() == root_) return MoveAttempt::kNone;
+  Inode& inode = *entry->second;
+  if (inode.location.first != parent && !inode.moving_calls) inode.moving_calls.emplace();
+  if (!inode.moving_calls) return MoveAttempt::kNone;
+  if (is_ancestor(inode, get_inode(parent).shared_from_this())) return MoveAttempt::kCycle;
+  const size_t call_hash = read_call_hash(thread_id);
+  const auto previous = inode.moving_calls->extract(thread_id);
+  if (previous && previous.mapped() == call_hash) return MoveAttempt::kLast;
+  // If the kernel has another directory there, this LOOKUP only invalidates that entry.
+  const auto occupant = directory_by_location_.find(std::pair{parent, name});
+  if (occupant == directory_by_location_.end() || occupant->second == &inode)
+    inode.moving_calls->emplace(thread_id, call_hash);
+  return MoveAttempt::kFirst;
+}
+
+void InodeTable::confirm_move(Inode& directory, pid_t thread_id) {
+  const std::lock_guard lock(mutex_);
+  auto& calls = directory.moving_calls;
+  if (calls && calls->contains(thread_id)) calls.reset();
+}
+
+void InodeTable::detach_directory(const client::Handle& directory) {
+  const std::lock_guard lock(mutex_);
+  detach_inode(directory);
+}
+
+void InodeTable::replace_directory(const client::Handle& directory) {
+  const std::lock_guard lock(mutex_);
+  if (auto inode = detach_inode(directory)) {
+    replaced_directories_[std::pair{directory.group_index, directory.bytes}] = std::move(inode);
+  }
+}
+
+bool InodeTable::has_unconfirmed_replacement(const client::Handle& directory) {
+  const std::lock_guard lock(mutex_);
+  return !replaced_directories_.empty() &&
+         replaced_directories_.contains(std::pair{directory.group_index, directory.bytes});
+}
+
+void InodeTable::confirm_replacement(const client::Handle& directory) {
+  const std::lock_guard lock(mutex_);
+  replaced_directories_.erase(std::pair{directory.group_index, directory.bytes});
+}
+
+std::shared_ptr<Inode> InodeTable::detach_inode(const client::Handle& directory) {
+  const auto entry = inodes_.extract(std::pair{directory.group_index, directory.bytes});
+  if (!entry) return nullptr;
+  entry.mapped()->has_alias = true;
+  KernelChannel::invalidate_attributes(entry.mapped()->node_id);
+  detached_directories_.insert(entry.mapped());
+  return entry.mapped();
+}
+
+void InodeTable::set_mapped(Inode& inode, bool is_mapped) {
+  const std::lock_guard lock(mutex_);
+  if (inode.is_mapped.exchange(is_mapped) == is_mapped) return;
+  if (is_mapped) return mapped_inodes_.push_back(inode.shared_from_this());
+  std::erase(mapped_inodes_, inode.shared_from_this());
+}
+
+std::vector<std::shared_ptr<Inode>> InodeTable::list_mapped_inodes() {
+  const std::lock_guard lock(mutex_);
+  return mapped_inodes_;
+}
+
+double InodeTable::grant_attribute_timeout(Inode& inode, pid_t thread_id) {
+  std::unique_lock lock(mutex_);
+  // The kernel can take another thread's earlier reply last, and would then discard this one.
+  const TimePoint now = BootClock::now();
+  const bool may_race = inode.lookup_thread_id != 0 && inode.lookup_thread_id != thread_id &&
+                        now < inode.lookup_time + kMaxReplyDelay;
+  if (thread_id != 0 && !may_race && inode.open_count == 0) {
+    inode.lookup_time = now;
+    inode.lookup_thread_id = thread_id;
+    return kLookupTimeoutSeconds;
+  }
+  lock.unlock();
+  revoke_attribute_timeout(inode);
+  return 0;
+}
+
+void InodeTable::revoke_attribute_timeout(Inode& inode) {
+  const std::lock_guard lock(mutex_);
+  if (inode.lookup_thread_id == 0) return;
+  inode.lookup_thread_id = 0;
+  KernelChannel::invalidate_attributes(inode.node_id);
+}
+
+std::string InodeTable::get_link_target(const client::Handle& handle) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = inodes_.find(std::pair{handle.group_index, handle.bytes});
+  return entry == inodes_.end() ? std::string{} : entry->second->link_target;
+}
+
+void InodeTable::set_link_target(Inode& inode, std::string target) {
+  const std::lock_guard lock(mutex_);
+  inode.link_target = std::move(target);
+}
+
+ino_t InodeTable::get_inode_number(const client::Attributes& attributes) {
+  const std::lock_guard lock(mutex_);
+  return make_inode_number(attributes);
+}
+
+ino_t InodeTable::make_inode_number(const client::Attributes& attributes) {
+  const uint64_t volume_index =
+      index_by_volume_id_.try_emplace(attributes.volume_id, index_by_volume_id_.size())
+          .first->second;
+  return attributes.file_id ^ volume_index << kVolumeIndexShift;
+}
+
+struct stat make_stat(Inode& inode, const client::Attributes& attributes) {
+  inode.kernel_size.record_report(attributes.size);
+  inode.kernel_permissions.record_report(attributes);
+  inode.is_searchable_by_all = (attributes.mode & 0111) == 0111;
+  // A stale root can mean that the server has another store, which must not look empty.
+  if (inode.node_id != FUSE_ROOT_ID) inode.last_attributes.record_report(attributes);
+  return convert_attributes(inode, attributes);
+}
+
+struct stat make_stat_with_kernel_size(Inode& inode, const client::Attributes& attributes) {
+  if (inode.open_count == 0) return make_stat(inode, attributes);
+  inode.kernel_permissions.record_report(attributes);
+  struct stat status = convert_attributes(inode, attributes);
+  status.st_size = static_cast<off_t>(inode.kernel_size.get_latest());
+  return status;
+}
+
+client::Result<client::Attributes> substitute_if_removed(Inode& inode,
+                                                         client::Result<client::Attributes> result,
+                                                         const client::AttributeChanges& changes) {
+  if (inode.open_count > 0) return result;
+  return inode.last_attributes.substitute_if_removed(std::move(result), changes);
+}
+
+struct stat convert_attributes(const Inode& inode, const client::Attributes& attributes) {
+  struct stat status {};
+  status.st_ino = inode.inode_number;
+  status.st_mode = get_type_bits(attributes.type) | attributes.mode;
+  status.st_nlink = attributes.link_count;
+  status.st_uid = attributes.uid;
+  status.st_gid = attributes.gid;
+  status.st_rdev = makedev(attributes.device_major, attributes.device_minor);
+  status.st_size = static_cast<off_t>(attributes.size);
+  status.st_blksize = kPreferredIoSize;
+  status.st_blocks = static_cast<blkcnt_t>((attributes.space_used + S_BLKSIZE - 1) / S_BLKSIZE);
+  status.st_atim = attributes.access_time;
+  status.st_mtim = attributes.modify_time;
+  status.st_ctim = attributes.change_time;
+  return status;
+}
+
+}  // namespace rangefs::mount

@@ -1,0 +1,1 @@
+rangefs_add_library(mount_locks rangefs_mount_process)

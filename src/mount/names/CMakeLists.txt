@@ -1,0 +1,1 @@
+rangefs_add_library(mount_names rangefs_mount_inodes)

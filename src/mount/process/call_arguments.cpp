@@ -1,0 +1,128 @@
+#include "mount/process/call_arguments.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <climits>
+#include <filesystem>
+
+#include "base/unique_fd.h"
+#include "mount/process/isolated_call.h"
+#include "mount/process/thread_status.h"
+
+namespace rangefs::mount {
+namespace {
+
+/// Empty if the thread's memory cannot be read.
+std::filesystem::path read_path(pid_t thread_id, uint64_t address) {
+  const UniqueFd memory(open(fmt::format("/proc/{}/mem", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, PATH_MAX + 1> text{};
+  if (pread(memory.get(), text.data(), PATH_MAX, static_cast<off_t>(address)) <= 0) return {};
+  return text.data();
+}
+
+/// The indexes of the path arguments, if the call changes names.
+std::vector<size_t> list_changed_path_indexes(const SystemCall& call) {
+  switch (call.number) {
+#ifdef SYS_mkdir
+    case SYS_mkdir:
+    case SYS_mknod:
+    case SYS_rmdir:
+    case SYS_unlink:
+      return {0};
+    case SYS_link:
+    case SYS_rename:
+      return {0, 1};
+    case SYS_symlink:
+#endif
+    case SYS_mkdirat:
+    case SYS_mknodat:
+    case SYS_unlinkat:
+      return {1};
+    case SYS_symlinkat:
+      return {2};
+    case SYS_linkat:
+    case SYS_renameat:
+    case SYS_renameat2:
+      return {1, 3};
+    default:
+      return {};
+  }
+}
+
+}  // namespace
+
+bool is_locking_description(pid_t thread_id) {
+  const SystemCall call = read_system_call(thread_id);
+  const auto command = static_cast<int>(call.arguments[1]);
+  return call.number == SYS_flock ||
+         (call.number == SYS_fcntl && (command == F_OFD_SETLK || command == F_OFD_SETLKW));
+}
+
+bool is_locking_closed_descriptor(pid_t thread_id, ino_t inode_number) {
+  if (!has_mapped_program(thread_id)) return false;
+  const SystemCall call = read_system_call(thread_id);
+  const auto command = static_cast<int>(call.arguments[1]);
+  if (call.number != SYS_fcntl || (command != F_SETLK && command != F_SETLKW)) return false;
+  const auto path = fmt::format("/proc/{}/fd/{}", thread_id, static_cast<int>(call.arguments[0]));
+  struct statx status {};
+  return statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0
+             ? status.stx_ino != inode_number
+             : errno == ENOENT;
+}
+
+bool is_changing_entry(pid_t thread_id, const std::string& name) {
+  const SystemCall call = read_system_call(thread_id);
+  return std::ranges::any_of(list_changed_path_indexes(call), [&](size_t index) {
+    const auto path = read_path(thread_id, call.arguments[index]);
+    return path.empty() || (path.has_filename() ? path : path.parent_path()).filename() == name;
+  });
+}
+
+bool repeats_stale_lookup(pid_t thread_id, const std::string& name) {
+  const SystemCall call = read_system_call(thread_id);
+  switch (call.number) {
+#ifdef SYS_open
+    case SYS_open:
+    case SYS_stat:
+    case SYS_lstat:
+    case SYS_access:
+    case SYS_readlink:
+#endif
+    case SYS_openat:
+    case SYS_openat2:
+    case SYS_newfstatat:
+    case SYS_statx:
+    case SYS_statfs:
+    case SYS_faccessat:
+    case SYS_faccessat2:
+    case SYS_readlinkat:
+    case SYS_chdir:
+      return true;
+    default:
+      return !list_changed_path_indexes(call).empty() && !is_changing_entry(thread_id, name);
+  }
+}
+
+bool is_link_source(pid_t thread_id, ino_t directory_number, const std::string& name) {
+  const SystemCall call = read_system_call(thread_id);
+  const bool has_descriptors = call.number == SYS_linkat;
+  const auto new_path = read_path(thread_id, call.arguments[has_descriptors ? 3 : 1]);
+  if (!new_path.has_filename()) return false;
+  if (new_path.filename() != name) return true;
+  const int descriptor = has_descriptors ? static_cast<int>(call.arguments[2]) : AT_FDCWD;
+  std::string base = descriptor == AT_FDCWD ? "cwd" : fmt::format("fd/{}", descriptor);
+  if (new_path.is_absolute()) base = "root";
+  const auto parent =
+      fmt::format("/proc/{}/{}/{}", thread_id, base, new_path.parent_path().string());
+  return call_without_descriptors([&] {
+    struct statx status {};
+    return statx(AT_FDCWD, parent.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0 &&
+           status.stx_ino != directory_number;
+  });
+}
+
+}  // namespace rangefs::mount

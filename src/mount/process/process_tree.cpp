@@ -1,0 +1,124 @@
+#include "mount/process/process_tree.h"
+
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <linux/kcmp.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <fstream>
+#include <future>
+#include <set>
+#include <thread>
+
+#include "base/process_status.h"
+#include "mount/process/thread_status.h"
+
+namespace rangefs::mount {
+namespace {
+
+std::optional<struct statx> read_cached_status(const char* path) {
+  struct statx status {};
+  if (statx(AT_FDCWD, path, AT_STATX_DONT_SYNC, STATX_INO | STATX_TYPE, &status) != 0)
+    return std::nullopt;
+  return status;
+}
+
+dev_t get_device_number(const struct statx& status) {
+  return makedev(status.stx_dev_major, status.stx_dev_minor);
+}
+
+}  // namespace
+
+std::optional<ProcessNode> read_process_node(pid_t thread_id) {
+  const StatusFile status{thread_id};
+  ProcessNode node;
+  if (!absl::SimpleAtoi(status.get_field("Tgid"), &node.process_id) ||
+      !absl::SimpleAtoi(status.get_field("PPid"), &node.parent_id)) {
+    return std::nullopt;
+  }
+  node.session_id = static_cast<pid_t>(std::strtol(status.get_field("NSsid").c_str(), nullptr, 10));
+  node.max_start_time = read_start_time(node.process_id);
+  node.min_start_time =
+      node.max_start_time - Duration{std::chrono::seconds{1}} / sysconf(_SC_CLK_TCK);
+  return node;
+}
+
+std::vector<ProcessNode> list_ancestry(const ProcessNode& process) {
+  std::vector ancestry{process};
+  while (const auto parent = read_process_node(ancestry.back().parent_id)) {
+    ancestry.push_back(*parent);
+  }
+  return ancestry;
+}
+
+std::vector<pid_t> list_ancestor_ids(pid_t process_id) {
+  std::vector<pid_t> ancestor_ids;
+  while (absl::SimpleAtoi(StatusFile{process_id}.get_field("PPid"), &process_id)) {
+    ancestor_ids.push_back(process_id);
+  }
+  return ancestor_ids;
+}
+
+std::string read_cgroups(pid_t process_id) {
+  std::string text;
+  std::getline(std::ifstream{fmt::format("/proc/{}/cgroup", process_id)}, text, '\0');
+  return text;
+}
+
+std::vector<pid_t> list_process_ids() {
+  std::vector<pid_t> process_ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
+       entry.increment(error)) {
+    if (pid_t process_id = 0; absl::SimpleAtoi(entry->path().filename().string(), &process_id)) {
+      process_ids.push_back(process_id);
+    }
+  }
+  return process_ids;
+}
+
+std::vector<OpenDescriptor> list_descriptors(pid_t thread_id, dev_t device) {
+  constexpr mode_t kReadWriteMode = S_IRUSR | S_IWUSR;
+  using Description = std::pair<ino_t, int>;  // The inode number, and a descriptor.
+  const auto is_less = [thread_id](const Description& left, const Description& right) {
+    if (left.first != right.first) return left.first < right.first;
+    return syscall(SYS_kcmp, thread_id, thread_id, KCMP_FILE, left.second, right.second) == 1;
+  };
+  std::set<Description, decltype(is_less)> descriptions{is_less};
+  std::vector<OpenDescriptor> descriptors;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error), end;
+       entry != end; entry.increment(error)) {
+    const auto status = read_cached_status(entry->path().c_str());
+    // The mode of the link shows the descriptor's access.
+    struct stat link {};
+    if (status && get_device_number(*status) == device && S_ISREG(status->stx_mode) &&
+        lstat(entry->path().c_str(), &link) == 0 &&
+        descriptions.emplace(status->stx_ino, std::stoi(entry->path().filename())).second) {
+      descriptors.push_back({status->stx_ino, (link.st_mode & kReadWriteMode) == kReadWriteMode,
+                             std::stoi(entry->path().filename())});
+    }
+  }
+  return descriptors;
+}
+
+std::optional<std::vector<OpenDescriptor>> try_list_descriptors(pid_t thread_id, dev_t device,
+                                                                Duration timeout) {
+  std::packaged_task task{[=] { return list_descriptors(thread_id, device); }};
+  auto descriptors = task.get_future();
+  std::thread(std::move(task)).detach();
+  if (descriptors.wait_for(timeout) == std::future_status::timeout) return std::nullopt;
+  return descriptors.get();
+}
+
+std::optional<dev_t> read_device_number(const char* path) {
+  const auto status = read_cached_status(path);
+  return status ? std::optional{get_device_number(*status)} : std::nullopt;
+}
+
+}  // namespace rangefs::mount

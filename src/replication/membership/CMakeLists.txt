@@ -1,0 +1,1 @@
+rangefs_add_library(replication_membership rangefs_replication_transport)

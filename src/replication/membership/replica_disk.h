@@ -1,0 +1,92 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <filesystem>
+#include <memory>
+#include <mutex>
+
+#include "replication/core/group_types.h"
+#include "replication/membership/member_record.h"
+#include "replication/membership/store_slot.h"
+
+namespace rangefs {
+
+/// A random number other than 0.
+uint64_t generate_random_id();
+
+/// The data directory of a group member: its store, and its identity in the file replica.json.
+/// `get_state`, `get_slot`, `record_settings` and `record_verification` are thread-safe; one thread
+/// makes all other calls.
+class ReplicaDisk {
+ public:
+  /// Locks the directory and opens or initializes its store.
+  static IoResult<std::unique_ptr<ReplicaDisk>> open(const std::filesystem::path& directory,
+                                                     const std::string& group,
+                                                     StoreOptions options);
+
+  ~ReplicaDisk() { close_store(); }
+
+  [[nodiscard]] DiskState get_state() const;
+  /// Null if the directory holds an incomplete snapshot or a corrupt store.
+  [[nodiscard]] LogStore* get_store() { return store_.get(); }
+
+  /// Holds the store while it is open.
+  [[nodiscard]] const StoreSlot& get_slot() const { return slot_; }
+  /// Applies to the open store and to later ones. See `LogStore::set_repair_source`.
+  void set_repair_source(RepairSource source);
+
+  /// Opens the store as a standby, closing it first if necessary.
+  IoResult<> reopen_store();
+  /// Records that the store belongs to the group from now on, and makes it the primary.
+  IoResult<> promote_store(Epoch epoch);
+  /// Discards the log after `position`, and reopens the store. Returns false if that is impossible.
+  IoResult<bool> rewind_log(LogPosition position);
+  /// Closes the store. Call `discard_identity` before the chunk that ends this copy, and
+  /// `reopen_store` after destroying the installer. `needs_full_copy` is for a disk that an earlier
+  /// attempt has filled.
+  IoResult<std::unique_ptr<SnapshotInstaller>> create_installer(bool needs_full_copy);
+  /// Durably selects a new disk ID, so that no in-sync set includes this copy.
+  IoResult<> discard_identity();
+
+  void set_lacks_snapshot_space(bool lacks_space) { lacks_snapshot_space_ = lacks_space; }
+
+  /// Whether an administrator has deleted the identity of this copy of a group's store.
+  [[nodiscard]] bool is_former_member() const;
+  /// The longest primary lease that an earlier process of this directory may have granted.
+  [[nodiscard]] Duration get_previous_lease() const;
+  /// Durably sets these fields of the MemberRecord.
+  IoResult<> record_settings(const std::filesystem::path& group_config_path, Duration lease);
+  /// Durably clears `DiskState::is_copied`.
+  IoResult<> record_verification();
+
+ private:
+  ReplicaDisk() = default;
+  void close_store();
+  IoResult<> write_identity(uint64_t disk_id, bool has_joined);
+  IoResult<> record_store_id();
+  IoResult<> update_record(absl::FunctionRef<void(MemberRecord&)> change);
+
+  std::filesystem::path directory_;
+  std::string group_;
+  StoreOptions options_;
+  std::shared_ptr<Disk> disk_;
+  mutable std::mutex mutex_;
+  std::unique_ptr<LogStore> store_;
+  StoreSlot slot_;
+  RepairSource repair_source_;
+  DiskState state_;                  ///< Without the positions while `store_` is open.
+  mutable std::mutex record_mutex_;  ///< Held during I/O, unlike `mutex_`.
+  MemberRecord record_;
+  std::atomic<bool> is_copied_ = false;
+  std::atomic<bool> lacks_snapshot_space_ = false;
+  bool has_joined_ = false;
+  bool is_promoted_ = false;
+  bool is_store_unusable_ = false;
+};
+
+/// Fails if `data_directory` belongs to a group: serving it alone would fork the group's history.
+tl::expected<void, std::string> check_not_group_member(const std::filesystem::path& data_directory);
+
+}  // namespace rangefs

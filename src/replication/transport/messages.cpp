@@ -1,0 +1,133 @@
+#include "replication/transport/messages.h"
+
+#include <nlohmann/json.hpp>
+
+#include "wire/xdr.h"
+
+template <>
+struct nlohmann::adl_serializer<rangefs::Duration> {
+  static void to_json(json& output, rangefs::Duration duration) { output = duration.count(); }
+  static void from_json(const json& input, rangefs::Duration& duration) {
+    duration = rangefs::Duration{input.get<int64_t>()};
+  }
+};
+
+template <>
+struct nlohmann::adl_serializer<rangefs::TimePoint> {
+  static void to_json(json& output, rangefs::TimePoint time) { output = time.time_since_epoch(); }
+  static void from_json(const json& input, rangefs::TimePoint& time) {
+    time = rangefs::TimePoint{input.get<rangefs::Duration>()};
+  }
+};
+
+template <>
+struct nlohmann::adl_serializer<std::optional<rangefs::GroupState>> {
+  static void to_json(json& output, const std::optional<rangefs::GroupState>& state);
+  static void from_json(const json& input, std::optional<rangefs::GroupState>& state);
+};
+
+namespace rangefs {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogTail, epoch, position)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Replica, name, disk_id)
+// An absent member has its default value, which is its meaning for the versions that lack it.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskState, is_ready, is_standalone, store_id,
+                                                disk_id, tail, durable_position, is_out_of_space,
+                                                pool_used_bytes, pool_capacity_bytes, is_damaged,
+                                                is_copied, lacks_snapshot_space)
+
+void to_json(nlohmann::json& output, const GroupState& state) {
+  output = {{"version", state.version},   {"epoch", state.epoch},
+            {"primary", state.primary},   {"primary_process_id", state.primary_process_id},
+            {"store_id", state.store_id}, {"in_sync", state.in_sync}};
+  if (state.is_single_copy) output["is_single_copy"] = true;
+  if (state.uses_quorum_commit) output["uses_quorum_commit"] = true;
+  if (state.min_commit_position != 0) output["min_commit_position"] = state.min_commit_position;
+  if (state.log_protocol_version != 1) output["log_protocol_version"] = state.log_protocol_version;
+}
+
+void from_json(const nlohmann::json& input, GroupState& state) {
+  state = {input.at("version"),
+           input.at("epoch"),
+           input.at("primary"),
+           input.at("primary_process_id"),
+           input.at("store_id"),
+           input.at("in_sync"),
+           input.value("is_single_copy", false),
+           input.value("uses_quorum_commit", false),
+           input.value("min_commit_position", uint64_t{0}),
+           input.value("log_protocol_version", uint32_t{1})};
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Heartbeat, sender, recipient, process_id, sequence,
+                                                send_time, echo_process_id, echo_time, state, disk,
+                                                is_primary, is_etcd_available, lease_epoch,
+                                                lease_expiry, released_epoch, successor,
+                                                protocol_version, nfs_addresses, echo_delay,
+                                                peer_round_trip, stall_fraction, slow_members,
+                                                loss_fraction, is_disk_verified, holds_lease)
+
+namespace {
+
+template <typename Message>
+std::string encode_json(const Message& message) {
+  nlohmann::json object = message;
+  object["format_version"] = kReplicationFormatVersion;
+  return object.dump();
+}
+
+template <typename Message>
+std::optional<Message> decode_json(std::string_view text) {
+  try {
+    const auto object = nlohmann::json::parse(text);
+    if (object.at("format_version") != kReplicationFormatVersion) return std::nullopt;
+    return object.get<Message>();
+  } catch (const nlohmann::json::exception&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+std::optional<Hello> decode_hello(std::string_view bytes) {
+  XdrReader reader(bytes);
+  Hello hello{.protocol_version = 1};
+  reader(hello.format_version, hello.group, hello.sender, hello.recipient, hello.epoch);
+  if (!reader.get_remaining().empty()) reader(hello.protocol_version);
+  if (!reader.get_remaining().empty()) reader(hello.stream_id, hello.channel_index);
+  return reader.is_valid() ? std::optional{hello} : std::nullopt;
+}
+
+std::optional<StreamBatch> decode_batch(std::string_view bytes) {
+  XdrReader reader(bytes);
+  StreamBatch batch;
+  reader(batch.commit_position, batch.bytes);
+  if (!reader.get_remaining().empty()) {
+    reader(batch.stream_id, batch.next_channel_index, batch.is_incomplete);
+  }
+  return reader.is_valid() ? std::optional{batch} : std::nullopt;
+}
+
+std::string encode_heartbeat(const Heartbeat& heartbeat) { return encode_json(heartbeat); }
+
+std::optional<Heartbeat> decode_heartbeat(std::string_view text) {
+  return decode_json<Heartbeat>(text);
+}
+
+std::string encode_group_state(const GroupState& state) { return encode_json(state); }
+
+std::optional<GroupState> decode_group_state(std::string_view text) {
+  return decode_json<GroupState>(text);
+}
+
+}  // namespace rangefs
+
+void nlohmann::adl_serializer<std::optional<rangefs::GroupState>>::to_json(
+    json& output, const std::optional<rangefs::GroupState>& state) {
+  if (state) output = *state;
+}
+
+void nlohmann::adl_serializer<std::optional<rangefs::GroupState>>::from_json(
+    const json& input, std::optional<rangefs::GroupState>& state) {
+  if (!input.is_null()) state = input.get<rangefs::GroupState>();
+}

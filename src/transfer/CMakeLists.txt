@@ -1,2 +1,0 @@
-rangefs_add_library(transfer rangefs_admin rangefs_client rangefs_net rangefs_replication_driver
-                    rangefs_storage absl::strings absl::time)
